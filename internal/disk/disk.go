@@ -1,0 +1,123 @@
+// Package disk is the small file system interface through which a node keeps
+// everything that must survive a crash. Tests replace it with disktest.FS,
+// which loses unsynced writes.
+//
+// The durability rules are POSIX's. A file's bytes and length are durable after
+// File.Sync. Its name (a create, a rename, a removal) is durable only after
+// FS.SyncDir on its folder.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+)
+
+// FS is a file system. A missing file or folder gives an error that matches
+// fs.ErrNotExist.
+type FS interface {
+	// OpenFile opens a file for reading and writing. It never truncates. With
+	// create, a missing file is made empty.
+	OpenFile(path string, create bool) (File, error)
+	// Remove deletes a file or an empty folder. Open handles keep working.
+	Remove(path string) error
+	// Rename moves a file within its folder, atomically replacing newPath.
+	Rename(oldPath, newPath string) error
+	// List returns the sorted names in a folder.
+	List(dir string) ([]string, error)
+	// MkdirAll durably makes a folder and any missing parents.
+	MkdirAll(dir string) error
+	// SyncDir makes the names in a folder durable.
+	SyncDir(dir string) error
+	// Free returns the bytes that can still be written under dir.
+	Free(dir string) (uint64, error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the file's bytes and length durable. After a failure the
+	// unsynced bytes may be lost although reads still show them and a later
+	// Sync succeeds: write them again before relying on them.
+	Sync() error
+}
+
+// IsFull reports whether err means that the disk or the user's quota is full.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// WriteAtomic durably replaces the file at path. A crash leaves the old content
+// or the new one, and perhaps a stray path+".tmp" that the next call reuses.
+func WriteAtomic(fsys FS, path string, data []byte) error {
+	temporary := path + ".tmp"
+	file, err := fsys.OpenFile(temporary, true)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(overwrite(file, data), file.Close()); err != nil {
+		return errors.Join(err, fsys.Remove(temporary))
+	}
+	if err := fsys.Rename(temporary, path); err != nil {
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(path))
+}
+
+func overwrite(file File, data []byte) error {
+	if err := file.Truncate(0); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(data, 0); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// ReadFile returns a file's whole content.
+func ReadFile(fsys FS, path string) (data []byte, err error) {
+	file, err := fsys.OpenFile(path, false)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data = make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
+	return data, err
+}
+
+// RemoveAll durably deletes dir and all beneath it. A missing dir is no error.
+// It is not atomic: a crash may leave any part of the content.
+func RemoveAll(fsys FS, dir string) error {
+	err := removeTree(fsys, dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(dir))
+}
+
+func removeTree(fsys FS, path string) error {
+	names, err := fsys.List(path)
+	if err != nil && !errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	for _, name := range names {
+		if err := removeTree(fsys, filepath.Join(path, name)); err != nil {
+			return err
+		}
+	}
+	return fsys.Remove(path)
+}
