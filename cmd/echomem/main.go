@@ -1,0 +1,70 @@
+// Command echomem runs the nodes of a lab and talks to them.
+//
+// Each command lives in a file of its own, which adds it to commands.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commands holds a constructor for each top-level command.
+var commands []func() *cobra.Command
+
+// release is the version that the linker stamps on a release build.
+var release string
+
+func main() {
+	os.Exit(run())
+}
+
+// run executes the command line and returns the exit code. The first SIGINT or
+// SIGTERM cancels the command's context; a second ends the process at once.
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "echomem:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "echomem",
+		Short: "A shared memory for agents that tells fresh corroboration from echoes",
+		Long: "A shared memory for agents that tells fresh corroboration from echoes.\n\n" +
+			"Commands that talk to a node read its address from ECHOMEM_API and an agent's\n" +
+			"token from ECHOMEM_TOKEN. Start with `echomem demo`.",
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see `%s --help`)", err, cmd.CommandPath())
+	})
+	for _, newCommand := range commands {
+		root.AddCommand(newCommand())
+	}
+	return root
+}
+
+// version names this build: its release, or else what the Go tool recorded.
+func version() string {
+	if release != "" {
+		return release
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
