@@ -1,0 +1,109 @@
+// Package claim defines claims, their canonical form, their ids and their
+// signatures. docs/formats.md states the same rules for other languages.
+//
+// Whether a payload is valid depends on its bytes alone: never on a clock, a
+// setting or a Unicode table. Text is therefore normalised before signing and
+// taken as it is afterwards.
+package claim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// Limits of a claim. Sizes are in bytes.
+const (
+	MaxParents    = 1024
+	MaxSubject    = 1 << 10
+	MaxVerdict    = 256
+	MaxBody       = 64 << 10
+	MaxEvidence   = 64
+	MaxURI        = 8 << 10
+	MaxConfidence = 10_000 // a confidence of 1
+
+	// MaxAt is the last microsecond of the year 9999.
+	MaxAt = 253_402_300_800_000_000 - 1
+	// MaxClock leaves room above MaxAt for any chain of parents, and below overflow.
+	MaxClock = 1 << 62
+	// MaxPayload is more than a claim at every limit takes.
+	MaxPayload = 640 << 10
+)
+
+// Kind says how an agent came by a claim.
+type Kind uint8
+
+// The kinds of claim.
+const (
+	Observe Kind = iota + 1 // seen first-hand; the only kind of root
+	Relay                   // one parent passed on
+	Derive                  // concluded from its parents
+)
+
+var kindNames = [...]string{Observe: "observe", Relay: "relay", Derive: "derive"}
+
+// ParseKind reads a kind's name.
+func ParseKind(name string) (Kind, error) {
+	if i := slices.Index(kindNames[:], name); i > 0 {
+		return Kind(i), nil
+	}
+	return 0, errKind
+}
+
+func (k Kind) String() string {
+	if k < Observe || k > Derive {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kindNames[k]
+}
+
+// Evidence points to something outside the memory. It has a URI, a SHA-256 or both.
+type Evidence struct {
+	URI    string
+	SHA256 []byte
+}
+
+// Claim is what an agent signs. A relay has no subject, verdict, body or
+// evidence of its own, so it cannot alter its parent's.
+type Claim struct {
+	Kind       Kind
+	Lab        LabID
+	Enrolment  EnrolmentID
+	At         uint64 // microseconds since 1970
+	Parents    []ID   // ascending
+	Subject    string
+	Verdict    string
+	Body       string
+	Evidence   []Evidence
+	Confidence *uint16 // in ten-thousandths; nil if not given
+	Drop       Drop
+}
+
+// Finding returns the ID of the statement that an observation or derivation makes.
+func (c *Claim) Finding() FindingID { return FindingOf(c.Subject, c.Verdict, c.Body) }
+
+// clock returns the clock of a valid claim's ID.
+func (c *Claim) clock() uint64 {
+	if len(c.Parents) == 0 {
+		return c.At
+	}
+	return max(c.At, c.Parents[len(c.Parents)-1].Clock()+1)
+}
+
+// NormalSubject returns a subject as it is signed: trimmed, in NFC.
+func NormalSubject(subject string) string { return norm.NFC.String(strings.TrimSpace(subject)) }
+
+// NormalVerdict returns a verdict as it is signed: trimmed, in lower case, in NFC.
+func NormalVerdict(verdict string) string {
+	// Composing first makes the two spellings of a capital such as İ lower alike.
+	return norm.NFC.String(strings.ToLower(NormalSubject(verdict)))
+}
+
+// normalize gives equal requests equal payloads. It leaves the caller's slices alone.
+func (c *Claim) normalize() {
+	c.Subject = NormalSubject(c.Subject)
+	c.Verdict = NormalVerdict(c.Verdict)
+	c.Parents = slices.Compact(slices.SortedFunc(slices.Values(c.Parents), ID.Compare))
+}

@@ -1,0 +1,122 @@
+package claim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"unicode/utf8"
+)
+
+// FieldError says which field makes a claim invalid, and why.
+type FieldError struct{ Field, Cause string }
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Cause }
+
+func fieldErrorf(field, format string, args ...any) error {
+	return &FieldError{field, fmt.Sprintf(format, args...)}
+}
+
+var errKind = fieldErrorf("kind", "must be observe, relay or derive")
+
+// validate checks every rule but the encoding of text, which checkText and the decoder check.
+func (c *Claim) validate() error {
+	switch {
+	case c.Kind < Observe || c.Kind > Derive:
+		return errKind
+	case c.At > MaxAt:
+		return fieldErrorf("at", "must lie between 1970 and 9999")
+	case c.Confidence != nil && *c.Confidence > MaxConfidence:
+		return fieldErrorf("confidence", "must lie between 0 and 1")
+	}
+	if err := c.validateParents(); err != nil {
+		return err
+	}
+	if c.Kind == Relay {
+		return c.validateRelay()
+	}
+	return c.validateStatement()
+}
+
+func (c *Claim) validateParents() error {
+	n := len(c.Parents)
+	switch {
+	case c.Kind == Observe && n != 0:
+		return fieldErrorf("parents", "an observation has no parents; use relay or derive for what others said")
+	case c.Kind == Relay && n != 1:
+		return fieldErrorf("parents", "a relay has exactly one parent, not %d", n)
+	case c.Kind == Derive && (n == 0 || n > MaxParents):
+		return fieldErrorf("parents", "a derivation has 1 to %d parents, not %d", MaxParents, n)
+	case n > 0 && c.Parents[n-1].Clock() >= MaxClock:
+		return fieldErrorf("parents", "no claim can have the clock of %s", c.Parents[n-1])
+	}
+	for i := 1; i < n; i++ {
+		if c.Parents[i-1].Compare(c.Parents[i]) >= 0 {
+			return fieldErrorf("parents", "must ascend without repeats")
+		}
+	}
+	return nil
+}
+
+func (c *Claim) validateRelay() error {
+	const cause = "a relay inherits this from its parent; use derive to say something new"
+	switch {
+	case c.Subject != "":
+		return fieldErrorf("subject", cause)
+	case c.Verdict != "":
+		return fieldErrorf("verdict", cause)
+	case c.Body != "":
+		return fieldErrorf("body", cause)
+	case len(c.Evidence) != 0:
+		return fieldErrorf("evidence", cause)
+	}
+	return nil
+}
+
+func (c *Claim) validateStatement() error {
+	const tooLong = "is %d bytes; the limit is %d"
+	switch {
+	case c.Drop != Drop{}:
+		return fieldErrorf("drop", "only a relay can drop parts")
+	case c.Subject == "":
+		return fieldErrorf("subject", "is required")
+	case len(c.Subject) > MaxSubject:
+		return fieldErrorf("subject", tooLong, len(c.Subject), MaxSubject)
+	case len(c.Verdict) > MaxVerdict:
+		return fieldErrorf("verdict", tooLong, len(c.Verdict), MaxVerdict)
+	case len(c.Body) > MaxBody:
+		return fieldErrorf("body", tooLong, len(c.Body), MaxBody)
+	case c.Verdict == "" && c.Body == "":
+		return fieldErrorf("body", "is required where there is no verdict")
+	case len(c.Evidence) > MaxEvidence:
+		return fieldErrorf("evidence", "has %d items; the limit is %d", len(c.Evidence), MaxEvidence)
+	}
+	for i, e := range c.Evidence {
+		switch {
+		case e.URI == "" && len(e.SHA256) == 0:
+			return fieldErrorf(fmt.Sprintf("evidence[%d]", i), "needs a uri or a sha256")
+		case len(e.URI) > MaxURI:
+			return fieldErrorf(fmt.Sprintf("evidence[%d].uri", i), tooLong, len(e.URI), MaxURI)
+		case len(e.SHA256) != 0 && len(e.SHA256) != sha256.Size:
+			return fieldErrorf(fmt.Sprintf("evidence[%d].sha256", i), "must be 64 hex digits")
+		}
+	}
+	return nil
+}
+
+// checkText refuses text that CBOR cannot carry.
+func (c *Claim) checkText() error {
+	const cause = "is not UTF-8"
+	switch {
+	case !utf8.ValidString(c.Subject):
+		return fieldErrorf("subject", cause)
+	case !utf8.ValidString(c.Verdict):
+		return fieldErrorf("verdict", cause)
+	case !utf8.ValidString(c.Body):
+		return fieldErrorf("body", cause)
+	}
+	for i, e := range c.Evidence {
+		if !utf8.ValidString(e.URI) {
+			return fieldErrorf(fmt.Sprintf("evidence[%d].uri", i), cause)
+		}
+	}
+	return nil
+}
