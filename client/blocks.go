@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// Export copies every accepted block to w as JSON Lines, parents first. If it
+// returns an error, what was written is incomplete.
+func (c *Client) Export(ctx context.Context, w io.Writer) error {
+	var resp *http.Response
+	err := c.retry(ctx, func() error {
+		req, err := c.request(ctx, http.MethodGet, "/v1/blocks", params{}.flag("stale", c.stale), nil)
+		if err == nil {
+			resp, err = c.send(req)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer discard(resp)
+	if _, err := io.Copy(w, resp.Body); err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
+	}
+	return nil
+}
+
+// Import sends JSON Lines of blocks, in any order, and calls each with the
+// answer for every line as the answers come. It is not retried, because it
+// consumes blocks; importing the same blocks again is harmless.
+func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportResult) error) error {
+	req, err := c.request(ctx, http.MethodPost, "/v1/blocks", nil, io.NopCloser(blocks))
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/x-ndjson")
+	resp, err := c.send(req)
+	if err != nil {
+		return err
+	}
+	defer discard(resp)
+	for answers := json.NewDecoder(resp.Body); ; {
+		var result ImportResult
+		if err := answers.Decode(&result); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the import is incomplete: %w", err)
+		}
+		if err := each(result); err != nil {
+			return err
+		}
+	}
+}

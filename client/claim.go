@@ -1,0 +1,157 @@
+package client
+
+import "time"
+
+// Kind says how an agent came by a claim.
+type Kind string
+
+// The three kinds of claim. Only an observation is a root.
+const (
+	Observe Kind = "observe"
+	Relay   Kind = "relay"
+	Derive  Kind = "derive"
+)
+
+// ClaimStatus says what a node promises about a claim.
+type ClaimStatus string
+
+const (
+	// Stored answers a publish: the claim and its ancestors are flushed on two nodes.
+	Stored ClaimStatus = "stored"
+	// Local answers a publish: the claim is flushed on this node, and no peer has confirmed it.
+	Local ClaimStatus = "local"
+	// Pending means flushed on this node, but waiting for ancestors. It has no count.
+	Pending ClaimStatus = "pending"
+	// Accepted answers a read or an import: the claim and all its ancestors are held and verified.
+	Accepted ClaimStatus = "accepted"
+	// Refused answers one item of a batch or an import. Nothing is promised.
+	Refused ClaimStatus = "refused"
+)
+
+// MaxBatch is the most claims in one batch, and MaxLimit the most items on one page.
+const (
+	MaxBatch = 1000
+	MaxLimit = 1000
+)
+
+// Evidence points at what a claim rests on. At least one field is set.
+type Evidence struct {
+	URI    string `json:"uri,omitempty"`
+	SHA256 string `json:"sha256,omitempty" doc:"64 hex digits."`
+}
+
+// Request is a claim to publish. The token says which agent signs it.
+type Request struct {
+	Kind       Kind       `json:"kind" enum:"observe,relay,derive"`
+	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay, 1 to 1,024 for a derive. Order and repeats do not matter."`
+	Subject    string     `json:"subject,omitempty" doc:"Required, except in a relay. Up to 1 KiB once trimmed and put in NFC."`
+	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
+	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict."`
+	Evidence   []Evidence `json:"evidence,omitempty" maxItems:"64"`
+	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"Kept to four places."`
+	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N."`
+	// At is pinned to the present by the client if it is zero, so that a retry gives the same id.
+	At time.Time `json:"at,omitzero" doc:"When the agent observed, relayed or derived it. Default now."`
+}
+
+// Claim is a claim with everything that it inherits resolved. A pending relay
+// inherits nothing yet.
+type Claim struct {
+	ID          string      `json:"id"`
+	Status      ClaimStatus `json:"status" enum:"stored,local,pending,accepted"`
+	Kind        Kind        `json:"kind" enum:"observe,relay,derive"`
+	Agent       string      `json:"agent"`
+	At          time.Time   `json:"at"`
+	Parents     []string    `json:"parents"`
+	Missing     []string    `json:"missing,omitempty" doc:"The ids that a pending claim waits for."`
+	Source      string      `json:"source,omitempty" doc:"The nearest claim at or beneath this one that is no relay."`
+	AssertedBy  string      `json:"asserted_by,omitempty" doc:"The source's agent."`
+	ObservedAt  time.Time   `json:"observed_at,omitzero" doc:"The source's at."`
+	DerivedFrom []string    `json:"derived_from" doc:"The source's parents."`
+	Subject     string      `json:"subject"`
+	Verdict     string      `json:"verdict"`
+	Body        string      `json:"body"`
+	Evidence    []Evidence  `json:"evidence"`
+	Confidence  *float64    `json:"confidence,omitempty"`
+	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
+	Hops        int         `json:"hops,omitempty" doc:"The number of relays from the source to here."`
+	Revoked     bool        `json:"revoked,omitempty" doc:"It was signed under an enrolment that has been revoked."`
+	// Count is nil for a pending claim, and in the reply to a publish while the node catches up.
+	Count   *int   `json:"count,omitempty" doc:"The distinct origins among the observations at or beneath it."`
+	Finding string `json:"finding,omitempty"`
+}
+
+// Result is the answer for one item of a batch: a claim, or Status Refused and an Error.
+type Result struct {
+	Claim
+	Error *Problem `json:"error,omitempty"`
+}
+
+// ClaimPage is one page of claims. Next is empty on the last.
+type ClaimPage struct {
+	Claims []Claim `json:"claims"`
+	Next   string  `json:"next,omitempty"`
+}
+
+// IDPage is one page of accepted ids, in order. Next is empty on the last.
+type IDPage struct {
+	IDs  []string `json:"ids"`
+	Next string   `json:"next,omitempty"`
+}
+
+// Block is a claim as it was signed.
+type Block struct {
+	ID        string `json:"id"`
+	Payload   []byte `json:"payload"`
+	Signature []byte `json:"signature"`
+}
+
+// ImportResult is the answer for one line of an import.
+type ImportResult struct {
+	ID      string      `json:"id"`
+	Status  ClaimStatus `json:"status" enum:"accepted,pending,refused"`
+	Line    int         `json:"line" doc:"The line of the request, from 1."`
+	Missing []string    `json:"missing,omitempty"`
+	Error   *Problem    `json:"error,omitempty"`
+}
+
+// Witness is one observation by a counted origin.
+type Witness struct {
+	Origin string `json:"origin"`
+	ID     string `json:"id"`
+}
+
+// Roots describes the observations at or beneath a claim.
+type Roots struct {
+	Count     int       `json:"count"`
+	Roots     int       `json:"roots"`
+	Witnesses []Witness `json:"witnesses"`
+}
+
+// Relation says in one word what one claim adds to another.
+type Relation string
+
+// A comparison has the first of these that fits.
+const (
+	Echo        Relation = "echo"
+	SameOrigin  Relation = "same_origin"
+	Independent Relation = "independent"
+	Overlapping Relation = "overlapping"
+)
+
+// Comparison is what claim b adds to claim a. Shared, OnlyA and OnlyB count roots.
+type Comparison struct {
+	Shared     int      `json:"shared"`
+	OnlyA      int      `json:"only_a"`
+	OnlyB      int      `json:"only_b"`
+	NewOrigins int      `json:"new_origins"`
+	Relation   Relation `json:"relation" enum:"echo,same_origin,independent,overlapping"`
+}
+
+// FeedEvent announces one claim as a node accepts it.
+type FeedEvent struct {
+	ID      string `json:"id"`
+	Count   int    `json:"count"`
+	Kind    Kind   `json:"kind" enum:"observe,relay,derive"`
+	Finding string `json:"finding"`
+}

@@ -1,0 +1,204 @@
+// Package client calls an echomem node over HTTP, and defines the API's types.
+//
+// A call is retried when the node cannot be reached, or refuses for load, state
+// or space. Retrying a publish is safe because the client pins the claim's time
+// first, so every attempt names the same claim. Ids are plain strings.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+)
+
+// DefaultRetryFor is how long a call keeps retrying, unless RetryFor says otherwise.
+const DefaultRetryFor = 15 * time.Second
+
+const (
+	firstBackoff   = 50 * time.Millisecond
+	longestBackoff = 2 * time.Second
+)
+
+// Client talks to one node as one agent. It is safe for concurrent use.
+type Client struct {
+	api           string
+	authorization string
+	http          *http.Client
+	retryFor      time.Duration
+	stale         bool
+	refuseMissing bool
+}
+
+// Option changes how a Client behaves.
+type Option func(*Client)
+
+// RetryFor sets how long a call, or a broken stream, keeps retrying. Zero turns retries off.
+func RetryFor(d time.Duration) Option { return func(c *Client) { c.retryFor = d } }
+
+// HTTPClient replaces the HTTP client. Its Timeout, if set, also ends streams.
+func HTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
+
+// Stale lets reads be answered by a node that is catching up. Counts may then be out of date.
+func Stale() Option { return func(c *Client) { c.stale = true } }
+
+// RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
+func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
+
+// defaultHTTP keeps enough idle connections for a busy agent, and gives up on a frozen node.
+var defaultHTTP = &http.Client{Transport: &http.Transport{
+	MaxIdleConnsPerHost:   256,
+	IdleConnTimeout:       time.Minute,
+	ResponseHeaderTimeout: time.Minute,
+}}
+
+// New returns a client of the node at api, such as "http://127.0.0.1:7400".
+func New(api, token string, options ...Option) *Client {
+	c := Client{
+		api:           strings.TrimRight(api, "/"),
+		authorization: "Bearer " + token,
+		http:          defaultHTTP,
+		retryFor:      DefaultRetryFor,
+	}
+	return c.With(options...)
+}
+
+// FromEnv returns a client of the node and agent that ECHOMEM_API and ECHOMEM_TOKEN name.
+func FromEnv(options ...Option) (*Client, error) {
+	api, token := strings.TrimSpace(os.Getenv("ECHOMEM_API")), strings.TrimSpace(os.Getenv("ECHOMEM_TOKEN"))
+	if u, err := url.Parse(api); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return nil, fmt.Errorf("ECHOMEM_API must be a node's address, such as http://127.0.0.1:7400, not %q", api)
+	}
+	if token == "" {
+		return nil, errors.New("ECHOMEM_TOKEN must be an agent's token, and is not set")
+	}
+	return New(api, token, options...), nil
+}
+
+// With returns a copy of the client with more options.
+func (c *Client) With(options ...Option) *Client {
+	changed := *c
+	for _, option := range options {
+		option(&changed)
+	}
+	return &changed
+}
+
+// API returns the node's address.
+func (c *Client) API() string { return c.api }
+
+func get[T any](ctx context.Context, c *Client, path string, query params) (T, error) {
+	var out T
+	err := c.call(ctx, http.MethodGet, path, query, nil, &out)
+	return out, err
+}
+
+// read is get for the calls that a node refuses while it catches up.
+func read[T any](ctx context.Context, c *Client, path string, query params) (T, error) {
+	return get[T](ctx, c, path, query.flag("stale", c.stale))
+}
+
+func post[T any](ctx context.Context, c *Client, path string, query params, in any) (T, error) {
+	var out T
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(in); err != nil {
+		return out, err
+	}
+	err := c.call(ctx, http.MethodPost, path, query, body.Bytes(), &out)
+	return out, err
+}
+
+// call makes one JSON call, with retries.
+func (c *Client) call(ctx context.Context, method, path string, query params, body []byte, out any) error {
+	return c.retry(ctx, func() error {
+		req, err := c.request(ctx, method, path, query, bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		resp, err := c.send(req)
+		if err != nil {
+			return err
+		}
+		defer discard(resp)
+		reply, err := io.ReadAll(resp.Body)
+		if err != nil {
+			return unreachable{err}
+		}
+		if err := json.Unmarshal(reply, out); err != nil {
+			return fmt.Errorf("the reply of %s is not from an echomem node: %w", c.api, err)
+		}
+		return nil
+	})
+}
+
+func (c *Client) request(ctx context.Context, method, path string, query params, body io.Reader) (*http.Request, error) {
+	address := c.api + path
+	if len(query) > 0 {
+		address += "?" + url.Values(query).Encode()
+	}
+	req, err := http.NewRequestWithContext(ctx, method, address, body)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", c.authorization)
+	if method == http.MethodPost {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	return req, nil
+}
+
+// send makes one attempt. The caller closes the body unless there is an error.
+func (c *Client) send(req *http.Request) (*http.Response, error) {
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return nil, unreachable{err}
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		defer discard(resp)
+		return nil, problemOf(resp)
+	}
+	return resp, nil
+}
+
+func discard(resp *http.Response) { _ = resp.Body.Close() }
+
+// unreachable marks a failure of the connection, after which the outcome is unknown.
+type unreachable struct{ error }
+
+func (u unreachable) Unwrap() error { return u.error }
+
+// retry repeats attempt until it succeeds, fails for good, or the time for retries is spent.
+func (c *Client) retry(ctx context.Context, attempt func() error) error {
+	var deadline time.Time
+	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
+		err := attempt()
+		wait := backoff
+		if p, ok := errors.AsType[*Problem](err); ok && p.Temporary() {
+			wait = max(wait, p.RetryAfter)
+		} else if _, ok := errors.AsType[unreachable](err); !ok {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(c.retryFor)
+		}
+		wait += rand.N(wait / 4) // so that clients refused together do not return together
+		if ctx.Err() != nil || time.Until(deadline) < wait {
+			return err
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// State says whether a node's answers are current.
+type State string
+
+// A node is catching up after each start and each long pause, until it is level with its peers.
+const (
+	Ready      State = "ready"
+	CatchingUp State = "catching_up"
+)
+
+// Status describes a node.
+type Status struct {
+	Node     string `json:"node"`
+	Version  string `json:"version"`
+	Agent    string `json:"agent" doc:"The agent whose token made the call."`
+	State    State  `json:"state" enum:"ready,catching_up"`
+	Claims   uint64 `json:"claims" doc:"Accepted claims alone."`
+	Pending  uint64 `json:"pending"`
+	Findings uint64 `json:"findings"`
+	Digest   string `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	View
+	PeerBytesSent     uint64 `json:"peer_bytes_sent"`
+	PeerBytesReceived uint64 `json:"peer_bytes_received"`
+	Uplink            string `json:"uplink" doc:"The node above this one in the tree; empty at the top."`
+	Children          int    `json:"children"`
+	LinkChanges       uint64 `json:"link_changes"`
+	DiskFree          uint64 `json:"disk_free"`
+	DiskFull          bool   `json:"disk_full"`
+}
+
+// Roster lists the nodes of the lab.
+type Roster struct {
+	Nodes []Member `json:"nodes"`
+}
+
+// Member is one node of the roster.
+type Member struct {
+	Name string `json:"name"`
+	Peer string `json:"peer" doc:"The address at which it listens for peers."`
+	Host string `json:"host"`
+}
+
+// Records are signed enrolments, revocations, retirements and addresses.
+type Records struct {
+	Records [][]byte `json:"records"`
+}
+
+// RecordsAdded answers AddRecords.
+type RecordsAdded struct {
+	Added  int         `json:"added" doc:"How many of the records were new to the node."`
+	Status ClaimStatus `json:"status" enum:"stored,local" doc:"stored once a peer has them too."`
+}
+
+// Purged answers PurgePending.
+type Purged struct {
+	Purged int `json:"purged"`
+}
+
+// Status describes the node. It answers while the node catches up.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return c.StatusBefore(ctx, time.Time{})
+}
+
+// StatusBefore is Status with the digest limited to ids older than before.
+func (c *Client) StatusBefore(ctx context.Context, before time.Time) (Status, error) {
+	return get[Status](ctx, c, "/v1/status", params{}.time("before", before))
+}
+
+// Roster lists the nodes of the lab.
+func (c *Client) Roster(ctx context.Context) (Roster, error) {
+	return get[Roster](ctx, c, "/v1/roster", nil)
+}
+
+// Records returns every signed record that the node holds.
+func (c *Client) Records(ctx context.Context) ([][]byte, error) {
+	r, err := get[Records](ctx, c, "/v1/records", nil)
+	return r.Records, err
+}
+
+// AddRecords hands signed records to the node, and returns once its counts and digest show them.
+func (c *Client) AddRecords(ctx context.Context, records ...[]byte) (RecordsAdded, error) {
+	return post[RecordsAdded](ctx, c, "/v1/records", nil, Records{Records: records})
+}
+
+// PurgePending deletes an agent's pending claims from this node, or everyone's
+// if agent is empty, and says how many there were.
+func (c *Client) PurgePending(ctx context.Context, agent string) (int, error) {
+	var p Purged
+	err := c.call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
+	return p.Purged, err
+}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Problem is a node's refusal: an RFC 9457 problem document.
+type Problem struct {
+	Title   string   `json:"title"`
+	Status  int      `json:"status"`
+	Detail  string   `json:"detail" doc:"The field, if one is at fault, and the cause."`
+	Field   string   `json:"field,omitempty"`
+	Missing []string `json:"missing,omitempty" doc:"With a 409, the ids that the node lacks."`
+	// RetryAfter is how long the node asked the caller to wait, or zero.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (p *Problem) Error() string {
+	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title)
+}
+
+// Temporary reports a refusal for load, state or space, after which retrying is safe.
+func (p *Problem) Temporary() bool {
+	return p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable ||
+		p.Status == http.StatusInsufficientStorage
+}
+
+// StatusCode returns the HTTP status of the Problem in err, or 0 if no node answered.
+func StatusCode(err error) int {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+// problemOf reads a refusal, which may have come from a proxy and be no problem document.
+func problemOf(resp *http.Response) *Problem {
+	p := new(Problem)
+	if err := json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(p); err != nil {
+		p.Detail = "the reply is not from an echomem node"
+	}
+	p.Status, p.Title = resp.StatusCode, http.StatusText(resp.StatusCode)
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		p.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return p
+}

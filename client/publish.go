@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+	"unicode/utf8"
+)
+
+// Publish signs and publishes one claim. The reply's Status says what is
+// promised: Stored, Local or Pending. After an error the claim may or may not
+// exist; to try again later without making a second one, set At yourself.
+func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
+	r, err := r.pinned(time.Now())
+	if err != nil {
+		return Claim{}, err
+	}
+	return post[Claim](ctx, c, "/v1/claims", c.publishParams(), r)
+}
+
+// PublishBatch publishes up to MaxBatch claims, and answers for each in order.
+// A bad item is refused alone.
+func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result, error) {
+	now := time.Now()
+	pinned := make([]Request, len(requests))
+	for i, r := range requests {
+		var err error
+		if pinned[i], err = r.pinned(now); err != nil {
+			return nil, fmt.Errorf("claims[%d].%w", i, err)
+		}
+	}
+	return publishBatch(ctx, c, pinned)
+}
+
+// PublishBatchJSON is PublishBatch for requests that are already JSON, such as
+// the lines of a file, so that the node judges them as they were written.
+func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
+	now := json.RawMessage(time.Now().UTC().Format(`"` + time.RFC3339Nano + `"`))
+	pinned := make([]any, len(requests))
+	for i, r := range requests {
+		var fields map[string]json.RawMessage
+		if json.Unmarshal(r, &fields) != nil || fields == nil {
+			pinned[i] = r // no object: the node will refuse it, and say why
+			continue
+		}
+		if at := fields["at"]; at == nil || string(at) == "null" {
+			fields["at"] = now
+		}
+		pinned[i] = fields
+	}
+	return publishBatch(ctx, c, pinned)
+}
+
+func publishBatch[T any](ctx context.Context, c *Client, claims []T) ([]Result, error) {
+	type reply struct {
+		Results []Result `json:"results"`
+	}
+	out, err := post[reply](ctx, c, "/v1/claims/batch", c.publishParams(), map[string][]T{"claims": claims})
+	if err == nil && len(out.Results) != len(claims) {
+		return nil, fmt.Errorf("the node answered %d of %d claims", len(out.Results), len(claims))
+	}
+	return out.Results, err
+}
+
+func (c *Client) publishParams() params {
+	if c.refuseMissing {
+		return params{}.text("missing", "refuse")
+	}
+	return nil
+}
+
+// pinned fixes the request's time. It refuses text that is not UTF-8, which
+// encoding/json would alter without a word.
+func (r Request) pinned(now time.Time) (Request, error) {
+	if r.At.IsZero() {
+		r.At = now.UTC().Truncate(time.Microsecond)
+	}
+	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}}
+	for _, e := range r.Evidence {
+		texts = append(texts, [2]string{"evidence", e.URI})
+	}
+	for _, text := range texts {
+		if !utf8.ValidString(text[1]) {
+			return r, fmt.Errorf("%s: is not valid UTF-8", text[0])
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"net/url"
+	"time"
+)
+
+// FindingQuery selects findings. Zero fields select everything.
+type FindingQuery struct {
+	Subject, Prefix, Verdict string
+	MinCount, MinCited       int
+	// Newest lists the findings that the node learnt of last, first.
+	Newest bool
+	// Limit is the size of a page, and After the Next of the page before.
+	Limit int
+	After string
+}
+
+// ClaimQuery selects claims. Zero fields select every accepted claim.
+type ClaimQuery struct {
+	Finding, Agent string
+	// Since is inclusive and Until exclusive. Both go by the clock in the id.
+	Since, Until time.Time
+	// Pending lists the claims that wait for ancestors instead of the accepted ones.
+	Pending bool
+	// Limit is the size of a page, and After the Next of the page before.
+	Limit int
+	After string
+}
+
+func claimPath(id string) string   { return "/v1/claims/" + url.PathEscape(id) }
+func findingPath(id string) string { return "/v1/findings/" + url.PathEscape(id) }
+
+// Claim returns a claim, whose Status is Accepted or Pending. An unknown id is a Problem with status 404.
+func (c *Client) Claim(ctx context.Context, id string) (Claim, error) {
+	return read[Claim](ctx, c, claimPath(id), params{})
+}
+
+// Block returns a claim as it was signed.
+func (c *Client) Block(ctx context.Context, id string) (Block, error) {
+	return read[Block](ctx, c, claimPath(id)+"/block", params{})
+}
+
+// Roots describes the observations at or beneath a claim.
+func (c *Client) Roots(ctx context.Context, id string) (Roots, error) {
+	return read[Roots](ctx, c, claimPath(id)+"/roots", params{})
+}
+
+// Compare says what claim b adds to claim a.
+func (c *Client) Compare(ctx context.Context, a, b string) (Comparison, error) {
+	return read[Comparison](ctx, c, "/v1/compare", params{}.text("a", a).text("b", b))
+}
+
+// Finding returns a finding with its witnesses.
+func (c *Client) Finding(ctx context.Context, id string) (FindingDetail, error) {
+	return read[FindingDetail](ctx, c, findingPath(id), params{})
+}
+
+// ExplainFinding says why a finding has its count.
+func (c *Client) ExplainFinding(ctx context.Context, id string) (Explanation, error) {
+	return read[Explanation](ctx, c, findingPath(id)+"/explain", params{})
+}
+
+// ExplainClaim says why a claim has its count.
+func (c *Client) ExplainClaim(ctx context.Context, id string) (Explanation, error) {
+	return read[Explanation](ctx, c, claimPath(id)+"/explain", params{})
+}
+
+// Findings returns one page of findings.
+func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
+	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
+		number("min_count", q.MinCount).number("min_cited", q.MinCited).
+		number("limit", q.Limit).text("after", q.After)
+	if q.Newest {
+		query.text("order", "newest")
+	}
+	return read[FindingPage](ctx, c, "/v1/findings", query)
+}
+
+// Claims returns one page of claims.
+func (c *Client) Claims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
+	query := params{}.text("finding", q.Finding).text("agent", q.Agent).
+		time("since", q.Since).time("until", q.Until).
+		number("limit", q.Limit).text("after", q.After)
+	if q.Pending {
+		query.text("status", string(Pending))
+	}
+	return read[ClaimPage](ctx, c, "/v1/claims", query)
+}
+
+// IDs returns one page of accepted ids, in order. after is any id, held or not, or empty for the start.
+func (c *Client) IDs(ctx context.Context, after string, limit int) (IDPage, error) {
+	return read[IDPage](ctx, c, "/v1/ids", params{}.text("after", after).number("limit", limit))
+}
+
+// AllFindings yields the findings of every page. An error is the last thing it yields.
+func (c *Client) AllFindings(ctx context.Context, q FindingQuery) iter.Seq2[Finding, error] {
+	return pages(q.After, func(after string) ([]Finding, string, error) {
+		q.After = after
+		page, err := c.Findings(ctx, q)
+		return page.Findings, page.Next, err
+	})
+}
+
+// AllClaims yields the claims of every page. An error is the last thing it yields.
+func (c *Client) AllClaims(ctx context.Context, q ClaimQuery) iter.Seq2[Claim, error] {
+	return pages(q.After, func(after string) ([]Claim, string, error) {
+		q.After = after
+		page, err := c.Claims(ctx, q)
+		return page.Claims, page.Next, err
+	})
+}
+
+// AllIDs yields every accepted id above after, in order. An error is the last thing it yields.
+func (c *Client) AllIDs(ctx context.Context, after string) iter.Seq2[string, error] {
+	return pages(after, func(after string) ([]string, string, error) {
+		page, err := c.IDs(ctx, after, MaxLimit)
+		return page.IDs, page.Next, err
+	})
+}
+
+func pages[T any](start string, fetch func(after string) ([]T, string, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for after := start; ; {
+			items, next, err := fetch(after)
+			if err != nil {
+				var none T
+				yield(none, err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if after = next; after == "" {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// silenceLimit is how long a stream may be silent before it counts as broken.
+// A node sends a heartbeat every 15 s.
+const silenceLimit = 45 * time.Second
+
+// longestEvent bounds a line of a stream: a finding's body with every byte escaped fits.
+const longestEvent = 1 << 20
+
+// Threshold selects the findings to watch. A finding must meet both of the fields that are set.
+type Threshold struct{ MinCount, MinCited int }
+
+// Stream is an open stream of events. When its connection breaks it resumes
+// without a gap. It is not safe for concurrent use: cancel its context to
+// interrupt Next.
+type Stream[T any] struct {
+	ctx    context.Context
+	client *Client
+	path   string
+	query  params
+	lastID string
+
+	lines  *bufio.Scanner // nil while there is no connection
+	hangUp func()
+}
+
+// Feed streams every claim that the node accepts after lastEventID or, if that
+// is empty, after Feed returns.
+func (c *Client) Feed(ctx context.Context, lastEventID string) (*Stream[FeedEvent], error) {
+	return openStream[FeedEvent](ctx, c, "/v1/feed", params{}, lastEventID)
+}
+
+// Watch streams the findings that stand at or reach a threshold, and those that fall below it.
+func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*Stream[WatchEvent], error) {
+	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited)
+	return openStream[WatchEvent](ctx, c, "/v1/watch", query, lastEventID)
+}
+
+func openStream[T any](ctx context.Context, c *Client, path string, query params, lastID string) (*Stream[T], error) {
+	s := &Stream[T]{ctx: ctx, client: c, path: path, query: query.flag("stale", c.stale), lastID: lastID}
+	if err := c.retry(ctx, s.connect); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Next waits for the next event. A Problem with status 410 means that the node
+// no longer has the stream's history, and the caller must start afresh. After
+// any other error, Next may be called again.
+func (s *Stream[T]) Next() (T, error) {
+	var event T
+	for {
+		if s.lines == nil {
+			if err := s.client.retry(s.ctx, s.connect); err != nil {
+				return event, err
+			}
+		}
+		data, err := s.readEvent()
+		switch {
+		case s.ctx.Err() != nil && err != nil:
+			return event, s.ctx.Err()
+		case err != nil && s.client.retryFor == 0:
+			return event, err
+		case err != nil:
+			time.Sleep(firstBackoff)
+		case len(data) > 0:
+			err := json.Unmarshal(data, &event)
+			return event, err
+		}
+	}
+}
+
+// LastEventID is the position after the last event that Next returned. Save it
+// to resume in another process.
+func (s *Stream[T]) LastEventID() string { return s.lastID }
+
+// Close drops the connection.
+func (s *Stream[T]) Close() {
+	if s.lines != nil {
+		s.hangUp()
+		s.lines = nil
+	}
+}
+
+// connect opens a connection and reads the position with which a node starts every stream.
+func (s *Stream[T]) connect() error {
+	req, err := s.client.request(s.ctx, http.MethodGet, s.path, s.query, nil)
+	if err != nil {
+		return err
+	}
+	if s.lastID != "" {
+		req.Header.Set("Last-Event-ID", s.lastID)
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	resp, err := s.client.send(req.WithContext(ctx))
+	if err != nil {
+		cancel()
+		return err
+	}
+	s.hangUp = func() { cancel(); discard(resp) }
+	s.lines = bufio.NewScanner(impatientReader{resp.Body, time.AfterFunc(silenceLimit, cancel)})
+	s.lines.Buffer(make([]byte, 32<<10), longestEvent)
+	_, err = s.readEvent()
+	return err
+}
+
+// readEvent reads up to a blank line. The position moves only then, so an event
+// that was cut short is sent again.
+func (s *Stream[T]) readEvent() (data []byte, err error) {
+	id := s.lastID
+	for s.lines.Scan() {
+		line := s.lines.Bytes()
+		if len(line) == 0 {
+			s.lastID = id
+			return data, nil
+		}
+		if value, ok := bytes.CutPrefix(line, []byte("id: ")); ok {
+			id = string(value)
+		} else if value, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
+			data = append(data, value...)
+		}
+	}
+	if err = s.lines.Err(); err == nil {
+		err = io.ErrUnexpectedEOF
+	}
+	s.Close()
+	return nil, unreachable{fmt.Errorf("the stream broke: %w", err)}
+}
+
+// impatientReader lets a timer run only while it waits for bytes.
+type impatientReader struct {
+	reader  io.Reader
+	silence *time.Timer
+}
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	r.silence.Reset(silenceLimit)
+	defer r.silence.Stop()
+	return r.reader.Read(p)
+}
