@@ -1,0 +1,77 @@
+package identity
+
+import (
+	"crypto/rand"
+
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// Authority is the key that decides who belongs to a lab. No node needs it.
+// It is not safe for concurrent use.
+type Authority struct {
+	key        *sig.PrivateKey
+	lastIssued uint64
+}
+
+// NewAuthority founds a lab.
+func NewAuthority() *Authority { return &Authority{key: sig.GenerateKey()} }
+
+// Public returns the key against which the lab's records are checked.
+func (a *Authority) Public() sig.PublicKey { return a.key.Public() }
+
+// Follow makes every later record come after all in view, whatever this
+// machine's clock says. A revocation then covers each enrolment in view, and a
+// new enrolment escapes each revocation.
+func (a *Authority) Follow(view *View) { a.lastIssued = max(a.lastIssued, view.lastIssued) }
+
+func (a *Authority) issue(s statement) ([]byte, error) {
+	a.lastIssued = issueAfter(a.lastIssued)
+	s.Lab, s.Issued = labOf(a.Public()), a.lastIssued
+	return seal(s, a.key)
+}
+
+func (a *Authority) enrol(s statement) (enrolledKey, error) {
+	key := sig.GenerateKey()
+	s.Key = key.Public()
+	encoded, err := a.issue(s)
+	if err != nil {
+		return enrolledKey{}, err
+	}
+	enrolment, err := decodeRecord(encoded)
+	return enrolledKey{Key: key, enrolment: enrolment}, err
+}
+
+// EnrolNode makes and enrols a key for a node. It supersedes any earlier key of that name.
+func (a *Authority) EnrolNode(name string) (*NodeKey, error) {
+	key, err := a.enrol(statement{Kind: nodeEnrolment, Name: name})
+	if err != nil {
+		return nil, err
+	}
+	return &NodeKey{key}, nil
+}
+
+// EnrolAgent makes and enrols a key and a token for an agent on a node. They
+// supersede any earlier ones of that name, which stays one origin.
+func (a *Authority) EnrolAgent(name, node string) (*AgentKey, error) {
+	key, err := a.enrol(statement{Kind: agentEnrolment, Name: name, Node: node})
+	if err != nil {
+		return nil, err
+	}
+	return &AgentKey{enrolledKey: key, Token: rand.Text()}, nil
+}
+
+// RevokeAgent returns a record that revokes every enrolment of an agent so far.
+func (a *Authority) RevokeAgent(name string) ([]byte, error) {
+	return a.issue(statement{Kind: agentRevocation, Name: name})
+}
+
+// RevokeNode returns a record that revokes every enrolment so far of a node,
+// and every enrolment so far of an agent on it.
+func (a *Authority) RevokeNode(name string) ([]byte, error) {
+	return a.issue(statement{Kind: nodeRevocation, Name: name})
+}
+
+// Retire returns a record that takes a node off the roster and changes no count.
+func (a *Authority) Retire(name string) ([]byte, error) {
+	return a.issue(statement{Kind: retirement, Name: name})
+}

@@ -1,0 +1,148 @@
+package identity
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// enrolledKey is a private key with the record that enrols it.
+type enrolledKey struct {
+	Key       *sig.PrivateKey
+	enrolment *record
+}
+
+// Name returns the enrolled name.
+func (k enrolledKey) Name() string { return k.enrolment.Name }
+
+// Enrolment returns the enrolment's id.
+func (k enrolledKey) Enrolment() claim.EnrolmentID { return k.enrolment.id }
+
+// Record returns the enrolment, for Registry.Add.
+func (k enrolledKey) Record() []byte { return k.enrolment.encoded }
+
+// NodeKey is what a node proves itself to peers with.
+type NodeKey struct{ enrolledKey }
+
+// AgentKey is what a node signs an agent's claims with, when shown Token.
+type AgentKey struct {
+	enrolledKey
+	Token string
+}
+
+// Address returns a record that announces where the node listens. A running
+// node uses Registry.Announce, which also follows its earlier announcements.
+func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
+	return k.address(hostPort, host, issueAfter(0))
+}
+
+func (k *NodeKey) address(hostPort, host string, issued uint64) ([]byte, error) {
+	return seal(statement{
+		Lab: k.enrolment.Lab, Kind: address, Issued: issued, Enrolment: k.Enrolment(), Address: hostPort, Host: host,
+	}, k.Key)
+}
+
+// keyFile is the JSON form of all three kinds of key.
+type keyFile struct {
+	Version   int    `json:"version"`
+	Role      string `json:"role"`
+	Token     string `json:"token,omitempty"`
+	Seed      []byte `json:"seed"`
+	Enrolment []byte `json:"enrolment,omitempty"`
+}
+
+const (
+	authorityRole = "authority"
+	nodeRole      = "node"
+	agentRole     = "agent"
+)
+
+// File returns the content of the authority's key file.
+func (a *Authority) File() []byte { return keyFile{Role: authorityRole}.encode(a.key) }
+
+// File returns the content of the node's key file.
+func (k *NodeKey) File() []byte { return keyFile{Role: nodeRole, Enrolment: k.Record()}.encode(k.Key) }
+
+// File returns the content of the agent's key file.
+func (k *AgentKey) File() []byte {
+	return keyFile{Role: agentRole, Token: k.Token, Enrolment: k.Record()}.encode(k.Key)
+}
+
+func (f keyFile) encode(key *sig.PrivateKey) []byte {
+	seed := key.Seed()
+	f.Version, f.Seed = formatVersion, seed[:]
+	content, _ := json.MarshalIndent(f, "", "  ") // numbers, strings and bytes always encode
+	return append(content, '\n')
+}
+
+// ReadAuthority reads the authority's key file.
+func ReadAuthority(path string) (*Authority, error) { return readKey(path, parseAuthority) }
+
+// ReadNodeKey reads a node's key file.
+func ReadNodeKey(path string) (*NodeKey, error) { return readKey(path, parseNodeKey) }
+
+// ReadAgentKey reads an agent's key file.
+func ReadAgentKey(path string) (*AgentKey, error) { return readKey(path, parseAgentKey) }
+
+func readKey[K any](path string, parse func([]byte) (*K, error)) (*K, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+func parseAuthority(content []byte) (*Authority, error) {
+	_, key, err := parseKeyFile(content, authorityRole)
+	return &Authority{key: key}, err
+}
+
+func parseNodeKey(content []byte) (*NodeKey, error) {
+	_, key, err := parseEnrolledKey(content, nodeRole, nodeEnrolment)
+	return &NodeKey{key}, err
+}
+
+func parseAgentKey(content []byte) (*AgentKey, error) {
+	file, key, err := parseEnrolledKey(content, agentRole, agentEnrolment)
+	if err == nil && file.Token == "" {
+		err = errors.New("it has no token")
+	}
+	return &AgentKey{enrolledKey: key, Token: file.Token}, err
+}
+
+func parseEnrolledKey(content []byte, role string, k kind) (keyFile, enrolledKey, error) {
+	file, key, err := parseKeyFile(content, role)
+	if err != nil {
+		return file, enrolledKey{}, err
+	}
+	enrolment, err := decodeRecord(file.Enrolment)
+	if err == nil && (enrolment.Kind != k || enrolment.Key != key.Public()) {
+		err = errors.New("its enrolment is for another key")
+	}
+	return file, enrolledKey{Key: key, enrolment: enrolment}, err
+}
+
+func parseKeyFile(content []byte, role string) (keyFile, *sig.PrivateKey, error) {
+	var file keyFile
+	switch err := json.Unmarshal(content, &file); {
+	case err != nil:
+		return file, nil, fmt.Errorf("not a key file: %w", err)
+	case file.Role == "":
+		return file, nil, errors.New("not a key file: it names no role")
+	case file.Version != formatVersion:
+		return file, nil, fmt.Errorf("key file version %d is unknown", file.Version)
+	case file.Role != role:
+		return file, nil, fmt.Errorf("this key's role is %q, and %q is needed", file.Role, role)
+	case len(file.Seed) != 32:
+		return file, nil, errors.New("its seed is not 32 bytes")
+	}
+	return file, sig.NewPrivateKey([32]byte(file.Seed)), nil
+}

@@ -1,0 +1,211 @@
+// Package identity says who belongs to a lab: its nodes, its agents, and which
+// of them are revoked.
+//
+// Membership is a set of signed records that only grows (but for addresses,
+// where a node's latest replaces the rest). Everything else, the roster
+// included, is a function of that set, so nodes that hold the same records
+// agree without talking. docs/records.md gives the format.
+package identity
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+const (
+	// MaxRecordBytes bounds an encoded record, signature included.
+	MaxRecordBytes = 1024
+
+	formatVersion = 1
+	signingDomain = "echomem record 1\n"
+	labDomain     = "echomem lab 1\n"
+)
+
+// ErrBadRecord marks a record that is malformed, forged or from another lab.
+var ErrBadRecord = errors.New("bad record")
+
+type kind uint8
+
+const (
+	nodeEnrolment kind = iota + 1
+	agentEnrolment
+	nodeRevocation
+	agentRevocation
+	retirement
+	address
+)
+
+// statement is the signed part of a record.
+type statement struct {
+	Version uint        `cbor:"0,keyasint"`
+	Lab     claim.LabID `cbor:"1,keyasint"`
+	Kind    kind        `cbor:"2,keyasint"`
+	// Issued orders the records about one name. It is close to the signer's
+	// clock, in microseconds, but is never compared with a clock.
+	Issued uint64 `cbor:"3,keyasint"`
+	// Name is the node or agent that any record but an address is about.
+	Name string `cbor:"4,keyasint,omitempty"`
+	// Key is an enrolment's public key.
+	Key sig.PublicKey `cbor:"5,keyasint,omitzero"`
+	// Node names the node that holds an agent's key.
+	Node string `cbor:"6,keyasint,omitempty"`
+	// Enrolment is the node enrolment whose key signs an address.
+	Enrolment claim.EnrolmentID `cbor:"7,keyasint,omitzero"`
+	Address   string            `cbor:"8,keyasint,omitempty"`
+	Host      string            `cbor:"9,keyasint,omitempty"`
+}
+
+// record is a decoded record. It never changes once made.
+type record struct {
+	statement
+	id      claim.EnrolmentID
+	encoded []byte // the payload, then the signature
+	// verifier checks signatures by an enrolment's key. Every view shares it.
+	verifier *sig.Verifier
+}
+
+var (
+	encoding, _ = cbor.CoreDetEncOptions().EncMode() // the options are valid
+
+	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9.:%_-]{0,252}$`)
+)
+
+// CheckName says why name cannot name a node or an agent.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name %q must be 1 to 63 lower-case letters, digits, dots, dashes or underscores, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// CheckAddress says why other nodes could not dial hostPort.
+func CheckAddress(hostPort string) error {
+	host, port, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return fmt.Errorf("address %q must be HOST:PORT", hostPort)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || len(port) > 5 {
+		return fmt.Errorf("address %q needs a port from 1 to 65535", hostPort)
+	}
+	return checkHost(host)
+}
+
+func checkHost(host string) error {
+	if !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("host %q must be the DNS name or IP address of one machine", host)
+	}
+	return nil
+}
+
+// labOf derives a lab's id from its authority's key.
+func labOf(authority sig.PublicKey) claim.LabID {
+	hash := sha256.Sum256(append([]byte(labDomain), authority[:]...))
+	return claim.LabID(hash[:len(claim.LabID{})])
+}
+
+// seal validates, encodes and signs a statement.
+func seal(s statement, key *sig.PrivateKey) ([]byte, error) {
+	s.Version = formatVersion
+	if err := s.validate(); err != nil {
+		return nil, err
+	}
+	payload, err := encoding.Marshal(s)
+	if err != nil {
+		return nil, err
+	}
+	signature := key.Sign(signedMessage(payload))
+	return append(payload, signature[:]...), nil
+}
+
+func signedMessage(payload []byte) []byte { return append([]byte(signingDomain), payload...) }
+
+// decodeRecord reads a record without judging it. The result keeps encoded.
+func decodeRecord(encoded []byte) (*record, error) {
+	if len(encoded) <= len(sig.Signature{}) || len(encoded) > MaxRecordBytes {
+		return nil, fmt.Errorf("a record cannot be %d bytes long", len(encoded))
+	}
+	r := &record{encoded: encoded}
+	err := cbor.Unmarshal(r.payload(), &r.statement)
+	if r.Version != formatVersion && r.Version != 0 {
+		return nil, fmt.Errorf("record format version %d is unknown", r.Version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.Sum256(r.payload())
+	r.id = claim.EnrolmentID(hash[:len(r.id)])
+	if r.Kind == nodeEnrolment || r.Kind == agentEnrolment {
+		r.verifier = sig.NewVerifier(r.Key)
+	}
+	return r, nil
+}
+
+func (r *record) payload() []byte { return r.encoded[:len(r.encoded)-len(sig.Signature{})] }
+
+// verify checks all that decodeRecord leaves out.
+func (r *record) verify(lab claim.LabID, signer *sig.Verifier) error {
+	if err := r.validate(); err != nil {
+		return err
+	}
+	if canonical, err := encoding.Marshal(r.statement); err != nil || !bytes.Equal(canonical, r.payload()) {
+		return errors.New("it is not in canonical form")
+	}
+	if r.Lab != lab {
+		return fmt.Errorf("it belongs to lab %s, and this is lab %s", r.Lab, lab)
+	}
+	if !signer.Verify(signedMessage(r.payload()), sig.Signature(r.encoded[len(r.payload()):])) {
+		return errors.New("its signature is wrong")
+	}
+	return nil
+}
+
+// validate checks that s has exactly the fields of its kind.
+func (s statement) validate() error {
+	allowed := statement{Version: formatVersion, Lab: s.Lab, Kind: s.Kind, Issued: s.Issued}
+	var err error
+	switch s.Kind {
+	case nodeEnrolment:
+		allowed.Name, allowed.Key = s.Name, s.Key
+		err = CheckName(s.Name)
+	case agentEnrolment:
+		allowed.Name, allowed.Key, allowed.Node = s.Name, s.Key, s.Node
+		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
+	case nodeRevocation, agentRevocation, retirement:
+		allowed.Name = s.Name
+		err = CheckName(s.Name)
+	case address:
+		allowed.Enrolment, allowed.Address, allowed.Host = s.Enrolment, s.Address, s.Host
+		if err = CheckAddress(s.Address); err == nil {
+			err = checkHost(s.Host)
+		}
+	default:
+		return fmt.Errorf("record kind %d is unknown", s.Kind)
+	}
+	if err == nil && s != allowed {
+		return errors.New("its fields do not fit its kind")
+	}
+	return err
+}
+
+// supersedes reports whether r replaces other, an enrolment of the same name or
+// an address of the same node. Ids break ties, so that every node agrees.
+func (r *record) supersedes(other *record) bool {
+	if other == nil {
+		return true
+	}
+	if r.Issued != other.Issued {
+		return r.Issued > other.Issued
+	}
+	return bytes.Compare(r.id[:], other.id[:]) > 0
+}

@@ -1,0 +1,142 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// Registry holds the records of one lab. It is safe for concurrent use, and
+// reading takes no lock.
+type Registry struct {
+	authority *sig.Verifier
+	lab       claim.LabID
+	view      atomic.Pointer[View]
+
+	mu       sync.Mutex // held from the start of a change until onChange returns
+	onChange func()
+	save     func(*View) error
+}
+
+// NewRegistry returns an empty registry that lives in memory alone.
+func NewRegistry(authority sig.PublicKey) *Registry { return newRegistry(authority, nil) }
+
+func newRegistry(authority sig.PublicKey, verified []*record) *Registry {
+	r := &Registry{
+		authority: sig.NewVerifier(authority),
+		lab:       labOf(authority),
+		save:      func(*View) error { return nil },
+	}
+	r.view.Store(newView(verified))
+	return r
+}
+
+// View returns the present state.
+func (r *Registry) View() *View { return r.view.Load() }
+
+// Lab returns the lab's id.
+func (r *Registry) Lab() claim.LabID { return r.lab }
+
+// Signer is View.Signer on the present state.
+func (r *Registry) Signer(id claim.EnrolmentID) (Signer, bool) { return r.View().Signer(id) }
+
+// Revocations counts the revocation records held.
+func (r *Registry) Revocations() uint64 { return r.View().revocations }
+
+// OnChange sets the one function, or nil, that runs after each change. No call
+// of Add returns while it runs, so it must not call Add.
+func (r *Registry) OnChange(hook func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.onChange = hook
+}
+
+// Add verifies records and keeps those that are new, flushed to disk before any
+// view shows them. A bad record does not stop the others: the error then
+// matches ErrBadRecord and describes one of them. Any other error is the
+// disk's, and nothing was added.
+func (r *Registry) Add(records ...[]byte) (added int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := r.View()
+	fresh, bad := r.sift(old, records)
+	if len(fresh) == 0 {
+		return 0, bad
+	}
+	next := newView(slices.Concat(old.records, fresh))
+	if err := r.save(next); err != nil {
+		return 0, fmt.Errorf("saving records: %w", err)
+	}
+	r.view.Store(next)
+	close(old.stale)
+	if r.onChange != nil {
+		r.onChange()
+	}
+	return len(fresh), bad
+}
+
+// sift returns the sound records that would change the view, and the first fault.
+func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad error) {
+	refuse := func(cause error) { bad = cmp.Or(bad, fmt.Errorf("%w: %w", ErrBadRecord, cause)) }
+	var unseen []*record
+	for _, encoded := range records {
+		decoded, err := decodeRecord(encoded)
+		if err != nil {
+			refuse(err)
+		} else if view.byID[decoded.id] == nil {
+			unseen = append(unseen, decoded)
+		}
+	}
+	// An address is checked against its node's enrolment, which may have come with it.
+	slices.SortStableFunc(unseen, func(a, b *record) int { return cmp.Compare(a.Kind, b.Kind) })
+	taken := map[claim.EnrolmentID]*record{}
+	for _, candidate := range unseen {
+		if taken[candidate.id] != nil {
+			continue
+		}
+		signer := r.authority
+		if candidate.Kind == address {
+			node := cmp.Or(view.byID[candidate.Enrolment], taken[candidate.Enrolment])
+			if node == nil || node.Kind != nodeEnrolment {
+				refuse(errors.New("it is the address of a node whose enrolment is not held"))
+				continue
+			}
+			if !candidate.supersedes(view.addresses[node.id]) {
+				continue
+			}
+			signer = node.verifier
+		}
+		if err := candidate.verify(r.lab, signer); err != nil {
+			refuse(err)
+			continue
+		}
+		candidate.encoded = bytes.Clone(candidate.encoded)
+		taken[candidate.id] = candidate
+		fresh = append(fresh, candidate)
+	}
+	return fresh, bad
+}
+
+// Announce adds a node's own address and host, unless they are already its latest.
+func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
+	var last uint64
+	if latest := r.View().addresses[self.Enrolment()]; latest != nil {
+		if latest.Address == hostPort && latest.Host == host {
+			return nil
+		}
+		last = latest.Issued
+	}
+	announcement, err := self.address(hostPort, host, issueAfter(last))
+	if err != nil {
+		return err
+	}
+	_, err = r.Add(self.Record(), announcement)
+	return err
+}

@@ -1,0 +1,235 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+const rankDomain = "echomem rank 1\n"
+
+// Node is a node's latest enrolment and what is known about it.
+type Node struct {
+	Name      string
+	Enrolment claim.EnrolmentID
+	Key       sig.PublicKey
+	// Address is where peers dial it, and Host names its machine. Both are empty
+	// until the node has announced them.
+	Address, Host string
+	// Rank is a hash of Key. It orders the roster.
+	Rank             [sha256.Size]byte
+	Retired, Revoked bool
+}
+
+// Agent is an agent's latest enrolment.
+type Agent struct {
+	Name      string
+	Node      string
+	Enrolment claim.EnrolmentID
+	Revoked   bool
+}
+
+// Signer is what a store needs to know about one agent enrolment.
+type Signer struct {
+	// Origin is the enrolled name, which every enrolment of one agent shares.
+	Origin string
+	Key    *sig.Verifier
+	// RevokedAt is 0, or the position, from 1, of the first revocation that
+	// covers this enrolment among all revocations in the order they arrived here.
+	RevokedAt uint64
+}
+
+// View is the lab as one set of records describes it. It never changes, and
+// callers must not modify the slices that it returns.
+type View struct {
+	records     []*record // in order of arrival, less replaced addresses
+	byID        map[claim.EnrolmentID]*record
+	nodes       map[string]*record // each name's latest enrolment
+	agents      map[string]*record
+	addresses   map[claim.EnrolmentID]*record // each node enrolment's latest
+	endings     map[endingKey][]ending
+	revocations uint64
+	lastIssued  uint64 // among the authority's records
+	roster      []Node
+	digests     digests
+	stale       chan struct{}
+}
+
+// An ending is a revocation or a retirement. It covers the enrolments of its
+// name that were issued at or before it.
+type ending struct{ issued, position uint64 }
+
+type endingKey struct {
+	kind kind
+	name string
+}
+
+// newView works out the state from verified, distinct records, which it keeps.
+func newView(records []*record) *View {
+	v := &View{
+		byID:      make(map[claim.EnrolmentID]*record, len(records)),
+		nodes:     map[string]*record{},
+		agents:    map[string]*record{},
+		addresses: map[claim.EnrolmentID]*record{},
+		endings:   map[endingKey][]ending{},
+		stale:     make(chan struct{}),
+	}
+	for _, r := range records {
+		v.apply(r)
+	}
+	v.records = slices.DeleteFunc(records, func(r *record) bool {
+		return r.Kind == address && v.addresses[r.Enrolment] != r
+	})
+	for _, r := range v.records {
+		v.byID[r.id] = r
+	}
+	v.roster = slices.DeleteFunc(v.Nodes(), func(n Node) bool { return n.Address == "" || n.Retired || n.Revoked })
+	slices.SortFunc(v.roster, func(a, b Node) int {
+		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
+	})
+	v.digests = digestsOf(v.records)
+	return v
+}
+
+func (v *View) apply(r *record) {
+	switch r.Kind {
+	case address:
+		keepLatest(v.addresses, r.Enrolment, r)
+		return
+	case nodeEnrolment:
+		keepLatest(v.nodes, r.Name, r)
+	case agentEnrolment:
+		keepLatest(v.agents, r.Name, r)
+	case nodeRevocation, agentRevocation, retirement:
+		if r.Kind != retirement {
+			v.revocations++
+		}
+		key := endingKey{r.Kind, r.Name}
+		v.endings[key] = append(v.endings[key], ending{r.Issued, v.revocations})
+	}
+	v.lastIssued = max(v.lastIssued, r.Issued)
+}
+
+func keepLatest[K comparable](latest map[K]*record, key K, r *record) {
+	if r.supersedes(latest[key]) {
+		latest[key] = r
+	}
+}
+
+// ended finds the first ending of a kind and name that covers an enrolment.
+func (v *View) ended(enrolment *record, k kind, name string) (position uint64, found bool) {
+	for _, e := range v.endings[endingKey{k, name}] {
+		if e.issued >= enrolment.Issued {
+			return e.position, true
+		}
+	}
+	return 0, false
+}
+
+// revokedAt gives an agent enrolment's Signer.RevokedAt.
+func (v *View) revokedAt(enrolment *record) uint64 {
+	own, byOwn := v.ended(enrolment, agentRevocation, enrolment.Name)
+	nodes, byNode := v.ended(enrolment, nodeRevocation, enrolment.Node)
+	if byOwn && byNode {
+		return min(own, nodes)
+	}
+	return max(own, nodes)
+}
+
+func (v *View) node(enrolment *record) Node {
+	n := Node{
+		Name: enrolment.Name, Enrolment: enrolment.id, Key: enrolment.Key,
+		Rank: sha256.Sum256(append([]byte(rankDomain), enrolment.Key[:]...)),
+	}
+	_, n.Retired = v.ended(enrolment, retirement, n.Name)
+	_, n.Revoked = v.ended(enrolment, nodeRevocation, n.Name)
+	if announced := v.addresses[enrolment.id]; announced != nil {
+		n.Address, n.Host = announced.Address, announced.Host
+	}
+	return n
+}
+
+func (v *View) agent(enrolment *record) Agent {
+	return Agent{Name: enrolment.Name, Node: enrolment.Node, Enrolment: enrolment.id, Revoked: v.revokedAt(enrolment) != 0}
+}
+
+// Stale is closed once the registry has a newer view.
+func (v *View) Stale() <-chan struct{} { return v.stale }
+
+// Roster lists, by ascending rank, the nodes that have announced an address and
+// are neither retired nor revoked.
+func (v *View) Roster() []Node { return v.roster }
+
+// Nodes lists every enrolled node by name, on the roster or not.
+func (v *View) Nodes() []Node { return listByName(v.nodes, v.node) }
+
+// Agents lists every enrolled agent by name, revoked or not.
+func (v *View) Agents() []Agent { return listByName(v.agents, v.agent) }
+
+func listByName[T any](enrolments map[string]*record, describe func(*record) T) []T {
+	list := make([]T, 0, len(enrolments))
+	for _, name := range slices.Sorted(maps.Keys(enrolments)) {
+		list = append(list, describe(enrolments[name]))
+	}
+	return list
+}
+
+// Node finds an enrolled node, on the roster or not.
+func (v *View) Node(name string) (Node, bool) {
+	if enrolment := v.nodes[name]; enrolment != nil {
+		return v.node(enrolment), true
+	}
+	return Node{}, false
+}
+
+// Agent finds an enrolled agent, revoked or not.
+func (v *View) Agent(name string) (Agent, bool) {
+	if enrolment := v.agents[name]; enrolment != nil {
+		return v.agent(enrolment), true
+	}
+	return Agent{}, false
+}
+
+// Admits reports whether peers may talk to the holder of a node enrolment: it
+// is its name's latest and is not revoked. A retired node is admitted, so that
+// it can hand over what it alone holds.
+func (v *View) Admits(id claim.EnrolmentID) bool {
+	enrolment := v.byID[id]
+	if enrolment == nil || v.nodes[enrolment.Name] != enrolment {
+		return false
+	}
+	_, revoked := v.ended(enrolment, nodeRevocation, enrolment.Name)
+	return !revoked
+}
+
+// Signer finds an agent enrolment, superseded and revoked ones included.
+func (v *View) Signer(id claim.EnrolmentID) (Signer, bool) {
+	enrolment := v.byID[id]
+	if enrolment == nil || enrolment.Kind != agentEnrolment {
+		return Signer{}, false
+	}
+	return Signer{Origin: enrolment.Name, Key: enrolment.verifier, RevokedAt: v.revokedAt(enrolment)}, true
+}
+
+// Records returns every record. Each follows those that it depends on.
+func (v *View) Records() [][]byte { return encodedWhere(v.records, func(*record) bool { return true }) }
+
+func encodedWhere(records []*record, keep func(*record) bool) [][]byte {
+	var encoded [][]byte
+	for _, r := range records {
+		if keep(r) {
+			encoded = append(encoded, r.encoded)
+		}
+	}
+	return encoded
+}
+
+// issueAfter returns the time, or a later number if a slow clock would put a
+// new record before the last.
+func issueAfter(last uint64) uint64 { return max(uint64(time.Now().UnixMicro()), last+1) }
