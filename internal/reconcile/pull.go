@@ -1,0 +1,174 @@
+package reconcile
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+)
+
+const (
+	// maxAhead bounds how far past the first open task a request reaches,
+	// counting the tasks that its splits may add.
+	maxAhead = 8192
+	// maxWaiting bounds the ids that are found while an earlier span is open.
+	maxWaiting = 1 << 15
+	// maxListWork leaves part of each answer to splits, which prepare the next round's lists.
+	maxListWork = maxWork * 7 / 8
+)
+
+// A Pull finds the ids that one peer holds and this node lacks. Call Request,
+// have the peer Answer it, and pass that to Receive, until Done. Both sets may
+// grow between calls. After an error the Pull is of no further use.
+//
+// By the time it is done, Receive has returned every id outside the skipped
+// window that the peer held at its first answer and this node still lacks.
+//
+// Each call does bounded work, whatever the peer sends. A peer that lies can
+// hide ids or invent them, and can make a pull read this node's set once over;
+// beyond that it gets another round only by naming minPage ids.
+type Pull struct {
+	salt      salt
+	skip      Window
+	tasks     []*task // disjoint, in order; the first is open
+	asked     []*task // those in the last request, in order
+	peerLacks bool
+}
+
+// A task is a span in which the two sets differ.
+type task struct {
+	span
+	op           byte       // the query to send next; 0 once the task is closed
+	ours, theirs uint64     // ids in the span when its parent was split
+	from         claim.ID   // where its list goes on
+	shared       uint64     // ids that its list has shown both sides to hold
+	missing      []claim.ID // found, but not yet returned
+	parts        []*task    // what a split has put in its place
+}
+
+// NewPull starts a pull that ignores the ids in skip. The salt must be one
+// that nobody could have foreseen.
+func NewPull(randomSalt uint64, skip Window) *Pull {
+	return &Pull{salt: salt(randomSalt), skip: skip, tasks: []*task{{op: opCompare}}}
+}
+
+// Done reports whether every missing id has been returned.
+func (p *Pull) Done() bool { return len(p.tasks) == 0 }
+
+// PeerLacks reports whether the peer has so far seemed to lack an id that this
+// node holds. Once Done, it is exact if neither set grew by other means.
+func (p *Pull) PeerLacks() bool { return p.peerLacks }
+
+// Request returns the next message for the peer. The pull must not be Done.
+func (p *Pull) Request(t *Tree) ([]byte, error) {
+	v, err := t.view(p.skip)
+	if err != nil {
+		return nil, err
+	}
+	b := binary.BigEndian.AppendUint64([]byte{version}, uint64(p.salt))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, p.skip.From), p.skip.To)
+	p.choose()
+	for _, task := range p.asked {
+		if b, err = p.appendQuery(b, v, task); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
+}
+
+// choose picks the earliest open tasks that one answer is likely to cover.
+func (p *Pull) choose() {
+	p.asked = p.asked[:0]
+	ahead, waiting, work := 0, 0, 0
+	for _, task := range p.tasks {
+		if ahead++; ahead > maxAhead || work >= maxWork {
+			return
+		}
+		waiting += len(task.missing)
+		switch task.op {
+		case opCompare, opSplit:
+			ahead += fanOut
+		case opList, opListFrom:
+			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting) {
+				continue
+			}
+		default:
+			continue
+		}
+		work += task.work()
+		p.asked = append(p.asked, task)
+	}
+}
+
+// work estimates what the task's query costs the peer.
+func (t *task) work() int {
+	theirs := int(min(t.theirs, maxWork))
+	switch {
+	case t.op == opSplit && theirs > maxLeaf:
+		return 2 * seekWork
+	case t.op == opSplit:
+		return 3*seekWork + theirs
+	default:
+		return seekWork + 1 + theirs*(1+listWork) + t.prints()
+	}
+}
+
+// prints says how many of our ids to name in a list query, for the peer to
+// leave out: all of them, if that is likely to be the shorter way.
+func (t *task) prints() int {
+	const printsPerID = 4 // a print is about a quarter of a listed id
+	if t.op != opList || t.ours > maxLeaf || t.ours/printsPerID > t.theirs {
+		return 0
+	}
+	return int(t.ours)
+}
+
+func (p *Pull) appendQuery(b []byte, v *view, t *task) ([]byte, error) {
+	b = append(b, t.op)
+	switch t.op {
+	case opCompare:
+		all, err := v.summary(t.span)
+		t.ours = all.count
+		return binary.BigEndian.AppendUint64(b, p.salt.print(all.hash[:])), err
+	case opSplit:
+		return t.appendTo(b), nil
+	case opListFrom:
+		return append(t.appendTo(b), t.from[:]...), nil
+	default:
+		return p.appendPrints(t.appendTo(b), v, t)
+	}
+}
+
+func (p *Pull) appendPrints(b []byte, v *view, t *task) ([]byte, error) {
+	if t.prints() == 0 {
+		return append(b, 0), nil
+	}
+	ids, err := v.ids(t.span, t.prints())
+	prints := make([]uint64, len(ids))
+	for i := range ids {
+		prints[i] = p.salt.print(ids[i][:])
+	}
+	slices.Sort(prints)
+	b = binary.AppendUvarint(b, uint64(len(prints)))
+	for _, print := range prints {
+		b = binary.BigEndian.AppendUint64(b, print)
+	}
+	return b, err
+}
+
+// advance puts split tasks' parts in their place, and returns the missing ids
+// that no open span comes before.
+func (p *Pull) advance() (missing []claim.ID) {
+	tasks := make([]*task, 0, len(p.tasks))
+	for _, t := range p.tasks {
+		if len(tasks) == 0 {
+			missing, t.missing = append(missing, t.missing...), nil
+		}
+		if t.op != 0 || len(t.missing) > 0 {
+			tasks = append(tasks, t)
+		}
+		tasks = append(tasks, t.parts...)
+	}
+	p.tasks, p.asked = tasks, nil
+	return missing
+}

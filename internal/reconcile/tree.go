@@ -1,0 +1,132 @@
+// Package reconcile finds the ids that a peer holds and this node lacks, at a
+// cost that follows the difference and not the size of the sets.
+//
+// Both sides keep a [Tree]: a 16-way SHA-256 trie over the ids, whose shape
+// follows from the set alone. A [Pull] descends the peer's tree where the two
+// differ, by requests that the peer hands to [Tree.Answer].
+//
+// The package has no socket, file, clock or lock of its own.
+package reconcile
+
+import (
+	"math"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Source holds a set of ids that only grows, and keeps the tree's nodes for it.
+// No method is called from within another.
+type Source interface {
+	// ScanIDs calls fn for each id at or after from, in order, until fn returns false.
+	ScanIDs(from claim.ID, fn func(claim.ID) bool) error
+	// Node returns the last value put under key. The caller does not keep it.
+	Node(key []byte) (value []byte, ok bool, err error)
+	// PutNode stores a copy of value under key.
+	PutNode(key, value []byte)
+}
+
+// A Tree summarises the ids of a Source. It keeps nothing in memory but the
+// ids added since the last Refresh.
+//
+// Whatever reads the tree refreshes it first. From a Refresh until the next
+// Add nothing is written, so readers may then run at the same time.
+type Tree struct {
+	source Source
+	added  []claim.ID
+}
+
+// NewTree returns the tree of a source that is empty, or whose ids and nodes
+// were saved together straight after a Refresh.
+func NewTree(source Source) *Tree { return &Tree{source: source} }
+
+// Add notes an id that has just been put in the source.
+func (t *Tree) Add(id claim.ID) { t.added = append(t.added, id) }
+
+// Refresh folds the added ids into the stored nodes. It reads each leaf that
+// gained an id, and rewrites the nodes above it. After an error it may be
+// called again: it recounts what it touches, so repeating a step is harmless.
+func (t *Tree) Refresh() error {
+	if len(t.added) == 0 {
+		return nil
+	}
+	slices.SortFunc(t.added, claim.ID.Compare)
+	if _, err := (&view{source: t.source}).fold(span{}, t.added); err != nil {
+		return err
+	}
+	t.added = nil
+	return nil
+}
+
+// Digest returns the hash and number of the ids whose clock is less than
+// before, or of all ids if before is 0. The hash is that of a tree which holds
+// those ids alone.
+func (t *Tree) Digest(before uint64) (digest [32]byte, count uint64, err error) {
+	var skip Window
+	if before > 0 {
+		skip = Window{From: before, To: math.MaxUint64}
+	}
+	v, err := t.view(skip)
+	if err != nil {
+		return digest, 0, err
+	}
+	all, err := v.summary(span{})
+	return all.hash, all.count, err
+}
+
+// view refreshes the tree and returns it as it would be without the ids in skip.
+func (t *Tree) view(skip Window) (*view, error) {
+	if err := t.Refresh(); err != nil {
+		return nil, err
+	}
+	return &view{source: t.source, skip: skip}, nil
+}
+
+// fold brings the nodes in s up to date with the sorted ids added there.
+// The view must skip nothing.
+func (v *view) fold(s span, added []claim.ID) (summary, error) {
+	n, stored, err := v.storedNode(s)
+	if err != nil {
+		return summary{}, err
+	}
+	if !stored {
+		return v.refold(s)
+	}
+	for i, share := range s.shares(added) {
+		if n[i].count <= maxLeaf {
+			n[i], err = v.refold(s.child(i))
+		} else {
+			n[i], err = v.fold(s.child(i), share)
+		}
+		if err != nil {
+			return summary{}, err
+		}
+	}
+	return v.put(s, &n), nil
+}
+
+// refold sums up afresh a span that was a leaf, and may have outgrown that.
+func (v *view) refold(s span) (summary, error) {
+	ids, err := v.ids(s, math.MaxInt)
+	if err != nil {
+		return summary{}, err
+	}
+	return v.build(s, ids), nil
+}
+
+// build stores the nodes for all of the sorted ids in s.
+func (v *view) build(s span, ids []claim.ID) summary {
+	if len(ids) <= maxLeaf {
+		return leafSummary(ids)
+	}
+	var n node
+	for i, share := range s.shares(ids) {
+		n[i] = v.build(s.child(i), share)
+	}
+	return v.put(s, &n)
+}
+
+func (v *view) put(s span, n *node) summary {
+	v.source.PutNode(s.appendTo(nil), n.encode())
+	return n.summary()
+}
