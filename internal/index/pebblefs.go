@@ -25,17 +25,30 @@ func (p pebbleFS) open(name string, create bool) (vfs.File, error) {
 }
 
 func (p pebbleFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := p.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := p.FS.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	// Pebble points a marker at a new manifest with no folder sync between the
-	// two creates, so a crash could keep the marker alone.
-	if strings.HasPrefix(filepath.Base(name), "marker.") {
-		if err := p.SyncDir(filepath.Dir(name)); err != nil {
-			return nil, err
-		}
+	if err := p.orderMarker(name); err != nil {
+		return nil, err
 	}
 	return p.open(name, true)
+}
+
+func (p pebbleFS) Remove(name string) error {
+	if err := p.orderMarker(name); err != nil {
+		return err
+	}
+	return p.FS.Remove(name)
+}
+
+// orderMarker syncs the folder before a marker file changes. Pebble creates a
+// manifest, creates its marker and removes the old marker with no sync between,
+// so a crash could keep a later step without an earlier one.
+func (p pebbleFS) orderMarker(name string) error {
+	if !strings.HasPrefix(filepath.Base(name), "marker.") {
+		return nil
+	}
+	return p.SyncDir(filepath.Dir(name))
 }
 
 func (p pebbleFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
