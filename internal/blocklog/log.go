@@ -1,0 +1,231 @@
+// Package blocklog is a checksummed, segmented, append-only log of blocks.
+//
+// Only the last segment can hold unsynced bytes: a segment is synced before the
+// next is made. Damage costs only the records that it touches.
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+const (
+	// DefaultSegmentSize is the size past which a new segment is started.
+	DefaultSegmentSize = 192 << 20
+	// MaxAppend is the most bytes of records that one Append takes.
+	MaxAppend = 32 << 20
+)
+
+// ErrSync means that a flush failed. What the disk holds is then unknown, so
+// every later Sync fails too: open the log again.
+var ErrSync = errors.New("flush failed")
+
+// Log is an open log. Sync may be called at any time. The caller keeps Append,
+// Seal, RemoveBefore and Close apart from each other and from reads.
+type Log struct {
+	fs          disk.FS
+	dir         string
+	segmentSize int64
+	segments    []*segment // ascending
+	sealed      bool       // the next record starts a new segment
+	lastNumber  uint32
+	buffer      []byte
+
+	tailMu sync.Mutex // guards tail and end, for Sync
+	tail   *segment
+	end    Position
+
+	syncMu  sync.Mutex // held across a flush; guards the rest
+	synced  Position
+	suspect *suspect // to be written again before the next flush
+	syncErr error
+}
+
+type segment struct {
+	number uint32
+	file   disk.File
+	size   int64
+}
+
+func segmentName(number uint32) string { return fmt.Sprintf("%08d.log", number) }
+
+// Open opens or makes the log in dir. Call Recover before Append or Sync.
+func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
+	if err := fs.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, "%d.log", &number); err != nil || segmentName(number) != name {
+			continue
+		}
+		if err := l.openSegment(number); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, name), err), l.Close())
+		}
+	}
+	return l, nil
+}
+
+func (l *Log) path(number uint32) string { return filepath.Join(l.dir, segmentName(number)) }
+
+func (l *Log) openSegment(number uint32) error {
+	file, err := l.fs.OpenFile(l.path(number), false)
+	if err != nil {
+		return err
+	}
+	s := &segment{number: number, file: file}
+	l.segments, l.lastNumber = append(l.segments, s), number
+	if s.size, err = file.Size(); err != nil || s.size < int64(segmentHeaderSize) {
+		return err
+	}
+	header := make([]byte, segmentHeaderSize)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return err
+	}
+	return checkVersion(header)
+}
+
+func (l *Log) setTail(s *segment) {
+	l.tailMu.Lock()
+	defer l.tailMu.Unlock()
+	l.tail, l.end = s, positionOf(s.number, s.size)
+}
+
+func (l *Log) tailAndEnd() (*segment, Position) {
+	l.tailMu.Lock()
+	defer l.tailMu.Unlock()
+	return l.tail, l.end
+}
+
+// Append writes the records' blocks, and sets their positions and stamps. They
+// then survive the process, but a power cut only after Sync. After an error
+// that disk.IsFull reports, the log is as it was.
+func (l *Log) Append(records []Record) error {
+	if l.tail == nil || l.sealed || l.tail.size >= l.segmentSize {
+		if err := l.roll(); err != nil {
+			return err
+		}
+	}
+	s, b := l.tail, l.buffer[:0]
+	if s.size == 0 {
+		b = append(b, segmentHeader()...)
+	}
+	for i := range records {
+		r := &records[i]
+		r.Position, r.Stamp = positionOf(s.number, s.size+int64(len(b))), rand.Uint32()
+		b = appendRecord(b, r)
+	}
+	if len(b) > MaxAppend {
+		return fmt.Errorf("append of %d bytes; the limit is %d", len(b), MaxAppend)
+	}
+	if cap(b) <= 1<<20 {
+		l.buffer = b
+	}
+	if _, err := s.file.WriteAt(b, s.size); err != nil {
+		return errors.Join(err, s.file.Truncate(s.size))
+	}
+	s.size += int64(len(b))
+	l.setTail(s)
+	return nil
+}
+
+func (l *Log) roll() error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	file, err := l.fs.OpenFile(l.path(l.lastNumber+1), true)
+	if err != nil {
+		return err
+	}
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.lastNumber++
+	s := &segment{number: l.lastNumber, file: file}
+	l.segments, l.sealed = append(l.segments, s), false
+	l.setTail(s)
+	return nil
+}
+
+// Sync returns once every record appended before the call is durable.
+// Callers that wait together share one flush.
+func (l *Log) Sync() error {
+	_, wanted := l.tailAndEnd()
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+	if l.syncErr != nil || l.synced >= wanted {
+		return l.syncErr
+	}
+	if err := l.rewriteSuspect(); err != nil {
+		return err
+	}
+	tail, end := l.tailAndEnd()
+	if err := tail.file.Sync(); err != nil {
+		// The cause is not wrapped: a full disk passes, but this does not.
+		l.syncErr = fmt.Errorf("%w: %s: %v", ErrSync, l.path(tail.number), err)
+		return l.syncErr
+	}
+	l.synced = end
+	return nil
+}
+
+// Seal returns a position above every record so far and below every later one.
+func (l *Log) Seal() Position {
+	l.sealed = true
+	return positionOf(l.lastNumber+1, 0)
+}
+
+// RemoveBefore deletes the records below a position that Seal returned, once the rest are durable.
+func (l *Log) RemoveBefore(seal Position) error {
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	for len(l.segments) > 0 && l.segments[0].number < seal.segment() {
+		s := l.segments[0]
+		if err := l.fs.Remove(l.path(s.number)); err != nil {
+			return err
+		}
+		l.segments = l.segments[1:]
+		if err := s.file.Close(); err != nil {
+			return err
+		}
+	}
+	return l.fs.SyncDir(l.dir)
+}
+
+// Bytes returns the log's size on disk.
+func (l *Log) Bytes() (n int64) {
+	for _, s := range l.segments {
+		n += s.size
+	}
+	return n
+}
+
+func (l *Log) segmentAt(p Position) *segment {
+	i, found := slices.BinarySearchFunc(l.segments, p.segment(), func(s *segment, number uint32) int {
+		return int(s.number) - int(number)
+	})
+	if !found {
+		return nil
+	}
+	return l.segments[i]
+}
+
+// Close closes the files. It flushes nothing.
+func (l *Log) Close() (err error) {
+	for _, s := range l.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+// Package lineage summarises what lies beneath a claim, exactly and without a walk.
+//
+// A claim's Summary has two parts. Its origin set holds the enrolments behind
+// its roots, and gives its count. Its anchor stands for the roots themselves: a
+// root is its own anchor, a claim whose parents share one anchor inherits it,
+// and any other claim gets a new anchor that lists its parents' anchors. Chains,
+// echoes and diamonds thus add nothing to what a comparison must sweep.
+//
+// Roots and enrolments are known here by small numbers that the caller assigns.
+package lineage
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// ErrMalformed means that a reference does not lead to a record that this package wrote.
+var ErrMalformed = errors.New("malformed lineage record")
+
+// Column is append-only storage.
+type Column interface {
+	Append(b []byte) (offset uint64)
+	Len() uint64
+	ReadAt(p []byte, offset uint64) error
+}
+
+// Graph keeps sets and anchors in a Column. Records never change, so a
+// reference is good for ever. Merge and Union need exclusive access; the other
+// methods may run side by side.
+type Graph struct {
+	column Column
+
+	// Scratch space of the writer.
+	union   Set
+	sets    []SetRef
+	anchors []Anchor
+	in, out []byte
+}
+
+// NewGraph returns the Graph kept in column.
+func NewGraph(column Column) *Graph { return &Graph{column: column} }
+
+// Summary is all that is kept of a claim's ancestry.
+type Summary struct {
+	Origins SetRef
+	Anchor  Anchor
+}
+
+// Anchor stands for a set of roots. An odd Anchor is the one root Anchor/2. An
+// even one is a record that lists roots and lower even Anchors.
+type Anchor uint64
+
+// Root returns the summary of an observation.
+func Root(root, enrolment uint32) Summary {
+	return Summary{SetRef(inline(enrolment)), Anchor(inline(root))}
+}
+
+// Is reports whether the anchor is that very root.
+func (a Anchor) Is(root uint32) bool { return uint64(a) == inline(root) }
+
+// Merge returns the summary of a claim with these parents, in time linear in their number.
+func (g *Graph) Merge(parents []Summary) (Summary, error) {
+	g.sets, g.anchors = g.sets[:0], g.anchors[:0]
+	for _, p := range parents {
+		g.sets = append(g.sets, p.Origins)
+		g.anchors = append(g.anchors, p.Anchor)
+	}
+	slices.Sort(g.anchors)
+	anchors := slices.Compact(g.anchors)
+	if len(anchors) == 1 {
+		return parents[0], nil
+	}
+	slices.Sort(g.sets)
+	origins, err := g.Union(slices.Compact(g.sets)...)
+	if err != nil {
+		return Summary{}, err
+	}
+	g.in = appendAscending(g.in[:0], slices.Values(anchors))
+	return Summary{origins, Anchor(g.write(g.in))}, nil
+}
+
+func inline(n uint32) uint64 { return uint64(n)<<1 | 1 }
+
+func isInline(ref uint64) bool { return ref&1 == 1 }
+
+// write appends a record and returns its reference, which is even and not 0.
+func (g *Graph) write(record []byte) uint64 {
+	g.out = append(binary.AppendUvarint(g.out[:0], uint64(len(record))), record...)
+	return (g.column.Append(g.out) + 1) << 1
+}
+
+// read returns the record that write gave ref for. It keeps its space in *buffer.
+func (g *Graph) read(ref uint64, buffer *[]byte) ([]byte, error) {
+	const usual = 48 // most records take one read
+	offset := ref>>1 - 1
+	if offset >= g.column.Len() {
+		return nil, ErrMalformed
+	}
+	left := g.column.Len() - offset
+	fill := func(n uint64) error {
+		*buffer = slices.Grow((*buffer)[:0], int(n))[:n]
+		return g.column.ReadAt(*buffer, offset)
+	}
+	if err := fill(min(usual, left)); err != nil {
+		return nil, err
+	}
+	size, header := binary.Uvarint(*buffer)
+	if header <= 0 || size == 0 || size > left-uint64(header) {
+		return nil, ErrMalformed
+	}
+	end := uint64(header) + size
+	if end > usual {
+		if err := fill(end); err != nil {
+			return nil, err
+		}
+	}
+	return (*buffer)[header:end], nil
+}
