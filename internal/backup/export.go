@@ -1,0 +1,117 @@
+// Package backup writes a node's records and blocks to one file, and restores them.
+//
+// The file is JSON Lines: a header with the records, a line for each block with
+// parents first, and a trailer that counts the blocks. A file cut short has no
+// trailer, and so cannot pass for a whole one.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk"
+)
+
+const (
+	formatName    = "echomem-export"
+	formatVersion = 1
+)
+
+type header struct {
+	Format  string    `json:"format"`
+	Version int       `json:"version"`
+	Node    string    `json:"node"`
+	Time    time.Time `json:"time"`
+	// Claims is about the number of blocks, for showing progress.
+	Claims  int64    `json:"claims"`
+	Records [][]byte `json:"records"`
+}
+
+type trailer struct {
+	End struct {
+		Blocks int64 `json:"blocks"`
+	} `json:"end"`
+}
+
+// Progress is told how many of about total blocks are done.
+type Progress func(done, total int64)
+
+// Exported describes a finished export.
+type Exported struct {
+	Node    string `json:"node"`
+	Records int    `json:"records"`
+	Blocks  int64  `json:"blocks"`
+	client.View
+}
+
+// Export writes all that the node has accepted. Pending claims are left out.
+func Export(ctx context.Context, node *client.Client, w io.Writer, progress Progress) (Exported, error) {
+	status, err := node.Status(ctx)
+	if err != nil {
+		return Exported{}, err
+	}
+	exported := Exported{Node: status.Node, View: status.View}
+	// The records are read only once the node has begun to send, and so has fixed
+	// the blocks: they then include the enrolment of every block's signer.
+	begun := false
+	begin := func() error {
+		if begun {
+			return nil
+		}
+		begun = true
+		records, err := node.Records(ctx)
+		if err != nil {
+			return err
+		}
+		exported.Records = len(records)
+		return json.NewEncoder(w).Encode(header{formatName, formatVersion, status.Node, time.Now().UTC(), int64(status.Claims), records})
+	}
+	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
+		if err := begin(); err != nil {
+			return 0, err
+		}
+		exported.Blocks += int64(bytes.Count(lines, []byte("\n")))
+		progress(exported.Blocks, int64(status.Claims))
+		return w.Write(lines)
+	}))
+	if err != nil {
+		return exported, err
+	}
+	if err := begin(); err != nil {
+		return exported, err
+	}
+	var end trailer
+	end.End.Blocks = exported.Blocks
+	return exported, json.NewEncoder(w).Encode(end)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// ExportFile is Export to a file that appears only once it is whole and flushed.
+func ExportFile(ctx context.Context, node *client.Client, path string, progress Progress) (Exported, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
+	if err != nil {
+		return Exported{}, err
+	}
+	defer func() { _ = os.Remove(file.Name()) }() // fails once it has been renamed
+	exported, err := Export(ctx, node, file, progress)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return exported, err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return exported, err
+	}
+	return exported, disk.OS.SyncDir(filepath.Dir(path))
+}

@@ -1,0 +1,91 @@
+package importer
+
+import (
+	"encoding/json"
+	"reflect"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+const (
+	request = `{"kind":"observe","subject":"café","verdict":"v"}`
+	report  = `{"version": "2.1.0",
+"runs": [{"tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "café"}}, {"kind": "pass"}]}]}`
+)
+
+func list(text string) (requests []string, summary Summary, err error) {
+	source, err := Open(strings.NewReader(text), nil)
+	if err != nil {
+		return nil, summary, err
+	}
+	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}}
+	err = im.List(source, func(request json.RawMessage) error {
+		requests = append(requests, string(request))
+		return nil
+	})
+	return requests, im.Summary, err
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	for clean, want := range map[string][]string{
+		request + "\n" + request: {request, request},
+		report:                   {`{"kind":"observe","subject":"T R","body":"café"}`},
+	} {
+		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, saved := range []string{clean, "\ufeff" + clean, utf16, "\n \n" + strings.ReplaceAll(clean, "\n", "\r\n\r\n") + "\r\n"} {
+			got, summary, err := list(saved)
+			if err != nil || summary.Refused != 0 || !reflect.DeepEqual(got, want) {
+				t.Errorf("%q: got %q, %+v, %v", saved, got, summary, err)
+			}
+		}
+	}
+}
+
+func TestBadLinesAreNamedAndTheRestKept(t *testing.T) {
+	got, summary, err := list(strings.Join([]string{
+		`{"kind":`, "", request, "7", "{\"subject\":\"caf\xe9\"}", `{"body":"` + strings.Repeat("x", maxLine) + `"}`, request,
+	}, "\n"))
+	if err != nil || len(got) != 2 {
+		t.Fatalf("got %d requests, %v", len(got), err)
+	}
+	want := []Refusal{
+		{"line 1", "not valid JSON: unexpected end of JSON input"}, {"line 4", "not a JSON object"},
+		{"line 5", errNotUTF8.Error()}, {"line 6", "longer than the limit of 4 MiB"},
+	}
+	if !reflect.DeepEqual(summary.Errors, want) {
+		t.Errorf("got %v, want %v", summary.Errors, want)
+	}
+}
+
+func TestOtherFilesAreRefusedWhole(t *testing.T) {
+	for text, want := range map[string]string{
+		"[\n" + request + ",\n" + request + "\n]": "JSON array",
+		"{\n\"kind\": \"observe\"\n}":             "spans several lines",
+		"\x1f\x8b\x08\x00":                        "compressed",
+		`{"format":"echomem-export","version":1}`: "echomem restore",
+		report[:60]: "line 2: not valid JSON",
+		strings.Replace(report, "café", "\xe9", 1): "line 2: not UTF-8",
+	} {
+		if got, _, err := list(text); len(got) > 0 || err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %q, %v; want %q", text, got, err, want)
+		}
+	}
+}
+
+func FuzzOpen(f *testing.F) {
+	f.Add(request + "\r\n\n{")
+	f.Add(report)
+	f.Fuzz(func(t *testing.T, text string) {
+		requests, _, _ := list(text)
+		for _, request := range requests {
+			if !json.Valid([]byte(request)) {
+				t.Errorf("%q would spoil its batch", request)
+			}
+		}
+	})
+}

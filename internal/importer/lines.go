@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"unicode/utf8"
+)
+
+// maxLine is more than a claim at every limit takes with each byte escaped.
+const maxLine = 4 << 20
+
+// lines yields every line that is not blank.
+func lines(text *bufio.Reader) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for number := 1; ; number++ {
+			line, err := readLine(text)
+			where := "line " + strconv.Itoa(number)
+			if err != nil && !errors.Is(err, io.EOF) {
+				yield(Item{}, fmt.Errorf("%s: %w", where, err))
+				return
+			}
+			if item, blank := parseLine(line, where); !blank && !yield(item, nil) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// readLine consumes a line of any length, and keeps little more than maxLine of it.
+func readLine(text *bufio.Reader) (line []byte, err error) {
+	for {
+		part, err := text.ReadSlice('\n')
+		if len(line) <= maxLine {
+			line = append(line, part...)
+		}
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return line, err
+		}
+	}
+}
+
+func parseLine(line []byte, where string) (item Item, blank bool) {
+	item.Where = where
+	// Files that were joined keep their byte-order marks at the start of a line.
+	request := bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
+	switch {
+	case len(line) > maxLine:
+		item.Err = fmt.Errorf("longer than the limit of %d MiB", maxLine>>20)
+	case len(request) == 0:
+		return item, true
+	case !utf8.Valid(request):
+		item.Err = errNotUTF8
+	case !json.Valid(request):
+		item.Err = fmt.Errorf("not valid JSON: %w", json.Unmarshal(request, new(any)))
+	case request[0] != '{':
+		item.Err = errors.New("not a JSON object")
+	default:
+		item.Request = request
+	}
+	return item, false
+}
+
+var errNotUTF8 = errors.New("not UTF-8; save the file in that encoding")
