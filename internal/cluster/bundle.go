@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/node"
+)
+
+// parallelWrites lets the file system flush many small files in one commit.
+const parallelWrites = 64
+
+// A bundle is a new node's folder: all that its machine needs, and no secret of any other.
+type bundle struct {
+	Member
+	key    *identity.NodeKey
+	agents []*identity.AgentKey
+}
+
+// newBundles enrols members and their agents, and returns the records too.
+func newBundles(authority *identity.Authority, members []Member) ([]bundle, [][]byte, error) {
+	if err := checkDistinct(members); err != nil {
+		return nil, nil, err
+	}
+	bundles := make([]bundle, len(members))
+	var records [][]byte
+	for i, m := range members {
+		key, err := authority.EnrolNode(m.Name)
+		if err != nil {
+			return nil, nil, err
+		}
+		bundles[i] = bundle{Member: m, key: key}
+		records = append(records, key.Record())
+		for _, name := range m.Agents {
+			agent, err := authority.EnrolAgent(name, m.Name)
+			if err != nil {
+				return nil, nil, err
+			}
+			bundles[i].agents = append(bundles[i].agents, agent)
+			records = append(records, agent.Record())
+		}
+	}
+	return bundles, records, nil
+}
+
+// describe gives the bundle's entry in a manifest, its folder being under parent.
+func (b bundle) describe(parent string) Node {
+	n := Node{Name: b.Name, Dir: filepath.Join(parent, b.Name), API: "http://" + b.API, Peer: b.Peer}
+	for _, agent := range b.agents {
+		n.Agents = append(n.Agents, Agent{Name: agent.Name(), Token: agent.Token})
+	}
+	return n
+}
+
+// writeBundles durably writes each bundle to a new folder under parent, or
+// none. They share one file of records by hard links: for 1,000 nodes, copies
+// would take a gigabyte.
+func writeBundles(parent string, bundles []bundle, registry *identity.Registry) error {
+	for _, b := range bundles {
+		if err := checkAbsent(filepath.Join(parent, b.Name)); err != nil {
+			return err
+		}
+	}
+	records, err := registry.Bundled()
+	if err != nil {
+		return err
+	}
+	recordsOf := func(b bundle) string { return filepath.Join(parent, b.Name, node.RecordsDir, identity.BundledFile) }
+	shared := recordsOf(bundles[0])
+	err = writeFile(shared, records)
+	if err == nil {
+		var writes errgroup.Group
+		writes.SetLimit(parallelWrites)
+		for _, b := range bundles {
+			writes.Go(func() error {
+				return errors.Join(linkOrWrite(shared, recordsOf(b), records), b.write(filepath.Join(parent, b.Name)))
+			})
+		}
+		err = writes.Wait()
+	}
+	if err != nil {
+		for _, b := range bundles {
+			_ = os.RemoveAll(filepath.Join(parent, b.Name)) // the first error is the one to report
+		}
+	}
+	return err
+}
+
+func (b bundle) write(dir string) error {
+	settings, err := node.Settings{API: b.API, Peer: b.Peer}.File()
+	if err != nil {
+		return err
+	}
+	agents := map[string][]byte{}
+	for _, agent := range b.agents {
+		agents[agent.Name()+identity.KeySuffix] = agent.File()
+	}
+	if err := writeFiles(filepath.Join(dir, node.AgentsDir), agents); err != nil {
+		return err
+	}
+	return writeFiles(dir, map[string][]byte{node.KeyFile: b.key.File(), node.SettingsFile: settings})
+}
+
+// linkOrWrite makes path a hard link to shared or, where the file system has none, a copy.
+func linkOrWrite(shared, path string, content []byte) error {
+	if path == shared {
+		return nil
+	}
+	if err := disk.OS.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if os.Link(shared, path) != nil {
+		return disk.WriteAtomic(disk.OS, path, content)
+	}
+	return disk.OS.SyncDir(filepath.Dir(path))
+}
+
+func writeFile(path string, content []byte) error {
+	return writeFiles(filepath.Dir(path), map[string][]byte{filepath.Base(path): content})
+}
+
+// writeFiles durably writes files that only their owner can read.
+func writeFiles(dir string, files map[string][]byte) error {
+	if err := disk.OS.MkdirAll(dir); err != nil {
+		return err
+	}
+	for name, content := range files {
+		if err := disk.WriteAtomic(disk.OS, filepath.Join(dir, name), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAbsent guards keys against being overwritten.
+func checkAbsent(path string) error {
+	_, err := os.Lstat(path)
+	if err == nil {
+		return fmt.Errorf("%s exists already, and may hold keys; choose another place, or move it away", path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"path/filepath"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// Init founds the lab that plan describes in dir. It starts nothing.
+func Init(dir string, plan Plan) (*Cluster, error) {
+	members, err := plan.Members()
+	if err != nil {
+		return nil, err
+	}
+	return Found(dir, members)
+}
+
+// Found makes a lab in dir: an authority, a folder for each founder, and the
+// manifest. Founders are on the roster from the start, so that none can
+// mistake itself for the whole lab before it has met the others.
+func Found(dir string, founders []Member) (*Cluster, error) {
+	if len(founders) == 0 {
+		return nil, errors.New("a lab needs at least one node")
+	}
+	for _, name := range []string{ManifestFile, AuthorityFile} {
+		if err := checkAbsent(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	authority := identity.NewAuthority()
+	bundles, records, err := newBundles(authority, founders)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: dir, Version: manifestVersion}
+	for _, b := range bundles {
+		n := b.describe(NodesDir)
+		address, err := b.key.Address(n.Peer, n.Host())
+		if err != nil {
+			return nil, err
+		}
+		c.Nodes, records = append(c.Nodes, n), append(records, address)
+	}
+	registry := identity.NewRegistry(authority.Public())
+	if _, err := registry.Add(records...); err != nil {
+		return nil, err
+	}
+	manifest, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+
+	if err := writeBundles(filepath.Join(dir, NodesDir), bundles, registry); err != nil {
+		return nil, err
+	}
+	if err := writeFile(filepath.Join(dir, AuthorityFile), authority.File()); err != nil {
+		return nil, err
+	}
+	// The manifest comes last: where there is one, the lab is whole.
+	return c, writeFile(filepath.Join(dir, ManifestFile), append(manifest, '\n'))
+}

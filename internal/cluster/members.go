@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// The defaults of a Plan.
+const (
+	DefaultAgentsPerNode = 5
+	DefaultHost          = "127.0.0.1"
+	DefaultPort          = 7400
+)
+
+const (
+	maxPort   = 65535
+	maxAgents = 100_000 // in one plan; each node holds every enrolment in memory
+)
+
+// Member is a node that is to be enrolled, with its agents.
+type Member struct {
+	Name string
+	// API and Peer are HOST:PORT.
+	API, Peer string
+	Agents    []string
+}
+
+// NewMember places a node at HOST or HOST:PORT. Its API is on loopback, one port below.
+func NewMember(name, peer string, agents []string) (Member, error) {
+	host, port, err := net.SplitHostPort(peer)
+	if err != nil {
+		host, port = strings.Trim(peer, "[]"), strconv.Itoa(DefaultPort+1)
+	}
+	m := Member{Name: name, Peer: net.JoinHostPort(host, port), Agents: agents}
+	if strings.Contains(host, ":") && net.ParseIP(host) == nil {
+		return m, fmt.Errorf("address %q must be HOST or HOST:PORT", peer)
+	}
+	if err := identity.CheckAddress(m.Peer); err != nil {
+		return m, err
+	}
+	for _, name := range append([]string{name}, agents...) {
+		if err := identity.CheckName(name); err != nil {
+			return m, err
+		}
+	}
+	number, _ := strconv.Atoi(port) // CheckAddress has read it
+	m.API = net.JoinHostPort(DefaultHost, strconv.Itoa(number-1))
+	return m, nil
+}
+
+// Plan describes a lab of numbered nodes. A zero field other than Nodes takes its default.
+type Plan struct {
+	Nodes         int
+	AgentsPerNode int
+	// Hosts get the nodes in turn.
+	Hosts []string
+	// Port is the first of 2*Nodes ports: each node's API, then its peer port.
+	Port int
+}
+
+// Members names and places the plan's nodes.
+func (p Plan) Members() ([]Member, error) {
+	if p.AgentsPerNode == 0 {
+		p.AgentsPerNode = DefaultAgentsPerNode
+	}
+	if len(p.Hosts) == 0 {
+		p.Hosts = []string{DefaultHost}
+	}
+	if p.Port == 0 {
+		p.Port = DefaultPort
+	}
+	switch {
+	case p.Nodes < 1 || p.AgentsPerNode < 1:
+		return nil, errors.New("a lab needs at least one node, and a node at least one agent")
+	case p.Port < 1 || p.Nodes > (maxPort+1-p.Port)/2:
+		return nil, fmt.Errorf("%d nodes need two ports each, which do not fit between %d and %d", p.Nodes, p.Port, maxPort)
+	case p.AgentsPerNode > maxAgents/p.Nodes:
+		return nil, fmt.Errorf("a plan can have at most %d agents", maxAgents)
+	}
+	members := make([]Member, p.Nodes)
+	for i := range members {
+		name := fmt.Sprintf("n%04d", i)
+		agents := make([]string, p.AgentsPerNode)
+		for j := range agents {
+			agents[j] = fmt.Sprintf("%s-a%d", name, j)
+		}
+		host := strings.Trim(p.Hosts[i%len(p.Hosts)], " []")
+		var err error
+		if members[i], err = NewMember(name, net.JoinHostPort(host, strconv.Itoa(p.Port+2*i+1)), agents); err != nil {
+			return nil, err
+		}
+	}
+	return members, nil
+}
+
+// ParseMembers reads lines of the form "NAME HOST[:PORT] AGENT...". A # starts a comment.
+func ParseMembers(text io.Reader) ([]Member, error) {
+	var members []Member
+	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
+	number := 1
+	for ; lines.Scan(); number++ {
+		line, _, _ := strings.Cut(lines.Text(), "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		if len(fields) < 3 {
+			return nil, fmt.Errorf("line %d: want a node's name, its HOST[:PORT] and at least one agent, with spaces between", number)
+		}
+		member, err := NewMember(fields[0], fields[1], fields[2:])
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		members = append(members, member)
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("line %d: %w", number, err)
+	}
+	if len(members) == 0 {
+		return nil, errors.New("it lists no node")
+	}
+	return members, nil
+}
+
+// checkDistinct refuses a list in which a later entry would supersede an earlier one.
+func checkDistinct(members []Member) error {
+	seen := map[string]bool{}
+	for _, m := range members {
+		uses := []string{"node " + m.Name, "address " + m.Peer}
+		for _, agent := range m.Agents {
+			uses = append(uses, "agent "+agent)
+		}
+		for _, use := range uses {
+			if seen[use] {
+				return fmt.Errorf("%s is listed twice", use)
+			}
+			seen[use] = true
+		}
+	}
+	return nil
+}

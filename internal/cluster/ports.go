@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Ports are reserved in blocks, below the range from which Linux picks the
+// ports of outgoing connections: those would take a stopped node's port.
+const (
+	firstReservable = 10000
+	reservableEnd   = 32768
+	portsPerBlock   = 32
+	reserveAttempts = 200
+)
+
+// ReservePorts finds count free TCP ports in a row, for a cluster that must not
+// disturb others on the machine. Until release, no other caller gets them, in
+// any process: each block is marked by holding a UDP port.
+func ReservePorts(count int) (first int, release func(), err error) {
+	blocks := (count + portsPerBlock - 1) / portsPerBlock
+	choices := (reservableEnd-firstReservable)/portsPerBlock - blocks + 1
+	for attempt := 0; choices > 0 && attempt < reserveAttempts; attempt++ {
+		first = firstReservable + portsPerBlock*rand.N(choices)
+		if release, ok := reserve(first, count); ok {
+			return first, release, nil
+		}
+	}
+	return 0, nil, fmt.Errorf("found no %d free ports in a row between %d and %d", count, firstReservable, reservableEnd)
+}
+
+func reserve(first, count int) (release func(), ok bool) {
+	var marks []io.Closer
+	release = func() {
+		for _, mark := range marks {
+			_ = mark.Close()
+		}
+	}
+	for i := range count {
+		address := net.JoinHostPort(DefaultHost, strconv.Itoa(first+i))
+		if i%portsPerBlock == 0 {
+			mark, err := net.ListenPacket("udp", address)
+			if err != nil {
+				release()
+				return nil, false
+			}
+			marks = append(marks, mark)
+		}
+		if !canListen(address) {
+			release()
+			return nil, false
+		}
+	}
+	return release, true
+}

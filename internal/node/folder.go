@@ -1,0 +1,80 @@
+// Package node joins a store, a mesh and the HTTP API into one running node,
+// and owns the node's folder.
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// The content of a node's folder. All but DataDir must outlive a wipe of the
+// store: without its records, a founder would think itself a one-node lab.
+const (
+	SettingsFile = "settings.toml"
+	KeyFile      = "node.key"
+	AgentsDir    = "agents"
+	RecordsDir   = "records"
+	DataDir      = "data"
+	// LockFile is locked by the process that uses the folder, and holds its pid.
+	LockFile = "lock"
+)
+
+// folder is a node's folder, locked and read.
+type folder struct {
+	dir      string
+	lock     *os.File
+	settings Settings
+	key      *identity.NodeKey
+	registry *identity.Registry
+}
+
+func openFolder(dir string) (*folder, error) {
+	f := &folder{dir: dir}
+	var err error
+	if f.settings, err = ReadSettings(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a node's folder: it has no %s (`echomem cluster init` and `echomem enrol node` make them)", dir, SettingsFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if f.key, err = identity.ReadNodeKey(filepath.Join(dir, KeyFile)); err != nil {
+		return nil, err
+	}
+	if f.lock, err = lock(dir); err != nil {
+		return nil, err
+	}
+	if f.registry, err = identity.Open(disk.OS, filepath.Join(dir, RecordsDir)); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+// lock takes the folder for this process. The kernel frees the lock however the process ends.
+func lock(dir string) (*os.File, error) {
+	file, err := os.OpenFile(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			pid, _ := io.ReadAll(file)
+			err = fmt.Errorf("%s is in use by process %s; stop that first", dir, bytes.TrimSpace(pid))
+		}
+		return nil, errors.Join(err, file.Close())
+	}
+	// The pid is a courtesy: a full disk must not keep the node from serving
+	// reads. Its width is fixed so that it overwrites the last one in place.
+	_, _ = fmt.Fprintf(file, "%-10d\n", os.Getpid())
+	return file, nil
+}
+
+func (f *folder) close() error { return f.lock.Close() }

@@ -1,0 +1,116 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+const (
+	settingsVersion = 1
+
+	// DefaultAPI is where a node serves HTTP unless its settings say otherwise.
+	DefaultAPI = "127.0.0.1:7400"
+)
+
+// Settings are what an operator may change about a node. They are read at each start.
+type Settings struct {
+	Version int    `toml:"version"`
+	API     string `toml:"api" comment:"Where agents reach this node. Tokens travel as plain HTTP, so keep it on loopback."`
+	Peer    string `toml:"peer" comment:"Where other nodes dial this one. After a change, restart: the node announces it."`
+	// Listen is the socket behind Peer, where that differs, as behind NAT.
+	Listen string `toml:"listen,omitempty"`
+	// Host names the machine, where Peer's host does not: a claim's second copy goes to another host.
+	Host string `toml:"host,omitempty"`
+	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
+	PendingBytes         int64 `toml:"pending_bytes,omitempty"`
+	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty"`
+}
+
+// ReadSettings reads a settings file, and fills in the defaults.
+func ReadSettings(path string) (Settings, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Settings{}, err
+	}
+	defer func() { _ = file.Close() }()
+	settings, err := parseSettings(file)
+	if err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return settings, nil
+}
+
+func parseSettings(text io.Reader) (Settings, error) {
+	s := Settings{API: DefaultAPI}
+	text = transform.NewReader(text, unicode.BOMOverride(transform.Nop))
+	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&s)
+	if s.Version != settingsVersion && s.Version != 0 {
+		return s, fmt.Errorf("settings version %d is unknown", s.Version)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return s, fmt.Errorf("line %d: there is no setting %q", line, unknown.Errors[0].Key())
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return s, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return s, err
+	}
+	if s.Version == 0 {
+		return s, fmt.Errorf("the line `version = %d` is missing", settingsVersion)
+	}
+	if err := s.check(); err != nil {
+		return s, err
+	}
+	return s.withDefaults(), nil
+}
+
+func (s Settings) check() error {
+	if err := identity.CheckAddress(s.Peer); err != nil {
+		return fmt.Errorf("peer: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(s.API); err != nil {
+		return fmt.Errorf("api must be HOST:PORT, such as %s, not %q", DefaultAPI, s.API)
+	}
+	if s.PendingBytes < 0 || s.PendingBytesPerAgent < 0 {
+		return errors.New("pending_bytes and pending_bytes_per_agent cannot be negative")
+	}
+	return nil
+}
+
+// withDefaults derives Host and Listen from a checked Peer. A node known by a
+// DNS name listens on every interface, because many machines resolve their own
+// name to a loopback address.
+func (s Settings) withDefaults() Settings {
+	host, port, _ := net.SplitHostPort(s.Peer)
+	if s.Host == "" {
+		s.Host = host
+	}
+	if s.Listen == "" {
+		s.Listen = s.Peer
+		if net.ParseIP(host) == nil && host != "localhost" {
+			s.Listen = net.JoinHostPort("", port)
+		}
+	}
+	return s
+}
+
+// File returns the content of a settings file.
+func (s Settings) File() ([]byte, error) {
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	s.Version = settingsVersion
+	return toml.Marshal(s)
+}
