@@ -1,0 +1,98 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// judgeAudit judges what the lab held at the end.
+func (k *checker) judgeAudit() {
+	if k.agreement == nil {
+		k.fail(Converges, nil, "the history has no audit")
+		return
+	}
+	k.judgeAgreement()
+	for _, c := range k.claims {
+		if c.held() {
+			k.judgeHeld(c)
+		} else {
+			k.judgeAbsent(c)
+		}
+	}
+	for _, f := range k.findings {
+		if n := f.listed.Load(); n != 1 && slices.ContainsFunc(f.claims, (*claim).held) {
+			k.fail(Counts, nil, "finding %v is %d times in the list of all findings", f.statement, n)
+		}
+	}
+}
+
+func (k *checker) judgeAgreement() {
+	e := k.agreement
+	k.report.AgreedAfter = e.End.Sub(e.Start)
+	if k.report.AgreedAfter > k.AgreeWithin {
+		k.fail(Converges, nil, "waited %v for the nodes to agree, and %v is allowed", k.report.AgreedAfter, k.AgreeWithin)
+	}
+	first := e.Statuses[0]
+	for _, s := range e.Statuses {
+		if s.State != httpapi.Ready || s.Digest != first.Digest || s.Claims != first.Claims {
+			k.fail(Converges, nil, "at the end, %+v differs from %+v or is not ready", s, first)
+		}
+		if n, ok := k.listed[s.Node]; ok && n != s.Claims {
+			k.fail(Converges, nil, "%s says that it has %d claims, and lists %d", s.Node, s.Claims, n)
+		}
+	}
+}
+
+func (k *checker) judgeHeld(c *claim) {
+	k.report.Held++
+	if len(c.listedBy) != len(k.listed) || len(distinct(c.listedBy)) != len(k.listed) {
+		k.fail(Converges, nil, "%s is listed by %v, of %d nodes listed in full", c.id, c.listedBy, len(k.listed))
+	}
+	for _, parent := range c.parents {
+		if !parent.held() {
+			k.fail(AncestorsFirst, nil, "%s is held without its parent %s", c.id, parent.id)
+		}
+	}
+	if len(c.acks) == 0 && !c.unknown {
+		k.fail(OrphansWait, nil, "%s is held, though it was refused", c.id)
+	}
+	if c.waiting {
+		k.fail(OrphansWait, nil, "%s is both held and pending", c.id)
+	}
+	if !c.exported.Load() {
+		k.fail(Survives, nil, "%s is held, and its block is not exported", c.id)
+	}
+}
+
+func (k *checker) judgeAbsent(c *claim) {
+	switch {
+	case c.answered(httpapi.Stored):
+		k.fail(Survives, nil, "%s got a 201 from %s at %v and is lost", c.id, c.node, c.acks[0].end)
+	case k.owes(c, never, never, httpapi.Local):
+		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the disk was kept", c.id, c.node, c.acks[0].end)
+	case c.waiting && !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !p.held() }):
+		k.fail(OrphansWait, nil, "%s is still pending on %s, though its parents are held", c.id, c.node)
+	case c.waiting:
+		k.report.StillPending++
+	case k.owes(c, never, never, httpapi.Pending):
+		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is neither held nor pending", c.id, c.node, c.acks[0].end)
+	case len(c.acks) > 0:
+		k.report.LostWithDisk++
+	}
+}
+
+func (k *checker) judgeBlocks(v view) {
+	for _, block := range v.Blocks {
+		if !strings.HasSuffix(block.ID, "-"+block.Hash) {
+			k.fail(Survives, v.Event, "the payload of %s hashes to %s", block.ID, block.Hash)
+		}
+		switch c := k.byID[block.ID]; {
+		case c != nil:
+			c.exported.Store(true)
+		case !k.Others:
+			k.fail(Survives, v.Event, "exports %s, which nobody sent", block.ID)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+// Package checker holds a recorded history against the five promises and the
+// API's rules. It knows nothing of how the product works: its oracle is a plain
+// ancestor walk over the requests that the clients sent.
+package checker
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// Options says what the history itself cannot.
+type Options struct {
+	// AgreeWithin is how long the nodes may take to agree once faults and load have ended.
+	AgreeWithin time.Duration
+	// DisksLost names nodes whose data was wiped or put back at times that the
+	// history does not have. They are excused their 202s, and never a 201.
+	DisksLost []string
+	// Others allows claims that this history did not send.
+	Others bool
+	// Untimed names nodes whose feeds are checked but left out of the delays.
+	Untimed []string
+}
+
+type checker struct {
+	*model
+	Options
+	findingByID sync.Map // finding id to *finding
+
+	mu      sync.Mutex // guards the rest
+	report  *Report
+	streams map[int]*stream
+	timings timings
+}
+
+// Check reads the history twice: once to learn what was sent, and once to judge
+// every answer. An error means that it could not be read, and says nothing of the lab.
+func Check(events history.Source, options Options) (*Report, error) {
+	k := &checker{model: newModel(), Options: options, report: newReport(), streams: map[int]*stream{}}
+	err := events(func(e *history.Event) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.learn(e)
+		k.report.tally(e)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range options.DisksLost {
+		k.learn(&history.Event{Op: history.DiskLost, Node: node, End: never})
+	}
+	k.link()
+	k.walkAll()
+	if err := events(k.judge); err != nil {
+		return nil, err
+	}
+	k.judgeAudit()
+	k.judgeStreams()
+	k.summarise()
+	return k.report, nil
+}
+
+func (k *checker) judge(e *history.Event) {
+	v := view{k.model, e}
+	switch e.Op {
+	case history.Publish:
+		k.judgePublish(v)
+	case history.Read:
+		k.judgeRead(v)
+	case history.Followed:
+		k.judgeFeed(v)
+	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
+		history.AllClaims, history.AllFindings, history.AllPending, history.AllBlocks:
+		if k.judgeCode(v, http.StatusOK) {
+			k.judgeAnswer(v)
+		}
+	}
+}
+
+func (k *checker) judgeAnswer(v view) {
+	switch v.Op {
+	case history.Subject:
+		k.judgeSubject(v)
+	case history.Finding, history.AllFindings:
+		for _, shown := range v.Findings {
+			k.judgeFinding(v, shown)
+		}
+	case history.Roots:
+		k.judgeRoots(v)
+	case history.Compare:
+		k.judgeComparison(v)
+	case history.AllBlocks:
+		k.judgeBlocks(v)
+	default:
+		for _, shown := range v.Claims {
+			k.judgeClaim(v, k.sentAs(v, shown), shown)
+		}
+	}
+}
+
+// judgeCode reports whether the call has one of the wanted codes. Before the
+// audit, a node may also be silent or refuse openly.
+func (k *checker) judgeCode(v view, wanted ...int) bool {
+	switch {
+	case slices.Contains(wanted, v.Code):
+		return true
+	case v.Final:
+		k.fail(Converges, v.Event, "no answer after the nodes agreed: %d %s", v.Code, v.Note)
+	case v.Code == 0, v.Code == http.StatusTooManyRequests, v.Code == http.StatusServiceUnavailable:
+	case v.Code == http.StatusForbidden && !v.mustCount(v.Agent):
+	default:
+		k.fail(Interface, v.Event, "unexpected %d %s", v.Code, v.Note)
+	}
+	return false
+}
+
+// fail notes a violation. e is the call that showed it, if one did.
+func (k *checker) fail(p Promise, e *history.Event, format string, args ...any) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.report.Violations[p]++
+	if k.report.Violations[p] > maxExamples {
+		return
+	}
+	example := fmt.Sprintf(format, args...)
+	if e != nil {
+		example = fmt.Sprintf("%s on %s at %v: %s", e.Op, e.Node, e.Start, example)
+	}
+	k.report.Examples[p] = append(k.report.Examples[p], example)
+}

@@ -1,0 +1,188 @@
+package checker
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"slices"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+func (k *checker) judgePublish(v view) {
+	c := k.bySignature[signature{v.Agent, parseTime(v.Request.At)}]
+	k.timePublish(c, v.Event)
+	switch {
+	case v.Code == http.StatusInsufficientStorage:
+	case v.Code == http.StatusUnprocessableEntity && k.skewed[v.Node]: // `at` was ahead of its clock
+	case v.Code == http.StatusConflict:
+		if !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !v.ownAck(p) }) {
+			k.fail(Survives, v.Event, "refused for missing parents, though it acknowledged them all: %v", v.Request.Parents)
+		}
+	case k.judgeCode(v, http.StatusCreated, http.StatusAccepted):
+		shown := v.Claims[0]
+		if (v.Code == http.StatusCreated) != (shown.Status == httpapi.Stored) || shown.Status == httpapi.Accepted {
+			k.fail(Interface, v.Event, "%d with status %q", v.Code, shown.Status)
+		}
+		if !v.mayCount(v.Agent) {
+			k.fail(Interface, v.Event, "%s published after its revocation", v.Agent)
+		}
+		k.judgeClaim(v, c, shown)
+	}
+}
+
+// ownAck reports whether the node has c on its own disk, caught up or not.
+func (v view) ownAck(c *claim) bool {
+	return c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
+}
+
+func (k *checker) judgeRead(v view) {
+	if !k.judgeCode(v, http.StatusOK, http.StatusAccepted, http.StatusNotFound) {
+		return
+	}
+	c := k.byID[v.ID]
+	if c == nil {
+		if v.Code != http.StatusNotFound {
+			k.fail(Survives, v.Event, "%d for %s, which nobody published", v.Code, v.ID)
+		}
+		return
+	}
+	if v.Code != http.StatusNotFound {
+		if want := map[int]string{200: httpapi.Accepted, 202: httpapi.Pending}[v.Code]; v.Claims[0].Status != want {
+			k.fail(Interface, v.Event, "%d with status %q", v.Code, v.Claims[0].Status)
+		}
+		k.judgeClaim(v, c, v.Claims[0])
+	}
+	switch {
+	case v.Code == http.StatusOK:
+	case v.Other != "":
+		k.fail(AncestorsFirst, v.Event, "%d for %s, just after showing its child %s as accepted", v.Code, c.id, v.Other)
+	case v.Final && c.held():
+		k.fail(Converges, v.Event, "%d for %s, which %s holds", v.Code, c.id, c.listedBy[0])
+	case v.ownAck(c):
+		k.fail(Survives, v.Event, "%d for %s, which it acknowledged", v.Code, c.id)
+	case v.mustHold(c):
+		k.fail(CatchesUp, v.Event, "%d for %s, which every node held at %v", v.Code, c.id, c.everywhere)
+	case v.Code == http.StatusNotFound && c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Pending):
+		k.fail(OrphansWait, v.Event, "404 for %s, which it took as pending", c.id)
+	}
+}
+
+// sentAs returns the request behind a claim in a list, or nil if there is none.
+func (k *checker) sentAs(v view, shown httpapi.Claim) *claim {
+	c := k.byID[shown.ID]
+	if c == nil {
+		c = k.bySignature[signature{shown.Agent, parseTime(shown.At)}]
+	}
+	if c == nil && !k.Others {
+		k.fail(Survives, v.Event, "shows a claim that nobody sent: %s", asJSON(shown))
+	}
+	return c
+}
+
+// judgeClaim holds what a node showed against what was sent as c.
+func (k *checker) judgeClaim(v view, c *claim, shown httpapi.Claim) {
+	if c == nil {
+		return
+	}
+	clock := c.at
+	for _, parent := range c.request.Parents {
+		clock = max(clock, clockOf(parent)+1)
+	}
+	if shown.ID != c.id || clockOf(shown.ID) != clock {
+		k.fail(Survives, v.Event, "id %s for a claim that has id %s and clock %016x", shown.ID, c.id, int64(clock))
+	}
+	switch {
+	case shown.Status == httpapi.Pending:
+		k.judgePending(v, c, shown)
+	case shown.Kind != c.request.Kind || !slices.Equal(distinct(shown.Parents), distinct(c.request.Parents)):
+		k.fail(OrphansWait, v.Event, "re-rooted: sent %s, shown %s", asJSON(c.request), asJSON(shown))
+	case c.unfounded:
+		k.fail(AncestorsFirst, v.Event, "accepted %s, which has an ancestor that never existed", c.id)
+	default:
+		k.judgeAccepted(v, c, shown)
+	}
+}
+
+func (k *checker) judgePending(v view, c *claim, shown httpapi.Claim) {
+	if shown.Count != nil || shown.Finding != "" {
+		k.fail(AncestorsFirst, v.Event, "a pending claim has a count or a finding: %s", asJSON(shown))
+	}
+	if len(shown.Missing) == 0 {
+		k.fail(OrphansWait, v.Event, "%s is pending and waits for nothing", c.id)
+	}
+	for _, id := range shown.Missing {
+		cites := func(a *claim) bool { return slices.Contains(a.request.Parents, id) }
+		if !cites(c) && !slices.ContainsFunc(beneath(c), cites) {
+			k.fail(OrphansWait, v.Event, "%s waits for %s, which is no ancestor", c.id, id)
+		}
+	}
+}
+
+func (k *checker) judgeAccepted(v view, c *claim, shown httpapi.Claim) {
+	if v.Final && !c.held() {
+		k.fail(Converges, v.Event, "holds %s, which the nodes listed in full do not", c.id)
+	}
+	switch {
+	case shown.Count != nil:
+		k.judgeCount(v, c, *shown.Count)
+	case v.Op != history.Publish: // a node that is catching up leaves it out of an acknowledgement
+		k.fail(Counts, v.Event, "%s has no count", c.id)
+	}
+	k.judgeFindingID(v, c.finding, shown.Finding)
+
+	shown.Status, shown.Count, shown.Finding = "", nil, ""
+	shown.At, shown.ObservedAt = parseTime(shown.At).String(), parseTime(shown.ObservedAt).String()
+	shown.Parents, shown.DerivedFrom = distinct(shown.Parents), distinct(shown.DerivedFrom)
+	if want := resolve(c); !reflect.DeepEqual(shown, want) {
+		promise := Survives
+		if c.request.Kind == httpapi.Relay {
+			promise = AncestorsFirst
+		}
+		k.fail(promise, v.Event, "fields changed: got %s, want %s", asJSON(shown), asJSON(want))
+	}
+}
+
+func (k *checker) judgeCount(v view, c *claim, count int) {
+	if want := v.count(c); !want.has(count) {
+		k.fail(Counts, v.Event, "%s has count %d, and a walk gives %v", c.id, count, want)
+	}
+}
+
+func (k *checker) judgeRoots(v view) {
+	c := k.byID[v.ID]
+	roots := observations(beneath(c))
+	k.judgeCount(v, c, v.Roots.Count)
+	if v.Roots.Roots != len(roots) {
+		k.fail(Counts, v.Event, "%s has %d roots, and a walk gives %d", c.id, v.Roots.Roots, len(roots))
+	}
+	k.judgeWitnesses(v, v.Roots.Witnesses, v.Roots.Count, roots)
+}
+
+// judgeWitnesses wants count witnesses of different origins, each one of the candidates.
+func (k *checker) judgeWitnesses(v view, witnesses []httpapi.Witness, count int, candidates []*claim) {
+	origins := map[string]bool{}
+	for _, w := range witnesses {
+		origins[w.Origin] = true
+		if c := k.byID[w.ID]; c == nil || c.agent != w.Origin || !v.mayCount(w.Origin) || !slices.Contains(candidates, c) {
+			k.fail(Counts, v.Event, "%v is no witness of %s", w, v.ID)
+		}
+	}
+	if len(witnesses) != count || len(origins) != count {
+		k.fail(Counts, v.Event, "%s has count %d, and %d witnesses of %d origins", v.ID, count, len(witnesses), len(origins))
+	}
+}
+
+func (k *checker) judgeComparison(v view) {
+	a, b := k.byID[v.ID], k.byID[v.Other]
+	// The workload's revocations do not overlap, so a node is in one of these two states.
+	if want := compare(a, b, v.mustCount); *v.Comparison != want && *v.Comparison != compare(a, b, v.mayCount) {
+		k.fail(Counts, v.Event, "a=%s b=%s gives %+v, and a walk gives %+v", a.id, b.id, *v.Comparison, want)
+	}
+}
+
+func asJSON(value any) []byte {
+	text, _ := json.Marshal(value) // it was decoded from JSON
+	return text
+}

@@ -1,0 +1,247 @@
+package checker
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+const never = history.Time(math.MaxInt64)
+
+// signature tells requests apart before their ids are known: the workload
+// never uses one `at` twice for an agent. That is how a publish that timed out
+// is recognised when it turns up later.
+type signature struct {
+	agent string
+	at    history.Time
+}
+
+// claim is one request, and all that the history says about it.
+type claim struct {
+	signature
+	index   int
+	request *httpapi.Request
+	node    string       // where it was published
+	id      string       // empty if no node ever showed it
+	sent    history.Time // when the first attempt began
+	acks    []ack
+	unknown bool // some attempt has an outcome that promises nothing either way
+
+	parents    []*claim
+	unfounded  bool         // some ancestor was never sent, so it can never be accepted
+	finding    *finding     // nil if unfounded
+	origins    int          // distinct origins beneath it, revoked ones included
+	revoked    []string     // those of them that are revoked at some time
+	everywhere history.Time // from when every node is known to have held it
+
+	listedBy []string // nodes whose whole list at the audit has it
+	waiting  bool     // its node's pool has it at the audit
+	exported atomic.Bool
+}
+
+func (c *claim) held() bool { return len(c.listedBy) > 0 }
+
+// ack is a 201 or 202.
+type ack struct {
+	start, end history.Time
+	status     string
+}
+
+// statement is what makes two claims one finding.
+type statement struct{ subject, verdict, body string }
+
+func statementOf(subject, verdict, body string) statement {
+	if verdict != "" {
+		body = ""
+	}
+	return statement{subject, verdict, body}
+}
+
+type finding struct {
+	statement
+	claims []*claim
+	id     atomic.Pointer[string] // the first id that any node gave it
+	listed atomic.Int32           // times in the audit's list of all findings
+}
+
+// model is the truth as far as the clients can know it. It is built from the
+// requests alone; replies contribute only ids, outcomes and times.
+type model struct {
+	claims      []*claim
+	bySignature map[signature]*claim
+	byID        map[string]*claim
+	findings    map[statement]*finding
+	bySubject   map[string][]*finding
+
+	levels    []*history.Event
+	diskLost  map[string][]*history.Event // by node
+	skewed    map[string]bool
+	revoked   map[string]*history.Event // by agent
+	agreement *history.Event
+	listed    map[string]int // by node, the length of its whole list
+}
+
+func newModel() *model {
+	return &model{
+		bySignature: map[signature]*claim{},
+		byID:        map[string]*claim{},
+		findings:    map[statement]*finding{},
+		bySubject:   map[string][]*finding{},
+		diskLost:    map[string][]*history.Event{},
+		skewed:      map[string]bool{},
+		revoked:     map[string]*history.Event{},
+		listed:      map[string]int{},
+	}
+}
+
+// learn takes in one event.
+func (m *model) learn(e *history.Event) {
+	switch e.Op {
+	case history.Publish:
+		m.learnPublish(e)
+	case history.AllClaims:
+		m.listed[e.Node] += len(e.Claims)
+		for _, shown := range e.Claims {
+			c := m.sighted(shown.Agent, shown.At, shown.ID)
+			c.listedBy = append(c.listedBy, e.Node)
+		}
+	case history.AllPending:
+		for _, shown := range e.Claims {
+			m.sighted(shown.Agent, shown.At, shown.ID).waiting = true
+		}
+	case history.Level:
+		m.levels = append(m.levels, e)
+	case history.DiskLost:
+		m.diskLost[e.Node] = append(m.diskLost[e.Node], e)
+	case history.Skewed:
+		m.skewed[e.Node] = true
+	case history.Revoked:
+		m.revoked[e.Agent] = e
+	case history.Agreement:
+		m.agreement = e
+	}
+}
+
+func (m *model) learnPublish(e *history.Event) {
+	c := m.sighted(e.Agent, e.Request.At, "")
+	c.request, c.node, c.sent = e.Request, e.Node, min(c.sent, e.Start)
+	switch {
+	case len(e.Claims) == 1:
+		c.id = cmp.Or(c.id, e.Claims[0].ID)
+		c.acks = append(c.acks, ack{e.Start, e.End, e.Claims[0].Status})
+	case e.Code/100 != 4 || e.Code == http.StatusTooManyRequests:
+		c.unknown = true
+	}
+}
+
+func (m *model) sighted(agent, at, id string) *claim {
+	s := signature{agent, parseTime(at)}
+	c := m.bySignature[s]
+	if c == nil {
+		c = &claim{signature: s, sent: never, everywhere: never}
+		m.bySignature[s] = c
+	}
+	c.id = cmp.Or(c.id, id)
+	return c
+}
+
+// link joins the claims into their graph, once all events are learnt.
+func (m *model) link() {
+	for s, c := range m.bySignature {
+		if c.request == nil { // shown but never sent: reported where it was shown
+			delete(m.bySignature, s)
+			continue
+		}
+		m.claims = append(m.claims, c)
+		if c.id != "" {
+			m.byID[c.id] = c
+		}
+	}
+	// A client learns an id before it cites it, so this order is parents first.
+	slices.SortFunc(m.claims, func(a, b *claim) int { return cmp.Compare(a.sent, b.sent) })
+	slices.SortFunc(m.levels, func(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) })
+	for i, c := range m.claims {
+		c.index = i
+		for _, id := range distinct(c.request.Parents) {
+			parent := m.byID[id]
+			if parent != nil {
+				c.parents = append(c.parents, parent)
+			}
+			c.unfounded = c.unfounded || parent == nil || parent.unfounded
+		}
+		if !c.unfounded {
+			m.file(c)
+			c.everywhere = m.firstLevel(c)
+		}
+	}
+}
+
+// file puts c in its finding.
+func (m *model) file(c *claim) {
+	if c.request.Kind == httpapi.Relay {
+		c.finding = c.parents[0].finding
+	} else {
+		s := statementOf(c.request.Subject, c.request.Verdict, c.request.Body)
+		if m.findings[s] == nil {
+			m.findings[s] = &finding{statement: s}
+			m.bySubject[s.subject] = append(m.bySubject[s.subject], m.findings[s])
+		}
+		c.finding = m.findings[s]
+	}
+	c.finding.claims = append(c.finding.claims, c)
+}
+
+// firstLevel returns the end of the first round in which all nodes gave the
+// same digest over a range with c in it, while c's own node had to hold c.
+func (m *model) firstLevel(c *claim) history.Time {
+	from, _ := slices.BinarySearchFunc(m.levels, c.sent, func(e *history.Event, t history.Time) int { return cmp.Compare(e.Start, t) })
+	for _, level := range m.levels[from:] {
+		if clockOf(c.id) < level.Before && m.owes(c, level.Start, level.End, httpapi.Stored, httpapi.Local) {
+			return level.End
+		}
+	}
+	return never
+}
+
+// owes reports whether c's node gave one of the statuses before start, and
+// kept its disk from then until end.
+func (m *model) owes(c *claim, start, end history.Time, statuses ...string) bool {
+	return slices.ContainsFunc(c.acks, func(a ack) bool {
+		lost := slices.ContainsFunc(m.diskLost[c.node], func(e *history.Event) bool { return e.End >= a.start && e.Start <= end })
+		return a.end <= start && !lost && slices.Contains(statuses, a.status)
+	})
+}
+
+func (c *claim) answered(status string) bool {
+	return slices.ContainsFunc(c.acks, func(a ack) bool { return a.status == status })
+}
+
+// parseTime gives -1 for anything but RFC 3339, which then matches no request.
+func parseTime(text string) history.Time {
+	t, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return -1
+	}
+	return history.Time(t.UnixMicro())
+}
+
+// clockOf gives -1 for a malformed id.
+func clockOf(id string) history.Time {
+	if len(id) != 16+1+64 || id[16] != '-' {
+		return -1
+	}
+	clock, err := strconv.ParseInt(id[:16], 16, 64)
+	if err != nil {
+		return -1
+	}
+	return history.Time(clock)
+}
+
+func distinct(ids []string) []string { return slices.Compact(slices.Sorted(slices.Values(ids))) }

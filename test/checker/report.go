@@ -1,0 +1,98 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// Promise is a rule that a history can break.
+type Promise string
+
+// The five promises, and the rules that go with them.
+const (
+	Survives       Promise = "1 acknowledged claims survive, unchanged"
+	AncestorsFirst Promise = "2 ancestors first, inherited fields fixed"
+	Counts         Promise = "3 counts equal the ancestor walk"
+	OrphansWait    Promise = "4 orphans wait or are refused openly"
+	Converges      Promise = "5 all nodes agree after a heal"
+	CatchesUp      Promise = "a node catches up before it answers"
+	Interface      Promise = "answers follow the API's rules"
+)
+
+// Promises lists them all.
+var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Interface}
+
+const maxExamples = 5
+
+// Report is the verdict on a history.
+type Report struct {
+	// Violations counts the breaches of each promise. It is empty if all were kept.
+	Violations map[Promise]int
+	Examples   map[Promise][]string
+
+	// Calls counts events by operation and outcome, such as "publish stored" or
+	// "read 503". It shows whether a run exercised what it was meant to.
+	Calls map[string]int
+	// Sent is the distinct requests. At the end, each is held, still pending,
+	// lost with the one disk that a 202 had, or was never acknowledged.
+	Sent, Held, StillPending, LostWithDisk int
+	HighestCount                           int
+	AgreedAfter                            time.Duration
+	Timeline                               []*Window
+}
+
+func newReport() *Report {
+	return &Report{Violations: map[Promise]int{}, Examples: map[Promise][]string{}, Calls: map[string]int{}}
+}
+
+func (r *Report) tally(e *history.Event) {
+	key := string(e.Op)
+	switch {
+	case e.Op == history.Publish && len(e.Claims) == 1:
+		key += " " + e.Claims[0].Status
+	case e.Code != 0:
+		key += " " + strconv.Itoa(e.Code)
+	case e.Note != "" && e.Op != history.Fault:
+		key += " unknown"
+	}
+	r.Calls[key]++
+}
+
+// String gives the verdict last, where the end of a log shows it.
+func (r *Report) String() string {
+	var lines, calls []string
+	for _, key := range slices.Sorted(maps.Keys(r.Calls)) {
+		calls = append(calls, fmt.Sprintf("%s: %d", key, r.Calls[key]))
+	}
+	lines = append(lines, strings.Join(calls, ", "),
+		fmt.Sprintf("%d claims sent, %d held, %d still pending, %d 202s lost with their disk; highest count %d; agreed after %v",
+			r.Sent, r.Held, r.StillPending, r.LostWithDisk, r.HighestCount, r.AgreedAfter.Round(time.Millisecond)))
+	for _, p := range Promises {
+		if r.Violations[p] == 0 {
+			lines = append(lines, "kept    "+string(p))
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("BROKEN  %s (%d times)", p, r.Violations[p]))
+		for _, example := range r.Examples[p] {
+			lines = append(lines, "        "+example)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+// TimelineTable gives one line for each window.
+func (r *Report) TimelineTable() string {
+	const row = "%-8v %7v %6v %7v %6v %10v %12v %12v %12v"
+	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "201 p99", "counted p50", "counted p99", "worst node")}
+	for _, w := range r.Timeline {
+		clock := time.UnixMicro(int64(w.Start)).UTC().Format(time.TimeOnly)
+		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99))
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,139 @@
+// Labcheck loads a running lab, records what its clients sent and got, audits
+// what the nodes hold, and checks the record against the promises. Faults come
+// from outside; it only needs to reach every node's API. docs/promises.md says
+// how to use it.
+//
+// It exits with 0 if every promise was kept, 1 if one was broken, and 2 if it could not tell.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"tallowreach.example/echomem/test/checker"
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/workload"
+)
+
+var (
+	cluster  = flag.String("cluster", "", "the lab's cluster.json; without it, only check an existing -history")
+	path     = flag.String("history", "history.jsonl.gz", "the recorded history")
+	duration = flag.Duration("for", time.Minute, "how long to publish; SIGINT or SIGTERM ends it early. End all faults by then")
+	seed     = flag.Uint64("seed", 1, "seed of the workload")
+	rate     = flag.Float64("rate", 1333, "claims a second, over the whole lab")
+	reads    = flag.Float64("reads", 200, "rounds of reads a second, over the whole lab")
+	hearsay  = flag.Float64("hearsay", 0.1, "share of relays and derivations that cite any node's claims, across a split too")
+	feeds    = flag.Int("feeds", 8, "nodes whose feed is followed, for order and delays")
+	timeout  = flag.Duration("timeout", 5*time.Second, "how long a call waits before its outcome is unknown")
+	whole    = flag.Int("whole", 2, "nodes that list all their claims in the audit; the rest are sampled")
+	patience = flag.Duration("patience", 5*time.Minute, "how long to wait for agreement before auditing all the same")
+	within   = flag.Duration("agree-within", time.Minute, "how soon after the load ends all nodes must agree")
+	lost     = flag.String("disks-lost", "", "nodes whose data was wiped or put back, separated by commas: their 202s are excused")
+	untimed  = flag.String("untimed", "", "nodes whose feeds are left out of the delays, separated by commas")
+	others   = flag.Bool("others", false, "allow claims from other writers and earlier runs")
+	jsonPath = flag.String("json", "", "also write the report to this file as JSON")
+)
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime | log.LUTC)
+	report, err := run()
+	if err != nil {
+		log.Print(err)
+		os.Exit(2)
+	}
+	fmt.Printf("%s\n%v\n", report.TimelineTable(), report)
+	if len(report.Violations) > 0 {
+		os.Exit(1)
+	}
+}
+
+func run() (*checker.Report, error) {
+	if *cluster != "" {
+		if err := record(); err != nil {
+			return nil, err
+		}
+	}
+	log.Printf("checking %s", *path)
+	report, err := checker.Check(history.File(*path), checker.Options{
+		AgreeWithin: *within, Others: *others, DisksLost: strings.Split(*lost, ","), Untimed: strings.Split(*untimed, ","),
+	})
+	if err != nil {
+		return nil, err
+	}
+	if report.Held == 0 && len(report.Violations) == 0 {
+		return nil, errors.New("the lab took no claim, so nothing was checked")
+	}
+	if *jsonPath == "" {
+		return report, nil
+	}
+	text, err := json.MarshalIndent(report, "", " ")
+	return report, errors.Join(err, os.WriteFile(*jsonPath, text, 0o644))
+}
+
+func record() error {
+	nodes, err := httpapi.LoadCluster(*cluster)
+	if err != nil {
+		return err
+	}
+	recorder, err := history.Create(*path)
+	if err != nil {
+		return err
+	}
+	log.Printf("publishing %v claims a second on %d nodes for %v", *rate, len(nodes), *duration)
+	load := workload.Start(workload.Config{
+		Nodes: nodes, Seed: *seed, Rate: *rate, Reads: *reads, Hearsay: *hearsay, Feeds: *feeds, Timeout: *timeout,
+	}, recorder)
+	watch(nodes)
+	ended := history.Now()
+	log.Printf("load ended; %d turns were skipped on nodes that did not answer; auditing", load.Stop())
+	load.Audit(workload.Audit{Since: ended, Patience: *patience, Whole: *whole})
+	return recorder.Close()
+}
+
+// watch logs how the lab stands, until the load is due to end.
+func watch(nodes []httpapi.Node) {
+	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, *duration)
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(10 * time.Second):
+		}
+		if statuses := workload.Statuses(ctx, nodes, 0); ctx.Err() == nil {
+			log.Print(describe(statuses))
+		}
+	}
+}
+
+func describe(statuses []httpapi.Status) string {
+	var ready, catchingUp, pending, fewest, most, smallestSide int
+	for _, s := range statuses {
+		if s.State == httpapi.CatchingUp {
+			catchingUp++
+		}
+		if s.State != httpapi.Ready {
+			continue
+		}
+		if ready++; ready == 1 {
+			fewest, smallestSide = s.Claims, s.Connected
+		}
+		fewest, most, smallestSide = min(fewest, s.Claims), max(most, s.Claims), min(smallestSide, s.Connected)
+		pending += s.Pending
+	}
+	return fmt.Sprintf("%d ready, %d catching up, %d silent; ready nodes hold %d to %d claims and %d pending in all; smallest side %d",
+		ready, catchingUp, len(statuses)-ready-catchingUp, fewest, most, pending, smallestSide)
+}

@@ -1,0 +1,154 @@
+// Package history records what clients sent and got. A history is a gzipped
+// file of JSON lines. Events carry their own times, so their order in the file
+// means nothing.
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// Op says what an event records, and so which of its fields are set.
+type Op string
+
+// Calls.
+const (
+	Publish  Op = "publish"  // Agent, Request, and one of Claims after a 2xx
+	Read     Op = "read"     // ID, and one of Claims; Other is a child of ID that the node just showed accepted
+	Subject  Op = "subject"  // Subject, and all its Findings
+	Finding  Op = "finding"  // one of Findings, with its witnesses
+	Roots    Op = "roots"    // ID, Roots
+	Compare  Op = "compare"  // ID, Other, Comparison
+	Sample   Op = "sample"   // Claims: one page of a list
+	Followed Op = "followed" // Feed
+	Level    Op = "level"    // every node gave the same digest for ids older than Before
+)
+
+// The audit, made when all faults have ended. Its lists take many events each.
+const (
+	Agreement   Op = "agreement"    // Statuses of all nodes; Start is when the wait began
+	AllClaims   Op = "all-claims"   // Claims
+	AllFindings Op = "all-findings" // Findings
+	AllPending  Op = "all-pending"  // Claims
+	AllBlocks   Op = "all-blocks"   // Blocks
+)
+
+// What was done to the lab. Only DiskLost, Skewed and Revoked excuse anything.
+const (
+	Fault    Op = "fault"     // Note
+	DiskLost Op = "disk-lost" // Node's data was wiped, or put back from an old copy
+	Skewed   Op = "skewed"    // Node's clock was set wrong
+	Revoked  Op = "revoked"   // Agent was revoked through Node
+)
+
+// Event is one call and its outcome, or one thing done to the lab.
+type Event struct {
+	Op    Op     `json:"op"`
+	Node  string `json:"node,omitempty"`
+	Agent string `json:"agent,omitempty"`
+	Start Time   `json:"start"`
+	End   Time   `json:"end"`
+	// Code is the HTTP status, or 0 if none came: the outcome is then unknown.
+	Code int `json:"code,omitempty"`
+	// Note is the error, the problem document or the fault.
+	Note string `json:"note,omitempty"`
+	// Final marks a call made after the nodes agreed, which has one right answer.
+	Final bool `json:"final,omitempty"`
+
+	Request *httpapi.Request `json:"request,omitempty"`
+	ID      string           `json:"id,omitempty"`
+	Other   string           `json:"other,omitempty"`
+	Subject string           `json:"subject,omitempty"`
+	Before  Time             `json:"before,omitempty"`
+
+	Claims     []httpapi.Claim     `json:"claims,omitempty"`
+	Findings   []httpapi.Finding   `json:"findings,omitempty"`
+	Roots      *httpapi.Roots      `json:"roots,omitempty"`
+	Comparison *httpapi.Comparison `json:"comparison,omitempty"`
+	Statuses   []httpapi.Status    `json:"statuses,omitempty"`
+	Blocks     []Block             `json:"blocks,omitempty"`
+	Feed       *Feed               `json:"feed,omitempty"`
+}
+
+// Block stands for an exported block.
+type Block struct {
+	ID string `json:"id"`
+	// Hash is the SHA-256 of the payload, taken by the recorder.
+	Hash string `json:"hash"`
+}
+
+// Feed is a stretch of one stream of /v1/feed. A stream goes on across
+// reconnections, until the node refuses to resume it.
+type Feed struct {
+	Stream int  `json:"stream"`
+	Opened Time `json:"opened"`
+	// First is the position of Items[0] in the stream, from 0.
+	First int        `json:"first"`
+	Items []FeedItem `json:"items"`
+	// Drained says that the stream was still open, and silent, after the audit.
+	Drained bool `json:"drained,omitempty"`
+}
+
+// FeedItem is one event of the feed, and when it arrived.
+type FeedItem struct {
+	ID    string `json:"id"`
+	Count int    `json:"count"`
+	Seen  Time   `json:"seen"`
+}
+
+// Time is microseconds since 1970 on the recorder's clock.
+type Time int64
+
+var began = time.Now()
+
+// Now never steps, whatever happens to the wall clock.
+func Now() Time { return Time(began.UnixMicro() + time.Since(began).Microseconds()) }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t-u) * time.Microsecond }
+
+// String gives RFC 3339, as the API takes it.
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format(time.RFC3339Nano) }
+
+// abridged replaces long texts by their hashes. Equal texts stay equal, which
+// is all that the checker asks of them.
+func (e Event) abridged() Event {
+	if e.Request != nil {
+		r := *e.Request
+		r.Body, r.Evidence = abridge(r.Body), abridgeEvidence(r.Evidence)
+		e.Request = &r
+	}
+	e.Claims = slices.Clone(e.Claims)
+	for i, c := range e.Claims {
+		e.Claims[i].Body, e.Claims[i].Evidence = abridge(c.Body), abridgeEvidence(c.Evidence)
+	}
+	e.Findings = slices.Clone(e.Findings)
+	for i, f := range e.Findings {
+		e.Findings[i].Body = abridge(f.Body)
+	}
+	return e
+}
+
+func abridgeEvidence(evidence []httpapi.Evidence) []httpapi.Evidence {
+	var short []httpapi.Evidence
+	for _, item := range evidence {
+		short = append(short, httpapi.Evidence{URI: abridge(item.URI), SHA256: abridge(item.SHA256)})
+	}
+	return short
+}
+
+func abridge(text string) string {
+	const kept = 16
+	if len(text) <= kept {
+		return text
+	}
+	sum := sha256.Sum256([]byte(text))
+	return "#" + hex.EncodeToString(sum[:kept/2])
+}

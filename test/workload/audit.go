@@ -1,0 +1,109 @@
+package workload
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// Limits on one call and on one whole list of the audit.
+const (
+	auditTimeout = time.Minute
+	listTimeout  = 20 * time.Minute
+)
+
+// Audit describes the last part of a run.
+type Audit struct {
+	// Since is when the last fault ended. Agreement is timed from it.
+	Since history.Time
+	// Patience is how long to wait for agreement before auditing all the same.
+	Patience time.Duration
+	// Whole is how many nodes list all their claims, at least one. Every node
+	// lists its pool and a page of claims, and answers some rounds of reads.
+	Whole int
+}
+
+// Audit waits for the nodes to agree, then records what they hold. It sends no
+// claim, so it cannot repair anything.
+func (r *Run) Audit(audit Audit) {
+	r.awaitAgreement(audit.Since, audit.Patience)
+	var calls errgroup.Group
+	calls.SetLimit(32)
+	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
+	whole := r.spread(max(1, audit.Whole))
+	for _, node := range whole {
+		run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000&since=1970-01-01T00:00:00Z") })
+	}
+	run(func() { r.list(whole[0], history.AllFindings, "/v1/findings?limit=1000") })
+	run(func() { r.export(whole[len(whole)-1]) })
+	for i, node := range r.Nodes {
+		run(func() {
+			r.list(node, history.AllPending, "/v1/claims?limit=1000&status=pending")
+			r.sample(i)
+		})
+	}
+	_ = calls.Wait() // failures are in the history
+	r.feeds.drain()
+}
+
+// whole records the outcome of a list that takes many events. fetch is given
+// the event to copy for each part.
+func (r *Run) whole(node httpapi.Node, op history.Op, fetch func(context.Context, httpapi.Client, history.Event) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
+	defer cancel()
+	agent, _ := unrevoked(ctx, node, "/v1/status")
+	now := history.Now()
+	e := history.Event{Op: op, Node: node.Name, Start: now, End: now, Code: http.StatusOK, Final: true}
+	if err := fetch(ctx, node.As(agent), e); err != nil {
+		e.Code, e.Note = 0, err.Error()
+		r.recorder.Record(e)
+	}
+}
+
+func (r *Run) list(node httpapi.Node, op history.Op, path string) {
+	r.whole(node, op, func(ctx context.Context, client httpapi.Client, e history.Event) error {
+		return client.Pages(ctx, path, func(page httpapi.Page) {
+			e.Claims, e.Findings = page.Claims, page.Findings
+			r.recorder.Record(e)
+		})
+	})
+}
+
+func (r *Run) export(node httpapi.Node) {
+	r.whole(node, history.AllBlocks, func(ctx context.Context, client httpapi.Client, e history.Event) error {
+		defer func() { r.recorder.Record(e) }()
+		return client.Export(ctx, func(block httpapi.Block) {
+			sum := sha256.Sum256(block.Payload)
+			e.Blocks = append(e.Blocks, history.Block{ID: block.ID, Hash: hex.EncodeToString(sum[:])})
+			if len(e.Blocks) == 1000 {
+				r.recorder.Record(e)
+				e.Blocks = nil
+			}
+		})
+	})
+}
+
+// sample asks one node for counts, since equal digests vouch only for its claims.
+func (r *Run) sample(node int) {
+	const rounds = 60
+	ctx, cancel := context.WithTimeout(context.Background(), auditTimeout)
+	defer cancel()
+	t := turn{node: node, rng: rand.New(rand.NewPCG(r.Seed, uint64(node))), final: true}
+	t.agent, _ = unrevoked(ctx, r.Nodes[node], "/v1/status")
+	since := r.began + history.Time(t.rng.Int64N(int64(r.generator.lastAt-r.began)+1))
+	var page httpapi.Page
+	e := r.call(t, history.Event{Op: history.Sample}, "/v1/claims?limit=1000&since="+since.String(), &page)
+	e.Claims = page.Claims
+	r.recorder.Record(e)
+	for i := 0; i < rounds && ctx.Err() == nil; i++ {
+		r.read(ctx, t)
+	}
+}

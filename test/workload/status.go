@@ -1,0 +1,94 @@
+package workload
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// unrevoked returns the first of the node's agents whose token still works, and what it read at path.
+func unrevoked(ctx context.Context, node httpapi.Node, path string) (agent int, status httpapi.Status) {
+	for agent = range node.Agents {
+		reply, err := node.As(agent).Call(ctx, http.MethodGet, path, nil, &status)
+		if err != nil {
+			return agent, httpapi.Status{Node: node.Name, State: err.Error()}
+		}
+		if reply.Code == http.StatusOK {
+			return agent, status
+		}
+		if status = (httpapi.Status{Node: node.Name, State: reply.String()}); reply.Code != http.StatusForbidden {
+			break
+		}
+	}
+	return agent, status
+}
+
+// Statuses asks all nodes at once, for their digests of the ids older than
+// before, or of all if that is 0. A node that fails has the error as its State.
+func Statuses(ctx context.Context, nodes []httpapi.Node, before history.Time) []httpapi.Status {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	path := "/v1/status"
+	if before != 0 {
+		path += "?before=" + before.String()
+	}
+	statuses := make([]httpapi.Status, len(nodes))
+	var asked sync.WaitGroup
+	for i, node := range nodes {
+		asked.Go(func() { _, statuses[i] = unrevoked(ctx, node, path) })
+	}
+	asked.Wait()
+	return statuses
+}
+
+func sameDigest(statuses []httpapi.Status) bool {
+	return !slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.Digest == "" || s.Digest != statuses[0].Digest })
+}
+
+// Agreed reports whether all the nodes are ready and have the same digest.
+func Agreed(statuses []httpapi.Status) bool {
+	return sameDigest(statuses) && !slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.State != httpapi.Ready })
+}
+
+// pollEvery keeps polling to about 400 calls a second.
+func (r *Run) pollEvery() time.Duration {
+	return max(200*time.Millisecond, time.Duration(len(r.Nodes))*2500*time.Microsecond)
+}
+
+// probeLevel records the moments at which all nodes hold the same older claims.
+// After one, no node may answer without those claims, whatever happens to its disk.
+func (r *Run) probeLevel(ctx context.Context) {
+	for sleep(ctx, r.pollEvery()) {
+		start := history.Now()
+		before := start.Add(-time.Second)
+		if sameDigest(Statuses(ctx, r.Nodes, before)) {
+			r.recorder.Record(history.Event{Op: history.Level, Start: start, End: history.Now(), Before: before})
+		}
+	}
+}
+
+// awaitAgreement records when the nodes came to agree for good, or how they
+// stood when patience ran out. Equal digests must last for a second, since a
+// node may still be releasing claims from its pool.
+func (r *Run) awaitAgreement(since history.Time, patience time.Duration) {
+	e := history.Event{Op: history.Agreement, Start: since}
+	for agreedOn := ""; ; time.Sleep(r.pollEvery()) {
+		e.Statuses = Statuses(context.Background(), r.Nodes, 0)
+		now := history.Now()
+		switch {
+		case !Agreed(e.Statuses):
+			agreedOn, e.End = "", now
+		case e.Statuses[0].Digest != agreedOn:
+			agreedOn, e.End = e.Statuses[0].Digest, now
+		}
+		if now.Sub(e.End) >= time.Second || e.End.Sub(since) > patience {
+			r.recorder.Record(e)
+			return
+		}
+	}
+}

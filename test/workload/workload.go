@@ -1,0 +1,186 @@
+// Package workload plays a lab's agents against running nodes and records all
+// that they send and get, for the checker. It needs only the nodes' HTTP APIs,
+// and carries on through any fault.
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// Config describes a run.
+type Config struct {
+	Nodes []httpapi.Node
+	// Seed fixes the random draws. Which claims exist to be cited also depends on timing.
+	Seed uint64
+	// Rate and Reads are publishes and rounds of reads a second, over the whole lab.
+	Rate, Reads float64
+	// Hearsay is the share of relays and derivations that cite claims of any
+	// node, which their own may lack. In a split, these cite the other side.
+	Hearsay float64
+	// Feeds is how many nodes have their /v1/feed followed.
+	Feeds int
+	// Timeout is how long a call waits before its outcome counts as unknown.
+	Timeout time.Duration
+}
+
+// maxInFlight bounds the calls waiting on one node. Beyond it, the node's turns are skipped.
+const maxInFlight = 512
+
+// Run is a workload in progress: Start, then Stop, then Audit.
+type Run struct {
+	Config
+	recorder *history.Recorder
+	began    history.Time
+	inFlight []chan struct{} // by node
+	stop     context.CancelFunc
+	calls    sync.WaitGroup
+	feeds    *feeds
+
+	mu        sync.Mutex
+	generator generator
+	skipped   int
+}
+
+// Start begins the load. It is open-loop: slow answers do not slow it.
+func Start(config Config, recorder *history.Recorder) *Run {
+	began := history.Now()
+	r := &Run{Config: config, recorder: recorder, began: began, generator: generator{
+		lastAt:  began,
+		rng:     rand.New(rand.NewPCG(config.Seed, 1)),
+		prefix:  fmt.Sprintf("check-%x/", int64(began)),
+		hearsay: config.Hearsay,
+		held:    make([]memory, len(config.Nodes)),
+	}}
+	for range config.Nodes {
+		r.inFlight = append(r.inFlight, make(chan struct{}, maxInFlight))
+	}
+	r.feeds = followFeeds(r.spread(config.Feeds), recorder)
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	r.calls.Go(func() { r.pace(ctx, config.Rate, 2, r.publish) })
+	r.calls.Go(func() { r.pace(ctx, config.Reads, 3, r.read) })
+	r.calls.Go(func() { r.probeLevel(ctx) })
+	return r
+}
+
+// Stop ends the load and waits for the calls in flight. It returns how many
+// turns were skipped because their node had too many.
+func (r *Run) Stop() (skipped int) {
+	r.stop()
+	r.calls.Wait()
+	return r.skipped
+}
+
+// spread picks up to n nodes, evenly from the list.
+func (r *Run) spread(n int) []httpapi.Node {
+	n = min(n, len(r.Nodes))
+	picked := make([]httpapi.Node, n)
+	for i := range picked {
+		picked[i] = r.Nodes[i*len(r.Nodes)/n]
+	}
+	return picked
+}
+
+// turn is one agent's go at something.
+type turn struct {
+	node, agent int
+	rng         *rand.Rand
+	final       bool
+}
+
+// pace gives random agents turns at the given rate, as a Poisson process.
+func (r *Run) pace(ctx context.Context, rate float64, stream uint64, act func(context.Context, turn)) {
+	rng := rand.New(rand.NewPCG(r.Seed, stream))
+	for due := time.Now(); rate > 0 && sleep(ctx, time.Until(due)); {
+		due = due.Add(time.Duration(rng.ExpFloat64() / rate * float64(time.Second)))
+		t := turn{node: rng.IntN(len(r.Nodes)), rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+		t.agent = rng.IntN(len(r.Nodes[t.node].Agents))
+		select {
+		case r.inFlight[t.node] <- struct{}{}:
+			r.calls.Go(func() {
+				act(ctx, t)
+				<-r.inFlight[t.node]
+			})
+		default:
+			r.locked(func(*generator) { r.skipped++ })
+		}
+	}
+}
+
+func (r *Run) locked(use func(*generator)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	use(&r.generator)
+}
+
+// publish sends one new claim. Half of those that fail are retried and half
+// stay unknown; a few that succeed are sent again too.
+func (r *Run) publish(ctx context.Context, t turn) {
+	var request httpapi.Request
+	var c known
+	r.locked(func(g *generator) { request, c = g.next(t.node) })
+	path := "/v1/claims"
+	if t.rng.IntN(100) == 0 {
+		path += "?missing=refuse"
+	}
+	for attempt := 0; ; attempt++ {
+		var shown httpapi.Claim
+		e := r.call(t, history.Event{Op: history.Publish, Request: &request}, path, &shown)
+		again := t.rng.IntN(2) == 0 && e.Code != http.StatusForbidden
+		if e.Code/100 == 2 {
+			e.Claims, again = []httpapi.Claim{shown}, t.rng.IntN(200) == 0
+			if c.id = shown.ID; c.weight > 0 {
+				r.locked(func(g *generator) { g.acknowledged(c, shown.Status) })
+			}
+		}
+		r.recorder.Record(e)
+		if !again || attempt == 2 || !sleep(ctx, 500*time.Millisecond) {
+			return
+		}
+	}
+}
+
+// call makes the event's call, a POST if it has a request, and fills in the outcome.
+func (r *Run) call(t turn, e history.Event, path string, out any) history.Event {
+	node := r.Nodes[t.node]
+	e.Node, e.Agent, e.Final = node.Name, node.Agents[t.agent].Name, t.final
+	timeout := r.Timeout
+	if t.final {
+		timeout = auditTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	method, in := http.MethodGet, any(nil)
+	if e.Request != nil {
+		method, in = http.MethodPost, e.Request
+	}
+	e.Start = history.Now()
+	reply, err := node.As(t.agent).Call(ctx, method, path, in, out)
+	e.End, e.Code = history.Now(), reply.Code
+	switch {
+	case err != nil && reply.Code != 0:
+		e.Code, e.Note = -reply.Code, "malformed reply: "+err.Error()
+	case err != nil:
+		e.Note = err.Error()
+	case reply.Code/100 != 2 && reply.Code != http.StatusNotFound:
+		e.Note = reply.String()
+	}
+	return e
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
