@@ -1,0 +1,190 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/load/traffic"
+)
+
+// feed follows one node's /v1/feed. It picks out the two fields that it needs
+// instead of decoding JSON, because it may share the nodes' cores, and reads
+// every claim once for each watched node.
+type feed struct {
+	run         *run
+	node        *member
+	lastEventID []byte
+
+	mu        sync.Mutex
+	unmatched []sighting  // their publishes have not been answered yet
+	seen      []bool      // by Seq
+	windows   []Histogram // from due to counted
+	broke     bool        // the stream was interrupted, so the node may have restarted
+	gap       bool        // it could not be resumed, so some claims will never show
+	complete  int         // the ledger's first so many stored claims have all shown
+}
+
+type sighting struct {
+	key   idKey
+	count int
+	at    time.Time
+}
+
+// openFeeds returns once the watched feeds are open. A node's place in the
+// tree follows from a hash, so evenly spaced nodes are a fair sample of it.
+func (r *run) openFeeds(ctx context.Context) (closeFeeds func()) {
+	nodes := r.sound()
+	watched := min(r.Watch, len(nodes))
+	if watched == 0 {
+		if watched = len(nodes); watched > watchAll {
+			watched = watchSample
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	opened := make(chan struct{}, watched)
+	for i := range watched {
+		node := nodes[i*len(nodes)/watched]
+		node.feed = &feed{run: r, node: node, windows: make([]Histogram, r.windows()), complete: len(r.ledger.stored)}
+		following.Go(func() { node.feed.follow(ctx, sync.OnceFunc(func() { opened <- struct{}{} })) })
+	}
+	patience, stop := context.WithTimeout(ctx, callTimeout)
+	defer stop()
+	for range watched {
+		select {
+		case <-opened:
+		case <-patience.Done():
+		}
+	}
+	return func() { cancel(); following.Wait() }
+}
+
+// follow reads the feed until ctx ends, resuming it whenever it breaks.
+func (f *feed) follow(ctx context.Context, opened func()) {
+	for {
+		status := f.stream(ctx, opened)
+		opened()
+		if ctx.Err() != nil {
+			return
+		}
+		if status == http.StatusGone {
+			f.lastEventID = nil
+		}
+		f.mu.Lock()
+		f.broke, f.gap = true, f.gap || len(f.lastEventID) == 0
+		f.mu.Unlock()
+		sleepUntil(ctx, time.Now().Add(250*time.Millisecond))
+	}
+}
+
+// stream reads one connection to its end, and returns its status, or 0.
+func (f *feed) stream(ctx context.Context, opened func()) int {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.node.API+"/v1/feed", nil)
+	if err != nil {
+		return 0
+	}
+	request.Header.Set("Authorization", "Bearer "+f.node.Tokens[0])
+	if len(f.lastEventID) > 0 {
+		request.Header.Set("Last-Event-ID", string(f.lastEventID))
+	}
+	response, err := f.run.http.Do(request)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusOK {
+		opened()
+		f.read(bufio.NewReaderSize(response.Body, 64<<10))
+	}
+	return response.StatusCode
+}
+
+func (f *feed) read(stream *bufio.Reader) {
+	var eventID []byte
+	var fresh []sighting
+	defer func() { f.match(fresh) }()
+	for {
+		line, err := stream.ReadSlice('\n')
+		if err != nil {
+			return
+		}
+		if id, ok := bytes.CutPrefix(line, []byte("id:")); ok {
+			eventID = append(eventID[:0], bytes.TrimSpace(id)...)
+		} else if data, ok := bytes.CutPrefix(line, []byte("data:")); ok {
+			if s, ok := parseEvent(data); ok {
+				fresh = append(fresh, s)
+			} else {
+				f.run.faults.add("%s sent the feed event %.200q", f.node.Name, data)
+			}
+		} else if len(line) == 1 { // an event ends
+			f.lastEventID = append(f.lastEventID[:0], eventID...)
+			if stream.Buffered() == 0 || len(fresh) >= 256 {
+				f.match(fresh)
+				fresh = fresh[:0]
+			}
+		}
+	}
+}
+
+func parseEvent(data []byte) (sighting, bool) {
+	const hashAt, keyDigits = len("0123456789abcdef-"), 16
+	_, id, _ := bytes.Cut(data, []byte(`"id":"`))
+	_, count, found := bytes.Cut(data, []byte(`"count":`))
+	if !found || len(id) < hashAt+keyDigits {
+		return sighting{}, false
+	}
+	var hash [32]byte
+	_, err := hex.Decode(hash[:], id[hashAt:hashAt+keyDigits])
+	s := sighting{key: keyOf(claim.MakeID(0, hash)), at: time.Now()}
+	for ; len(count) > 0 && '0' <= count[0] && count[0] <= '9'; count = count[1:] {
+		s.count = s.count*10 + int(count[0]-'0')
+	}
+	return s, err == nil
+}
+
+// match checks and times the sightings whose claims the ledger knows. One that
+// outlasts every publish in flight is not this run's, or lost its answer.
+func (f *feed) match(fresh []sighting) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	r, checked, expired := f.run, 0, time.Now().Add(-callTimeout)
+	r.ledger.mu.RLock()
+	f.unmatched = slices.DeleteFunc(append(f.unmatched, fresh...), func(s sighting) bool {
+		c := r.ledger.byKey[s.key]
+		if c == nil {
+			return s.at.Before(expired)
+		}
+		checked++
+		r.faults.checkCount(f.node, c, s.count)
+		if !f.hasSeen(c) && r.timed(c) {
+			f.windows[r.window(c)].Add(s.at.Sub(r.start.Add(c.Due)))
+		}
+		f.seen = append(f.seen, make([]bool, max(0, c.Seq+1-len(f.seen)))...)
+		f.seen[c.Seq] = true
+		return true
+	})
+	r.ledger.mu.RUnlock()
+	r.faults.addChecked(checked)
+}
+
+// missing returns a stored claim that the feed should have shown and has not.
+func (f *feed) missing(stored []*traffic.Claim) *traffic.Claim {
+	f.match(nil)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; !f.gap && f.complete < len(stored); f.complete++ {
+		if c := stored[f.complete]; !f.hasSeen(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (f *feed) hasSeen(c *traffic.Claim) bool { return c.Seq < len(f.seen) && f.seen[c.Seq] }

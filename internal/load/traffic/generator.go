@@ -1,0 +1,243 @@
+package traffic
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+)
+
+const (
+	// An agent can have seen a claim from another node after seenElsewhere,
+	// and one from its own node after seenHere.
+	seenElsewhere = time.Second
+	seenHere      = 25 * time.Millisecond
+
+	// Each burstPeriod has one burst, at a random moment, in which claims
+	// arrive burstFactor times as fast as in the rest of it.
+	burstPeriod = 4 * time.Second
+	burstLength = 200 * time.Millisecond
+	burstFactor = 3.0
+)
+
+// Options describe the traffic.
+type Options struct {
+	Seed   uint64
+	Shape  string  // one of Shapes
+	Rate   float64 // claims a second, on average
+	Batch  int     // claims in a request
+	NodeOf []int   // for each agent, its node
+	Tag    string  // in every subject, to keep the findings of two runs apart
+}
+
+// Generator plans requests in order of time. It is not safe for concurrent use.
+type Generator struct {
+	opts  Options
+	shape func(*Generator) *Claim
+	rng   *rand.Rand
+	text  *writer
+
+	byActivity []int   // agents, busiest first
+	agentsOn   [][]int // by node
+	alone      []origins
+
+	history    []*Claim
+	spread     int // history[:spread] can have been seen everywhere
+	findings   []*Finding
+	statements map[Statement]*Finding
+	motifs     motifs
+
+	now        time.Duration
+	burstStart time.Duration
+	agent      int // of the request being planned, or noAgent
+}
+
+const noAgent = -1
+
+// New returns a generator whose first request is due at about time 0.
+func New(opts Options) (*Generator, error) {
+	shape, ok := shapes[opts.Shape]
+	if !ok {
+		return nil, fmt.Errorf("unknown shape %q: use one of %v", opts.Shape, Shapes())
+	}
+	rng := rand.New(rand.NewPCG(opts.Seed, 0))
+	g := &Generator{
+		opts:       opts,
+		shape:      shape,
+		rng:        rng,
+		text:       newWriter(rng, opts.Tag),
+		byActivity: rng.Perm(len(opts.NodeOf)),
+		agentsOn:   make([][]int, slices.Max(opts.NodeOf)+1),
+		statements: map[Statement]*Finding{},
+		burstStart: time.Duration(rng.Int64N(int64(burstPeriod - burstLength))),
+	}
+	for agent, node := range opts.NodeOf {
+		g.agentsOn[node] = append(g.agentsOn[node], agent)
+		g.alone = append(g.alone, only(agent))
+	}
+	return g, nil
+}
+
+// Next plans the next request. Arrivals are Poisson, with bursts.
+func (g *Generator) Next() Request {
+	if g.now >= g.burstStart+burstLength {
+		period := g.burstStart.Truncate(burstPeriod) + burstPeriod
+		g.burstStart = period + time.Duration(g.rng.Int64N(int64(burstPeriod-burstLength)))
+	}
+	rate := g.opts.Rate / (1 + (burstFactor-1)*burstLength.Seconds()/burstPeriod.Seconds())
+	if g.now >= g.burstStart {
+		rate *= burstFactor
+	}
+	gap := g.rng.ExpFloat64() * float64(g.opts.Batch) / rate
+	// Each claim gets a microsecond of its own, or two equal relays would be one.
+	g.now += max(time.Duration(gap*float64(time.Second)), time.Duration(g.opts.Batch)*time.Microsecond)
+	return g.request(g.opts.Batch, g.shape)
+}
+
+// Past yields batches of mixed traffic, claims in all, as the lab would have
+// made them before time 0. Call it before Next.
+func (g *Generator) Past(claims int, yield func(Request) bool) {
+	const batch, gap = 500, 50 * time.Millisecond
+	g.now = -seenElsewhere - time.Duration(claims/batch+1)*gap
+	for ; claims > 0 && yield(g.request(min(batch, claims), (*Generator).mixed)); claims -= batch {
+		g.now += gap
+	}
+	g.now = 0
+}
+
+// SampleFindings returns the n findings with the most claims and n others.
+func (g *Generator) SampleFindings(n int) []*Finding {
+	all := slices.Clone(g.findings)
+	if len(all) <= 2*n {
+		return all
+	}
+	slices.SortStableFunc(all, func(a, b *Finding) int { return cmp.Compare(len(b.claims), len(a.claims)) })
+	rest := all[n:]
+	g.rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return all[:2*n]
+}
+
+func (g *Generator) request(size int, shape func(*Generator) *Claim) Request {
+	for g.spread < len(g.history) && g.history[g.spread].Due <= g.now-seenElsewhere {
+		g.spread++
+	}
+	g.agent = noAgent
+	claims := make([]*Claim, size)
+	for i := range claims {
+		claims[i] = shape(g)
+		claims[i].Content.Backdated += time.Duration(i) * time.Microsecond
+	}
+	return Request{Due: g.now, Agent: g.agent, Claims: claims}
+}
+
+// author returns the request's agent, drawing one if it has none yet.
+func (g *Generator) author() int {
+	if g.agent == noAgent {
+		g.agent = g.byActivity[int(math.Pow(g.rng.Float64(), 1.3)*float64(len(g.byActivity)))]
+	}
+	return g.agent
+}
+
+// authorNear gives the request to an agent on c's node, unless it has one.
+func (g *Generator) authorNear(c *Claim) {
+	if g.agent == noAgent {
+		g.agent = pick(g.rng, g.agentsOn[g.opts.NodeOf[c.Agent]])
+	}
+}
+
+// failed reports whether c is known not to have reached the lab at large.
+func failed(c *Claim) bool {
+	fate := c.Fate()
+	return fate != InFlight && fate != Stored
+}
+
+// seen reports whether the request's agent can have seen c by now.
+func (g *Generator) seen(c *Claim) bool {
+	wait := seenElsewhere
+	if g.opts.NodeOf[c.Agent] == g.opts.NodeOf[g.author()] {
+		wait = seenHere
+	}
+	return c.Due <= g.now-wait && !failed(c)
+}
+
+// recent draws a claim that any agent can have seen, or nil. Its age is
+// log-uniform: most are seconds old, and some go back to the start.
+func (g *Generator) recent() *Claim {
+	const newest = 200
+	back := newest*math.Pow(1+float64(g.spread)/newest, g.rng.Float64()) - newest
+	return g.citable(g.spread - 1 - int(back))
+}
+
+// citable returns the claim at position i, or a stand-in just before it.
+func (g *Generator) citable(i int) *Claim {
+	const tries = 16
+	for j := i; j >= 0 && j > i-tries; j-- {
+		if c := g.history[j]; !failed(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (g *Generator) observe(s Statement) *Claim {
+	return g.add(claim.Observe, nil, g.finding(s), g.text.content(s))
+}
+
+func (g *Generator) observeNew() *Claim {
+	return g.observe(g.text.statement(g.text.subject()))
+}
+
+// relay passes on parent. With nothing to cite, the agent observes instead.
+func (g *Generator) relay(parent *Claim) *Claim {
+	if parent == nil {
+		return g.observeNew()
+	}
+	return g.add(claim.Relay, []*Claim{parent}, parent.Finding, g.text.relayContent())
+}
+
+// derive concludes something about its first parent's subject, or restates
+// that parent's finding. With nothing to cite, the agent observes instead.
+func (g *Generator) derive(parents []*Claim, restate bool) *Claim {
+	parents = slices.DeleteFunc(parents, func(c *Claim) bool { return c == nil || failed(c) })
+	if len(parents) == 0 {
+		return g.observeNew()
+	}
+	s := parents[0].Finding.Statement
+	if !restate {
+		s = g.text.statement(s.Subject)
+	}
+	return g.add(claim.Derive, parents, g.finding(s), g.text.content(s))
+}
+
+func (g *Generator) finding(s Statement) *Finding {
+	f := g.statements[s]
+	if f == nil {
+		f = &Finding{Statement: s}
+		g.statements[s] = f
+		g.findings = append(g.findings, f)
+	}
+	return f
+}
+
+func (g *Generator) add(kind claim.Kind, parents []*Claim, f *Finding, content *Content) *Claim {
+	c := &Claim{
+		Seq: len(g.history), Due: g.now, Agent: g.author(), Kind: kind,
+		Parents: parents, Finding: f, Content: content, settled: make(chan struct{}),
+	}
+	if kind == claim.Observe {
+		c.origins = g.alone[c.Agent]
+	}
+	for _, parent := range parents {
+		c.origins = c.origins.union(parent.origins)
+	}
+	c.Count = c.origins.len()
+	f.claims = append(f.claims, c)
+	g.history = append(g.history, c)
+	return c
+}
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

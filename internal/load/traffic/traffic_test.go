@@ -1,0 +1,137 @@
+package traffic
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// plan seals and stores the first seconds of a shape, and returns the mean block size.
+func plan(t *testing.T, seed uint64, shape string, batch int, until time.Duration) (*Generator, float64) {
+	t.Helper()
+	nodeOf := make([]int, 160)
+	for agent := range nodeOf {
+		nodeOf[agent] = agent / 5
+	}
+	g, err := New(Options{Seed: seed, Shape: shape, Rate: 1333, Batch: batch, NodeOf: nodeOf, Tag: "abcdefgh"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, start, size := sig.NewPrivateKey([32]byte{}), time.Unix(1.8e9, 0), 0
+	for g.now < until {
+		request := g.Next()
+		for _, c := range request.Claims {
+			for _, parent := range c.Parents {
+				if parent.Due > c.Due-seenHere || nodeOf[parent.Agent] != nodeOf[c.Agent] && parent.Due > c.Due-seenElsewhere {
+					t.Fatalf("claim %d cites %d, which its agent cannot have seen", c.Seq, parent.Seq)
+				}
+			}
+			unsigned, _ := c.Unsigned(start)
+			block, id, err := claim.Seal(unsigned, key)
+			if err != nil || c.Agent != request.Agent {
+				t.Fatalf("claim %d by agent %d, in a request of agent %d: %v", c.Seq, c.Agent, request.Agent, err)
+			}
+			size += block.Size()
+			c.Settle(id, Stored)
+		}
+	}
+	return g, float64(size) / float64(len(g.history))
+}
+
+func walk(c *Claim, visited map[*Claim]bool, origins map[int]bool) {
+	if visited[c] {
+		return
+	}
+	visited[c] = true
+	if c.Kind == claim.Observe {
+		origins[c.Agent] = true
+	}
+	for _, parent := range c.Parents {
+		walk(parent, visited, origins)
+	}
+}
+
+func TestCountsEqualAnAncestorWalk(t *testing.T) {
+	for _, shape := range Shapes() {
+		for _, batch := range []int{1, 20} {
+			g, _ := plan(t, 7, shape, batch, 4*time.Second)
+			for _, f := range g.SampleFindings(20) {
+				observers, cited, visited := map[int]bool{}, map[int]bool{}, map[*Claim]bool{}
+				for _, c := range f.claims {
+					origins := map[int]bool{}
+					if walk(c, map[*Claim]bool{}, origins); c.Count != len(origins) {
+						t.Fatalf("%s: claim %d counts %d; a walk finds %d", shape, c.Seq, c.Count, len(origins))
+					}
+					if walk(c, visited, cited); c.Kind == claim.Observe {
+						observers[c.Agent] = true
+					}
+				}
+				want := Tally{len(observers), len(cited), len(f.claims)}
+				if least, most := f.Bounds(); least != want || most != want {
+					t.Fatalf("%s: bounds are %v and %v; a walk finds %v", shape, least, most, want)
+				}
+			}
+		}
+	}
+}
+
+func TestMixedTrafficIsAsAdvertised(t *testing.T) {
+	g, size := plan(t, 3, Mixed, 1, 20*time.Second)
+	var observations, fresh, widest, deepest int
+	depth := make([]int, len(g.history))
+	for _, c := range g.history {
+		if c.Kind == claim.Observe {
+			observations++
+			if c.Finding.claims[0] == c {
+				fresh++
+			}
+		}
+		for _, parent := range c.Parents {
+			depth[c.Seq] = max(depth[c.Seq], depth[parent.Seq]+1)
+		}
+		widest, deepest = max(widest, len(c.Parents)), max(deepest, depth[c.Seq])
+	}
+	within := func(what string, got, least, most float64) {
+		t.Logf("%s: %.2f", what, got)
+		if got < least || got > most {
+			t.Errorf("%s is %.2f; want %g to %g", what, got, least, most)
+		}
+	}
+	within("rate", float64(len(g.history))/20, 1300, 1366)
+	within("block size", size, 680, 740)
+	within("share of observations", float64(observations)/float64(len(g.history)), 0.39, 0.44)
+	within("share of them that are new findings", float64(fresh)/float64(observations), 0.7, 0.9)
+	within("widest merge", float64(widest), 200, 256)
+	within("deepest chain", float64(deepest), 150, 400)
+}
+
+func TestASeedRepeats(t *testing.T) {
+	ids := func(seed uint64) (all []claim.ID) {
+		g, _ := plan(t, seed, Mixed, 1, 2*time.Second)
+		for _, c := range g.history {
+			all = append(all, c.id)
+		}
+		return all
+	}
+	if first := ids(1); !reflect.DeepEqual(first, ids(1)) || reflect.DeepEqual(first, ids(2)) {
+		t.Error("the traffic does not follow from the seed")
+	}
+}
+
+func TestFailedClaimsAreNotCited(t *testing.T) {
+	for _, shape := range Shapes() {
+		g, _ := New(Options{Seed: 1, Shape: shape, Rate: 500, Batch: 1, NodeOf: []int{0, 1, 2, 3}})
+		for g.now < 5*time.Second {
+			c := g.Next().Claims[0]
+			for _, parent := range c.Parents {
+				if parent.Agent == 0 {
+					t.Fatalf("%s: claim %d cites a claim that failed", shape, c.Seq)
+				}
+			}
+			c.Settle(claim.ID{}, map[bool]Fate{true: Unknown, false: Stored}[c.Agent == 0])
+		}
+	}
+}
