@@ -31,7 +31,7 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 }
 
 // Import sends JSON Lines of blocks, in any order, and calls each with the
-// answer for every line as the answers come. It is not retried, because it
+// answer for every line once all are sent. It is not retried, because it
 // consumes blocks; importing the same blocks again is harmless.
 func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportResult) error) error {
 	req, err := c.request(ctx, http.MethodPost, "/v1/blocks", nil, io.NopCloser(blocks))

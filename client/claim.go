@@ -74,8 +74,8 @@ type Claim struct {
 	Evidence    []Evidence  `json:"evidence"`
 	Confidence  *float64    `json:"confidence,omitempty"`
 	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
-	Hops        int         `json:"hops,omitempty" doc:"The number of relays from the source to here."`
-	Revoked     bool        `json:"revoked,omitempty" doc:"It was signed under an enrolment that has been revoked."`
+	Hops        int         `json:"hops,omitzero" doc:"The number of relays from the source to here."`
+	Revoked     bool        `json:"revoked,omitzero" doc:"It was signed under an enrolment that has been revoked."`
 	// Count is nil for a pending claim, and in the reply to a publish while the node catches up.
 	Count   *int   `json:"count,omitempty" doc:"The distinct origins among the observations at or beneath it."`
 	Finding string `json:"finding,omitempty"`

@@ -42,7 +42,7 @@ type FindingDetail struct {
 // WatchEvent is a finding that stands at or has reached a threshold, or has fallen below it.
 type WatchEvent struct {
 	Finding
-	Fell bool `json:"fell,omitempty" doc:"A revocation took the finding below the threshold."`
+	Fell bool `json:"fell,omitzero" doc:"A revocation took the finding below the threshold."`
 }
 
 // Explanation says why a finding or a claim has the count that it has.
@@ -55,7 +55,7 @@ type Explanation struct {
 	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave."`
 	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
 	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
-	More           bool             `json:"more,omitempty" doc:"Witnesses or rivals were left out, for size. The numbers are still exact."`
+	More           bool             `json:"more,omitzero" doc:"Witnesses or rivals were left out, for size. The numbers are still exact."`
 	View
 }
 

@@ -12,6 +12,7 @@ import (
 
 // Problem is a node's refusal: an RFC 9457 problem document.
 type Problem struct {
+	Type    string   `json:"type"`
 	Title   string   `json:"title"`
 	Status  int      `json:"status"`
 	Detail  string   `json:"detail" doc:"The field, if one is at fault, and the cause."`

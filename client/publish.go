@@ -26,7 +26,7 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 	pinned := make([]Request, len(requests))
 	for i, r := range requests {
 		var err error
-		if pinned[i], err = r.pinned(now); err != nil {
+		if pinned[i], err = r.pinned(itemTime(now, i)); err != nil {
 			return nil, fmt.Errorf("claims[%d].%w", i, err)
 		}
 	}
@@ -36,7 +36,7 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 // PublishBatchJSON is PublishBatch for requests that are already JSON, such as
 // the lines of a file, so that the node judges them as they were written.
 func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
-	now := json.RawMessage(time.Now().UTC().Format(`"` + time.RFC3339Nano + `"`))
+	now := time.Now().UTC()
 	pinned := make([]any, len(requests))
 	for i, r := range requests {
 		var fields map[string]json.RawMessage
@@ -45,11 +45,16 @@ func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessag
 			continue
 		}
 		if at := fields["at"]; at == nil || string(at) == "null" {
-			fields["at"] = now
+			fields["at"] = json.RawMessage(itemTime(now, i).Format(`"` + time.RFC3339Nano + `"`))
 		}
 		pinned[i] = fields
 	}
 	return publishBatch(ctx, c, pinned)
+}
+
+// itemTime sets the items of a batch a microsecond apart, so that equal ones are distinct claims.
+func itemTime(now time.Time, position int) time.Time {
+	return now.Add(time.Duration(position) * time.Microsecond)
 }
 
 func publishBatch[T any](ctx context.Context, c *Client, claims []T) ([]Result, error) {
