@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -87,6 +88,12 @@ func (c *Cluster) coresPerNode(n Node) int {
 
 // StartAll starts each of nodes, or none.
 func (c *Cluster) StartAll(nodes []Node, launch Launch) ([]*Process, error) {
+	for _, n := range nodes {
+		// Whatever holds the port would otherwise answer in the node's place.
+		if api := strings.TrimPrefix(n.API, "http://"); !canListen(api) {
+			return nil, fmt.Errorf("%s cannot listen on %s; is this lab, or another on the same ports, running already?", n.Name, api)
+		}
+	}
 	processes := make([]*Process, 0, len(nodes))
 	for _, n := range nodes {
 		p, err := c.Start(n, launch)
@@ -154,6 +161,10 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
+// Failed waits for the process to end, and reports whether it gave up by
+// itself, as opposed to being stopped or killed.
+func (p *Process) Failed() bool { return p.Wait() != nil && p.cmd.ProcessState.Exited() }
+
 // Kill ends the process as a crash would, and waits until it is gone.
 func (p *Process) Kill() {
 	_ = p.cmd.Process.Kill() // it fails only if the process has ended
@@ -169,8 +180,8 @@ func (p *Process) Stop() error {
 	_ = p.Signal(syscall.SIGCONT) // it fails only if the process has ended
 	select {
 	case <-p.done:
-		if status, ok := p.cmd.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-			return nil // it had not yet set up its handler, or another signal came first
+		if !p.Failed() {
+			return nil // even if it died of a signal: it had no handler yet, or got a second one
 		}
 		return p.err
 	case <-time.After(stopGrace):

@@ -140,3 +140,9 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	_, err = r.Add(self.Record(), announcement)
 	return err
 }
+
+// Verify checks every record again, signatures included, which Open does not.
+func (r *Registry) Verify() error {
+	_, err := NewRegistry(r.authority.Public()).Add(r.View().Records()...)
+	return err
+}

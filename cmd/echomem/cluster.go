@@ -1,0 +1,102 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newClusterCommand) }
+
+func newClusterCommand() *cobra.Command {
+	return commandGroup("cluster", "Make a lab, or run its nodes on this machine", newClusterInitCommand(), newClusterUpCommand())
+}
+
+// labFlags describe a lab that is to be made.
+type labFlags struct {
+	dir     string
+	plan    cluster.Plan
+	members string
+}
+
+func (f *labFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "dir", "", "the lab's folder")
+	flags.IntVar(&f.plan.Nodes, "nodes", 3, "how many nodes")
+	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "how many agents on each node")
+	flags.StringSliceVar(&f.plan.Hosts, "hosts", []string{cluster.DefaultHost}, "the hosts to which the nodes are dealt in turn")
+	flags.IntVar(&f.plan.Port, "port", cluster.DefaultPort, "the first port; each node takes two")
+	flags.StringVar(&f.members, "members", "", "in place of numbered nodes, "+membersHelp)
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	for _, numbered := range planFlags {
+		cmd.MarkFlagsMutuallyExclusive("members", numbered)
+	}
+}
+
+var planFlags = []string{"nodes", "agents-per-node", "hosts", "port"}
+
+func (f *labFlags) founders() ([]cluster.Member, error) {
+	if f.members != "" {
+		return readMembers(f.members)
+	}
+	if f.plan.AgentsPerNode == 0 || f.plan.Port == 0 {
+		return nil, errors.New("--agents-per-node and --port must be at least 1")
+	}
+	return f.plan.Members()
+}
+
+func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
+	founders, err := f.founders()
+	if err != nil {
+		return nil, err
+	}
+	lab, err := cluster.Found(f.dir, founders)
+	if err != nil {
+		return nil, err
+	}
+	terminal.Printf(w, "Made a lab of %s. Their addresses and tokens are in %s.\nKeep %s safe: no node needs it, and whoever has it decides who belongs.",
+		terminal.Plural(len(lab.Nodes), "node"), filepath.Join(f.dir, cluster.ManifestFile), filepath.Join(f.dir, cluster.AuthorityFile))
+	return lab, nil
+}
+
+// loadOrFound returns the lab in the folder, making it if there is none.
+func (f *labFlags) loadOrFound(cmd *cobra.Command) (*cluster.Cluster, error) {
+	lab, err := cluster.Load(f.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.found(cmd.OutOrStdout())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if cmd.Flags().Changed("nodes") && f.plan.Nodes != len(lab.Nodes) {
+		return nil, fmt.Errorf("%s holds a lab of %s, not %d; choose another --dir, or add nodes with `echomem enrol node`",
+			f.dir, terminal.Plural(len(lab.Nodes), "node"), f.plan.Nodes)
+	}
+	if f.members != "" || slices.ContainsFunc(planFlags, cmd.Flags().Changed) {
+		terminal.Printf(cmd.OutOrStdout(), "Using the lab in %s as it was made.", f.dir)
+	}
+	return lab, nil
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var flags labFlags
+	cmd := &cobra.Command{
+		Use:   "init --dir D {--nodes N | --members FILE}",
+		Short: "Make a lab's keys and a folder for each node; start nothing",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := flags.found(cmd.OutOrStdout())
+			return err
+		},
+	}
+	flags.addTo(cmd)
+	return cmd
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newEnrolCommand) }
+
+func newEnrolCommand() *cobra.Command {
+	cmd := commandGroup("enrol", "Add a node or an agent to a running lab", newEnrolNodeCommand(), newEnrolAgentCommand())
+	cmd.Aliases = []string{"enroll"}
+	return cmd
+}
+
+// enrolFlags are shared by both kinds of enrolment.
+type enrolFlags struct {
+	adminFlags
+	out     string
+	replace bool
+}
+
+// bundlesDir is where `cluster init` left the founders' folders.
+func (f *enrolFlags) bundlesDir() string {
+	return filepath.Join(filepath.Dir(f.authority), cluster.NodesDir)
+}
+
+func newEnrolNodeCommand() *cobra.Command {
+	var (
+		flags             enrolFlags
+		peer, membersFile string
+		agents            []string
+	)
+	cmd := &cobra.Command{
+		Use:   "node {NAME --peer HOST[:PORT] --agents A,B | --members FILE}",
+		Short: "Enrol machines, and write a bundle for each",
+		Long: "Enrol machines, and write a bundle for each.\n\n" +
+			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
+			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			members, err := membersToEnrol(args, peer, agents, membersFile)
+			if err != nil {
+				return err
+			}
+			return flags.run(cmd, func(admin *cluster.Admin) (cluster.Change, error) {
+				return admin.EnrolNodes(cmd.Context(), members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace)
+			}, func(change cluster.Change) { printBundles(cmd.OutOrStdout(), change.Nodes) })
+		},
+	}
+	flags.addTo(cmd)
+	cmd.Flags().StringVar(&peer, "peer", "", "where other nodes will dial it (default port 7401); its API is on loopback, one port below")
+	cmd.Flags().StringSliceVar(&agents, "agents", nil, "the names of its agents")
+	cmd.Flags().StringVar(&membersFile, "members", "", membersHelp)
+	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write the bundles (default nodes/ beside the authority's key)")
+	cmd.Flags().BoolVar(&flags.replace, "replace", false, "give new keys to names that are in use; the old keys end, and observations still count")
+	return cmd
+}
+
+func membersToEnrol(args []string, peer string, agents []string, membersFile string) ([]cluster.Member, error) {
+	switch {
+	case membersFile != "" && len(args) == 0 && peer == "" && len(agents) == 0:
+		return readMembers(membersFile)
+	case membersFile == "" && len(args) == 1 && peer != "" && len(agents) > 0:
+		member, err := cluster.NewMember(args[0], peer, agents)
+		return []cluster.Member{member}, err
+	}
+	return nil, errors.New("give either a NAME with --peer and --agents, or --members alone")
+}
+
+func printBundles(w io.Writer, nodes []cluster.Node) {
+	var table terminal.Table
+	table.Row("NODE", "PEER", "AGENTS", "BUNDLE")
+	for _, n := range nodes {
+		table.Row(n.Name, n.Peer, len(n.Agents), n.Dir)
+	}
+	table.Print(w)
+	terminal.Printf(w, "\nCopy each bundle to its machine, and run `echomem serve --dir BUNDLE` there.\n"+
+		"An agent's token is in BUNDLE/%s/NAME.key.", node.AgentsDir)
+}
+
+func newEnrolAgentCommand() *cobra.Command {
+	var (
+		flags    enrolFlags
+		nodeName string
+	)
+	cmd := &cobra.Command{
+		Use:   "agent NAME --node NODE",
+		Short: "Enrol an agent, move it, or change its key",
+		Long: "Enrol an agent, move it, or change its key.\n\n" +
+			"This writes NAME.key. Copy that into the agents/ folder of the node, which needs no\n" +
+			"restart. With --replace the old token ends, and the agent stays one origin.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir := cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir))
+			return flags.run(cmd, func(admin *cluster.Admin) (cluster.Change, error) {
+				return admin.EnrolAgent(cmd.Context(), args[0], nodeName, dir, flags.replace)
+			}, func(change cluster.Change) {
+				terminal.Printf(cmd.OutOrStdout(), "Enrolled agent %s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
+					args[0], change.KeyFile, node.AgentsDir, nodeName, change.Agent.Token)
+			})
+		},
+	}
+	flags.addTo(cmd)
+	cmd.Flags().StringVar(&nodeName, "node", "", "the node that will hold the agent's key")
+	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write NAME.key (default nodes/NODE/agents beside the authority's key)")
+	cmd.Flags().BoolVar(&flags.replace, "replace", false, "move an agent that is enrolled already, or change its key")
+	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	return cmd
+}

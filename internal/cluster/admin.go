@@ -1,0 +1,234 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+const (
+	recordsPerCall = 1000
+	// readyPatience is how long an enrolment waits for a node that is catching up.
+	readyPatience = 15 * time.Second
+)
+
+// Admin changes the membership of a running lab. It signs where it runs and
+// sends only signed records to a node, so no node sees the authority's key.
+type Admin struct {
+	authority *identity.Authority
+	node      *client.Client
+}
+
+// Change describes a finished change of membership.
+type Change struct {
+	// Status is "stored" once a peer has the change too, and otherwise "local".
+	Status client.ClaimStatus `json:"status"`
+	// Nodes are the bundles that EnrolNodes wrote.
+	Nodes []Node `json:"nodes,omitempty"`
+	// Agent and KeyFile are what EnrolAgent made.
+	Agent   *Agent `json:"agent,omitempty"`
+	KeyFile string `json:"key_file,omitempty"`
+}
+
+// NewAdmin returns an Admin that signs with the key in authorityFile and talks to node.
+func NewAdmin(authorityFile string, node *client.Client) (*Admin, error) {
+	authority, err := identity.ReadAuthority(authorityFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{authority, node}, nil
+}
+
+// EnrolNodes enrols members with their agents, and writes a bundle for each
+// under dir. A node joins the roster when it first runs. Names in use are
+// refused unless replace is set: their old keys then end.
+func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool) (Change, error) {
+	registry, err := a.currentRecords(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if !replace {
+		if err := checkUnused(registry.View(), members); err != nil {
+			return Change{}, err
+		}
+	}
+	bundles, records, err := newBundles(a.authority, members)
+	if err != nil {
+		return Change{}, err
+	}
+	if _, err := registry.Add(records...); err != nil {
+		return Change{}, err
+	}
+	if err := writeBundles(dir, bundles, registry); err != nil {
+		return Change{}, err
+	}
+	change, err := a.send(ctx, records...)
+	if err != nil {
+		return Change{}, fmt.Errorf("the bundles in %s will announce themselves when they run, but the node did not take their enrolments: %w", dir, err)
+	}
+	for _, b := range bundles {
+		change.Nodes = append(change.Nodes, b.describe(dir))
+	}
+	return change, nil
+}
+
+// EnrolAgent enrols an agent on a node, and writes its key file into dir. A
+// name in use is refused unless replace is set, which moves the agent or
+// changes its key: the old token ends, and the name stays one origin.
+func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
+	registry, err := a.currentRecords(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	view := registry.View()
+	if n, ok := view.Node(nodeName); !ok || n.Revoked || n.Retired {
+		return Change{}, fmt.Errorf("the lab has no working node named %q; `echomem roster` lists them", nodeName)
+	}
+	if !replace {
+		if err := checkAgentUnused(view, name); err != nil {
+			return Change{}, err
+		}
+	}
+	key, err := a.authority.EnrolAgent(name, nodeName)
+	if err != nil {
+		return Change{}, err
+	}
+	path := filepath.Join(dir, name+identity.KeySuffix)
+	if old, err := identity.ReadAgentKey(path); err != nil || old.Name() != name {
+		if err := checkAbsent(path); err != nil {
+			return Change{}, err
+		}
+	}
+	if err := writeFile(path, key.File()); err != nil {
+		return Change{}, err
+	}
+	change, err := a.send(ctx, key.Record())
+	if err != nil {
+		return Change{}, fmt.Errorf("%s will take effect once it is on %s, but the node did not take its enrolment: %w", path, nodeName, err)
+	}
+	change.Agent, change.KeyFile = &Agent{Name: name, Token: key.Token}, path
+	return change, nil
+}
+
+// RevokeAgent takes every observation so far of an agent out of every count, and ends its token.
+func (a *Admin) RevokeAgent(ctx context.Context, name string) (Change, error) {
+	registry, err := a.records(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if _, ok := registry.View().Agent(name); !ok {
+		return Change{}, fmt.Errorf("the node knows no agent named %q; `echomem roster` lists them", name)
+	}
+	return a.issue(ctx, a.authority.RevokeAgent, name)
+}
+
+// RevokeNode shuts a node out, and revokes the enrolments of the agents that it has held.
+func (a *Admin) RevokeNode(ctx context.Context, name string) (Change, error) {
+	status, err := a.node.Status(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if status.Node == name {
+		return Change{}, fmt.Errorf("%s cannot be trusted to spread its own revocation; point ECHOMEM_API at another node", name)
+	}
+	return a.endNode(ctx, a.authority.RevokeNode, name)
+}
+
+// Retire takes a node off the roster. No count changes.
+func (a *Admin) Retire(ctx context.Context, name string) (Change, error) {
+	return a.endNode(ctx, a.authority.Retire, name)
+}
+
+func (a *Admin) endNode(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
+	registry, err := a.records(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if _, ok := registry.View().Node(name); !ok {
+		return Change{}, fmt.Errorf("the node knows no node named %q; `echomem roster` lists them", name)
+	}
+	return a.issue(ctx, sign, name)
+}
+
+func (a *Admin) issue(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
+	record, err := sign(name)
+	if err != nil {
+		return Change{}, err
+	}
+	return a.send(ctx, record)
+}
+
+// records fetches and verifies the node's records, and has the authority follow them.
+func (a *Admin) records(ctx context.Context) (*identity.Registry, error) {
+	records, err := a.node.Records(ctx)
+	if err != nil {
+		return nil, err
+	}
+	registry := identity.NewRegistry(a.authority.Public())
+	if _, err := registry.Add(records...); err != nil {
+		return nil, fmt.Errorf("this authority key does not fit the lab at %s: %w", a.node.API(), err)
+	}
+	a.authority.Follow(registry.View())
+	return registry, nil
+}
+
+// currentRecords is records from a ready node. One that is catching up might
+// call a name free that is in use.
+func (a *Admin) currentRecords(ctx context.Context) (*identity.Registry, error) {
+	for deadline := time.Now().Add(readyPatience); ; time.Sleep(pollEvery) {
+		status, err := a.node.Status(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case status.State == client.Ready:
+			return a.records(ctx)
+		case time.Now().After(deadline):
+			return nil, fmt.Errorf("%s is still catching up, so it may not know which names are in use; wait, or ask another node", status.Node)
+		}
+	}
+}
+
+func (a *Admin) send(ctx context.Context, records ...[]byte) (Change, error) {
+	var change Change
+	for chunk := range slices.Chunk(records, recordsPerCall) {
+		added, err := a.node.AddRecords(ctx, chunk...)
+		if err != nil {
+			return Change{}, err
+		}
+		change.Status = added.Status // a peer that has the last chunk has all the node's records
+	}
+	return change, nil
+}
+
+func checkUnused(view *identity.View, members []Member) error {
+	holders := map[string]string{}
+	for _, n := range view.Roster() {
+		holders[n.Address] = n.Name
+	}
+	for _, m := range members {
+		if n, ok := view.Node(m.Name); ok && !n.Revoked && !n.Retired {
+			return fmt.Errorf("node %s is enrolled already; --replace gives it a new key and ends the old one", m.Name)
+		}
+		if holder, ok := holders[m.Peer]; ok {
+			return fmt.Errorf("node %s is at %s; retire it first, or choose another address", holder, m.Peer)
+		}
+		for _, name := range m.Agents {
+			if err := checkAgentUnused(view, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkAgentUnused(view *identity.View, name string) error {
+	if agent, ok := view.Agent(name); ok && !agent.Revoked {
+		return fmt.Errorf("agent %s is enrolled already, on %s; --replace moves it or changes its key, and ends its old token", name, agent.Node)
+	}
+	return nil
+}
