@@ -50,6 +50,7 @@ type generator struct {
 	rng     *rand.Rand
 	prefix  string  // of every subject, so that runs on one lab make separate findings
 	hearsay float64 // see Config.Hearsay
+	onTime  bool    // no more backdating
 	made    int
 	lastAt  history.Time
 
@@ -87,7 +88,9 @@ func (g *generator) next(node int) (httpapi.Request, known) {
 	g.made++
 	g.lastAt = max(g.lastAt+1, history.Now())
 	request := httpapi.Request{Kind: httpapi.Observe, At: g.lastAt.String()}
-	if g.rng.IntN(100) == 0 { // backdated by whole days, which keeps it unique
+	// Backdating comes in bursts, between which digests of older ids can settle.
+	// Whole days keep `at` unique.
+	if !g.onTime && g.made%3000 < 300 && g.rng.IntN(10) == 0 {
 		request.At = (g.lastAt - history.Time(1+g.rng.IntN(5000))*86_400e6).String()
 	}
 	c := known{node: node, weight: 1}

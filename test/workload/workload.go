@@ -79,6 +79,13 @@ func (r *Run) Stop() (skipped int) {
 	return r.skipped
 }
 
+// StopBackdating makes every later claim's id newer than the time that it
+// returns, so that busy nodes can be compared on all that came before.
+func (r *Run) StopBackdating() (since history.Time) {
+	r.locked(func(g *generator) { g.onTime, since = true, g.lastAt+1 })
+	return since
+}
+
 // spread picks up to n nodes, evenly from the list.
 func (r *Run) spread(n int) []httpapi.Node {
 	n = min(n, len(r.Nodes))

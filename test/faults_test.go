@@ -1,0 +1,131 @@
+//go:build linux
+
+package test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+func TestCrashes(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: sized(5, 12)})
+	run := record(t, l)
+	l.Inflict(*seed, *rounds, lab.Crashes)
+	run.check("publish unknown", "level")
+}
+
+func TestSplits(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12)})
+		run := record(t, l)
+		l.Inflict(*seed, *rounds, lab.Splits)
+		run.check("publish local", "publish pending", "read 503")
+	})
+}
+
+func TestSkewedClocks(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 5, Binary: lab.SkewableBinary(t)})
+	run := record(t, l)
+	// A node whose clock is an hour slow refuses the agents' `at`, which shows that the skew is real.
+	l.Skew(0, -time.Hour)
+	l.Inflict(*seed, 2**rounds, lab.Skews)
+	run.check("publish 422")
+}
+
+func TestAllFaultsTogether(t *testing.T) {
+	if !*long {
+		t.Skip("needs -long")
+	}
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 16, Binary: lab.SkewableBinary(t)})
+		run := record(t, l)
+		faults := slices.Concat(lab.Crashes, lab.Splits, lab.Skews)
+		l.Inflict(*seed, *rounds, faults)
+		l.AwaitReady(0)
+		l.Revoke(l.Nodes[1].Agents[1].Name, 0)
+		l.Inflict(*seed+1, *rounds, faults)
+		run.check("publish local", "publish pending", "publish unknown", "publish 403")
+	})
+}
+
+// One working link joins two sides, and the split never heals.
+func TestOneLinkJoinsTwoSides(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(8, 16)})
+		run := record(t, l)
+		l.Bridge(rand.New(rand.NewPCG(*seed, 0)))
+		time.Sleep(sized(5*time.Second, time.Minute))
+		run.check()
+	})
+}
+
+// The load goes on through the heal, and nothing is touched but the packet filter.
+func TestHeal(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name   string
+		serve  []string
+		within time.Duration
+	}{
+		{"tree", nil, 20 * time.Second},
+		{"no-tree", []string{"--no-tree"}, time.Minute},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			lab.Isolate(t, func() { testHeal(t, c.serve, c.within) })
+		})
+	}
+}
+
+func testHeal(t *testing.T, serve []string, within time.Duration) {
+	l := lab.Up(t, lab.Plan{Nodes: 16, Serve: serve})
+	run := record(t, l)
+	l.Split(l.All()[:8]...)
+	time.Sleep(sized(20*time.Second, 10*time.Minute))
+	older := run.StopBackdating()
+	before := l.Statuses(0, l.All()...)
+	if before[0].Digest == before[15].Digest || before[0].Connected > 8 || before[15].Connected > 8 {
+		t.Errorf("the split does not show: %+v", before)
+	}
+
+	l.Heal()
+	healed := history.Now()
+	l.AwaitAgreedBefore(older, l.All()...)
+	took := history.Now().Sub(healed)
+	after := l.Statuses(0, l.All()...)
+	if took > within {
+		t.Errorf("agreed %v after the heal, want within %v", took, within)
+	}
+
+	run.Stop()
+	block, worst := meanBlockBytes(t, l.Nodes[0].As(0)), 0.0
+	for i, s := range after {
+		missing := float64(s.Claims-before[i].Claims) * block
+		worst = max(worst, float64(s.BytesReceived-before[i].BytesReceived)/missing)
+	}
+	t.Logf("sides of %d and %d claims agreed on %d after %v; the worst node received %.2f times its missing bytes",
+		before[0].Claims, before[15].Claims, after[0].Claims, took, worst)
+	if worst > 1.5 {
+		t.Errorf("a node received %.2f times the bytes that it was missing, want at most 1.5", worst)
+	}
+	run.check("publish pending")
+}
+
+func meanBlockBytes(t *testing.T, client httpapi.Client) float64 {
+	var blocks, bytes int
+	must(t, client.Export(t.Context(), func(b httpapi.Block) {
+		blocks++
+		bytes += len(b.Payload) + len(b.Signature)
+	}))
+	return float64(bytes) / float64(blocks)
+}

@@ -1,0 +1,60 @@
+//go:build linux
+
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// Wipe removes a stopped node's data.
+func (l *Lab) Wipe(node int) {
+	start := history.Now()
+	l.must(os.RemoveAll(l.DataDir(node)))
+	l.record(history.Event{Op: history.DiskLost, Node: l.Nodes[node].Name}, start)
+}
+
+// Copy copies a stopped node's data, and returns how to put the copy back
+// while the node is stopped.
+func (l *Lab) Copy(node int) (putBack func()) {
+	old, err := os.MkdirTemp(l.Dir, "old-")
+	l.must(err)
+	l.must(os.CopyFS(old, os.DirFS(l.DataDir(node))))
+	return func() {
+		l.Wipe(node)
+		l.must(os.Rename(old, l.DataDir(node)))
+	}
+}
+
+// SmallDisk moves a stopped node's whole folder to a file system of its own.
+// fill uses up the space that is left, and free gives it back. It needs Isolate.
+func (l *Lab) SmallDisk(node int, bytes int64) (fill, free func()) {
+	mustBeIsolated(l.t)
+	dir := l.NodeDir(node)
+	l.must(os.Rename(dir, dir+".moved"))
+	l.must(os.Mkdir(dir, 0o700))
+	l.must(syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes)))
+	l.t.Cleanup(func() { l.must(syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	entries, err := os.ReadDir(dir + ".moved")
+	l.must(err)
+	for _, entry := range entries {
+		run(l.t, "", "mv", filepath.Join(dir+".moved", entry.Name()), dir)
+	}
+	filler := filepath.Join(dir, "filler")
+	fill = func() {
+		l.note("fill the disk of", []int{node})
+		if err := os.WriteFile(filler, make([]byte, bytes), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			l.t.Fatalf("filling the disk: got %v, want ENOSPC", err)
+		}
+	}
+	free = func() {
+		l.note("free the disk of", []int{node})
+		l.must(os.Remove(filler))
+	}
+	return fill, free
+}

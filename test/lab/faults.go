@@ -1,0 +1,220 @@
+//go:build linux
+
+package lab
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// A Fault breaks something for a few seconds and then mends it. It does not
+// wait for the lab to recover, so the next one hits a lab that is still catching up.
+type Fault func(l *Lab, rng *rand.Rand)
+
+// Faults by what they need.
+var (
+	Crashes = []Fault{killSome, killAll, killWhileCatchingUp, restart, pauseBriefly, pauseLong, wipe, putBackOldDisk}
+	// Splits need Isolate.
+	Splits = []Fault{splitEvenly, splitLopsidedly, splitOneWay, splitButOneLink, splitAndKill, splitAndWipe, flap}
+	// Skews need a SkewableBinary.
+	Skews = []Fault{skewClock, skewClock, skewAndRestart}
+)
+
+// Inflict applies every fault once in each round, in an order drawn from the seed.
+func (l *Lab) Inflict(seed uint64, rounds int, faults []Fault) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	for range rounds {
+		for _, i := range rng.Perm(len(faults)) {
+			Linger(rng, time.Second)
+			faults[i](l, rng)
+		}
+	}
+}
+
+// Linger sleeps for between a half and the whole of d.
+func Linger(rng *rand.Rand, d time.Duration) { time.Sleep(d/2 + time.Duration(rng.Int64N(int64(d/2)))) }
+
+// some draws between 1 and most nodes.
+func (l *Lab) some(rng *rand.Rand, most int) []int { return rng.Perm(len(l.Nodes))[:1+rng.IntN(most)] }
+
+func (l *Lab) half(rng *rand.Rand) []int { return rng.Perm(len(l.Nodes))[:len(l.Nodes)/2] }
+
+func killSome(l *Lab, rng *rand.Rand) {
+	nodes := l.some(rng, len(l.Nodes)-1)
+	l.Kill(nodes...)
+	Linger(rng, 3*time.Second)
+	l.Start(nodes...)
+}
+
+func killAll(l *Lab, rng *rand.Rand) {
+	l.Kill(l.All()...)
+	for _, node := range rng.Perm(len(l.Nodes)) {
+		l.Start(node)
+		Linger(rng, 200*time.Millisecond)
+	}
+}
+
+func killWhileCatchingUp(l *Lab, rng *rand.Rand) {
+	node := rng.IntN(len(l.Nodes))
+	l.Kill(node)
+	Linger(rng, 2*time.Second)
+	for range 6 {
+		l.Start(node)
+		time.Sleep(time.Duration(rng.IntN(250)) * time.Millisecond)
+		l.Kill(node)
+	}
+	l.Start(node)
+}
+
+func restart(l *Lab, rng *rand.Rand) {
+	for _, node := range l.some(rng, 3) {
+		l.AwaitReady(node)
+		l.Stop(node)
+		l.Start(node)
+	}
+}
+
+func pauseBriefly(l *Lab, rng *rand.Rand) {
+	nodes := l.some(rng, len(l.Nodes)/2)
+	l.Pause(nodes...)
+	Linger(rng, 4*time.Second)
+	l.Resume(nodes...)
+}
+
+// pauseLong passes the 10 s after which a node must catch up again.
+func pauseLong(l *Lab, rng *rand.Rand) {
+	node := rng.IntN(len(l.Nodes))
+	l.Pause(node)
+	time.Sleep(11 * time.Second)
+	l.Resume(node)
+}
+
+// awaitRefilled waits until all nodes agree on the claims from before the last
+// loss of a disk. A 201 survives the loss of one of its two disks; losing the
+// other before there is a new copy would test what is not promised.
+func (l *Lab) awaitRefilled() {
+	if l.diskLostAt != 0 {
+		l.AwaitAgreedBefore(l.diskLostAt, l.All()...)
+	}
+}
+
+func (l *Lab) loseDisk(node int, replace func()) {
+	l.Kill(node)
+	replace()
+	l.Start(node)
+	l.diskLostAt = history.Now()
+}
+
+func wipe(l *Lab, rng *rand.Rand) {
+	node := rng.IntN(len(l.Nodes))
+	l.awaitRefilled()
+	l.loseDisk(node, func() { l.Wipe(node) })
+}
+
+func putBackOldDisk(l *Lab, rng *rand.Rand) {
+	node := rng.IntN(len(l.Nodes))
+	l.awaitRefilled()
+	l.Kill(node)
+	putBack := l.Copy(node)
+	l.Start(node)
+	Linger(rng, 5*time.Second)
+	l.loseDisk(node, putBack)
+}
+
+func across(side []int) func(from, to int) bool {
+	return func(from, to int) bool { return slices.Contains(side, from) != slices.Contains(side, to) }
+}
+
+func (l *Lab) healAfter(rng *rand.Rand) {
+	Linger(rng, 6*time.Second)
+	l.Heal()
+}
+
+func splitEvenly(l *Lab, rng *rand.Rand) {
+	l.Split(l.half(rng)...)
+	l.healAfter(rng)
+}
+
+func splitLopsidedly(l *Lab, rng *rand.Rand) {
+	l.Split(l.some(rng, 2)...)
+	l.healAfter(rng)
+}
+
+func splitOneWay(l *Lab, rng *rand.Rand) {
+	side := l.half(rng)
+	l.Cut(fmt.Sprint("drop what ", side, " send to the rest"), func(from, to int) bool {
+		return slices.Contains(side, from) && !slices.Contains(side, to)
+	})
+	l.healAfter(rng)
+}
+
+func splitButOneLink(l *Lab, rng *rand.Rand) {
+	l.Bridge(rng)
+	l.healAfter(rng)
+}
+
+// Bridge splits the lab evenly, but for the link between one node of each side.
+func (l *Lab) Bridge(rng *rand.Rand) {
+	order := rng.Perm(len(l.Nodes))
+	side, ends := order[:len(order)/2], []int{order[0], order[len(order)-1]}
+	l.Cut(fmt.Sprint("split off ", side, " but for the link ", ends), func(from, to int) bool {
+		return across(side)(from, to) && (!slices.Contains(ends, from) || !slices.Contains(ends, to))
+	})
+}
+
+// splitAndKill crashes nodes that hold local and pending claims.
+func splitAndKill(l *Lab, rng *rand.Rand) {
+	side := l.some(rng, 2)
+	l.Split(side...)
+	Linger(rng, 5*time.Second)
+	killSome(l, rng)
+	l.Kill(side...)
+	l.Start(side...)
+	l.Heal()
+}
+
+// splitAndWipe loses every claim that a lone node acknowledged without a second copy.
+func splitAndWipe(l *Lab, rng *rand.Rand) {
+	node := rng.IntN(len(l.Nodes))
+	l.awaitRefilled()
+	l.Split(node)
+	Linger(rng, 6*time.Second)
+	l.loseDisk(node, func() { l.Wipe(node) })
+	Linger(rng, 2*time.Second)
+	l.Heal()
+}
+
+func flap(l *Lab, rng *rand.Rand) {
+	for range 4 {
+		l.Split(l.half(rng)...)
+		Linger(rng, 1500*time.Millisecond)
+	}
+	l.Heal()
+}
+
+const year = 365 * 24 * time.Hour
+
+// skewClock leaves the clock wrong: the promises do not depend on clocks.
+func skewClock(l *Lab, rng *rand.Rand) {
+	skews := []time.Duration{-30 * year, -time.Hour, -5 * time.Minute, 20 * time.Second, time.Hour, 30 * year}
+	l.Skew(rng.IntN(len(l.Nodes)), skews[rng.IntN(len(skews))])
+	Linger(rng, 2*time.Second)
+}
+
+func skewAndRestart(l *Lab, rng *rand.Rand) {
+	skewClock(l, rng)
+	killAll(l, rng)
+}
+
+// Revoke revokes an agent through a node, which is called as its first agent.
+func (l *Lab) Revoke(agent string, through int) {
+	l.t.Helper()
+	start := history.Now()
+	l.MustRun(l.Nodes[through].As(0), "revoke", "agent", agent, "--authority", filepath.Join(l.Dir, "authority.key"))
+	l.record(history.Event{Op: history.Revoked, Node: l.Nodes[through].Name, Agent: agent}, start)
+}

@@ -1,0 +1,232 @@
+//go:build linux
+
+// Package lab runs a cluster of real echomem processes for a test, and does to
+// it what happens to machines. It uses only the program's documented commands:
+// the product has no fault hooks.
+package lab
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/workload"
+)
+
+// Patience bounds every wait. It is the promise's 60 s.
+const Patience = time.Minute
+
+// Plan describes a lab.
+type Plan struct {
+	Nodes  int
+	Agents int // on each node; 0 leaves the program's default
+	// Hosts is how many hosts the nodes are dealt to; 0 gives each its own.
+	Hosts int
+	// Binary is the program to run; empty means the product as it is.
+	Binary string
+	// Serve holds further arguments of `serve`.
+	Serve []string
+}
+
+// Lab is a cluster that a test owns. Its methods belong to the test's goroutine.
+type Lab struct {
+	Plan
+	Dir   string
+	Nodes []httpapi.Node
+	// Recorder, if set, is told of each fault.
+	Recorder *history.Recorder
+
+	t          testing.TB
+	processes  []*process   // nil where stopped
+	diskLostAt history.Time // the latest loss of a disk, if any
+}
+
+// New runs `cluster init` and starts nothing.
+func New(t testing.TB, plan Plan) *Lab {
+	t.Helper()
+	if plan.Binary == "" {
+		plan.Binary = Binary(t)
+	}
+	if plan.Hosts == 0 {
+		plan.Hosts = plan.Nodes
+	}
+	l := &Lab{Plan: plan, Dir: filepath.Join(Scratch(t), "lab"), t: t, processes: make([]*process, plan.Nodes)}
+	var hosts []string
+	for i := range plan.Hosts {
+		hosts = append(hosts, fmt.Sprintf("127.1.%d.%d", i/250, 1+i%250))
+	}
+	args := []string{"cluster", "init", "--dir", l.Dir, "--nodes", strconv.Itoa(plan.Nodes),
+		"--hosts", strings.Join(hosts, ","), "--port", strconv.Itoa(FreePorts(t, 2*plan.Nodes))}
+	if plan.Agents > 0 {
+		args = append(args, "--agents-per-node", strconv.Itoa(plan.Agents))
+	}
+	l.MustRun(httpapi.Client{}, args...)
+	var err error
+	l.Nodes, err = httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
+	l.must(err)
+	t.Cleanup(func() { l.Kill(l.All()...) })
+	return l
+}
+
+// Up is New, with all nodes started at once and ready.
+func Up(t testing.TB, plan Plan) *Lab {
+	t.Helper()
+	l := New(t, plan)
+	l.Start(l.All()...)
+	l.AwaitReady(l.All()...)
+	return l
+}
+
+// Scratch returns a folder that is removed after the test, unless it fails:
+// the nodes' logs and the history are then the evidence.
+func Scratch(t testing.TB) string {
+	dir, err := os.MkdirTemp("", "echomem-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("kept %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
+// FreePorts returns the first of n ports that are the test's until it ends.
+// They lie below the kernel's own range, in a block whose first port is held as its lock.
+func FreePorts(t testing.TB, n int) int {
+	const block, lowest, highest = 100, 2000, 7000
+	if n >= block {
+		t.Fatalf("%d ports do not fit in a block of %d", n, block)
+	}
+	for range 1000 {
+		first := lowest + block*rand.IntN((highest-lowest)/block)
+		if lock, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(first)); err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+			return first + 1
+		}
+	}
+	t.Fatal("no free block of ports")
+	return 0
+}
+
+// All returns the number of every node.
+func (l *Lab) All() []int {
+	all := make([]int, len(l.Nodes))
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// NodeDir returns a node's folder.
+func (l *Lab) NodeDir(node int) string { return filepath.Join(l.Dir, l.Nodes[node].Dir) }
+
+// DataDir returns the folder of a node's store.
+func (l *Lab) DataDir(node int) string { return filepath.Join(l.NodeDir(node), "data") }
+
+// Command prepares a command of the program that talks to a node as the given client.
+func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(l.t.Context(), l.Binary, args...)
+	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token)
+	return cmd
+}
+
+// MustRun runs a command that has to succeed, and returns its standard output.
+func (l *Lab) MustRun(as httpapi.Client, args ...string) []byte {
+	l.t.Helper()
+	cmd := l.Command(as, args...)
+	var stderr strings.Builder
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		l.t.Fatalf("echomem %s: %v\n%s%s", strings.Join(args, " "), err, out, stderr.String())
+	}
+	return out
+}
+
+// Verify runs `verify` on stopped nodes, which must be sound.
+func (l *Lab) Verify(nodes ...int) {
+	l.t.Helper()
+	for _, node := range nodes {
+		l.MustRun(httpapi.Client{}, "verify", "--dir", l.NodeDir(node))
+	}
+}
+
+// Statuses asks the given nodes, for digests of the ids older than before, or of all if that is 0.
+func (l *Lab) Statuses(before history.Time, nodes ...int) []httpapi.Status {
+	var asked []httpapi.Node
+	for _, node := range nodes {
+		asked = append(asked, l.Nodes[node])
+	}
+	return workload.Statuses(context.Background(), asked, before)
+}
+
+// Status asks one node. If it fails, State is the error.
+func (l *Lab) Status(node int) httpapi.Status { return l.Statuses(0, node)[0] }
+
+// Await waits until all of the nodes' statuses are as wanted.
+func (l *Lab) Await(what string, wanted func(httpapi.Status) bool, nodes ...int) {
+	l.t.Helper()
+	for _, node := range nodes {
+		l.await(what, func(s []httpapi.Status) bool { return wanted(s[0]) }, 0, node)
+	}
+}
+
+// AwaitReady waits until the nodes are ready.
+func (l *Lab) AwaitReady(nodes ...int) {
+	l.t.Helper()
+	l.Await("ready", func(s httpapi.Status) bool { return s.State == httpapi.Ready }, nodes...)
+}
+
+// AwaitAgreed waits until the nodes are ready and have the same digest.
+func (l *Lab) AwaitAgreed(nodes ...int) {
+	l.t.Helper()
+	l.AwaitAgreedBefore(0, nodes...)
+}
+
+// AwaitAgreedBefore is AwaitAgreed for busy nodes: it compares only the ids older than before.
+func (l *Lab) AwaitAgreedBefore(before history.Time, nodes ...int) {
+	l.t.Helper()
+	l.await("agreed", workload.Agreed, before, nodes...)
+}
+
+func (l *Lab) await(what string, done func([]httpapi.Status) bool, before history.Time, nodes ...int) {
+	l.t.Helper()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		statuses := l.Statuses(before, nodes...)
+		if done(statuses) {
+			return
+		}
+		if time.Since(began) > Patience {
+			l.t.Fatalf("not %s after %v: %+v", what, Patience, statuses)
+		}
+	}
+}
+
+func (l *Lab) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// record notes something that was done to a node from start until now.
+func (l *Lab) record(e history.Event, start history.Time) {
+	if l.Recorder != nil {
+		e.Start, e.End = start, history.Now()
+		l.Recorder.Record(e)
+	}
+}

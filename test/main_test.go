@@ -1,0 +1,90 @@
+//go:build linux
+
+package test
+
+import (
+	"flag"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/checker"
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/workload"
+)
+
+var (
+	seed   = flag.Uint64("seed", 1, "seed of the faults and the workload")
+	rounds = flag.Int("rounds", 1, "times that a fault test inflicts each of its faults")
+	long   = flag.Bool("long", false, "run at the lab's own sizes: 1,333 claims a second, a 10-minute split, 800,000 orphans")
+)
+
+func TestMain(m *testing.M) { lab.Main(m) }
+
+// sized picks the default or the -long value.
+func sized[T any](short, full T) T {
+	if *long {
+		return full
+	}
+	return short
+}
+
+// recorded is a lab under load, with its history being written.
+type recorded struct {
+	*workload.Run
+	t    *testing.T
+	lab  *lab.Lab
+	path string
+}
+
+func record(t *testing.T, l *lab.Lab) *recorded {
+	t.Helper()
+	path := filepath.Join(l.Dir, "history.jsonl.gz")
+	recorder, err := history.Create(path)
+	must(t, err)
+	l.Recorder = recorder
+	run := workload.Start(workload.Config{
+		Nodes: l.Nodes, Seed: *seed, Rate: sized(200.0, 1333), Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Timeout: 4 * time.Second,
+	}, recorder)
+	t.Cleanup(func() { run.Stop() })
+	return &recorded{run, t, l, path}
+}
+
+// report ends the load, audits the lab and checks the history.
+func (r *recorded) report() *checker.Report {
+	r.t.Helper()
+	ended := history.Now()
+	r.Stop()
+	r.Audit(workload.Audit{Since: ended, Patience: lab.Patience, Whole: sized(len(r.lab.Nodes), 2)})
+	must(r.t, r.lab.Recorder.Close())
+	r.lab.Recorder = nil
+	report, err := checker.Check(history.File(r.path), checker.Options{AgreeWithin: lab.Patience})
+	must(r.t, err)
+	r.t.Logf("seed %d\n%v", *seed, report)
+	return report
+}
+
+// check wants every promise kept, and every disk sound. The history must have
+// the given outcomes, or the faults did not bite and the run shows nothing.
+func (r *recorded) check(outcomes ...string) {
+	r.t.Helper()
+	report := r.report()
+	if len(report.Violations) > 0 {
+		r.t.Errorf("broken promises: %v", report.Violations)
+	}
+	for _, outcome := range append(outcomes, "publish stored", "read 200", "subject 200", "all-claims 200") {
+		if report.Calls[outcome] == 0 {
+			r.t.Errorf("the history has no %q", outcome)
+		}
+	}
+	r.lab.Stop(r.lab.All()...)
+	r.lab.Verify(sized(r.lab.All(), r.lab.All()[:2])...)
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
