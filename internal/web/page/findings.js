@@ -1,0 +1,111 @@
+// The live list of findings, which is also the search's result.
+
+import { api } from "./api.js";
+import { html, svg } from "./dom.js";
+import { number, pager, quoted, route, statement, table } from "./parts.js";
+
+/** @import { Child } from "./dom.js" */
+
+const rows = 50;
+
+/**
+ * Finds the findings with the highest counts. The API filters by count but does
+ * not sort by it, so this raises the threshold until one page holds all above it.
+ * @type {(prefix: string, least: number) => Promise<{findings: Finding[], more: boolean}>}
+ */
+async function highest(prefix, least) {
+  /** @type {Map<string, Finding>} */
+  const seen = new Map();
+  for (let threshold = least, more = false; ; more = true) {
+    const page = await api.findings({ prefix, min_count: threshold, order: "newest", limit: 2 * rows });
+    for (const finding of page.findings) seen.set(finding.id, finding);
+    const best = [...seen.values()].sort((a, b) => b.count - a.count);
+    const last = best[rows - 1];
+    if (!page.next || !last) return { findings: best.slice(0, rows), more: more || best.length > rows };
+    threshold = Math.max(threshold, last.count) + 1;
+  }
+}
+
+/** A bar for the count over one for the messages, on one logarithmic scale. @type {(f: Finding, most: number) => Child} */
+function bars(f, most) {
+  /** @type {(n: number, kind: string) => Child} */
+  const bar = (n, kind) =>
+    svg("rect", { class: kind, height: 8, rx: 4, width: (160 * Math.log1p(n)) / Math.log1p(most) });
+  return svg(
+    "svg",
+    { class: "bars", width: 160, height: 8, "aria-hidden": "true" },
+    bar(f.claims, "all"),
+    bar(f.count, "own"),
+  );
+}
+
+/** @param {Finding[]} findings */
+function findingTable(findings) {
+  const most = Math.max(8, ...findings.map((f) => f.claims));
+  return table(
+    ["Count", "Messages", "", "Subject", "Says", "Cited"],
+    findings.map((f) => [
+      html("b", { class: f.count > 1 ? "count corroborated" : "count" }, number(f.count)),
+      number(f.claims),
+      bars(f, most),
+      html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
+      statement(f),
+      number(f.cited),
+    ]),
+    "findings",
+  );
+}
+
+/** @type {(label: string, query: Record<string, string>, name: string, options: string[][]) => Child} */
+const choice = (label, query, name, options) =>
+  html(
+    "nav",
+    { class: "choice", "aria-label": label },
+    html("span", {}, label),
+    options.map(([value, text]) =>
+      html(
+        "a",
+        {
+          href: route("", { ...query, [name]: value, after: "" }),
+          "aria-current": (query[name] ?? "") === value && "true",
+        },
+        text,
+      ),
+    ),
+  );
+
+const orders = [
+  ["", "Highest count"],
+  ["newest", "Newest"],
+];
+const thresholds = [["", "Any"], ...["2", "3", "5", "10"].map((n) => [n, `${n}+`])];
+
+/** @type {(query: Record<string, string>) => Promise<Child>} */
+export async function findingsView(query) {
+  const { q = "", min, order, after } = query;
+  /** @type {FindingPage & {more?: boolean}} */
+  const page = order
+    ? await api.findings({ prefix: q, min_count: min, order, after, limit: rows })
+    : await highest(q, Number(min ?? 0));
+  const nothing = q || min || after ? "No finding on this node matches." : "This node holds no findings yet.";
+  return [
+    html(
+      "div",
+      { class: "title" },
+      html("h1", {}, "Findings", q && [" on “", quoted(q, 60), "…”"]),
+      choice("Order", query, "order", orders),
+      choice("Count", query, "min", thresholds),
+    ),
+    html(
+      "p",
+      { class: "muted" },
+      html("b", {}, "Count"),
+      " is how many agents observed it for themselves: escalate on that. ",
+      html("b", {}, "Messages"),
+      " is how often it was said, echoes included.",
+    ),
+    page.findings.length > 0 ? findingTable(page.findings) : html("p", { class: "card empty" }, nothing),
+    page.more && html("p", { class: "muted" }, `These are the ${rows} highest. Order by newest to page through all.`),
+    pager("", query, page.next),
+  ];
+}

@@ -1,0 +1,187 @@
+// Draws a claim's lineage, with the claim at the top and its observations at the bottom.
+
+import { api } from "./api.js";
+import { Graph, layout } from "./dagre/dagre.esm.js";
+import { html, svg } from "./dom.js";
+import { clip, number, plural, route, section, time, visible } from "./parts.js";
+
+/** @import { Child } from "./dom.js" */
+/** @typedef {{x: number, y: number}} Point */
+
+const box = { width: 190, height: 66 };
+const restID = "rest"; // the node that stands for all that was cut off
+const neutral = "#8a94a3";
+
+/**
+ * Gives each counted origin a colour of its own. Two observations by one origin
+ * are not independent, so they share it.
+ * @param {LineageNode[]} nodes
+ */
+function originColours(nodes) {
+  const origins = new Set(nodes.filter(isCounted).map((n) => n.agent));
+  const goldenAngle = 137.508;
+  return new Map(
+    [...origins]
+      .sort()
+      .map((origin, i) => [origin, `oklch(${i % 2 ? 68 : 58}% 0.17 ${(255 + i * goldenAngle) % 360})`]),
+  );
+}
+
+/** @param {LineageNode} n */
+const isCounted = (n) => n.kind === "observe" && !n.revoked;
+
+/**
+ * Finds the colours of the drawn origins at or beneath each node.
+ * @type {(lineage: Lineage, colours: Map<string, string>) => Map<string, string[]>}
+ */
+function coloursBeneath(lineage, colours) {
+  /** @type {Map<string, string[]>} */
+  const beneath = new Map();
+  for (const n of [...lineage.nodes, ...lineage.beyond].toReversed()) {
+    const inherited = lineage.links.filter((l) => l.to === n.id).flatMap((l) => beneath.get(l.from) ?? []);
+    beneath.set(n.id, isCounted(n) ? [colours.get(n.agent) ?? neutral] : [...new Set(inherited)]);
+  }
+  return beneath;
+}
+
+/** @param {LineageLink} l */
+function linkLabel(l) {
+  const steps = [l.relays > 0 && plural(l.relays, "relay"), l.derives > 0 && plural(l.derives, "derivation")];
+  const run = steps.filter(Boolean).join(", ");
+  return l.paths > 1 ? `${number(l.paths)} paths, up to ${run} long` : run;
+}
+
+/** @param {Lineage} lineage */
+function arrange(lineage) {
+  const graph = new Graph().setGraph({ nodesep: 20, ranksep: 34, marginx: 16, marginy: 20 });
+  for (const n of [...lineage.nodes, ...lineage.beyond]) graph.setNode(n.id, { ...box });
+  for (const l of lineage.links) {
+    const label = linkLabel(l);
+    graph.setEdge(l.to, l.from, label ? { width: 20 + 6.6 * label.length, height: 22, labelpos: "c" } : {});
+  }
+  if (lineage.cut) graph.setNode(restID, { width: box.width, height: 36 });
+  for (const n of lineage.nodes) if (n.cut) graph.setEdge(n.id, restID, {});
+  for (const n of lineage.beyond) graph.setEdge(restID, n.id, {});
+  layout(graph);
+  return graph;
+}
+
+/**
+ * A curve from the foot of one box, by dagre's inner points, to the head of another.
+ * @type {(graph: Graph, upper: string, lower: string) => string}
+ */
+function curve(graph, upper, lower) {
+  const [top, bottom] = [graph.node(upper), graph.node(lower)];
+  /** @type {Point[]} */
+  const points = [...graph.edge(upper, lower).points.slice(1, -1), { x: bottom.x, y: bottom.y - bottom.height / 2 }];
+  let from = { x: top.x, y: top.y + top.height / 2 };
+  let path = `M${from.x} ${from.y}`;
+  for (const to of points) {
+    const middle = (from.y + to.y) / 2;
+    path += `C${from.x} ${middle} ${to.x} ${middle} ${to.x} ${to.y}`;
+    from = to;
+  }
+  return path;
+}
+
+/** @type {(at: Point & {width: number, height: number}, attributes: import("./dom.js").Attributes, label: string) => Child} */
+const pill = ({ x, y, width, height }, attributes, label) =>
+  svg(
+    "g",
+    { class: "pill", transform: `translate(${x} ${y})` },
+    svg("rect", { x: -width / 2, y: -height / 2, width, height, rx: height / 2, ...attributes }),
+    svg("text", { y: 4 }, label),
+  );
+
+/** @type {(graph: Graph, link: LineageLink, colours: string[]) => {line: Child, label: Child}} */
+function drawLink(graph, link, colours) {
+  const stroke = colours.length === 1 ? colours[0] : neutral;
+  const label = linkLabel(link);
+  return {
+    line: svg("path", { d: curve(graph, link.to, link.from), stroke, "stroke-width": 2 + 1.2 * Math.log2(link.paths) }),
+    label: label && pill(graph.edge(link.to, link.from), { stroke }, label),
+  };
+}
+
+/** @type {(graph: Graph, n: LineageNode, colours: string[]) => Child} */
+function drawNode(graph, n, colours) {
+  const { x, y } = graph.node(n.id);
+  const colour = isCounted(n) ? colours[0] : undefined;
+  const dots = colour ? [] : colours.slice(0, 8);
+  return svg(
+    "a",
+    {
+      class: `node ${n.kind}`,
+      href: route("claim", { id: n.id }),
+      transform: `translate(${x - box.width / 2} ${y - box.height / 2})`,
+    },
+    svg("title", {}, visible(`${n.kind} by ${n.agent}, ${time(n.at)}\n${n.subject}\n${n.summary}`)),
+    svg("rect", { ...box, rx: 8, class: "ground" }),
+    svg("rect", { ...box, rx: 8, class: colour ? "root" : "frame", stroke: colour, fill: colour }),
+    svg(
+      "svg",
+      { x: 12, width: box.width - 22, height: box.height },
+      svg("text", { y: 18, class: "small" }, n.revoked ? `${n.kind}, revoked` : n.kind),
+      !colour && svg("text", { x: box.width - 24, y: 18, class: "small end" }, `count ${number(n.count)}`),
+      svg("text", { y: 37, class: "agent" }, clip(n.agent, 22)),
+      svg("text", { y: 55, class: "summary" }, clip(n.summary, 27)),
+    ),
+    dots.map((fill, i) => svg("circle", { cx: box.width - 14 - 10 * i, cy: box.height, r: 4.5, fill })),
+  );
+}
+
+/** @type {(graph: Graph, lineage: Lineage) => Child} */
+const drawRest = (graph, lineage) => [
+  graph
+    .edges()
+    .filter(({ v, w }) => v === restID || w === restID)
+    .map(({ v, w }) => svg("path", { class: "unseen", d: curve(graph, v, w), stroke: neutral })),
+  lineage.cut && pill(graph.node(restID), { class: "unseen", stroke: neutral }, "more claims, not drawn"),
+];
+
+/** @param {Lineage} lineage */
+function draw(lineage) {
+  const nodes = [...lineage.nodes, ...lineage.beyond];
+  const colours = originColours(nodes);
+  const beneath = coloursBeneath(lineage, colours);
+  const graph = arrange(lineage);
+  const { width, height } = graph.graph();
+  const links = lineage.links.map((link) => drawLink(graph, link, beneath.get(link.from) ?? []));
+  const picture = svg(
+    "svg",
+    { width, height, role: "group", "aria-label": "Lineage" },
+    drawRest(graph, lineage),
+    links.map((link) => link.line),
+    links.map((link) => link.label),
+    nodes.map((n) => drawNode(graph, n, beneath.get(n.id) ?? [])),
+  );
+  return { picture, colours };
+}
+
+/** @param {Map<string, string>} colours */
+const legend = (colours) =>
+  html(
+    "ul",
+    { class: "legend" },
+    [...colours].map(([origin, fill]) =>
+      html("li", {}, svg("svg", { width: 10, height: 10 }, svg("circle", { cx: 5, cy: 5, r: 5, fill })), origin),
+    ),
+  );
+
+/** @type {(id: string, which: Child) => Promise<Child>} */
+export async function lineageSection(id, which) {
+  const lineage = await api.lineage(id);
+  const { picture, colours } = draw(lineage);
+  return section(
+    "Lineage",
+    [which, `It rests on ${plural(lineage.count, "independent origin")}.`],
+    lineage.cut &&
+      html(
+        "p",
+        { class: "notice cut" },
+        `Too large to draw whole: these are its newest claims, and ${number(colours.size)} of its origins. `,
+        "The count covers all of it. Open a claim to go deeper.",
+      ),
+    html("div", { class: "card" }, html("div", { class: "lineage", tabindex: 0 }, picture), legend(colours)),
+  );
+}
