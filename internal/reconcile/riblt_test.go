@@ -58,7 +58,11 @@ func BenchmarkKeptSketch(b *testing.B) {
 	ids := steadyIDs(1, *benchSize)
 	theirs := sketchOf(ids, sketchCells)
 	eachDifference(b, ids, func(b *testing.B, lacking []claim.ID) {
-		ours := sketchOf(without(ids, lacking), sketchCells)
+		ours := sketchOf(nil, sketchCells)
+		copy(ours.Cells, theirs.Cells)
+		for _, id := range lacking {
+			ours.Remove(id)
+		}
 		var got outcome
 		for b.Loop() {
 			var err error

@@ -8,7 +8,6 @@ package riblt
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -31,7 +30,9 @@ type Cell struct {
 }
 
 func (c *Cell) toggle(id *claim.ID, check uint64, count int8) {
-	subtle.XORBytes(c.sum[:], c.sum[:], id[:])
+	for i := 0; i < claim.IDSize; i += 8 {
+		binary.LittleEndian.PutUint64(c.sum[i:], binary.LittleEndian.Uint64(c.sum[i:])^binary.LittleEndian.Uint64(id[i:]))
+	}
 	c.check ^= check
 	c.count += count
 }
@@ -56,7 +57,7 @@ func (k Key) walk(id claim.ID) walk {
 func (w *walk) step() {
 	uniform := float64(w.rng.Uint64()>>11+1) / (1 << 53)
 	gap := math.Ceil((float64(w.cell) + 1.5) * (1/math.Sqrt(uniform) - 1))
-	w.cell += int(min(max(gap, 1), 1<<40))
+	w.cell += max(int(gap), 1)
 }
 
 // A Sketch is the first cells of a set's sequence.
@@ -69,9 +70,14 @@ type Sketch struct {
 func NewSketch(key Key, cells int) *Sketch { return &Sketch{key: key, Cells: make([]Cell, cells)} }
 
 // Add puts in an id that the set did not hold.
-func (s *Sketch) Add(id claim.ID) {
+func (s *Sketch) Add(id claim.ID) { s.toggle(id, 1) }
+
+// Remove takes out an id that the set holds.
+func (s *Sketch) Remove(id claim.ID) { s.toggle(id, -1) }
+
+func (s *Sketch) toggle(id claim.ID, count int8) {
 	for w := s.key.walk(id); w.cell < len(s.Cells); w.step() {
-		s.Cells[w.cell].toggle(&w.id, w.check, 1)
+		s.Cells[w.cell].toggle(&w.id, w.check, count)
 	}
 }
 
