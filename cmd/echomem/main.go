@@ -32,8 +32,7 @@ func run() int {
 	context.AfterFunc(ctx, stop)
 
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "echomem:", err)
-		return 1
+		return reportError(err)
 	}
 	return 0
 }

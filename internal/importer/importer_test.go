@@ -20,7 +20,7 @@ func list(text string) (requests []string, summary Summary, err error) {
 	if err != nil {
 		return nil, summary, err
 	}
-	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}}
+	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
 	err = im.List(source, func(request json.RawMessage) error {
 		requests = append(requests, string(request))
 		return nil

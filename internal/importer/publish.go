@@ -37,10 +37,11 @@ type Refusal struct {
 	Cause string `json:"cause"`
 }
 
-// An Import takes the items of one Source, in order. Both callbacks must be set.
+// An Import takes the items of one Source, in order. All callbacks must be set.
 type Import struct {
 	OnRefusal  func(Refusal)
 	OnProgress func(items int)
+	OnEnd      func()
 	Summary    Summary
 }
 
@@ -89,6 +90,7 @@ func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
 // each passes batches to handle, which may set Err on items, and then counts those left out.
 func (im *Import) each(source *Source, handle func([]Item) error) error {
 	im.Summary = Summary{Format: source.Format, SkippedAs: map[sarif.Skip]int{}, Errors: []Refusal{}}
+	defer im.OnEnd()
 	done := 0
 	for batch, readErr := range batches(source.Items) {
 		if err := handle(batch); err != nil {

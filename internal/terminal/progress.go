@@ -62,7 +62,7 @@ func (p *Progress) draw(done, total int64) {
 			progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
 	}
 	if total > 0 {
-		done = min(done, total)
+		p.bar.ChangeMax64(max(total, done+1)) // an estimate may move, and a full bar would stop drawing
 	}
 	_ = p.bar.Set64(done)
 }

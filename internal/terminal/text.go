@@ -69,7 +69,7 @@ func Cut(text string, limit int) string {
 }
 
 // Plural returns "1 claim" or "2 claims".
-func Plural[N int | uint64](n N, noun string) string {
+func Plural[N int | int64](n N, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}
@@ -96,4 +96,13 @@ func JSON(w io.Writer, value any) error {
 	}
 	_, err := w.Write(escaped)
 	return err
+}
+
+// Bytes returns a size such as "1.5 GiB".
+func Bytes(n uint64) string {
+	size, units := float64(n)/1024, "KMGTPE"
+	for ; size >= 1024; units = units[1:] {
+		size /= 1024
+	}
+	return fmt.Sprintf("%.1f %ciB", size, units[0])
 }

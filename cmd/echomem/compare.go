@@ -1,0 +1,37 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newCompareCommand) }
+
+func newCompareCommand() *cobra.Command {
+	return withReadSession(&cobra.Command{
+		Use:   "compare CLAIM_A CLAIM_B",
+		Short: "Say whether one claim adds independent support to another",
+		Long:  "Say what claim b adds to claim a, by the observations beneath each.",
+		Args:  arguments(2, 2),
+	}, func(s *session, args []string) error {
+		c, err := s.node.Compare(s.ctx, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		view := s.view()
+		return s.answer(struct {
+			client.Comparison
+			client.View
+		}{c, view}, view, func() {
+			s.print("%s: %s.\n", c.Relation, c.Relation.Meaning())
+			var table terminal.Table
+			table.Row("observations beneath both", c.Shared)
+			table.Row("beneath a only", c.OnlyA)
+			table.Row("beneath b only", c.OnlyB)
+			table.Row("observers that b adds", c.NewOrigins)
+			table.Print(s.out)
+		})
+	})
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mcpserver"
+)
+
+func init() { commands = append(commands, newMCPCommand) }
+
+func newMCPCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "mcp",
+		Short: "Serve the Model Context Protocol on standard input and output",
+		Long: "Serve the Model Context Protocol on standard input and output, as the agent that\n" +
+			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay and derive.\n" +
+			"Run one server for each agent: it remembers what its client has been shown.",
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			node, err := client.FromEnv()
+			if err != nil {
+				return err
+			}
+			if err := mcpserver.New(node, version()).Run(cmd.Context(), &mcp.StdioTransport{}); cmd.Context().Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Bool("json", true, "accepted as by every command that talks to a node; the protocol is always JSON")
+	return cmd
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newPendingCommand) }
+
+func newPendingCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "pending",
+		Short: "List or purge the claims that wait on this node for missing parents",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newPendingListCommand(), newPendingPurgeCommand())
+	return cmd
+}
+
+func newPendingListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List pending claims, and what each waits for",
+		Args:  arguments(0, 0),
+	}
+	query := client.ClaimQuery{Pending: true}
+	cmd.Flags().StringVar(&query.Agent, "agent", "", "only this agent's")
+	pageFlags(cmd, &query.Limit, &query.After)
+	return withReadSession(cmd, func(s *session, _ []string) error {
+		page, err := s.node.FirstClaims(s.ctx, query)
+		if err != nil {
+			return err
+		}
+		view := s.view()
+		return s.answer(claimList{page, view}, view, func() {
+			if len(page.Claims) == 0 {
+				s.print("No claim is pending.")
+			}
+			for _, c := range page.Claims {
+				s.print("%s\n  %s by %s at %s, waits for", c.ID, c.Kind, c.Agent, timeText(c.At))
+				for _, id := range c.Missing {
+					s.print("    %s", id)
+				}
+			}
+			s.noteMore(page.Next)
+		})
+	})
+}
+
+func newPendingPurgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "purge --agent NAME | --all",
+		Short: "Delete pending claims from this node",
+		Long: "Delete pending claims from this node. A pending claim is never passed to peers,\n" +
+			"so one that was published here is gone for good. During a split, its parents may\n" +
+			"only be on the other side: wait for the heal.",
+		Args: arguments(0, 0),
+	}
+	agent := cmd.Flags().String("agent", "", "purge this agent's")
+	all := cmd.Flags().Bool("all", false, "purge every agent's")
+	return withSession(cmd, func(s *session, _ []string) error {
+		if (*agent != "") == *all {
+			return errors.New("say whose pending claims to delete, with either --agent NAME or --all")
+		}
+		purged, err := s.node.PurgePending(s.ctx, *agent)
+		if err != nil {
+			return err
+		}
+		return s.answer(client.Purged{Purged: purged}, s.view(), func() { s.print("Purged %s.", terminal.Plural(purged, "pending claim")) })
+	})
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/backup"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newRestoreCommand) }
+
+func newRestoreCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "restore FILE",
+		Short: "Load an export into a node of the same lab",
+		Long: "Load an export (- for standard input) into a node under the same authority key.\n" +
+			"The node verifies every record and claim, and its peers then fetch them. Nothing is\n" +
+			"deleted, and restoring twice changes nothing.",
+		Example:           "  echomem restore lab.jsonl\n  gunzip < lab.jsonl.gz | echomem restore -",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: completeFiles,
+	}, func(s *session, args []string) error {
+		file, err := openInput(args[0])
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		progress := terminal.NewProgress(s.notes, "blocks restored")
+		r, err := backup.Restore(s.ctx, s.node, file, progress.Set, func(line int, cause string) {
+			progress.Clear()
+			s.note("%s: line %d: %s", args[0], line, cause)
+		})
+		progress.Clear()
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		err = s.answer(r, s.view(), func() {
+			s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
+		})
+		if err == nil && r.Refused+r.Pending > 0 {
+			return fmt.Errorf("the export is not wholly restored: %d refused, %d waiting for parents", r.Refused, r.Pending)
+		}
+		return err
+	})
+}

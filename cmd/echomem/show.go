@@ -1,0 +1,129 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newShowCommand) }
+
+func newShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show CLAIM|FINDING",
+		Short: "Show a claim, or list the claims of a finding",
+		Args:  arguments(1, 1),
+	}
+	var query client.ClaimQuery
+	pageFlags(cmd, &query.Limit, &query.After)
+	return withReadSession(cmd, func(s *session, args []string) error {
+		if _, err := claim.ParseFindingID(args[0]); err == nil {
+			query.Finding = args[0]
+			return showFinding(s, query)
+		}
+		shown, err := s.node.Claim(s.ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.answerClaim(shown, true)
+	})
+}
+
+func showFinding(s *session, query client.ClaimQuery) error {
+	finding, err := s.node.Finding(s.ctx, query.Finding)
+	if err != nil {
+		return err
+	}
+	page, err := s.node.FirstClaims(s.ctx, query)
+	if err != nil {
+		return err
+	}
+	return s.answer(claimList{page, finding.View}, finding.View, func() {
+		s.printStatement(finding.Finding)
+		s.print("")
+		var table terminal.Table
+		table.Row("AT", "KIND", "AGENT", "CLAIM")
+		for _, c := range page.Claims {
+			table.Row(timeText(c.At), c.Kind, c.Agent, c.ID)
+		}
+		table.Print(s.out)
+		s.noteMore(page.Next)
+	})
+}
+
+type claimList struct {
+	client.ClaimPage
+	client.View
+}
+
+// answerClaim prints a claim, in full or just as a receipt for publishing it.
+func (s *session) answerClaim(c client.Claim, full bool) error {
+	view := s.view()
+	return s.answer(struct {
+		client.Claim
+		client.View
+	}{c, view}, view, func() {
+		var table terminal.Table
+		table.Field("claim", c.ID)
+		table.Field("status", fmt.Sprintf("%s: %s", c.Status, c.Status.Meaning()))
+		table.Field("missing", c.Missing...)
+		table.Field("subject", c.Subject)
+		table.Field("verdict", c.Verdict)
+		table.Field("finding", c.Finding)
+		s.addCounts(&table, c)
+		if full {
+			addProvenance(&table, c)
+		}
+		table.Print(s.out)
+		if full && c.Body != "" {
+			s.print("body")
+			terminal.Quote(s.out, "  ", c.Body)
+		}
+	})
+}
+
+// addCounts puts the finding's count beside the claim's, so that neither is taken for the other.
+func (s *session) addCounts(table *terminal.Table, c client.Claim) {
+	if c.Count == nil {
+		if c.Status != client.Pending {
+			table.Field("count", "not known until the node has caught up")
+		}
+		return
+	}
+	text := fmt.Sprintf("%d beneath this claim", *c.Count)
+	if finding, err := s.node.With(client.RetryFor(0)).Finding(s.ctx, c.Finding); err == nil {
+		text += fmt.Sprintf("; %d for its finding", finding.Count)
+	}
+	table.Field("count", text)
+}
+
+func addProvenance(table *terminal.Table, c client.Claim) {
+	table.Field("kind", fmt.Sprintf("%s by %s at %s", c.Kind, c.Agent, timeText(c.At)))
+	if c.Revoked {
+		table.Field("revoked", "its enrolment has been revoked")
+	}
+	table.Field("parents", c.Parents...)
+	if c.Kind == client.Relay && c.Source != "" {
+		table.Field("source", c.Source, fmt.Sprintf("by %s at %s, %s back", c.AssertedBy, timeText(c.ObservedAt), terminal.Plural(c.Hops, "hop")))
+		table.Field("derived from", c.DerivedFrom...)
+	}
+	table.Field("dropped", strings.Join(c.Drop, ", "))
+	table.Field("confidence", confidenceText(c.Confidence))
+	table.Field("evidence", evidenceText(c.Evidence...)...)
+}
+
+func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+
+func confidenceText(confidence *float64) string {
+	if confidence == nil {
+		return ""
+	}
+	return strconv.FormatFloat(*confidence, 'f', -1, 64)
+}

@@ -1,0 +1,44 @@
+package mcpserver
+
+import (
+	"context"
+	"fmt"
+
+	"tallowreach.example/echomem/client"
+)
+
+const compareDescription = `Say whether claim b adds independent support to claim a, or only repeats it. Use it when a second report seems to confirm a first.
+The relation is echo (b rests on nothing new), same_origin (new observations, but by the same agents), overlapping or independent. It compares who observed, not what they said.`
+
+type compareInput struct {
+	A string `json:"a" jsonschema:"The id of the claim that you already have."`
+	B string `json:"b" jsonschema:"The id of the claim that may add to it."`
+}
+
+type compareAnswer struct {
+	client.Comparison
+	FindingA standing `json:"finding_a"`
+	FindingB standing `json:"finding_b"`
+	Lab      lab      `json:"lab"`
+}
+
+func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswer, err error) {
+	if out.Comparison, err = s.node.Compare(ctx, in.A, in.B); err != nil {
+		return out, err
+	}
+	a, err := s.node.ExplainClaim(ctx, in.A)
+	if err != nil {
+		return out, err
+	}
+	b, err := s.node.ExplainClaim(ctx, in.B)
+	out.FindingA, out.FindingB, out.Lab = standingOf(a, brief), standingOf(b, brief), labOf(b.View)
+	return out, err
+}
+
+func (a compareAnswer) headline() string {
+	findings := a.FindingA.headline() + " Both claims belong to this finding."
+	if a.FindingA.Finding != a.FindingB.Finding {
+		findings = fmt.Sprintf("%s [finding_a]\n%s [finding_b]\nThe claims make different statements.", a.FindingA.headline(), a.FindingB.headline())
+	}
+	return fmt.Sprintf("%s\nRelation %s: %s.%s", findings, a.Relation, a.Relation.Meaning(), a.Lab.warning())
+}
