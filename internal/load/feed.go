@@ -90,7 +90,7 @@ func (f *feed) stream(ctx context.Context, opened func()) int {
 	if err != nil {
 		return 0
 	}
-	request.Header.Set("Authorization", "Bearer "+f.node.Tokens[0])
+	request.Header.Set("Authorization", "Bearer "+f.node.Agents[0].Token)
 	if len(f.lastEventID) > 0 {
 		request.Header.Set("Last-Event-ID", string(f.lastEventID))
 	}

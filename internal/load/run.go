@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/load/traffic"
 )
 
@@ -31,13 +32,6 @@ const (
 	watchAll    = 128
 	watchSample = 64
 )
-
-// Node is one node of the lab under load.
-type Node struct {
-	Name   string
-	API    string
-	Tokens []string // one for each agent
-}
 
 // Options describe a run. Start from Defaults.
 type Options struct {
@@ -93,7 +87,7 @@ func (o *Options) Validate() error {
 
 // member is a node and what the run has learned about it.
 type member struct {
-	Node
+	cluster.Node
 	client *client.Client
 	faulty bool
 	feed   *feed // nil if it is not watched
@@ -118,7 +112,7 @@ type run struct {
 
 // Run loads the lab and reports. The error is for a run that could not be
 // made; wrong answers are in the report.
-func Run(ctx context.Context, nodes []Node, opts Options) (*Report, error) {
+func Run(ctx context.Context, nodes []cluster.Node, opts Options) (*Report, error) {
 	r, err := newRun(nodes, opts)
 	if err != nil {
 		return nil, err
@@ -148,7 +142,7 @@ func Run(ctx context.Context, nodes []Node, opts Options) (*Report, error) {
 	return r.report(agreement, findings), nil
 }
 
-func newRun(nodes []Node, opts Options) (*run, error) {
+func newRun(nodes []cluster.Node, opts Options) (*run, error) {
 	if err := opts.Validate(); err != nil {
 		return nil, err
 	}
@@ -157,19 +151,19 @@ func newRun(nodes []Node, opts Options) (*run, error) {
 	}}}
 	var nodeOf []int
 	for i, node := range nodes {
-		if len(node.Tokens) == 0 {
+		if len(node.Agents) == 0 {
 			return nil, fmt.Errorf("node %s has no agent", node.Name)
 		}
 		m := &member{Node: node, faulty: slices.Contains(opts.Faulty, node.Name)}
-		for _, token := range node.Tokens {
-			m.client = client.New(node.API, token, client.RetryFor(0), client.HTTPClient(r.http))
+		for a := range node.Agents {
+			m.client = node.Client(a, client.RetryFor(0), client.HTTPClient(r.http))
 			r.agents = append(r.agents, agent{m.client, m})
 			nodeOf = append(nodeOf, i)
 		}
 		r.nodes = append(r.nodes, m)
 	}
 	for _, name := range opts.Faulty {
-		if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Name == name }) {
+		if !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.Name == name }) {
 			return nil, fmt.Errorf("the lab has no node named %q", name)
 		}
 	}

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/demo"
+)
+
+func init() { commands = append(commands, newDemoCommand) }
+
+func newDemoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Start a small cluster, show an echo and a second finding, and check them",
+		Long: "Start a small cluster, show an echo and a second finding, and check them.\n\n" +
+			"The nodes are real processes on free loopback ports, and every number shown is read\n" +
+			"from them. They are stopped and deleted at the end. The exit status is 0 if all was right.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
+	}
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newLoadCommand) }
+
+type loadFlags struct {
+	load.Options
+	dir        string
+	plan       cluster.Plan
+	profileDir string
+	json       bool
+}
+
+func newLoadCommand() *cobra.Command {
+	f := loadFlags{Options: load.Defaults()}
+	cmd := &cobra.Command{
+		Use:   "load (--nodes N | --dir D)",
+		Short: "Load a lab with seeded traffic, check every count, and report the cost",
+		Long: `Load a lab with seeded traffic, check every count, and report the cost.
+
+Requests leave on schedule however slow the lab is, and every latency counts from
+the scheduled time. The right counts are worked out here, and held against each
+reply, each feed event and a sample of findings. The exit status is 0 if all were
+right and the nodes ended with equal digests. Refusals for load are reported, and
+are no failure; nor, with --dir, are nodes that die.
+
+Claims cannot be deleted: do not load a lab whose content matters.`,
+		Example: `  echomem load --nodes 32 --duration 2m
+  echomem load --nodes 16 --rate 13333 --batch 20
+  echomem load --dir lab --faulty n0003,n0007 --window 1s --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&f.plan.Nodes, "nodes", 0, "start this many nodes in $TMPDIR, and delete them afterwards")
+	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "with --nodes, the agents on each")
+	flags.StringVar(&f.dir, "dir", "", "load the running lab that this folder's cluster.json describes")
+	flags.Float64Var(&f.Rate, "rate", f.Rate, "claims a second, over the whole lab")
+	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the timed traffic")
+	flags.Uint64Var(&f.Seed, "seed", f.Seed, "seed of the traffic")
+	flags.StringVar(&f.Shape, "shape", f.Shape, "one of "+strings.Join(traffic.Shapes(), ", "))
+	flags.IntVar(&f.Batch, "batch", f.Batch, "claims in each request")
+	flags.IntVar(&f.Preload, "preload", f.Preload, "claims to publish first, untimed")
+	flags.Float64Var(&f.Reads, "reads", f.Reads, "reads a second, over the whole lab")
+	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "traffic before the timing starts")
+	flags.DurationVar(&f.Window, "window", f.Window, "give latency for each span of this length")
+	flags.DurationVar(&f.Idle, "idle", f.Idle, "afterwards, measure CPU at rest for this long")
+	flags.DurationVar(&f.Settle, "settle", f.Settle, "how long the nodes may take to agree at the end")
+	flags.IntVar(&f.Watch, "watch", f.Watch, "feeds to read (default: all of up to 128 nodes, else 64 spread evenly)")
+	flags.StringSliceVar(&f.Faulty, "faulty", nil, "nodes that you will kill, freeze or cut off: loaded and checked, but not timed")
+	flags.StringVar(&f.profileDir, "profile", "", "with --nodes, write each node's CPU profile to this folder")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
+	cmd.MarkFlagsOneRequired("nodes", "dir")
+	for _, name := range []string{"nodes", "agents-per-node", "profile"} {
+		cmd.MarkFlagsMutuallyExclusive(name, "dir")
+	}
+	return cmd
+}
+
+func (f *loadFlags) run(cmd *cobra.Command) error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	f.Progress = cmd.ErrOrStderr()
+	measure := f.onNewLab
+	if f.dir != "" {
+		measure = f.onRunningLab
+	}
+	report, err := measure(cmd.Context())
+	if report == nil {
+		return err
+	}
+	if report.Wrong > 0 {
+		err = errors.Join(err, fmt.Errorf("%d checks failed", report.Wrong))
+	}
+	if f.json {
+		return errors.Join(err, terminal.JSON(cmd.OutOrStdout(), report))
+	}
+	_, printErr := fmt.Fprint(cmd.OutOrStdout(), report)
+	return errors.Join(err, printErr)
+}
+
+func (f *loadFlags) onRunningLab(ctx context.Context) (*load.Report, error) {
+	lab, err := cluster.Load(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	f.AllowDown = true
+	return load.Run(ctx, lab.Nodes, f.Options)
+}
+
+func (f *loadFlags) onNewLab(ctx context.Context) (_ *load.Report, err error) {
+	if f.profileDir != "" {
+		if err := os.MkdirAll(f.profileDir, 0o755); err != nil {
+			return nil, err
+		}
+	}
+	lab := load.Lab{ProfileDir: f.profileDir}
+	defer func() { err = errors.Join(err, lab.Close()) }()
+	began := time.Now()
+	if err := lab.Start(ctx, f.plan); err != nil {
+		return nil, err
+	}
+	_, _ = fmt.Fprintf(f.Progress, "%d nodes ready in %.1f s, in %s\n", len(lab.Nodes), time.Since(began).Seconds(), lab.Dir)
+	return load.Run(ctx, lab.Nodes, f.Options)
+}
