@@ -1,0 +1,230 @@
+package main
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/load/traffic"
+)
+
+const (
+	// meshTime lets all join, and gossipsub's heartbeats form its mesh.
+	meshTime = 6 * time.Second
+	// dials is how many others each gossipsub peer dials, so each knows twice that.
+	dials = 6
+	// drainTime is how long a system may take to deliver once the load has ended.
+	drainTime = 20 * time.Second
+)
+
+// process is the driver's end of a child.
+type process struct {
+	cmd     *exec.Cmd
+	orders  chan order // buffered, so that a slow child does not slow the load
+	answers *gob.Decoder
+	address string
+}
+
+func spawn(ctx context.Context, procs int, s settings) (*process, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(ctx, self, childArgument)
+	cmd.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS="+strconv.Itoa(procs))
+	cmd.Stderr = os.Stderr
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &process{cmd: cmd, orders: make(chan order, 1<<14), answers: gob.NewDecoder(stdout)}
+	go func() {
+		encoder := gob.NewEncoder(stdin)
+		for o := range p.orders {
+			_ = encoder.Encode(o) // a dead child shows when it is next asked something
+		}
+	}()
+	started, err := p.ask(order{Start: &s})
+	p.address = started.Address
+	return p, err
+}
+
+func (p *process) ask(o order) (a answer, err error) {
+	p.orders <- o
+	if err := p.answers.Decode(&a); err != nil {
+		return a, fmt.Errorf("process %d died: %w", p.cmd.Process.Pid, err)
+	}
+	return a, nil
+}
+
+func (p *process) stop() {
+	if p != nil {
+		close(p.orders)
+		_ = p.cmd.Process.Kill()
+		_ = p.cmd.Wait()
+	}
+}
+
+func askAll(all []*process, orderFor func(i int) order) ([]answer, error) {
+	answers := make([]answer, len(all))
+	var group errgroup.Group
+	for i, p := range all {
+		group.Go(func() (err error) {
+			answers[i], err = p.ask(orderFor(i))
+			return err
+		})
+	}
+	return answers, group.Wait()
+}
+
+func measureAll(all []*process) ([]answer, error) {
+	return askAll(all, func(int) order { return order{Measure: true} })
+}
+
+// runOther measures a system other than echomem. Its processes are the nodes
+// and then, for JetStream, the broker.
+func (b *bench) runOther(ctx context.Context, system, dir string) (row, error) {
+	roles := slices.Repeat([]string{system}, b.nodes)
+	if system == jetStream || system == jetStreamPolled {
+		roles = append(roles, broker)
+	}
+	all := make([]*process, len(roles))
+	defer func() {
+		for _, p := range all {
+			p.stop()
+		}
+	}()
+	var group errgroup.Group
+	for i, role := range roles {
+		procs := b.procs
+		if role == broker {
+			procs = b.brokerProcs
+		}
+		group.Go(func() (err error) {
+			all[i], err = spawn(ctx, procs, settings{role, filepath.Join(dir, strconv.Itoa(i)), b.nodes * agentsPerNode})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return row{}, err
+	}
+	start := time.Now().Add(meshTime)
+	if _, err := askAll(all, func(i int) order {
+		return order{Join: &joining{b.neighbours(all, i), start.Add(b.load.Warmup)}}
+	}); err != nil {
+		return row{}, err
+	}
+	return b.drive(ctx, all, start)
+}
+
+// neighbours returns the broker, or else the next node and a few random ones.
+func (b *bench) neighbours(all []*process, i int) []string {
+	if len(all) > b.nodes {
+		return []string{all[b.nodes].address}
+	}
+	rng := rand.New(rand.NewPCG(b.load.Seed, uint64(i)))
+	addresses := []string{all[(i+1)%b.nodes].address}
+	for range dials - 1 {
+		addresses = append(addresses, all[(i+1+rng.IntN(b.nodes-1))%b.nodes].address)
+	}
+	return addresses
+}
+
+// drive sends the traffic, then waits for it to be delivered. CPU and bytes
+// run from the end of the warm-up to the end of the traffic, as for echomem.
+func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row, error) {
+	var before []answer
+	var beforeErr error
+	var measuring sync.WaitGroup
+	measuring.Go(func() {
+		time.Sleep(time.Until(start.Add(b.load.Warmup)))
+		before, beforeErr = measureAll(all)
+	})
+	sent, blockBytes, err := b.send(ctx, all, start)
+	if measuring.Wait(); err != nil {
+		return row{}, err
+	} else if beforeErr != nil {
+		return row{}, beforeErr
+	}
+	after, err := measureAll(all)
+	final := after
+	lacking := func(a answer) bool { return a.Held < sent }
+	for deadline := time.Now().Add(drainTime); err == nil && slices.ContainsFunc(final[:b.nodes], lacking) && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+		final, err = measureAll(all)
+	}
+	if err != nil {
+		return row{}, err
+	}
+
+	var r row
+	var cpu time.Duration
+	var received, delivered float64
+	var latency load.Histogram
+	for i := range all {
+		cpu += after[i].CPU - before[i].CPU
+		if i < b.nodes {
+			delivered += float64(after[i].Held - before[i].Held)
+			received += float64(after[i].Received - before[i].Received)
+			latency.Merge(&final[i].Latency)
+			r.WorstP99 = max(r.WorstP99, final[i].Latency.Latency().P99)
+			r.Missing += sent - final[i].Held
+		}
+	}
+	r.CPU = float64(cpu.Microseconds()) / delivered
+	r.Received = received / delivered / (float64(blockBytes) / float64(sent))
+	r.Latency = latency.Latency()
+	return r, nil
+}
+
+// send gives each node its agents' records as they fall due.
+func (b *bench) send(ctx context.Context, all []*process, start time.Time) (sent, blockBytes int, err error) {
+	nodeOf := make([]int, b.nodes*agentsPerNode)
+	for agent := range nodeOf {
+		nodeOf[agent] = agent / agentsPerNode
+	}
+	generator, err := traffic.New(traffic.Options{
+		Seed: b.load.Seed, Shape: b.load.Shape, Rate: b.load.Rate, Batch: 1, NodeOf: nodeOf, Tag: "00000000",
+	})
+	if err != nil {
+		return 0, 0, err
+	}
+	key := sig.GenerateKey()
+	for ctx.Err() == nil {
+		c := generator.Next().Claims[0]
+		if c.Due >= b.load.Warmup+b.load.Duration {
+			break
+		}
+		unsigned, _ := c.Unsigned(start) // every parent is stored
+		block, id, err := claim.Seal(unsigned, key)
+		if err != nil {
+			return 0, 0, err
+		}
+		c.Settle(id, traffic.Stored)
+		due := start.Add(c.Due)
+		time.Sleep(time.Until(due))
+		all[nodeOf[c.Agent]].orders <- order{Publish: unsignedRecord(due, c.Seq, c.Agent, block.Payload)}
+		sent, blockBytes = sent+1, blockBytes+block.Size()
+	}
+	return sent, blockBytes, ctx.Err()
+}

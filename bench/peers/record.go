@@ -1,0 +1,139 @@
+package main
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"log"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/load"
+)
+
+// A record is what the other systems carry in place of a block: a header, the
+// very payload that echomem would sign, and a signature of both.
+type record []byte
+
+const (
+	headerSize    = 8 + 4 + 4 // when it was due, its position in the run, its agent
+	signatureSize = len(sig.Signature{})
+)
+
+func unsignedRecord(due time.Time, seq, agent int, payload []byte) record {
+	r := binary.BigEndian.AppendUint64(nil, uint64(due.UnixMicro()))
+	r = binary.BigEndian.AppendUint32(r, uint32(seq))
+	r = binary.BigEndian.AppendUint32(r, uint32(agent))
+	return append(r, payload...)
+}
+
+func (r record) due() time.Time           { return time.UnixMicro(int64(binary.BigEndian.Uint64(r))) }
+func (r record) seq() int                 { return int(binary.BigEndian.Uint32(r[8:])) }
+func (r record) agent() int               { return int(binary.BigEndian.Uint32(r[12:])) }
+func (r record) hash() [sha256.Size]byte  { return sha256.Sum256(r[:len(r)-signatureSize]) }
+func (r record) signature() sig.Signature { return sig.Signature(r[len(r)-signatureSize:]) }
+
+// keyring signs and verifies with the library that echomem uses, expanded keys included.
+type keyring struct {
+	private   []*sig.PrivateKey
+	verifiers []*sig.Verifier
+}
+
+func newKeyring(agents int) *keyring {
+	k := new(keyring)
+	for agent := range agents {
+		key := sig.NewPrivateKey(sha256.Sum256(binary.BigEndian.AppendUint32(nil, uint32(agent))))
+		k.private, k.verifiers = append(k.private, key), append(k.verifiers, sig.NewVerifier(key.Public()))
+	}
+	return k
+}
+
+func (k *keyring) sign(unsigned record) record {
+	hash := sha256.Sum256(unsigned)
+	signature := k.private[unsigned.agent()].Sign(hash[:])
+	return append(unsigned, signature[:]...)
+}
+
+func (k *keyring) verify(r record) bool {
+	hash := r.hash()
+	return k.verifiers[r.agent()].Verify(hash[:], r.signature())
+}
+
+// verified returns the records whose signatures hold, checked as one batch.
+func (k *keyring) verified(records []record) []record {
+	if len(records) == 1 && k.verify(records[0]) {
+		return records
+	}
+	var batch sig.Batch
+	for _, r := range records {
+		hash := r.hash()
+		batch.Add(k.verifiers[r.agent()], hash[:], r.signature())
+	}
+	var good []record
+	for i, ok := range batch.Verify() {
+		if ok {
+			good = append(good, records[i])
+		}
+	}
+	return good
+}
+
+// sink writes verified records to Pebble, without fsync, and times them. Keys
+// start with the time, so that Pebble appends and seldom compacts.
+type sink struct {
+	db *pebble.DB
+
+	mu        sync.Mutex
+	timedFrom time.Time
+	seen      []bool // by seq
+	held      int
+	latency   load.Histogram
+}
+
+func openSink(dir string) (*sink, error) {
+	db, err := pebble.Open(dir, &pebble.Options{MemTableSize: 64 << 20, Logger: quiet{pebble.DefaultLogger}})
+	return &sink{db: db}, err
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+func (s *sink) store(records []record) {
+	batch := s.db.NewBatch()
+	for _, r := range records {
+		hash := r.hash()
+		_ = batch.Set(append(r[:8:8], hash[:]...), r, nil) // fails only in an indexed batch
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		log.Fatal(err)
+	}
+	_ = batch.Close() // only returns it to a pool
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range records {
+		s.seen = append(s.seen, make([]bool, max(0, r.seq()+1-len(s.seen)))...)
+		if s.seen[r.seq()] {
+			continue
+		}
+		s.seen[r.seq()] = true
+		s.held++
+		if !r.due().Before(s.timedFrom) {
+			s.latency.Add(time.Since(r.due()))
+		}
+	}
+}
+
+// drain passes fn whatever has queued up, as soon as there is anything.
+func drain(queue <-chan record, fn func([]record)) {
+	var records []record
+	for first := range queue {
+		for records = append(records[:0], first); len(queue) > 0; {
+			records = append(records, <-queue)
+		}
+		fn(records)
+	}
+}
