@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -22,9 +23,10 @@ func newClusterCommand() *cobra.Command {
 
 // labFlags describe a lab that is to be made.
 type labFlags struct {
-	dir     string
-	plan    cluster.Plan
-	members string
+	dir       string
+	plan      cluster.Plan
+	members   string
+	authority string
 }
 
 func (f *labFlags) addTo(cmd *cobra.Command) {
@@ -34,14 +36,16 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "how many agents on each node")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", []string{cluster.DefaultHost}, "the hosts to which the nodes are dealt in turn")
 	flags.IntVar(&f.plan.Port, "port", cluster.DefaultPort, "the first port; each node takes two")
+	flags.BoolVar(&f.plan.APIOnHosts, "api-on-hosts", false, "serve each API on its node's host and not on loopback; tokens then cross the network as plain HTTP")
 	flags.StringVar(&f.members, "members", "", "in place of numbered nodes, "+membersHelp)
+	flags.StringVar(&f.authority, "authority", "", "use the authority.key of a lost lab, so that its export can be restored")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	for _, numbered := range planFlags {
 		cmd.MarkFlagsMutuallyExclusive("members", numbered)
 	}
 }
 
-var planFlags = []string{"nodes", "agents-per-node", "hosts", "port"}
+var planFlags = []string{"nodes", "agents-per-node", "hosts", "port", "api-on-hosts"}
 
 func (f *labFlags) founders() ([]cluster.Member, error) {
 	if f.members != "" {
@@ -58,7 +62,13 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	lab, err := cluster.Found(f.dir, founders)
+	authority := identity.NewAuthority()
+	if f.authority != "" {
+		if authority, err = identity.ReadAuthority(f.authority); err != nil {
+			return nil, err
+		}
+	}
+	lab, err := cluster.Found(f.dir, founders, authority)
 	if err != nil {
 		return nil, err
 	}

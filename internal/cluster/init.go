@@ -14,13 +14,14 @@ func Init(dir string, plan Plan) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Found(dir, members)
+	return Found(dir, members, identity.NewAuthority())
 }
 
-// Found makes a lab in dir: an authority, a folder for each founder, and the
-// manifest. Founders are on the roster from the start, so that none can
-// mistake itself for the whole lab before it has met the others.
-func Found(dir string, founders []Member) (*Cluster, error) {
+// Found makes a lab in dir: the authority's key, a folder for each founder, and
+// the manifest. Founders are on the roster from the start, so that none can
+// mistake itself for the whole lab before it has met the others. Given the
+// authority of a lost lab, the new one accepts the old one's records and blocks.
+func Found(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
 	if len(founders) == 0 {
 		return nil, errors.New("a lab needs at least one node")
 	}
@@ -29,7 +30,6 @@ func Found(dir string, founders []Member) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	authority := identity.NewAuthority()
 	bundles, records, err := newBundles(authority, founders)
 	if err != nil {
 		return nil, err

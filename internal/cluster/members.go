@@ -66,6 +66,8 @@ type Plan struct {
 	Hosts []string
 	// Port is the first of 2*Nodes ports: each node's API, then its peer port.
 	Port int
+	// APIOnHosts puts each API on its node's host, in place of loopback.
+	APIOnHosts bool
 }
 
 // Members names and places the plan's nodes.
@@ -98,6 +100,9 @@ func (p Plan) Members() ([]Member, error) {
 		var err error
 		if members[i], err = NewMember(name, net.JoinHostPort(host, strconv.Itoa(p.Port+2*i+1)), agents); err != nil {
 			return nil, err
+		}
+		if p.APIOnHosts {
+			members[i].API = net.JoinHostPort(host, strconv.Itoa(p.Port+2*i))
 		}
 	}
 	return members, nil

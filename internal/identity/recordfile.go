@@ -81,7 +81,11 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 
 func encodeRecordFile(authority sig.PublicKey, records [][]byte) ([]byte, error) {
 	content, err := encoding.Marshal(recordFile{Version: formatVersion, Authority: authority, Records: records})
-	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, castagnoli)), err
+	return withChecksum(content), err
+}
+
+func withChecksum(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
 }
 
 func readRecordFile(fsys disk.FS, path string) (sig.PublicKey, []*record, error) {

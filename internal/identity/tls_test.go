@@ -1,0 +1,83 @@
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"net"
+	"testing"
+)
+
+// handshake connects two ends over loopback, and returns what each made of it.
+func handshake(t *testing.T, client, server *tls.Config) (atServer tls.ConnectionState, clientErr, serverErr error) {
+	t.Helper()
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", server))
+	defer func() { _ = listener.Close() }()
+	dialled := make(chan error)
+	go func() {
+		conn := tls.Client(must(net.Dial("tcp", listener.Addr().String())), client)
+		_, err := io.ReadAll(conn)
+		_ = conn.Close()
+		dialled <- err
+	}()
+	conn := must(listener.Accept()).(*tls.Conn)
+	serverErr = conn.Handshake()
+	atServer = conn.ConnectionState()
+	_ = conn.Close()
+	return atServer, <-dialled, serverErr
+}
+
+func TestWhoGetsThroughTheHandshake(t *testing.T) {
+	authority := NewAuthority()
+	host, member := must(authority.EnrolNode("host")), must(authority.EnrolNode("member"))
+	revoked, replaced := must(authority.EnrolNode("revoked")), must(authority.EnrolNode("replaced"))
+	unseenButRevoked, agent := must(authority.EnrolNode("unseen")), must(authority.EnrolAgent("agent", "host"))
+	records := [][]byte{
+		host.Record(), member.Record(), revoked.Record(), replaced.Record(), agent.Record(),
+		must(authority.RevokeNode("revoked")), must(authority.RevokeNode("unseen")), must(authority.EnrolNode("replaced")).Record(),
+	}
+	as := func(key *NodeKey) *TLS {
+		registry := NewRegistry(authority.Public())
+		must(registry.Add(records...))
+		return must(NewTLS(registry, key))
+	}
+
+	for _, key := range []*NodeKey{member, must(authority.EnrolNode("newcomer"))} {
+		server := as(host)
+		state, clientErr, serverErr := handshake(t, as(key).Client("host"), server.Server())
+		peer, err := server.Peer(state)
+		if err := errors.Join(clientErr, serverErr, err); err != nil || peer.Name != key.Name() || state.Version != tls.VersionTLS13 {
+			t.Errorf("%s was seen as %q: %v", key.Name(), peer.Name, err)
+		}
+	}
+
+	borrowed := as(member)
+	borrowed.certificate.PrivateKey = as(revoked).certificate.PrivateKey
+	for name, outsider := range map[string]*TLS{
+		"revoked":                   as(revoked),
+		"superseded":                as(replaced),
+		"revoked before first seen": as(unseenButRevoked),
+		"from another lab":          as(must(NewAuthority().EnrolNode("member"))),
+		"an agent":                  as(&NodeKey{agent.enrolledKey}),
+		"another's enrolment":       as(&NodeKey{enrolledKey{revoked.Key, member.enrolment}}),
+		"another's certificate":     borrowed,
+	} {
+		if _, _, serverErr := handshake(t, outsider.Client("host"), as(host).Server()); serverErr == nil {
+			t.Errorf("%s: admitted as a client", name)
+		}
+		lenient := outsider.Server()
+		lenient.VerifyConnection = nil
+		claimed := must(x509.ParseCertificate(outsider.certificate.Certificate[0])).Subject.CommonName
+		if _, clientErr, _ := handshake(t, as(host).Client(claimed), lenient); clientErr == nil {
+			t.Errorf("%s: admitted as a server", name)
+		}
+	}
+
+	if _, _, serverErr := handshake(t, &tls.Config{InsecureSkipVerify: true}, as(host).Server()); serverErr == nil {
+		t.Error("a client with no certificate was admitted")
+	}
+	if _, clientErr, _ := handshake(t, as(member).Client("replaced"), as(host).Server()); !errors.Is(clientErr, ErrNotAdmitted) {
+		t.Errorf("another node answering gave %v", clientErr)
+	}
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestSettingsAsPeopleSaveThem(t *testing.T) {
+	const clean = "version = 1\npeer = 'rack4.lab.example:7401'\npending_bytes = 1_000_000\n"
+	want := Settings{
+		Version: 1, API: "127.0.0.1:7400", Peer: "rack4.lab.example:7401", Listen: ":7401", Host: "rack4.lab.example", PendingBytes: 1e6,
+	}
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	for _, text := range []string{clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n\r\n"), strings.TrimSpace(clean), wide} {
+		if got, err := parseSettings(strings.NewReader(text)); err != nil || got != want {
+			t.Errorf("%q gave %+v, %v", text, got, err)
+		}
+	}
+}
+
+func TestANodeKnownByAnIPAddressListensOnThatAlone(t *testing.T) {
+	for _, peer := range []string{"127.0.0.9:7401", "[::1]:7401", "localhost:7401"} {
+		if got := (Settings{Peer: peer}).withDefaults().Listen; got != peer {
+			t.Errorf("%s listens on %s", peer, got)
+		}
+	}
+}
+
+func TestBadSettingsAreRefusedByCause(t *testing.T) {
+	for text, cause := range map[string]string{
+		"":                                  "`version = 1` is missing",
+		"version = 2\nnew = true":           "version 2 is unknown",
+		"version = 1\npeer = 'h:1'\nap = 1": `line 3: there is no setting ["ap"]`,
+		"version = 1\npeer = h:1":           "line 2",
+		"version = 1":                       "peer: address",
+		"version = 1\npeer = '0.0.0.0:1'":   "one machine",
+		"version = 1\npeer = 'h:1'\napi = 'http://127.0.0.1:7400'": "api must be HOST:PORT",
+		"version = 1\npeer = 'h:1'\npending_bytes = -1":            "cannot be negative",
+	} {
+		if _, err := parseSettings(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gave %v, want %q", text, err, cause)
+		}
+	}
+}
+
+func FuzzSettings(f *testing.F) {
+	f.Add([]byte("version = 1\npeer = 'h:1'\napi = ':2'\npending_bytes = 3"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		settings, err := parseSettings(bytes.NewReader(text))
+		if err != nil {
+			return
+		}
+		file, err := settings.File()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, err := parseSettings(bytes.NewReader(file)); err != nil || again != settings {
+			t.Fatalf("%+v came back as %+v, %v", settings, again, err)
+		}
+	})
+}
