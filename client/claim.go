@@ -150,8 +150,6 @@ type Comparison struct {
 
 // FeedEvent announces one claim as a node accepts it.
 type FeedEvent struct {
-	ID      string `json:"id"`
-	Count   int    `json:"count"`
-	Kind    Kind   `json:"kind" enum:"observe,relay,derive"`
-	Finding string `json:"finding"`
+	ID    string `json:"id"`
+	Count int    `json:"count"`
 }

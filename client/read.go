@@ -11,8 +11,6 @@ import (
 type FindingQuery struct {
 	Subject, Prefix, Verdict string
 	MinCount, MinCited       int
-	// Newest lists the findings that the node learnt of last, first.
-	Newest bool
 	// Limit is the size of a page, and After the Next of the page before.
 	Limit int
 	After string
@@ -68,18 +66,16 @@ func (c *Client) ExplainClaim(ctx context.Context, id string) (Explanation, erro
 	return read[Explanation](ctx, c, claimPath(id)+"/explain", params{})
 }
 
-// Findings returns one page of findings.
+// Findings returns one page of findings, newest first or, with a prefix, by subject.
+// A page may be short or empty and still have a Next.
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
 		number("min_count", q.MinCount).number("min_cited", q.MinCited).
 		number("limit", q.Limit).text("after", q.After)
-	if q.Newest {
-		query.text("order", "newest")
-	}
 	return read[FindingPage](ctx, c, "/v1/findings", query)
 }
 
-// Claims returns one page of claims.
+// Claims returns one page of claims, oldest first. A page may be short or empty and still have a Next.
 func (c *Client) Claims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
 	query := params{}.text("finding", q.Finding).text("agent", q.Agent).
 		time("since", q.Since).time("until", q.Until).
