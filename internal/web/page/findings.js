@@ -7,22 +7,23 @@ import { number, pager, quoted, route, statement, table } from "./parts.js";
 /** @import { Child } from "./dom.js" */
 
 const rows = 50;
+const unfinished = "There were too many to look through, so higher counts may be missing here. Narrow the search.";
 
 /**
  * Finds the findings with the highest counts. The API filters by count but does
  * not sort by it, so this raises the threshold until one page holds all above it.
- * @type {(prefix: string, least: number) => Promise<{findings: Finding[], more: boolean}>}
+ * @type {(prefix: string, least: number) => Promise<{findings: Finding[], note: string}>}
  */
 async function highest(prefix, least) {
   /** @type {Map<string, Finding>} */
   const seen = new Map();
-  for (let threshold = least, more = false; ; more = true) {
-    const page = await api.findings({ prefix, min_count: threshold, order: "newest", limit: 2 * rows });
+  for (let threshold = least; ; ) {
+    const page = await api.findings({ prefix, min_count: threshold, limit: 2 * rows });
     for (const finding of page.findings) seen.set(finding.id, finding);
-    const best = [...seen.values()].sort((a, b) => b.count - a.count);
-    const last = best[rows - 1];
-    if (!page.next || !last) return { findings: best.slice(0, rows), more: more || best.length > rows };
-    threshold = Math.max(threshold, last.count) + 1;
+    const findings = [...seen.values()].sort((a, b) => b.count - a.count).slice(0, rows);
+    if (!page.next) return { findings, note: seen.size > rows ? `These are the ${rows} highest.` : "" };
+    if (page.findings.length < rows) return { findings, note: unfinished };
+    threshold = Math.max(threshold, findings.at(-1)?.count ?? 0) + 1;
   }
 }
 
@@ -74,26 +75,27 @@ const choice = (label, query, name, options) =>
     ),
   );
 
-const orders = [
+/** The API lists the newest first or, in a search, by subject. @param {string} q */
+const orders = (q) => [
   ["", "Highest count"],
-  ["newest", "Newest"],
+  ["listed", q ? "Subject" : "Newest"],
 ];
 const thresholds = [["", "Any"], ...["2", "3", "5", "10"].map((n) => [n, `${n}+`])];
 
 /** @type {(query: Record<string, string>) => Promise<Child>} */
 export async function findingsView(query) {
   const { q = "", min, order, after } = query;
-  /** @type {FindingPage & {more?: boolean}} */
+  /** @type {FindingPage & {note?: string}} */
   const page = order
-    ? await api.findings({ prefix: q, min_count: min, order, after, limit: rows })
+    ? await api.findings({ prefix: q, min_count: min, after, limit: rows })
     : await highest(q, Number(min ?? 0));
-  const nothing = q || min || after ? "No finding on this node matches." : "This node holds no findings yet.";
+  const nothing = page.next || page.note ? "Nothing matches so far." : "No finding on this node matches.";
   return [
     html(
       "div",
       { class: "title" },
       html("h1", {}, "Findings", q && [" on “", quoted(q, 60), "…”"]),
-      choice("Order", query, "order", orders),
+      choice("Order", query, "order", orders(q)),
       choice("Count", query, "min", thresholds),
     ),
     html(
@@ -104,8 +106,10 @@ export async function findingsView(query) {
       html("b", {}, "Messages"),
       " is how often it was said, echoes included.",
     ),
-    page.findings.length > 0 ? findingTable(page.findings) : html("p", { class: "card empty" }, nothing),
-    page.more && html("p", { class: "muted" }, `These are the ${rows} highest. Order by newest to page through all.`),
+    page.findings.length > 0
+      ? findingTable(page.findings)
+      : html("p", { class: "card empty" }, q || min || after ? nothing : "This node holds no findings yet."),
+    page.note && html("p", { class: "muted" }, page.note, " The other order pages through all."),
     pager("", query, page.next),
   ];
 }

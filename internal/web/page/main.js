@@ -14,7 +14,7 @@ const views = new Map([
   ["#/claim", claimView],
 ]);
 
-// A view is read again after this many milliseconds; a slow one, up to five times less often.
+// A view is read again after this many milliseconds; one that is slow to read, less often.
 const interval = 2000;
 
 const main = byID("main");
@@ -122,7 +122,7 @@ async function refresh() {
   }
   if (turn !== latest) return;
   main.ariaBusy = "false";
-  const wait = Math.min(Math.max(interval, 10 * (performance.now() - started)), 5 * interval);
+  const wait = Math.min(Math.max(interval, 10 * (performance.now() - started)), 15 * interval);
   timer = setTimeout(() => document.hidden || refresh(), wait);
 }
 
