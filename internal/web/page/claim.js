@@ -2,8 +2,9 @@
 
 import { api } from "./api.js";
 import { html } from "./dom.js";
+import { verdicts } from "./finding.js";
 import { lineageSection } from "./lineage.js";
-import { claimLink, evidenceList, quoted, route, section, statement, time } from "./parts.js";
+import { claimLink, evidenceList, quoted, section, statement, time } from "./parts.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -18,6 +19,7 @@ function fields(c) {
       "Source",
       c.kind === "relay" && c.source && [claimLink(c.source), ` by ${c.asserted_by}, ${time(c.observed_at ?? c.at)}`],
     ],
+    ["Verdict", c.verdict && statement(c)],
     ["Body", c.body && html("pre", {}, quoted(c.body))],
     ["Evidence", evidenceList(c.evidence)],
     ["Confidence", c.confidence?.toString()],
@@ -44,12 +46,8 @@ export async function claimView({ id = "" }) {
   const c = await api.claim(id);
   return [
     html("p", { class: "eyebrow" }, `${verbs[c.kind]} by ${c.agent}${c.revoked ? " (revoked)" : ""}, ${time(c.at)}`),
-    html(
-      "div",
-      { class: "title" },
-      html("h1", {}, quoted(c.subject), " ", c.verdict && statement(c)),
-      c.finding && html("a", { href: route("finding", { id: c.finding }) }, "Its finding and rivals"),
-    ),
+    html("h1", {}, quoted(c.subject)),
+    c.finding && verdicts(await api.explain(c.finding)),
     c.status === "pending" ? waiting(c) : await lineageSection(id, ""),
     section("Claim", "", fields(c)),
   ];

@@ -35,8 +35,8 @@ const verdictCard = (f, current) =>
     ),
   );
 
-/** @param {Explanation} e */
-function verdicts(e) {
+/** A finding beside its rivals. @param {Explanation} e */
+export function verdicts(e) {
   const all = [e.finding, ...e.rivals].sort((a, b) => b.count - a.count || a.id.localeCompare(b.id));
   const shown = all.filter((f, i) => i < 7 || f === e.finding);
   return [
@@ -80,32 +80,48 @@ function witnesses(e) {
   );
 }
 
-/** @param {Claim} c */
-const messageRow = (c) => [
-  html("span", { class: `kind ${c.kind}` }, c.kind),
-  [c.agent, c.revoked && " (revoked)"],
-  c.kind === "relay" && `${c.asserted_by}, ${plural(c.hops ?? 1, "hop")} back`,
-  time(c.at),
-  number(c.count ?? 0),
-  claimLink(c.id),
-];
+/** A row for one claim, or for all the relays of one source. @param {Claim[]} group */
+function messageRow(group) {
+  const c = group.reduce((furthest, next) => ((next.hops ?? 0) >= (furthest.hops ?? 0) ? next : furthest));
+  const agents = new Set(group.map((member) => member.agent)).size;
+  return [
+    html("span", { class: `kind ${c.kind}` }, group.length > 1 ? plural(group.length, "relay") : c.kind),
+    agents > 1 ? plural(agents, "agent") : [c.agent, c.revoked && " (revoked)"],
+    c.kind === "relay" && `${c.asserted_by}, ${group.length > 1 ? "up to " : ""}${plural(c.hops ?? 1, "hop")} back`,
+    time(c.at),
+    number(c.count ?? 0),
+    claimLink(c.id),
+  ];
+}
+
+/** @param {Claim[]} claims */
+function messageTable(claims) {
+  const groups = Map.groupBy(claims, (c) => (c.kind === "relay" ? `relays of ${c.source}` : c.id));
+  return table(["Kind", "By", "Heard from", "At", "Count", "Claim"], [...groups.values()].map(messageRow), "messages");
+}
 
 /** @type {(query: Record<string, string>) => Promise<Child>} */
 export async function findingView(query) {
   const { id = "", after } = query;
-  const [e, page] = await Promise.all([api.explain(id), api.claims({ finding: id, after, limit: 25 })]);
-  const widest = page.claims.toSorted((a, b) => (a.count ?? 0) - (b.count ?? 0)).at(-1);
+  const [e, page] = await Promise.all([api.explain(id), api.claims({ finding: id, after, limit: 1000 })]);
+  const widest = page.claims
+    .filter((c) => c.kind === "derive")
+    .sort((a, b) => (a.count ?? 0) - (b.count ?? 0))
+    .at(-1);
   return [
     html("p", { class: "eyebrow" }, e.rivals.length > 0 ? "Rival findings on" : "The only finding on"),
     html("h1", {}, quoted(e.finding.subject)),
     verdicts(e),
     !e.finding.verdict && html("pre", { class: "card" }, quoted(e.finding.body)),
     witnesses(e),
-    widest && widest.kind !== "observe" && (await lineageSection(widest.id, ["Of claim ", claimLink(widest.id), ". "])),
+    widest && (await lineageSection(widest.id, ["Of claim ", claimLink(widest.id), ". "])),
     section(
       "Messages",
-      "Open one to see its lineage.",
-      table(["Kind", "Agent", "Heard from", "At", "Count", "Claim"], page.claims.map(messageRow), "messages"),
+      [
+        page.next || after ? `${number(page.claims.length)} of ${number(e.finding.claims)}. ` : "",
+        "Open one to see its lineage.",
+      ],
+      messageTable(page.claims),
       pager("finding", query, page.next),
     ),
   ];

@@ -44,7 +44,7 @@ function bars(f, most) {
 function findingTable(findings) {
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
-    ["Count", "Messages", "", "Subject", "Says", "Cited"],
+    ["Count", "Messages", "Log scale", "Subject", "Says", "Cited"],
     findings.map((f) => [
       html("b", { class: f.count > 1 ? "count corroborated" : "count" }, number(f.count)),
       number(f.claims),

@@ -9,6 +9,8 @@ import { clip, number, plural, route, section, time, visible } from "./parts.js"
 /** @typedef {{x: number, y: number}} Point */
 
 const box = { width: 190, height: 66 };
+const fullWidth = 1150; // a wider drawing shrinks, as far as leastScale, and then scrolls
+const leastScale = 0.7;
 const restID = "rest"; // the node that stands for all that was cut off
 const neutral = "#8a94a3";
 
@@ -53,7 +55,7 @@ function linkLabel(l) {
 
 /** @param {Lineage} lineage */
 function arrange(lineage) {
-  const graph = new Graph().setGraph({ nodesep: 20, ranksep: 34, marginx: 16, marginy: 20 });
+  const graph = new Graph().setGraph({ nodesep: 20, ranksep: 64, marginx: 16, marginy: 20 });
   for (const n of [...lineage.nodes, ...lineage.beyond]) graph.setNode(n.id, { ...box });
   for (const l of lineage.links) {
     const label = linkLabel(l);
@@ -124,7 +126,7 @@ function drawNode(graph, n, colours) {
       svg("text", { y: 18, class: "small" }, n.revoked ? `${n.kind}, revoked` : n.kind),
       !colour && svg("text", { x: box.width - 24, y: 18, class: "small end" }, `count ${number(n.count)}`),
       svg("text", { y: 37, class: "agent" }, clip(n.agent, 22)),
-      svg("text", { y: 55, class: "summary" }, clip(n.summary, 27)),
+      svg("text", { y: 55, class: "summary" }, clip(n.summary, 24)),
     ),
     dots.map((fill, i) => svg("circle", { cx: box.width - 14 - 10 * i, cy: box.height, r: 4.5, fill })),
   );
@@ -146,10 +148,17 @@ function draw(lineage) {
   const beneath = coloursBeneath(lineage, colours);
   const graph = arrange(lineage);
   const { width, height } = graph.graph();
+  const scale = Math.min(Math.max(fullWidth / width, leastScale), 1);
   const links = lineage.links.map((link) => drawLink(graph, link, beneath.get(link.from) ?? []));
   const picture = svg(
     "svg",
-    { width, height, role: "group", "aria-label": "Lineage" },
+    {
+      width: width * scale,
+      height: height * scale,
+      viewBox: `0 0 ${width} ${height}`,
+      role: "group",
+      "aria-label": "Lineage",
+    },
     drawRest(graph, lineage),
     links.map((link) => link.line),
     links.map((link) => link.label),
@@ -184,4 +193,11 @@ export async function lineageSection(id, which) {
       ),
     html("div", { class: "card" }, html("div", { class: "lineage", tabindex: 0 }, picture), legend(colours)),
   );
+}
+
+/** Scrolls a wide drawing to its claim. @param {Element} view */
+export function centreLineage(view) {
+  const frame = view.querySelector(".lineage");
+  const tip = frame?.querySelector(".node")?.getBoundingClientRect();
+  if (frame && tip) frame.scrollLeft = tip.x + tip.width / 2 - frame.getBoundingClientRect().x - frame.clientWidth / 2;
 }

@@ -5,6 +5,7 @@ import { claimView } from "./claim.js";
 import { byID, html, show } from "./dom.js";
 import { findingView } from "./finding.js";
 import { findingsView } from "./findings.js";
+import { centreLineage } from "./lineage.js";
 import { number, plural, route, time, visible } from "./parts.js";
 
 /** @import { Child } from "./dom.js" */
@@ -27,7 +28,7 @@ let shown = ""; // the address whose view is in main
 
 /** @param {Status} s */
 function notices(s) {
-  const level = s.synced_at ? ` It was last level with them at ${time(s.synced_at)}.` : "";
+  const level = s.synced_at ? ` Last level with its part: ${time(s.synced_at)}.` : "";
   return [
     s.state === "catching_up" &&
       html(
@@ -42,7 +43,7 @@ function notices(s) {
         "p",
         { class: "notice", id: "partial" },
         html("b", {}, `This node sees only part of the lab: ${number(s.connected)} of ${plural(s.roster, "node")}.`),
-        ` Counts are exact for that part, and miss what the rest has learnt since.${level}`,
+        ` Counts miss what only the rest knows.${level}`,
       ),
   ];
 }
@@ -80,10 +81,7 @@ function showView(address, view) {
   show(main, view);
   shown = main.dataset.address = address;
   scrollTo(0, 0);
-  const tip = main.querySelector(".node");
-  const frame = tip?.closest(".lineage");
-  if (tip && frame)
-    frame.scrollLeft = tip.getBoundingClientRect().x - frame.getBoundingClientRect().x - frame.clientWidth / 2 + 95;
+  centreLineage(main);
 }
 
 /** @type {(address: string, error: unknown) => void} */
