@@ -35,16 +35,24 @@ type Status struct {
 	DiskFull          bool   `json:"disk_full"`
 }
 
-// Roster lists the nodes of the lab.
-type Roster struct {
-	Nodes []Member `json:"nodes"`
+// Health says that a node's process is up and its store is sound.
+type Health struct {
+	State State `json:"state" enum:"ready,catching_up"`
 }
 
-// Member is one node of the roster.
+// Roster lists the nodes of the lab.
+type Roster struct {
+	Nodes     []Member `json:"nodes"`
+	OffRoster []Member `json:"off_roster" doc:"Enrolled nodes that are unannounced, retired or revoked."`
+}
+
+// Member is an enrolled node.
 type Member struct {
-	Name string `json:"name"`
-	Peer string `json:"peer" doc:"The address at which it listens for peers."`
-	Host string `json:"host"`
+	Name   string   `json:"name"`
+	Peer   string   `json:"peer" doc:"The address at which it listens for peers."`
+	Host   string   `json:"host"`
+	State  string   `json:"state" enum:"member,unannounced,retired,revoked"`
+	Agents []string `json:"agents" doc:"Its agents that are not revoked."`
 }
 
 // Records are signed enrolments, revocations, retirements and addresses.
@@ -61,6 +69,12 @@ type RecordsAdded struct {
 // Purged answers PurgePending.
 type Purged struct {
 	Purged int `json:"purged"`
+}
+
+// Health returns the node's state. It needs no valid token.
+func (c *Client) Health(ctx context.Context) (State, error) {
+	health, err := get[Health](ctx, c, "/healthz", nil)
+	return health.State, err
 }
 
 // Status describes the node. It answers while the node catches up.
