@@ -1,0 +1,46 @@
+package index
+
+import "sync"
+
+const (
+	cacheBits = 10
+	// slotSize holds a page, or a block that ends in an entry of ordinary size.
+	slotSize = 2304
+)
+
+// cache keeps verified units for Get and ReadAt. It is small because the
+// kernel's page cache, which is not private memory, stands behind it. Each unit
+// has one possible slot, and a miss allocates nothing.
+type cache [1 << cacheBits]struct {
+	sync.Mutex
+	file    *file // nil while the slot is empty
+	offset  int64
+	buf     []byte
+	content []byte
+}
+
+// with calls use with a unit's content, which is valid during the call. use must
+// not call the cache.
+func (c *cache) with(f *file, e extent, use func(content []byte) error) error {
+	if e.Size > slotSize {
+		content, err := f.load(e)
+		if err != nil {
+			return err
+		}
+		return use(content)
+	}
+	slot := &c[f.place(e.Offset)>>(64-cacheBits)]
+	slot.Lock()
+	defer slot.Unlock()
+	if slot.file != f || slot.offset != e.Offset {
+		if slot.file = nil; slot.buf == nil {
+			slot.buf = make([]byte, slotSize)
+		}
+		content, err := f.readUnit(slot.buf[:e.Size], e.Offset)
+		if err != nil {
+			return err
+		}
+		slot.file, slot.offset, slot.content = f, e.Offset, content
+	}
+	return use(slot.content)
+}

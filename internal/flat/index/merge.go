@@ -1,0 +1,176 @@
+package index
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+const (
+	// mergeGain is how many times longer than its longest input a merge's
+	// inputs must be together. So four like runs become one, and an entry is
+	// rewritten about once each time that its table grows fourfold.
+	mergeGain = 3.5
+	// maxMergeRuns bounds a merge's buffers.
+	maxMergeRuns = 32
+	// A merge is at most this fraction of the index, which bounds the spare disk
+	// that it needs, except that any small merge is allowed.
+	maxMergeShare = 10
+)
+
+// lane is a size class of merges. Each has at most one goroutine, so that a long
+// merge does not let small runs pile up.
+type lane int
+
+const (
+	smallLane lane = iota
+	largeLane
+	lanes
+)
+
+var errClosing = errors.New("index is closing")
+
+// merge is a plan to replace adjacent runs of a table by one.
+type merge struct {
+	table *Table
+	runs  []*run
+}
+
+// startMerges starts the lanes that have work. Commits and merges call it; an
+// idle index has no goroutine and no timer.
+func (db *DB) startMerges() {
+	for l := range lanes {
+		db.mu.Lock()
+		if !db.busy[l] {
+			if m := db.plan(l); m != nil {
+				db.busy[l] = true
+				db.merges.Go(func() { db.runLane(l, m) })
+			}
+		}
+		db.mu.Unlock()
+	}
+}
+
+// runLane merges until the lane has no work or a merge fails. Small merges come
+// in bursts, one for each table, and share one manifest. A full disk only
+// postpones the work until the next commit.
+func (db *DB) runLane(l lane, m *merge) {
+	var err error
+	for m != nil && err == nil {
+		err = db.merge(m)
+		if m = nil; err == nil && l == smallLane {
+			db.mu.Lock()
+			m = db.plan(l)
+			db.mu.Unlock()
+		}
+	}
+	publishErr := db.publish()
+	db.mu.Lock()
+	db.busy[l] = false
+	db.mergeErr = errors.Join(db.mergeErr, ignoreFull(err), ignoreFull(publishErr))
+	db.mu.Unlock()
+	if err == nil && publishErr == nil {
+		db.startMerges()
+	}
+}
+
+func ignoreFull(err error) error {
+	if disk.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
+// plan reserves the runs of the lane's smallest merge, or returns nil if it has
+// none. It needs db.mu.
+func (db *DB) plan(l lane) *merge {
+	if db.closing.Load() {
+		return nil
+	}
+	above, upTo := int64(0), db.geometry.largeMerge
+	if l == largeLane {
+		above, upTo = upTo, db.diskBytes()/maxMergeShare
+	}
+	var best *merge
+	for _, t := range db.tables {
+		runs := chooseRuns(t.view.Load().runs, db.geometry.smallRun, above, upTo)
+		if runs != nil && (best == nil || totalSize(runs) < totalSize(best.runs)) {
+			best = &merge{t, runs}
+		}
+	}
+	if best != nil {
+		best.reserve(true)
+	}
+	return best
+}
+
+func (m *merge) reserve(merging bool) {
+	for _, r := range m.runs {
+		r.merging = merging
+	}
+}
+
+func totalSize(runs []*run) (size int64) {
+	for _, r := range runs {
+		size += r.Size
+	}
+	return size
+}
+
+// chooseRuns returns the longest range of free runs that is worth merging and
+// whose size is in (above, upTo], or nil. Of equals it takes the oldest, so that
+// runs stay in order of size.
+func chooseRuns(runs []*run, smallRun, above, upTo int64) (best []*run) {
+	for first := range runs {
+		var size, weight, longest int64
+		for i, r := range runs[first:min(len(runs), first+maxMergeRuns)] {
+			if size += r.Size; r.merging || size > upTo {
+				break
+			}
+			weight, longest = weight+max(r.Size, smallRun), max(longest, r.Size, smallRun)
+			if size > above && float64(weight) >= mergeGain*float64(longest) && i+1 >= len(best) {
+				best = runs[first : first+i+1]
+			}
+		}
+	}
+	return best
+}
+
+// merge carries out a plan in memory and on disk, but writes no manifest. The
+// inputs' files stay open because the table's views hold them until it ends.
+func (db *DB) merge(m *merge) error {
+	merged, err := db.writeMerged(m)
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	m.reserve(false)
+	if err != nil {
+		return err
+	}
+	v := m.table.view.Load()
+	first := slices.Index(v.runs, m.runs[0])
+	db.files[merged.File] = merged.file
+	m.table.setView(v.frozen, slices.Concat(v.runs[:first], []*run{merged}, v.runs[first+len(m.runs):]))
+	return nil
+}
+
+func (db *DB) writeMerged(m *merge) (*run, error) {
+	// Leave the log at least as much room as the merge takes.
+	free, err := db.fs.Free(db.dir)
+	if err != nil {
+		return nil, err
+	}
+	if free/2 < uint64(totalSize(m.runs)) {
+		return nil, syscall.ENOSPC
+	}
+	cursors := make([]cursor, len(m.runs))
+	for i, r := range m.runs {
+		cursors[i] = r.seek(nil)
+	}
+	runs, err := db.writeRuns([]*Table{m.table}, [][]cursor{cursors})
+	if err != nil {
+		return nil, err
+	}
+	return runs[0], nil
+}

@@ -1,0 +1,142 @@
+package index
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync/atomic"
+)
+
+// missesBeforeFilter is how many lookups must read a block of a part in vain
+// before its filter is loaded. So the filters of old ids, which are sought only
+// when present, never take memory.
+const missesBeforeFilter = 4
+
+// run is an immutable, non-empty sorted part of a table. runwriter.go gives its
+// layout.
+type run struct {
+	runRecord
+	file                *file
+	firstHead, lastHead uint64
+	bounds              fences // of the parts
+	parts               []part
+	merging             bool // guarded by DB.mu
+}
+
+// part is a range of a run whose fences and filter are loaded when first needed,
+// and then kept.
+type part struct {
+	filter             atomic.Pointer[filter]
+	blocks             atomic.Pointer[blockList]
+	misses             atomic.Int32
+	start              int64
+	fencesAt, filterAt extent
+}
+
+// blockList locates a part's blocks.
+type blockList struct {
+	fences
+	// offsets has each block's start within the part, then the last one's end.
+	offsets []uint32
+}
+
+func openRun(f *file, record runRecord) (*run, error) {
+	directory, err := f.load(record.Directory)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{runRecord: record, file: f, lastHead: headOf(record.Last)}
+	err = eachEntry(directory, func(low, sizes []byte) error {
+		r.bounds.add(low)
+		r.parts = append(r.parts, part{})
+		p := &r.parts[len(r.parts)-1]
+		var blockBytes int64
+		err := parseSizes(sizes, f.size, &p.start, &blockBytes, &p.fencesAt.Size, &p.filterAt.Size)
+		p.fencesAt.Offset = p.start + blockBytes
+		p.filterAt.Offset = p.fencesAt.Offset + p.fencesAt.Size
+		return err
+	})
+	if err != nil || len(r.parts) == 0 {
+		return nil, errBadBlock
+	}
+	r.firstHead = r.bounds.heads[0]
+	return r, nil
+}
+
+func (r *run) blocksOf(p *part) (*blockList, error) {
+	if list := p.blocks.Load(); list != nil {
+		return list, nil
+	}
+	block, err := r.file.load(p.fencesAt)
+	if err != nil {
+		return nil, err
+	}
+	list := &blockList{offsets: []uint32{0}}
+	var end int64
+	err = eachEntry(block, func(low, sizes []byte) error {
+		var size int64
+		err := parseSizes(sizes, math.MaxUint32-end, &size)
+		end += size
+		list.add(low)
+		list.offsets = append(list.offsets, uint32(end))
+		return err
+	})
+	if err != nil || len(list.heads) == 0 || p.start+end != p.fencesAt.Offset {
+		return nil, errBadBlock
+	}
+	list.compact()
+	list.offsets = slices.Clone(list.offsets)
+	p.blocks.Store(list)
+	return list, nil
+}
+
+// span returns the extent of a part's blocks from first up to end.
+func (l *blockList) span(p *part, first, end int) extent {
+	return extent{Offset: p.start + int64(l.offsets[first]), Size: int64(l.offsets[end] - l.offsets[first])}
+}
+
+// noteMiss records a block read in vain, and loads the part's filter once it
+// would pay.
+func (r *run) noteMiss(p *part) error {
+	if p.filterAt.Size == 0 || p.filter.Load() != nil || p.misses.Add(1) < missesBeforeFilter {
+		return nil
+	}
+	content, err := r.file.load(p.filterAt)
+	if err != nil {
+		return err
+	}
+	if len(content) == 0 || len(content)%filterLine != 0 {
+		return errBadBlock
+	}
+	p.filter.Store((*filter)(&content))
+	return nil
+}
+
+// get appends key's value to buf[:0]. head and hash are key's.
+func (r *run) get(c *cache, key []byte, head, hash uint64, buf []byte) (value []byte, ok bool, err error) {
+	p := &r.parts[r.bounds.floor(key, head)]
+	if f := p.filter.Load(); f != nil && !f.mayHold(hash) {
+		return nil, false, nil
+	}
+	list, err := r.blocksOf(p)
+	if err != nil {
+		return nil, false, err
+	}
+	i := list.floor(key, head)
+	err = c.with(r.file, list.span(p, i, i+1), func(block []byte) error {
+		reader := blockReader{block: block}
+		if _, ok = reader.seek(key); ok {
+			value = append(buf[:0], reader.value()...)
+		}
+		return reader.err()
+	})
+	if err == nil && !ok {
+		err = r.noteMiss(p)
+	}
+	return value, ok, err
+}
+
+// overlaps reports whether the run may have a key in [from, to).
+func (r *run) overlaps(from, to []byte) bool {
+	return bytes.Compare(from, r.Last) <= 0 && (to == nil || bytes.Compare(r.bounds.key(0), to) < 0)
+}

@@ -1,0 +1,107 @@
+package index
+
+import (
+	"slices"
+	"sync"
+)
+
+// runCursor is a cursor over a run. It goes round the cache, so that a long scan
+// evicts nothing. It reads one block at first, then twice as many each time.
+type runCursor struct {
+	run     *run
+	from    []byte
+	started bool
+
+	part, block int // the next block to open
+	list        *blockList
+	buf, unread []byte // unread is the end of buf, and starts with that block
+	ahead       int    // blocks to read next time
+
+	reader blockReader
+	key    []byte
+}
+
+// runCursors recycles cursors for the sake of their buffers.
+var runCursors = sync.Pool{New: func() any { return new(runCursor) }}
+
+// seek returns a cursor that starts at the first key not below from. Close it
+// after use.
+func (r *run) seek(from []byte) *runCursor {
+	c := runCursors.Get().(*runCursor)
+	c.run, c.from, c.ahead = r, from, 1
+	return c
+}
+
+func (c *runCursor) close() {
+	*c = runCursor{buf: c.buf, key: c.key}
+	runCursors.Put(c)
+}
+
+func (c *runCursor) next() (key, value []byte, ok bool, err error) {
+	if !c.started {
+		if ok, err = c.start(); err != nil {
+			return nil, nil, false, err
+		}
+	}
+	for !ok && !c.reader.step() {
+		if more, err := c.openBlock(); !more {
+			return nil, nil, false, err
+		}
+	}
+	c.key = append(c.key[:c.reader.shared], c.reader.suffix()...)
+	return c.key, c.reader.value(), true, nil
+}
+
+// start opens the block in which from belongs, and reports whether it found the
+// first entry there.
+func (c *runCursor) start() (found bool, err error) {
+	head := headOf(c.from)
+	c.started, c.part = true, c.run.bounds.floor(c.from, head)
+	if c.list, err = c.run.blocksOf(&c.run.parts[c.part]); err != nil {
+		return false, err
+	}
+	c.block = c.list.floor(c.from, head)
+	if _, err := c.openBlock(); err != nil {
+		return false, err
+	}
+	found, _ = c.reader.seek(c.from)
+	c.key = append(c.key[:0], c.from...)
+	return found, c.reader.err()
+}
+
+// openBlock points the reader at the next block, if there is one.
+func (c *runCursor) openBlock() (more bool, err error) {
+	if err := c.reader.err(); err != nil {
+		return false, err
+	}
+	if c.block == len(c.list.heads) {
+		if c.part+1 == len(c.run.parts) {
+			return false, nil
+		}
+		c.part, c.block = c.part+1, 0
+		if c.list, err = c.run.blocksOf(&c.run.parts[c.part]); err != nil {
+			return false, err
+		}
+	}
+	p := &c.run.parts[c.part]
+	if len(c.unread) == 0 {
+		if err := c.readAhead(p); err != nil {
+			return false, err
+		}
+	}
+	at := c.list.span(p, c.block, c.block+1)
+	block, err := c.run.file.verify(c.unread[:at.Size], at.Offset)
+	c.reader, c.unread = blockReader{block: block}, c.unread[at.Size:]
+	c.block++
+	return err == nil, err
+}
+
+func (c *runCursor) readAhead(p *part) error {
+	span := c.list.span(p, c.block, min(c.block+c.ahead, len(c.list.heads)))
+	if span.Size < bufferSize/4 {
+		c.ahead = min(2*c.ahead, len(c.list.heads))
+	}
+	c.buf = slices.Grow(c.buf[:0], int(span.Size))[:span.Size]
+	c.unread = c.buf
+	return c.run.file.readFull(c.buf, span.Offset)
+}

@@ -1,0 +1,120 @@
+package index
+
+import "encoding/binary"
+
+// A run is a sequence of parts, then a directory. Each of these is a unit:
+//
+//	part       blocks of entries
+//	           a block of fences: each block's lower bound -> varint size
+//	           a filter of the part's keys, in a table with Lookups
+//	directory  a block: each part's lower bound -> varints: where its blocks
+//	           start, their size, the size of its fences and of its filter
+//
+// So writing needs memory for one part, and opening reads the directory alone.
+
+// runWriter writes one run from entries in rising order of key.
+type runWriter struct {
+	out      *fileWriter
+	geometry geometry
+	lookups  bool
+
+	block, fences, directory blockWriter
+
+	last                []byte // the last key of the last finished block
+	blockLow, partLow   []byte
+	runStart, partStart int64
+	hashes              []uint64
+}
+
+// writeRun writes the merged entries of cursors, which are ordered newest first
+// and not all empty, and describes the result.
+func (t *Table) writeRun(out *fileWriter, cursors []cursor) (runRecord, error) {
+	w := &runWriter{out: out, geometry: t.db.geometry, lookups: t.spec.Lookups}
+	w.runStart, w.partStart = out.offset(), out.offset()
+	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
+		if w.add(key, value) && t.db.closing.Load() {
+			out.err = errClosing
+		}
+		return out.err == nil
+	})
+	return w.finish(), err
+}
+
+// add reports whether the entry ended a block.
+func (w *runWriter) add(key, value []byte) bool {
+	if w.block.entries == 0 {
+		w.startBlock(key)
+	}
+	w.block.add(key, value)
+	if w.lookups {
+		w.hashes = append(w.hashes, hashKey(key))
+	}
+	full := len(w.block.buf) >= w.geometry.blockBytes || w.lookups && w.block.entries == w.geometry.lookupEntries
+	if full {
+		w.endBlock()
+	}
+	return full
+}
+
+// startBlock takes as the block's lower bound the shortest prefix of its first
+// key that is above the previous key. The run's own bound is its whole first key.
+func (w *runWriter) startBlock(key []byte) {
+	if w.out.offset() > w.runStart {
+		key = key[:min(commonPrefix(w.last, key)+1, len(key))]
+	}
+	w.blockLow = append(w.blockLow[:0], key...)
+	if w.fences.entries == 0 {
+		w.partLow = append(w.partLow[:0], key...)
+	}
+}
+
+func (w *runWriter) endBlock() {
+	var size [binary.MaxVarintLen64]byte
+	w.fences.add(w.blockLow, appendSizes(size[:0], w.out.writeUnit(w.block.buf).Size))
+	w.last = append(w.last[:0], w.block.key...)
+	w.block.reset()
+	if w.fences.entries == w.geometry.partBlocks {
+		w.endPart()
+	}
+}
+
+func (w *runWriter) endPart() {
+	fences := w.out.writeUnit(w.fences.buf)
+	var filter extent
+	if w.lookups {
+		filter = w.out.writeUnit(newFilter(w.hashes))
+	}
+	w.directory.add(w.partLow, appendSizes(nil, w.partStart, fences.Offset-w.partStart, fences.Size, filter.Size))
+	w.fences.reset()
+	w.hashes, w.partStart = w.hashes[:0], w.out.offset()
+}
+
+func (w *runWriter) finish() runRecord {
+	if w.block.entries > 0 {
+		w.endBlock()
+	}
+	if w.fences.entries > 0 {
+		w.endPart()
+	}
+	directory := w.out.writeUnit(w.directory.buf)
+	return runRecord{File: w.out.file.number, Size: w.out.offset() - w.runStart, Directory: directory, Last: w.last}
+}
+
+func appendSizes(b []byte, sizes ...int64) []byte {
+	for _, size := range sizes {
+		b = binary.AppendUvarint(b, uint64(size))
+	}
+	return b
+}
+
+// parseSizes undoes appendSizes. No size may exceed limit.
+func parseSizes(b []byte, limit int64, sizes ...*int64) error {
+	for _, size := range sizes {
+		v, n := binary.Uvarint(b)
+		if n <= 0 || v > uint64(limit) {
+			return errBadBlock
+		}
+		*size, b = int64(v), b[n:]
+	}
+	return nil
+}
