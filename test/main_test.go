@@ -88,3 +88,12 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > lab.Patience {
+			t.Fatalf("still waiting for %s after %v", what, lab.Patience)
+		}
+	}
+}

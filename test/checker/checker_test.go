@@ -1,0 +1,180 @@
+package checker_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/checker"
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+type events map[string]*history.Event
+
+func id(n int) string { return fmt.Sprintf("%016x-%064x", n, n) }
+
+// sound is a history, worked out by hand, that keeps every promise. Ann and Bob
+// see the same thing, Cy relays Ann without her body and merges that with Bob,
+// and Dee cites a claim that never comes. Bob's answer was lost.
+func sound() events {
+	at := func(n int) string { return history.Time(n).String() }
+	ann := httpapi.Claim{ID: id(1), Status: "accepted", Kind: "observe", Agent: "ann", At: at(1), Source: id(1), AssertedBy: "ann", ObservedAt: at(1),
+		Subject: "s", Verdict: "v", Body: "b", Count: new(1), Finding: "f"}
+	bob, relay := ann, ann
+	bob.ID, bob.Source, bob.Agent, bob.AssertedBy, bob.At, bob.ObservedAt = id(2), id(2), "bob", "bob", at(2), at(2)
+	relay.ID, relay.Kind, relay.Agent, relay.At, relay.Parents, relay.Body = id(3), "relay", "cy", at(3), []string{id(1)}, ""
+	merge := httpapi.Claim{ID: id(4), Status: "accepted", Kind: "derive", Agent: "cy", At: at(4), Parents: []string{id(2), id(3)},
+		Source: id(4), AssertedBy: "cy", ObservedAt: at(4), DerivedFrom: []string{id(2), id(3)}, Subject: "t", Verdict: "v", Count: new(2), Finding: "g"}
+	orphan := httpapi.Claim{ID: id(10), Status: "pending", Missing: []string{id(9)}, Kind: "relay", Agent: "dee", At: at(5), Parents: []string{id(9)}}
+	findings := []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v", Count: 2, Cited: 2, Claims: 3}, {ID: "g", Subject: "t", Verdict: "v", Cited: 2, Claims: 1}}
+
+	h, now := events{}, history.Time(100)
+	add := func(name string, e history.Event) {
+		now += 10
+		e.Start, e.End = now, now+5
+		h[name] = &e
+	}
+	publish := func(name, node string, code int, status string, c httpapi.Claim, drop ...string) {
+		e := history.Event{Op: history.Publish, Node: node, Agent: c.Agent, Code: code, Request: &httpapi.Request{Kind: c.Kind, Parents: c.Parents, At: c.At, Drop: drop}}
+		if c.Kind != "relay" {
+			e.Request.Subject, e.Request.Verdict, e.Request.Body = c.Subject, c.Verdict, c.Body
+		}
+		if c.Status = status; code != 0 {
+			e.Claims = []httpapi.Claim{c}
+		}
+		add(name, e)
+	}
+	publish("ann", "n0", 201, "stored", ann)
+	publish("bob", "n1", 0, "", bob)
+	add("early read", history.Event{Op: history.Read, Node: "n1", ID: id(1), Code: 404})
+	publish("relay", "n1", 201, "stored", relay, "body")
+	publish("merge", "n1", 202, "local", merge)
+	publish("orphan", "n0", 202, "pending", orphan)
+	add("level", history.Event{Op: history.Level, Before: 4})
+	add("read", history.Event{Op: history.Read, Node: "n0", ID: id(3), Code: 200, Claims: []httpapi.Claim{relay}})
+	add("subject", history.Event{Op: history.Subject, Node: "n0", Subject: "s", Code: 200, Findings: slices.Clone(findings[:1])})
+	add("roots", history.Event{Op: history.Roots, Node: "n1", ID: id(4), Code: 200,
+		Roots: &httpapi.Roots{Count: 2, Roots: 2, Witnesses: []httpapi.Witness{{Origin: "ann", ID: id(1)}, {Origin: "bob", ID: id(2)}}}})
+	add("compare", history.Event{Op: history.Compare, Node: "n1", ID: id(3), Other: id(4), Code: 200,
+		Comparison: &httpapi.Comparison{Shared: 1, OnlyB: 1, NewOrigins: 1, Relation: "overlapping"}})
+
+	all, feed := []httpapi.Claim{ann, bob, relay, merge}, &history.Feed{Drained: true}
+	var blocks []history.Block
+	for _, c := range all {
+		feed.Items = append(feed.Items, history.FeedItem{ID: c.ID, Count: *c.Count, Seen: now})
+		blocks = append(blocks, history.Block{ID: c.ID, Hash: c.ID[17:]})
+	}
+	add("feed", history.Event{Op: history.Followed, Node: "n1", Feed: feed})
+	add("agreement", history.Event{Op: history.Agreement, Statuses: []httpapi.Status{
+		{Node: "n0", State: "ready", Claims: 4, Digest: "d"}, {Node: "n1", State: "ready", Claims: 4, Digest: "d"}}})
+	add("n0", history.Event{Op: history.AllClaims, Node: "n0", Code: 200, Final: true, Claims: all})
+	add("n1", history.Event{Op: history.AllClaims, Node: "n1", Code: 200, Final: true, Claims: slices.Clone(all)})
+	add("findings", history.Event{Op: history.AllFindings, Node: "n0", Code: 200, Final: true, Findings: findings})
+	add("pool", history.Event{Op: history.AllPending, Node: "n0", Code: 200, Final: true, Claims: []httpapi.Claim{orphan}})
+	add("blocks", history.Event{Op: history.AllBlocks, Node: "n0", Code: 200, Final: true, Blocks: blocks})
+	return h
+}
+
+// loseMerge makes the lab end without the merge.
+func (h events) loseMerge() {
+	h["n0"].Claims, h["n1"].Claims, h["blocks"].Blocks = h["n0"].Claims[:3], h["n1"].Claims[:3], h["blocks"].Blocks[:3]
+	h["findings"].Findings = h["findings"].Findings[:1]
+	h["agreement"].Statuses[0].Claims, h["agreement"].Statuses[1].Claims = 3, 3
+}
+
+func (h events) wipe(node string, at history.Time) {
+	h["wipe"] = &history.Event{Op: history.DiskLost, Node: node, Start: at, End: at}
+}
+
+func TestDoctoredHistories(t *testing.T) {
+	const kept = checker.Promise("")
+	audit := sound()["agreement"].Start
+	for name, c := range map[string]struct {
+		broken checker.Promise
+		doctor func(events)
+	}{
+		"as it is":                    {kept, func(events) {}},
+		"a 202 lost with its disk":    {kept, func(h events) { h.loseMerge(); h.wipe("n1", audit) }},
+		"a pool lost with its disk":   {kept, func(h events) { delete(h, "pool"); h.wipe("n0", audit) }},
+		"a read refused openly":       {kept, func(h events) { h["read"].Code, h["read"].Claims = 503, nil }},
+		"a 202 lost in a crash":       {checker.Survives, events.loseMerge},
+		"a 202 lost after a wipe":     {checker.Survives, func(h events) { h.loseMerge(); h.wipe("n1", 1) }},
+		"a changed body":              {checker.Survives, func(h events) { h["n1"].Claims[0].Body = "c" }},
+		"a hash of other content":     {checker.Survives, func(h events) { h["blocks"].Blocks[0].Hash = id(2)[17:] }},
+		"a claim that nobody sent":    {checker.Survives, func(h events) { delete(h, "orphan") }},
+		"a dropped body comes back":   {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Body = "b" }},
+		"a relay changes the verdict": {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Verdict = "w" }},
+		"a child announced first":     {checker.AncestorsFirst, func(h events) { slices.Reverse(h["feed"].Feed.Items) }},
+		"a child without its parent":  {checker.AncestorsFirst, func(h events) { h["early read"].Other = id(3) }},
+		"a pending claim counted":     {checker.AncestorsFirst, func(h events) { h["orphan"].Claims[0].Count = new(1) }},
+		"an echo counted":             {checker.Counts, func(h events) { h["read"].Claims[0].Count = new(2) }},
+		"a count too low":             {checker.Counts, func(h events) { h["n1"].Claims[3].Count = new(1) }},
+		"a finding too high":          {checker.Counts, func(h events) { h["subject"].Findings[0].Count = 3 }},
+		"a finding too low":           {checker.Counts, func(h events) { h["findings"].Findings[0].Count = 1 }},
+		"a finding left out":          {checker.Counts, func(h events) { h["findings"].Findings = h["findings"].Findings[1:] }},
+		"two ids for one finding":     {checker.Counts, func(h events) { h["read"].Claims[0].Finding = "x" }},
+		"a relay as a witness":        {checker.Counts, func(h events) { h["roots"].Roots.Witnesses[0] = httpapi.Witness{Origin: "cy", ID: id(3)} }},
+		"a wrong comparison":          {checker.Counts, func(h events) { h["compare"].Comparison.Relation = "independent" }},
+		"a revoked origin counted": {checker.Counts, func(h events) {
+			h["revoked"] = &history.Event{Op: history.Revoked, Node: "n0", Agent: "bob", Start: audit, End: audit}
+		}},
+		"a 201 lost with one disk": {checker.Survives, func(h events) {
+			h["merge"].Code, h["merge"].Claims[0].Status = 201, "stored"
+			h.loseMerge()
+			h.wipe("n1", audit)
+		}},
+		"an orphan dropped": {checker.OrphansWait, func(h events) { delete(h, "pool") }},
+		"a claim re-rooted": {checker.OrphansWait, func(h events) { h["read"].Claims[0].Parents = nil }},
+		"an orphan never freed": {checker.OrphansWait, func(h events) {
+			h["merge"].Claims[0] = pendingMerge(h)
+			h["pool"].Claims = append(h["pool"].Claims, pendingMerge(h))
+			h.loseMerge()
+		}},
+		"a refused claim held":    {checker.OrphansWait, func(h events) { h["merge"].Code, h["merge"].Claims = 409, nil }},
+		"digests differ":          {checker.Converges, func(h events) { h["agreement"].Statuses[1].Digest = "e" }},
+		"equal digests that lie":  {checker.Converges, func(h events) { h["n1"].Claims = h["n1"].Claims[:3] }},
+		"agreement comes late":    {checker.Converges, func(h events) { h["agreement"].End = audit.Add(61 * time.Second) }},
+		"no audit":                {checker.Converges, func(h events) { delete(h, "agreement") }},
+		"an answer from old data": {checker.CatchesUp, func(h events) { h["read"].Code, h["read"].Claims = 404, nil }},
+		"a count from old data":   {checker.CatchesUp, func(h events) { h["subject"].Findings[0].Claims = 1 }},
+		"a gap in the feed":       {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
+		"a server error":          {checker.Interface, func(h events) { h["roots"].Code = 500 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := sound()
+			c.doctor(h)
+			report := check(t, h)
+			if c.broken == kept && len(report.Violations) > 0 || c.broken != kept && (report.Violations[c.broken] == 0 || len(report.Violations) > 1) {
+				t.Errorf("want only %q broken, got\n%v", c.broken, report)
+			}
+		})
+	}
+}
+
+func pendingMerge(h events) httpapi.Claim {
+	c := h["merge"].Claims[0]
+	c.Status, c.Missing, c.Count, c.Finding = "pending", []string{id(2)}, nil, ""
+	return c
+}
+
+func check(t *testing.T, h events) *checker.Report {
+	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
+	recorder, err := history.Create(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range h {
+		recorder.Record(*e)
+	}
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	report, err := checker.Check(history.File(path), checker.Options{AgreeWithin: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
