@@ -47,7 +47,7 @@ export async function claimView({ id = "" }) {
   return [
     html("p", { class: "eyebrow" }, `${verbs[c.kind]} by ${c.agent}${c.revoked ? " (revoked)" : ""}, ${time(c.at)}`),
     html("h1", {}, quoted(c.subject)),
-    c.finding && verdicts(await api.explain(c.finding)),
+    c.finding && section("Its finding", "With any rivals on the same subject.", verdicts(await api.explain(c.finding))),
     c.status === "pending" ? waiting(c) : await lineageSection(id, ""),
     section("Claim", "", fields(c)),
   ];

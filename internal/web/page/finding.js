@@ -114,7 +114,7 @@ export async function findingView(query) {
     verdicts(e),
     !e.finding.verdict && html("pre", { class: "card" }, quoted(e.finding.body)),
     witnesses(e),
-    widest && (await lineageSection(widest.id, ["Of claim ", claimLink(widest.id), ". "])),
+    widest && (await lineageSection(widest.id, [claimLink(widest.id), " "])),
     section(
       "Messages",
       [

@@ -183,7 +183,7 @@ export async function lineageSection(id, which) {
   const { picture, colours } = draw(lineage);
   return section(
     "Lineage",
-    [which, `It rests on ${plural(lineage.count, "independent origin")}.`],
+    [which, `This claim rests on ${plural(lineage.count, "independent origin")}.`],
     lineage.cut &&
       html(
         "p",

@@ -88,8 +88,8 @@ function showView(address, view) {
 function showFailure(address, error) {
   const status = error instanceof Problem ? error.status : 0;
   const cause = visible(error instanceof Error ? error.message : String(error));
-  if (status === 401 || status === 403) return signOut(`The node refused that token: ${cause}`);
-  if (status !== 0) return showView(address, html("p", { class: "card empty", id: "problem" }, cause));
+  if (status === 401 || status === 403) return signOut(cause);
+  if (status >= 400 && status < 500) return showView(address, html("p", { class: "card empty", id: "problem" }, cause));
   if (address !== shown) showView(address, false);
   show(byID("node"), html("b", { class: "partial" }, "no answer"));
   show(
