@@ -218,3 +218,9 @@ func TestFlippedBits(t *testing.T) {
 		}
 	}
 }
+
+func fileHas(t *testing.T, path, text string) bool {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	return bytes.Contains(content, []byte(text))
+}

@@ -122,6 +122,12 @@ func FreePorts(t testing.TB, n int) int {
 	return 0
 }
 
+// Add takes charge of a node that was enrolled later, and returns its number.
+func (l *Lab) Add(node httpapi.Node) int {
+	l.Nodes, l.processes = append(l.Nodes, node), append(l.processes, nil)
+	return len(l.Nodes) - 1
+}
+
 // All returns the number of every node.
 func (l *Lab) All() []int {
 	all := make([]int, len(l.Nodes))
