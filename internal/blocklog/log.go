@@ -77,6 +77,9 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	return l, nil
 }
 
+// Dir returns the log's folder.
+func (l *Log) Dir() string { return l.dir }
+
 func (l *Log) path(number uint32) string { return filepath.Join(l.dir, segmentName(number)) }
 
 func (l *Log) openSegment(number uint32) error {

@@ -26,8 +26,8 @@ type Column interface {
 }
 
 // Graph keeps sets and anchors in a Column. Records never change, so a
-// reference is good for ever. Merge and Union need exclusive access; the other
-// methods may run side by side.
+// reference is good for ever. Merge, Union and Size need exclusive access; the
+// other methods may run side by side.
 type Graph struct {
 	column Column
 
@@ -116,4 +116,30 @@ func (g *Graph) read(ref uint64, buffer *[]byte) ([]byte, error) {
 		}
 	}
 	return (*buffer)[header:end], nil
+}
+
+// IsMerge reports whether s is a right summary for a claim with these parents. It writes nothing.
+func (g *Graph) IsMerge(s Summary, parents []Summary) (bool, error) {
+	var sets []SetRef
+	var want, got []Anchor
+	for _, p := range parents {
+		sets, want = append(sets, p.Origins), append(want, p.Anchor)
+	}
+	union, err := g.Members(sets...)
+	if err != nil {
+		return false, err
+	}
+	own, err := g.Members(s.Origins)
+	if err != nil || !slices.Equal(own, union) {
+		return false, err
+	}
+	slices.Sort(want)
+	if want = slices.Compact(want); len(want) == 1 || isInline(uint64(s.Anchor)) {
+		return slices.Equal(want, []Anchor{s.Anchor}), nil
+	}
+	record, err := g.read(uint64(s.Anchor), new([]byte))
+	if err == nil {
+		err = eachAscending(record, func(n uint64) { got = append(got, Anchor(n)) })
+	}
+	return slices.Equal(got, want), err
 }

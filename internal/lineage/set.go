@@ -83,6 +83,12 @@ func (g *Graph) Union(refs ...SetRef) (SetRef, error) {
 	return SetRef(g.write(g.in)), nil
 }
 
+// Size returns the number of enrolments in a set.
+func (g *Graph) Size(ref SetRef) (int, error) {
+	g.union = g.union[:0]
+	return g.addTo(&g.union, ref, &g.in)
+}
+
 // Members returns the enrolments in any of the sets.
 func (g *Graph) Members(refs ...SetRef) (Set, error) {
 	var set Set

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"math"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+// One hold of the write lock takes about this much.
+const admitBlocks, admitBytes = 512, 1 << 20
+
+var errTooManyClaims = errors.New("the store holds as many claims as it can number")
+
+// plan is the blocks that one write to the log will accept, parents first.
+// Nothing is indexed until that write has succeeded.
+type plan struct {
+	accepted []*candidate
+	seqs     map[claim.ID]uint32
+	bytes    int
+}
+
+func newPlan(size int) *plan {
+	return &plan{accepted: make([]*candidate, 0, size), seqs: make(map[claim.ID]uint32, size)}
+}
+
+func (p *plan) add(c *candidate, head *head) {
+	p.seqs[c.ID] = head.claims + uint32(len(p.accepted))
+	p.accepted = append(p.accepted, c)
+}
+
+// admitAll gives an outcome to each of some verified blocks, which are in id order.
+func (s *Store) admitAll(sound []*candidate, o IngestOptions) error {
+	for len(sound) > 0 {
+		n, bytes := 0, 0
+		for ; n < min(len(sound), admitBlocks) && bytes < admitBytes; n++ {
+			bytes += sound[n].block.Size()
+		}
+		if err := s.makeRoom(); err != nil {
+			return err
+		}
+		if err := s.write(func() error { return s.admit(sound[:n], o) }); err != nil {
+			return err
+		}
+		sound = sound[n:]
+	}
+	return nil
+}
+
+func (s *Store) admit(candidates []*candidate, o IngestOptions) error {
+	p := newPlan(len(candidates))
+	var orphans []*candidate
+	for _, c := range candidates {
+		missing, err := s.place(c, p)
+		switch {
+		case err != nil:
+			return err
+		case c.Status == Duplicate:
+		case len(missing) == 0:
+			p.add(c, &s.head)
+		case o.RefuseMissing:
+			c.refuse(ErrMissingParents)
+		default:
+			orphans = append(orphans, c)
+		}
+	}
+	if err := s.accept(p, o.Tag); err != nil {
+		return err
+	}
+	if err := s.hold(orphans); err != nil {
+		return err
+	}
+	if len(p.accepted) == 0 || !s.pool.hasReady() {
+		return nil
+	}
+	// A few waiting descendants are accepted before the caller hears of their
+	// parent. The worker does the rest, and tries again if there is no room.
+	signal(s.wantRelease)
+	if err := s.judge(s.release()); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
+}
+
+// place finds a block's parents among the accepted and the planned, and returns
+// those that are in neither. It marks a block that is itself in either as Duplicate.
+func (s *Store) place(c *candidate, p *plan) (missing []claim.ID, err error) {
+	find := func(id *claim.ID) (uint32, bool, error) {
+		if seq, planned := p.seqs[*id]; planned {
+			return seq, true, nil
+		}
+		return s.ix.seqOf(id)
+	}
+	if _, held, err := find(&c.ID); held || err != nil {
+		c.Status = Duplicate
+		return nil, err
+	}
+	c.parents, c.Missing = make([]uint32, len(c.claim.Parents)), nil
+	for i := range c.claim.Parents {
+		var held bool
+		if c.parents[i], held, err = find(&c.claim.Parents[i]); err != nil {
+			return nil, err
+		} else if !held {
+			c.Missing = append(c.Missing, c.claim.Parents[i])
+		}
+	}
+	return c.Missing, nil
+}
+
+// accept carries out a plan: the log first, then the index.
+func (s *Store) accept(p *plan, tag any) error {
+	n := len(p.accepted)
+	if n == 0 {
+		return nil
+	}
+	if uint64(s.head.claims)+uint64(n) >= math.MaxUint32 {
+		return errors.Join(ErrFull, errTooManyClaims)
+	}
+	records, err := s.appendTo(s.log, p.accepted)
+	if err != nil {
+		return err
+	}
+	news := Acceptance{tag, make([]claim.ID, n), make([]claim.Block, n)}
+	for i, c := range p.accepted {
+		if err := s.apply(c, records[i]); err != nil {
+			return s.fail(err)
+		}
+		c.Status, news.IDs[i], news.Blocks[i] = Accepted, c.ID, c.block
+	}
+	if s.onAccept != nil {
+		s.onAccept(news)
+	}
+	s.announce()
+	if s.checkpointDue(1) {
+		signal(s.wantCheckpoint)
+	}
+	return nil
+}
+
+func (s *Store) appendTo(log *blocklog.Log, candidates []*candidate) ([]blocklog.Record, error) {
+	records := make([]blocklog.Record, len(candidates))
+	for i, c := range candidates {
+		records[i].Block = c.block
+	}
+	if err := log.Append(records); err != nil {
+		return nil, err
+	}
+	s.full.Store(false)
+	return records, nil
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+// head is where the index stands. It is committed with the index.
+type head struct {
+	claims, findings uint32
+	stamp            uint32            // of the last claim's record
+	end              blocklog.Position // of the last claim's record
+}
+
+// indexVersion changes with the layout of any table or column. Another version is rebuilt.
+const indexVersion = 1
+
+func (h *head) encode() []byte {
+	return appendUvarints(nil, indexVersion, uint64(h.claims), uint64(h.findings), uint64(h.stamp), uint64(h.end))
+}
+
+// loadHead reads the head, and checks that the index was made from this log.
+func (s *Store) loadHead() error {
+	meta := s.ix.db.Meta()
+	if len(meta) == 0 {
+		return nil
+	}
+	if version, _ := binary.Uvarint(meta); version != indexVersion {
+		return fmt.Errorf("%w: its version is %d, not %d", errInconsistent, version, indexVersion)
+	}
+	var version, claims, findings, stamp, end uint64
+	if err := readUvarints(meta, &version, &claims, &findings, &stamp, &end); err != nil {
+		return err
+	}
+	s.head = head{uint32(claims), uint32(findings), uint32(stamp), blocklog.Position(end)}
+	s.recent.first = s.head.claims
+	found, err := s.view().stampBefore(s.head.claims)
+	if err == nil && found != s.head.stamp {
+		err = fmt.Errorf("%w: it was made from another log", errInconsistent)
+	}
+	return err
+}
+
+// The index is committed when its writes take this much memory, more in a
+// larger store, or when this much log would have to be replayed after a crash.
+const (
+	leastCheckpointBytes = 2 << 20
+	mostCheckpointBytes  = 32 << 20
+	mostUncoveredLog     = 256 << 20
+
+	// Ingest waits for a checkpoint that is this many times overdue.
+	overdue = 3
+)
+
+// checkpointDue reports whether that many checkpoints' worth has gathered. The caller holds the lock.
+func (s *Store) checkpointDue(times int) bool {
+	limit := s.options.checkpointBytes
+	if limit == 0 {
+		limit = min(max(4*int(s.head.claims), leastCheckpointBytes), mostCheckpointBytes)
+	}
+	return s.ix.db.Unflushed() >= times*limit || s.uncovered >= times*mostUncoveredLog
+}
+
+// checkpoint commits the index, after the log that it covers.
+func (s *Store) checkpoint() error {
+	s.checkpointMu.Lock()
+	defer s.checkpointMu.Unlock()
+	var commit func() error
+	err := s.write(func() error {
+		if err := s.refreshRanges(); err != nil {
+			return err
+		}
+		commit, s.uncovered = s.ix.db.Freeze(s.head.encode()), 0
+		return nil
+	})
+	if err == nil {
+		err = s.Sync()
+	}
+	if err == nil {
+		err = s.judge(commit())
+	}
+	s.uncommitted.Store(err != nil)
+	if err != nil && !errors.Is(err, ErrFull) {
+		return s.fail(err)
+	}
+	return err
+}
+
+// work runs job whenever it is woken, and once a second while it lacks room.
+func (s *Store) work(ctx context.Context, wake <-chan struct{}, job func() error) {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
+		case <-retry:
+		}
+		switch err := job(); {
+		case err == nil:
+			retry = nil
+		case errors.Is(err, ErrFull):
+			retry = time.After(time.Second)
+		case ctx.Err() != nil:
+			return
+		default:
+			_ = s.fail(err)
+			return
+		}
+	}
+}
+
+// makeRoom keeps the index's memory bounded when checkpoints lag or fail.
+func (s *Store) makeRoom() error {
+	s.mu.RLock()
+	late := s.Err() == nil && s.checkpointDue(overdue)
+	s.mu.RUnlock()
+	if s.uncommitted.Load() {
+		return ErrFull // until the worker's next try succeeds
+	}
+	if !late {
+		return nil
+	}
+	err := s.checkpoint()
+	if err != nil {
+		signal(s.wantCheckpoint)
+	}
+	return err
+}

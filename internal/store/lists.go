@@ -1,0 +1,176 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"tallowreach.example/echomem/internal/index"
+)
+
+// list yields seqs in the order of their keys, from a key on, until fn returns
+// false. An empty key is the start. It needs the store's lock.
+type list func(from []byte, fn func(key []byte, seq uint32) bool) error
+
+// tableList lists the keys of a table in [low, high).
+func tableList(table *index.Table, low, high []byte, seqOf func(key, value []byte) uint32) list {
+	return func(from []byte, fn func([]byte, uint32) bool) error {
+		if bytes.Compare(from, low) < 0 {
+			from = low
+		}
+		if high != nil && bytes.Compare(from, high) >= 0 {
+			return nil
+		}
+		return table.Scan(from, high, func(key, value []byte) bool { return fn(key, seqOf(key, value)) })
+	}
+}
+
+// above returns the lowest key above all that start with prefix, or nil if there is none.
+func above(prefix []byte) []byte {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return append(slices.Clone(prefix[:i]), b+1)
+		}
+	}
+	return nil
+}
+
+func (ix *indexes) postingList(kind listKind, number uint32) list {
+	key := postingKey(kind, number, 0)
+	prefix := key[:listPrefixSize]
+	return tableList(ix.postings, prefix, above(prefix), func(key, _ []byte) uint32 { return postedSeq(key) })
+}
+
+// findingList lists a finding's first claim and then one of its posting lists.
+func (ix *indexes) findingList(kind listKind, finding uint32) list {
+	first := postingKey(kind, finding, finding)
+	return concat(func(from []byte, fn func([]byte, uint32) bool) error {
+		if bytes.Compare(from, first[:]) <= 0 {
+			fn(first[:], finding)
+		}
+		return nil
+	}, ix.postingList(kind, finding))
+}
+
+// concat joins lists, each of whose keys are above those of the one before.
+func concat(lists ...list) list {
+	return func(from []byte, fn func([]byte, uint32) bool) error {
+		more := true
+		for _, l := range lists {
+			err := l(from, func(key []byte, seq uint32) bool {
+				more = fn(key, seq)
+				return more
+			})
+			if err != nil || !more {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// numberList lists the numbers from first to last, rising or falling by step.
+func numberList(first, last, step int64) list {
+	return func(from []byte, fn func([]byte, uint32) bool) error {
+		n := first
+		if len(from) == 4 {
+			n = int64(binary.BigEndian.Uint32(from))
+		}
+		var key [4]byte
+		for ; (n-first)*step >= 0 && (last-n)*step >= 0; n += step {
+			if key = seqBytes(uint32(n)); !fn(key[:], uint32(n)) {
+				break
+			}
+		}
+		return nil
+	}
+}
+
+// visit calls fn for up to readStep entries of a list from a key on, while fn
+// takes them. It returns the key of the first that was not taken, or nil at the end.
+func (l list) visit(from []byte, fn func(seq uint32) (taken bool, err error)) (next []byte, err error) {
+	visited := 0
+	scanErr := l(from, func(key []byte, seq uint32) bool {
+		taken := false
+		if visited++; visited <= readStep {
+			taken, err = fn(seq)
+		}
+		if !taken {
+			next = slices.Clone(key)
+		}
+		return taken && err == nil
+	})
+	if err == nil {
+		err = scanErr
+	}
+	return next, err
+}
+
+const (
+	defaultLimit = 100
+	// A page ends early, with a cursor, after looking at this many candidates or taking this many bytes.
+	mostExamined  = 200_000
+	mostPageBytes = 4 << 20
+)
+
+// page returns up to limit of the items that pick makes from a list, and the
+// cursor of the next page. source and pick run under the lock.
+func page[T interface{ size() int }](
+	ctx context.Context, s *Store, after string, limit int,
+	source func(view) (list, error), pick func(view, uint32) (item T, ok bool, err error),
+) (items []T, cursor string, err error) {
+	if limit <= 0 {
+		limit = defaultLimit
+	}
+	var key []byte
+	var at mark
+	var v view
+	var l list
+	examined, bytes, full := 0, 0, false
+	take := func(seq uint32) (bool, error) {
+		item, ok, err := pick(v, seq)
+		if examined++; err != nil || !ok {
+			return true, err
+		}
+		if full = len(items) == limit || bytes > mostPageBytes; !full {
+			items, bytes = append(items, item), bytes+item.size()
+		}
+		return !full, nil
+	}
+	err = s.readInSteps(ctx, func() (done bool, err error) {
+		if l == nil {
+			v = s.view()
+			if key, err = v.parseCursor(after); err != nil {
+				return false, err
+			}
+			if l, err = source(v); err != nil {
+				return false, err
+			}
+		}
+		key, err = l.visit(key, take)
+		at = s.mark()
+		return key == nil || full || examined >= mostExamined, err
+	})
+	if err != nil || key == nil {
+		return items, "", err
+	}
+	return items, at.token(key), nil
+}
+
+// parseCursor returns a cursor's key. Keys hold seqs, so a cursor is good only in the history that gave it.
+func (v view) parseCursor(cursor string) (key []byte, err error) {
+	if cursor == "" {
+		return nil, nil
+	}
+	at, key, err := parseMark(cursor)
+	if err != nil {
+		return nil, err
+	}
+	if ours, err := v.knows(at); err != nil {
+		return nil, err
+	} else if !ours {
+		return nil, ErrBadCursor
+	}
+	return key, nil
+}

@@ -1,0 +1,248 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+// loadPool reads the pool's log back.
+func (s *Store) loadPool(report func(problem string)) error {
+	if err := s.pool.log.Recover(0); err != nil {
+		return err
+	}
+	return s.scanRecords(s.pool.log, 0, report, func(c *candidate, r blocklog.Record) error {
+		if s.pool.byID[s.pool.key(&c.ID)] != 0 {
+			return nil // copied by a compaction that did not finish
+		}
+		missing, err := s.place(c, new(plan))
+		if err == nil && c.Status != Duplicate {
+			s.pool.park(s.pool.add(c, r.Position), missing)
+		}
+		return err
+	})
+}
+
+// pooled reads the block in a slot.
+func (s *Store) pooled(reader *blocklog.Reader, slot poolSlot) (*candidate, error) {
+	record, err := s.pool.read(reader, slot)
+	if err != nil {
+		return nil, err
+	}
+	c := s.decodeRecord(record, false)
+	if c == nil {
+		return nil, fmt.Errorf("%w: %v is no claim", errPoolDamaged, record.Position)
+	}
+	return c, nil
+}
+
+// hold puts blocks with missing parents in the pool, or refuses them if it is at a budget.
+func (s *Store) hold(orphans []*candidate) error {
+	var fresh []*candidate
+	var adding int64
+	addingFor, seen := make(map[string]int64), make(map[claim.ID]bool)
+	for _, c := range orphans {
+		origin, cost := c.signer.Origin, charge(uint32(c.block.Size()))
+		c.Status = Pending
+		if seen[c.ID] {
+			continue
+		}
+		if slot := s.pool.byID[s.pool.key(&c.ID)]; slot != 0 {
+			if other, err := s.pooled(s.pool.log.Reader(), slot); err != nil {
+				return err
+			} else if other.ID != c.ID {
+				c.refuse(ErrPoolFull) // another block has its key
+			}
+			continue
+		}
+		if s.pool.charged+adding+cost > s.options.PendingBytes ||
+			s.pool.chargedTo(origin)+addingFor[origin]+cost > s.options.PendingBytesPerAgent {
+			c.refuse(ErrPoolFull)
+			continue
+		}
+		adding += cost
+		addingFor[origin] += cost
+		fresh, seen[c.ID] = append(fresh, c), true
+	}
+	if len(fresh) == 0 {
+		return nil
+	}
+	records, err := s.appendTo(s.pool.log, fresh)
+	for i := range records {
+		s.pool.park(s.pool.add(fresh[i], records[i].Position), fresh[i].Missing)
+	}
+	return err
+}
+
+// release accepts one bounded batch of the blocks whose parent has come. It
+// follows chains within the batch, so the worst order costs no more than the best.
+func (s *Store) release() (err error) {
+	p, reader := newPlan(0), s.pool.log.Reader()
+	var taken []poolSlot
+	defer func() {
+		for _, slot := range taken {
+			if err == nil {
+				s.pool.remove(slot)
+			} else {
+				s.pool.makeReady(slot)
+			}
+		}
+	}()
+	for n := 0; n < admitBlocks && p.bytes < admitBytes && s.pool.hasReady(); n++ {
+		slot := s.pool.takeReady()
+		taken = append(taken, slot)
+		c, err := s.pooled(reader, slot)
+		if err != nil {
+			return err
+		}
+		p.bytes += c.block.Size()
+		missing, err := s.place(c, p)
+		switch {
+		case err != nil:
+			return err
+		case c.Status == Duplicate:
+		case len(missing) == 0:
+			p.add(c, &s.head)
+			s.pool.arrived(&c.ID)
+		default:
+			taken = taken[:len(taken)-1]
+			s.pool.park(slot, missing)
+		}
+	}
+	return s.accept(p, Released{})
+}
+
+// leastPoolGarbage is how many dead bytes it takes to make a compaction worth its flushes.
+const leastPoolGarbage = 8 << 20
+
+// tendPool releases all that can be released, and then takes back the space.
+func (s *Store) tendPool(ctx context.Context) error {
+	wasteful := false
+	for more := true; more; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := s.makeRoom(); err != nil {
+			return err
+		}
+		err := s.write(func() error {
+			if err := s.release(); err != nil {
+				return err
+			}
+			if more = s.pool.hasReady(); len(s.pool.byID) == 0 && len(s.pool.entries) > admitBlocks {
+				s.pool.reset()
+			}
+			wasteful = s.pool.log.Bytes() > 2*s.pool.stored+min(leastPoolGarbage, s.options.segmentSize)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !wasteful {
+		return nil
+	}
+	return s.compactPool(ctx)
+}
+
+// compactPool copies the live blocks to the end of the pool's log, and deletes the rest.
+func (s *Store) compactPool(ctx context.Context) error {
+	s.compactMu.Lock()
+	defer s.compactMu.Unlock()
+	var seal blocklog.Position
+	if err := s.write(func() error { seal = s.pool.log.Seal(); return nil }); err != nil {
+		return err
+	}
+	for next := poolSlot(1); next != 0; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := s.write(func() (err error) { next, err = s.pool.move(next, seal); return err }); err != nil {
+			return err
+		}
+	}
+	// No live entry is below the seal now, but a dead one's only durable copy may be.
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	return s.write(func() error { return s.pool.log.RemoveBefore(seal) })
+}
+
+// move copies a batch of the entries below seal, from a slot on. It returns the next slot, or 0 at the end.
+func (p *pool) move(slot poolSlot, seal blocklog.Position) (next poolSlot, err error) {
+	var slots []poolSlot
+	var records []blocklog.Record
+	reader := p.log.Reader()
+	for bytes := 0; int(slot) < len(p.entries) && bytes < admitBytes; slot++ {
+		if position := p.entries[slot].position; position == 0 || position >= seal {
+			continue
+		}
+		record, err := p.read(reader, slot)
+		if err != nil {
+			return 0, err
+		}
+		slots, records, bytes = append(slots, slot), append(records, record), bytes+int(charge(uint32(record.Size())))
+	}
+	if len(records) == 0 {
+		return 0, nil
+	}
+	if err := p.log.Append(records); err != nil {
+		return 0, err
+	}
+	for i, moved := range slots {
+		p.entries[moved].position = records[i].Position
+	}
+	return slot, nil
+}
+
+// PurgePending discards one origin's waiting blocks or, for "", all of them, and returns how many.
+func (s *Store) PurgePending(origin string) (purged int, err error) {
+	err = s.write(func() error {
+		purged = s.pool.drop(func(e *poolEntry) bool {
+			return origin == "" || s.pool.accounts[e.account].origin == origin
+		})
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	signal(s.wantRelease)
+	return purged, s.compactPool(context.Background())
+}
+
+// Wanted returns up to limit ids that blocks wait for and that the pool does not
+// hold itself. In a large pool it looks at a different part each time.
+func (s *Store) Wanted(limit int) (wanted []claim.ID) {
+	const mostLists = 4096
+	_ = s.read(func() error { // a failure shows in Failed
+		reader, lists := s.pool.log.Reader(), 0
+		for key, slot := range s.pool.waiting {
+			if lists++; lists > mostLists || len(wanted) >= limit {
+				break
+			}
+			if s.pool.byID[key] != 0 {
+				continue
+			}
+			c, err := s.pooled(reader, slot)
+			if err != nil {
+				return err
+			}
+			missing, err := s.place(c, new(plan))
+			if err != nil {
+				return err
+			}
+			for _, id := range missing {
+				if s.pool.byID[s.pool.key(&id)] == 0 {
+					wanted = append(wanted, id)
+				}
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(wanted, claim.ID.Compare)
+	wanted = slices.Compact(wanted)
+	return wanted[:min(len(wanted), limit)]
+}
