@@ -1,0 +1,96 @@
+package claim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"slices"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+
+func vectorClaims(t testing.TB) []Claim {
+	digest := sha256.Sum256([]byte("crash"))
+	base := Claim{Lab: LabID{1, 2, 3, 4, 5, 6, 7, 8}, Enrolment: EnrolmentID{0xe1, 15: 0xe2}, At: 1_800_000_000_000_000}
+	observe, relay, derive := base, base, base
+	observe.Kind, observe.Subject, observe.Verdict, observe.Body = Observe, "libpng/décodeur", "exploitable", "Heap overflow.\n"
+	observe.Evidence, observe.Confidence = []Evidence{{URI: "file:crash.png"}, {SHA256: digest[:]}}, new(uint16(9000))
+	_, root := seal(t, observe)
+	relay.Kind, relay.Parents, relay.Drop = Relay, []ID{root}, Drop{Confidence: true, Body: true, Evidence: 2}
+	_, echo := seal(t, relay)
+	derive.Kind, derive.Parents, derive.Subject, derive.Body = Derive, []ID{root, echo}, "libpng", "Patch first."
+	return []Claim{observe, relay, derive}
+}
+
+type vector struct {
+	Name      string `json:"name"`
+	Payload   string `json:"payload"`
+	ID        string `json:"id,omitempty"`
+	Signature string `json:"signature,omitempty"`
+	Finding   string `json:"finding,omitempty"`
+}
+
+func TestVectors(t *testing.T) {
+	seed, public := testKey.Seed(), testKey.Public()
+	file := struct {
+		Seed    string   `json:"seed"`
+		Key     string   `json:"public_key"`
+		Valid   []vector `json:"valid"`
+		Invalid []vector `json:"invalid"`
+	}{Seed: hex.EncodeToString(seed[:]), Key: hex.EncodeToString(public[:])}
+
+	var payloads [][]byte
+	for _, c := range vectorClaims(t) {
+		block, id := seal(t, c)
+		hash := sha256.Sum256(block.Payload)
+		if !ed25519.Verify(public[:], append([]byte("echomem claim 1\n"), hash[:]...), block.Signature[:]) {
+			t.Errorf("%v: another implementation refuses the signature", c.Kind)
+		}
+		v := vector{c.Kind.String(), hex.EncodeToString(block.Payload), id.String(), hex.EncodeToString(block.Signature[:]), ""}
+		if c.Kind != Relay {
+			v.Finding = c.Finding().String()
+		}
+		file.Valid, payloads = append(file.Valid, v), append(payloads, block.Payload)
+	}
+
+	observe, derive := payloads[0], payloads[2]
+	splice := func(b []byte, from, to int, with ...byte) []byte { return slices.Concat(b[:from], with, b[to:]) }
+	const parentsAt = 40 // after the array's head, version, kind, lab, enrolment, at and the string's head
+	for _, bad := range []struct {
+		name    string
+		payload []byte
+	}{
+		{"an integer longer than it need be", splice(observe, 2, 3, 0x18, 0x01)},
+		{"a byte after the end", append(slices.Clone(observe), 0)},
+		{"an array of indefinite length", append(splice(observe, 0, 1, 0x9f), 0xff)},
+		{"version 2", splice(observe, 1, 2, 2)},
+		{"a short lab id", splice(observe, 3, 5, 0x47)},
+		{"null for no parents", splice(observe, 38, 39, 0xf6)},
+		{"text that is not UTF-8", splice(observe, 40, 41, 0xff)},
+		{"a relay with a subject", splice(derive, 2, 3, byte(Relay))},
+		{"an observation with parents", splice(derive, 2, 3, byte(Observe))},
+		{"a repeated parent", splice(derive, parentsAt, parentsAt+IDSize, derive[parentsAt+IDSize:parentsAt+2*IDSize]...)},
+		{"an unknown drop flag", splice(payloads[1], len(payloads[1])-2, len(payloads[1])-1, 8)},
+	} {
+		if _, _, err := Decode(bad.payload); err == nil {
+			t.Errorf("%s is taken", bad.name)
+		}
+		file.Invalid = append(file.Invalid, vector{Name: bad.name, Payload: hex.EncodeToString(bad.payload)})
+	}
+
+	got, err := json.MarshalIndent(file, "", "  ")
+	if got = append(got, '\n'); err == nil && *update {
+		err = os.WriteFile("testdata/vectors.json", got, 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want, err := os.ReadFile("testdata/vectors.json"); err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("the format no longer matches testdata/vectors.json (%v)", err)
+	}
+}
