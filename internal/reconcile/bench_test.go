@@ -42,17 +42,20 @@ func without(ids, lacking []claim.ID) []claim.ID {
 func benchmarkPull(b *testing.B, ids []claim.ID) {
 	theirs := memoryOf(b, ids).Tree()
 	eachDifference(b, ids, func(b *testing.B, lacking []claim.ID) {
-		ours := memoryOf(b, without(ids, lacking)).Tree()
-		var got outcome
-		for b.Loop() {
-			got = pull(b, ours, theirs, Window{}, nil)
-		}
-		if !slices.Equal(got.missing, lacking) {
-			b.Fatalf("found %d ids, want %d", len(got.missing), len(lacking))
-		}
-		b.ReportMetric(float64(got.bytes), "wire-B")
-		b.ReportMetric(float64(got.rounds), "rounds")
+		timePull(b, memoryOf(b, without(ids, lacking)).Tree(), theirs, lacking)
 	})
+}
+
+func timePull(b *testing.B, ours, theirs *Tree, lacking []claim.ID) {
+	var got outcome
+	for b.Loop() {
+		got = pull(b, ours, theirs, Window{}, nil)
+	}
+	if !slices.Equal(got.missing, lacking) {
+		b.Fatalf("found %d ids, want %d", len(got.missing), len(lacking))
+	}
+	b.ReportMetric(float64(got.bytes), "wire-B")
+	b.ReportMetric(float64(got.rounds), "rounds")
 }
 
 // BenchmarkPull times both sides of a whole exchange.
