@@ -1,0 +1,196 @@
+"""The calls that an agent makes."""
+
+import os
+from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import Any, Self, TypeVar
+from urllib.parse import quote
+
+from .errors import Problem
+from .models import (
+    Claim,
+    Comparison,
+    Evidence,
+    FeedEvent,
+    Finding,
+    NodeStatus,
+    Request,
+    Roots,
+    format_time,
+    parse,
+)
+from .stream import Stream
+from .transport import Query, Transport, problem_of
+
+T = TypeVar("T")
+
+PAGE = 500
+
+
+class Client:
+    """Talks to one node as one agent. Threads may share it.
+
+    `api` and `token` default to ECHOMEM_API and ECHOMEM_TOKEN. A call is retried for `retry_for`
+    seconds (0: never) while the node cannot be reached, or refuses for load, state or space.
+    With `stale`, a node that is catching up answers reads. With `refuse_missing`, a claim whose
+    parents the node lacks is a Problem with status 409 instead of pending.
+    """
+
+    def __init__(
+        self,
+        api: str | None = None,
+        token: str | None = None,
+        *,
+        retry_for: float = 15,
+        stale: bool = False,
+        refuse_missing: bool = False,
+    ) -> None:
+        api = _setting("ECHOMEM_API") if api is None else api
+        token = _setting("ECHOMEM_TOKEN") if token is None else token
+        self._transport = Transport(api, token, retry_for)
+        self._reading: Query = {"stale": "true"} if stale else {}
+        self._publishing: Query = {"missing": "refuse"} if refuse_missing else {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Drop idle connections."""
+        self._transport.close()
+
+    def observe(
+        self,
+        subject: str,
+        verdict: str | None = None,
+        *,
+        body: str | None = None,
+        evidence: Sequence[Evidence] = (),
+        confidence: float | None = None,
+        at: datetime | None = None,
+    ) -> Claim:
+        """Say "I saw this myself". Never for something read in the memory: relay that."""
+        return self.publish(Request("observe", subject, verdict, body, (), evidence, confidence, at=at))
+
+    def relay(
+        self,
+        parent: str,
+        *,
+        drop: Sequence[str] = (),
+        confidence: float | None = None,
+        at: datetime | None = None,
+    ) -> Claim:
+        """Say "I pass this on". It raises no count."""
+        return self.publish(Request("relay", parents=[parent], drop=drop, confidence=confidence, at=at))
+
+    def derive(
+        self,
+        parents: Sequence[str],
+        subject: str,
+        verdict: str | None = None,
+        *,
+        body: str | None = None,
+        evidence: Sequence[Evidence] = (),
+        confidence: float | None = None,
+        at: datetime | None = None,
+    ) -> Claim:
+        """Say "I conclude this from those"."""
+        return self.publish(Request("derive", subject, verdict, body, parents, evidence, confidence, at=at))
+
+    def publish(self, request: Request) -> Claim:
+        """Publish a claim. The reply's status is STORED, LOCAL or PENDING.
+
+        Its time is pinned before the first attempt, so every retry names the same claim.
+        """
+        sent = request.to_json(datetime.now(UTC))
+        return parse(Claim, self._transport.call("/v1/claims", self._publishing, sent))
+
+    def publish_batch(self, requests: Sequence[Request]) -> list[Claim | Problem]:
+        """Publish up to 1,000 claims. A bad one has a Problem in its place, and the rest go on."""
+        now = datetime.now(UTC)
+        # A microsecond apart, so that equal requests are distinct claims.
+        sent = [request.to_json(now + timedelta(microseconds=i)) for i, request in enumerate(requests)]
+        results = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})["results"]
+        return [problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, r) for r in results]
+
+    def claim(self, claim_id: str) -> Claim:
+        """Read a claim, ACCEPTED or PENDING. An unknown id is a Problem with status 404."""
+        return parse(Claim, self._read(f"/v1/claims/{quote(claim_id, safe='')}"))
+
+    def roots(self, claim_id: str) -> Roots:
+        """Describe the observations at or beneath a claim."""
+        return parse(Roots, self._read(f"/v1/claims/{quote(claim_id, safe='')}/roots"))
+
+    def compare(self, a: str, b: str) -> Comparison:
+        """Say what claim b adds to claim a."""
+        return parse(Comparison, self._read("/v1/compare", a=a, b=b))
+
+    def finding(self, finding_id: str) -> Finding:
+        """Read a finding with its witnesses."""
+        return parse(Finding, self._read(f"/v1/findings/{quote(finding_id, safe='')}"))
+
+    def findings(
+        self,
+        subject: str | None = None,
+        *,
+        prefix: str | None = None,
+        verdict: str | None = None,
+        min_count: int | None = None,
+        min_cited: int | None = None,
+    ) -> Iterator[Finding]:
+        """Iterate over findings, newest first or, with a prefix, by subject."""
+        texts = {"subject": subject, "prefix": prefix, "verdict": verdict}
+        return self._pages(Finding, "findings", {**texts, "min_count": min_count, "min_cited": min_cited})
+
+    def claims(
+        self,
+        finding: str | None = None,
+        *,
+        agent: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        pending: bool = False,
+    ) -> Iterator[Claim]:
+        """Iterate over accepted claims, oldest first, or over pending ones."""
+        query = {
+            "finding": finding,
+            "agent": agent,
+            "since": format_time(since) if since else None,
+            "until": format_time(until) if until else None,
+            "status": "pending" if pending else None,
+        }
+        return self._pages(Claim, "claims", query)
+
+    def feed(self, last_event_id: str | None = None) -> Stream[FeedEvent]:
+        """Stream each claim that the node accepts from now on, or after an earlier event."""
+        return Stream(self._transport, FeedEvent, "/v1/feed", self._reading, last_event_id)
+
+    def watch(
+        self, min_count: int | None = None, *, min_cited: int | None = None, last_event_id: str | None = None
+    ) -> Stream[Finding]:
+        """Stream the findings that stand at or reach a threshold, and those that fall below it."""
+        query = {**self._reading, "min_count": min_count, "min_cited": min_cited}
+        return Stream(self._transport, Finding, "/v1/watch", query, last_event_id)
+
+    def status(self) -> NodeStatus:
+        """Describe the node. It answers while the node catches up."""
+        return parse(NodeStatus, self._transport.call("/v1/status", {}))
+
+    def _read(self, path: str, **query: str | int | None) -> Any:
+        return self._transport.call(path, {**self._reading, **query})
+
+    def _pages(self, model: type[T], name: str, query: Query) -> Iterator[T]:
+        after = None
+        while True:
+            page = self._read(f"/v1/{name}", **query, limit=PAGE, after=after)
+            yield from (parse(model, item) for item in page[name])
+            if not (after := page.get("next")):
+                return
+
+
+def _setting(name: str) -> str:
+    if value := os.environ.get(name):
+        return value
+    raise ValueError(f"{name} is not set")

@@ -1,0 +1,191 @@
+"""What is sent to a node and what comes back. docs/api.md defines each field."""
+
+import functools
+import types
+import typing
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, is_dataclass
+from datetime import UTC, datetime
+from enum import StrEnum
+from typing import Any, Literal, TypeVar
+
+T = TypeVar("T")
+Kind = Literal["observe", "relay", "derive"]
+Relation = Literal["echo", "same_origin", "independent", "overlapping"]
+
+
+class Status(StrEnum):
+    """What a node promises about a claim."""
+
+    STORED = "stored"
+    """Published: it and its ancestors are flushed on two nodes."""
+    LOCAL = "local"
+    """Published: it is flushed on this node, and no peer has confirmed it."""
+    PENDING = "pending"
+    """Flushed on this node, but waiting for the ids in `missing`. It has no count."""
+    ACCEPTED = "accepted"
+    """Read: it and all its ancestors are held and verified."""
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    """What a claim rests on: a URI, a SHA-256 in hex, or both."""
+
+    uri: str | None = None
+    sha256: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """A claim to publish. Set `at` yourself to repeat it later without making a second claim."""
+
+    kind: Kind
+    subject: str | None = None
+    verdict: str | None = None
+    body: str | None = None
+    parents: Sequence[str] = ()
+    evidence: Sequence[Evidence] = ()
+    confidence: float | None = None
+    drop: Sequence[str] = ()
+    at: datetime | None = None
+
+    def to_json(self, now: datetime) -> dict[str, object]:
+        """Return the request as it is sent, with its time pinned to `now` if it has none."""
+        return {
+            "kind": self.kind,
+            "subject": self.subject,
+            "verdict": self.verdict,
+            "body": self.body,
+            "parents": list(self.parents),
+            "evidence": [{"uri": e.uri, "sha256": e.sha256} for e in self.evidence] or None,
+            "confidence": self.confidence,
+            "drop": list(self.drop),
+            "at": format_time(self.at or now),
+        }
+
+
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """A claim with what it inherits. `count` is None while it is pending or the node is catching up."""
+
+    id: str
+    status: Status
+    kind: Kind
+    agent: str
+    at: datetime
+    parents: tuple[str, ...]
+    derived_from: tuple[str, ...]
+    subject: str
+    verdict: str
+    body: str
+    evidence: tuple[Evidence, ...]
+    source: str | None = None
+    asserted_by: str | None = None
+    observed_at: datetime | None = None
+    confidence: float | None = None
+    count: int | None = None
+    finding: str | None = None
+    missing: tuple[str, ...] = ()
+    revoked: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Witness:
+    """One observation by a counted origin."""
+
+    origin: str
+    id: str
+
+
+@dataclass(frozen=True, slots=True)
+class Finding:
+    """One statement. Escalate on `count`: `claims` is the naive number of messages.
+
+    Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell`.
+    """
+
+    id: str
+    subject: str
+    verdict: str
+    body: str
+    count: int
+    cited: int
+    claims: int
+    witnesses: tuple[Witness, ...] = ()
+    fell: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Roots:
+    """The observations at or beneath a claim."""
+
+    count: int
+    roots: int
+    witnesses: tuple[Witness, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Comparison:
+    """What claim b adds to claim a."""
+
+    shared: int
+    only_a: int
+    only_b: int
+    new_origins: int
+    relation: Relation
+
+
+@dataclass(frozen=True, slots=True)
+class FeedEvent:
+    """One claim, as a node accepts it."""
+
+    id: str
+    count: int
+
+
+@dataclass(frozen=True, slots=True)
+class NodeStatus:
+    """A node, and the agent whose token asked."""
+
+    node: str
+    version: str
+    agent: str
+    state: Literal["ready", "catching_up"]
+    claims: int
+    pending: int
+    digest: str
+    connected: int
+    roster: int
+    synced_at: datetime | None = None
+
+    @property
+    def partial(self) -> bool:
+        """Whether the node sees only part of the lab, so that counts may be low."""
+        return self.connected < self.roster
+
+
+def format_time(time: datetime) -> str:
+    if time.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone; use datetime.now(UTC), or give it a tzinfo")
+    return time.astimezone(UTC).isoformat()
+
+
+def parse(model: type[T], value: object) -> T:
+    """Build a model from decoded JSON. Fields that a newer node adds are ignored."""
+    return typing.cast(T, _parser(typing.cast(Any, model))(value))
+
+
+@functools.cache
+def _parser(hint: Any) -> Callable[[Any], Any]:
+    origin, arguments = typing.get_origin(hint), typing.get_args(hint)
+    if origin is types.UnionType:
+        return _parser(arguments[0])  # X | None, and a null never gets here
+    if origin is tuple:
+        item = _parser(arguments[0])
+        return lambda values: tuple(map(item, values))
+    if isinstance(hint, type) and is_dataclass(hint):
+        fields = {name: _parser(field) for name, field in typing.get_type_hints(hint).items()}
+        return lambda given: hint(**{n: p(given[n]) for n, p in fields.items() if given.get(n) is not None})
+    if hint is datetime:
+        return datetime.fromisoformat
+    return Status if hint is Status else lambda value: value

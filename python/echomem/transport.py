@@ -1,0 +1,119 @@
+"""HTTP to one node: connections, refusals and retries."""
+
+import json
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import Any, TypeVar
+from urllib.parse import urlencode, urlsplit
+
+from .errors import Problem, Unreachable
+
+T = TypeVar("T")
+Query = Mapping[str, str | int | None]
+
+FIRST_BACKOFF = 0.05
+LONGEST_BACKOFF = 2.0
+# A node answers within seconds, and a stream has a heartbeat every 15.
+SILENCE_LIMIT = 45.0
+
+
+class Transport:
+    """Safe for use from several threads: each call has a connection to itself."""
+
+    def __init__(self, api: str, token: str, retry_for: float) -> None:
+        self._url = urlsplit(api.strip())
+        if self._url.scheme not in ("http", "https") or not self._url.hostname:
+            raise ValueError(f"a node's address looks like http://127.0.0.1:7400, not {api!r}")
+        self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        self._idle: deque[HTTPConnection] = deque()
+        self.retry_for = retry_for
+
+    def close(self) -> None:
+        while self._idle:
+            self._idle.pop().close()
+
+    def connection(self) -> HTTPConnection:
+        kind = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
+        return kind(self._url.netloc, timeout=SILENCE_LIMIT)
+
+    def send(
+        self,
+        connection: HTTPConnection,
+        path: str,
+        query: Query,
+        body: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> HTTPResponse:
+        """Make one attempt: a POST if there is a body. A refusal is raised as a Problem."""
+        target = self._url.path.rstrip("/") + path
+        if given := {name: value for name, value in query.items() if value is not None}:
+            target += "?" + urlencode(given)
+        connection.request(
+            "GET" if body is None else "POST", target, body, {**self._headers, **(headers or {})}
+        )
+        response = connection.getresponse()
+        if response.status >= 300:
+            with response:
+                raise _problem_in(response)
+        return response
+
+    def call(self, path: str, query: Query, value: object = None) -> Any:
+        """Make a JSON call. Every attempt sends the same bytes."""
+        body = None if value is None else json.dumps(value, allow_nan=False).encode()
+
+        def attempt() -> Any:
+            try:
+                return self._exchange(self._idle.pop(), path, query, body)
+            except (IndexError, ConnectionError):  # none was idle, or the node had closed it
+                return self._exchange(self.connection(), path, query, body)
+
+        return self.retry(attempt)
+
+    def _exchange(self, connection: HTTPConnection, path: str, query: Query, body: bytes | None) -> Any:
+        try:
+            reply = self.send(connection, path, query, body).read()
+        except BaseException:
+            connection.close()
+            raise
+        self._idle.append(connection)
+        return json.loads(reply)
+
+    def retry(self, attempt: Callable[[], T]) -> T:
+        """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent."""
+        deadline = None
+        backoff = FIRST_BACKOFF
+        while True:
+            failure: Problem | Unreachable
+            try:
+                return attempt()
+            except Problem as problem:
+                if not problem.temporary:
+                    raise
+                failure, wait = problem, max(backoff, problem.retry_after)
+            except (OSError, HTTPException) as error:
+                failure, wait = Unreachable(f"no answer from {self._url.netloc}: {error}"), backoff
+            wait *= random.uniform(1, 1.25)  # so that clients refused together do not return together
+            deadline = deadline or time.monotonic() + self.retry_for
+            if time.monotonic() + wait > deadline:
+                raise failure
+            time.sleep(wait)
+            backoff = min(2 * backoff, LONGEST_BACKOFF)
+
+
+def problem_of(document: Mapping[str, Any], retry_after: float = 0) -> Problem:
+    field, missing = document.get("field", ""), document.get("missing", ())
+    return Problem(document["status"], document.get("detail", ""), field, missing, retry_after)
+
+
+def _problem_in(response: HTTPResponse) -> Problem:
+    """Read a refusal, which may have come from a proxy and be no problem document."""
+    document = {"detail": "the reply is not from an echomem node"}
+    if response.headers.get_content_type() == "application/problem+json":
+        document = json.load(response)
+    retry_after = response.getheader("Retry-After", "")
+    return problem_of(
+        {**document, "status": response.status}, int(retry_after) if retry_after.isdecimal() else 0
+    )

@@ -1,0 +1,80 @@
+"""Retries and resumption, against a server that follows a script."""
+
+import threading
+import time
+import unittest
+from datetime import datetime
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+from echomem import Client, Problem, Status, Unreachable
+
+LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
+"parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
+HANG_UP = (None, b"")
+
+
+class Scripted(unittest.TestCase):
+    def client(self, *script, **options):
+        script, self.seen = list(script), []
+        seen = self.seen
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                seen.append((self.path, self.headers.get("Last-Event-ID"), body))
+                status, reply, *headers = script.pop(0)
+                if status:
+                    self.send_response_only(status)
+                    for header in headers:
+                        self.send_header(*header)
+                    self.end_headers()
+                    self.wfile.write(reply)
+
+            do_POST = do_GET
+
+        server = HTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return self.enterContext(Client(f"http://127.0.0.1:{server.server_port}", "token", **options))
+
+    def test_every_attempt_sends_the_same_claim(self):
+        client = self.client(HANG_UP, (429, b"", ("Retry-After", "1")), (503, b""), (202, LOCAL))
+        start = time.monotonic()
+        claim = client.observe("s", "v")
+        self.assertGreaterEqual(time.monotonic() - start, 1)
+        self.assertIs(claim.status, Status.LOCAL)
+        self.assertIsNone(claim.count)
+        self.assertEqual(self.seen, [self.seen[0]] * 4)
+        self.assertIn(b'"at": "2', self.seen[0][2])
+
+    def test_retries_can_be_turned_off(self):
+        client = self.client((503, b"<html>"), HANG_UP, retry_for=0)
+        with self.assertRaises(Problem) as refused:
+            client.observe("s", "v")
+        self.assertTrue(refused.exception.temporary)
+        self.assertRaises(Unreachable, client.observe, "s", "v")
+
+    def test_a_time_needs_a_zone(self):
+        self.assertRaisesRegex(ValueError, "time zone", self.client().observe, "s", "v", at=datetime.now())
+
+    def test_paging_goes_past_an_empty_page(self):
+        client = self.client((200, b'{"claims":[],"next":"a&b"}'), (200, b'{"claims":[%s]}' % LOCAL))
+        self.assertEqual([claim.id for claim in client.claims()], ["i"])
+        self.assertIn("after=a%26b", self.seen[1][0])
+
+    def test_a_stream_resumes_after_its_last_whole_event(self):
+        a, b = b'id: 1\ndata: {"id":"a","count":1}\n', b'id: 2\ndata: {"id":"b","count":2}\n'
+        client = self.client(
+            (200, b"id: 0\n\n"),
+            (200, b"id: 0\n\n:\n\n" + a + b"\n" + b),
+            (503, b""),
+            (200, b"id: 1\n\n" + b + b"\n"),
+            (410, b""),
+        )
+        with client.feed() as feed:
+            self.assertEqual([next(feed).id, next(feed).id], ["a", "b"])
+            with self.assertRaises(Problem) as gone:
+                next(feed)
+        self.assertEqual(gone.exception.status, 410)
+        self.assertEqual([position for _, position, _ in self.seen], [None, "0", "1", "1", "2"])
