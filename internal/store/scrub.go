@@ -16,19 +16,19 @@ const (
 // scrub looks for damage in what nobody is reading, so that it is repaired
 // while peers still have sound copies. Damage takes the store out of service.
 func (s *Store) scrub(ctx context.Context) {
-	for s.scrubPass(ctx) == nil && sleep(ctx, scrubRest) == nil {
+	for s.scrubPass(ctx, scrubTick) == nil && sleep(ctx, scrubRest) == nil {
 	}
 }
 
 // scrubPass reads every record, then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
-func (s *Store) scrubPass(ctx context.Context) error {
+func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	s.mu.RLock()
 	v, claims := s.view(), uint64(s.head.claims)
 	s.mu.RUnlock()
 	start := rand.Uint64N(claims + 1)
 	for done := uint64(0); done < claims; {
-		if err := sleep(ctx, scrubTick); err != nil {
+		if err := sleep(ctx, tick); err != nil {
 			return err
 		}
 		bytes := 0

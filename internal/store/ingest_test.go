@@ -1,0 +1,237 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func TestBadBlocksAreRefusedAndChangeNothing(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	held, good := w.observe(0, "held"), w.observe(1, "good")
+	ingest(t, s, held)
+	sealed := func(c claim.Claim, by int) claim.Block {
+		c.Kind, c.Subject, c.Body = claim.Observe, "s", "b"
+		block, _, err := claim.Seal(c, w.enrolments[by].key)
+		must(t, err)
+		return block
+	}
+	forgedOrphan := w.relay(0, w.observe(2, "absent")).block
+	forgedOrphan.Signature = good.block.Signature
+	bad := []struct {
+		block claim.Block
+		want  error
+	}{
+		{sealed(claim.Claim{Lab: w.Lab(), Enrolment: w.enrolments[0].id}, 1), ErrBadSignature},
+		{claim.Block{Payload: held.block.Payload, Signature: good.block.Signature}, ErrBadSignature},
+		{forgedOrphan, ErrBadSignature},
+		{sealed(claim.Claim{Lab: claim.LabID{2}, Enrolment: w.enrolments[0].id}, 0), ErrOtherLab},
+		{sealed(claim.Claim{Lab: w.Lab(), Enrolment: claim.EnrolmentID{99}}, 0), ErrUnknownEnrolment},
+	}
+	blocks := []claim.Block{good.block, {Payload: append(slices.Clone(good.block.Payload), 0)}}
+	for _, b := range bad {
+		blocks = append(blocks, b.block)
+	}
+	results, err := s.Ingest(blocks, IngestOptions{})
+	must(t, err)
+	var unreadable *claim.FieldError
+	w.equal("the good block", results[0].Status, Accepted)
+	w.equal("the unreadable block", errors.As(results[1].Err, &unreadable), true)
+	for i, b := range bad {
+		w.equal("refusal", []any{results[2+i].Status, results[2+i].Err}, []any{Refused, b.want})
+	}
+	w.check(s, []*made{held, good})
+}
+
+func TestAnEchoAlongFiveHundredPathsCountsOne(t *testing.T) {
+	w := newWorld(t, 1, 500)
+	s := w.open(disktest.New())
+	root := w.observe(0, "rumour")
+	var tips []*made
+	for i := range 500 {
+		tips = append(tips, w.relay((i+7)%500, w.relay(i, root)))
+	}
+	merged := w.derive(1, "summary", tips...)
+	ingest(t, s, w.claims...)
+	roots, err := s.Roots(t.Context(), merged.id)
+	must(t, err)
+	w.equal("roots", roots, Roots{1, 1, []Witness{{"agent-000", root.id}}})
+	f, _, err := s.Finding(root.Finding())
+	must(t, err)
+	w.equal("count, cited and claims", []int{f.Count, f.Cited, f.Claims}, []int{1, 1, 1001})
+}
+
+func (w *world) chain(depth int) (root, tip *made) {
+	root = w.observe(0, "root")
+	tip = root
+	for i := range depth {
+		tip = w.relay(i%len(w.enrolments), tip)
+	}
+	return root, tip
+}
+
+func TestTheTipOfADeepChainTakesNoWalk(t *testing.T) {
+	w := newWorld(t, 1, 10)
+	fs := disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w}
+	s := open(t, o)
+	root, tip := w.chain(100_000)
+	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
+	must(t, err)
+	must(t, s.Close())
+
+	s, err = recoverStore(o, func(problem string) { t.Error(problem) }) // no scrubber, so every read is ours
+	must(t, err)
+	defer func() { must(t, s.Close()) }()
+	var reads atomic.Int64
+	fs.SetHook(func(op disktest.Op) error {
+		if op.Kind == disktest.Read {
+			reads.Add(1)
+		}
+		return nil
+	})
+	r, err := s.Claim(tip.id)
+	must(t, err)
+	roots, err := s.Roots(t.Context(), tip.id)
+	must(t, err)
+	w.equal("the tip", []any{r.Count, r.Source, r.Hops, roots.Roots}, []any{1, root.id, 100_000, 1})
+	if reads.Load() > 30 {
+		t.Fatalf("it took %d reads", reads.Load())
+	}
+}
+
+func BenchmarkReadChain(b *testing.B) {
+	w := newWorld(b, 1, 10)
+	s := open(b, Options{Dir: b.TempDir(), Signers: w})
+	root, tip := w.chain(100_000)
+	ingest(b, s, w.claims...)
+	for _, at := range []struct {
+		name string
+		*made
+	}{{"root", root}, {"first relay", w.claims[1]}, {"tip", tip}} {
+		b.Run(at.name, func(b *testing.B) {
+			for b.Loop() {
+				if r, err := s.Claim(at.id); err != nil || r.Count != 1 {
+					b.Fatal(r.Count, err)
+				}
+			}
+		})
+	}
+}
+
+func TestOnAcceptSeesEachClaimOnceParentsFirst(t *testing.T) {
+	w := newWorld(t, 3, 5)
+	s := w.open(disktest.New())
+	var seen []claim.ID
+	s.OnAccept(func(a Acceptance) { seen = append(seen, a.IDs...) })
+	for _, m := range w.deliveries(w.grow(300)) {
+		ingest(t, s, m, m)
+	}
+	settle(t, s)
+	w.equal("accepted", len(seen), len(w.claims))
+	for i, id := range seen {
+		for _, parent := range w.byID[id].Parents {
+			w.equal("the parent came first", slices.Contains(seen[:i], parent), true)
+		}
+	}
+}
+
+func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs := disktest.New()
+	o := w.options(fs)
+	o.PendingBytes, o.PendingBytesPerAgent = 150*leastCharge, 100*leastCharge
+	s := open(t, o)
+	root := w.observe(0, "late")
+	orphans := func(by int) (held []*made) {
+		for range 120 {
+			m := w.relay(by, root)
+			if r := ingest(t, s, m)[0]; r.Status == Pending {
+				held = append(held, m)
+			} else {
+				w.equal("refusal", []any{r.Status, r.Err, r.Missing}, []any{Refused, ErrPoolFull, []claim.ID{root.id}})
+			}
+		}
+		return held
+	}
+	first, second := orphans(1), orphans(2)
+	w.equal("held", []int{len(first), len(second)}, []int{100, 50})
+	w.equal("a held orphan, again", ingest(t, s, first[0])[0].Status, Pending)
+	w.equal("wanted", s.Wanted(10), []claim.ID{root.id})
+	other := w.observe(1, "needs no budget")
+	w.equal("a root", ingest(t, s, other)[0].Status, Accepted)
+	results, err := s.Ingest(blocksOf(w.relay(3, root)), IngestOptions{RefuseMissing: true})
+	w.equal("refused on request", []any{results[0].Err, err}, []any{ErrMissingParents, nil})
+
+	purged, err := s.PurgePending("agent-001")
+	w.equal("purged", []any{purged, err}, []any{100, nil})
+	s = w.open(fs.Crash(nil))
+	w.check(s, append(second, other))
+	ingest(t, s, root)
+	w.check(s, append(second, other, root))
+}
+
+func TestThePoolGivesItsSpaceBack(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs := disktest.New()
+	s := w.open(fs)
+	stays := w.relay(1, w.observe(0, "never comes"))
+	root, _ := w.chain(2000)
+	chain := w.claims[3:]
+	ingest(t, s, stays)
+	for _, m := range slices.Backward(chain) {
+		ingest(t, s, m)
+	}
+	must(t, s.Sync())
+	ingest(t, s, root)
+	eventually(t, func() bool { return len(fs.Files("data/pending")) == 1 })
+	w.check(w.open(fs.Crash(nil)), append(chain, root, stays))
+}
+
+// Finding ids that share a slot cannot be found by search, so the test takes the slot itself.
+func TestFindingsThatShareASlotStayApart(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs := disktest.New()
+	s := w.open(fs)
+	squatter, first, second := w.observe(0, "one"), w.observe(1, "two"), w.observe(2, "two")
+	ingest(t, s, squatter)
+	id := first.Finding()
+	must(t, s.write(func() error { s.ix.findings.Put(id[:len(findingSlot{})], make([]byte, 4)); return nil }))
+	ingest(t, s, first)
+	must(t, s.Close())
+	s = w.open(fs)
+	ingest(t, s, second)
+	w.check(s, w.claims)
+}
+
+func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
+	for problem, spoil := range map[string]func(*world, *Store){
+		"signature": func(w *world, s *Store) {
+			forged := w.observe(0, "forged").block
+			forged.Signature[0]++
+			_, err := s.Ingest([]claim.Block{forged}, IngestOptions{SignedHere: true})
+			must(w.t, err)
+		},
+		"finding's numbers": func(_ *world, s *Store) { s.ix.putTally(0, tally{claims: 999}) },
+		"range tree":        func(_ *world, s *Store) { s.ix.ids.Put(slices.Repeat([]byte{9}, claim.IDSize), make([]byte, 4)) },
+	} {
+		t.Run(problem, func(t *testing.T) {
+			w := newWorld(t, 1, 4)
+			s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+			ingest(t, s, w.grow(400)...)
+			spoil(w, s)
+			must(t, s.Close())
+			report, err := Verify(t.Context(), s.options, nil)
+			if err != nil || !strings.Contains(fmt.Sprint(report.Problems), problem) {
+				t.Fatal(report.Problems, err)
+			}
+		})
+	}
+}
