@@ -1,0 +1,167 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+const (
+	// connectTimeout allows for one lost SYN.
+	connectTimeout   = 1500 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+	// maxHandshakes bounds what callers can cost before they have shown an enrolment.
+	maxHandshakes = 256
+	acceptRetry   = 100 * time.Millisecond
+	// maxQueuedBytes is more than a peer that reads can ever be owed at once.
+	maxQueuedBytes = 16 << 20
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buffer *[]byte) {
+	*buffer = (*buffer)[:0]
+	buffers.Put(buffer)
+}
+
+// conn is one link's connection.
+type conn struct {
+	id protocol.LinkID
+	// ctx ends when the link is closed.
+	ctx   context.Context
+	close context.CancelFunc
+	// socket and tls are set before the machine hears of the connection.
+	socket *socket
+	tls    *tls.Conn
+
+	// queued holds frames that wait their turn, and writing is set while a goroutine has earlier ones. Mesh.mu guards both.
+	queued  *[]byte
+	writing bool
+}
+
+type write struct {
+	conn   *conn
+	frames *[]byte
+}
+
+func (m *Mesh) newConn(id protocol.LinkID) *conn {
+	c := &conn{id: id}
+	c.ctx, c.close = context.WithCancel(m.ctx)
+	m.conns[id] = c
+	return c
+}
+
+// writeNow encrypts frames and writes what the socket takes without waiting. It returns the rest, or nil.
+func (c *conn) writeNow(frames *[]byte) (rest []byte) {
+	defer recycle(frames)
+	rest, err := c.socket.gather(func() error {
+		_, err := c.tls.Write(*frames)
+		return err
+	})
+	if err != nil {
+		c.close() // the reader reports it
+	}
+	return rest
+}
+
+func (c *conn) writeRest(rest []byte) {
+	if err := c.socket.send(rest); err != nil {
+		c.close()
+	}
+}
+
+func (m *Mesh) dialPeer(c *conn, peer identity.Node) {
+	tcp, err := m.dialer.DialContext(c.ctx, "tcp", peer.Address)
+	if err == nil {
+		c.socket = newSocket(tcp, &m.traffic)
+		c.tls = tls.Client(c.socket, m.tls.Client(peer.Name))
+		err = handshake(c.ctx, c.tls)
+	}
+	if err != nil {
+		m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
+		return
+	}
+	m.input(func(now time.Time) { m.machine.Connected(now, c.id) })
+	m.read(c)
+}
+
+func (m *Mesh) acceptPeers() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		tcp, err := m.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			m.log.Warn("cannot accept a peer", "error", err)
+			time.Sleep(acceptRetry)
+			<-handshakes
+			continue
+		}
+		m.running.Go(func() {
+			c := m.admit(newSocket(tcp, &m.traffic))
+			if <-handshakes; c != nil {
+				m.read(c)
+			}
+		})
+	}
+}
+
+// admit returns the connection once an enrolled peer has shaken hands and the machine has room for it.
+func (m *Mesh) admit(s *socket) (c *conn) {
+	secure := tls.Server(s, m.tls.Server())
+	var peer identity.Node
+	err := handshake(m.ctx, secure)
+	if err == nil {
+		peer, err = m.tls.Peer(secure.ConnectionState())
+	}
+	if errors.Is(err, identity.ErrNotAdmitted) {
+		m.log.Debug("refused a caller", "address", s.RemoteAddr(), "error", err)
+	}
+	if err == nil {
+		m.input(func(now time.Time) {
+			if id := m.machine.Admit(now, peer); id != 0 {
+				c = m.newConn(id)
+				c.socket, c.tls = s, secure
+			}
+		})
+	}
+	if c == nil {
+		_ = s.Close()
+	}
+	return c
+}
+
+// handshake closes the socket if it fails.
+func handshake(ctx context.Context, secure *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err := secure.HandshakeContext(ctx)
+	if err != nil {
+		_ = secure.NetConn().Close()
+	}
+	return err
+}
+
+// read gives the machine a link's frames, one at a time, until the link ends.
+func (m *Mesh) read(c *conn) {
+	defer c.close()
+	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
+	for c.ctx.Err() == nil {
+		message, err := wire.Read(c.tls)
+		if err != nil {
+			m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
+			return
+		}
+		m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) })
+	}
+	m.input(func(now time.Time) { m.machine.Closed(now, c.id, net.ErrClosed) })
+}

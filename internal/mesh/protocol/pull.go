@@ -1,0 +1,256 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// repair is the state of pulling. A node pulls from one peer at a time, so it fetches each missing block once.
+type repair struct {
+	debts    []debt
+	pull     *pull
+	repaired uint64
+}
+
+// debt is a pull that is yet to be made.
+type debt struct {
+	peer identity.Node
+	// newest is the newest clock that the pull may not skip.
+	newest uint64
+	// round is set if nothing but a round asked for the pull.
+	round     bool
+	notBefore time.Time
+}
+
+// pull is one exchange that ends with this node holding all that the peer held as it began, less any clocks skipped.
+type pull struct {
+	debt
+	link     *link
+	exchange *reconcile.Pull
+	began    time.Time
+	// preparing is set while a job makes a request, asked while the peer has it, and compared after the last answer.
+	preparing, asked, compared bool
+	// first is the peer's first answer, which tells how it stood as the exchange began.
+	first *wire.Compared
+	// expected lists the blocks that have been fetched and have not come.
+	expected []claim.ID
+	// partial is set if clocks were skipped, and flawed if a block came that could not be accepted yet.
+	partial, flawed bool
+	found           int
+	// withheld is set if a claim was found that the uplink should have brought.
+	withheld bool
+}
+
+// owe notes a pull to be made. Debts to one peer merge.
+func (m *Machine) owe(d debt) {
+	for i := range m.repair.debts {
+		if old := &m.repair.debts[i]; old.peer.Name == d.peer.Name {
+			old.newest, old.round = max(old.newest, d.newest), old.round && d.round
+			return
+		}
+	}
+	m.repair.debts = append(m.repair.debts, d)
+}
+
+func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {
+	m.owe(debt{peer: l.peer, newest: nudge.Newest})
+	return true
+}
+
+func (m *Machine) isNeighbour(peer identity.Node) bool {
+	return m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer.Name }) != nil
+}
+
+// behind reports whether a neighbour in the tree has claims that this node is yet to pull.
+func (m *Machine) behind() bool {
+	fromTree := func(d debt) bool { return !d.round && m.isNeighbour(d.peer) }
+	return m.repair.pull != nil && fromTree(m.repair.pull.debt) || slices.ContainsFunc(m.repair.debts, fromTree)
+}
+
+func (m *Machine) catchingUpInBulk() bool {
+	return m.repair.pull != nil && m.repair.pull.found+len(m.repair.pull.expected) > releasesPerSecond
+}
+
+func (m *Machine) keepPulling() {
+	r := &m.repair
+	if p := r.pull; p != nil && len(r.debts) > 0 && m.now.Sub(p.began) > pullTurn {
+		// An endless pull may be a lie. If it is not, the next one resumes it at the cost of a few round trips.
+		if slices.ContainsFunc(r.debts, func(d debt) bool { return d.peer.Name != p.peer.Name }) {
+			m.drop(p.link, "its turn is over")
+			m.owe(p.debt)
+		}
+	}
+	if r.pull == nil {
+		m.startPull()
+	}
+	if p := r.pull; p != nil && !p.preparing && !p.asked && !p.compared && len(p.expected) < fetchAhead {
+		m.compare(p)
+	}
+}
+
+// startPull starts the oldest debt whose link is open, and dials for those before it.
+func (m *Machine) startPull() {
+	for i, d := range m.repair.debts {
+		if !m.due(d.notBefore) {
+			continue
+		}
+		l := m.repairLink(d.peer)
+		if l == nil && m.mayDial() {
+			m.dial(d.peer, wire.Repair)
+		}
+		if l != nil && l.open {
+			m.repair.debts = slices.Delete(m.repair.debts, i, i+1)
+			skip := m.skipFor(d)
+			l.heard = m.now
+			m.repair.pull = &pull{
+				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
+				exchange: reconcile.NewPull(m.Rand.Uint64(), skip),
+			}
+			return
+		}
+	}
+}
+
+func (m *Machine) repairLink(peer identity.Node) *link {
+	toPeer := func(l *link) bool { return l.forRepair() && l.peer.Name == peer.Name }
+	if open := m.findLink(func(l *link) bool { return l.open && toPeer(l) }); open != nil {
+		return open
+	}
+	return m.findLink(toPeer)
+}
+
+// skipFor returns the clocks that a pull leaves to the tree. Catching up skips nothing.
+func (m *Machine) skipFor(d debt) reconcile.Window {
+	from, to := clockOf(m.now.Add(-skipBehind)), clockOf(m.now.Add(skipAhead))
+	if !m.offersReady() || m.NoTree || d.newest >= to-1 {
+		return reconcile.Window{}
+	}
+	return reconcile.Window{From: max(from, d.newest+1), To: to}
+}
+
+func (m *Machine) compare(p *pull) {
+	var request []byte
+	var err error
+	p.preparing = true
+	m.work(func() {
+		err = m.Store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+			request, err = p.exchange.Request(ranges)
+			return err
+		})
+	}, func() {
+		if m.repair.pull == p && m.rangesRead(p.link, err) {
+			p.preparing, p.asked, p.link.heard = false, true, m.now
+			m.send(p.link, &wire.Compare{Request: request})
+		}
+	})
+}
+
+func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
+	p := m.repair.pull
+	if p == nil || p.link != l || !p.asked {
+		return false
+	}
+	if p.first == nil {
+		p.first = msg
+	}
+	var missing []claim.ID
+	var err error
+	m.workFor(l, func() {
+		err = m.Store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+			missing, err = p.exchange.Receive(ranges, msg.Answer)
+			return err
+		})
+	}, func() {
+		if !m.rangesRead(l, err) {
+			return
+		}
+		p.asked, p.compared = false, p.exchange.Done()
+		if len(missing) > 0 {
+			p.expected = append(p.expected, missing...)
+			m.send(l, &wire.Fetch{IDs: missing})
+		}
+		m.finishPull(p)
+	})
+	return true
+}
+
+func (m *Machine) onSupply(l *link, msg *wire.Supply) bool {
+	p := m.repair.pull
+	if p == nil || p.link != l || len(msg.Blocks) == 0 || len(msg.Blocks) > len(p.expected) {
+		return false
+	}
+	m.ingest(l, msg.Blocks, pulled{l.peer.Name}, func(results []store.Result) {
+		for i, r := range results {
+			if r.ID != p.expected[i] {
+				m.shun(l, errors.New("it did not supply the blocks that it listed"))
+				return
+			}
+			m.noteSupplied(p, r)
+		}
+		p.expected = p.expected[len(results):]
+		m.finishPull(p)
+	})
+	return true
+}
+
+func (m *Machine) noteSupplied(p *pull, r store.Result) {
+	switch r.Status {
+	case store.Accepted:
+		p.found++
+		m.repair.repaired++
+		if up := m.tree.uplink; up != nil && p.round && p.partial {
+			p.withheld = p.withheld || r.ID.Clock() > clockOf(up.since) && r.ID.Clock() < clockOf(m.now)
+		}
+	case store.Pending, store.Refused:
+		p.flawed = true
+	}
+}
+
+// finishPull ends p if nothing is left to compare or to come.
+func (m *Machine) finishPull(p *pull) {
+	if !p.compared || len(p.expected) > 0 {
+		return
+	}
+	m.repair.pull = nil
+	switch {
+	case p.flawed && !m.readiness.ready:
+		p.notBefore = m.now.Add(nudgeEvery)
+		m.owe(p.debt)
+	case !p.flawed && !p.partial:
+		m.levelWith(p.peer, p.first)
+	}
+	if p.round {
+		m.roundEnded(p)
+	} else if p.found > 0 {
+		m.uplinkDelivered(p.peer)
+	}
+}
+
+// repairLinkClosed ends the pull on l. A debt to a neighbour in the tree stands; rounds make up for any other.
+func (m *Machine) repairLinkClosed(l *link) {
+	if !l.forRepair() {
+		return
+	}
+	r := &m.repair
+	interrupted := r.pull != nil && r.pull.link == l
+	if interrupted {
+		m.owe(r.pull.debt)
+		r.pull = nil
+	}
+	i := slices.IndexFunc(r.debts, func(d debt) bool { return d.peer.Name == l.peer.Name })
+	switch {
+	case i < 0:
+	case !m.isNeighbour(l.peer) && m.repairLink(l.peer) == nil:
+		r.debts = slices.Delete(r.debts, i, i+1)
+	case interrupted || !l.greeted:
+		r.debts[i].notBefore = m.now.Add(pullRetry)
+	}
+	m.roundLinkClosed(l)
+}

@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// rounds is the state of meeting peers outside the tree. Agreement rests on it; the tree is only for speed.
+type rounds struct {
+	next time.Time
+	// bridge is a peer that answers although it is in another tree. Every other round goes to it while that lasts.
+	bridge     *identity.Node
+	bridgeTurn bool
+
+	// sweep lists the ranks left to dial in this pass over the absent nodes, one every sweepGap.
+	sweep     []int
+	sweepGap  time.Duration
+	nextSweep time.Time
+}
+
+func (m *Machine) keepRounds() {
+	if !m.roster.others {
+		return
+	}
+	r := &m.rounds
+	if m.due(r.next) {
+		r.next = m.after(m.jitter(m.roundGap()))
+		if m.repair.pull == nil {
+			m.meet(m.roundPeer())
+			m.askForWanted()
+		}
+	}
+	if m.tree.members.size() < len(m.roster.nodes) && m.due(r.nextSweep) {
+		m.sweep()
+	}
+}
+
+func (m *Machine) roundGap() time.Duration {
+	if m.NoTree || m.rounds.bridge != nil {
+		return busyRoundEvery
+	}
+	return roundEvery
+}
+
+func (m *Machine) roundPeer() identity.Node {
+	r, nodes := &m.rounds, m.roster.nodes
+	if r.bridge != nil && m.inTree(*r.bridge) {
+		r.bridge = nil
+	}
+	if r.bridgeTurn = !r.bridgeTurn; r.bridge != nil && r.bridgeTurn {
+		return *r.bridge
+	}
+	for {
+		if rank := m.Rand.IntN(len(nodes)); rank != m.roster.rank {
+			return nodes[rank]
+		}
+	}
+}
+
+func (m *Machine) inTree(peer identity.Node) bool { return m.tree.members.has(m.roster.rankOf(peer)) }
+
+// meet starts a round with peer. It returns the link, or nil if too many dials are under way.
+func (m *Machine) meet(peer identity.Node) *link {
+	if l := m.repairLink(peer); l != nil {
+		if l.open {
+			m.owe(debt{peer: peer, round: true})
+		}
+		return l
+	}
+	if !m.mayDial() {
+		return nil
+	}
+	return m.dial(peer, wire.Round)
+}
+
+// roundOpened runs at both ends, so each pulls from the other.
+func (m *Machine) roundOpened(l *link) {
+	m.owe(debt{peer: l.peer, round: true})
+	if m.inTree(l.peer) {
+		return
+	}
+	if l.peerReady || !m.readiness.ready {
+		m.suggestUplink(l.peer)
+	}
+	if r := &m.rounds; l.dialled && m.roster.rankOf(l.peer) < len(m.roster.nodes) {
+		// One meeting is enough for now: when a split heals, every dial of every node's sweep would succeed.
+		r.bridge, r.next = &l.peer, earlier(r.next, m.now.Add(busyRoundEvery))
+		r.nextSweep = m.now.Add(busyRoundEvery)
+	}
+}
+
+func (m *Machine) roundEnded(p *pull) {
+	if m.inTree(p.peer) {
+		m.noteWithheld(p.withheld)
+	}
+	if p.found > 0 {
+		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
+	}
+}
+
+func (m *Machine) roundLinkClosed(l *link) {
+	if r := &m.rounds; r.bridge != nil && r.bridge.Name == l.peer.Name && l.dialled && !l.greeted {
+		r.bridge = nil
+	}
+}
+
+// sweep dials the nodes that are absent from this node's tree, so that any one working link joins two sides.
+func (m *Machine) sweep() {
+	r := &m.rounds
+	if len(r.sweep) == 0 {
+		m.planSweep()
+		return
+	}
+	for spent := time.Duration(0); len(r.sweep) > 0 && spent < sweepStep; spent += r.sweepGap {
+		if rank := r.sweep[0]; !m.tree.members.has(rank) && m.meet(m.roster.nodes[rank]) == nil {
+			break
+		}
+		r.sweep = r.sweep[1:]
+	}
+	r.nextSweep = m.after(max(sweepStep, r.sweepGap))
+}
+
+// planSweep starts a pass. A top is in a hurry, and tries every absent node. Any other node leaves each higher rank to dial it.
+func (m *Machine) planSweep() {
+	r, top := &m.rounds, m.tree.uplink == nil
+	for _, rank := range m.Rand.Perm(len(m.roster.nodes)) {
+		if !m.tree.members.has(rank) && (top || rank < m.roster.rank) {
+			r.sweep = append(r.sweep, rank)
+		}
+	}
+	r.sweepGap = sweepEvery / time.Duration(max(4, len(r.sweep)))
+	if top {
+		r.sweepGap = min(r.sweepGap, sweepStep)
+	}
+	r.nextSweep = m.after(m.jitter(max(r.sweepGap, sweepStep)))
+}
+
+// askForWanted asks a neighbour for the ids that the pending pool waits for.
+func (m *Machine) askForWanted() {
+	var wanted []claim.ID
+	m.work(func() { wanted = m.Store.Wanted(maxWanted) }, func() {
+		l := m.tree.up()
+		if l == nil {
+			l = m.findLink(isChild)
+		}
+		if l != nil && len(wanted) > 0 && !m.behind() {
+			m.send(l, &wire.Fetch{IDs: wanted})
+		}
+	})
+}

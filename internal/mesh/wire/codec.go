@@ -1,0 +1,130 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// Records and blocks are signed, so neither is shorter than a signature.
+const (
+	minRecordBytes = len(sig.Signature{})
+	minBlockBytes  = len(sig.Signature{})
+)
+
+// codec moves fields to or from buf. One description of a message thus serves both directions.
+// Encoding never writes to a field. After a decoding error buf is empty, and every further field is zero.
+type codec struct {
+	buf      []byte
+	decoding bool
+	err      error
+}
+
+func (c *codec) fail(format string, args ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
+	}
+	c.buf = nil
+}
+
+func (c *codec) fixed(p []byte) {
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, p...)
+	case len(c.buf) < len(p):
+		c.fail("it ends inside a field")
+	default:
+		c.buf = c.buf[copy(p, c.buf):]
+	}
+}
+
+// count moves a number of items. Each takes at least itemBytes, so a false count cannot cause a large allocation.
+func (c *codec) count(n, itemBytes int) int {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(n))
+		return n
+	}
+	claimed, width := binary.Uvarint(c.buf)
+	if width <= 0 || claimed > uint64((len(c.buf)-width)/itemBytes) {
+		c.fail("a count exceeds the bytes left")
+		return 0
+	}
+	c.buf = c.buf[width:]
+	return int(claimed)
+}
+
+func list[T any](c *codec, items *[]T, itemBytes int, item func(*codec, *T)) {
+	if n := c.count(len(*items), itemBytes); c.decoding && n > 0 {
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		item(c, &(*items)[i])
+	}
+}
+
+func (c *codec) bytes(p *[]byte) {
+	switch n := c.count(len(*p), 1); {
+	case !c.decoding:
+		c.buf = append(c.buf, *p...)
+	case n > 0:
+		*p, c.buf = c.buf[:n:n], c.buf[n:]
+	}
+}
+
+func (c *codec) byte(v *uint8) {
+	b := [1]byte{*v}
+	if c.fixed(b[:]); c.decoding {
+		*v = b[0]
+	}
+}
+
+func (c *codec) flag(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if c.byte(&b); c.decoding {
+		*v = b != 0
+	}
+}
+
+func (c *codec) uint64(v *uint64) {
+	var b [8]byte
+	binary.BigEndian.PutUint64(b[:], *v)
+	if c.fixed(b[:]); c.decoding {
+		*v = binary.BigEndian.Uint64(b[:])
+	}
+}
+
+func (c *codec) duration(d *time.Duration) {
+	nanoseconds := uint64(*d)
+	if c.uint64(&nanoseconds); c.decoding {
+		*d = max(0, time.Duration(nanoseconds))
+	}
+}
+
+func (c *codec) version() {
+	v := uint8(Version)
+	if c.byte(&v); v != Version {
+		c.fail("peer protocol version %d is unknown; this node speaks version %d", v, Version)
+	}
+}
+
+func (c *codec) nodes(n *Nodes) {
+	c.uint64(&n.Roster)
+	c.bytes(&n.Bits)
+}
+
+func (c *codec) ids(ids *[]claim.ID) {
+	list(c, ids, len(claim.ID{}), func(c *codec, id *claim.ID) { c.fixed(id[:]) })
+}
+
+func (c *codec) blocks(blocks *[]claim.Block) {
+	list(c, blocks, minBlockBytes, func(c *codec, b *claim.Block) {
+		c.bytes(&b.Payload)
+		c.fixed(b.Signature[:])
+	})
+}

@@ -1,0 +1,199 @@
+// Package wire defines the messages that peers exchange and their framing. docs/protocol.md describes both.
+package wire
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Version is the peer protocol's version. It opens the first frame on every link.
+const Version = 1
+
+// Message is the content of one frame.
+type Message interface {
+	// fields visits the message's fields in wire order, to encode or to decode them.
+	fields(*codec)
+	kind() kind
+}
+
+// Purpose says what a link is for. Each purpose has its own connection, so none queues behind another.
+type Purpose uint8
+
+const (
+	// Tree links carry live claims between a node and its uplink.
+	Tree Purpose = iota + 1
+	// Repair links carry the dialler's pulls.
+	Repair
+	// Round links are repair links on which both ends pull.
+	Round
+	// Copy links carry claims to a node that is asked for their second copy.
+	Copy
+)
+
+// Nodes is a set of nodes. Bit i stands for the node of rank i in the roster whose hash is Roster.
+type Nodes struct {
+	Roster uint64
+	Bits   []byte
+}
+
+// Hello opens a link in each direction.
+type Hello struct {
+	Purpose Purpose // zero from the end that was dialled
+	Ready   bool
+	Records [32]byte // the digest of the sender's records
+}
+
+// Summary follows Hello when the two digests differ, and is answered with Records.
+type Summary struct{ Buckets []byte }
+
+// Records carries signed membership records. Last ends the answer to a Summary.
+type Records struct {
+	Records [][]byte
+	Last    bool
+}
+
+// Join asks to become the receiver's child. Recent lists the sender's newest claims by short id.
+type Join struct{ Recent []uint64 }
+
+// Welcome grants a Join. Recent is as in Join.
+type Welcome struct{ Recent []uint64 }
+
+// Wave goes down the tree with live claims, and is the uplink's heartbeat when it has none.
+type Wave struct {
+	Ready   bool
+	Lag     time.Duration // since the sender was last level with its tree
+	Members Nodes         // the whole tree
+	Blocks  []claim.Block
+}
+
+// Report goes up the tree when it changes, and is the child's heartbeat.
+type Report struct {
+	Ready    bool
+	Members  Nodes // the sender's subtree
+	Gathered Nodes // the nodes that the sender is level with during a cold start
+}
+
+// Push carries live claims up the tree or over a copy link.
+type Push struct{ Blocks []claim.Block }
+
+// Confirm asks the receiver to flush these claims and say which it has accepted.
+type Confirm struct{ IDs []claim.ID }
+
+// Confirmed answers the oldest unanswered Confirm, with one flag for each id.
+type Confirmed struct{ Held []bool }
+
+// Nudge tells a neighbour to pull: the sender has claims, up to clock Newest, that it will not push.
+type Nudge struct{ Newest uint64 }
+
+// Compare carries one request of a range reconciliation.
+type Compare struct{ Request []byte }
+
+// Compared answers Compare. Ready and Gathered are as they stood before the ranges were read.
+type Compared struct {
+	Ready    bool
+	Gathered Nodes
+	Answer   []byte
+}
+
+// Fetch asks for blocks. They come in order: as Supply on a repair link, as Push on any other.
+type Fetch struct{ IDs []claim.ID }
+
+// Supply carries the next blocks that a pull has fetched.
+type Supply struct{ Blocks []claim.Block }
+
+type kind uint8
+
+const (
+	kindHello kind = iota + 1
+	kindSummary
+	kindRecords
+	kindJoin
+	kindWelcome
+	kindWave
+	kindReport
+	kindPush
+	kindConfirm
+	kindConfirmed
+	kindNudge
+	kindCompare
+	kindCompared
+	kindFetch
+	kindSupply
+)
+
+var blank = map[kind]func() Message{
+	kindHello:     func() Message { return new(Hello) },
+	kindSummary:   func() Message { return new(Summary) },
+	kindRecords:   func() Message { return new(Records) },
+	kindJoin:      func() Message { return new(Join) },
+	kindWelcome:   func() Message { return new(Welcome) },
+	kindWave:      func() Message { return new(Wave) },
+	kindReport:    func() Message { return new(Report) },
+	kindPush:      func() Message { return new(Push) },
+	kindConfirm:   func() Message { return new(Confirm) },
+	kindConfirmed: func() Message { return new(Confirmed) },
+	kindNudge:     func() Message { return new(Nudge) },
+	kindCompare:   func() Message { return new(Compare) },
+	kindCompared:  func() Message { return new(Compared) },
+	kindFetch:     func() Message { return new(Fetch) },
+	kindSupply:    func() Message { return new(Supply) },
+}
+
+func (*Hello) kind() kind     { return kindHello }
+func (*Summary) kind() kind   { return kindSummary }
+func (*Records) kind() kind   { return kindRecords }
+func (*Join) kind() kind      { return kindJoin }
+func (*Welcome) kind() kind   { return kindWelcome }
+func (*Wave) kind() kind      { return kindWave }
+func (*Report) kind() kind    { return kindReport }
+func (*Push) kind() kind      { return kindPush }
+func (*Confirm) kind() kind   { return kindConfirm }
+func (*Confirmed) kind() kind { return kindConfirmed }
+func (*Nudge) kind() kind     { return kindNudge }
+func (*Compare) kind() kind   { return kindCompare }
+func (*Compared) kind() kind  { return kindCompared }
+func (*Fetch) kind() kind     { return kindFetch }
+func (*Supply) kind() kind    { return kindSupply }
+
+func (m *Hello) fields(c *codec) {
+	c.version()
+	c.byte((*uint8)(&m.Purpose))
+	c.flag(&m.Ready)
+	c.fixed(m.Records[:])
+}
+
+func (m *Records) fields(c *codec) {
+	list(c, &m.Records, minRecordBytes, (*codec).bytes)
+	c.flag(&m.Last)
+}
+
+func (m *Wave) fields(c *codec) {
+	c.flag(&m.Ready)
+	c.duration(&m.Lag)
+	c.nodes(&m.Members)
+	c.blocks(&m.Blocks)
+}
+
+func (m *Report) fields(c *codec) {
+	c.flag(&m.Ready)
+	c.nodes(&m.Members)
+	c.nodes(&m.Gathered)
+}
+
+func (m *Compared) fields(c *codec) {
+	c.flag(&m.Ready)
+	c.nodes(&m.Gathered)
+	c.bytes(&m.Answer)
+}
+
+func (m *Summary) fields(c *codec)   { c.bytes(&m.Buckets) }
+func (m *Join) fields(c *codec)      { list(c, &m.Recent, 8, (*codec).uint64) }
+func (m *Welcome) fields(c *codec)   { list(c, &m.Recent, 8, (*codec).uint64) }
+func (m *Push) fields(c *codec)      { c.blocks(&m.Blocks) }
+func (m *Confirm) fields(c *codec)   { c.ids(&m.IDs) }
+func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }
+func (m *Nudge) fields(c *codec)     { c.uint64(&m.Newest) }
+func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
+func (m *Fetch) fields(c *codec)     { c.ids(&m.IDs) }
+func (m *Supply) fields(c *codec)    { c.blocks(&m.Blocks) }
