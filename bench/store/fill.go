@@ -1,0 +1,198 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/pprof"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// The store runs in a child process, so that the CPU and memory measured are its
+// own and it can be killed. Waves of blocks go to its stdin, each as a length and
+// then, for each block, a length, the signature and the payload.
+
+// fillReport is what the child measured.
+type fillReport struct {
+	CPU, Ingesting time.Duration
+	PeakPrivate    int64
+	Stats          store.Stats
+}
+
+// fill sends claims to a new child until the store holds upTo, then kills it.
+func (a *author) fill(upTo int) (report fillReport, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return report, err
+	}
+	child := exec.Command(self, append([]string{"-child"}, os.Args[1:]...)...)
+	child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(*cores)), os.Stderr
+	stdin, inErr := child.StdinPipe()
+	stdout, outErr := child.StdoutPipe()
+	if err := errors.Join(inErr, outErr, child.Start()); err != nil {
+		return report, err
+	}
+	if err = a.sendWaves(stdin, upTo); err == nil {
+		err = json.NewDecoder(stdout).Decode(&report)
+	}
+	_, _ = child.Process.Kill(), child.Wait() // being killed is how it ends
+	if err == nil {
+		a.ledger.setClaims(upTo)
+	}
+	return report, err
+}
+
+// sendWaves ends with an empty wave.
+func (a *author) sendWaves(out io.Writer, upTo int) error {
+	for first, end := a.ledger.claims(), 0; ; first = end {
+		end = min(upTo, first/waveSize*waveSize+waveSize)
+		wave, err := a.wave(first, end)
+		if err != nil {
+			return err
+		}
+		if _, err := out.Write(wave); err != nil || first == end {
+			return err
+		}
+	}
+}
+
+func (a *author) wave(first, end int) ([]byte, error) {
+	var lanes [waveSize / laneSize][]byte
+	var group errgroup.Group
+	for i := range lanes {
+		start := first/waveSize*waveSize + i*laneSize
+		group.Go(func() error {
+			for n := max(first, start); n < min(end, start+laneSize); n++ {
+				block, err := a.block(n)
+				if err != nil {
+					return err
+				}
+				lanes[i] = binary.LittleEndian.AppendUint32(lanes[i], uint32(len(block.Payload)))
+				lanes[i] = append(append(lanes[i], block.Signature[:]...), block.Payload...)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	wave := make([]byte, 4)
+	for _, lane := range lanes {
+		wave = append(wave, lane...)
+	}
+	binary.LittleEndian.PutUint32(wave, uint32(len(wave)-4))
+	return wave, err
+}
+
+func readWave(in io.Reader) (blocks []claim.Block, err error) {
+	var size uint32
+	if err := binary.Read(in, binary.LittleEndian, &size); err != nil {
+		return nil, err
+	}
+	wave := make([]byte, size)
+	if _, err := io.ReadFull(in, wave); err != nil {
+		return nil, err
+	}
+	const header = 4 + len(sig.Signature{})
+	for len(wave) > 0 {
+		end := header + int(binary.LittleEndian.Uint32(wave))
+		blocks = append(blocks, claim.Block{Signature: sig.Signature(wave[4:]), Payload: wave[header:end:end]})
+		wave = wave[end:]
+	}
+	return blocks, nil
+}
+
+// runChild ingests what it is sent, reports, and waits to be killed.
+func runChild(l *lab) error {
+	s, err := l.openStore(disk.OS)
+	if err != nil {
+		return err
+	}
+	if *profile != "" {
+		f, err := os.Create(*profile)
+		if err != nil {
+			return err
+		}
+		if err := pprof.StartCPUProfile(f); err != nil {
+			return err
+		}
+	}
+	report, err := ingestWaves(s, bufio.NewReader(os.Stdin))
+	pprof.StopCPUProfile()
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
+	cpuBefore := cpuTime()
+	for {
+		blocks, err := readWave(in)
+		if err != nil {
+			return report, err
+		}
+		if len(blocks) == 0 {
+			break
+		}
+		began := time.Now()
+		if err := ingest(s, blocks); err != nil {
+			return report, err
+		}
+		report.Ingesting += time.Since(began)
+		private, err := privateMemory()
+		if err != nil {
+			return report, err
+		}
+		report.PeakPrivate = max(report.PeakPrivate, private)
+	}
+	err = s.Sync()
+	report.CPU, report.Stats = cpuTime()-cpuBefore, s.Stats()
+	return report, err
+}
+
+// ingest requires that every block is accepted, now or by an interrupted run.
+func ingest(s *store.Store, blocks []claim.Block) error {
+	results, err := s.Ingest(blocks, store.IngestOptions{SignedHere: *trusted})
+	for _, r := range results {
+		if r.Status != store.Accepted && r.Status != store.Duplicate {
+			return fmt.Errorf("%v was not accepted: missing %v, error %v", r.ID, r.Missing, r.Err)
+		}
+	}
+	return err
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// privateMemory returns the resident bytes that no file backs.
+func privateMemory() (int64, error) {
+	statm, err := os.ReadFile("/proc/self/statm")
+	if err != nil {
+		return 0, err
+	}
+	var size, resident, shared int64
+	_, err = fmt.Sscan(string(statm), &size, &resident, &shared)
+	return (resident - shared) * int64(os.Getpagesize()), err
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// lab is a one-node lab, as `echomem cluster init` makes it, which `echomem
+// serve` can run afterwards.
+type lab struct {
+	nodeDir  string
+	agents   []cluster.Agent
+	registry *identity.Registry
+}
+
+func openLab(dir string, agents int) (*lab, error) {
+	c, err := cluster.Load(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		plan := cluster.Plan{Nodes: 1, AgentsPerNode: agents, Hosts: []string{cluster.DefaultHost}, Port: cluster.DefaultPort}
+		c, err = cluster.Init(dir, plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	l := &lab{nodeDir: c.NodeDir(c.Nodes[0]), agents: c.Nodes[0].Agents}
+	l.registry, err = identity.Open(disk.OS, filepath.Join(l.nodeDir, node.RecordsDir))
+	return l, err
+}
+
+func (l *lab) dataDir() string { return filepath.Join(l.nodeDir, node.DataDir) }
+
+func (l *lab) openStore(fsys disk.FS) (*store.Store, error) {
+	return store.Open(store.Options{FS: fsys, Dir: l.dataDir(), Signers: l.registry})
+}
+
+// dropCache evicts the store's files from the kernel's page cache. It cannot
+// reach a virtual machine's host, and does nothing on tmpfs.
+func (l *lab) dropCache() error {
+	return filepath.WalkDir(l.dataDir(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		f, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // merged away meanwhile
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+	})
+}
+
+// author signs a workload's claims.
+type author struct {
+	workload
+	lab    claim.LabID
+	keys   []*identity.AgentKey
+	ledger ledger
+}
+
+func newAuthor(l *lab, w workload, ids ledger) (*author, error) {
+	a := &author{workload: w, lab: l.registry.Lab(), ledger: ids}
+	for _, agent := range l.agents {
+		key, err := identity.ReadAgentKey(filepath.Join(l.nodeDir, node.AgentsDir, agent.Name+identity.KeySuffix))
+		if err != nil {
+			return nil, err
+		}
+		a.keys = append(a.keys, key)
+	}
+	return a, nil
+}
+
+func (a *author) seal(c claim.Claim, agent int) (claim.Block, claim.ID, error) {
+	c.Lab, c.Enrolment = a.lab, a.keys[agent].Enrolment()
+	return claim.Seal(c, a.keys[agent].Key)
+}
+
+// block signs claim n and notes its id. Its parents' ids must be in the ledger.
+func (a *author) block(n int) (block claim.Block, err error) {
+	p := a.plan(n)
+	c := a.content(n, p)
+	for _, parent := range p.parents {
+		c.Parents = append(c.Parents, *a.ledger.id(parent))
+	}
+	block, *a.ledger.id(n), err = a.seal(c, p.agent)
+	return block, err
+}
+
+// ledger is a mapped file: how many claims the store has taken, then each id.
+type ledger []byte
+
+const ledgerHeader, idSize = 8, len(claim.ID{})
+
+func openLedger(path string, claims int) (_ ledger, err error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size := max(info.Size(), int64(ledgerHeader+claims*idSize))
+	if err := f.Truncate(size); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+func (l ledger) claims() int        { return int(binary.LittleEndian.Uint64(l)) }
+func (l ledger) setClaims(n int)    { binary.LittleEndian.PutUint64(l, uint64(n)) }
+func (l ledger) id(n int) *claim.ID { return (*claim.ID)(l[ledgerHeader+n*idSize:]) }

@@ -1,0 +1,138 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const pageLimit = 100
+
+// probe times a store's reads and checks their answers.
+type probe struct {
+	*author
+	lab   *lab
+	store *store.Store
+	want  *expected
+}
+
+// runProbes restarts the killed store with a cold cache, and reads it.
+func runProbes(l *lab, a *author) (err error) {
+	p := &probe{author: a, lab: l, want: a.expect(a.ledger.claims(), *samples)}
+	if err := l.dropCache(); err != nil {
+		return err
+	}
+	began := time.Now()
+	if p.store, err = l.openStore(disk.OS); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.store.Close()) }()
+	fmt.Printf("  %-22s cold %.2f s\n", "restart after kill", time.Since(began).Seconds())
+
+	thresholds := []int{2, 3, 5, 10, 20}
+	return errors.Join(
+		p.time("count of a claim", len(p.want.claims), p.count),
+		p.time("subject's first page", len(p.want.subjects), p.firstPage),
+		p.time("min_count's first page", len(thresholds), func(i int) error { return p.minCount(thresholds[i]) }),
+		p.checkFindings(),
+	)
+}
+
+// time makes n calls with a cold cache, and then again.
+func (p *probe) time(name string, n int, call func(i int) error) error {
+	if err := p.lab.dropCache(); err != nil {
+		return err
+	}
+	line := fmt.Sprintf("  %-22s", name)
+	for _, cache := range []string{"cold", "warm"} {
+		times := make([]time.Duration, n)
+		for i := range times {
+			began := time.Now()
+			if err := call(i); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			times[i] = time.Since(began)
+		}
+		slices.Sort(times)
+		line += fmt.Sprintf(" %s p50 %7.3f p99 %7.3f ms ", cache, 1000*times[n/2].Seconds(), 1000*times[n*99/100].Seconds())
+	}
+	fmt.Println(line)
+	return nil
+}
+
+func (p *probe) count(i int) error {
+	got, err := p.store.Claim(*p.ledger.id(p.want.claims[i]))
+	if err == nil && got.Count != p.want.counts[i] {
+		return fmt.Errorf("%v counts %d, not %d", got.ID, got.Count, p.want.counts[i])
+	}
+	return err
+}
+
+func (p *probe) firstPage(i int) error {
+	subject := p.want.subjects[i]
+	page, _, err := p.store.Findings(context.Background(), store.FindingQuery{Subject: subject, Limit: pageLimit})
+	if want := min(pageLimit, len(p.want.findings[subject])); err == nil && len(page) != want {
+		return fmt.Errorf("%s has %d findings on its first page, not %d", subject, len(page), want)
+	}
+	return err
+}
+
+func (p *probe) minCount(least int) error {
+	page, _, err := p.store.Findings(context.Background(), store.FindingQuery{MinCount: least, Limit: pageLimit})
+	if slices.ContainsFunc(page, func(f store.Finding) bool { return f.Count < least }) {
+		return fmt.Errorf("a finding counts less than %d", least)
+	}
+	return err
+}
+
+// checkFindings compares every finding of the sampled subjects with the oracle,
+// and requires that a list by min_count leaves none of them out.
+func (p *probe) checkFindings() error {
+	const least = 10
+	listed, err := p.allFindings(store.FindingQuery{MinCount: least})
+	if err != nil {
+		return err
+	}
+	checked := 0
+	for subject, want := range p.want.findings {
+		got, err := p.allFindings(store.FindingQuery{Subject: subject})
+		if err != nil {
+			return err
+		}
+		if !maps.Equal(got[subject], want) {
+			return fmt.Errorf("%s has findings %v, not %v", subject, got[subject], want)
+		}
+		for verdict, t := range want {
+			if (t.count >= least) != (listed[subject][verdict] == t) {
+				return fmt.Errorf("%s, %s counts %d, but min_count=%d gives %v", subject, verdict, t.count, least, listed[subject][verdict])
+			}
+		}
+		checked += len(want)
+	}
+	fmt.Printf("  %d counts and %d findings equal a plain walk\n", len(p.want.claims), checked)
+	return nil
+}
+
+func (p *probe) allFindings(q store.FindingQuery) (map[string]map[string]tally, error) {
+	all := map[string]map[string]tally{}
+	for {
+		page, next, err := p.store.Findings(context.Background(), q)
+		for _, f := range page {
+			if all[f.Subject] == nil {
+				all[f.Subject] = map[string]tally{}
+			}
+			all[f.Subject][f.Verdict] = tally{f.Count, f.Cited, f.Claims}
+		}
+		if q.After = next; next == "" || err != nil {
+			return all, err
+		}
+	}
+}
