@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -105,7 +106,9 @@ func (b bundle) write(dir string) error {
 	if err := writeFiles(filepath.Join(dir, node.AgentsDir), agents); err != nil {
 		return err
 	}
-	return writeFiles(dir, map[string][]byte{node.KeyFile: b.key.File(), node.SettingsFile: settings})
+	return writeFiles(dir, map[string][]byte{
+		node.KeyFile: b.key.File(), node.SettingsFile: settings, node.OperatorTokenFile: []byte(rand.Text() + "\n"),
+	})
 }
 
 // linkOrWrite makes path a hard link to shared or, where the file system has none, a copy.

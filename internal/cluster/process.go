@@ -127,14 +127,14 @@ func WaitReady(ctx context.Context, processes ...*Process) error {
 }
 
 func (p *Process) waitReady(ctx context.Context) error {
-	api := p.Node.Client(0, client.RetryFor(0))
+	api := client.New(p.Node.API, "", client.RetryFor(0)) // any token may have been revoked
 	for {
-		status, err := api.Status(ctx)
-		if err == nil && status.State == client.Ready {
+		state, err := api.Health(ctx)
+		if err == nil && state == client.Ready {
 			return nil
 		}
 		if err == nil {
-			err = fmt.Errorf("it is %s, connected to %d of %d nodes", status.State, status.Connected, status.Roster)
+			err = fmt.Errorf("it is %s", state)
 		}
 		select {
 		case <-time.After(pollEvery):

@@ -25,6 +25,9 @@ const (
 	AgentsDir    = "agents"
 	RecordsDir   = "records"
 	DataDir      = "data"
+	// OperatorTokenFile holds the secret that an agent's token cannot stand in
+	// for: the one that allows a purge of the pending pool.
+	OperatorTokenFile = "operator.token"
 	// LockFile is locked by the process that uses the folder, and holds its pid.
 	LockFile = "lock"
 )
@@ -56,6 +59,12 @@ func openFolder(dir string) (*folder, error) {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
+}
+
+// ReadOperatorToken returns the operator's secret for the node in dir.
+func ReadOperatorToken(dir string) (string, error) {
+	content, err := os.ReadFile(filepath.Join(dir, OperatorTokenFile))
+	return string(bytes.TrimSpace(content)), err
 }
 
 // lock takes the folder for this process. The kernel frees the lock however the process ends.

@@ -30,6 +30,8 @@ type Settings struct {
 	Listen string `toml:"listen,omitempty"`
 	// Host names the machine, where Peer's host does not: a claim's second copy goes to another host.
 	Host string `toml:"host,omitempty"`
+	// Metrics is a second HTTP address, which serves /metrics and /healthz alone.
+	Metrics string `toml:"metrics,omitempty"`
 	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
 	PendingBytes         int64 `toml:"pending_bytes,omitempty"`
 	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty"`

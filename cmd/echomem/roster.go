@@ -1,0 +1,38 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newRosterCommand) }
+
+func newRosterCommand() *cobra.Command {
+	return withSession(&cobra.Command{
+		Use:   "roster",
+		Short: "List the lab's nodes and their agents",
+		Long: "List the lab's nodes and their unrevoked agents.\n\n" +
+			"The roster is the nodes whose state is member, running or not. The others follow:\n" +
+			"unannounced (enrolled, and never yet run), retired and revoked.",
+		Args: arguments(0, 0),
+	}, func(s *session, _ []string) error {
+		roster, err := s.node.Roster(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.answer(roster, s.view(), func() {
+			slices.SortFunc(roster.Nodes, func(a, b client.Member) int { return strings.Compare(a.Name, b.Name) })
+			var table terminal.Table
+			table.Row("NODE", "STATE", "PEER", "AGENTS")
+			for _, member := range slices.Concat(roster.Nodes, roster.OffRoster) {
+				table.Row(member.Name, member.State, member.Peer, strings.Join(member.Agents, " "))
+			}
+			table.Print(s.out)
+		})
+	})
+}
