@@ -1,0 +1,108 @@
+// Package api serves a node's HTTP API, its event streams and its metrics.
+// docs/api.md is the reference.
+//
+// huma routes, parses parameters and builds the OpenAPI document. Bodies are
+// read and written here, with a JSON decoder that refuses what it would
+// otherwise have to alter: a body is signed byte for byte.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// Mesh is what the API needs of a node's peers. *mesh.Mesh is one.
+type Mesh interface {
+	// Confirm reports, for each accepted id, whether a second node has flushed it.
+	Confirm(ctx context.Context, ids []claim.ID) []bool
+	// ConfirmRecords reports whether a peer holds all of this node's records.
+	ConfirmRecords(ctx context.Context) bool
+	Status() mesh.Status
+}
+
+// Config is what the API serves. Reopens, Scratch, Log and Page are optional.
+type Config struct {
+	Store    *store.Store
+	Registry *identity.Registry
+	Keyring  *identity.Keyring
+	Mesh     Mesh
+	// Node and Version are reported in the status.
+	Node, Version string
+	// Reopens is how often this process has reopened a store that failed.
+	Reopens uint64
+	// Scratch is the folder in which an import keeps its answers until its request ends.
+	Scratch string
+	Log     *slog.Logger
+	// Page answers every path outside the API.
+	Page http.Handler
+}
+
+type server struct {
+	Config
+	mux     *http.ServeMux
+	huma    huma.API
+	limits  limits
+	metrics *metrics
+}
+
+// New returns the API's handler. It starts no goroutine. It sets its own
+// deadlines, so the http.Server needs no ReadTimeout or WriteTimeout; a stream
+// ends when its request's context does.
+func New(config Config) http.Handler { return newServer(config).mux }
+
+func newServer(config Config) *server {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(), metrics: newMetrics(config)}
+	s.huma = humago.New(s.mux, humaConfig(config.Version))
+	s.routePublishing()
+	s.routeClaims()
+	s.routeFindings()
+	s.routeExplanations()
+	s.routeStreams()
+	s.routeBlocks()
+	s.routeNode()
+	s.routePublic()
+	s.mux.HandleFunc(anyPath, s.unrouted)
+	return s
+}
+
+// Unavailable answers every request with 503 and the cause, for a node that has no store open.
+func Unavailable(cause string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		newCall(w, r).refuse(refuse(http.StatusServiceUnavailable, "%s", cause))
+	})
+}
+
+const anyPath = "/"
+
+// unrouted answers a request that matches no route.
+func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != anyPath {
+			allowed = append(allowed, method)
+		}
+	}
+	switch {
+	case len(allowed) > 0:
+		allow := strings.Join(allowed, ", ")
+		w.Header().Set("Allow", allow)
+		newCall(w, r).refuse(refuse(http.StatusMethodNotAllowed, "this path takes %s", allow))
+	case s.Page != nil && !strings.HasPrefix(r.URL.Path, "/v1/"):
+		s.Page.ServeHTTP(w, r)
+	default:
+		newCall(w, r).refuse(refuse(http.StatusNotFound, "there is no such path; /openapi.json lists them"))
+	}
+}

@@ -1,0 +1,129 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+const (
+	// patience is how long a caller may leave a read or a write waiting.
+	patience = 30 * time.Second
+	// lingering is how long the rest of a refused request is read and thrown away.
+	lingering = 5 * time.Second
+	// chunkBytes is how much of a long reply is written at once.
+	chunkBytes = 64 << 10
+)
+
+// call is one request and its reply.
+type call struct {
+	context.Context
+	request *http.Request
+	writer  http.ResponseWriter
+	control *http.ResponseController
+	agent   *identity.AgentKey
+	stale   bool
+	drained bool // the request's body has been read to its end
+	started bool // the status code has been written
+}
+
+func newCall(w http.ResponseWriter, r *http.Request) *call {
+	return &call{Context: r.Context(), request: r, writer: w, control: http.NewResponseController(w)}
+}
+
+// start writes the status code and the headers.
+func (c *call) start(status int, mediaType string) {
+	header := c.writer.Header()
+	header.Set("Content-Type", mediaType)
+	header.Set("X-Content-Type-Options", "nosniff")
+	c.writer.WriteHeader(status)
+	c.started = true
+}
+
+// Write sends part of the reply to a caller that keeps reading.
+func (c *call) Write(p []byte) (int, error) {
+	_ = c.control.SetWriteDeadline(time.Now().Add(patience)) // fails only where there is no connection
+	return c.writer.Write(p)
+}
+
+// Read reads part of the request's body from a caller that keeps sending.
+func (c *call) Read(p []byte) (int, error) {
+	_ = c.control.SetReadDeadline(time.Now().Add(patience))
+	n, err := c.request.Body.Read(p)
+	if err == io.EOF {
+		c.drained = true
+		// Left in place, the deadline would later cancel the request's context.
+		_ = c.control.SetReadDeadline(time.Time{})
+	} else if err != nil {
+		err = refuse(http.StatusBadRequest, "the request's body could not be read: %v", err)
+	}
+	return n, err
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(b *bytes.Buffer) {
+	if b.Cap() <= chunkBytes {
+		b.Reset()
+		buffers.Put(b)
+	}
+}
+
+// lenient lets a refusal quote bytes that are not UTF-8. Claims never hold any.
+var lenient = jsontext.AllowInvalidUTF8(true)
+
+func writeJSON(w io.Writer, value any) error { return json.MarshalWrite(w, value, lenient) }
+
+// writeLine writes a JSON value and a newline.
+func writeLine(w io.Writer, value any) error {
+	if err := writeJSON(w, value); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, "\n")
+	return err
+}
+
+// reply sends a whole JSON reply.
+func (c *call) reply(status int, value any) error { return c.send(status, jsonType, value) }
+
+func (c *call) send(status int, mediaType string, value any) error {
+	body := buffers.Get().(*bytes.Buffer)
+	defer recycle(body)
+	if err := writeLine(body, value); err != nil {
+		return err
+	}
+	c.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	c.start(status, mediaType)
+	_, err := c.Write(body.Bytes())
+	return err
+}
+
+// refuse sends a problem document at once. It then discards what is left of the
+// request, so that a client that sends everything before it reads gets the
+// refusal and not a broken pipe.
+func (c *call) refuse(r *refusal) {
+	header := c.writer.Header()
+	if r.Status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+	if r.problem().Temporary() {
+		header.Set("Retry-After", "1")
+	}
+	unread := c.request.ContentLength != 0 && !c.drained && c.control.EnableFullDuplex() == nil
+	if c.send(r.Status, problemType, r) != nil || !unread || c.control.Flush() != nil {
+		return
+	}
+	_ = c.control.SetReadDeadline(time.Now().Add(lingering))
+	if _, err := io.Copy(io.Discard, c.request.Body); err != nil {
+		panic(http.ErrAbortHandler) // the connection is in the middle of a body, and cannot be used again
+	}
+}

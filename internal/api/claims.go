@@ -1,0 +1,154 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/store"
+)
+
+type idParams struct {
+	ID string `path:"id"`
+}
+
+type compareParams struct {
+	A string `query:"a" required:"true" doc:"The claim already in hand."`
+	B string `query:"b" required:"true" doc:"The claim that may add to it."`
+}
+
+type claimsParams struct {
+	Finding string `query:"finding"`
+	Agent   string `query:"agent"`
+	Since   string `query:"since" doc:"RFC 3339. The lowest clock of an id."`
+	Until   string `query:"until" doc:"RFC 3339. Ids have a lower clock than this."`
+	Status  string `query:"status" enum:"accepted,pending"`
+	Limit   int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	After   string `query:"after" doc:"The next of the page before."`
+}
+
+type idsParams struct {
+	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	After string `query:"after" doc:"Any id, held or not."`
+}
+
+func (s *server) routeClaims() {
+	handle(s, route{
+		id: "get-claim", method: http.MethodGet, path: "/v1/claims/{id}",
+		summary: "Read a claim: 200 if accepted, 202 if pending",
+		current: true, slots: s.limits.reads,
+		gives: map[int]content{http.StatusOK: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
+	}, s.getClaim)
+	read(s, "get-block", "/v1/claims/{id}/block", "Read a claim as it was signed", s.getBlock)
+	read(s, "get-roots", "/v1/claims/{id}/roots", "Count the observations at or beneath a claim", s.getRoots)
+	read(s, "compare", "/v1/compare", "Say what claim b adds to claim a", s.compare)
+	read(s, "list-claims", "/v1/claims", "List claims", s.listClaims)
+	read(s, "list-ids", "/v1/ids", "List the ids of accepted claims, in order", s.listIDs)
+}
+
+// lookUp returns the claim, accepted or pending, that a parameter names.
+func (s *server) lookUp(field, text string) (store.Resolved, error) {
+	id, err := parseID(field, text)
+	if err != nil {
+		return store.Resolved{}, err
+	}
+	held, err := s.Store.Claim(id)
+	if errors.Is(err, store.ErrNotFound) {
+		return held, refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
+	}
+	return held, err
+}
+
+// lookUpAccepted is lookUp for the calls that need a claim's ancestors.
+func (s *server) lookUpAccepted(field, text string) (store.Resolved, error) {
+	held, err := s.lookUp(field, text)
+	if err == nil && held.Pending {
+		r := refuseField(http.StatusConflict, field, "the claim is pending: it waits for the ids in missing, and has no count yet")
+		r.Missing = idStrings(held.Missing)
+		return held, r
+	}
+	return held, err
+}
+
+func (s *server) getClaim(c *call, params *idParams) error {
+	held, err := s.lookUp("id", params.ID)
+	if err != nil {
+		return err
+	}
+	if held.Pending {
+		return c.reply(http.StatusAccepted, new(claimOf(&held)))
+	}
+	return c.reply(http.StatusOK, new(claimOf(&held)))
+}
+
+func (s *server) getBlock(_ *call, params *idParams) (client.Block, error) {
+	held, err := s.lookUp("id", params.ID)
+	return blockOf(held.ID, &held.Block), err
+}
+
+func (s *server) getRoots(c *call, params *idParams) (client.Roots, error) {
+	held, err := s.lookUpAccepted("id", params.ID)
+	if err != nil {
+		return client.Roots{}, err
+	}
+	roots, err := s.Store.Roots(c, held.ID)
+	return client.Roots{Count: roots.Count, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, err
+}
+
+func (s *server) compare(c *call, params *compareParams) (client.Comparison, error) {
+	a, err := s.lookUpAccepted("a", params.A)
+	if err != nil {
+		return client.Comparison{}, err
+	}
+	b, err := s.lookUpAccepted("b", params.B)
+	if err != nil {
+		return client.Comparison{}, err
+	}
+	found, err := s.Store.Compare(c, a.ID, b.ID)
+	return client.Comparison{
+		Shared: found.Shared, OnlyA: found.OnlyA, OnlyB: found.OnlyB, NewOrigins: found.NewOrigins,
+		Relation: client.Relation(found.Relation()),
+	}, err
+}
+
+func (p *claimsParams) query() (q store.ClaimQuery, err error) {
+	q = store.ClaimQuery{Agent: p.Agent, Pending: p.Status == string(client.Pending), Limit: p.Limit, After: p.After}
+	if p.Finding != "" {
+		finding, err := parseFindingID("finding", p.Finding)
+		if err != nil {
+			return q, err
+		}
+		q.Finding = &finding
+	}
+	if q.Since, err = parseLowerBound("since", p.Since); err != nil {
+		return q, err
+	}
+	q.Until, err = parseUpperBound("until", p.Until)
+	return q, err
+}
+
+func (s *server) listClaims(c *call, params *claimsParams) (client.ClaimPage, error) {
+	query, err := params.query()
+	if err != nil {
+		return client.ClaimPage{}, err
+	}
+	held, next, err := s.Store.Claims(c, query)
+	return client.ClaimPage{Claims: mapped(held, func(r store.Resolved) client.Claim { return claimOf(&r) }), Next: next}, err
+}
+
+func (s *server) listIDs(_ *call, params *idsParams) (page client.IDPage, err error) {
+	var after claim.ID
+	if params.After != "" {
+		if after, err = parseID("after", params.After); err != nil {
+			return page, err
+		}
+	}
+	ids, err := s.Store.IDs(after, params.Limit+1)
+	if len(ids) > params.Limit {
+		ids = ids[:params.Limit]
+		page.Next = ids[len(ids)-1].String()
+	}
+	page.IDs = idStrings(ids)
+	return page, err
+}

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"encoding/hex"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// claimOf is a held claim as the API shows it.
+func claimOf(r *store.Resolved) client.Claim {
+	c := client.Claim{
+		ID: r.ID.String(), Status: client.Accepted, Kind: client.Kind(r.Kind.String()),
+		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
+		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
+		Drop: r.Drop.Strings(), Revoked: r.Revoked,
+	}
+	if r.Confidence != nil {
+		c.Confidence = new(float64(*r.Confidence) / claim.MaxConfidence)
+	}
+	if r.Pending {
+		c.Status, c.Missing = client.Pending, idStrings(r.Missing)
+	} else {
+		c.Count, c.Finding = new(r.Count), r.Finding.String()
+	}
+	switch {
+	case r.Kind != claim.Relay:
+		c.Source, c.AssertedBy, c.ObservedAt, c.DerivedFrom = c.ID, c.Agent, c.At, c.Parents
+	case !r.Pending:
+		c.Source, c.AssertedBy, c.ObservedAt = r.Source.String(), r.AssertedBy, timeOf(r.ObservedAt)
+		c.DerivedFrom, c.Hops = idStrings(r.DerivedFrom), r.Hops
+	}
+	return c
+}
+
+func evidenceOf(e claim.Evidence) client.Evidence {
+	return client.Evidence{URI: e.URI, SHA256: hex.EncodeToString(e.SHA256)}
+}
+
+func blockOf(id claim.ID, b *claim.Block) client.Block {
+	return client.Block{ID: id.String(), Payload: b.Payload, Signature: b.Signature[:]}
+}
+
+func findingOf(f store.Finding) client.Finding {
+	return client.Finding{
+		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
+		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays,
+	}
+}
+
+func witnessOf(w store.Witness) client.Witness {
+	return client.Witness{Origin: w.Origin, ID: w.ID.String()}
+}
+
+func viewOf(status mesh.Status) client.View {
+	view := client.View{Connected: status.Connected, Roster: status.Roster}
+	if !status.SyncedAt.IsZero() {
+		view.SyncedAt = new(status.SyncedAt.UTC().Truncate(time.Microsecond))
+	}
+	return view
+}
+
+func stateOf(status mesh.Status) client.State {
+	if status.Ready {
+		return client.Ready
+	}
+	return client.CatchingUp
+}
+
+func timeOf(microseconds uint64) time.Time { return time.UnixMicro(int64(microseconds)).UTC() }
+
+func idStrings(ids []claim.ID) []string { return mapped(ids, claim.ID.String) }
+
+func mapped[A, B any](items []A, convert func(A) B) []B {
+	converted := make([]B, len(items))
+	for i := range items {
+		converted[i] = convert(items[i])
+	}
+	return converted
+}

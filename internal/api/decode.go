@@ -1,0 +1,98 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+var byteOrderMark = []byte("\ufeff")
+
+// The decoder's defaults refuse invalid UTF-8, lone surrogates, repeated names and names in another case.
+var strict = json.RejectUnknownMembers(true)
+
+// decode reads one JSON value into target, or says which field is at fault and why.
+func decode(data []byte, target any) error {
+	err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), target, strict)
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		switch {
+		case errors.Is(err, jsontext.ErrDuplicateName):
+			return invalid(fieldAt(e.JSONPointer), "is given more than once")
+		case jsontext.Value(data).IsValid(lenient):
+			return invalid(fieldAt(e.JSONPointer), "is not valid UTF-8 text: %v", e.Err)
+		}
+	}
+	return explainJSON(err)
+}
+
+// decodeStream reads a long JSON value as it arrives. It judges only the
+// outline: the parts that target keeps raw are left for decode.
+func decodeStream(r io.Reader, target any) error {
+	head := make([]byte, len(byteOrderMark))
+	n, err := io.ReadFull(r, head)
+	if _, refused := errors.AsType[*refusal](err); refused {
+		return err
+	}
+	r = io.MultiReader(bytes.NewReader(bytes.TrimPrefix(head[:n], byteOrderMark)), r)
+	return explainJSON(json.UnmarshalRead(r, target, strict, lenient, jsontext.AllowDuplicateNames(true)))
+}
+
+func explainJSON(err error) error {
+	if err == nil {
+		return nil
+	}
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r
+	}
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return refuseField(http.StatusBadRequest, fieldAt(e.JSONPointer), "is not JSON at byte %d: %v", e.ByteOffset, e.Err)
+	}
+	e, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return refuseField(http.StatusBadRequest, "request", "is not JSON: %v", err)
+	case errors.Is(err, json.ErrUnknownName):
+		return invalid(fieldAt(e.JSONPointer), "is not a field that may be sent")
+	}
+	return invalid(fieldAt(e.JSONPointer), "must be %s", describe(e.GoType))
+}
+
+// fieldAt spells the pointer /evidence/2/uri as evidence[2].uri.
+func fieldAt(pointer jsontext.Pointer) string {
+	var field strings.Builder
+	for token := range pointer.Tokens() {
+		switch {
+		case field.Len() == 0:
+			field.WriteString(token)
+		case strings.Trim(token, "0123456789") == "":
+			field.WriteString("[" + token + "]")
+		default:
+			field.WriteString("." + token)
+		}
+	}
+	if field.Len() == 0 {
+		return "request"
+	}
+	return field.String()
+}
+
+// describe names the JSON that a Go type is read from.
+func describe(t reflect.Type) string {
+	switch {
+	case t == nil || t.Kind() == reflect.Struct:
+		return "an object"
+	case t.Kind() == reflect.String:
+		return "a string"
+	case t.Kind() != reflect.Slice:
+		return "a number in range"
+	case t.Elem().Kind() == reflect.Uint8:
+		return "a string in base64"
+	}
+	return "a list"
+}

@@ -1,0 +1,147 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// metrics are counted as requests end, or read when a scrape comes. An idle node computes none.
+type metrics struct {
+	registry  *prometheus.Registry
+	published map[client.ClaimStatus]prometheus.Counter
+	refusals  *prometheus.CounterVec
+	oneCopy   oneCopy
+}
+
+func newMetrics(config Config) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry(), published: map[client.ClaimStatus]prometheus.Counter{}}
+	published := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "echomem_published_total", Help: "Claims published on this node, by the status of the reply.",
+	}, []string{"status"})
+	for _, status := range []client.ClaimStatus{client.Stored, client.Local, client.Pending} {
+		m.published[status] = published.WithLabelValues(string(status))
+	}
+	m.refusals = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "echomem_refusals_total", Help: "Requests and items of batches that were refused, by status code.",
+	}, []string{"code"})
+	for _, code := range []string{"429", "503", "507"} { // so that an alert sees the first one as an increase
+		m.refusals.WithLabelValues(code)
+	}
+	m.registry.MustRegister(published, m.refusals, &nodeCollector{config, &m.oneCopy},
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	return m
+}
+
+func (m *metrics) refused(r *refusal) { m.refusals.WithLabelValues(strconv.Itoa(r.Status)).Inc() }
+
+// nodeCollector reads the store and the mesh once for each scrape.
+type nodeCollector struct {
+	Config
+	oneCopy *oneCopy
+}
+
+// Describe sends nothing, which spares a node's start from a collection.
+func (*nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
+	emitter := func(kind prometheus.ValueType) func(name, help string, value float64) {
+		return func(name, help string, value float64) {
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("echomem_"+name, help, nil, nil), kind, value)
+		}
+	}
+	gauge, counter := emitter(prometheus.GaugeValue), emitter(prometheus.CounterValue)
+
+	stats := n.Store.Stats()
+	gauge("claims", "Accepted claims.", float64(stats.Claims))
+	gauge("findings", "Findings.", float64(stats.Findings))
+	gauge("pending_claims", "Claims that wait for an ancestor.", float64(stats.Pending))
+	gauge("pending_bytes", "Size of the pending pool.", float64(stats.PendingBytes))
+	gauge("log_bytes", "Size of the log.", float64(stats.LogBytes))
+	gauge("index_bytes", "Size of the indexes.", float64(stats.IndexBytes))
+	gauge("disk_free_bytes", "Space left on the store's disk.", float64(stats.DiskFree))
+	gauge("disk_full", "1 while the store refuses claims for lack of space.", oneIf(stats.Full))
+	counter("store_reopens_total", "Times that the store was reopened after damage or a failed flush.", float64(n.Reopens))
+	counter("duplicate_blocks_total", "Blocks received that were already held.", float64(stats.Duplicates))
+	counter("refused_blocks_total", "Blocks that the store refused, from peers or callers.", float64(stats.Refused))
+
+	peers := n.Mesh.Status()
+	gauge("ready", "1 when ready, 0 while catching up.", oneIf(peers.Ready))
+	gauge("connected_nodes", "Nodes in this node's tree.", float64(peers.Connected))
+	gauge("roster_nodes", "Nodes in the lab.", float64(peers.Roster))
+	gauge("children", "Nodes whose uplink is this node.", float64(peers.Children))
+	gauge("lag_seconds", "Time since this node was last level with its tree.", peers.Lag.Seconds())
+	counter("link_changes_total", "Uplinks that this node has taken.", float64(peers.LinkChanges))
+	counter("repaired_blocks_total", "Blocks fetched by reconciliation.", float64(peers.Repaired))
+	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))
+	counter("peer_received_bytes_total", "Bytes received from peers.", float64(peers.BytesReceived))
+
+	gauge("one_copy_claims", "Claims answered as local that no peer is yet known to hold.", float64(n.oneCopy.recheck(n.Mesh)))
+	if self, err := procfs.Self(); err == nil {
+		if status, err := self.NewStatus(); err == nil {
+			gauge("private_memory_bytes", "Resident memory that no file backs.", float64(status.RssAnon))
+		}
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+const (
+	// oneCopyProbes is how many of the latest unconfirmed claims stand for them all.
+	oneCopyProbes = 256
+	probeDeadline = 500 * time.Millisecond
+)
+
+// oneCopy counts the claims answered as local, in bounded memory. Repair fetches
+// ids in order, so once a peer confirms the latest, it is taken to hold the rest.
+type oneCopy struct {
+	mutex          sync.Mutex
+	added, cleared int
+	latest         [oneCopyProbes]claim.ID // claim number n is at n % oneCopyProbes
+}
+
+func (o *oneCopy) add(id claim.ID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.latest[o.added%oneCopyProbes] = id
+	o.added++
+}
+
+// recheck asks a peer about the latest claims, if there are any, and returns how many still have one copy.
+func (o *oneCopy) recheck(peers Mesh) int {
+	o.mutex.Lock()
+	upTo := o.added
+	var probes []claim.ID
+	for n := max(o.cleared, upTo-oneCopyProbes); n < upTo; n++ {
+		probes = append(probes, o.latest[n%oneCopyProbes])
+	}
+	o.mutex.Unlock()
+	if len(probes) == 0 {
+		return 0
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), probeDeadline)
+	defer cancel()
+	confirmed := !slices.Contains(peers.Confirm(ctx, probes), false)
+
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if confirmed {
+		o.cleared = max(o.cleared, upTo)
+	}
+	return o.added - o.cleared
+}

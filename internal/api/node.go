@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"net/http"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/reconcile"
+)
+
+type statusParams struct {
+	Before string `query:"before" doc:"RFC 3339. Limit the digest to ids with a lower clock, for comparing busy nodes."`
+}
+
+type purgeParams struct {
+	Agent string `query:"agent" doc:"Purge only this agent's claims."`
+}
+
+func (s *server) routeNode() {
+	answer(s, route{id: "get-status", method: http.MethodGet, path: "/v1/status", summary: "Describe this node"}, s.getStatus)
+	answer(s, route{id: "get-roster", method: http.MethodGet, path: "/v1/roster", summary: "List the nodes of the lab"}, s.getRoster)
+	answer(s, route{id: "get-records", method: http.MethodGet, path: "/v1/records", summary: "Read every signed record of membership"}, s.getRecords)
+	answer(s, route{
+		id: "add-records", method: http.MethodPost, path: "/v1/records",
+		summary: "Add signed enrolments, revocations or retirements", takes: jsonOf[client.Records](s),
+	}, s.addRecords)
+	answer(s, route{id: "purge-pending", method: http.MethodDelete, path: "/v1/pending", summary: "Delete pending claims from this node"}, s.purgePending)
+}
+
+func (s *server) getStatus(c *call, params *statusParams) (client.Status, error) {
+	before, err := parseUpperBound("before", params.Before)
+	if err != nil {
+		return client.Status{}, err
+	}
+	// The mesh is asked first: a node that says it is ready must show what it held by then.
+	peers := s.Mesh.Status()
+	digest, digested, err := s.digest(before)
+	stats := s.Store.Stats()
+	if before == 0 {
+		stats.Claims = digested // of the same instant as the digest
+	}
+	return client.Status{
+		Node: s.Node, Version: s.Version, Agent: c.agent.Name(), State: stateOf(peers), View: viewOf(peers),
+		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings, Digest: digest,
+		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
+		Uplink: peers.Uplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
+		DiskFree: stats.DiskFree, DiskFull: stats.Full,
+	}, err
+}
+
+// digest hashes the accepted claims below a clock, or all of them for 0, with the enrolments and revocations.
+func (s *server) digest(before uint64) (digest string, claims uint64, err error) {
+	membership := s.Registry.View().MembershipDigest()
+	var ids [sha256.Size]byte
+	err = s.Store.WithRanges(func(tree *reconcile.Tree) (err error) {
+		ids, claims, err = tree.Digest(before)
+		return err
+	})
+	sum := sha256.Sum256(append(ids[:], membership[:]...))
+	return hex.EncodeToString(sum[:]), claims, err
+}
+
+func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {
+	view := s.Registry.View()
+	agents := map[string][]string{}
+	for _, agent := range view.Agents() {
+		if !agent.Revoked {
+			agents[agent.Node] = append(agents[agent.Node], agent.Name)
+		}
+	}
+	for _, node := range view.Nodes() {
+		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Agents: agents[node.Name]}
+		list := &roster.OffRoster
+		switch {
+		case node.Revoked:
+			member.State = "revoked"
+		case node.Retired:
+			member.State = "retired"
+		case node.Address == "":
+			member.State = "unannounced"
+		default:
+			member.State, list = "member", &roster.Nodes
+		}
+		*list = append(*list, member)
+	}
+	return roster, nil
+}
+
+func (s *server) getRecords(*call, *struct{}) (client.Records, error) {
+	return client.Records{Records: s.Registry.View().Records()}, nil
+}
+
+// addRecords needs no privilege of the caller: a record proves itself by its signature.
+func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, err error) {
+	body, err := s.openBody(c, maxRecordsBytes)
+	if err != nil {
+		return reply, err
+	}
+	defer body.release()
+	var given client.Records
+	if err := decodeStream(body, &given); err != nil {
+		return reply, err
+	}
+	if reply.Added, err = s.Registry.Add(given.Records...); err != nil {
+		return reply, err
+	}
+	ctx, cancel := context.WithTimeout(c, confirmDeadline)
+	defer cancel()
+	if reply.Status = client.Local; s.Mesh.ConfirmRecords(ctx) {
+		reply.Status = client.Stored
+	}
+	return reply, nil
+}
+
+func (s *server) purgePending(c *call, params *purgeParams) (client.Purged, error) {
+	if params.Agent == "" && c.request.URL.Query().Has("agent") {
+		return client.Purged{}, invalid("agent", "is empty; leave it out to purge every agent's claims")
+	}
+	purged, err := s.Store.PurgePending(params.Agent)
+	if purged > 0 {
+		s.Log.Warn("pending claims purged", "claims", purged, "agent", params.Agent, "by", c.agent.Name())
+	}
+	return client.Purged{Purged: purged}, err
+}

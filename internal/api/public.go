@@ -1,0 +1,42 @@
+package api
+
+import (
+	"net/http"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tallowreach.example/echomem/client"
+)
+
+// routePublic registers the calls that need no token. None shows any claim's content.
+func (s *server) routePublic() {
+	public := func(id, path, summary string, gives content, handler func(*call) error) {
+		r := route{id: id, method: http.MethodGet, path: path, summary: summary, public: true, gives: map[int]content{http.StatusOK: gives}}
+		handle(s, r, func(c *call, _ *struct{}) error { return handler(c) })
+	}
+
+	public("get-health", "/healthz", "Say whether the node is up", jsonOf[client.Health](s), func(c *call) error {
+		if err := s.Store.Err(); err != nil {
+			return err
+		}
+		return c.reply(http.StatusOK, client.Health{State: stateOf(s.Mesh.Status())})
+	})
+
+	// A compressor would cost each node more memory than all the metrics do.
+	scrape := promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 8})
+	public("get-metrics", "/metrics", "Read Prometheus metrics", contentOf[string](s, textType), func(c *call) error {
+		scrape.ServeHTTP(c.writer, c.request)
+		return nil
+	})
+
+	document := sync.OnceValues(s.huma.OpenAPI().MarshalJSON)
+	public("get-openapi", "/openapi.json", "Read this document", jsonOf[map[string]any](s), func(c *call) error {
+		text, err := document()
+		if err == nil {
+			c.start(http.StatusOK, jsonType)
+			_, err = c.Write(text)
+		}
+		return err
+	})
+}

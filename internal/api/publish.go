@@ -1,0 +1,287 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// confirmDeadline is how long a publish waits for a second copy.
+const confirmDeadline = 2 * time.Second
+
+type publishParams struct {
+	Missing string `query:"missing" enum:"wait,refuse" doc:"Whether a claim with missing parents waits as pending (the default) or is refused with 409."`
+}
+
+// batchRequest and batchReply document the batch call, which is read and written an item at a time.
+type (
+	batchRequest struct {
+		Claims []client.Request `json:"claims" maxItems:"1000"`
+	}
+	batchReply struct {
+		Results []batchResult `json:"results"`
+	}
+)
+
+// refusedItem is the result for an item of a batch that was refused.
+type refusedItem struct {
+	Status client.ClaimStatus `json:"status" enum:"refused"`
+	Error  *client.Problem    `json:"error"`
+}
+
+func (s *server) routePublishing() {
+	handle(s, route{
+		id: "publish", method: http.MethodPost, path: "/v1/claims",
+		summary: "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
+		takes:   jsonOf[client.Request](s),
+		gives:   map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
+	}, s.publishOne)
+	handle(s, route{
+		id: "publish-batch", method: http.MethodPost, path: "/v1/claims/batch",
+		summary: "Publish up to 1,000 claims, with a result for each in order",
+		takes:   jsonOf[batchRequest](s),
+		gives:   map[int]content{http.StatusOK: jsonOf[batchReply](s)},
+	}, s.publishBatch)
+}
+
+// publication is one claim on its way from a request to a reply.
+type publication struct {
+	block   claim.Block
+	id      claim.ID
+	status  client.ClaimStatus
+	waiting *store.Resolved // if pending: the claim as it stood before the flush
+	err     error           // if refused: why
+}
+
+// seal makes a request into a block signed by the calling agent.
+func (s *server) seal(c *call, request []byte, now time.Time) (p publication) {
+	unsigned, err := parseRequest(request, now)
+	if err != nil {
+		return publication{err: err}
+	}
+	unsigned.Lab, unsigned.Enrolment = s.Registry.Lab(), c.agent.Enrolment()
+	p.block, p.id, p.err = claim.Seal(unsigned, c.agent.Key)
+	return p
+}
+
+func (s *server) publishOne(c *call, params *publishParams) error {
+	body, err := s.openBody(c, maxClaimBytes)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+	request := buffers.Get().(*bytes.Buffer)
+	defer recycle(request)
+	if _, err := request.ReadFrom(body); err != nil {
+		return err
+	}
+	p := s.seal(c, request.Bytes(), time.Now())
+	if err := s.publish(c, params, []*publication{&p}); err != nil {
+		return err
+	}
+	reply, err := s.replyTo(&p, s.Mesh.Status().Ready)
+	if err != nil {
+		return err
+	}
+	if reply.Status == client.Stored {
+		return c.reply(http.StatusCreated, &reply)
+	}
+	return c.reply(http.StatusAccepted, &reply)
+}
+
+// batchItems seals the items of a batch as they arrive, so that only their blocks stay in memory.
+type batchItems struct {
+	seal  func(request []byte, position int) publication
+	items []*publication // nil until the list has been seen
+}
+
+func (b *batchItems) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if b.items != nil {
+		return invalid("claims", "is given more than once")
+	}
+	if open, err := d.ReadToken(); err != nil {
+		return err
+	} else if open.Kind() != '[' {
+		return invalid("claims", "must be a list")
+	}
+	for b.items = []*publication{}; d.PeekKind() != ']'; {
+		request, err := d.ReadValue()
+		if err != nil {
+			return err
+		}
+		if len(b.items) == client.MaxBatch {
+			return invalid("claims", "has over %d items", client.MaxBatch)
+		}
+		b.items = append(b.items, new(b.seal(request, len(b.items))))
+	}
+	_, err := d.ReadToken()
+	return err
+}
+
+func (s *server) publishBatch(c *call, params *publishParams) error {
+	body, err := s.openBody(c, maxBatchBytes)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+	var batch struct {
+		Claims batchItems `json:"claims"`
+	}
+	// Items that give no time are a microsecond apart, so equal ones are distinct claims, as they would be if sent singly.
+	now := time.Now()
+	batch.Claims.seal = func(request []byte, position int) publication {
+		return s.seal(c, request, now.Add(time.Duration(position)*time.Microsecond))
+	}
+	if err := decodeStream(body, &batch); err != nil {
+		return err
+	}
+	if batch.Claims.items == nil {
+		return invalid("claims", "is required")
+	}
+	if err := s.publish(c, params, batch.Claims.items); err != nil {
+		return err
+	}
+	return s.writeResults(c, batch.Claims.items)
+}
+
+// writeResults resolves one claim at a time: a batch of small relays can inherit a great deal of text.
+func (s *server) writeResults(c *call, batch []*publication) error {
+	c.start(http.StatusOK, jsonType)
+	out := bufio.NewWriterSize(c, min(chunkBytes, (len(batch)+1)<<10))
+	_, _ = out.WriteString(`{"results":[`) // a failed write fails every later one too
+	ready := s.Mesh.Status().Ready
+	for i, p := range batch {
+		if i > 0 {
+			_ = out.WriteByte(',')
+		}
+		reply, err := s.replyTo(p, ready)
+		var result any = &reply
+		if err != nil {
+			r := refusalOf(err)
+			s.metrics.refused(r)
+			result = refusedItem{client.Refused, r.problem()}
+		}
+		if err := writeJSON(out, result); err != nil {
+			return err
+		}
+	}
+	_, _ = out.WriteString("]}\n")
+	return out.Flush()
+}
+
+// publish ingests the sealed claims in order, and gives each a status or an
+// error. When it returns nil, every claim with a status is flushed on this
+// node, and each that is Stored on a second node too.
+func (s *server) publish(ctx context.Context, params *publishParams, batch []*publication) error {
+	sealed, blocks := make([]*publication, 0, len(batch)), make([]claim.Block, 0, len(batch))
+	for _, p := range batch {
+		if p.err == nil {
+			sealed, blocks = append(sealed, p), append(blocks, p.block)
+		}
+	}
+	if len(sealed) == 0 {
+		return nil
+	}
+	results, err := s.Store.Ingest(blocks, store.IngestOptions{
+		Tag: mesh.Local, SignedHere: true, RefuseMissing: params.Missing == "refuse",
+	})
+	if err != nil {
+		return err
+	}
+	var accepted []*publication
+	for i, p := range sealed {
+		if s.classify(p, results[i]); p.status == client.Local {
+			accepted = append(accepted, p)
+		}
+	}
+	if len(accepted) == 0 {
+		return s.Store.Sync()
+	}
+	return s.flushAndConfirm(ctx, accepted)
+}
+
+// classify records what ingesting did. It runs before the flush, so the flush covers the state that the reply reports.
+func (s *server) classify(p *publication, result store.Result) {
+	p.block = claim.Block{}
+	switch result.Status {
+	case store.Refused:
+		p.err = refusalOfResult(result)
+	case store.Pending:
+		// Its parents may have come since, perhaps later in the same batch.
+		held, err := s.Store.Claim(p.id)
+		switch {
+		case errors.Is(err, store.ErrNotFound):
+			p.err = refuse(http.StatusServiceUnavailable, "the pending pool was purged while this claim was entering it")
+		case err != nil:
+			p.err = err
+		case held.Pending:
+			p.status, p.waiting = client.Pending, &held
+		default:
+			p.status = client.Local
+		}
+	default:
+		p.status = client.Local
+	}
+}
+
+func refusalOfResult(result store.Result) *refusal {
+	r := refusalOf(result.Err)
+	r.Missing = idStrings(result.Missing)
+	return r
+}
+
+// flushAndConfirm waits for this node's disk and a second node's side by side.
+func (s *server) flushAndConfirm(ctx context.Context, accepted []*publication) error {
+	ids := make([]claim.ID, len(accepted))
+	for i, p := range accepted {
+		ids[i] = p.id
+	}
+	flushed := make(chan error, 1)
+	go func() { flushed <- s.Store.Sync() }()
+	ctx, cancel := context.WithTimeout(ctx, confirmDeadline)
+	defer cancel()
+	confirmed := s.Mesh.Confirm(ctx, ids)
+	if err := <-flushed; err != nil {
+		return err
+	}
+	for i, p := range accepted {
+		if confirmed[i] {
+			p.status = client.Stored
+		} else {
+			s.metrics.oneCopy.add(p.id)
+		}
+	}
+	return nil
+}
+
+// replyTo gives the reply for a publication. A node that is not ready leaves the count out.
+func (s *server) replyTo(p *publication, ready bool) (client.Claim, error) {
+	if p.err != nil {
+		return client.Claim{}, p.err
+	}
+	held := p.waiting
+	if held == nil {
+		accepted, err := s.Store.Claim(p.id)
+		if err != nil {
+			return client.Claim{}, err
+		}
+		held = &accepted
+	}
+	reply := claimOf(held)
+	reply.Status = p.status
+	if !ready {
+		reply.Count = nil
+	}
+	s.metrics.published[p.status].Inc()
+	return reply, nil
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// maxAhead is how far a claim's time may lie beyond this node's clock.
+const maxAhead = 10 * time.Minute
+
+// request is client.Request as it was sent: it tells an empty field from an absent or null one.
+type request struct {
+	Kind       string            `json:"kind"`
+	Parents    []string          `json:"parents"`
+	Subject    *string           `json:"subject"`
+	Verdict    *string           `json:"verdict"`
+	Body       *string           `json:"body"`
+	Evidence   []client.Evidence `json:"evidence"`
+	Confidence *float64          `json:"confidence"`
+	Drop       []string          `json:"drop"`
+	At         *string           `json:"at"`
+}
+
+// parseRequest turns JSON into an unsigned claim. It checks what only the
+// request shows; claim.Seal checks the rest.
+func parseRequest(data []byte, now time.Time) (c claim.Claim, err error) {
+	if len(data) > maxClaimBytes {
+		return c, tooLarge(maxClaimBytes)
+	}
+	var r request
+	if err = decode(data, &r); err != nil {
+		return c, err
+	}
+	if c.Kind, err = claim.ParseKind(r.Kind); err != nil {
+		return c, err
+	}
+	if err = r.checkFieldsOf(c.Kind); err != nil {
+		return c, err
+	}
+	c.Subject, c.Verdict, c.Body = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body)
+	if c.Parents, err = r.parents(); err != nil {
+		return c, err
+	}
+	if c.Evidence, err = r.evidence(); err != nil {
+		return c, err
+	}
+	if c.Confidence, err = r.confidence(); err != nil {
+		return c, err
+	}
+	if c.Drop, err = claim.ParseDrop(r.Drop); err != nil {
+		return c, err
+	}
+	c.At, err = r.at(now)
+	return c, err
+}
+
+func orEmpty(text *string) string {
+	if text == nil {
+		return ""
+	}
+	return *text
+}
+
+// checkFieldsOf refuses fields that the kind cannot have, even where they would leave no trace in the payload.
+func (r *request) checkFieldsOf(kind claim.Kind) error {
+	const inherited = "a relay inherits this from its parent; use drop to distrust it, or derive to say something new"
+	switch {
+	case kind != claim.Relay && len(r.Drop) > 0:
+		return invalid("drop", "only a relay can drop parts")
+	case kind != claim.Relay:
+		return nil
+	case r.Subject != nil:
+		return invalid("subject", inherited)
+	case r.Verdict != nil:
+		return invalid("verdict", inherited)
+	case r.Body != nil:
+		return invalid("body", inherited)
+	case r.Evidence != nil:
+		return invalid("evidence", inherited)
+	}
+	return nil
+}
+
+func (r *request) parents() (ids []claim.ID, err error) {
+	for i, text := range r.Parents {
+		id, err := claim.ParseID(text)
+		if err != nil {
+			return nil, invalid(fmt.Sprintf("parents[%d]", i), "%v", err)
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
+
+func (r *request) evidence() ([]claim.Evidence, error) {
+	evidence := make([]claim.Evidence, len(r.Evidence))
+	for i, e := range r.Evidence {
+		hash, err := hex.DecodeString(e.SHA256)
+		if err != nil {
+			return nil, invalid(fmt.Sprintf("evidence[%d].sha256", i), "must be 64 hex digits")
+		}
+		evidence[i] = claim.Evidence{URI: e.URI, SHA256: hash}
+	}
+	return evidence, nil
+}
+
+func (r *request) confidence() (*uint16, error) {
+	switch {
+	case r.Confidence == nil:
+		return nil, nil
+	case *r.Confidence < 0 || *r.Confidence > 1:
+		return nil, invalid("confidence", "must lie between 0 and 1")
+	}
+	return new(uint16(math.Round(*r.Confidence * claim.MaxConfidence))), nil
+}
+
+func (r *request) at(now time.Time) (uint64, error) {
+	if r.At == nil {
+		return uint64(now.UnixMicro()), nil
+	}
+	at, err := parseTime("at", *r.At)
+	switch {
+	case err != nil:
+		return 0, err
+	case at.Unix() < 0:
+		return 0, invalid("at", "must not lie before 1970")
+	case at.After(now.Add(maxAhead)):
+		return 0, invalid("at", "is over 10 minutes ahead of this node's clock, which reads %s", now.UTC().Format(time.RFC3339))
+	}
+	return uint64(at.UnixMicro()), nil
+}
+
+// parseTime reads RFC 3339, whose T and Z may be in either case.
+func parseTime(field, text string) (time.Time, error) {
+	t, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil {
+		return t, invalid(field, "must be an RFC 3339 time, such as 2027-01-05T12:00:00Z, not %.60q", text)
+	}
+	return t, nil
+}
+
+// parseUpperBound reads an optional time as the clock below which ids must lie, or 0 for no bound.
+func parseUpperBound(field, text string) (uint64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	t, err := parseTime(field, text)
+	if err == nil && t.UnixMicro() <= 0 {
+		err = invalid(field, "must lie after the start of 1970")
+	}
+	return uint64(t.UnixMicro()), err
+}
+
+// parseLowerBound reads an optional time as the lowest clock that ids may have.
+func parseLowerBound(field, text string) (uint64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	t, err := parseTime(field, text)
+	return uint64(max(t.UnixMicro(), 0)), err
+}
+
+func parseID(field, text string) (claim.ID, error) {
+	id, err := claim.ParseID(text)
+	if err != nil {
+		return id, invalid(field, "%v", err)
+	}
+	return id, nil
+}
+
+func parseFindingID(field, text string) (claim.FindingID, error) {
+	id, err := claim.ParseFindingID(text)
+	if err != nil {
+		return id, invalid(field, "%v", err)
+	}
+	return id, nil
+}

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// readDeadline bounds the work behind one read. Past it the answer is 503, never a partial number.
+const readDeadline = 5 * time.Second
+
+// route describes one operation: who may call it, when, and how it is documented.
+type route struct {
+	id, method, path, summary string
+	// public routes need no token.
+	public bool
+	// current routes are refused while the node catches up, unless the caller passes stale=true.
+	current bool
+	// slots, if set, bounds how many such calls run at once.
+	slots *budget
+	// takes and gives document the request's body, and the replies that are no refusal.
+	takes content
+	gives map[int]content
+}
+
+type callKey struct{}
+
+// handle registers a route whose handler writes its own reply. I declares the parameters.
+func handle[I any](s *server, r route, handler func(*call, *I) error) {
+	op := s.operation(r)
+	var documented *huma.Operation // with the parameters that huma finds in I
+	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+		request, w := humago.Unwrap(ctx)
+		c := newCall(w, request)
+		if err := s.admit(c, r, documented.Parameters); err != nil {
+			s.fail(c, err)
+			return
+		}
+		if r.slots != nil {
+			defer r.slots.release(1)
+		}
+		next(huma.WithValue(ctx, callKey{}, c))
+	}}
+	huma.Register(s.huma, op, func(ctx context.Context, in *I) (*huma.StreamResponse, error) {
+		c := ctx.Value(callKey{}).(*call)
+		return &huma.StreamResponse{Body: func(huma.Context) {
+			if err := handler(c, in); err != nil {
+				s.fail(c, err)
+			}
+		}}, nil
+	})
+	item := s.huma.OpenAPI().Paths[r.path]
+	documented = map[string]*huma.Operation{http.MethodGet: item.Get, http.MethodPost: item.Post, http.MethodDelete: item.Delete}[r.method]
+	if r.takes != nil { // only now, or huma would read the body itself
+		documented.RequestBody = &huma.RequestBody{Required: true, Content: r.takes}
+	}
+}
+
+// answer registers a route that replies 200 with a JSON value, within readDeadline.
+func answer[I, O any](s *server, r route, handler func(*call, *I) (O, error)) {
+	r.slots = s.limits.reads
+	r.gives = map[int]content{http.StatusOK: jsonOf[O](s)}
+	handle(s, r, func(c *call, in *I) error {
+		var cancel context.CancelFunc
+		c.Context, cancel = context.WithTimeout(c.Context, readDeadline)
+		defer cancel()
+		out, err := handler(c, in)
+		if err != nil {
+			return err
+		}
+		return c.reply(http.StatusOK, &out)
+	})
+}
+
+// read registers a GET of claims or findings, which a node that is catching up refuses.
+func read[I, O any](s *server, id, path, summary string, handler func(*call, *I) (O, error)) {
+	answer(s, route{id: id, method: http.MethodGet, path: path, summary: summary, current: true}, handler)
+}
+
+// admit decides whether a call may run, and if so takes its slot.
+func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
+	if r.public {
+		return nil
+	}
+	if c.agent, err = s.authenticate(c.request); err != nil {
+		return err
+	}
+	if c.stale, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
+		return err
+	}
+	if r.current && !s.mayRead(c) {
+		return refuse(http.StatusServiceUnavailable,
+			"this node is catching up, so what it holds may be old; try again, or pass stale=true")
+	}
+	if r.slots != nil {
+		return r.slots.take(1)
+	}
+	return nil
+}
+
+func (s *server) mayRead(c *call) bool { return c.stale || s.Mesh.Status().Ready }
+
+func (s *server) authenticate(r *http.Request) (*identity.AgentKey, error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, refuseField(http.StatusUnauthorized, "Authorization", "must be Bearer and an agent's token")
+	}
+	agent, err := s.Keyring.Lookup(strings.TrimSpace(token))
+	switch {
+	case errors.Is(err, identity.ErrUnknownToken):
+		return nil, refuseField(http.StatusUnauthorized, "Authorization", "no agent on this node has that token")
+	case errors.Is(err, identity.ErrRevoked):
+		return nil, refuseField(http.StatusForbidden, "Authorization", "the agent's enrolment has been revoked")
+	}
+	return agent, err
+}
+
+// checkQuery refuses a query of which any part would be ignored, because a
+// dropped filter gives a wrong answer. Every route takes stale, so that a
+// client may always send it.
+func checkQuery(raw string, parameters []*huma.Param) (stale bool, err error) {
+	if raw == "" {
+		return false, nil
+	}
+	query, err := url.ParseQuery(raw)
+	if err != nil {
+		return false, invalid("query", "must be percent-encoded: %v", err)
+	}
+	for name, values := range query {
+		switch {
+		case len(values) > 1:
+			return false, invalid(name, "is given more than once")
+		case name == staleParameter:
+			if stale, err = strconv.ParseBool(values[0]); err != nil {
+				return false, invalid(name, "must be true or false")
+			}
+		case !slices.ContainsFunc(parameters, func(p *huma.Param) bool { return p.In == "query" && p.Name == name }):
+			return false, invalid(name, "is not a parameter of this call")
+		}
+	}
+	return stale, nil
+}
+
+// fail answers a call with the refusal that err amounts to.
+func (s *server) fail(c *call, err error) {
+	if c.started {
+		// It is too late for a status code. A broken connection tells the caller that the reply is incomplete.
+		s.Log.Debug("reply cut short", "route", c.request.Pattern, "error", err)
+		panic(http.ErrAbortHandler)
+	}
+	r := refusalOf(err)
+	if r.Status == http.StatusInternalServerError {
+		s.Log.Error("request failed", "route", c.request.Pattern, "error", err)
+	}
+	s.metrics.refused(r)
+	c.refuse(r)
+}
