@@ -28,7 +28,7 @@ const (
 type story struct {
 	out      io.Writer
 	lab      load.Lab
-	speakers int // agents that have published; each speaks once
+	speakers int          // agents that have published; each speaks once
 	rumour   client.Claim // the first observation
 	summary  client.Claim // derived from all its relays
 }
