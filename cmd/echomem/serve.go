@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/node"
+)
+
+func init() { commands = append(commands, newServeCommand) }
+
+func newServeCommand() *cobra.Command {
+	var (
+		options  node.Options
+		profiles profileFlags
+		verbose  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "serve --dir NODE_DIR",
+		Short: "Run one node in the foreground",
+		Long: "Run one node in the foreground. SIGTERM or Ctrl-C stops it cleanly.\n\n" +
+			"It logs to standard error. " + node.SettingsFile + " in its folder holds its addresses (api, peer,\n" +
+			"listen) and the pending pool's budgets (pending_bytes, pending_bytes_per_agent).",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			level := slog.LevelInfo
+			if verbose {
+				level = slog.LevelDebug
+			}
+			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			options.Version = version()
+			stopProfiles, err := profiles.start(options.Dir, options.Log)
+			if err != nil {
+				return err
+			}
+			return errors.Join(node.Run(cmd.Context(), options), stopProfiles())
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
+	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "answer without catching up, when no majority can come back; answers may be old")
+	flags.BoolVar(&options.NoTree, "no-tree", false, "spread claims by repair alone, which takes seconds; for measuring")
+	flags.BoolVar(&verbose, "verbose", false, "log each link and exchange")
+	profiles.addTo(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}

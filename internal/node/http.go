@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/api"
+)
+
+const (
+	// gatePatience lets a request wait for a store that is about to open.
+	gatePatience = time.Second
+
+	// On stopping, requests get drainTime to finish by themselves. Then their
+	// contexts end, which closes event streams, and at closeTime their sockets.
+	drainTime = 250 * time.Millisecond
+	closeTime = 2 * time.Second
+)
+
+// A gate passes requests to the API while the store is open, and refuses them otherwise.
+type gate struct{ state atomic.Pointer[gateState] }
+
+type gateState struct {
+	api    http.Handler  // nil while shut
+	opened chan struct{} // closed when this shut state ends
+}
+
+func newGate() *gate {
+	g := new(gate)
+	g.shut()
+	return g
+}
+
+// shut and open must alternate.
+func (g *gate) shut() { g.state.Store(&gateState{opened: make(chan struct{})}) }
+
+func (g *gate) open(handler http.Handler) { close(g.state.Swap(&gateState{api: handler}).opened) }
+
+func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	state := g.state.Load()
+	if state.api == nil {
+		select {
+		case <-state.opened:
+			state = g.state.Load()
+		case <-time.After(gatePatience):
+		case <-r.Context().Done():
+		}
+	}
+	if state.api != nil {
+		state.api.ServeHTTP(w, r)
+		return
+	}
+	api.Unavailable("the node is opening its store, which takes long only when it must rebuild the indexes").ServeHTTP(w, r)
+}
+
+// startHTTP serves the API and, if the settings ask for it, the metrics alone on a second address.
+func (n *node) startHTTP() (stop func(), err error) {
+	stopAPI, err := serveHTTP(n.settings.API, n.gate, n.Log)
+	if err != nil {
+		return nil, fmt.Errorf("serving the API: %w", err)
+	}
+	if n.settings.Metrics == "" {
+		return stopAPI, nil
+	}
+	public := http.NewServeMux()
+	public.Handle("GET /metrics", n.gate)
+	public.Handle("GET /healthz", n.gate)
+	stopMetrics, err := serveHTTP(n.settings.Metrics, public, n.Log)
+	if err != nil {
+		stopAPI()
+		return nil, fmt.Errorf("serving metrics: %w", err)
+	}
+	return func() { stopMetrics(); stopAPI() }, nil
+}
+
+// serveHTTP serves until stop, which may be called more than once. There is no
+// overall read or write timeout, because streams and exports have no length:
+// the API sets deadlines for each request.
+func serveHTTP(address string, handler http.Handler, log *slog.Logger) (stop func(), err error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	requests, endRequests := context.WithCancel(context.Background())
+	server := &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return requests },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			log.Error("no longer serving HTTP", "address", address, "cause", err)
+		}
+	}()
+	return sync.OnceFunc(func() {
+		defer endRequests()
+		defer time.AfterFunc(drainTime, endRequests).Stop()
+		patience, cancel := context.WithTimeout(context.Background(), closeTime)
+		defer cancel()
+		if server.Shutdown(patience) != nil {
+			_ = server.Close() // it reports only on the listener, which is closed
+		}
+	}), nil
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/web"
+)
+
+const (
+	// A store that fails again soon after a reopening waits longer each time.
+	firstReopenDelay   = 100 * time.Millisecond
+	longestReopenDelay = 30 * time.Second
+)
+
+// Options say how to run a node. Only Dir is required.
+type Options struct {
+	Dir string
+	// AssumeReady skips catching up, for this start alone: a store that is
+	// reopened after damage may have lost claims, and always catches up.
+	AssumeReady bool
+	// NoTree leaves all spreading to repair.
+	NoTree  bool
+	Version string
+	Log     *slog.Logger
+	// FS holds the store. It defaults to the real file system.
+	FS disk.FS
+}
+
+// node is what outlives any one opening of the store.
+type node struct {
+	Options
+	*folder
+	keyring *identity.Keyring
+	gate    *gate
+
+	reopens     uint64
+	reopenDelay time.Duration
+}
+
+// Run runs the node in a folder until ctx ends, and then stops it cleanly.
+//
+// The API answers from the first moment, with 503 until the store is open. If
+// the store fails, on damage or a failed fsync, Run closes and reopens it, and
+// the node catches up as after any start.
+func Run(ctx context.Context, options Options) (err error) {
+	options.Log = cmp.Or(options.Log, slog.Default())
+	options.FS = cmp.Or(options.FS, disk.OS)
+	n := &node{Options: options, gate: newGate()}
+	if n.folder, err = openFolder(options.Dir); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.folder.close()) }()
+	if n.keyring, err = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name()); err != nil {
+		return err
+	}
+	// Until this is done, a newcomer would not count itself in the roster.
+	if err := n.announce(); err != nil {
+		return fmt.Errorf("announcing this node's address: %w", err)
+	}
+	stopHTTP, err := n.startHTTP()
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	defer n.startUpkeep()()
+
+	current, err := n.open()
+	if err != nil {
+		return err
+	}
+	for current != nil {
+		select {
+		case <-ctx.Done():
+			n.Log.Info("stopping")
+			stopHTTP()
+			return n.shut(current)
+		case <-current.store.Failed():
+			current = n.reopen(ctx, current)
+		}
+	}
+	return nil
+}
+
+// parts are the store and the mesh that feeds it. They open and close together.
+type parts struct {
+	store  *store.Store
+	mesh   *mesh.Mesh
+	opened time.Time
+}
+
+func (n *node) open() (*parts, error) {
+	started := time.Now()
+	s, err := store.Open(n.storeOptions(n.FS, n.Log))
+	if err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	n.registry.OnChange(s.SignersChanged)
+	s.SignersChanged() // for any record that came while the store opened
+	m, err := mesh.Start(mesh.Config{
+		Store: s, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
+		AssumeReady: n.AssumeReady && n.reopens == 0, NoTree: n.NoTree, Log: n.Log,
+	})
+	if err != nil {
+		n.registry.OnChange(nil)
+		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
+	}
+	n.gate.open(api.New(api.Config{
+		Store: s, Registry: n.registry, Keyring: n.keyring, Mesh: m,
+		Node: n.key.Name(), Version: n.Version, Reopens: n.reopens, Scratch: n.Dir, Log: n.Log, Page: web.Handler(),
+	}))
+	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
+		"claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
+	return &parts{s, m, time.Now()}, nil
+}
+
+func (n *node) shut(p *parts) error {
+	n.gate.shut()
+	err := p.mesh.Close()
+	n.registry.OnChange(nil)
+	return errors.Join(err, p.store.Close())
+}
+
+// reopen replaces a failed store. It keeps trying until ctx ends, when it returns nil.
+func (n *node) reopen(ctx context.Context, failed *parts) *parts {
+	n.Log.Error("the store has failed, and will be reopened", "cause", failed.store.Err())
+	if err := n.shut(failed); err != nil {
+		n.Log.Warn("closing the failed store", "cause", err)
+	}
+	n.reopens++
+	if time.Since(failed.opened) > longestReopenDelay {
+		n.reopenDelay = 0
+	}
+	for {
+		n.reopenDelay = min(max(2*n.reopenDelay, firstReopenDelay), longestReopenDelay)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(n.reopenDelay):
+		}
+		p, err := n.open()
+		if err == nil {
+			return p
+		}
+		n.Log.Error("reopening failed, and will be tried again", "cause", err)
+	}
+}
+
+func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
+	return store.Options{
+		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log,
+		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
+	}
+}

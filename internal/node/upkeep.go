@@ -1,0 +1,48 @@
+package node
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// upkeepEvery is also the fastest that two copies of one node, run by mistake
+// at different addresses, can take the roster entry from each other.
+const upkeepEvery = 5 * time.Second
+
+func (n *node) announce() error { return n.registry.Announce(n.key, n.settings.Peer, n.settings.Host) }
+
+// startUpkeep keeps the node's own records current. It notices agents' key
+// files that are added or removed, and announces the address again if peers
+// turn out to hold a later one, as after a restore from an old copy.
+func (n *node) startUpkeep() (stop func()) {
+	done := make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		ticker := time.NewTicker(upkeepEvery)
+		defer ticker.Stop()
+		var reported string // each fault is logged once, however long it lasts
+		for {
+			select {
+			case <-done:
+				return
+			case <-ticker.C:
+			}
+			err := errors.Join(n.keyring.Reload(), n.announce(), n.checkAdmitted())
+			if err == nil {
+				reported = ""
+			} else if err.Error() != reported {
+				reported = err.Error()
+				n.Log.Warn("this node's keys need attention", "cause", err)
+			}
+		}
+	})
+	return func() { close(done); running.Wait() }
+}
+
+func (n *node) checkAdmitted() error {
+	if !n.registry.View().Admits(n.key.Enrolment()) {
+		return errors.New("the node's key is revoked or superseded, so no peer will talk to it")
+	}
+	return nil
+}
