@@ -32,6 +32,9 @@ func newDiffCommand() *cobra.Command {
 		if token == "" {
 			return errors.New("ECHOMEM_OTHER_TOKEN must be the token of an agent on the other node, and is not set")
 		}
+		if !strings.Contains(args[0], "://") {
+			return errors.New("OTHER_API must be a node's address, such as http://127.0.0.1:7402")
+		}
 		progress := terminal.NewProgress(s.notes, "ids compared")
 		options.OnProgress = func(ids int64) { progress.Set(ids, 0) }
 		other := client.New(args[0], token, client.Stale(), client.RetryFor(patience))

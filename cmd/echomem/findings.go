@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -87,6 +88,12 @@ func verdictCell(verdict, body string) string {
 
 func pageFlags(cmd *cobra.Command, limit *int, after *string) {
 	cmd.Flags().IntVar(limit, "limit", 50, "list at most this many")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *limit < 1 {
+			return errors.New("--limit must be at least 1")
+		}
+		return nil
+	}
 	cmd.Flags().StringVar(after, "after", "", "go on from where an earlier list stopped")
 }
 

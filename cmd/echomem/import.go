@@ -60,7 +60,7 @@ func importFile(s *session, path string, rebases []sarif.Rebase, take func(*sess
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	source, err := importer.Open(file, rebases)
+	source, err := importer.Open(path, file, rebases)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -12,14 +12,8 @@ import (
 func init() { commands = append(commands, newPendingCommand) }
 
 func newPendingCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "pending",
-		Short: "List or purge the claims that wait on this node for missing parents",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(newPendingListCommand(), newPendingPurgeCommand())
-	return cmd
+	return commandGroup("pending", "List or purge the claims that wait on this node for missing parents",
+		newPendingListCommand(), newPendingPurgeCommand())
 }
 
 func newPendingListCommand() *cobra.Command {

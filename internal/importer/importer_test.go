@@ -16,7 +16,7 @@ const (
 )
 
 func list(text string) (requests []string, summary Summary, err error) {
-	source, err := Open(strings.NewReader(text), nil)
+	source, err := Open("-", strings.NewReader(text), nil)
 	if err != nil {
 		return nil, summary, err
 	}
@@ -66,6 +66,7 @@ func TestOtherFilesAreRefusedWhole(t *testing.T) {
 	for text, want := range map[string]string{
 		"[\n" + request + ",\n" + request + "\n]": "JSON array",
 		"{\n\"kind\": \"observe\"\n}":             "spans several lines",
+		request + "\r" + request:                  "carriage return",
 		"\x1f\x8b\x08\x00":                        "compressed",
 		`{"format":"echomem-export","version":1}`: "echomem restore",
 		report[:60]: "line 2: not valid JSON",

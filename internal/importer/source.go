@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -45,15 +46,15 @@ type Source struct {
 	Items iter.Seq2[Item, error]
 }
 
-// Open starts to read a file, and tells its format from its first member.
-// rebases apply to SARIF alone.
-func Open(file io.Reader, rebases []sarif.Rebase) (*Source, error) {
+// Open starts to read a file. It is SARIF if its name or its first member says
+// so. rebases apply to SARIF alone.
+func Open(name string, file io.Reader, rebases []sarif.Rebase) (*Source, error) {
 	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 64<<10)
 	head, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if isSARIF(head) {
+	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
 		return openSARIF(text, rebases)
 	}
 	if len(rebases) > 0 {
@@ -88,6 +89,8 @@ func checkLayout(head []byte) error {
 	switch start := bytes.TrimSpace(head); {
 	case bytes.IndexByte(head, 0) >= 0:
 		return errors.New("not UTF-8 text: it is compressed, binary, or UTF-16 without a byte-order mark")
+	case bytes.Contains(start, []byte("}\r{")):
+		return errors.New("lines end in a carriage return alone; save the file with LF or CRLF")
 	case bytes.HasPrefix(start, []byte("[")) && (!parsed || !decoder.More()):
 		return fmt.Errorf("line 1: the file is a JSON array, but %s (jq -c '.[]' converts it)", advice)
 	case parsed && bytes.Contains(first, []byte("\n")):
