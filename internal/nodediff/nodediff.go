@@ -27,7 +27,8 @@ type Difference struct {
 	Equal bool          `json:"equal"`
 	A     client.Status `json:"a"`
 	B     client.Status `json:"b"`
-	// RecordsDiffer is set if the enrolments or revocations do.
+	// RecordsDiffer is set if the enrolments or revocations do. No digest leaves
+	// out the ids of clock 0, so while those differ it cannot be told, and is not set.
 	RecordsDiffer bool     `json:"records_differ"`
 	OnlyA         []string `json:"only_a"`
 	OnlyB         []string `json:"only_b"`
@@ -54,8 +55,9 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 	if err != nil {
 		return d, err
 	}
-	d.RecordsDiffer = level == 0
 	err = nodes.list(ctx, level, o, &d)
+	atClockZero := func(ids []string) bool { return len(ids) > 0 && ids[0] < lowestID(1) }
+	d.RecordsDiffer = level == 0 && !atClockZero(d.OnlyA) && !atClockZero(d.OnlyB)
 	// Busy nodes may have come level while they were compared.
 	d.Equal = err == nil && !d.RecordsDiffer && len(d.OnlyA)+len(d.OnlyB) == 0 && !d.More
 	return d, err
@@ -84,7 +86,7 @@ func (p pair) status(ctx context.Context, before time.Time) (status [2]client.St
 }
 
 // levelBefore returns a clock below which the nodes hold the same ids, within a
-// millisecond of the latest such. It is 0 if even the digests of the records differ.
+// millisecond of the latest such. It is 0 if the digests differ however early.
 func (p pair) levelBefore(ctx context.Context, before time.Time) (int64, error) {
 	if before.IsZero() {
 		before = time.Now()

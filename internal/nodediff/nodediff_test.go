@@ -85,7 +85,8 @@ func TestDifferenceIsExact(t *testing.T) {
 		}
 		d := compare(t, a, b, options)
 		equal := len(onlyA)+len(onlyB) == 0 && b.records == ""
-		if !slices.Equal(d.OnlyA, onlyA) || !slices.Equal(d.OnlyB, onlyB) || d.More || d.Equal != equal || d.RecordsDiffer != (b.records != "") {
+		records := b.records != "" && !slices.Contains(slices.Concat(onlyA, onlyB), idAt(0))
+		if !slices.Equal(d.OnlyA, onlyA) || !slices.Equal(d.OnlyB, onlyB) || d.More || d.Equal != equal || d.RecordsDiffer != records {
 			t.Fatalf("got %+v, want %v and %v", d, onlyA, onlyB)
 		}
 	})
