@@ -1,0 +1,121 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+
+	"tallowreach.example/echomem/client"
+)
+
+// httpDoor is the floor: a kept connection, and a reply that is read but not parsed.
+func httpDoor() door {
+	return door{name: "HTTP", call: func(ctx context.Context, feature string, in input) (string, error) {
+		method, path, body := httpCall(feature, in)
+		req, err := http.NewRequestWithContext(ctx, method, os.Getenv("ECHOMEM_API")+path, bytes.NewReader(body))
+		if err != nil {
+			return "", err
+		}
+		req.Header.Set("Authorization", "Bearer "+os.Getenv("ECHOMEM_TOKEN"))
+		req.Header.Set("Content-Type", "application/json")
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			return "", err
+		}
+		defer func() { _ = resp.Body.Close() }()
+		for lines := bufio.NewReader(resp.Body); feature == "watch"; {
+			if line, err := lines.ReadString('\n'); err != nil || strings.HasPrefix(line, "data: ") {
+				return line, err
+			}
+		}
+		reply, err := io.ReadAll(resp.Body)
+		switch {
+		case resp.StatusCode >= http.StatusMultipleChoices:
+			return "", fmt.Errorf("%s: %s", resp.Status, reply)
+		case feature == "batch":
+			return storedAnswer(string(reply)), err
+		}
+		return string(reply), err
+	}}
+}
+
+func httpCall(feature string, in input) (method, path string, body []byte) {
+	switch feature {
+	case "observe", "relay", "derive":
+		return http.MethodPost, "/v1/claims", []byte(encode(request(feature, in)))
+	case "batch":
+		return http.MethodPost, "/v1/claims/batch", []byte(encode(map[string]any{"claims": batch(in)}))
+	case "show":
+		path = "/v1/claims/" + in.A
+	case "findings":
+		query := url.Values{}
+		for name, value := range findingFilters(in) {
+			query.Set(name, fmt.Sprint(value))
+		}
+		path = "/v1/findings?" + query.Encode()
+	case "explain":
+		path = "/v1/findings/" + in.Finding + "/explain"
+	case "compare":
+		path = "/v1/compare?a=" + in.A + "&b=" + in.B
+	case "watch":
+		path = "/v1/watch?min_count=" + strconv.Itoa(in.MinCount)
+	case "status":
+		path = "/v1/status"
+	}
+	return http.MethodGet, path, nil
+}
+
+// findingFilters uses the names that HTTP and MCP share.
+func findingFilters(in input) map[string]any {
+	switch {
+	case in.Subject != "":
+		return map[string]any{"limit": pageSize, "subject": in.Subject}
+	case in.Prefix != "":
+		return map[string]any{"limit": pageSize, "prefix": in.Prefix}
+	}
+	return map[string]any{"limit": pageSize, "min_count": in.MinCount}
+}
+
+// goDoor's times include encoding the answer again, to check it.
+func goDoor(node *client.Client) door {
+	return door{name: "Go", call: func(ctx context.Context, feature string, in input) (string, error) {
+		switch feature {
+		case "observe", "relay", "derive":
+			return encoded(node.Publish(ctx, request(feature, in)))
+		case "batch":
+			results, err := encoded(node.PublishBatch(ctx, batch(in)))
+			return storedAnswer(results), err
+		case "show":
+			return encoded(node.Claim(ctx, in.A))
+		case "findings":
+			return encoded(node.Findings(ctx, client.FindingQuery{Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Limit: pageSize}))
+		case "explain":
+			return encoded(node.ExplainFinding(ctx, in.Finding))
+		case "compare":
+			return encoded(node.Compare(ctx, in.A, in.B))
+		case "watch":
+			stream, err := node.Watch(ctx, client.Threshold{MinCount: in.MinCount}, "")
+			if err != nil {
+				return "", err
+			}
+			defer stream.Close()
+			return encoded(stream.Next())
+		}
+		return encoded(node.Status(ctx))
+	}}
+}
+
+func encoded[T any](answer T, err error) (string, error) { return encode(answer), err }
+
+func encode(value any) string {
+	text, _ := json.Marshal(value) // the API's types always encode
+	return string(text)
+}
