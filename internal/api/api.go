@@ -70,6 +70,7 @@ func newServer(config Config) *server {
 	s.routeClaims()
 	s.routeFindings()
 	s.routeExplanations()
+	s.routeLineage()
 	s.routeStreams()
 	s.routeBlocks()
 	s.routeNode()
