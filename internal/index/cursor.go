@@ -6,6 +6,7 @@ import "bytes"
 // next call.
 type cursor interface {
 	next() (key, value []byte, ok bool, err error)
+	close()
 }
 
 // front is a cursor with the entry that it yielded last.
@@ -26,8 +27,13 @@ func (f *front) before(other *front) bool {
 
 // mergeCursors calls fn for each distinct key of cursors, which are ordered
 // newest first, with its newest value. It stops at to, unless that is nil, or
-// when fn returns false.
+// when fn returns false, and closes the cursors.
 func mergeCursors(cursors []cursor, to []byte, fn func(key, value []byte) bool) (err error) {
+	defer func() {
+		for _, c := range cursors {
+			c.close()
+		}
+	}()
 	fronts := make([]front, len(cursors))
 	// queue is sorted, and filled from the back.
 	all := make([]*front, len(cursors))

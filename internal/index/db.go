@@ -1,7 +1,12 @@
-// Package index keeps the store's rebuildable indexes in Pebble: sorted tables
-// and append-only columns. There is no write-ahead log. Writes wait in memory
-// until a commit makes them durable, all together with the caller's record of
-// what they cover.
+// Package index keeps the store's rebuildable indexes: sorted tables and
+// append-only columns, committed together.
+//
+// There is no write-ahead log, because the store's log is one. Writes wait in
+// memory until a commit makes them durable, atomically with the caller's record
+// of what they cover. On disk a table is a list of immutable sorted runs, which
+// are merged in the background, and a column is a file of pages. One manifest
+// names them all. Every byte read is covered by a checksum, so damage gives
+// ErrCorrupt and never a wrong answer.
 //
 // The caller holds one read-write lock. Put, Append and Freeze need it for
 // writing; Get, Scan, ReadAt, Len and Unflushed need it in either mode.
@@ -10,14 +15,10 @@ package index
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -26,121 +27,94 @@ import (
 // folder and rebuild it.
 var ErrCorrupt = errors.New("index is corrupt")
 
-// Pebble keys start with a table's number, counted from 1, or with 0 for these.
-var (
-	metaKey   = []byte("\x00meta")
-	schemaKey = []byte("\x00schema")
-)
-
 // TableSpec describes a table.
 type TableSpec struct {
 	Name string
-	// Lookups says that Get is hot, often for absent keys.
+	// Lookups says that Get is hot, often for absent keys. Such a table has
+	// filters and smaller blocks.
 	Lookups bool
+}
+
+// geometry holds the sizes that shape the files. Reading depends on none of
+// them, and tests shrink them.
+type geometry struct {
+	blockBytes    int   // a block ends once it is this long
+	lookupEntries int   // or, in a table with Lookups, has this many entries
+	partBlocks    int   // blocks that share one list of fences and one filter
+	smallRun      int64 // runs under this size count as equal when merging
+	largeMerge    int64 // merges over this size have a goroutine of their own
+}
+
+var defaultGeometry = geometry{
+	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
 }
 
 // DB is a set of tables and columns that are committed together.
 type DB struct {
-	pebble  *pebble.DB
-	schema  string
-	tables  []*Table
-	columns map[string]*Column
-	meta    atomic.Pointer[[]byte]
-	// failures carries the errors of Pebble's background work.
-	failures chan error
-	// mu guards changes to the tables' lists of frozen memtables.
-	mu sync.Mutex
+	fs       disk.FS
+	dir      string
+	geometry geometry
+	tables   []*Table
+	columns  []*Column
+	cache    cache
+
+	closing atomic.Bool
+	merges  sync.WaitGroup
+
+	// publishing is held from reading the state below until the manifest that
+	// describes it is durable, so that manifests are written in order.
+	publishing sync.Mutex
+
+	// mu guards what follows, the replacement of tables' views and columns'
+	// committed states. It is never held during I/O.
+	mu       sync.Mutex
+	meta     []byte
+	nextFile uint64
+	// files holds every finished run file not yet removed, by number. Each has
+	// one reference from here.
+	files    map[uint64]*file
+	busy     [lanes]bool
+	mergeErr error // for the next commit to report
 }
 
-// Open returns the index in dir as of its last commit, or an empty one.
+// Open returns the index in dir as of its last commit, or an empty one. It reads
+// little, and needs no free space.
 func Open(fs disk.FS, dir string, tables []TableSpec, columns []string) (*DB, error) {
-	db := &DB{
-		schema:   fmt.Sprint("version 1 ", tables, columns),
-		columns:  map[string]*Column{},
-		failures: make(chan error, 1),
+	return open(fs, dir, tables, columns, defaultGeometry)
+}
+
+func open(fs disk.FS, dir string, tables []TableSpec, columns []string, g geometry) (*DB, error) {
+	db := &DB{fs: fs, dir: dir, geometry: g, files: map[uint64]*file{}}
+	for _, spec := range tables {
+		db.tables = append(db.tables, newTable(db, spec))
 	}
-	var err error
-	if db.pebble, err = pebble.Open(dir, db.options(fs)); err != nil {
-		return nil, translate(err)
+	for _, name := range columns {
+		db.columns = append(db.columns, &Column{db: db, name: name, number: uint64(len(db.columns))})
 	}
-	if err := db.load(tables, columns); err != nil {
-		return nil, errors.Join(err, db.pebble.Close())
+	// Columns take the first file numbers.
+	db.nextFile = uint64(len(columns))
+	if err := db.recover(); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
 }
 
-func (db *DB) options(fs disk.FS) *pebble.Options {
-	options := &pebble.Options{
-		FS:                         pebbleFS{fs},
-		FormatMajorVersion:         pebble.FormatNewest,
-		DisableWAL:                 true,
-		DisableTableStats:          true,
-		CacheSize:                  256 << 20,
-		MemTableSize:               4 << 20,
-		L0CompactionThreshold:      8,
-		L0StopWritesThreshold:      1000,
-		MaxOpenFiles:               4000,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		Logger:                     quietLogger{},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(pebble.DataCorruptionInfo) {}, // the read returns it
-			BackgroundError: func(err error) {
-				select {
-				case db.failures <- err:
-				default:
-				}
-			},
-		},
-	}
-	options.Experimental.ReadSamplingMultiplier = -1
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	for i := range options.Levels {
-		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
-	}
-	return options
-}
-
-func (db *DB) load(tables []TableSpec, columns []string) error {
-	schema, found, err := db.get(schemaKey, nil)
-	if err != nil {
-		return err
-	}
-	if found && string(schema) != db.schema {
-		return fmt.Errorf("%w: its format is %q, not %q", ErrCorrupt, schema, db.schema)
-	}
-	meta, _, err := db.get(metaKey, nil)
-	if err != nil {
-		return err
-	}
-	db.meta.Store(&meta)
-	for _, spec := range tables {
-		db.addTable(spec.Name)
-	}
-	for _, name := range columns {
-		if db.columns[name], err = openColumn(db.addTable("column " + name)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (db *DB) addTable(name string) *Table {
-	t := &Table{db: db, name: name, prefix: byte(len(db.tables) + 1), active: &memtable{}}
-	t.frozen.Store(new([]*memtable))
-	db.tables = append(db.tables, t)
-	return t
-}
-
 // Table returns a table that was named to Open.
 func (db *DB) Table(name string) *Table {
-	return db.tables[slices.IndexFunc(db.tables, func(t *Table) bool { return t.name == name })]
+	return db.tables[slices.IndexFunc(db.tables, func(t *Table) bool { return t.spec.Name == name })]
 }
 
 // Column returns a column that was named to Open.
-func (db *DB) Column(name string) *Column { return db.columns[name] }
+func (db *DB) Column(name string) *Column {
+	return db.columns[slices.IndexFunc(db.columns, func(c *Column) bool { return c.name == name })]
+}
 
 // Meta returns the meta of the last commit. It is empty in a new index.
-func (db *DB) Meta() []byte { return *db.meta.Load() }
+func (db *DB) Meta() []byte {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.meta
+}
 
 // Unflushed returns the memory taken by writes since the last Freeze.
 func (db *DB) Unflushed() int {
@@ -148,114 +122,68 @@ func (db *DB) Unflushed() int {
 	for _, t := range db.tables {
 		total += t.active.bytes
 	}
+	for _, c := range db.columns {
+		total += int(c.Len() - c.frozenLen)
+	}
 	return total
 }
 
-// DiskBytes returns the size of the index's files.
-func (db *DB) DiskBytes() int64 { return int64(db.pebble.Metrics().DiskSpaceUsage()) }
-
-// Freeze marks the writes so far. The returned function makes them durable,
-// atomically with meta; nothing reaches the disk before it is called. Call it
-// outside the lock, and before the next Freeze. If it fails or is never called,
-// all stays readable and the next commit covers those writes too.
-func (db *DB) Freeze(meta []byte) (commit func() error) {
-	for _, c := range db.columns {
-		c.saveTail()
-	}
+// DiskBytes returns the size of the index's runs and columns. It needs no lock.
+func (db *DB) DiskBytes() int64 {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	frozen := make([][]*memtable, len(db.tables))
-	for i, t := range db.tables {
-		frozen[i] = append([]*memtable{t.active}, *t.frozen.Load()...)
-		t.frozen.Store(&frozen[i])
-		t.active = &memtable{}
-	}
-	meta = slices.Clone(meta)
-	return func() error { return db.commit(frozen, meta) }
+	return db.diskBytes()
 }
 
-// commit writes one batch, which Pebble flushes whole or not at all.
-func (db *DB) commit(frozen [][]*memtable, meta []byte) error {
-	batch := db.pebble.NewBatch()
-	err := errors.Join(batch.Set(metaKey, meta, nil), batch.Set(schemaKey, []byte(db.schema), nil))
-	for i, t := range db.tables {
-		err = errors.Join(err, t.addTo(batch, frozen[i]))
+func (db *DB) diskBytes() int64 {
+	var total int64
+	for _, f := range db.files {
+		total += f.size
 	}
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
+	for _, c := range db.columns {
+		total += int64(c.committed.Pages * pageSize)
 	}
-	if err := errors.Join(err, batch.Close()); err != nil {
-		return err
-	}
+	return total
+}
+
+// Check reads every byte of the index from disk and tests its checksums. It
+// needs no lock, and is safe beside reads, writes and commits.
+func (db *DB) Check(ctx context.Context) error {
 	db.mu.Lock()
-	for i, t := range db.tables {
-		newer := slices.DeleteFunc(slices.Clone(*t.frozen.Load()), func(m *memtable) bool {
-			return slices.Contains(frozen[i], m)
-		})
-		t.frozen.Store(&newer)
+	files := slices.Collect(maps.Values(db.files))
+	for _, f := range files {
+		f.retain()
 	}
 	db.mu.Unlock()
-	if err := db.flush(); err != nil {
-		return err
-	}
-	db.meta.Store(&meta)
-	return nil
-}
 
-// flush waits for Pebble's flush or its first failure; Pebble itself retries
-// for ever.
-func (db *DB) flush() error {
-	done, err := db.pebble.AsyncFlush()
-	if err != nil {
-		return err
+	_, err := readManifest(db.fs, db.dir)
+	for _, f := range files {
+		if err == nil {
+			err = f.check(ctx)
+		}
+		f.release()
 	}
-	select {
-	case <-done:
-		return nil
-	case err := <-db.failures:
-		return translate(err)
-	}
-}
-
-// Check reads every entry on disk, and so every data block's checksum. It needs
-// no lock.
-func (db *DB) Check(ctx context.Context) error {
-	iter, err := db.pebble.NewIter(nil)
-	if err != nil {
-		return translate(err)
-	}
-	for ok := iter.First(); ok && ctx.Err() == nil; {
-		ok = iter.Next()
-	}
-	return errors.Join(translate(iter.Close()), ctx.Err())
-}
-
-// Close releases the index. Writes since the last commit are lost.
-func (db *DB) Close() error { return db.pebble.Close() }
-
-func (db *DB) get(key, buf []byte) (value []byte, ok bool, err error) {
-	value, closer, err := db.pebble.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	}
-	if err != nil {
-		return nil, false, translate(err)
-	}
-	value = append(buf[:0], value...)
-	return value, true, closer.Close()
-}
-
-func translate(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	for _, c := range db.columns {
+		if err == nil {
+			err = c.check(ctx)
+		}
 	}
 	return err
 }
 
-type quietLogger struct{}
-
-func (quietLogger) Infof(string, ...any)  {}
-func (quietLogger) Errorf(string, ...any) {}
-
-// Fatalf must not return. Pebble calls it when it cannot write its manifest.
-func (quietLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+// Close abandons any merges and releases the index. No commit may be running.
+// Writes since the last commit are lost.
+func (db *DB) Close() error {
+	db.closing.Store(true)
+	db.merges.Wait()
+	var errs []error
+	for _, f := range db.files {
+		errs = append(errs, f.Close())
+	}
+	for _, c := range db.columns {
+		if f := c.file.Load(); f != nil {
+			errs = append(errs, f.Close())
+		}
+	}
+	return errors.Join(errs...)
+}

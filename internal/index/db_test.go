@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -19,7 +20,7 @@ func forSeeds(t *testing.T, n uint64, test func(t *testing.T, rng *rand.Rand)) {
 }
 
 func TestIndexEqualsMaps(t *testing.T) {
-	forSeeds(t, 8, func(t *testing.T, rng *rand.Rand) {
+	forSeeds(t, 16, func(t *testing.T, rng *rand.Rand) {
 		fs := disktest.New()
 		db, live, durable := openTest(t, fs), newModel(), newModel()
 		for range 60 {
@@ -47,14 +48,15 @@ func TestIndexEqualsMaps(t *testing.T) {
 	})
 }
 
-// crash is a disk after a power loss, with the states that it may hold.
+// crash is a disk after a power loss or a kill, with the states that it may hold.
 type crash struct {
 	op     disktest.Op
 	fs     *disktest.FS
 	states []*model
 }
 
-// crashRecorder cuts the power, in a copy, before every operation on a disk.
+// crashRecorder cuts the power and kills the process, in copies, before
+// every operation on a disk.
 type crashRecorder struct {
 	mu      sync.Mutex
 	states  []*model
@@ -67,7 +69,7 @@ func recordCrashes(fs *disktest.FS, seed uint64, states ...*model) *crashRecorde
 		if op.Mutates() {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.crashes = append(r.crashes, crash{op, fs.Crash(rng), r.states})
+			r.crashes = append(r.crashes, crash{op, fs.Crash(rng), r.states}, crash{op, fs.Kill(), r.states})
 		}
 		return nil
 	})
@@ -80,6 +82,16 @@ func (r *crashRecorder) allow(states ...*model) {
 	r.states = states
 }
 
+// stateOf returns the state that db's meta names.
+func stateOf(t *testing.T, db *DB, states []*model) *model {
+	t.Helper()
+	i := slices.IndexFunc(states, func(m *model) bool { return m.meta == string(db.Meta()) })
+	if i < 0 {
+		t.Fatalf("meta %q is neither the last successful commit's nor a later one's", db.Meta())
+	}
+	return states[i]
+}
+
 // recover opens the crashed disk, checks it and commits to it again. With
 // depth left, it does the same for a crash at every operation of that.
 func (c crash) recover(t *testing.T, rng *rand.Rand, depth int) {
@@ -88,16 +100,7 @@ func (c crash) recover(t *testing.T, rng *rand.Rand, depth int) {
 		recorder = recordCrashes(c.fs, rng.Uint64(), c.states...)
 	}
 	db := openTest(t, c.fs)
-	var found *model
-	for _, state := range c.states {
-		if state.meta == string(db.Meta()) {
-			found = state
-		}
-	}
-	if found == nil {
-		t.Fatalf("crash before %v: meta %q is neither the last commit's nor the running one's", c.op, db.Meta())
-	}
-	live := found.clone()
+	live := stateOf(t, db, c.states).clone()
 	live.write(rng, db, 20)
 	frozen, commit := live.freeze(rng, db)
 	recorder.allow(append(c.states[:len(c.states):len(c.states)], frozen)...)
@@ -118,16 +121,19 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		recorder := recordCrashes(fs, rng.Uint64(), durable)
 		db := openTest(t, fs)
 		for range 12 {
-			live.write(rng, db, 40)
+			live.write(rng, db, 80)
 			frozen, commit := live.freeze(rng, db)
 			recorder.allow(durable, frozen)
 			must(t, commit())
 			durable = frozen
 			recorder.allow(durable)
+			if rng.IntN(2) == 0 {
+				db.merges.Wait()
+			}
 		}
 		must(t, db.Close())
 		for i, c := range recorder.crashes {
-			c.recover(t, rng, 1-min(i%10, 1))
+			c.recover(t, rng, 1-min(i%7, 1))
 		}
 	})
 }

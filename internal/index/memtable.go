@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -22,7 +23,7 @@ const (
 // to trace. The zero value is empty.
 type memtable struct {
 	// leaves are in order and never empty. firsts[i] is leaves[i].heads[0],
-	// except that firsts[0] is never read.
+	// except that firsts[0] stays 0.
 	leaves []*leaf
 	firsts []uint64
 	chunks [][]byte
@@ -35,19 +36,6 @@ type leaf struct {
 	n     int
 	heads [leafSlots]uint64
 	at    [leafSlots]uint32 // chunk number, then offset in chunkBits bits
-}
-
-// headOf returns a key's first 8 bytes, padded with zeros. Keys whose heads
-// differ compare as their heads do.
-func headOf(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var head uint64
-	for i, b := range key {
-		head |= uint64(b) << (56 - 8*i)
-	}
-	return head
 }
 
 func (m *memtable) entry(at uint32) (key, value []byte) {
@@ -82,27 +70,17 @@ func (m *memtable) compare(at uint32, key []byte) int {
 // is not below it, which may be the leaf's end. m must not be empty.
 func (m *memtable) search(key []byte) (leafIndex, slot int, found bool) {
 	head := headOf(key)
-	low, high := 1, len(m.leaves)
-	for low < high {
-		mid := int(uint(low+high) >> 1)
-		if first := m.firsts[mid]; first < head || first == head && m.compare(m.leaves[mid].at[0], key) <= 0 {
-			low = mid + 1
-		} else {
-			high = mid
-		}
-	}
-	leafIndex = low - 1
+	leafIndex = floorKey(m.firsts, head, func(i int) bool { return m.compare(m.leaves[i].at[0], key) <= 0 })
 	l := m.leaves[leafIndex]
-	low, high = 0, l.n
-	for low < high {
-		mid := int(uint(low+high) >> 1)
-		if h := l.heads[mid]; h < head || h == head && m.compare(l.at[mid], key) < 0 {
-			low = mid + 1
-		} else {
-			high = mid
-		}
+	slot = floorKey(l.heads[:l.n], head, func(i int) bool { return m.compare(l.at[i], key) <= 0 })
+	order := cmp.Compare(l.heads[slot], head)
+	if order == 0 {
+		order = m.compare(l.at[slot], key)
 	}
-	return leafIndex, low, low < l.n && l.heads[low] == head && m.compare(l.at[low], key) == 0
+	if order < 0 {
+		slot++
+	}
+	return leafIndex, slot, order == 0
 }
 
 // get returns a value that is valid until the next put.
@@ -120,6 +98,8 @@ func (m *memtable) get(key []byte) (value []byte, ok bool) {
 func (m *memtable) put(key, value []byte) {
 	if m.count == 0 {
 		m.leaves, m.firsts = []*leaf{{}}, []uint64{0}
+		m.insert(m.leaves[0], 0, key, value)
+		return
 	}
 	leafIndex, slot, found := m.search(key)
 	l := m.leaves[leafIndex]
@@ -136,6 +116,10 @@ func (m *memtable) put(key, value []byte) {
 			l, slot = right, slot-l.n
 		}
 	}
+	m.insert(l, slot, key, value)
+}
+
+func (m *memtable) insert(l *leaf, slot int, key, value []byte) {
 	copy(l.heads[slot+1:], l.heads[slot:l.n])
 	copy(l.at[slot+1:], l.at[slot:l.n])
 	l.heads[slot], l.at[slot] = headOf(key), m.store(key, value)
@@ -185,3 +169,5 @@ func (c *memCursor) next() (key, value []byte, ok bool, err error) {
 	}
 	return nil, nil, false, nil
 }
+
+func (*memCursor) close() {}

@@ -18,6 +18,8 @@ const testDir = "data/index"
 var (
 	testTables  = []TableSpec{{"rising", true}, {"rewritten", true}, {"text", false}}
 	testColumns = []string{"rows", "notes"}
+	// tinyGeometry gives a few thousand entries many blocks, parts and merges.
+	tinyGeometry = geometry{blockBytes: 200, lookupEntries: 5, partBlocks: 4, smallRun: 2000, largeMerge: 20_000}
 )
 
 // model is what an index must hold, in plain maps.
@@ -196,7 +198,7 @@ func must(t testing.TB, err error) {
 
 func openTest(t testing.TB, fs disk.FS) *DB {
 	t.Helper()
-	db, err := Open(fs, testDir, testTables, testColumns)
+	db, err := open(fs, testDir, testTables, testColumns, tinyGeometry)
 	must(t, err)
 	return db
 }

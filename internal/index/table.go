@@ -1,88 +1,115 @@
 package index
 
 import (
-	"errors"
+	"fmt"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// Table is a sorted map from keys of up to 1,100 bytes to values.
+// MaxKey is the greatest length of a key.
+const MaxKey = 4096
+
+// Table is a sorted map of byte strings, from which nothing is ever deleted.
 type Table struct {
 	db     *DB
-	name   string
-	prefix byte
+	spec   TableSpec
 	active *memtable
-	// frozen is newest first. A memtable leaves it only once Pebble holds its
-	// entries, so a reader looks here before it looks in Pebble.
-	frozen atomic.Pointer[[]*memtable]
+	view   atomic.Pointer[view]
 }
 
-// Put copies an entry into the table. The last write to a key wins.
-func (t *Table) Put(key, value []byte) { t.active.put(key, value) }
+// view is all of a table but its active memtable. It never changes: Freeze,
+// commits and merges replace it. Both lists are newest first, and every frozen
+// memtable is newer than every run.
+type view struct {
+	frozen []*memtable
+	runs   []*run
+	// refs counts readers, and the table itself while this is its view. Until
+	// it falls to 0, the view holds a reference to each run's file.
+	refs atomic.Int32
+}
+
+func newTable(db *DB, spec TableSpec) *Table {
+	t := &Table{db: db, spec: spec, active: &memtable{}}
+	t.setView(nil, nil)
+	return t
+}
+
+// setView needs DB.mu, unless the table is still being opened.
+func (t *Table) setView(frozen []*memtable, runs []*run) {
+	v := &view{frozen: frozen, runs: runs}
+	v.refs.Store(1)
+	for _, r := range runs {
+		r.file.retain()
+	}
+	if old := t.view.Swap(v); old != nil {
+		old.release()
+	}
+}
+
+// acquire returns the current view, whose files stay open until its release.
+func (t *Table) acquire() *view {
+	for {
+		v := t.view.Load()
+		if refs := v.refs.Load(); refs > 0 && v.refs.CompareAndSwap(refs, refs+1) {
+			return v
+		}
+	}
+}
+
+func (v *view) release() {
+	if v.refs.Add(-1) == 0 {
+		for _, r := range v.runs {
+			r.file.release()
+		}
+	}
+}
+
+// Put copies an entry into the table. The last write to a key wins. It panics if
+// the key is longer than MaxKey.
+func (t *Table) Put(key, value []byte) {
+	if len(key) > MaxKey {
+		panic(fmt.Sprintf("index: a key of %d bytes for table %s", len(key), t.spec.Name))
+	}
+	t.active.put(key, value)
+}
 
 // Get appends the key's value to buf[:0].
 func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 	if value, ok := t.active.get(key); ok {
 		return append(buf[:0], value...), true, nil
 	}
-	for _, m := range *t.frozen.Load() {
+	v := t.acquire()
+	defer v.release()
+	for _, m := range v.frozen {
 		if value, ok := m.get(key); ok {
 			return append(buf[:0], value...), true, nil
 		}
 	}
-	return t.db.get(t.qualify(key), buf)
+	head, hash := headOf(key), hashKey(key)
+	for _, r := range v.runs {
+		if head < r.firstHead || head > r.lastHead {
+			continue
+		}
+		if value, ok, err = r.get(&t.db.cache, key, head, hash, buf); ok || err != nil {
+			return value, ok, err
+		}
+	}
+	return nil, false, nil
 }
 
 // Scan calls fn for each entry in [from, to), in order, until it returns false.
 // A nil to means no end. The slices are valid only during the call to fn, which
 // may read the index but not write to it.
 func (t *Table) Scan(from, to []byte, fn func(key, value []byte) bool) error {
-	cursors := []cursor{t.active.seek(from)}
-	for _, m := range *t.frozen.Load() {
+	v := t.acquire()
+	defer v.release()
+	cursors := append(make([]cursor, 0, 8), t.active.seek(from))
+	for _, m := range v.frozen {
 		cursors = append(cursors, m.seek(from))
 	}
-	iter, err := t.db.pebble.NewIter(&pebble.IterOptions{LowerBound: t.qualify(from), UpperBound: []byte{t.prefix + 1}})
-	if err != nil {
-		return translate(err)
+	for _, r := range v.runs {
+		if r.overlaps(from, to) {
+			cursors = append(cursors, r.seek(from))
+		}
 	}
-	err = mergeCursors(append(cursors, &pebbleCursor{iter: iter}), to, fn)
-	return errors.Join(err, translate(iter.Close()))
-}
-
-func (t *Table) qualify(key []byte) []byte {
-	return append(append(make([]byte, 0, 1+len(key)), t.prefix), key...)
-}
-
-// addTo adds the newest value of each key in memtables to batch, in order.
-func (t *Table) addTo(batch *pebble.Batch, memtables []*memtable) (err error) {
-	var cursors []cursor
-	for _, m := range memtables {
-		cursors = append(cursors, m.seek(nil))
-	}
-	qualified := []byte{t.prefix}
-	mergeErr := mergeCursors(cursors, nil, func(key, value []byte) bool {
-		qualified = append(qualified[:1], key...)
-		err = batch.Set(qualified, value, nil)
-		return err == nil
-	})
-	return errors.Join(err, mergeErr)
-}
-
-type pebbleCursor struct {
-	iter    *pebble.Iterator
-	started bool
-}
-
-func (c *pebbleCursor) next() (key, value []byte, ok bool, err error) {
-	if c.started {
-		ok = c.iter.Next()
-	} else {
-		ok, c.started = c.iter.First(), true
-	}
-	if !ok {
-		return nil, nil, false, translate(c.iter.Error())
-	}
-	value, err = c.iter.ValueAndErr()
-	return c.iter.Key()[1:], value, err == nil, translate(err)
+	return mergeCursors(cursors, to, fn)
 }
