@@ -12,9 +12,12 @@ import (
 
 var benchSize = flag.Int("ids", 200_000, "the size of the sets in benchmarks; a million ids take about 150 MB")
 
-// eachDifference runs a benchmark for each kind of difference: the peer holds
-// all of ids, and we all but the sorted ids in lacking.
-func eachDifference(b *testing.B, ids []claim.ID, run func(b *testing.B, lacking []claim.ID)) {
+// benchmarkPull times each kind of difference: the peer holds all of the sorted ids, and we lack some.
+func benchmarkPull(b *testing.B, ids []claim.ID) {
+	theirs := memoryOf(b, ids).Tree()
+	run := func(b *testing.B, lacking []claim.ID) {
+		timePull(b, memoryOf(b, without(ids, lacking)).Tree(), theirs, lacking)
+	}
 	for _, n := range []int{0, 10, 1000, 100_000} {
 		b.Run(fmt.Sprintf("recent=%d", n), func(b *testing.B) { run(b, ids[len(ids)-n:]) })
 	}
@@ -36,13 +39,6 @@ func without(ids, lacking []claim.ID) []claim.ID {
 			return false
 		}
 		return true
-	})
-}
-
-func benchmarkPull(b *testing.B, ids []claim.ID) {
-	theirs := memoryOf(b, ids).Tree()
-	eachDifference(b, ids, func(b *testing.B, lacking []claim.ID) {
-		timePull(b, memoryOf(b, without(ids, lacking)).Tree(), theirs, lacking)
 	})
 }
 
