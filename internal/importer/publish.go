@@ -1,18 +1,25 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/sarif"
 )
 
 const (
-	batchBytes   = 1 << 20 // a batch closes once it is past this
+	// A round is the items that are handled together. It closes at either bound.
+	roundItems = 4 * client.MaxBatch
+	roundBytes = 4 << 20
+
 	listedErrors = 1000
 )
 
@@ -45,37 +52,52 @@ type Import struct {
 	Summary    Summary
 }
 
-// Publish sends every good item to the node. A bad item is refused alone. Batches
-// go one at a time, so that a parent is accepted before the lines that cite it.
-// After an error, Summary covers the items before the one that the error names.
+// Publish sends every good item to the node. A bad item is refused alone. After
+// an error, Summary covers the items before the one that the error names.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
-	return im.each(source, func(batch []Item) error {
+	return im.each(source, func(round []Item) error {
 		var requests []json.RawMessage
-		for _, item := range batch {
+		for _, item := range round {
 			if item.Request != nil {
 				requests = append(requests, item.Request)
 			}
 		}
-		if len(requests) == 0 {
-			return nil
-		}
-		results, err := node.PublishBatchJSON(ctx, requests)
+		results, err := publishRound(ctx, node, requests)
 		if err != nil {
-			return fmt.Errorf("stopped at %s (importing again adds messages, but never raises a count): %w", batch[0].Where, err)
+			return fmt.Errorf("stopped at %s (importing again adds messages, but never raises a count): %w", round[0].Where, err)
 		}
-		for i := range batch {
-			if batch[i].Request != nil {
-				batch[i].Err, results = im.Summary.count(results[0]), results[1:]
+		for i := range round {
+			if round[i].Request != nil {
+				round[i].Err, results = im.Summary.count(results[0]), results[1:]
 			}
 		}
 		return nil
 	})
 }
 
+// publishRound sends batches side by side, so that the node signs on several
+// cores. If any request may cite another they go in order, or a claim would be
+// reported as pending only for having overtaken its parent.
+func publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+	calls, ctx := errgroup.WithContext(ctx)
+	if slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) }) {
+		calls.SetLimit(1)
+	}
+	results := make([]client.Result, len(requests))
+	for start := 0; start < len(requests); start += client.MaxBatch {
+		calls.Go(func() error {
+			answers, err := node.PublishBatchJSON(ctx, requests[start:min(start+client.MaxBatch, len(requests))])
+			copy(results[start:], answers)
+			return err
+		})
+	}
+	return results, calls.Wait()
+}
+
 // List hands the request of every readable item to show, and publishes nothing.
 func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
-	return im.each(source, func(batch []Item) error {
-		for _, item := range batch {
+	return im.each(source, func(round []Item) error {
+		for _, item := range round {
 			if item.Request == nil {
 				continue
 			}
@@ -87,22 +109,22 @@ func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
 	})
 }
 
-// each passes batches to handle, which may set Err on items, and then counts those left out.
+// each passes rounds to handle, which may set Err on items, and then counts those left out.
 func (im *Import) each(source *Source, handle func([]Item) error) error {
 	im.Summary = Summary{Format: source.Format, SkippedAs: map[sarif.Skip]int{}, Errors: []Refusal{}}
 	defer im.OnEnd()
 	done := 0
-	for batch, readErr := range batches(source.Items) {
-		if err := handle(batch); err != nil {
+	for round, readErr := range rounds(source.Items) {
+		if err := handle(round); err != nil {
 			return err
 		}
-		for _, item := range batch {
+		for _, item := range round {
 			im.countLeftOut(item)
 		}
 		if readErr != nil {
 			return readErr
 		}
-		done += len(batch)
+		done += len(round)
 		im.OnProgress(done)
 	}
 	return nil
@@ -140,24 +162,24 @@ func (s *Summary) count(result client.Result) error {
 	return nil
 }
 
-// batches groups items. A read error comes with the items before it.
-func batches(items iter.Seq2[Item, error]) iter.Seq2[[]Item, error] {
+// rounds groups items. A read error comes with the items before it.
+func rounds(items iter.Seq2[Item, error]) iter.Seq2[[]Item, error] {
 	return func(yield func([]Item, error) bool) {
-		var batch []Item
+		var round []Item
 		size := 0
 		for item, err := range items {
 			if err != nil {
-				yield(batch, err)
+				yield(round, err)
 				return
 			}
-			batch, size = append(batch, item), size+len(item.Request)
-			if len(batch) == client.MaxBatch || size >= batchBytes {
-				if !yield(batch, nil) {
+			round, size = append(round, item), size+len(item.Request)
+			if len(round) == roundItems || size >= roundBytes {
+				if !yield(round, nil) {
 					return
 				}
-				batch, size = nil, 0
+				round, size = nil, 0
 			}
 		}
-		yield(batch, nil)
+		yield(round, nil)
 	}
 }
