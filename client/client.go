@@ -32,6 +32,7 @@ const (
 type Client struct {
 	api           string
 	authorization string
+	operatorToken string
 	http          *http.Client
 	retryFor      time.Duration
 	stale         bool
@@ -151,6 +152,9 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 		return nil, err
 	}
 	req.Header.Set("Authorization", c.authorization)
+	if c.operatorToken != "" {
+		req.Header.Set("Operator-Token", c.operatorToken)
+	}
 	if method == http.MethodPost {
 		req.Header.Set("Content-Type", "application/json")
 	}

@@ -104,9 +104,11 @@ func (c *Client) AddRecords(ctx context.Context, records ...[]byte) (RecordsAdde
 }
 
 // PurgePending deletes an agent's pending claims from this node, or everyone's
-// if agent is empty, and says how many there were.
-func (c *Client) PurgePending(ctx context.Context, agent string) (int, error) {
+// if agent is empty, and says how many there were. operatorToken is the content
+// of operator.token in the node's folder.
+func (c *Client) PurgePending(ctx context.Context, operatorToken, agent string) (int, error) {
 	var p Purged
-	err := c.call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
+	operator := c.With(func(c *Client) { c.operatorToken = operatorToken })
+	err := operator.call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
 	return p.Purged, err
 }

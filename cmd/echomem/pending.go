@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -48,20 +49,28 @@ func newPendingListCommand() *cobra.Command {
 
 func newPendingPurgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "purge --agent NAME | --all",
+		Use:   "purge --dir NODE_DIR (--agent NAME | --all)",
 		Short: "Delete pending claims from this node",
 		Long: "Delete pending claims from this node. A pending claim is never passed to peers,\n" +
 			"so one that was published here is gone for good. During a split, its parents may\n" +
 			"only be on the other side: wait for the heal.",
 		Args: arguments(0, 0),
 	}
+	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token proves that you are its operator")
 	agent := cmd.Flags().String("agent", "", "purge this agent's")
 	all := cmd.Flags().Bool("all", false, "purge every agent's")
 	return withSession(cmd, func(s *session, _ []string) error {
 		if (*agent != "") == *all {
 			return errors.New("say whose pending claims to delete, with either --agent NAME or --all")
 		}
-		purged, err := s.node.PurgePending(s.ctx, *agent)
+		if *dir == "" {
+			return errors.New("only the node's operator may purge: give its folder with --dir")
+		}
+		operatorToken, err := node.ReadOperatorToken(*dir)
+		if err != nil {
+			return err
+		}
+		purged, err := s.node.PurgePending(s.ctx, operatorToken, *agent)
 		if err != nil {
 			return err
 		}

@@ -36,6 +36,8 @@ type Config struct {
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
+	// OperatorToken must come with a call that deletes claims. If it is empty, none can.
+	OperatorToken string
 	// Node and Version are reported in the status.
 	Node, Version string
 	// Reopens is how often this process has reopened a store that failed.

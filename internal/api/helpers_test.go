@@ -78,7 +78,7 @@ func (n *testNode) restartOn(fs *disktest.FS, adjust ...func(*store.Options)) *t
 	next := &testNode{t: n.t, lab: n.lab, keys: n.keys, disk: fs, store: opened, mesh: new(fakeMesh)}
 	next.server = newServer(Config{
 		Store: opened, Registry: registry, Keyring: n.lab.Keyring(registry, "n0"), Mesh: next.mesh,
-		Node: "n0", Version: "test", Scratch: n.t.TempDir(),
+		OperatorToken: "operator", Node: "n0", Version: "test", Scratch: n.t.TempDir(),
 	})
 	listener := httptest.NewServer(next.server.mux)
 	n.t.Cleanup(func() {

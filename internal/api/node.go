@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/hex"
 	"net/http"
 
@@ -15,7 +16,8 @@ type statusParams struct {
 }
 
 type purgeParams struct {
-	Agent string `query:"agent" doc:"Purge only this agent's claims."`
+	Agent         string `query:"agent" doc:"Purge only this agent's claims."`
+	OperatorToken string `header:"Operator-Token" doc:"The content of operator.token in the node's folder."`
 }
 
 func (s *server) routeNode() {
@@ -114,7 +116,11 @@ func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, er
 	return reply, nil
 }
 
+// purgePending deletes claims that were acknowledged, so an agent's token is not enough.
 func (s *server) purgePending(c *call, params *purgeParams) (client.Purged, error) {
+	if s.OperatorToken == "" || subtle.ConstantTimeCompare([]byte(params.OperatorToken), []byte(s.OperatorToken)) != 1 {
+		return client.Purged{}, refuseField(http.StatusForbidden, "Operator-Token", "must be the content of operator.token in this node's folder")
+	}
 	if params.Agent == "" && c.request.URL.Query().Has("agent") {
 		return client.Purged{}, invalid("agent", "is empty; leave it out to purge every agent's claims")
 	}

@@ -249,9 +249,12 @@ func TestAFullPoolRefusesOpenlyUntilPurged(t *testing.T) {
 	}
 	wantProblem(t, reply, 507, "parents")
 	equal(t, "a claim that needs no budget", n.post("/v1/claims", plainObservation).status, 201)
-	wantProblem(t, n.do(http.MethodDelete, "/v1/pending?agent=", nil), 422, "agent")
-	equal(t, "bob's", must(n.ann.PurgePending(t.Context(), "bob")), 0)
-	equal(t, "everyone's", must(n.ann.PurgePending(t.Context(), "")), held)
+	for _, wrong := range []string{"", n.keys["ann"].Token} {
+		wantProblem(t, n.do(http.MethodDelete, "/v1/pending", nil, "Operator-Token", wrong), 403, "Operator-Token")
+	}
+	wantProblem(t, n.do(http.MethodDelete, "/v1/pending?agent=", nil, "Operator-Token", "operator"), 422, "agent")
+	equal(t, "bob's", must(n.ann.PurgePending(t.Context(), "operator", "bob")), 0)
+	equal(t, "everyone's", must(n.ann.PurgePending(t.Context(), "operator", "")), held)
 	equal(t, "after the purge", n.post("/v1/claims", toJSON(relay(absentID(1)))).status, 202)
 }
 
