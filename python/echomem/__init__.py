@@ -6,6 +6,7 @@ from .models import (
     Claim,
     Comparison,
     Evidence,
+    Explanation,
     FeedEvent,
     Finding,
     Kind,
@@ -13,7 +14,10 @@ from .models import (
     Relation,
     Request,
     Roots,
+    SharedEvidence,
     Status,
+    Testimony,
+    View,
     Witness,
 )
 from .stream import Stream
@@ -24,6 +28,7 @@ __all__ = [
     "Comparison",
     "EchomemError",
     "Evidence",
+    "Explanation",
     "FeedEvent",
     "Finding",
     "Kind",
@@ -32,8 +37,11 @@ __all__ = [
     "Relation",
     "Request",
     "Roots",
+    "SharedEvidence",
     "Status",
     "Stream",
+    "Testimony",
     "Unreachable",
+    "View",
     "Witness",
 ]

@@ -11,6 +11,7 @@ from .models import (
     Claim,
     Comparison,
     Evidence,
+    Explanation,
     FeedEvent,
     Finding,
     NodeStatus,
@@ -24,7 +25,8 @@ from .transport import Query, Transport, problem_of
 
 T = TypeVar("T")
 
-PAGE = 500
+# Pages grow, so that the first items come quickly and a long list takes few calls.
+FIRST_PAGE, LARGEST_PAGE = 32, 1000
 
 
 class Client:
@@ -131,6 +133,11 @@ class Client:
         """Read a finding with its witnesses."""
         return parse(Finding, self._read(f"/v1/findings/{quote(finding_id, safe='')}"))
 
+    def explain(self, any_id: str) -> Explanation:
+        """Say why a finding or a claim has its count. Only a claim's id has a dash."""
+        kind = "claims" if "-" in any_id else "findings"
+        return parse(Explanation, self._read(f"/v1/{kind}/{quote(any_id, safe='')}/explain"))
+
     def findings(
         self,
         subject: str | None = None,
@@ -182,10 +189,11 @@ class Client:
         return self._transport.call(path, {**self._reading, **query})
 
     def _pages(self, model: type[T], name: str, query: Query) -> Iterator[T]:
-        after = None
+        limit, after = FIRST_PAGE, None
         while True:
-            page = self._read(f"/v1/{name}", **query, limit=PAGE, after=after)
-            yield from (parse(model, item) for item in page[name])
+            page = self._read(f"/v1/{name}", **query, limit=limit, after=after)
+            yield from (parse(model, page | item) for item in page[name])  # each with the page's View
+            limit = min(4 * limit, LARGEST_PAGE)
             if not (after := page.get("next")):
                 return
 

@@ -97,11 +97,26 @@ class Witness:
     id: str
 
 
+@dataclass(frozen=True, slots=True, kw_only=True)
+class View:
+    """How much of the lab an answer reflects."""
+
+    connected: int = 0
+    roster: int = 0
+    synced_at: datetime | None = None
+
+    @property
+    def partial(self) -> bool:
+        """Whether the node sees only part of the lab, so that counts may be low."""
+        return self.connected < self.roster
+
+
 @dataclass(frozen=True, slots=True)
-class Finding:
+class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
     Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell`.
+    `connected` and `roster` are the answering node's, and are 0 in a watch or an explanation.
     """
 
     id: str
@@ -113,6 +128,43 @@ class Finding:
     claims: int
     witnesses: tuple[Witness, ...] = ()
     fell: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Testimony:
+    """A witness with what it observed."""
+
+    origin: str
+    id: str
+    at: datetime
+    subject: str
+    verdict: str
+    body: str
+    evidence: tuple[Evidence, ...]
+    confidence: float | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class SharedEvidence:
+    """One URI or one hash, and the origins that all gave it."""
+
+    origins: tuple[str, ...]
+    uri: str | None = None
+    sha256: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Explanation(View):
+    """Why a finding or a claim has its count."""
+
+    finding: Finding
+    count: int
+    witnesses: tuple[Testimony, ...]
+    shared_evidence: tuple[SharedEvidence, ...]
+    echoes: int
+    rivals: tuple[Finding, ...]
+    claim: Claim | None = None
+    more: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -144,7 +196,7 @@ class FeedEvent:
 
 
 @dataclass(frozen=True, slots=True)
-class NodeStatus:
+class NodeStatus(View):
     """A node, and the agent whose token asked."""
 
     node: str
@@ -154,14 +206,6 @@ class NodeStatus:
     claims: int
     pending: int
     digest: str
-    connected: int
-    roster: int
-    synced_at: datetime | None = None
-
-    @property
-    def partial(self) -> bool:
-        """Whether the node sees only part of the lab, so that counts may be low."""
-        return self.connected < self.roster
 
 
 def format_time(time: datetime) -> str:

@@ -50,8 +50,8 @@ def report(memory: Client) -> None:
     for finding in memory.findings(prefix=PREFIX, verdict="crashes"):
         action = "ESCALATE" if finding.count >= ESCALATE_AT else "wait"
         print(f"{action} {finding.subject!r}: count {finding.count}, messages {finding.claims}")
-    if (status := memory.status()).partial:
-        print(f"this node sees {status.connected} of {status.roster} nodes, so counts may be low")
+        if finding.partial:
+            print(f"  this node sees {finding.connected} of {finding.roster} nodes, so that may be low")
 
 
 def main() -> None:

@@ -27,9 +27,12 @@ class RealNode(unittest.TestCase):
         self.assertEqual((echo.body, echo.evidence, echo.observed_at), (body, evidence[1:], first.at))
         self.assertEqual(self.ann.compare(first.id, echo.id).relation, "echo")
 
-        second = self.bob.observe(self.subject, "bad")
+        second = self.bob.observe(self.subject, "bad", evidence=[Evidence("u")])
         [finding] = self.ann.findings(self.subject, min_count=2)
-        self.assertEqual((finding.count, finding.claims), (2, 3))
+        self.assertEqual((finding.count, finding.claims, finding.roster), (2, 3, self.ann.status().roster))
+        why = self.ann.explain(finding.id)
+        self.assertEqual((why.count, why.echoes, why.shared_evidence[0].uri), (2, 1, "u"))
+        self.assertEqual([witness.id for witness in self.ann.explain(echo.id).witnesses], [first.id])
         origins = {witness.origin for witness in self.ann.finding(finding.id).witnesses}
         self.assertEqual(origins, {self.ann.status().agent, self.bob.status().agent})
         self.assertEqual(self.ann.roots(self.ann.derive([echo.id, second.id], "both", "bad").id).roots, 2)
