@@ -20,12 +20,16 @@ func administer(l *lab.Lab, args ...string) {
 	l.MustRun(l.Nodes[0].As(0), append(args, "--authority", filepath.Join(l.Dir, "authority.key"))...)
 }
 
-func tokenOf(t *testing.T, nodeDir, name string) string {
+type keyFile struct {
+	Seed, Enrolment []byte
+	Token           string
+}
+
+func keyOf(t *testing.T, nodeDir, name string) (key keyFile) {
 	text, err := os.ReadFile(filepath.Join(nodeDir, "agents", name+".key"))
 	must(t, err)
-	var key struct{ Token string }
 	must(t, json.Unmarshal(text, &key))
-	return key.Token
+	return key
 }
 
 func TestAMovedAgentIsOneOrigin(t *testing.T) {
@@ -37,7 +41,7 @@ func TestAMovedAgentIsOneOrigin(t *testing.T) {
 	l.AwaitAgreed(l.All()...)
 	wantProblem(t, old.try(http.MethodPost, "/v1/claims", observation("s"), nil), http.StatusUnauthorized)
 
-	moved := agent{httpapi.Client{Base: l.Nodes[2].API, Token: tokenOf(t, l.NodeDir(2), old.name)}, t, old.name}
+	moved := agent{httpapi.Client{Base: l.Nodes[2].API, Token: keyOf(t, l.NodeDir(2), old.name).Token}, t, old.name}
 	eventually(t, "the new token", func() bool { return moved.try(http.MethodGet, "/v1/status", nil, nil).Code == http.StatusOK })
 	second := moved.publish(observation("s"))
 	merge := moved.publish(derivation("summary", first.ID, second.ID))
@@ -68,7 +72,7 @@ func TestTheRosterChanges(t *testing.T) {
 	administer(l, "enrol", "node", "later", "--peer", fmt.Sprint("127.1.1.1:", port+1), "--agents", "newcomer")
 	same(t, "the roster before it has an address", l.Status(0).Roster, 3)
 	later := l.Add(httpapi.Node{Name: "later", Dir: "nodes/later", API: fmt.Sprint("http://127.0.0.1:", port),
-		Agents: []httpapi.Agent{{Name: "newcomer", Token: tokenOf(t, filepath.Join(l.Dir, "nodes/later"), "newcomer")}}})
+		Agents: []httpapi.Agent{{Name: "newcomer", Token: keyOf(t, filepath.Join(l.Dir, "nodes/later"), "newcomer").Token}}})
 	l.Start(later)
 	newcomer := agentOf(t, l, later, 0)
 	same(t, "its first answer", newcomer.awaitAnswer("/v1/claims/"+seen.ID, nil).Code, http.StatusOK)

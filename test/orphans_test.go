@@ -176,8 +176,14 @@ func TestOrphansOfInventedParents(t *testing.T) {
 }
 
 func TestAFullPoolRefusesOpenly(t *testing.T) {
-	l, agents := oneNode(t)
-	flooder, other := agents[0], agents[1]
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 1})
+	if !*long {
+		l.Set(0, "pending_bytes_per_agent = 8_000_000")
+	}
+	l.Start(0)
+	l.AwaitReady(0)
+	flooder, other := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
 	large := derivation("flood")
 	large.Body = strings.Repeat("x", 64<<10)
 	var taken []string
@@ -202,7 +208,7 @@ func TestAFullPoolRefusesOpenly(t *testing.T) {
 	l.Kill(0)
 	l.Start(0)
 	l.AwaitReady(0)
-	large.Parents = []string{inventedID(-1)}
+	large.Parents = []string{inventedID(1_000_000)}
 	reply := flooder.try(http.MethodPost, "/v1/claims", large, nil)
 	same(t, reply.String()+" is a refusal for load or space", slices.Contains([]int{429, 503, 507}, reply.Code), true)
 	wantProblem(t, reply, reply.Code)
@@ -211,7 +217,9 @@ func TestAFullPoolRefusesOpenly(t *testing.T) {
 	kept := other.publishAs(httpapi.Pending, large)
 	same(t, "the flooder's part of the pool", other.claimIDs("status", "pending", "agent", flooder.name), sorted(taken...))
 
-	other.call(http.StatusOK, http.MethodDelete, "/v1/pending?agent="+flooder.name, nil, nil)
+	wantProblem(t, other.try(http.MethodDelete, "/v1/pending", nil, nil), http.StatusForbidden) // an agent is no operator
+	same(t, "the operator's list has it", strings.Contains(string(l.MustRun(other.Client, "pending", "list", "--agent", other.name, "--json")), kept.ID), true)
+	l.MustRun(other.Client, "pending", "purge", "--dir", l.NodeDir(0), "--agent", flooder.name)
 	l.Kill(0)
 	l.Start(0)
 	l.AwaitReady(0)

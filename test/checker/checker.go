@@ -24,6 +24,10 @@ type Options struct {
 	Others bool
 	// Untimed names nodes whose feeds are checked but left out of the delays.
 	Untimed []string
+	// Window is the grain of the timeline, 10 s by default. If WindowsFrom is
+	// set, one window starts exactly then.
+	Window      time.Duration
+	WindowsFrom time.Time
 }
 
 type checker struct {

@@ -58,7 +58,7 @@ func (r *Report) tally(e *history.Event) {
 		key += " " + e.Claims[0].Status
 	case e.Code != 0:
 		key += " " + strconv.Itoa(e.Code)
-	case e.Note != "" && e.Op != history.Fault:
+	case e.Note != "" && e.Op != history.Fault && e.Op != history.Skewed:
 		key += " unknown"
 	}
 	r.Calls[key]++
@@ -88,10 +88,10 @@ func (r *Report) String() string {
 
 // TimelineTable gives one line for each window.
 func (r *Report) TimelineTable() string {
-	const row = "%-8v %7v %6v %7v %6v %10v %12v %12v %12v"
+	const row = "%-12v %7v %6v %7v %6v %10v %12v %12v %12v"
 	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "201 p99", "counted p50", "counted p99", "worst node")}
 	for _, w := range r.Timeline {
-		clock := time.UnixMicro(int64(w.Start)).UTC().Format(time.TimeOnly)
+		clock := time.UnixMicro(int64(w.Start)).UTC().Format("15:04:05.000")
 		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99))
 	}
 	return strings.Join(lines, "\n")

@@ -1,15 +1,13 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
-
-// windowLength is the grain of a report's timeline.
-const windowLength = 10 * time.Second
 
 // Window describes the claims first sent in one stretch of the run. Delays are
 // reported and never judged.
@@ -31,7 +29,11 @@ type timings []*Window
 
 // windowOf needs k.mu.
 func (k *checker) windowOf(c *claim) *Window {
-	began := k.claims[0].sent
+	began, windowLength := k.claims[0].sent, cmp.Or(k.Window, 10*time.Second)
+	if !k.WindowsFrom.IsZero() {
+		offset := began.Sub(history.Time(k.WindowsFrom.UnixMicro())) % windowLength
+		began = began.Add(-(offset + windowLength) % windowLength)
+	}
 	i := int(c.sent.Sub(began) / windowLength)
 	for n := len(k.timings); n <= i; n++ {
 		k.timings = append(k.timings, &Window{Start: began.Add(time.Duration(n) * windowLength), counted: map[string][]time.Duration{}})

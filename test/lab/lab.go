@@ -143,6 +143,14 @@ func (l *Lab) NodeDir(node int) string { return filepath.Join(l.Dir, l.Nodes[nod
 // DataDir returns the folder of a node's store.
 func (l *Lab) DataDir(node int) string { return filepath.Join(l.NodeDir(node), "data") }
 
+// Set adds a line to the settings of a node that has not started.
+func (l *Lab) Set(node int, line string) {
+	path := filepath.Join(l.NodeDir(node), "settings.toml")
+	settings, err := os.ReadFile(path)
+	l.must(err)
+	l.must(os.WriteFile(path, append(settings, line+"\n"...), 0o600))
+}
+
 // Command prepares a command of the program that talks to a node as the given client.
 func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(l.t.Context(), l.Binary, args...)

@@ -40,6 +40,8 @@ var (
 	within   = flag.Duration("agree-within", time.Minute, "how soon after the load ends all nodes must agree")
 	lost     = flag.String("disks-lost", "", "nodes whose data was wiped or put back, separated by commas: their 202s are excused")
 	untimed  = flag.String("untimed", "", "nodes whose feeds are left out of the delays, separated by commas")
+	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; it should divide a day")
+	from     = flag.String("timeline-from", "", "a time of day in UTC, HH:MM:SS.mmm, at which one line of the timeline starts")
 	others   = flag.Bool("others", false, "allow claims from other writers and earlier runs")
 	jsonPath = flag.String("json", "", "also write the report to this file as JSON")
 )
@@ -59,15 +61,22 @@ func main() {
 }
 
 func run() (*checker.Report, error) {
+	options := checker.Options{
+		AgreeWithin: *within, Others: *others, DisksLost: strings.Split(*lost, ","), Untimed: strings.Split(*untimed, ","), Window: *window,
+	}
+	if *from != "" {
+		var err error
+		if options.WindowsFrom, err = time.Parse(time.DateTime, "1970-01-01 "+*from); err != nil {
+			return nil, fmt.Errorf("-timeline-from: %w", err)
+		}
+	}
 	if *cluster != "" {
 		if err := record(); err != nil {
 			return nil, err
 		}
 	}
 	log.Printf("checking %s", *path)
-	report, err := checker.Check(history.File(*path), checker.Options{
-		AgreeWithin: *within, Others: *others, DisksLost: strings.Split(*lost, ","), Untimed: strings.Split(*untimed, ","),
-	})
+	report, err := checker.Check(history.File(*path), options)
 	if err != nil {
 		return nil, err
 	}
