@@ -41,8 +41,9 @@ type Options struct {
 type node struct {
 	Options
 	*folder
-	keyring *identity.Keyring
-	gate    *gate
+	keyring       *identity.Keyring
+	operatorToken string
+	gate          *gate
 
 	reopens     uint64
 	reopenDelay time.Duration
@@ -63,6 +64,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, n.folder.close()) }()
 	if n.keyring, err = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name()); err != nil {
 		return err
+	}
+	if n.operatorToken, err = ReadOperatorToken(n.Dir); err != nil {
+		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}
 	// Until this is done, a newcomer would not count itself in the roster.
 	if err := n.announce(); err != nil {
@@ -117,7 +121,8 @@ func (n *node) open() (*parts, error) {
 	}
 	n.gate.open(api.New(api.Config{
 		Store: s, Registry: n.registry, Keyring: n.keyring, Mesh: m,
-		Node: n.key.Name(), Version: n.Version, Reopens: n.reopens, Scratch: n.Dir, Log: n.Log, Page: web.Handler(),
+		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
+		Scratch: n.Dir, Log: n.Log, Page: web.Handler(),
 	}))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
