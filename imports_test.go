@@ -19,7 +19,6 @@ const module = "tallowreach.example/echomem/"
 var layers = [][]string{
 	{"claim", "internal/disk", "internal/terminal"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif"},
-	{"internal/pending"},
 	{"internal/store"},
 	{"internal/mesh"},
 	{"internal/web"},

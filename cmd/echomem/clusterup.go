@@ -43,12 +43,13 @@ func newClusterUpCommand() *cobra.Command {
 			if len(nodes) == 0 {
 				return fmt.Errorf("no node in %s belongs to this machine; --host names the host whose nodes to start", flags.dir)
 			}
+			started := time.Now()
 			processes, err := lab.StartAll(nodes, cluster.Launch{Args: serveArgs})
 			if err != nil {
 				return err
 			}
 			printProcesses(cmd.OutOrStdout(), processes)
-			err = supervise(cmd.Context(), cmd.OutOrStdout(), processes)
+			err = supervise(cmd.Context(), cmd.OutOrStdout(), processes, started)
 			return errors.Join(err, cluster.StopAll(processes))
 		},
 	}
@@ -68,8 +69,7 @@ func printProcesses(w io.Writer, processes []*cluster.Process) {
 
 // supervise reports on the processes until ctx ends. It fails if a node cannot
 // start, or once none is left. A node that is killed does not disturb the rest.
-func supervise(ctx context.Context, w io.Writer, processes []*cluster.Process) error {
-	started := time.Now()
+func supervise(ctx context.Context, w io.Writer, processes []*cluster.Process, started time.Time) error {
 	ready := make(chan struct{})
 	go func() {
 		for _, p := range processes {

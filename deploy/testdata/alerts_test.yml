@@ -1,0 +1,111 @@
+# For `promtool test rules`. Each alert fires for the node named bad, and for no other.
+rule_files: [../alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="echomem", instance="bad"}', values: 0x60}
+      - {series: 'up{job="echomem", instance="good"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemNodeDown
+        exp_alerts:
+          - exp_labels: {job: echomem, instance: bad, severity: warning}
+            exp_annotations: {summary: "bad is down or rebuilding its indexes, and its agents cannot publish."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_ready{instance="bad"}', values: 0x60}
+      - {series: 'echomem_ready{instance="restarted"}', values: 1x57 0x2}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemCatchingUp
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad is still catching up, and refuses reads."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_connected_nodes{instance="bad"}', values: 10x60}
+      - {series: 'echomem_roster_nodes{instance="bad"}', values: 800x60}
+      - {series: 'echomem_connected_nodes{instance="good"}', values: 790x60}
+      - {series: 'echomem_roster_nodes{instance="good"}', values: 800x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemSplit
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "1 nodes see under 90% of the lab, so their counts may be too low."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_lag_seconds{instance="bad"}', values: 0+60x60}
+      - {series: 'echomem_ready{instance="bad"}', values: 1x60}
+      - {series: 'echomem_lag_seconds{instance="filling"}', values: 0+60x60}
+      - {series: 'echomem_ready{instance="filling"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemLagging
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad has not been level with its tree for over a minute."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_one_copy_claims{instance="bad"}', values: 7x60}
+      - {series: 'echomem_one_copy_claims{instance="healed"}', values: 7x50 0x10}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemClaimsWithOneCopy
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations: {summary: "bad holds 7 claims that no peer has. Do not wipe it."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_pending_claims{instance="bad"}', values: 4x60}
+      - {series: 'echomem_connected_nodes{instance="bad"}', values: 3x60}
+      - {series: 'echomem_roster_nodes{instance="bad"}', values: 3x60}
+      - {series: 'echomem_pending_claims{instance="split"}', values: 4x60}
+      - {series: 'echomem_connected_nodes{instance="split"}', values: 1x60}
+      - {series: 'echomem_roster_nodes{instance="split"}', values: 3x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemPendingClaims
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "4 claims on bad wait for parents that no node has."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_refusals_total{instance="bad", code="429"}', values: 0+5x60}
+      - {series: 'echomem_refusals_total{instance="good", code="422"}', values: 0+5x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemRefusingLoad
+        exp_alerts:
+          - exp_labels: {instance: bad, code: "429", severity: warning}
+            exp_annotations: {summary: "bad keeps answering 429: it is overloaded, or its pending pool is full."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_disk_free_bytes{instance="bad"}', values: 1000-1x60}
+      - {series: 'echomem_disk_free_bytes{instance="good"}', values: 2000-1x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "At this rate the disk of bad fills within a day."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_disk_full{instance="bad"}', values: 0x58 1x2}
+      - {series: 'echomem_disk_full{instance="good"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemDiskFull
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations: {summary: "bad answers publishes with 507, and falls behind."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_store_reopens_total{instance="bad"}', values: 0x30 1x30}
+      - {series: 'echomem_store_reopens_total{instance="good"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemStoreReopened
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad met damage or a failed fsync. Check its disk."}

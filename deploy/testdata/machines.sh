@@ -1,0 +1,38 @@
+# shellcheck shell=bash
+# Stands in for the machines of docs/operations.md. Machine rackN is the folder
+# $MACHINES/rackN, and its API is on port $FIRST_PORT + 3N of loopback.
+
+api_of() { echo "127.0.0.1:$((FIRST_PORT + 3 * ${1#rack}))"; }
+
+# ssh runs the command here, with the machine's paths and port in place of the usual ones.
+ssh() {
+	[[ $1 == -fN ]] && return # the test points ECHOMEM_API at rack1 itself
+	local machine=${1#root@} command=${*:2} path
+	for path in /usr/local/bin /etc/systemd/system /var/lib; do
+		mkdir -p "$MACHINES/$machine$path"
+		command=${command//$path/$MACHINES/$machine$path}
+	done
+	MACHINE=$MACHINES/$machine PATH=$MACHINES/$machine/usr/local/bin:$PATH bash -c "${command//$(api_of rack1)/$(api_of "$machine")}"
+}
+
+# systemctl runs the ExecStart line of the installed unit.
+systemctl() {
+	local command pid
+	if [[ $1 =~ ^(stop|restart|disable)$ && -e $MACHINE/pid ]]; then
+		pid=$(<"$MACHINE/pid")
+		kill "$pid"
+		flock "$MACHINE/var/lib/echomem/lock" rm "$MACHINE/pid" # the node holds the lock until it has stopped
+	fi
+	if [[ $1 =~ ^(start|restart|enable)$ ]]; then
+		read -ra command < <(sed -n "s|^ExecStart=| |; T; s| /| $MACHINE/|g; p" "$MACHINE/etc/systemd/system/echomem.service")
+		"${command[@]}" </dev/null &>>"$MACHINE/journal" &
+		echo $! >"$MACHINE/pid"
+	fi
+}
+
+id() { false; }
+useradd() { :; }
+chown() { :; }
+runuser() { "${@:4}"; }
+
+export -f systemctl id useradd chown runuser

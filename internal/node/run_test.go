@@ -1,0 +1,149 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/node"
+)
+
+func newLab(t *testing.T, nodes int) *cluster.Cluster {
+	t.Parallel()
+	port, release, err := cluster.ReservePorts(2 * nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	lab, err := cluster.Init(t.TempDir(), cluster.Plan{Nodes: nodes, Port: port})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return lab
+}
+
+// run runs a node in this process until stop, or the end of the test.
+func run(t *testing.T, options node.Options) (stop func()) {
+	options.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- node.Run(ctx, options) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func observation(subject string) client.Request {
+	return client.Request{Kind: client.Observe, Subject: subject, Verdict: "true", At: time.Now()}
+}
+
+func TestAFailedFsyncIsRefusedAndTheNodeRecoversInPlace(t *testing.T) {
+	lab, fsys, ctx := newLab(t, 1), disktest.New(), t.Context()
+	var broken atomic.Bool
+	fsys.SetHook(func(op disktest.Op) error {
+		if broken.Load() && (op.Kind == disktest.Sync || op.Kind == disktest.Open) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	run(t, node.Options{Dir: lab.NodeDir(lab.Nodes[0]), FS: fsys})
+	patient, hasty := lab.Nodes[0].Client(0, client.RetryFor(time.Minute)), lab.Nodes[0].Client(0, client.RetryFor(0))
+	before, err := patient.Publish(ctx, observation("before"))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	broken.Store(true)
+	during := observation("during")
+	for range 2 { // the call whose fsync fails, then one to a store that cannot reopen
+		if _, err := hasty.Publish(ctx, during); client.StatusCode(err) != http.StatusServiceUnavailable {
+			t.Fatalf("a publish on a broken disk gave %v", err)
+		}
+	}
+	if _, err := hasty.Claim(ctx, before.ID); client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Fatalf("a read on a broken disk gave %v", err)
+	}
+
+	broken.Store(false)
+	if retried, err := patient.Publish(ctx, during); err != nil || retried.Status != client.Stored {
+		t.Fatalf("the retry gave %v, %v", retried.Status, err)
+	}
+	if _, err := patient.Claim(ctx, before.ID); err != nil {
+		t.Errorf("the earlier claim: %v", err)
+	}
+}
+
+func TestAssumeReadyDoesNotOutliveAFailedStore(t *testing.T) {
+	lab, fsys, ctx := newLab(t, 3), disktest.New(), t.Context()
+	var failOnce atomic.Bool
+	fsys.SetHook(func(op disktest.Op) error {
+		if op.Kind == disktest.Sync && failOnce.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	run(t, node.Options{Dir: lab.NodeDir(lab.Nodes[0]), FS: fsys, AssumeReady: true})
+	api := lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
+	if state, err := api.Health(ctx); state != client.Ready {
+		t.Fatalf("at first the node is %s, %v", state, err)
+	}
+	failOnce.Store(true)
+	if _, err := api.Publish(ctx, observation("x")); err != nil {
+		t.Fatal(err)
+	}
+	if state, err := api.Health(ctx); state != client.CatchingUp {
+		t.Errorf("after reopening, the node is %s, %v", state, err)
+	}
+}
+
+func TestTheAPIAnswersWhileTheStoreOpens(t *testing.T) {
+	lab, fsys, ctx := newLab(t, 1), disktest.New(), t.Context()
+	opening, proceed := make(chan struct{}), make(chan struct{})
+	stall := sync.OnceFunc(func() { close(opening); <-proceed })
+	fsys.SetHook(func(disktest.Op) error { stall(); return nil })
+	run(t, node.Options{Dir: lab.NodeDir(lab.Nodes[0]), FS: fsys})
+
+	<-opening
+	_, err := lab.Nodes[0].Client(0, client.RetryFor(0)).Status(ctx)
+	close(proceed)
+	if client.StatusCode(err) != http.StatusServiceUnavailable || !strings.Contains(err.Error(), "opening its store") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := lab.Nodes[0].Client(0).Status(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOpenStreamDoesNotKeepANodeOrItsFolder(t *testing.T) {
+	lab, ctx := newLab(t, 1), t.Context()
+	dir, api := lab.NodeDir(lab.Nodes[0]), lab.Nodes[0].Client(0)
+	stop := run(t, node.Options{Dir: dir})
+	if _, err := api.Publish(ctx, observation("x")); err != nil {
+		t.Fatal(err)
+	}
+	feed, err := api.Feed(ctx, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer feed.Close()
+	stop()
+
+	report, err := node.Verify(ctx, dir, nil, func(_, _ uint64) {})
+	if err != nil || report.Claims != 1 || len(report.Problems) > 0 {
+		t.Errorf("verify gave %+v, %v", report, err)
+	}
+}
