@@ -81,8 +81,9 @@ is already what the tree's time goes on.
 ## What the tree is bad at
 
 - **Many sparse differences.** 100,000 among 20 million take 339 round trips, because each costs the peer about one leaf
-  and one request may cause only so much reading. At 80 ms that would be 27 s. On the Pebble index it took 9 to 11 s of CPU
-  (`BenchmarkPullOnDisk`, 9c990bc), against 21 to 35 ms for as many recent ones.
+  and one request may cause only so much reading. At 80 ms that would be 27 s. On the Pebble index it took 9 to 11 s
+  (`BenchmarkPullOnDisk`, 9c990bc), against 21 to 35 ms for as many recent ones. On the flat index (ba9d71c), on a far busier
+  machine, those were 13 to 15 s and 13 to 28 ms.
 - **A lone scattered claim** costs 1.1 kB to find, more than a typical claim costs to send.
 - **Backdated claims** each rehash a leaf: 38 µs alone, 19 in batches of 200, and 8 in batches of 20,000, on 2 million ids (one run).
 - **Two-sided differences** take a pull each way. One-way pulls keep the answerer stateless, which seemed worth more.
