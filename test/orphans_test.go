@@ -90,12 +90,13 @@ func testManyOrphans(t *testing.T, n int, arrange func([]httpapi.Request)) {
 	}
 
 	peak, served := l.WatchMemory(0), keepPublishing(agentOf(t, l, 0, 1))
-	began := time.Now()
+	began, cpu := time.Now(), l.CPU(0)
 	finding := observer.publish(root).Finding
 	l.Await("released", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Pending == 0 }, 0)
 	released, slowest := time.Since(began), served()
 	memory = append(memory, peak()>>20)
-	t.Logf("%d orphans: peak MiB %v (two halves, release); released in %v; slowest publish meanwhile %v", n, memory, released, slowest)
+	t.Logf("%d orphans: peak MiB %v (two halves, release); released in %v, with %v of CPU; slowest publish meanwhile %v",
+		n, memory, released, l.CPU(0)-cpu, slowest)
 	if slices.Max(memory)<<20 > orphanMemory {
 		t.Errorf("private memory reached %d MiB", slices.Max(memory))
 	}

@@ -30,7 +30,8 @@ func (l *Lab) Start(nodes ...int) {
 		log, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		l.must(err)
 		p := &process{cmd: exec.Command(l.Binary, append([]string{"serve", "--dir", l.NodeDir(node)}, l.Serve...)...), exited: make(chan struct{})}
-		p.cmd.Env = append(os.Environ(), skewVariable+"="+l.skewFile(node))
+		// The nodes share this machine, so each gets the threads of a small one.
+		p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2", skewVariable+"="+l.skewFile(node))
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		l.must(p.cmd.Start())
@@ -95,6 +96,17 @@ func (l *Lab) signal(what string, signal syscall.Signal, nodes []int) {
 
 func (l *Lab) note(what string, nodes []int) {
 	l.record(history.Event{Op: history.Fault, Note: fmt.Sprint(what, " ", nodes)}, history.Now())
+}
+
+// CPU returns the processor time that a running node has used.
+func (l *Lab) CPU(node int) time.Duration {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", l.processes[node].cmd.Process.Pid))
+	l.must(err)
+	const userField, ticksASecond = 13, 100
+	var user, system time.Duration
+	_, err = fmt.Sscan(strings.Join(strings.Fields(string(stat))[userField:], " "), &user, &system)
+	l.must(err)
+	return (user + system) * time.Second / ticksASecond
 }
 
 // WatchMemory samples a node's private memory: anonymous pages, resident or
