@@ -20,9 +20,10 @@ type snapshot struct {
 func (db *DB) Freeze(meta []byte) (commit func() error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
+	db.epoch++
 	s := &snapshot{meta: slices.Clone(meta)}
 	for _, t := range db.tables {
-		if v := t.view.Load(); t.active.count > 0 {
+		if v := t.view.Load(); t.active.bytes > 0 {
 			t.setView(append([]*memtable{t.active}, v.frozen...), v.runs)
 			t.active = &memtable{}
 		}

@@ -9,7 +9,7 @@
 // ErrCorrupt and never a wrong answer.
 //
 // The caller holds one read-write lock. Put, Append and Freeze need it for
-// writing; Get, Scan, ReadAt, Len and Unflushed need it in either mode.
+// writing; their readers, and Unflushed and Epoch, need it in either mode.
 package index
 
 import (
@@ -31,7 +31,7 @@ var ErrCorrupt = errors.New("index is corrupt")
 type TableSpec struct {
 	Name string
 	// Lookups says that Get is hot, often for absent keys. Such a table has
-	// filters and smaller blocks.
+	// filters and smaller blocks, and sorts each Put at once.
 	Lookups bool
 }
 
@@ -57,6 +57,7 @@ type DB struct {
 	tables   []*Table
 	columns  []*Column
 	cache    cache
+	epoch    Epoch // guarded by the caller's lock
 
 	closing atomic.Bool
 	merges  sync.WaitGroup
@@ -84,7 +85,7 @@ func Open(fs disk.FS, dir string, tables []TableSpec, columns []string) (*DB, er
 }
 
 func open(fs disk.FS, dir string, tables []TableSpec, columns []string, g geometry) (*DB, error) {
-	db := &DB{fs: fs, dir: dir, geometry: g, files: map[uint64]*file{}}
+	db := &DB{fs: fs, dir: dir, geometry: g, epoch: 1, files: map[uint64]*file{}}
 	for _, spec := range tables {
 		db.tables = append(db.tables, newTable(db, spec))
 	}
@@ -115,6 +116,12 @@ func (db *DB) Meta() []byte {
 	defer db.mu.Unlock()
 	return db.meta
 }
+
+// Epoch names the time from one Freeze to the next. The zero Epoch is before all.
+type Epoch uint64
+
+// Epoch returns the present epoch, for Table.Changed.
+func (db *DB) Epoch() Epoch { return db.epoch }
 
 // Unflushed returns the memory taken by writes since the last Freeze.
 func (db *DB) Unflushed() int {

@@ -137,3 +137,19 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		}
 	})
 }
+
+func TestChangedMissesNoPut(t *testing.T) {
+	db := openTest(t, disktest.New())
+	for _, table := range db.tables {
+		key, read := []byte("key"), db.Epoch()
+		if table.Put([]byte("other"), nil); table.Changed(key, read) || !table.Changed(key, 0) {
+			t.Error("Changed is wrong before the Put")
+		}
+		table.Put(key, nil)
+		before := table.Changed(key, read)
+		if db.Freeze(nil); !before || !table.Changed(key, read) || table.Changed(key, db.Epoch()) {
+			t.Error("Changed is wrong after the Put")
+		}
+	}
+	must(t, db.Close())
+}

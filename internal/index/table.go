@@ -69,7 +69,21 @@ func (t *Table) Put(key, value []byte) {
 	if len(key) > MaxKey {
 		panic(fmt.Sprintf("index: a key of %d bytes for table %s", len(key), t.spec.Name))
 	}
-	t.active.put(key, value)
+	if t.spec.Lookups {
+		t.active.put(key, value)
+	} else {
+		t.active.putLater(key, value)
+	}
+}
+
+// Changed reports whether key may have been put since it was read in an epoch.
+// It looks at memory alone, and so costs less than reading the key again.
+func (t *Table) Changed(key []byte, since Epoch) bool {
+	if since != t.db.epoch {
+		return true
+	}
+	_, put := t.active.get(key)
+	return put
 }
 
 // Get appends the key's value to buf[:0].
