@@ -96,10 +96,15 @@ func (s *Store) place(c *candidate, p *plan) (missing []claim.ID, err error) {
 		c.Status = Duplicate
 		return nil, err
 	}
-	c.parents, c.Missing = make([]uint32, len(c.claim.Parents)), nil
-	for i := range c.claim.Parents {
+	if c.Missing = nil; c.parents == nil {
+		c.parents = make([]parent, len(c.claim.Parents))
+	}
+	for i := range c.parents {
+		if c.parents[i].read {
+			continue
+		}
 		var held bool
-		if c.parents[i], held, err = find(&c.claim.Parents[i]); err != nil {
+		if c.parents[i].seq, held, err = find(&c.claim.Parents[i]); err != nil {
 			return nil, err
 		} else if !held {
 			c.Missing = append(c.Missing, c.claim.Parents[i])

@@ -76,7 +76,7 @@ type candidate struct {
 	claim   claim.Claim
 	finding claim.FindingID // unless it is a relay
 	signer  Signer
-	parents []uint32 // seqs, set by place
+	survey
 }
 
 func (c *candidate) refuse(err error) { c.Status, c.Err = Refused, err }
@@ -145,7 +145,12 @@ func (s *Store) checkAll(all []candidate, signedHere bool) error {
 	var group errgroup.Group
 	group.SetLimit(cores)
 	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
-		group.Go(func() error { return s.check(piece, signedHere) })
+		group.Go(func() error {
+			if err := s.check(piece, signedHere); err != nil || cores == 1 {
+				return err
+			}
+			return s.surveyAhead(piece)
+		})
 	}
 	return group.Wait()
 }

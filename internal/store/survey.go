@@ -1,0 +1,126 @@
+package store
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
+)
+
+// survey is what the writer must read before it can index a block. Those reads
+// cost more than its writes, so a large batch takes its surveys beforehand, on
+// many cores, and the writer only fills in what was missing or has changed.
+type survey struct {
+	// A parent's seq, row and inheritance never change.
+	parents   []parent
+	inherited inheritance // the parent's, for a relay
+
+	// The block joins a finding, which stays so, or else would start one in slot.
+	joins  bool
+	joined uint32
+	slot   findingSlot
+	tally  tally // of the finding that it joins
+	// asOf is when slot or tally was read.
+	asOf index.Epoch
+}
+
+// parent is one of a block's parents, in the order of its ids.
+type parent struct {
+	seq  uint32
+	row  row
+	read bool // it is accepted, and row is its own
+}
+
+// surveyAhead surveys the blocks that have no outcome yet, as far as their
+// parents are accepted already.
+func (s *Store) surveyAhead(piece []candidate) error {
+	return s.readInSteps(context.Background(), func() (bool, error) {
+		v := s.view()
+		for n := 0; n < readStep && len(piece) > 0; piece = piece[1:] {
+			if c := &piece[0]; c.Status == 0 {
+				if err := v.surveyAccepted(c); err != nil {
+					return false, err
+				}
+				n += max(len(c.parents), 1)
+			}
+		}
+		return len(piece) == 0, nil
+	})
+}
+
+func (v view) surveyAccepted(c *candidate) error {
+	c.parents = make([]parent, len(c.claim.Parents))
+	for i := range c.parents {
+		seq, held, err := v.ix.seqOf(&c.claim.Parents[i])
+		if held {
+			c.parents[i].seq = seq
+			err = v.readParent(c, &c.parents[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return v.surveyFinding(c)
+}
+
+// completeSurvey brings a block's survey up to date, or takes it. place has
+// found every parent, and all are indexed.
+func (v view) completeSurvey(c *candidate) error {
+	for i := range c.parents {
+		if p := &c.parents[i]; !p.read {
+			if err := v.readParent(c, p); err != nil {
+				return err
+			}
+		}
+	}
+	return v.surveyFinding(c)
+}
+
+func (v view) readParent(c *candidate, p *parent) (err error) {
+	if p.row, err = v.ix.row(p.seq); err == nil && c.claim.Kind == claim.Relay {
+		c.joins, c.joined = true, p.row.finding
+		c.inherited, err = v.ix.inheritance(p.seq, &p.row)
+	}
+	p.read = err == nil
+	return err
+}
+
+func (v view) surveyFinding(c *candidate) (err error) {
+	if c.claim.Kind == claim.Relay && !c.joins {
+		return nil // its parent is not accepted yet
+	}
+	asOf := c.asOf
+	if !c.joins && v.ix.findings.Changed(c.slot[:], asOf) {
+		if c.joined, c.joins, c.slot, err = v.findings.find(v, c.finding); err != nil {
+			return err
+		}
+		asOf = 0
+	}
+	if key := seqBytes(c.joined); c.joins && v.ix.tallies.Changed(key[:], asOf) {
+		c.tally, err = v.ix.tally(c.joined)
+	}
+	c.asOf = v.ix.db.Epoch()
+	return err
+}
+
+// findingCache spares a read of the log for a finding that the writer met lately.
+type findingCache [1 << 12]struct {
+	id      claim.FindingID
+	finding uint32
+}
+
+func (c *findingCache) place(id claim.FindingID) int { return (int(id[0])<<8 | int(id[1])) % len(c) }
+
+// remember needs the write lock.
+func (c *findingCache) remember(id claim.FindingID, finding uint32) {
+	entry := &c[c.place(id)]
+	entry.id, entry.finding = id, finding
+}
+
+// find is view.findFinding through the cache.
+func (c *findingCache) find(v view, id claim.FindingID) (finding uint32, found bool, free findingSlot, err error) {
+	if entry := &c[c.place(id)]; entry.id == id {
+		return entry.finding, true, free, nil
+	}
+	return v.findFinding(id)
+}

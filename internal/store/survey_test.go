@@ -1,0 +1,58 @@
+package store
+
+import (
+	"sync"
+	"testing"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// Between a survey and its use, other blocks start the same findings, change the
+// same tallies and bring missing parents, with and without a checkpoint.
+func TestStaleSurveysGiveTheSameAnswers(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 12)
+		o := w.options(disktest.New())
+		o.checkpointBytes = 1 << 30
+		s := open(t, o)
+		for range 6 {
+			claims := w.grow(60)
+			all := make([]candidate, len(claims))
+			var surveyed []*candidate
+			for i, m := range claims {
+				all[i].Result, all[i].block = new(Result), m.block
+				surveyed = append(surveyed, &all[i])
+			}
+			must(t, s.check(all, true))
+			must(t, s.surveyAhead(all))
+			ingest(t, s, claims[:w.rng.IntN(10)]...)
+			ingest(t, s, w.grow(20)...)
+			if w.rng.IntN(2) == 0 {
+				must(t, s.checkpoint())
+			}
+			must(t, s.admitAll(surveyed, IngestOptions{}))
+			settle(t, s)
+		}
+		w.check(s, w.claims)
+		w.verify(s)
+	})
+}
+
+func TestLargeBatchesSideBySide(t *testing.T) {
+	w := newWorld(t, 3, 20)
+	s := w.open(disktest.New())
+	ingest(t, s, w.grow(300)...)
+	claims := w.grow(2 * leastCheckBatch)
+	var senders sync.WaitGroup
+	for range 3 {
+		order := w.deliveries(claims)
+		senders.Go(func() {
+			if _, err := s.Ingest(blocksOf(order...), IngestOptions{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	senders.Wait()
+	w.check(s, w.claims)
+	w.verify(s)
+}
