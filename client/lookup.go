@@ -8,10 +8,17 @@ import (
 
 // Explain is ExplainClaim or ExplainFinding, whichever the form of id calls for.
 func (c *Client) Explain(ctx context.Context, id string) (Explanation, error) {
+	return c.ExplainBriefly(ctx, id, 0)
+}
+
+// ExplainBriefly is Explain with at most limit witnesses and limit rivals, which
+// costs little however high the count. Zero is the node's own limit.
+func (c *Client) ExplainBriefly(ctx context.Context, id string, limit int) (Explanation, error) {
+	path := findingPath(id)
 	if strings.Contains(id, "-") {
-		return c.ExplainClaim(ctx, id)
+		path = claimPath(id)
 	}
-	return c.ExplainFinding(ctx, id)
+	return read[Explanation](ctx, c, path+"/explain", params{}.number("limit", limit))
 }
 
 // FirstFindings returns the first q.Limit findings, which may be more than

@@ -195,6 +195,10 @@ func TestMCPGuards(t *testing.T) {
 	bob.call("search", object{"subject": "CVE-1"}, "Count 1")
 	bob.call("observe", sighting("rival", log), "Count 1")
 	bob.call("observe", sighting("v", object{"uri": "run/1/dump", "sha256": strings.Repeat("ef", 32)}), "Count 2")
+	for _, verdict := range strings.Split("abcdef", "") {
+		bob.call("observe", sighting(verdict, log), "Count 1", `(untrusted text): "v" with count 2`)
+	}
+	bob.call("search", object{"subject": "CVE-1", "verdict": "v"}, "Count 2", "and more")
 	// A client that was shown nothing may well have found the same evidence by itself.
 	connectAgent(t, node, 2).call("observe", sighting("v", log), "Count 3")
 

@@ -11,17 +11,21 @@ import (
 
 // Bounds on one explanation. Past them it says that there is more.
 const (
-	maxTestimonies    = 1000
 	maxTestimonyBytes = 4 << 20
 	maxRivals         = 100
 )
+
+type explainParams struct {
+	ID    string `path:"id"`
+	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000" doc:"The most witnesses, and the most rivals, to list."`
+}
 
 func (s *server) routeExplanations() {
 	read(s, "explain-finding", "/v1/findings/{id}/explain", "Say why a finding has its count", s.explainFinding)
 	read(s, "explain-claim", "/v1/claims/{id}/explain", "Say why a claim has its count", s.explainClaim)
 }
 
-func (s *server) explainFinding(c *call, params *idParams) (client.Explanation, error) {
+func (s *server) explainFinding(c *call, params *explainParams) (client.Explanation, error) {
 	id, err := parseFindingID("id", params.ID)
 	if err != nil {
 		return client.Explanation{}, err
@@ -30,10 +34,10 @@ func (s *server) explainFinding(c *call, params *idParams) (client.Explanation, 
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	return s.explain(c, finding, witnesses)
+	return s.explain(c, finding, witnesses, params.Limit)
 }
 
-func (s *server) explainClaim(c *call, params *idParams) (client.Explanation, error) {
+func (s *server) explainClaim(c *call, params *explainParams) (client.Explanation, error) {
 	held, err := s.lookUpAccepted("id", params.ID)
 	if err != nil {
 		return client.Explanation{}, err
@@ -46,22 +50,22 @@ func (s *server) explainClaim(c *call, params *idParams) (client.Explanation, er
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	e, err := s.explain(c, finding, roots.Witnesses)
+	e, err := s.explain(c, finding, roots.Witnesses, params.Limit)
 	e.Claim = new(claimOf(&held))
 	return e, err
 }
 
 // explain describes a count from its witnesses, of which there is one for each counted origin.
-func (s *server) explain(ctx context.Context, finding store.Finding, witnesses []store.Witness) (e client.Explanation, err error) {
+func (s *server) explain(ctx context.Context, finding store.Finding, witnesses []store.Witness, limit int) (e client.Explanation, err error) {
 	e = client.Explanation{
 		Finding: findingOf(finding), Count: len(witnesses), Echoes: finding.Claims - finding.Count,
 		View: viewOf(s.Mesh.Status()),
 	}
-	if e.Witnesses, err = s.testimonies(witnesses); err != nil {
+	if e.Witnesses, err = s.testimonies(witnesses[:min(len(witnesses), limit)]); err != nil {
 		return e, err
 	}
 	e.SharedEvidence = sharedEvidence(e.Witnesses)
-	e.Rivals, e.More, err = s.rivals(ctx, finding)
+	e.Rivals, e.More, err = s.rivals(ctx, finding, min(limit, maxRivals))
 	e.More = e.More || len(e.Witnesses) < len(witnesses)
 	return e, err
 }
@@ -69,7 +73,7 @@ func (s *server) explain(ctx context.Context, finding store.Finding, witnesses [
 func (s *server) testimonies(witnesses []store.Witness) (list []client.Testimony, err error) {
 	size := 0
 	for _, w := range witnesses {
-		if len(list) == maxTestimonies || size > maxTestimonyBytes {
+		if size > maxTestimonyBytes {
 			break
 		}
 		held, err := s.Store.Claim(w.ID)
@@ -111,9 +115,9 @@ func sharedEvidence(testimonies []client.Testimony) []client.SharedEvidence {
 }
 
 // rivals returns the other findings on a finding's subject, highest count first.
-func (s *server) rivals(ctx context.Context, finding store.Finding) (rivals []client.Finding, more bool, err error) {
+func (s *server) rivals(ctx context.Context, finding store.Finding, limit int) (rivals []client.Finding, more bool, err error) {
 	found, next, err := s.Store.Findings(ctx, store.FindingQuery{Subject: finding.Subject, Limit: client.MaxLimit})
 	found = slices.DeleteFunc(found, func(f store.Finding) bool { return f.ID == finding.ID })
 	slices.SortStableFunc(found, func(a, b store.Finding) int { return cmp.Compare(b.Count, a.Count) })
-	return mapped(found[:min(len(found), maxRivals)], findingOf), next != "" || len(found) > maxRivals, err
+	return mapped(found[:min(len(found), limit)], findingOf), next != "" || len(found) > limit, err
 }

@@ -19,6 +19,9 @@ var (
 	whole    = extent{evidence: claim.MaxEvidence, text: claim.MaxBody}
 )
 
+// briefLimit asks the node for enough to fill a brief answer, and to tell if rivals were left out.
+var briefLimit = max(brief.claims, brief.rivals+1)
+
 // statement holds all the text that agents wrote. It appears only under the key "untrusted".
 type statement struct {
 	Subject  string     `json:"subject,omitempty"`
@@ -36,6 +39,7 @@ type evidence struct {
 type standing struct {
 	Count         int       `json:"count" jsonschema:"The different agents that observed this very statement."`
 	OtherVerdicts []rival   `json:"other_verdicts"`
+	MoreVerdicts  bool      `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out."`
 	Cited         int       `json:"cited" jsonschema:"The different observers beneath any of its claims, whatever they observed."`
 	Messages      int       `json:"messages"`
 	Echoes        int       `json:"echoes" jsonschema:"The messages that added nothing to count."`
@@ -51,7 +55,8 @@ type rival struct {
 
 func standingOf(e client.Explanation, x extent) standing {
 	f := e.Finding
-	s := standing{Count: f.Count, OtherVerdicts: []rival{}, Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID,
+	s := standing{Count: f.Count, OtherVerdicts: []rival{}, MoreVerdicts: len(e.Rivals) > x.rivals,
+		Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID,
 		Untrusted: statement{Subject: f.Subject, Verdict: f.Verdict, Body: terminal.Cut(f.Body, x.text)}}
 	for _, r := range first(e.Rivals, x.rivals) {
 		s.OtherVerdicts = append(s.OtherVerdicts, rival{r.Count, r.ID, statement{Verdict: r.Verdict, Body: terminal.Cut(r.Body, brief.text)}})
@@ -67,6 +72,9 @@ func (s standing) headline() string {
 	var rivals []string
 	for _, r := range s.OtherVerdicts {
 		rivals = append(rivals, fmt.Sprintf("%s with count %d", r.Untrusted.label(), r.Count))
+	}
+	if s.MoreVerdicts {
+		rivals = append(rivals, "and more")
 	}
 	return text + " Other verdicts on this subject (untrusted text): " + strings.Join(rivals, ", ") + "."
 }

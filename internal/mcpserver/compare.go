@@ -26,11 +26,11 @@ func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswe
 	if out.Comparison, err = s.node.Compare(ctx, in.A, in.B); err != nil {
 		return out, err
 	}
-	a, err := s.node.ExplainClaim(ctx, in.A)
+	a, err := s.node.ExplainBriefly(ctx, in.A, briefLimit)
 	if err != nil {
 		return out, err
 	}
-	b, err := s.node.ExplainClaim(ctx, in.B)
+	b, err := s.node.ExplainBriefly(ctx, in.B, briefLimit)
 	out.FindingA, out.FindingB, out.Lab = standingOf(a, brief), standingOf(b, brief), labOf(b.View)
 	return out, err
 }

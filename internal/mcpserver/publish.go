@@ -104,7 +104,7 @@ func (s *server) publish(ctx context.Context, request client.Request) (publishAn
 		out.Relayed = new(s.show(published, published.Finding, detailed))
 	}
 	// The claim is published whether or not the node can count yet, so a failure here is no error.
-	if e, err := s.node.With(client.RetryFor(0)).ExplainFinding(ctx, published.Finding); err == nil {
+	if e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit); err == nil {
 		out.Finding, out.Lab = new(standingOf(e, brief)), new(labOf(e.View))
 	}
 	return out, nil

@@ -54,7 +54,7 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 	calls.SetLimit(parallelCalls)
 	for i, finding := range page.Findings {
 		calls.Go(func() (err error) {
-			if explanations[i], err = s.node.ExplainFinding(ctx, finding.ID); err == nil {
+			if explanations[i], err = s.node.ExplainBriefly(ctx, finding.ID, briefLimit); err == nil {
 				unobserved[i], err = s.claimsIfUnobserved(ctx, explanations[i], brief)
 			}
 			return err
