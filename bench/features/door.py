@@ -17,7 +17,7 @@ def observation(subject: str) -> Request:
 
 
 def call(node: Client, feature: str, given: dict[str, Any]) -> object:
-    """Use a feature, and return the part of its answer that is checked; None if there is no such call."""
+    """Use a feature, and return the part of its answer that is checked."""
     a, b, subject, min_count = given["a"], given["b"], given["subject"], given["min_count"]
     match feature:
         case "observe":
@@ -34,6 +34,8 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
         case "findings":
             found = node.findings(subject or None, prefix=given["prefix"] or None, min_count=min_count or None)
             return [{"id": finding.id, "cited": finding.cited} for finding in islice(found, PAGE_SIZE)]
+        case "explain":
+            return node.explain(given["finding"]).finding.id
         case "compare":
             return {"relation": node.compare(a, b).relation}
         case "watch":
@@ -41,7 +43,7 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
                 return {"cited": next(stream).cited}
         case "status":
             return node.status().state
-    return None
+    raise ValueError(f"unknown feature {feature}")
 
 
 def main() -> None:

@@ -120,10 +120,7 @@ func pythonDoor(python string) (door, error) {
 				return "", err
 			}
 			answer, err := answers.ReadString('\n')
-			switch {
-			case answer == "null\n":
-				return "", errNotOffered
-			case feature == "batch":
+			if feature == "batch" {
 				return storedAnswer(answer), err
 			}
 			return answer, err

@@ -118,8 +118,8 @@ func (l *scriptLab) other(ts *testscript.TestScript, args []string) {
 
 func (l *scriptLab) down(ts *testscript.TestScript, names []string) {
 	for _, name := range names {
-		ts.Check(l.running[name].Stop())
-		delete(l.running, name)
+		ts.Check(l.running[l.cluster.Dir+name].Stop())
+		delete(l.running, l.cluster.Dir+name)
 	}
 }
 
@@ -130,9 +130,9 @@ func (l *scriptLab) up(ts *testscript.TestScript, args []string) {
 	for _, name := range args {
 		if name != "-nowait" {
 			node, _ := l.find(ts, name)
-			l.running[name], err = l.cluster.Start(node, cluster.Launch{Binary: binary})
+			l.running[l.cluster.Dir+name], err = l.cluster.Start(node, cluster.Launch{Binary: binary})
 			ts.Check(err)
-			started = append(started, l.running[name])
+			started = append(started, l.running[l.cluster.Dir+name])
 		}
 	}
 	if args[0] != "-nowait" {
