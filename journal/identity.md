@@ -55,8 +55,9 @@ Each change rewrites that file and rebuilds the view: 7 ms at 7,000 records (`Be
 and holds 3.7 MiB (`BenchmarkOpen`), because it trusts the checksum; `verify` checks the signatures. Both are at commit 089dbae.
 Views are immutable, so the store's lookup of a signer for each claim takes no lock.
 
-The cost of a change grows with the lab. That is fine for changes made by people. A misbehaving node can announce addresses in a
-loop, though: memory stays bounded, as only its latest is kept, but every node pays for each one that reaches it. Revoking it ends that.
+The cost of a change grows with the lab. We took that to be fine, because people make the changes, and missed that a node signs
+its own addresses: by the figure above, one that announced 140 a second would keep a core busy on every machine. Nodes now take
+one change of address for each node every 2 s. Passing one over is safe, since the digests then differ and repair offers it again.
 
 ### Finding which records differ
 

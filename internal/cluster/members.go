@@ -114,6 +114,9 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
 	number := 1
 	for ; lines.Scan(); number++ {
+		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
+			return nil, fmt.Errorf("line %d: lines must end with LF or CRLF, not CR alone", number)
+		}
 		line, _, _ := strings.Cut(lines.Text(), "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {

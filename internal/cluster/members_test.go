@@ -28,6 +28,7 @@ func TestBadMembersAreRefusedByCause(t *testing.T) {
 	for text, cause := range map[string]string{
 		"# nothing":                       "lists no node",
 		"a h x\nb,h2,y":                   "line 2: want a node's name",
+		"a h x\rb i y":                    "not CR alone",
 		"a h x,y":                         `line 1: name "x,y"`,
 		"../a h x":                        `line 1: name "../a"`,
 		"a h:99999 x":                     "line 1: address",

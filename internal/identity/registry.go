@@ -8,10 +8,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 )
+
+// movePace is the least time between two changes of one node's address that Add
+// takes. A change costs every node a rewrite of its records, and an address is
+// the one record that a node can sign for itself, as often as it likes. One
+// that comes too soon is passed over, and comes again with the next repair.
+const movePace = 2 * time.Second
 
 // Registry holds the records of one lab. It is safe for concurrent use, and
 // reading takes no lock.
@@ -23,6 +30,7 @@ type Registry struct {
 	mu       sync.Mutex // held from the start of a change until onChange returns
 	onChange func()
 	save     func(*View) error
+	moved    map[claim.EnrolmentID]time.Time // when each node's address was last replaced
 }
 
 // NewRegistry returns an empty registry that lives in memory alone.
@@ -33,6 +41,7 @@ func newRegistry(authority sig.PublicKey, verified []*record) *Registry {
 		authority: sig.NewVerifier(authority),
 		lab:       labOf(authority),
 		save:      func(*View) error { return nil },
+		moved:     map[claim.EnrolmentID]time.Time{},
 	}
 	r.view.Store(newView(verified))
 	return r
@@ -65,6 +74,10 @@ func (r *Registry) OnChange(hook func()) {
 func (r *Registry) Add(records ...[]byte) (added int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.add(records...)
+}
+
+func (r *Registry) add(records ...[]byte) (added int, err error) {
 	old := r.View()
 	fresh, bad := r.sift(old, records)
 	if len(fresh) == 0 {
@@ -73,6 +86,11 @@ func (r *Registry) Add(records ...[]byte) (added int, err error) {
 	next := newView(slices.Concat(old.records, fresh))
 	if err := r.save(next); err != nil {
 		return 0, fmt.Errorf("saving records: %w", err)
+	}
+	for _, record := range fresh {
+		if record.Kind == address && old.addresses[record.Enrolment] != nil {
+			r.moved[record.Enrolment] = time.Now()
+		}
 	}
 	r.view.Store(next)
 	close(old.stale)
@@ -108,7 +126,7 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 				refuse(errors.New("it is the address of a node whose enrolment is not held"))
 				continue
 			}
-			if !candidate.supersedes(view.addresses[node.id]) {
+			if !candidate.supersedes(view.addresses[node.id]) || time.Since(r.moved[node.id]) < movePace {
 				continue
 			}
 			signer = node.verifier
@@ -126,6 +144,8 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 
 // Announce adds a node's own address and host, unless they are already its latest.
 func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	var last uint64
 	if latest := r.View().addresses[self.Enrolment()]; latest != nil {
 		if latest.Address == hostPort && latest.Host == host {
@@ -137,7 +157,8 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	if err != nil {
 		return err
 	}
-	_, err = r.Add(self.Record(), announcement)
+	delete(r.moved, self.Enrolment()) // a node takes its own word at once
+	_, err = r.add(self.Record(), announcement)
 	return err
 }
 

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
@@ -216,6 +218,30 @@ func TestANodeKeepsOneAddressHoweverOftenItMoves(t *testing.T) {
 	if n, _ := view.Node("a"); n.Address != "a:50" || len(view.Records()) != 2 {
 		t.Errorf("address %s among %d records, want a:50 among 2", n.Address, len(view.Records()))
 	}
+}
+
+func TestANodeThatMovesInALoopCostsOthersLittleAndIsStillFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lab := identitytest.NewLab(t)
+		key := lab.AddNode("a", "a:1")
+		own, peers := lab.Registry(), lab.Registry()
+		changes := 0
+		peers.OnChange(func() { changes++ })
+		for port := 2; port < 500; port++ { // for 5 s
+			time.Sleep(10 * time.Millisecond)
+			if err := own.Announce(key, fmt.Sprint("a:", port), "a"); err != nil {
+				t.Fatal(err)
+			}
+			add(t, peers, own.View().Records()...)
+		}
+		if changes != 3 {
+			t.Errorf("%d changes in 5 s, want 3", changes)
+		}
+		time.Sleep(2 * time.Second)
+		if add(t, peers, own.View().Records()...); peers.View().Digest() != own.View().Digest() {
+			t.Error("the last address was never taken")
+		}
+	})
 }
 
 func TestAChangeIsSignalledBeforeAddReturns(t *testing.T) {
