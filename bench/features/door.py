@@ -18,7 +18,12 @@ def observation(subject: str) -> Request:
 
 def call(node: Client, feature: str, given: dict[str, Any]) -> object:
     """Use a feature, and return the part of its answer that is checked."""
-    a, b, subject, min_count = given["a"], given["b"], given["subject"], given["min_count"]
+    a, b, subject, min_count = (
+        given["a"],
+        given["b"],
+        given["subject"],
+        given["min_count"],
+    )
     match feature:
         case "observe":
             return node.publish(observation(subject)).finding
@@ -27,13 +32,22 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
         case "derive":
             return node.derive([a, b], subject, VERDICT).finding
         case "batch":
-            results = node.publish_batch([observation(f"{subject}{i}") for i in range(BATCH_SIZE)])
+            results = node.publish_batch(
+                [observation(f"{subject}{i}") for i in range(BATCH_SIZE)]
+            )
             return [result.status for result in results if isinstance(result, Claim)]
         case "show":
             return node.claim(a).finding
         case "findings":
-            found = node.findings(subject or None, prefix=given["prefix"] or None, min_count=min_count or None)
-            return [{"id": finding.id, "cited": finding.cited} for finding in islice(found, PAGE_SIZE)]
+            found = node.findings(
+                subject or None,
+                prefix=given["prefix"] or None,
+                min_count=min_count or None,
+            )
+            return [
+                {"id": finding.id, "cited": finding.cited}
+                for finding in islice(found, PAGE_SIZE)
+            ]
         case "explain":
             return node.explain(given["finding"]).finding.id
         case "compare":

@@ -160,7 +160,7 @@ func TestMCPGuards(t *testing.T) {
 	hash := strings.Repeat("ab", 32)
 	log, dump := object{"uri": "run/1/log"}, object{"uri": "run/1/dump", "sha256": hash}
 
-	ann.refused("observe", object{"subject": "CVE-1", "verdict": "v"}, "evidence")
+	ann.refused("observe", object{"subject": "CVE-1", "verdict": "v"}, "needs evidence", "relay")
 	ann.refused("observe", sighting("v"), "needs evidence", "relay")
 	ann.refused("observe", sighting(" ", log), "needs a verdict")
 	unknown := "0000000000000001-" + hash

@@ -2,9 +2,12 @@ package mcpserver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -64,13 +67,34 @@ func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, e
 	return s.publish(ctx, request)
 }
 
+var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
+	"If you have none because you read or remember this, find its claim with search and use relay")
+
+// adviseOnMissingEvidence adds errNoEvidence where the schema refuses an observation
+// before guard sees it. Told only that a property is missing, a model may invent one.
+func adviseOnMissingEvidence(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
+		result, err := next(ctx, method, request)
+		call, isCall := request.GetParams().(*mcp.CallToolParamsRaw)
+		refusal, answered := result.(*mcp.CallToolResult)
+		if err != nil || !isCall || !answered || call.Name != "observe" || !refusal.IsError {
+			return result, err
+		}
+		var given struct{ Evidence json.RawMessage }
+		if json.Unmarshal(call.Arguments, &given) == nil && given.Evidence == nil {
+			refusal.Content = []mcp.Content{&mcp.TextContent{Text: fmt.Sprintf("%v (%v)", errNoEvidence, refusal.GetError())}}
+		}
+		return refusal, nil
+	}
+}
+
 // guard refuses what looks like a recalled fact, which would count as a new witness.
 func (s *server) guard(request client.Request) error {
 	if request.Verdict == "" {
 		return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding")
 	}
 	if len(request.Evidence) == 0 {
-		return errors.New("observe needs evidence that your own work produced. If you have none because you read or remember this, find its claim with search and use relay")
+		return errNoEvidence
 	}
 	for i, e := range request.Evidence {
 		if e == (client.Evidence{}) {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/terminal"
 )
 
 const searchDescription = `Look up what the lab already knows about a subject. Use it before you investigate or publish.
@@ -94,7 +93,7 @@ func (a searchAnswer) headline() string {
 		lines = append(lines, fmt.Sprintf("%s [findings[%d]]", f.headline(), i))
 	}
 	if a.Next != "" {
-		lines = append(lines, fmt.Sprintf("More may match than these %s: pass next as after.", terminal.Plural(len(a.Findings), "finding")))
+		lines = append(lines, "More findings may match: pass next as after.")
 	}
 	return strings.Join(lines, "\n") + a.Lab.warning()
 }
