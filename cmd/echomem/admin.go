@@ -53,7 +53,7 @@ func (f *adminFlags) run(cmd *cobra.Command, change func(*cluster.Admin) (cluste
 func endingCommand(cmd *cobra.Command, end func(*cluster.Admin, context.Context, string) (cluster.Change, error), done string) *cobra.Command {
 	var flags adminFlags
 	flags.addTo(cmd)
-	cmd.Args = cobra.ExactArgs(1)
+	cmd.Args = arguments(1, 1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return flags.run(cmd,
 			func(admin *cluster.Admin) (cluster.Change, error) { return end(admin, cmd.Context(), args[0]) },

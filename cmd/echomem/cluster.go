@@ -101,7 +101,7 @@ func newClusterInitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init --dir D {--nodes N | --members FILE}",
 		Short: "Make a lab's keys and a folder for each node; start nothing",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, err := flags.found(cmd.OutOrStdout())
 			return err

@@ -45,7 +45,7 @@ func newEnrolNodeCommand() *cobra.Command {
 		Long: "Enrol machines, and write a bundle for each.\n\n" +
 			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
 			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.",
-		Args: cobra.MaximumNArgs(1),
+		Args: arguments(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			members, err := membersToEnrol(args, peer, agents, membersFile)
 			if err != nil {
@@ -98,7 +98,7 @@ func newEnrolAgentCommand() *cobra.Command {
 		Long: "Enrol an agent, move it, or change its key.\n\n" +
 			"This writes NAME.key. Copy that into the agents/ folder of the node, which needs no\n" +
 			"restart. With --replace the old token ends, and the agent stays one origin.",
-		Args: cobra.ExactArgs(1),
+		Args: arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			dir := cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir))
 			return flags.run(cmd, func(admin *cluster.Admin) (cluster.Change, error) {

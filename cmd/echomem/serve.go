@@ -23,7 +23,7 @@ func newServeCommand() *cobra.Command {
 		Long: "Run one node in the foreground. SIGTERM or Ctrl-C stops it cleanly.\n\n" +
 			"It logs to standard error. " + node.SettingsFile + " in its folder holds its addresses (api, peer,\n" +
 			"listen) and the pending pool's budgets (pending_bytes, pending_bytes_per_agent).",
-		Args: cobra.NoArgs,
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			level := slog.LevelInfo
 			if verbose {

@@ -21,7 +21,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --dir NODE_DIR",
 		Short: "Recheck a stopped node's hashes, signatures, ancestors and counts",
 		Long:  "Recheck a stopped node's hashes, signatures, ancestors and counts. The exit code is 0 if it is sound.",
-		Args:  cobra.NoArgs,
+		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 			progress := terminal.NewProgress(cmd.ErrOrStderr(), "checked")

@@ -12,21 +12,21 @@ ssh() {
 		mkdir -p "$MACHINES/$machine$path"
 		command=${command//$path/$MACHINES/$machine$path}
 	done
-	MACHINE=$MACHINES/$machine PATH=$MACHINES/$machine/usr/local/bin:$PATH bash -c "${command//$(api_of rack1)/$(api_of "$machine")}"
+	ROOT=$MACHINES/$machine PATH=$MACHINES/$machine/usr/local/bin:$PATH bash -c "${command//$(api_of rack1)/$(api_of "$machine")}"
 }
 
-# systemctl runs the ExecStart line of the installed unit.
+# systemctl runs the ExecStart line of the unit installed on the machine at $ROOT.
 systemctl() {
 	local command pid
-	if [[ $1 =~ ^(stop|restart|disable)$ && -e $MACHINE/pid ]]; then
-		pid=$(<"$MACHINE/pid")
+	if [[ $1 =~ ^(stop|restart|disable)$ && -e $ROOT/pid ]]; then
+		pid=$(<"$ROOT/pid")
 		kill "$pid"
-		flock "$MACHINE/var/lib/echomem/lock" rm "$MACHINE/pid" # the node holds the lock until it has stopped
+		flock "$ROOT/var/lib/echomem/lock" rm "$ROOT/pid" # the node holds the lock until it has stopped
 	fi
 	if [[ $1 =~ ^(start|restart|enable)$ ]]; then
-		read -ra command < <(sed -n "s|^ExecStart=| |; T; s| /| $MACHINE/|g; p" "$MACHINE/etc/systemd/system/echomem.service")
-		"${command[@]}" </dev/null &>>"$MACHINE/journal" &
-		echo $! >"$MACHINE/pid"
+		read -ra command < <(sed -n "s|^ExecStart=| |; T; s| /| $ROOT/|g; p" "$ROOT/etc/systemd/system/echomem.service")
+		"${command[@]}" </dev/null &>>"$ROOT/journal" &
+		echo $! >"$ROOT/pid"
 	fi
 }
 

@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.folder, err = openFolder(options.Dir); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.folder.close()) }()
+	defer func() { err = errors.Join(err, n.close()) }()
 	if n.keyring, err = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name()); err != nil {
 		return err
 	}
