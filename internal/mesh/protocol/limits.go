@@ -6,7 +6,7 @@ import "time"
 const (
 	fanOut = 8
 	// maxChildren leaves room for the orphans of a failed node.
-	maxChildren = 2 * fanOut
+	maxChildren = 3 * fanOut
 )
 
 // Waves and silence. Each step leaves the one before it room to be late.
@@ -23,9 +23,8 @@ const (
 	maxPatience = 2500 * time.Millisecond
 	// patienceDecay is how long raised patience lasts before it is halved.
 	patienceDecay = 30 * time.Second
-	// uplinkSilence and childSilence are when a silent link is dropped.
-	uplinkSilence = 3 * time.Second
-	childSilence  = 5 * time.Second
+	// maxSilence is when a silent link is dropped. A standby hides the wait.
+	maxSilence = 5 * time.Second
 	// reportEvery is the longest gap between a child's messages, rounded up to the next wave.
 	reportEvery = 1500 * time.Millisecond
 	// stallSlack is how late this node's own timer may be before it blames itself for its peers' silence.
@@ -100,9 +99,11 @@ const (
 	// pullTurn is how long a pull may keep others waiting.
 	pullTurn  = 10 * time.Second
 	pullRetry = time.Second
-	// maxSuspicion, four rounds' worth, has an uplink replaced for withholding.
-	maxSuspicion = 8
+	// maxSuspicion, three rounds' worth, has an uplink replaced for withholding.
+	maxSuspicion = 12
 
+	// bulkClaims is the size from which a pull is taken to be catching up, not mending.
+	bulkClaims  = 4096
 	supplyBytes = 2 << 20
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 16 << 10

@@ -25,7 +25,8 @@ type link struct {
 	id      LinkID
 	peer    identity.Node
 	purpose wire.Purpose // zero on an accepted link until its Hello
-	dialled bool
+	// dialled is set if this node made the link, and round if it did so to meet the peer.
+	dialled, round bool
 
 	// A link is connected, then greeted by the peer's Hello, then open once both ends have the same records.
 	connected, greeted, summarised, open, closed bool
@@ -56,7 +57,7 @@ type link struct {
 	confirms     linkConfirms
 }
 
-func (l *link) forRepair() bool { return l.purpose == wire.Repair || l.purpose == wire.Round }
+func (l *link) forRepair() bool { return l.purpose == wire.Repair }
 
 func (m *Machine) link(id LinkID) *link {
 	return m.findLink(func(l *link) bool { return l.id == id })
@@ -172,7 +173,7 @@ func (m *Machine) handle(l *link, message wire.Message) bool {
 	case *wire.Report:
 		return l.role == child && m.onReport(l, msg)
 	case *wire.Nudge:
-		return l.role != outside && m.onNudge(l, msg)
+		return (l.role != outside || l.forRepair()) && m.onNudge(l, msg)
 	case *wire.Push:
 		return carriesLive && m.onPush(l, msg)
 	case *wire.Confirm:
@@ -247,14 +248,12 @@ func (m *Machine) expireLinks() {
 // expiry returns when l is to be dropped if nothing more is heard.
 func (m *Machine) expiry(l *link) time.Time {
 	switch {
-	case l.role == above:
-		return l.heard.Add(uplinkSilence)
-	case l.role == child:
-		return l.heard.Add(childSilence)
+	case l.role != outside:
+		return l.heard.Add(maxSilence)
 	case !l.open || l.purpose == wire.Tree:
 		return l.since.Add(openTimeout)
 	case len(l.confirms.asked) > 0:
-		return l.confirms.asked[0].at.Add(uplinkSilence)
+		return l.confirms.asked[0].at.Add(maxSilence)
 	case m.repair.pull != nil && m.repair.pull.link == l:
 		return l.heard.Add(pullStall)
 	}

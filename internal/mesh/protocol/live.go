@@ -156,7 +156,7 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 		for _, r := range results {
 			switch r.Status {
 			case store.Duplicate:
-				m.uplinkDelivered(l.peer)
+				m.noteLate(l)
 			case store.Pending:
 				missing = append(missing, r.Missing[:min(len(r.Missing), maxWanted-len(missing))]...)
 				m.notePooled(r.ID, l)

@@ -92,8 +92,8 @@ func (m *Machine) opened(l *link) {
 	switch {
 	case l.purpose == wire.Tree && l.dialled:
 		m.join(l)
-	case l.purpose == wire.Round:
-		m.roundOpened(l)
+	case l.forRepair():
+		m.repairLinkOpened(l)
 	case l.purpose == wire.Copy:
 		m.retryConfirmations()
 	}

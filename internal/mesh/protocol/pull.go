@@ -25,7 +25,9 @@ type debt struct {
 	// newest is the newest clock that the pull may not skip.
 	newest uint64
 	// round is set if nothing but a round asked for the pull.
-	round     bool
+	round bool
+	// offer has the peer pull in turn if it lacks anything, so that one meeting repairs both.
+	offer     bool
 	notBefore time.Time
 }
 
@@ -52,7 +54,7 @@ type pull struct {
 func (m *Machine) owe(d debt) {
 	for i := range m.repair.debts {
 		if old := &m.repair.debts[i]; old.peer.Name == d.peer.Name {
-			old.newest, old.round = max(old.newest, d.newest), old.round && d.round
+			old.newest, old.round, old.offer = max(old.newest, d.newest), old.round && d.round, old.offer || d.offer
 			return
 		}
 	}
@@ -60,7 +62,7 @@ func (m *Machine) owe(d debt) {
 }
 
 func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {
-	m.owe(debt{peer: l.peer, newest: nudge.Newest})
+	m.owe(debt{peer: l.peer, newest: nudge.Newest, round: l.forRepair()})
 	return true
 }
 
@@ -75,7 +77,7 @@ func (m *Machine) behind() bool {
 }
 
 func (m *Machine) catchingUpInBulk() bool {
-	return m.repair.pull != nil && m.repair.pull.found+len(m.repair.pull.expected) > releasesPerSecond
+	return m.repair.pull != nil && m.repair.pull.found+len(m.repair.pull.expected) > bulkClaims
 }
 
 func (m *Machine) keepPulling() {
@@ -226,10 +228,11 @@ func (m *Machine) finishPull(p *pull) {
 	case !p.flawed && !p.partial:
 		m.levelWith(p.peer, p.first)
 	}
+	if p.offer && p.exchange.PeerLacks() {
+		m.send(p.link, &wire.Nudge{})
+	}
 	if p.round {
 		m.roundEnded(p)
-	} else if p.found > 0 {
-		m.uplinkDelivered(p.peer)
 	}
 }
 

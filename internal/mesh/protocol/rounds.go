@@ -66,26 +66,29 @@ func (m *Machine) inTree(peer identity.Node) bool { return m.tree.members.has(m.
 func (m *Machine) meet(peer identity.Node) *link {
 	if l := m.repairLink(peer); l != nil {
 		if l.open {
-			m.owe(debt{peer: peer, round: true})
+			m.owe(debt{peer: peer, round: true, offer: true})
 		}
 		return l
 	}
 	if !m.mayDial() {
 		return nil
 	}
-	return m.dial(peer, wire.Round)
+	l := m.dial(peer, wire.Repair)
+	l.round = true
+	return l
 }
 
-// roundOpened runs at both ends, so each pulls from the other.
-func (m *Machine) roundOpened(l *link) {
-	m.owe(debt{peer: l.peer, round: true})
+func (m *Machine) repairLinkOpened(l *link) {
+	if l.round {
+		m.owe(debt{peer: l.peer, round: true, offer: true})
+	}
 	if m.inTree(l.peer) {
 		return
 	}
 	if l.peerReady || !m.readiness.ready {
 		m.suggestUplink(l.peer)
 	}
-	if r := &m.rounds; l.dialled && m.roster.rankOf(l.peer) < len(m.roster.nodes) {
+	if r := &m.rounds; l.round && m.roster.rankOf(l.peer) < len(m.roster.nodes) {
 		// One meeting is enough for now: when a split heals, every dial of every node's sweep would succeed.
 		r.bridge, r.next = &l.peer, earlier(r.next, m.now.Add(busyRoundEvery))
 		r.nextSweep = m.now.Add(busyRoundEvery)
@@ -93,9 +96,7 @@ func (m *Machine) roundOpened(l *link) {
 }
 
 func (m *Machine) roundEnded(p *pull) {
-	if m.inTree(p.peer) {
-		m.noteWithheld(p.withheld)
-	}
+	m.noteWithheld(p.peer, p.withheld && p.found < bulkClaims)
 	if p.found > 0 {
 		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
 	}

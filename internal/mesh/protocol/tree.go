@@ -94,11 +94,12 @@ func (m *Machine) onWave(l *link, wave *wire.Wave) bool {
 	return true
 }
 
-// keepWaving starts the waves that this node makes itself: all of them at the top, and heartbeats elsewhere.
+// keepWaving starts the waves that this node makes itself: all of them while none come from above, and
+// otherwise only heartbeats.
 func (m *Machine) keepWaving() {
 	t := &m.tree
 	top, gap := t.up() == nil, ownBeat
-	if top {
+	if top || m.silent(t.up()) {
 		gap = topBeat
 		if t.news || t.wavedTo < m.live.ring.end() {
 			gap = waveLength

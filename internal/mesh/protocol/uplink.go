@@ -20,6 +20,8 @@ type search struct {
 	rehomeAt time.Time
 	// suspicion rises with each round that finds claims which the uplink should have brought, and falls with each other.
 	suspicion int
+	accuser   string
+	accusedAt time.Time
 }
 
 func joining(l *link) bool { return l.purpose == wire.Tree && l.dialled && l.role == outside }
@@ -173,19 +175,24 @@ func (m *Machine) uplinkSpoke() {
 	}
 }
 
-// noteWithheld takes the result of a round within the tree: whether it found claims that the uplink should have brought.
-func (m *Machine) noteWithheld(found bool) {
+// noteWithheld takes the result of a round: whether it found claims that the uplink should have brought.
+// One peer alone proves nothing, for it may be the only bridge to another side, and nor does the moment of a heal.
+func (m *Machine) noteWithheld(peer identity.Node, found bool) {
 	s := &m.search
-	if !found {
+	switch {
+	case !found && m.inTree(peer):
 		s.suspicion = max(0, s.suspicion-1)
-	} else if s.suspicion += 2; s.suspicion >= maxSuspicion && m.tree.uplink != nil {
-		m.shun(m.tree.uplink, errors.New("it withholds claims"))
+	case found && peer.Name != s.accuser && m.now.Sub(s.accusedAt) > skipBehind:
+		s.accuser, s.accusedAt = peer.Name, m.now
+		if s.suspicion += 4; s.suspicion >= maxSuspicion && m.tree.uplink != nil {
+			m.shun(m.tree.uplink, errors.New("it withholds claims"))
+		}
 	}
 }
 
-// uplinkDelivered clears the uplink of withholding when peer is the uplink and proves to be merely late.
-func (m *Machine) uplinkDelivered(peer identity.Node) {
-	if m.tree.uplink != nil && m.tree.uplink.peer.Name == peer.Name {
+// noteLate clears the uplink of withholding when it pushes a claim that repair has already brought.
+func (m *Machine) noteLate(l *link) {
+	if l == m.tree.uplink {
 		m.search.suspicion = 0
 	}
 }

@@ -23,10 +23,8 @@ type Purpose uint8
 const (
 	// Tree links carry live claims between a node and its uplink.
 	Tree Purpose = iota + 1
-	// Repair links carry the dialler's pulls.
+	// Repair links carry pulls, made by either end.
 	Repair
-	// Round links are repair links on which both ends pull.
-	Round
 	// Copy links carry claims to a node that is asked for their second copy.
 	Copy
 )
@@ -83,7 +81,7 @@ type Confirm struct{ IDs []claim.ID }
 // Confirmed answers the oldest unanswered Confirm, with one flag for each id.
 type Confirmed struct{ Held []bool }
 
-// Nudge tells a neighbour to pull: the sender has claims, up to clock Newest, that it will not push.
+// Nudge tells a peer to pull: the sender has claims, up to clock Newest, that it will not push.
 type Nudge struct{ Newest uint64 }
 
 // Compare carries one request of a range reconciliation.

@@ -1,0 +1,274 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"errors"
+	"math"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+)
+
+// rogue is a link on which the test speaks for an enrolled node.
+type rogue struct {
+	*node
+	conn *tls.Conn
+}
+
+// labWithRogue returns two running nodes and the last in rank, which the test plays.
+func labWithRogue(t *testing.T) (l *lab, honest []*node, enrolled *node) {
+	l = newLab(t, 3)
+	l.start(l.nodes[:2]...)
+	return l, l.nodes[:2], l.nodes[2]
+}
+
+// call connects to a node, and returns nil if that fails.
+func (n *node) call(to *node, registry *identity.Registry) *rogue {
+	settings, err := identity.NewTLS(registry, n.key)
+	n.lab.must(err)
+	conn, err := tls.Dial("tcp", to.address, settings.Client(to.key.Name()))
+	if err != nil {
+		return nil
+	}
+	n.lab.t.Cleanup(func() { _ = conn.NetConn().Close() })
+	n.lab.must(conn.SetDeadline(time.Now().Add(30 * time.Second)))
+	return &rogue{n, conn}
+}
+
+// open makes a link in the proper way.
+func (n *node) open(to *node, purpose wire.Purpose) *rogue {
+	r := n.call(to, n.lab.Registry())
+	r.send(&wire.Hello{Purpose: purpose, Ready: true, Records: to.registry.View().Digest()})
+	if purpose == wire.Tree {
+		r.send(&wire.Join{})
+		await[*wire.Welcome](r)
+	}
+	return r
+}
+
+// send ignores errors, because the node may hang up at any point.
+func (r *rogue) send(m wire.Message) { _, _ = r.conn.Write(wire.Append(nil, m)) }
+
+func await[M wire.Message](r *rogue) M {
+	r.lab.t.Helper()
+	for {
+		message, err := wire.Read(r.conn)
+		r.lab.must(err)
+		if m, ok := message.(M); ok {
+			return m
+		}
+	}
+}
+
+// awaitHangUp reads until the node closes the link, and returns how many messages came.
+func (r *rogue) awaitHangUp() (messages int) {
+	r.lab.t.Helper()
+	for ; ; messages++ {
+		if _, err := wire.Read(r.conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			r.lab.t.Fatal("the link stayed open")
+		} else if err != nil {
+			return messages
+		}
+	}
+}
+
+// stillWorks checks that the honest nodes hold just so many claims, and go on trading.
+func (l *lab) stillWorks(claims int, honest []*node) {
+	l.t.Helper()
+	for _, n := range honest {
+		n.publish(1, 10)
+	}
+	l.agree(claims+len(honest), honest...)
+}
+
+func TestBadBlocksEndTheLinkAndChangeNothing(t *testing.T) {
+	for name, spoil := range map[string]func(l *lab, by *node) claim.Block{
+		"forged signature": func(l *lab, by *node) claim.Block {
+			block, _ := l.seal(l.observation(l.nodes[0].agent, 10), by.agent)
+			return block
+		},
+		"non-canonical bytes": func(l *lab, by *node) claim.Block {
+			block, _ := l.seal(l.observation(by.agent, 10), by.agent)
+			head := block.Payload[0] // the same length, written in two bytes
+			block.Payload = slices.Concat([]byte{head&0xe0 | 24, head & 0x1f}, block.Payload[1:])
+			return block
+		},
+		"another lab": func(l *lab, by *node) claim.Block {
+			c := l.observation(by.agent, 10)
+			c.Lab[0]++
+			block, _ := l.seal(c, by.agent)
+			return block
+		},
+		"unknown enrolment": func(l *lab, by *node) claim.Block {
+			c := l.observation(by.agent, 10)
+			c.Enrolment[0]++
+			block, _ := l.seal(c, by.agent)
+			return block
+		},
+		"no claim at all": func(*lab, *node) claim.Block { return claim.Block{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, honest, enrolled := labWithRogue(t)
+			r := enrolled.open(honest[0], wire.Tree)
+			r.send(&wire.Push{Blocks: []claim.Block{spoil(l, enrolled)}})
+			r.awaitHangUp()
+			if refused := honest[0].store.Stats().Refused; refused != 1 {
+				t.Errorf("%d blocks were refused", refused)
+			}
+			l.stillWorks(0, honest)
+		})
+	}
+}
+
+func TestBadFramesEndTheLink(t *testing.T) {
+	foreign := identitytest.NewLab(t).AddAgent("stranger", "nowhere").Record()
+	for name, frame := range map[string][]byte{
+		"oversized":            {0x7f, 0xff, 0xff, 0xff, 8},
+		"unknown kind":         {0, 0, 0, 1, 200},
+		"a second hello":       wire.Append(nil, &wire.Hello{Purpose: wire.Tree}),
+		"a wave from outside":  wire.Append(nil, &wire.Wave{Ready: true}),
+		"an unasked answer":    wire.Append(nil, &wire.Confirmed{Held: []bool{true}}),
+		"an unasked supply":    wire.Append(nil, &wire.Supply{Blocks: []claim.Block{{}}}),
+		"a garbled comparison": wire.Append(nil, &wire.Compare{Request: []byte{1, 2, 3}}),
+		"a foreign record":     wire.Append(nil, &wire.Records{Records: [][]byte{foreign}}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, honest, enrolled := labWithRogue(t)
+			r := enrolled.open(honest[0], wire.Repair)
+			_, _ = r.conn.Write(frame)
+			l.must(r.conn.SetDeadline(time.Now().Add(5 * time.Second))) // sooner than an idle link is closed
+			r.awaitHangUp()
+			l.stillWorks(0, honest)
+		})
+	}
+}
+
+func TestStrangersGetNothing(t *testing.T) {
+	t.Parallel()
+	l, honest, enrolled := labWithRogue(t)
+	beforeRevocation := l.Registry()
+	linked := enrolled.open(honest[0], wire.Tree)
+	_, err := honest[0].registry.Add(l.RevokeNode(enrolled.key.Name()))
+	l.must(err)
+	linked.awaitHangUp()
+	unenrolled := &node{lab: l, key: identitytest.NewLab(t).AddNode(honest[1].key.Name(), "")}
+	for _, n := range []*node{enrolled, unenrolled} {
+		if r := n.call(honest[0], beforeRevocation); r != nil && r.awaitHangUp() > 0 {
+			t.Errorf("%s was spoken to", n.key.Name())
+		}
+	}
+	plain, err := net.Dial("tcp", honest[0].address)
+	l.must(err)
+	defer func() { _ = plain.Close() }()
+	l.stillWorks(0, honest) // beside a caller that says nothing
+}
+
+func TestExtremeClocksAndInventedParents(t *testing.T) {
+	t.Parallel()
+	l, honest, enrolled := labWithRogue(t)
+	var blocks []claim.Block
+	for _, at := range []uint64{0, uint64(time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC).UnixMicro())} {
+		c := l.observation(enrolled.agent, 10)
+		c.At = at
+		block, _ := l.seal(c, enrolled.agent)
+		blocks = append(blocks, block)
+	}
+	orphan, orphanID := l.seal(claim.Claim{
+		Kind: claim.Relay, Lab: l.id, Enrolment: enrolled.agent.Enrolment(), Parents: []claim.ID{{39: 1}},
+	}, enrolled.agent)
+	for range 3 { // one orphan, over several links
+		r := enrolled.open(honest[0], wire.Copy)
+		r.send(&wire.Push{Blocks: append(blocks, orphan)})
+		r.send(&wire.Confirm{IDs: []claim.ID{orphanID}})
+		if await[*wire.Confirmed](r).Held[0] {
+			t.Error("an orphan was confirmed")
+		}
+	}
+	r := enrolled.open(honest[0], wire.Tree)
+	r.send(&wire.Nudge{Newest: math.MaxUint64})
+	r.send(&wire.Report{Members: wire.Nodes{Bits: slices.Repeat([]byte{255}, 1000)}})
+	l.stillWorks(2, honest)
+	if here, there := honest[0].store.Stats().Pending, honest[1].store.Stats().Pending; here != 1 || there != 0 {
+		t.Errorf("%d claims wait where the orphan was sent, and %d on its peer", here, there)
+	}
+}
+
+// A ready peer that lists claims and never supplies them must not make a node ready, nor keep it from an honest peer.
+func TestFalseFingerprintsAndWithholding(t *testing.T) {
+	for name, supply := range map[string]func(*rogue){
+		"silence": func(*rogue) {},
+		"other blocks": func(r *rogue) {
+			block, _ := r.lab.seal(r.lab.observation(r.agent, 10), r.agent)
+			r.send(&wire.Supply{Blocks: []claim.Block{block}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLab(t, 3)
+			n, invented := l.nodes[0], reconcile.NewMemory()
+			invented.Insert(claim.ID{7: 1})
+			n.start(false)
+			r := l.nodes[2].open(n, wire.Repair)
+			for {
+				message, err := wire.Read(r.conn)
+				l.must(err)
+				if compare, ok := message.(*wire.Compare); ok {
+					answer, err := invented.Tree().Answer(compare.Request)
+					l.must(err)
+					r.send(&wire.Compared{Ready: true, Answer: answer})
+				} else if _, ok := message.(*wire.Fetch); ok {
+					break
+				}
+			}
+			supply(r)
+			if r.awaitHangUp(); n.mesh.Status().Ready {
+				t.Fatal("ready without what the peer listed")
+			}
+			l.start(l.nodes[1])
+			l.eventually("ready", func() bool { return n.mesh.Status().Ready })
+		})
+	}
+}
+
+func heapInUse() uint64 {
+	runtime.GC()
+	runtime.GC() // the second empties the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.HeapAlloc
+}
+
+// It is not parallel, because it measures the whole process.
+func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
+	l, honest, enrolled := labWithRogue(t)
+	child := enrolled.open(honest[0], wire.Tree)
+	var ids []claim.ID
+	for range 10 {
+		ids = append(ids, honest[1].publish(50, 64<<10)...)
+		child.send(&wire.Report{})
+	}
+	l.agree(len(ids), honest...)
+
+	before := heapInUse()
+	for range 20 {
+		greedy := enrolled.open(honest[0], wire.Repair)
+		for range 100 { // 3 GB on each link
+			greedy.send(&wire.Fetch{IDs: ids})
+		}
+	}
+	l.stillWorks(len(ids), honest)
+	if after := heapInUse(); after > before+64<<20 {
+		t.Errorf("the heap grew from %d to %d bytes", before, after)
+	}
+}

@@ -1,0 +1,231 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const confirmTimeout = 2 * time.Second
+
+// simClaim is a claim and its history.
+type simClaim struct {
+	id          claim.ID
+	block       claim.Block
+	parents     []int32
+	publisher   *node
+	publishedAt time.Duration
+	// stored is set once the claim has earned a 201, and confirmedIn says how long that took.
+	stored      bool
+	confirmedIn time.Duration
+	// delays holds, for each node that has accepted it, the time since it was published.
+	delays []time.Duration
+}
+
+func (w *world) keepPublishing() {
+	if w.rate == 0 {
+		w.after(100*time.Millisecond, w.keepPublishing)
+		return
+	}
+	if n := w.all[w.rand.IntN(w.nodes)]; n.awake() && !n.store.full && n.tamper == nil {
+		n.publish(w.chooseParents(n)...)
+	}
+	w.after(time.Duration(w.rand.ExpFloat64()*float64(time.Second)/float64(w.rate)), w.keepPublishing)
+}
+
+// chooseParents picks recent claims from n's store and, now and then, one that may not have reached it.
+func (w *world) chooseParents(n *node) (parents []int32) {
+	log := n.store.log
+	for range min(len(log), w.rand.IntN(3)) {
+		parents = append(parents, log[len(log)-1-w.rand.IntN(min(len(log), 50))])
+	}
+	if last := int32(len(w.claims) - 1); last >= 0 && w.rand.IntN(20) == 0 && w.claims[last].stored {
+		parents = append(parents, last)
+	}
+	return parents
+}
+
+func (w *world) newClaim(n *node, parents []int32) int32 {
+	c := int32(len(w.claims))
+	clock := uint64(n.clock().UnixMicro())
+	for _, parent := range parents {
+		clock = max(clock, w.claims[parent].id.Clock()+1)
+	}
+	payload := binary.BigEndian.AppendUint32(nil, uint32(c))
+	id := claim.MakeID(clock, sha256.Sum256(payload))
+	w.claims = append(w.claims, simClaim{id: id, block: claim.Block{Payload: payload}, parents: parents, publisher: n, publishedAt: w.now})
+	w.byID[id] = c
+	return c
+}
+
+// publish does what the API does: ingest, flush and ask for a second copy.
+func (n *node) publish(parents ...int32) int32 {
+	c := n.w.newClaim(n, parents)
+	if n.ingest(c, protocol.Local{}) == store.Accepted {
+		n.confirm(c)
+	}
+	return c
+}
+
+func (n *node) ingest(c int32, tag any) store.Status {
+	results, err := n.store.Ingest([]claim.Block{n.w.claims[c].block}, store.IngestOptions{Tag: tag})
+	if err != nil {
+		n.w.t.Fatal(err)
+	}
+	n.store.flushed = len(n.store.log)
+	return results[0].Status
+}
+
+func (n *node) confirm(c int32) {
+	var confirmation *protocol.Confirmation
+	n.input(func(now time.Time) {
+		confirmation = n.machine.Confirm(now, []claim.ID{n.w.claims[c].id})
+		n.confirms[confirmation] = c
+	})
+	n.after(confirmTimeout, func() {
+		n.machine.Cancel(confirmation)
+		delete(n.confirms, confirmation)
+	})
+}
+
+func (w *world) noteAccepted(n *node, ids []claim.ID) {
+	for _, id := range ids {
+		if c := &w.claims[w.byID[id]]; c.publisher != n {
+			c.delays = append(c.delays, w.now-c.publishedAt)
+		}
+	}
+}
+
+// checkConfirmed holds a 201 to its promise. A peer that was wiped while its answer was on the way is allowed for.
+func (w *world) checkConfirmed(n *node, c int32) {
+	second := func(o *node) bool {
+		return o != n && (w.hosts == 1 || o.peer.Host != n.peer.Host) && o.store.durable(c)
+	}
+	if w.nodes > 1 && !slices.ContainsFunc(w.all, second) && w.now-w.lastDiskLoss > confirmTimeout {
+		w.t.Fatalf("at %v, rank %d was told that claim %d has a second copy, and it has none", w.now, n.rank, c)
+	}
+	w.claims[c].stored, w.claims[c].confirmedIn = true, w.now-w.claims[c].publishedAt
+}
+
+// keepSettling flushes every store once a second, and notes the claims that all of them then hold.
+func (w *world) keepSettling() {
+	for _, n := range w.all {
+		if n.awake() {
+			n.store.flushed = len(n.store.log)
+		}
+	}
+	for ; int(w.settled) < len(w.claims); w.settled++ {
+		lacks := func(n *node) bool { return !n.store.durable(w.settled) }
+		if w.claims[w.settled].stored && slices.ContainsFunc(w.all, lacks) || w.now-w.claims[w.settled].publishedAt < confirmTimeout {
+			break
+		}
+	}
+	w.after(time.Second, w.keepSettling)
+}
+
+// checkReady fails if n has become ready without a stored claim that the whole lab held before n started.
+func (w *world) checkReady(n *node) {
+	for c := range n.owed {
+		if w.claims[c].stored && !n.store.holds(c) {
+			w.t.Fatalf("at %v, rank %d is ready without claim %d", w.now, n.rank, c)
+		}
+	}
+}
+
+func (w *world) awake() []*node {
+	return slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return !n.awake() })
+}
+
+func (w *world) allReady() error {
+	for _, n := range w.awake() {
+		if !n.status().Ready {
+			return fmt.Errorf("rank %d is catching up: %+v", n.rank, n.status())
+		}
+	}
+	return nil
+}
+
+func (w *world) oneTree() error {
+	awake := w.awake()
+	for _, n := range awake {
+		if s := n.status(); s.Connected != len(awake) {
+			return fmt.Errorf("rank %d is connected to %d of %d: %+v", n.rank, s.Connected, len(awake), s)
+		}
+	}
+	return nil
+}
+
+// agreeOn reports whether every awake node holds each of the first claims that any of them holds.
+func (w *world) agreeOn(claims int) func() error {
+	return w.agreeAmong(claims, (*node).awake)
+}
+
+func (w *world) agreeAmong(claims int, counts func(*node) bool) func() error {
+	return func() error {
+		awake := slices.DeleteFunc(w.awake(), func(n *node) bool { return !counts(n) })
+		for c := range int32(claims) {
+			for _, n := range awake {
+				if n.store.holds(c) != awake[0].store.holds(c) {
+					return fmt.Errorf("ranks %d and %d differ on claim %d of %d", awake[0].rank, n.rank, c, claims)
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// converge checks that the lab agrees on all that was published so far, within limit and while publishing goes on.
+// Then it stops publishing, and checks that all agree on everything and that no stored claim is lost.
+func (w *world) converge(limit time.Duration) {
+	w.t.Helper()
+	w.within(limit, "agreed under load", w.agreeOn(len(w.claims)))
+	w.rate = 0
+	w.within(limit, "agreed", w.agreeOn(len(w.claims)))
+	w.within(limit, "ready", w.allReady)
+	for c, sc := range w.claims {
+		if sc.stored && !w.awake()[0].store.holds(int32(c)) {
+			w.t.Fatalf("claim %d was stored, and is lost", c)
+		}
+	}
+}
+
+// measure runs for d, and returns the p99 from publish to accepted elsewhere, and to a 201, of the claims published meanwhile.
+func (w *world) measure(d time.Duration) (spread, confirmed time.Duration) {
+	w.t.Helper()
+	const never = time.Hour
+	first := len(w.claims)
+	w.run(d)
+	last := len(w.claims)
+	w.run(5 * time.Second)
+	var delays, confirms []time.Duration
+	reachable := func(from *node) (n int) {
+		for _, to := range w.awake() {
+			if to != from && !w.blocked(from.rank, to.rank) && !to.store.full {
+				n++
+			}
+		}
+		return n
+	}
+	for _, c := range w.claims[first:last] {
+		if peers := reachable(c.publisher); peers > w.nodes/2 {
+			delays = append(append(delays, c.delays...), slices.Repeat([]time.Duration{never}, max(0, peers-len(c.delays)))...)
+			if c.stored {
+				confirms = append(confirms, c.confirmedIn)
+			}
+		}
+	}
+	spread, confirmed = p99(delays), p99(confirms)
+	w.t.Logf("p99 of %d claims: %v to spread, %v to a 201", last-first, spread, confirmed)
+	return spread, confirmed
+}
+
+func p99(samples []time.Duration) time.Duration {
+	slices.Sort(samples)
+	return samples[len(samples)*99/100]
+}

@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+const (
+	connectTimeout   = 1500 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+	// window is how many unread messages fill a connection.
+	window = 8
+)
+
+var (
+	errRefused = errors.New("connection refused")
+	errTimeout = errors.New("timed out")
+	errReset   = errors.New("connection reset")
+)
+
+// end is one end of a connection. As with TCP, what is sent into a split arrives once it heals.
+type end struct {
+	node  *node
+	id    protocol.LinkID
+	other *end
+	// inbox is what the other end has sent, in order. A nil message is its hanging up.
+	inbox []arrival
+
+	closed, held, scheduled, stalled bool
+	// full is set while this end waits to be told that it has written everything.
+	full bool
+}
+
+type arrival struct {
+	at      time.Duration
+	message wire.Message
+}
+
+func (w *world) dial(from *node, d protocol.Dial) {
+	w.dials++
+	to := w.byName[d.Peer.Name]
+	near := &end{node: from, id: d.Link}
+	from.ends[d.Link] = near
+	fail := func(after time.Duration, cause error) {
+		from.after(after, func() { near.lose(cause) })
+	}
+	roundTrip := w.delay(from.rank, to.rank) + w.delay(to.rank, from.rank)
+	switch {
+	case w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
+		fail(connectTimeout, errTimeout)
+	case to.machine == nil:
+		fail(roundTrip, errRefused)
+	default:
+		from.after(2*roundTrip+time.Millisecond, func() {
+			if to.machine == nil || to.paused {
+				fail(handshakeTimeout, errTimeout)
+			} else if !near.closed {
+				near.connect(to)
+			}
+		})
+	}
+}
+
+func (e *end) connect(to *node) {
+	far := &end{node: to, other: e}
+	to.input(func(now time.Time) {
+		if far.id = to.machine.Admit(now, e.node.peer); far.id != 0 {
+			to.ends[far.id], e.other = far, far
+		}
+	})
+	if far.id == 0 {
+		e.lose(errReset)
+		return
+	}
+	e.node.input(func(now time.Time) { e.node.machine.Connected(now, e.id) })
+}
+
+func (e *end) lose(cause error) {
+	if !e.closed {
+		e.node.input(func(now time.Time) { e.node.machine.Closed(now, e.id, cause) })
+	}
+}
+
+func (e *end) send(message wire.Message) {
+	w, far := e.node.w, e.other
+	if far == nil || far.closed {
+		return
+	}
+	far.inbox = append(far.inbox, arrival{w.now + w.delay(e.node.rank, far.node.rank), message})
+	far.schedule()
+}
+
+func (e *end) close() {
+	e.send(nil)
+	e.closed, e.inbox = true, nil
+	delete(e.node.ends, e.id)
+}
+
+func (e *end) schedule() {
+	if len(e.inbox) > 0 && !e.scheduled && !e.held && !e.stalled {
+		e.scheduled = true
+		e.node.after(e.inbox[0].at-e.node.w.now, e.deliver)
+	}
+}
+
+func (e *end) deliver() {
+	n, w := e.node, e.node.w
+	if e.scheduled = false; e.closed {
+		return
+	}
+	if w.blocked(e.other.node.rank, n.rank) {
+		e.stalled, w.stalled = true, append(w.stalled, e)
+		return
+	}
+	message := e.inbox[0].message
+	e.inbox = e.inbox[1:]
+	w.trace = w.trace*1099511628211 + uint64(w.now) + uint64(n.rank)
+	if message == nil {
+		e.lose(errReset)
+		return
+	}
+	n.blocksReceived += len(blocksIn(message))
+	n.input(func(now time.Time) { n.machine.Receive(now, e.id, message) })
+	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < window {
+		sender.full = false
+		sender.node.after(0, func() { sender.node.input(func(time.Time) { sender.node.machine.Sent(sender.id) }) })
+	}
+	e.schedule()
+}
+
+// split drops the packets for which blocked is true, in place of any earlier split.
+func (w *world) split(blocked func(from, to int) bool) {
+	w.blocked = blocked
+	for _, e := range w.stalled {
+		w.after(w.upTo(time.Second), func() { // the next retransmission
+			e.stalled = false
+			e.schedule()
+		})
+	}
+	w.stalled = nil
+}
+
+func (w *world) heal() { w.split(func(int, int) bool { return false }) }
+
+// isolate returns a split with nodes on one side and the rest on the other.
+func (w *world) isolate(nodes []*node) func(from, to int) bool {
+	side := make([]bool, w.nodes)
+	for _, n := range nodes {
+		side[n.rank] = true
+	}
+	return func(from, to int) bool { return side[from] != side[to] }
+}

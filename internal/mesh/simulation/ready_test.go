@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func (w *world) staysCatchingUp(d time.Duration, nodes ...*node) {
+	w.t.Helper()
+	for until := w.now + d; w.now < until; w.run(50 * time.Millisecond) {
+		for _, n := range nodes {
+			if n.status().Ready {
+				w.t.Fatalf("rank %d is ready at %v", n.rank, w.now)
+			}
+		}
+	}
+}
+
+func TestAColdStartNeedsAMajority(t *testing.T) {
+	for _, nodes := range []int{1, 2, 3, 4, 5, 30} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, setup{nodes: nodes, rate: 10})
+			majority := w.sample(nodes/2 + 1)
+			for _, n := range majority[1:] {
+				n.start()
+			}
+			w.staysCatchingUp(30*time.Second, majority[1:]...)
+			majority[0].start()
+			w.within(10*time.Second, "ready", w.allReady)
+			w.converge(time.Second)
+		})
+	}
+}
+
+func TestAColdStartGathersFromEveryMember(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{rate: 50})
+	w.rate = 0
+	w.run(4 * time.Second)
+	for _, n := range w.all[1:] {
+		n.wipe()
+	}
+	keeper := w.all[w.nodes-1]
+	w.all[0].kill()
+	keeper.store = w.all[0].store // only a leaf has kept the claims
+	w.all[0].store = newStore(w, nil)
+	for _, n := range w.all[w.nodes-w.nodes/2-1:] {
+		n.start()
+	}
+	w.within(30*time.Second, "ready", w.allReady)
+	w.converge(time.Second)
+}
+
+func TestWipedNodesDoNotVouchForEachOther(t *testing.T) {
+	t.Run("two of five, cut off", func(t *testing.T) {
+		t.Parallel()
+		w := running(t, setup{nodes: 5, rate: 50})
+		w.rate = 0
+		w.run(4 * time.Second)
+		w.split(w.isolate(w.all[:2]))
+		for _, n := range w.all[:2] {
+			n.wipe()
+			n.start()
+		}
+		w.staysCatchingUp(time.Minute, w.all[:2]...)
+		w.heal()
+		w.converge(10 * time.Second)
+	})
+	t.Run("two of three, far from the third", func(t *testing.T) {
+		t.Parallel()
+		w := running(t, setup{nodes: 3, rate: 50})
+		w.rate = 0
+		w.run(4 * time.Second)
+		w.delay = func(from, to int) time.Duration { return time.Duration(1+200*(from/2+to/2)) * time.Millisecond }
+		w.all[0].wipe()
+		w.all[1].wipe()
+		w.startAll(time.Millisecond)
+		w.converge(20 * time.Second) // checkReady watches each as it becomes ready
+	})
+}
+
+func TestAPauseEndsReadinessBeforeAnyTimerRuns(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 12, rate: 50})
+	for pause, stillReady := range map[time.Duration]bool{8 * time.Second: true, 3 * time.Minute: false} {
+		n := w.all[1]
+		n.pause()
+		w.run(pause)
+		if n.status().Ready != stillReady {
+			t.Fatalf("after a pause of %v: %+v", pause, n.status())
+		}
+		if !stillReady {
+			n.wasReady, n.owed = false, int32(len(w.claims)-2*w.rate)
+		}
+		received := w.received()
+		n.resume()
+		w.run(10 * time.Second)
+		atMost(t, "blocks received for each gained", received(), 1.5)
+	}
+	w.converge(time.Second)
+}
+
+func TestKilledDuringCatchUp(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 3000})
+	w.run(3 * time.Second)
+	w.rate = 10
+	n := w.all[3]
+	n.wipe()
+	n.slowness = 50 * time.Millisecond
+	for n.start(); len(n.store.log) == 0 || n.store.log[0] != 0 && len(n.store.log) < 3000; {
+		w.run(time.Millisecond)
+	}
+	if n.status().Ready || len(n.store.log) >= int(w.settled) {
+		t.Fatalf("the node should be part of the way: %d of %d", len(n.store.log), w.settled)
+	}
+	n.kill()
+	n.start()
+	w.converge(10 * time.Second)
+}
+
+func TestAPeerFrozenInMidExchangeIsLeftBehind(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 3000})
+	w.run(3 * time.Second)
+	w.rate = 0
+	w.run(6 * time.Second)
+	n := w.all[3]
+	n.wipe()
+	w.split(func(from, to int) bool { return from == 3 && to != 0 || to == 3 && from != 0 })
+	for n.start(); len(n.store.log) == 0; {
+		w.run(100 * time.Microsecond)
+	}
+	w.all[0].pause()
+	w.split(w.isolate(w.all[:1]))
+	w.within(10*time.Second, "ready", w.allReady)
+}

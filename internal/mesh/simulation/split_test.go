@@ -1,0 +1,136 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestSplitsHeal(t *testing.T) {
+	for name, split := range map[string]func(*world) func(from, to int) bool{
+		"even":     func(w *world) func(int, int) bool { return w.isolate(w.sample(w.nodes / 2)) },
+		"lopsided": func(w *world) func(int, int) bool { return w.isolate(append(w.sample(2), w.all[0])) },
+		"one way": func(w *world) func(int, int) bool {
+			return func(from, to int) bool { return from%2 == 0 && to%2 == 1 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{rate: 50})
+			w.split(split(w))
+			w.run(90 * time.Second)
+			if s := w.all[0].status(); !s.Ready || s.Connected >= w.nodes {
+				t.Errorf("in a split a node should be ready, and say that it sees only a part: %+v", s)
+			}
+			received := w.received()
+			w.heal()
+			w.converge(20 * time.Second)
+			atMost(t, "blocks received for each gained", received(), 1.5)
+			w.within(20*time.Second, "one tree", w.oneTree)
+		})
+	}
+}
+
+func TestOneLinkJoinsTwoSides(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{rate: 20})
+	apart := func(from, to int) bool { return from%2 != to%2 }
+	w.split(apart)
+	w.run(15 * time.Second)
+	a, b := w.nodes-1, w.nodes-2 // leaves
+	w.split(func(from, to int) bool { return apart(from, to) && (from != a || to != b) && (from != b || to != a) })
+	w.converge(60 * time.Second)
+}
+
+func TestRepairAloneAgrees(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{rate: 20, noTree: true})
+	w.split(w.isolate(w.sample(w.nodes / 2)))
+	w.run(15 * time.Second)
+	w.heal()
+	w.converge(60 * time.Second)
+}
+
+// randomFaults applies a fault every second or two for a while, then ends them all.
+func (w *world) randomFaults(d time.Duration) {
+	diskLost := false // a 201 survives the loss of one disk
+	for until := w.now + d; w.now < until; w.run(w.upTo(3 * time.Second)) {
+		some := w.sample(1 + w.rand.IntN(max(1, w.nodes/10)))
+		if w.rand.IntN(2) == 0 {
+			some = append(some, w.all[w.rand.IntN(min(w.nodes, 3))])
+		}
+		switch fault := w.rand.IntN(8); {
+		case fault == 0:
+			w.split(w.isolate(w.sample(1 + w.rand.IntN(w.nodes/2))))
+		case fault == 1:
+			apart := w.isolate(some)
+			w.split(func(from, to int) bool { return from < to && apart(from, to) })
+		case fault == 2:
+			w.heal()
+		case fault == 3 && !diskLost:
+			diskLost = true
+			some[0].putBack(w.rand.IntN(2) * len(some[0].store.log) / 2)
+			some[0].start()
+		default:
+			for _, n := range some {
+				w.disturb(n, fault)
+			}
+		}
+	}
+	w.heal()
+	for _, n := range w.all {
+		n.resume()
+	}
+	w.startAll(time.Second)
+}
+
+func (w *world) disturb(n *node, fault int) {
+	switch {
+	case n.machine == nil:
+		n.skew = w.upTo(10*time.Minute) - 5*time.Minute
+		n.start()
+	case fault%2 == 0:
+		n.pause()
+		w.after(w.upTo(20*time.Second), n.resume)
+	default:
+		n.kill()
+		w.after(w.upTo(20*time.Second), func() {
+			if n.machine == nil {
+				n.start()
+			}
+		})
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	for _, nodes := range []int{2, 3, 5, 16, *nodesFlag} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: nodes, hosts: 1 + nodes/3, rate: 20})
+			w.randomFaults(time.Minute)
+			w.converge(60 * time.Second)
+			w.within(60*time.Second, "one tree", w.oneTree)
+		})
+	}
+}
+
+func TestAThousandNodes(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 1000, rate: 10})
+	w.randomFaults(15 * time.Second)
+	w.converge(60 * time.Second)
+	w.within(60*time.Second, "one tree", w.oneTree)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	trace := func(seed uint64) uint64 {
+		registries.Delete([2]int{21, 21}) // new keys must not change the run
+		w := running(t, setup{nodes: 21, rate: 20, seed: seed})
+		w.randomFaults(30 * time.Second)
+		return w.trace
+	}
+	if first, again, other := trace(5), trace(5), trace(6); first != again || first == other {
+		t.Errorf("seed 5 gave traces %x and %x, and seed 6 gave %x", first, again, other)
+	}
+}

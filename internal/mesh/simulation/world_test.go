@@ -1,0 +1,211 @@
+package simulation
+
+import (
+	"bytes"
+	"container/heap"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+)
+
+var (
+	seedFlag  = flag.Uint64("seed", 1, "the seed of every simulation")
+	nodesFlag = flag.Int("nodes", 100, "the size of the lab, where a test does not fix it")
+	logFlag   = flag.Int("log", -1, "the rank of a node whose log to print")
+)
+
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// setup describes a lab. Nodes are known by rank, so that a run does not depend on their random keys.
+type setup struct {
+	nodes, hosts int
+	seed         uint64
+	noTree       bool
+	// rate is the claims published each second, over all nodes.
+	rate int
+}
+
+// world is a lab, its network and the clock.
+type world struct {
+	setup
+	t      testing.TB
+	rand   *rand.Rand
+	now    time.Duration
+	events eventQueue
+	serial uint64
+	// trace is a hash of every message delivered, and when.
+	trace uint64
+
+	registry *identity.Registry
+	all      []*node
+	byName   map[string]*node
+
+	// blocked reports whether packets from one rank to another are dropped, and delay how long they take.
+	blocked func(from, to int) bool
+	delay   func(from, to int) time.Duration
+	stalled []*end
+	dials   int
+
+	claims []simClaim
+	byID   map[claim.ID]int32
+	// settled counts the first claims, which every node has at some time held and flushed.
+	settled int32
+	// lastDiskLoss is when a disk was last wiped or put back.
+	lastDiskLoss time.Duration
+}
+
+func newWorld(t testing.TB, s setup) *world {
+	if s.nodes == 0 {
+		s.nodes = *nodesFlag
+	}
+	if s.hosts == 0 {
+		s.hosts = min(s.nodes, 50)
+	}
+	if s.seed == 0 {
+		s.seed = *seedFlag
+	}
+	w := &world{
+		setup: s, t: t, rand: rand.New(rand.NewPCG(s.seed, 0)), registry: registryOf(t, s.nodes, s.hosts),
+		lastDiskLoss: -time.Hour, byName: map[string]*node{}, byID: map[claim.ID]int32{},
+		blocked: func(int, int) bool { return false },
+		delay:   func(int, int) time.Duration { return 500 * time.Microsecond },
+	}
+	for rank, peer := range w.registry.View().Roster() {
+		n := &node{w: w, rank: rank, peer: peer, store: newStore(w, nil)}
+		w.all, w.byName[peer.Name] = append(w.all, n), n
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("replay with -run '^%s$' -seed %d -nodes %d", t.Name(), *seedFlag, *nodesFlag)
+		}
+	})
+	w.keepPublishing()
+	w.keepSettling()
+	return w
+}
+
+var registries sync.Map
+
+// registryOf returns a registry in which the node of rank r is on host r mod hosts.
+func registryOf(t testing.TB, nodes, hosts int) *identity.Registry {
+	if registry, made := registries.Load([2]int{nodes, hosts}); made {
+		return registry.(*identity.Registry)
+	}
+	lab, keys := identitytest.NewLab(t), map[string]*identity.NodeKey{}
+	for i := range nodes {
+		name := fmt.Sprintf("n%04d", i)
+		keys[name] = lab.AddNode(name, "")
+	}
+	registry := lab.Registry()
+	byRank := registry.View().Nodes()
+	slices.SortFunc(byRank, func(a, b identity.Node) int { return bytes.Compare(a.Rank[:], b.Rank[:]) })
+	var addresses [][]byte
+	for rank, n := range byRank {
+		host := fmt.Sprintf("host%d.invalid", rank%hosts)
+		address, err := keys[n.Name].Address(fmt.Sprintf("%s:%d", host, 1000+rank), host)
+		if err != nil {
+			t.Fatal(err)
+		}
+		addresses = append(addresses, address)
+	}
+	if _, err := registry.Add(addresses...); err != nil {
+		t.Fatal(err)
+	}
+	registries.Store([2]int{nodes, hosts}, registry)
+	return registry
+}
+
+type event struct {
+	at     time.Duration
+	serial uint64
+	do     func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	heap.Push(&w.events, event{w.now + max(d, 0), w.serial, do})
+}
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
+
+func (w *world) run(d time.Duration) {
+	until := w.now + d
+	for len(w.events) > 0 && w.events[0].at <= until {
+		e := heap.Pop(&w.events).(event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = until
+}
+
+// within runs until check has no complaint, and returns how long that took.
+func (w *world) within(limit time.Duration, what string, check func() error) time.Duration {
+	w.t.Helper()
+	for start := w.now; ; w.run(100 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			w.t.Logf("%s after %v", what, w.now-start)
+			return w.now - start
+		}
+		if w.now-start >= limit {
+			w.t.Fatalf("not %s within %v: %v", what, limit, err)
+		}
+	}
+}
+
+// startAll starts every stopped node, in random order over spread.
+func (w *world) startAll(spread time.Duration) {
+	for _, n := range w.all {
+		w.after(w.upTo(spread), func() {
+			if n.machine == nil {
+				n.start()
+			}
+		})
+	}
+	w.run(spread)
+}
+
+// running returns a lab that has started cold, formed its tree and begun to publish.
+func running(t testing.TB, s setup) *world {
+	t.Helper()
+	w := newWorld(t, s)
+	w.startAll(time.Second)
+	w.within(60*time.Second, "ready", w.allReady)
+	if !s.noTree {
+		w.within(20*time.Second, "one tree", w.oneTree)
+	}
+	w.run(3 * time.Second)
+	return w
+}
+
+// sample returns n random nodes.
+func (w *world) sample(n int) (nodes []*node) {
+	for _, rank := range w.rand.Perm(w.nodes)[:n] {
+		nodes = append(nodes, w.all[rank])
+	}
+	return nodes
+}
