@@ -260,11 +260,16 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 	}
 	l.agree(len(ids), honest...)
 
+	slices.SortFunc(ids, claim.ID.Compare)
+	var everything wire.Fetch
+	for _, id := range ids {
+		everything.Prefixes = append(everything.Prefixes, wire.PrefixOf(id))
+	}
 	before := heapInUse()
 	for range 20 {
 		greedy := enrolled.open(honest[0], wire.Repair)
 		for range 100 { // 3 GB on each link
-			greedy.send(&wire.Fetch{IDs: ids})
+			greedy.send(&everything)
 		}
 	}
 	l.stillWorks(len(ids), honest)

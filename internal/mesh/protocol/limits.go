@@ -91,8 +91,10 @@ const (
 	// Rounds come every roundEvery, or every busyRoundEvery while they find claims or the tree cannot be relied on.
 	roundEvery     = 5 * time.Second
 	busyRoundEvery = time.Second
-	// sweepEvery is the time in which a node dials every node that is absent from its tree.
-	sweepEvery = 20 * time.Second
+	// A pass over the nodes that are absent from the tree takes at most sweepEvery, in steps of sweepStep.
+	// Nodes other than a top rest for sweepPause between passes.
+	sweepEvery = 16 * time.Second
+	sweepPause = 3 * time.Second
 	sweepStep  = 250 * time.Millisecond
 	// pullStall is how long a pull waits for the peer's next frame.
 	pullStall = 3 * time.Second
@@ -107,6 +109,7 @@ const (
 	supplyBytes = 2 << 20
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 16 << 10
+	maxFetch   = 16 << 10
 	// maxRequested caps the ids queued for one link. It leaves room for fetchAhead and one more answer.
 	maxRequested = 128 << 10
 )

@@ -180,8 +180,10 @@ func (m *Machine) handle(l *link, message wire.Message) bool {
 		return carriesLive && m.onConfirm(l, msg)
 	case *wire.Confirmed:
 		return m.onConfirmed(l, msg)
+	case *wire.Want:
+		return carriesLive && l.request(msg.IDs)
 	case *wire.Fetch:
-		return (carriesLive || l.forRepair()) && l.request(msg.IDs)
+		return l.forRepair() && m.onFetch(l, msg)
 	case *wire.Compare:
 		return l.forRepair() && m.onCompare(l, msg)
 	case *wire.Compared:

@@ -185,7 +185,7 @@ func (m *Machine) closeGap(l *link, gap bool, missing []claim.ID) {
 		return
 	}
 	if l.orphanFrames++; l.purpose == wire.Copy && l.orphanFrames <= 3 && len(missing) > 0 {
-		m.send(l, &wire.Fetch{IDs: missing})
+		m.send(l, &wire.Want{IDs: missing})
 		return
 	}
 	m.owe(debt{peer: l.peer, newest: clockOf(m.now)})

@@ -23,6 +23,7 @@ type Store interface {
 	Sync() error
 	Has(claim.ID) (bool, error)
 	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
+	IDs(after claim.ID, limit int) ([]claim.ID, error)
 	Wanted(limit int) []claim.ID
 	WithRanges(func(*reconcile.Tree) error) error
 }

@@ -174,30 +174,42 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 			return
 		}
 		p.asked, p.compared = false, p.exchange.Done()
-		if len(missing) > 0 {
-			p.expected = append(p.expected, missing...)
-			m.send(l, &wire.Fetch{IDs: missing})
-		}
+		m.fetch(p, missing)
 		m.finishPull(p)
 	})
 	return true
 }
 
+func (m *Machine) fetch(p *pull, ids []claim.ID) {
+	p.expected = append(p.expected, ids...)
+	for chunk := range slices.Chunk(ids, maxFetch) {
+		prefixes := make([]wire.Prefix, len(chunk))
+		for i, id := range chunk {
+			prefixes[i] = wire.PrefixOf(id)
+		}
+		m.send(p.link, &wire.Fetch{Prefixes: prefixes})
+	}
+}
+
 func (m *Machine) onSupply(l *link, msg *wire.Supply) bool {
 	p := m.repair.pull
-	if p == nil || p.link != l || len(msg.Blocks) == 0 || len(msg.Blocks) > len(p.expected) {
+	if p == nil || p.link != l {
 		return false
 	}
 	m.ingest(l, msg.Blocks, pulled{l.peer.Name}, func(results []store.Result) {
-		for i, r := range results {
-			if r.ID != p.expected[i] {
-				m.shun(l, errors.New("it did not supply the blocks that it listed"))
-				return
+		awaited := len(p.expected)
+		for _, r := range results {
+			// Any other block shares a prefix with one that was fetched.
+			if len(p.expected) > 0 && r.ID == p.expected[0] {
+				p.expected = p.expected[1:]
+				m.noteSupplied(p, r)
 			}
-			m.noteSupplied(p, r)
 		}
-		p.expected = p.expected[len(results):]
-		m.finishPull(p)
+		if len(p.expected) == awaited {
+			m.shun(l, errors.New("it does not supply the blocks that it listed"))
+		} else {
+			m.finishPull(p)
+		}
 	})
 	return true
 }

@@ -121,7 +121,7 @@ func (m *Machine) sweep() {
 		}
 		r.sweep = r.sweep[1:]
 	}
-	r.nextSweep = m.after(max(sweepStep, r.sweepGap))
+	r.nextSweep = m.after(sweepStep)
 }
 
 // planSweep starts a pass. A top is in a hurry, and tries every absent node. Any other node leaves each higher rank to dial it.
@@ -132,11 +132,10 @@ func (m *Machine) planSweep() {
 			r.sweep = append(r.sweep, rank)
 		}
 	}
-	r.sweepGap = sweepEvery / time.Duration(max(4, len(r.sweep)))
-	if top {
-		r.sweepGap = min(r.sweepGap, sweepStep)
+	r.sweepGap = min(sweepStep, sweepEvery/time.Duration(max(1, len(r.sweep))))
+	if r.nextSweep = m.after(m.jitter(sweepPause)); top {
+		r.nextSweep = m.after(m.jitter(sweepStep))
 	}
-	r.nextSweep = m.after(m.jitter(max(r.sweepGap, sweepStep)))
 }
 
 // askForWanted asks a neighbour for the ids that the pending pool waits for.
@@ -148,7 +147,7 @@ func (m *Machine) askForWanted() {
 			l = m.findLink(isChild)
 		}
 		if l != nil && len(wanted) > 0 && !m.behind() {
-			m.send(l, &wire.Fetch{IDs: wanted})
+			m.send(l, &wire.Want{IDs: wanted})
 		}
 	})
 }

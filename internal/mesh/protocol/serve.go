@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"errors"
 
 	"tallowreach.example/echomem/claim"
@@ -65,6 +66,50 @@ func (m *Machine) rangesRead(l *link, err error) bool {
 		m.drop(l, err.Error())
 	}
 	return err == nil
+}
+
+func (m *Machine) onFetch(l *link, msg *wire.Fetch) bool {
+	if len(msg.Prefixes) > maxFetch {
+		return false
+	}
+	var ids []claim.ID
+	var err error
+	m.workFor(l, func() { ids, err = idsWith(m.Store, msg.Prefixes) }, func() {
+		if err != nil {
+			m.drop(l, err.Error())
+		} else if !l.request(ids) {
+			m.shun(l, errors.New("it fetches more than it reads"))
+		}
+	})
+	return true
+}
+
+// idsWith returns the ids that have one of the rising prefixes. It reads long pages of ids where the prefixes lie
+// close together, and short ones where they are scattered.
+func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
+	const minPage, maxPage = 4, 1024
+	var after claim.ID
+	for pageSize := minPage; len(prefixes) > 0 && len(ids) <= maxRequested; {
+		var start claim.ID
+		if copy(start[:], prefixes[0][:]); start.Compare(after) > 0 {
+			after = start
+		}
+		page, err := s.IDs(after, pageSize)
+		if err != nil || len(page) == 0 {
+			return ids, err
+		}
+		before := len(ids)
+		for _, id := range page {
+			for len(prefixes) > 0 && bytes.Compare(prefixes[0][:], id[:len(prefixes[0])]) < 0 {
+				prefixes = prefixes[1:]
+			}
+			if len(prefixes) > 0 && prefixes[0] == wire.PrefixOf(id) {
+				ids = append(ids, id)
+			}
+		}
+		after, pageSize = page[len(page)-1], min(maxPage, minPage*max(1, len(ids)-before))
+	}
+	return ids, nil
 }
 
 // request queues blocks to be sent from the store, and reports whether there was room.

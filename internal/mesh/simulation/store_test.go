@@ -118,6 +118,16 @@ func (s *memStore) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, c
 	return blocks, len(ids), nil
 }
 
+func (s *memStore) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
+	err = s.ids.ScanIDs(after, func(id claim.ID) bool {
+		if id != after {
+			ids = append(ids, id)
+		}
+		return len(ids) < limit
+	})
+	return ids, err
+}
+
 func (s *memStore) Wanted(limit int) (ids []claim.ID) {
 	for _, c := range s.pool {
 		ids = append(ids, s.missing(c)...)

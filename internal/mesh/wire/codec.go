@@ -41,19 +41,28 @@ func (c *codec) fixed(p []byte) {
 	}
 }
 
-// count moves a number of items. Each takes at least itemBytes, so a false count cannot cause a large allocation.
-func (c *codec) count(n, itemBytes int) int {
+func (c *codec) uvarint(v uint64) uint64 {
 	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, uint64(n))
-		return n
+		c.buf = binary.AppendUvarint(c.buf, v)
+		return v
 	}
-	claimed, width := binary.Uvarint(c.buf)
-	if width <= 0 || claimed > uint64((len(c.buf)-width)/itemBytes) {
-		c.fail("a count exceeds the bytes left")
+	v, width := binary.Uvarint(c.buf)
+	if width <= 0 {
+		c.fail("a number is cut short or too large")
 		return 0
 	}
 	c.buf = c.buf[width:]
-	return int(claimed)
+	return v
+}
+
+// count moves a number of items. Each takes at least itemBytes, so a false count cannot cause a large allocation.
+func (c *codec) count(n, itemBytes int) int {
+	count := c.uvarint(uint64(n))
+	if c.decoding && count > uint64(len(c.buf)/itemBytes) {
+		c.fail("a count exceeds the bytes left")
+		return 0
+	}
+	return int(count)
 }
 
 func list[T any](c *codec, items *[]T, itemBytes int, item func(*codec, *T)) {
@@ -120,6 +129,18 @@ func (c *codec) nodes(n *Nodes) {
 
 func (c *codec) ids(ids *[]claim.ID) {
 	list(c, ids, len(claim.ID{}), func(c *codec, id *claim.ID) { c.fixed(id[:]) })
+}
+
+// prefixes moves each clock as its difference from the one before.
+func (c *codec) prefixes(prefixes *[]Prefix) {
+	const clockBytes = 8
+	var clock uint64
+	list(c, prefixes, 1+len(Prefix{})-clockBytes, func(c *codec, p *Prefix) {
+		if clock += c.uvarint(binary.BigEndian.Uint64(p[:]) - clock); c.decoding {
+			binary.BigEndian.PutUint64(p[:], clock)
+		}
+		c.fixed(p[clockBytes:])
+	})
 }
 
 func (c *codec) blocks(blocks *[]claim.Block) {

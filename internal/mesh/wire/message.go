@@ -94,8 +94,18 @@ type Compared struct {
 	Answer   []byte
 }
 
-// Fetch asks for blocks. They come in order: as Supply on a repair link, as Push on any other.
-type Fetch struct{ IDs []claim.ID }
+// Want asks for blocks, which come as Push.
+type Want struct{ IDs []claim.ID }
+
+// Prefix is an id's clock and the start of its hash.
+type Prefix [14]byte
+
+// PrefixOf returns id's prefix.
+func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
+
+// Fetch asks for every block with one of these prefixes, which rise. They come in order, as Supply.
+// A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
+type Fetch struct{ Prefixes []Prefix }
 
 // Supply carries the next blocks that a pull has fetched.
 type Supply struct{ Blocks []claim.Block }
@@ -118,6 +128,7 @@ const (
 	kindCompared
 	kindFetch
 	kindSupply
+	kindWant
 )
 
 var blank = map[kind]func() Message{
@@ -135,6 +146,7 @@ var blank = map[kind]func() Message{
 	kindCompare:   func() Message { return new(Compare) },
 	kindCompared:  func() Message { return new(Compared) },
 	kindFetch:     func() Message { return new(Fetch) },
+	kindWant:      func() Message { return new(Want) },
 	kindSupply:    func() Message { return new(Supply) },
 }
 
@@ -152,6 +164,7 @@ func (*Nudge) kind() kind     { return kindNudge }
 func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
+func (*Want) kind() kind      { return kindWant }
 func (*Supply) kind() kind    { return kindSupply }
 
 func (m *Hello) fields(c *codec) {
@@ -193,5 +206,6 @@ func (m *Confirm) fields(c *codec)   { c.ids(&m.IDs) }
 func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }
 func (m *Nudge) fields(c *codec)     { c.uint64(&m.Newest) }
 func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
-func (m *Fetch) fields(c *codec)     { c.ids(&m.IDs) }
+func (m *Want) fields(c *codec)      { c.ids(&m.IDs) }
+func (m *Fetch) fields(c *codec)     { c.prefixes(&m.Prefixes) }
 func (m *Supply) fields(c *codec)    { c.blocks(&m.Blocks) }

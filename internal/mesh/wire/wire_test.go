@@ -30,7 +30,8 @@ func examples() []Message {
 		&Nudge{Newest: 9},
 		&Compare{Request: []byte{1}},
 		&Compared{Ready: true, Gathered: nodes, Answer: []byte{2}},
-		&Fetch{IDs: ids},
+		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
+		&Want{IDs: ids},
 		&Supply{Blocks: blocks},
 	}
 }
