@@ -20,6 +20,8 @@ const (
 	// maxHandshakes bounds what callers can cost before they have shown an enrolment.
 	maxHandshakes = 256
 	acceptRetry   = 100 * time.Millisecond
+	// largeBatch is the number of blocks that is worth another goroutine.
+	largeBatch = 32
 	// maxQueuedBytes is more than a peer that reads can ever be owed at once.
 	maxQueuedBytes = 16 << 20
 )
@@ -152,16 +154,31 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 }
 
 // read gives the machine a link's frames, one at a time, until the link ends.
+//
+// While a large batch is ingested it reads the next frame. That overlaps the two during a pull, and lets the answer
+// that a publisher waits for overtake a wave.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
-	for c.ctx.Err() == nil {
+	var ingesting sync.WaitGroup
+	defer ingesting.Wait()
+	for {
 		message, err := wire.Read(c.tls)
+		if err == nil {
+			err = c.ctx.Err()
+		}
+		if _, overtakes := message.(*wire.Confirmed); !overtakes || err != nil {
+			ingesting.Wait()
+		}
 		if err != nil {
 			m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
 			return
 		}
-		m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) })
+		receive := func() { m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) }) }
+		if len(wire.Blocks(message)) >= largeBatch {
+			ingesting.Go(receive)
+		} else {
+			receive()
+		}
 	}
-	m.input(func(now time.Time) { m.machine.Closed(now, c.id, net.ErrClosed) })
 }

@@ -13,6 +13,8 @@ const (
 const (
 	// waveLength is how long the top collects claims before it sends them down.
 	waveLength = 150 * time.Millisecond
+	// pushesPerWave limits how often a node passes on its children's claims.
+	pushesPerWave = 8
 	// topBeat is the longest gap between the top's waves.
 	topBeat = 400 * time.Millisecond
 	// ownBeat is when any other node stops waiting for a wave and sends its own, so that only the children of a

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -14,7 +15,10 @@ type Local struct{}
 
 // pushed and pulled are the ingest tags of claims from peers.
 type (
-	pushed struct{ link LinkID }
+	pushed struct {
+		link       LinkID
+		frameBytes int
+	}
 	pulled struct{ peer string }
 )
 
@@ -43,7 +47,7 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 	case Local:
 		m.addLive(a, 0)
 	case pushed:
-		m.addLive(a, tag.link)
+		m.addLive(detached(a, tag.frameBytes), tag.link)
 	case pulled:
 		m.addBacklog(a.IDs, tag.peer)
 	case store.Released:
@@ -54,6 +58,24 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 		return true
 	}
 	return false
+}
+
+func bytesOf(blocks []claim.Block) (n int) {
+	for _, b := range blocks {
+		n += b.Size()
+	}
+	return n
+}
+
+// detached copies blocks that are a small part of their frame, so that the ring does not keep the rest in memory.
+func detached(a store.Acceptance, frameBytes int) store.Acceptance {
+	if bytesOf(a.Blocks) < frameBytes/4 {
+		a.Blocks = slices.Clone(a.Blocks)
+		for i := range a.Blocks {
+			a.Blocks[i].Payload = slices.Clone(a.Blocks[i].Payload)
+		}
+	}
+	return a
 }
 
 func (m *Machine) addLive(a store.Acceptance, from LinkID) {
@@ -107,7 +129,7 @@ func (m *Machine) feedNudge(l *link) {
 // closes the gap left by a failed link in one round trip. The nudge has the peer reconcile all that is older.
 func (m *Machine) startLive(l *link, peerRecent []uint64) {
 	ring := &m.live.ring
-	l.next, l.goal, l.replayEnd = ring.since(m.now.Add(-replayAge)), ring.end(), ring.end()
+	l.next, l.goal, l.replayEnd = ring.since(m.now.Add(-replayAge)), ring.end, ring.end
 	l.peerHas = make(map[uint64]struct{}, len(peerRecent))
 	for _, short := range peerRecent {
 		l.peerHas[short] = struct{}{}
@@ -115,18 +137,20 @@ func (m *Machine) startLive(l *link, peerRecent []uint64) {
 	l.nudge(m.live.backlogNewest)
 }
 
-// feedLive sends l's next frame of live claims. They go up at once, and down with a wave.
+// feedLive sends l's next frame of live claims. They go down with a wave. They go up at once if a
+// confirmation waits for them, and otherwise a few times in a wave, because each frame costs both ends a wake-up.
 func (m *Machine) feedLive(l *link) {
 	ring := &m.live.ring
 	if l.writing {
 		return
 	}
 	if l.next < ring.first {
-		l.next = ring.end()
+		l.next = ring.end
 		l.nudge(clockOf(m.now))
 	}
-	if l.role == above || len(l.confirms.waiting) > 0 {
-		l.goal = ring.end()
+	if len(l.confirms.waiting) > 0 ||
+		l.role == above && ring.skip(&l.liveCursor, l.id, ring.end) && m.due(l.pushedAt.Add(waveLength/pushesPerWave)) {
+		l.goal, l.pushedAt = ring.end, m.now
 	}
 	blocks := ring.take(&l.liveCursor, l.id)
 	l.writing = len(blocks) > 0
@@ -150,7 +174,7 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 		next()
 		return
 	}
-	m.ingest(l, blocks, pushed{l.id}, func(results []store.Result) {
+	m.ingest(l, blocks, pushed{l.id, bytesOf(blocks)}, func(results []store.Result) {
 		var missing []claim.ID
 		gap := false
 		for _, r := range results {

@@ -77,7 +77,8 @@ type Send struct {
 
 // Job is work on the store. The driver calls Run while it leaves the Machine free for other inputs, then Finish.
 type Job struct {
-	// Holds is the link whose last frame this job deals with, if any. That link's next frame waits for Finish.
+	// Holds is the link whose last frame this job deals with, if any. That link's next frame waits for Finish,
+	// unless it is a Confirmed.
 	Holds LinkID
 	Run   func()
 	done  func()

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"slices"
 	"sort"
 	"time"
 
@@ -11,10 +10,10 @@ import (
 
 // ring holds the newest live claims in order of acceptance. All links share it, and each keeps only a position.
 type ring struct {
-	entries []ringEntry
-	// first is the position of entries[0]. Positions never repeat.
-	first uint64
-	bytes int
+	// entries holds the positions from first up to end. Its length is a power of two. Positions never repeat.
+	entries    []ringEntry
+	first, end uint64
+	bytes      int
 }
 
 type ringEntry struct {
@@ -27,35 +26,48 @@ type ringEntry struct {
 // shortID is the start of an id's hash. A collision delays a claim until repair finds it, and does no other harm.
 func shortID(id claim.ID) uint64 { return binary.BigEndian.Uint64(id[8:]) }
 
-func (r *ring) end() uint64 { return r.first + uint64(len(r.entries)) }
+func (r *ring) at(position uint64) *ringEntry { return &r.entries[position&uint64(len(r.entries)-1)] }
 
-// add copies the payload, which may be a small part of a large frame.
+func (r *ring) len() int { return int(r.end - r.first) }
+
 func (r *ring) add(id claim.ID, block claim.Block, from LinkID, now time.Time) {
-	block.Payload = slices.Clone(block.Payload)
-	r.entries = append(r.entries, ringEntry{block, shortID(id), from, now})
+	if r.len() == len(r.entries) {
+		r.resize(max(64, 2*len(r.entries)))
+	}
+	*r.at(r.end) = ringEntry{block, shortID(id), from, now}
+	r.end++
 	r.bytes += block.Size()
 }
 
-func (r *ring) trim(now time.Time) {
-	oldest, n := now.Add(-ringAge), 0
-	for ; n < len(r.entries) && (r.bytes > ringBytes || r.entries[n].at.Before(oldest)); n++ {
-		r.bytes -= r.entries[n].block.Size()
+func (r *ring) resize(size int) {
+	old := *r
+	r.entries = make([]ringEntry, size)
+	for position := r.first; position < r.end; position++ {
+		*r.at(position) = *old.at(position)
 	}
-	clear(r.entries[:n])
-	r.entries, r.first = r.entries[n:], r.first+uint64(n)
+}
+
+func (r *ring) trim(now time.Time) {
+	oldest := now.Add(-ringAge)
+	for ; r.first < r.end && (r.bytes > ringBytes || r.at(r.first).at.Before(oldest)); r.first++ {
+		r.bytes -= r.at(r.first).block.Size()
+		*r.at(r.first) = ringEntry{}
+	}
+	if r.len() < len(r.entries)/8 {
+		r.resize(len(r.entries) / 2)
+	}
 }
 
 // since returns the position of the first claim accepted at or after t.
 func (r *ring) since(t time.Time) uint64 {
-	return r.first + uint64(sort.Search(len(r.entries), func(i int) bool { return !r.entries[i].at.Before(t) }))
+	return r.first + uint64(sort.Search(r.len(), func(i int) bool { return !r.at(r.first + uint64(i)).at.Before(t) }))
 }
 
 // recent returns the short ids of the newest claims.
 func (r *ring) recent() []uint64 {
-	entries := r.entries[max(0, len(r.entries)-maxRecent):]
-	shorts := make([]uint64, len(entries))
-	for i := range entries {
-		shorts[i] = entries[i].short
+	shorts := make([]uint64, min(r.len(), maxRecent))
+	for i := range shorts {
+		shorts[i] = r.at(r.end - 1 - uint64(i)).short
 	}
 	return shorts
 }
@@ -69,24 +81,33 @@ type liveCursor struct {
 	replayEnd uint64
 
 	waveDue bool
+	// pushedAt is when claims last went up this link.
+	pushedAt time.Time
 	// nudgeDue is set when the peer is to pull claims up to clock nudgeNewest.
 	nudgeDue    bool
 	nudgeNewest uint64
 	nudgedAt    time.Time
 }
 
-// take returns the next frame's worth of due blocks, less those that came by link or that its peer has.
-func (r *ring) take(c *liveCursor, link LinkID) (blocks []claim.Block) {
-	for size := 0; c.next < c.goal && size < liveFrameBytes; c.next++ {
-		e := &r.entries[c.next-r.first]
-		if _, has := c.peerHas[e.short]; has || e.from == link {
-			continue
+// skip moves c past the entries that came by link or that its peer has, and reports whether any other follows.
+func (r *ring) skip(c *liveCursor, link LinkID, limit uint64) bool {
+	for ; c.next < limit; c.next++ {
+		e := r.at(c.next)
+		if _, has := c.peerHas[e.short]; !has && e.from != link {
+			return true
 		}
+	}
+	return false
+}
+
+// take returns the next frame's worth of due blocks.
+func (r *ring) take(c *liveCursor, link LinkID) (blocks []claim.Block) {
+	for size := 0; size < liveFrameBytes && r.skip(c, link, c.goal); c.next++ {
 		if blocks == nil {
 			blocks = make([]claim.Block, 0, c.goal-c.next)
 		}
-		blocks = append(blocks, e.block)
-		size += e.block.Size()
+		blocks = append(blocks, r.at(c.next).block)
+		size += r.at(c.next).block.Size()
 	}
 	if r.first > c.replayEnd {
 		c.peerHas = nil

@@ -101,7 +101,7 @@ func (m *Machine) keepWaving() {
 	top, gap := t.up() == nil, ownBeat
 	if top || m.silent(t.up()) {
 		gap = topBeat
-		if t.news || t.wavedTo < m.live.ring.end() {
+		if t.news || t.wavedTo < m.live.ring.end {
 			gap = waveLength
 		}
 	}
@@ -118,7 +118,7 @@ func (m *Machine) keepWaving() {
 func (m *Machine) startWave() {
 	t := &m.tree
 	m.live.ring.trim(m.now)
-	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end(), false
+	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end, false
 	for _, l := range m.links {
 		if isChild(l) {
 			l.waveDue, l.goal = true, t.wavedTo

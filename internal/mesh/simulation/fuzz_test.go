@@ -22,7 +22,7 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		var script []wire.Message
 		r := bytes.NewReader(frames)
 		for m, err := wire.Read(r); err == nil; m, err = wire.Read(r) {
-			if len(blocksIn(m)) == 0 { // checking blocks is the real store's job
+			if len(wire.Blocks(m)) == 0 { // checking blocks is the real store's job
 				script = append(script, m)
 			}
 		}

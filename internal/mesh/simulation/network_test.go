@@ -122,7 +122,7 @@ func (e *end) deliver() {
 		e.lose(errReset)
 		return
 	}
-	n.blocksReceived += len(blocksIn(message))
+	n.blocksReceived += len(wire.Blocks(message))
 	n.input(func(now time.Time) { n.machine.Receive(now, e.id, message) })
 	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < window {
 		sender.full = false

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -181,16 +180,4 @@ func (n *node) startJob(job *protocol.Job) {
 		}
 		n.input(func(now time.Time) { n.machine.Finish(now, job) })
 	})
-}
-
-func blocksIn(message wire.Message) []claim.Block {
-	switch m := message.(type) {
-	case *wire.Wave:
-		return m.Blocks
-	case *wire.Push:
-		return m.Blocks
-	case *wire.Supply:
-		return m.Blocks
-	}
-	return nil
 }

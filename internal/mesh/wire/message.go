@@ -110,6 +110,19 @@ type Fetch struct{ Prefixes []Prefix }
 // Supply carries the next blocks that a pull has fetched.
 type Supply struct{ Blocks []claim.Block }
 
+// Blocks returns the blocks that a message carries.
+func Blocks(message Message) []claim.Block {
+	switch m := message.(type) {
+	case *Wave:
+		return m.Blocks
+	case *Push:
+		return m.Blocks
+	case *Supply:
+		return m.Blocks
+	}
+	return nil
+}
+
 type kind uint8
 
 const (
