@@ -11,8 +11,11 @@ const (
 
 // Waves and silence. Each step leaves the one before it room to be late.
 const (
-	// waveLength is how long the top collects claims before it sends them down.
-	waveLength = 150 * time.Millisecond
+	// The top collects claims for between minWave and maxWave before it sends them down. It waits the longest from
+	// fullWaveLoad, in claims a second times nodes.
+	minWave      = time.Millisecond
+	maxWave      = 150 * time.Millisecond
+	fullWaveLoad = 20_000
 	// pushesPerWave limits how often a node passes on its children's claims.
 	pushesPerWave = 8
 	// topBeat is the longest gap between the top's waves.

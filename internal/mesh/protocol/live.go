@@ -149,7 +149,7 @@ func (m *Machine) feedLive(l *link) {
 		l.nudge(clockOf(m.now))
 	}
 	if len(l.confirms.waiting) > 0 ||
-		l.role == above && ring.skip(&l.liveCursor, l.id, ring.end) && m.due(l.pushedAt.Add(waveLength/pushesPerWave)) {
+		l.role == above && ring.skip(&l.liveCursor, l.id, ring.end) && m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave)) {
 		l.goal, l.pushedAt = ring.end, m.now
 	}
 	blocks := ring.take(&l.liveCursor, l.id)

@@ -101,8 +101,10 @@ func (m *Machine) keepWaving() {
 	top, gap := t.up() == nil, ownBeat
 	if top || m.silent(t.up()) {
 		gap = topBeat
-		if t.news || t.wavedTo < m.live.ring.end {
-			gap = waveLength
+		if t.wavedTo < m.live.ring.end {
+			gap = m.waveLength()
+		} else if t.news {
+			gap = maxWave
 		}
 	}
 	if !m.due(t.wavedAt.Add(gap)) {
@@ -113,6 +115,13 @@ func (m *Machine) keepWaving() {
 	}
 	m.startWave()
 	m.after(topBeat)
+}
+
+// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
+// little when nodes are few, for then publishing is most of the cost.
+func (m *Machine) waveLength() time.Duration {
+	load := m.live.ring.len() * len(m.roster.nodes) / int(ringAge/time.Second)
+	return max(minWave, maxWave*time.Duration(min(load, fullWaveLoad))/fullWaveLoad)
 }
 
 func (m *Machine) startWave() {
