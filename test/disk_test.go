@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 )
@@ -217,6 +218,26 @@ func TestFlippedBits(t *testing.T) {
 			l.Stop(0)
 		}
 	}
+}
+
+// A damaged claim takes its descendants with it until it has been fetched again.
+func TestFlippedBitsUnderLoad(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	run, rng := record(t, l), rand.New(rand.NewPCG(*seed, 0))
+	for round := range 4 * *rounds {
+		lab.Linger(rng, 2*time.Second)
+		l.AwaitAgreedBefore(history.Now(), l.All()...) // so the bit is in no claim's only copy
+		segments, err := filepath.Glob(filepath.Join(l.DataDir(0), "log", "*.log"))
+		must(t, err)
+		t.Log(flipBit(t, segments[0], rng.Float64()/2))
+		if round%2 == 1 {
+			l.Kill(0)
+			l.Start(0)
+		}
+		eventually(t, "a whole export", func() bool { return l.Nodes[0].As(0).Export(t.Context(), func(httpapi.Block) {}) == nil })
+	}
+	run.check()
 }
 
 func fileHas(t *testing.T, path, text string) bool {

@@ -88,10 +88,10 @@ func pauseBriefly(l *Lab, rng *rand.Rand) {
 
 // pauseLong passes the 10 s after which a node must catch up again.
 func pauseLong(l *Lab, rng *rand.Rand) {
-	node := rng.IntN(len(l.Nodes))
-	l.Pause(node)
+	nodes := l.some(rng, len(l.Nodes))
+	l.Pause(nodes...)
 	time.Sleep(11 * time.Second)
-	l.Resume(node)
+	l.Resume(nodes...)
 }
 
 // awaitRefilled waits until all nodes agree on the claims from before the last
