@@ -22,7 +22,7 @@ func BenchmarkClaim(b *testing.B) {
 		if err := load.apply(n); err != nil {
 			b.Fatal(err)
 		}
-		if n%64 == 0 && db.Unflushed() > min(max(4*int(n), 2<<20), 32<<20) {
+		if n%64 == 0 && db.Unflushed() > min(max(4*int(n), 2<<20), 16<<20) {
 			must(b, <-committed)
 			commit := db.Freeze(nil)
 			go func() { committed <- commit() }()

@@ -50,7 +50,7 @@ func (s *Store) loadHead() error {
 // larger store, or when this much log would have to be replayed after a crash.
 const (
 	leastCheckpointBytes = 2 << 20
-	mostCheckpointBytes  = 32 << 20
+	mostCheckpointBytes  = 16 << 20
 	mostUncoveredLog     = 256 << 20
 
 	// Ingest waits for a checkpoint that is this many times overdue.

@@ -120,6 +120,11 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 		}
 	}
 	slices.SortFunc(sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
+	if s.worthSurveyingAhead(len(sound)) {
+		if err := s.surveyAhead(sound); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.admitAll(sound, o); err != nil {
 		return nil, err
 	}
@@ -133,7 +138,7 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 }
 
 // A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
-const leastCheckBatch, mostCheckBatch = 512, 2048
+const leastCheckBatch, mostCheckBatch = 256, 2048
 
 // checkAll does all that needs no write lock, on as many cores as it can use.
 func (s *Store) checkAll(all []candidate, signedHere bool) error {
@@ -145,12 +150,7 @@ func (s *Store) checkAll(all []candidate, signedHere bool) error {
 	var group errgroup.Group
 	group.SetLimit(cores)
 	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
-		group.Go(func() error {
-			if err := s.check(piece, signedHere); err != nil || cores == 1 {
-				return err
-			}
-			return s.surveyAhead(piece)
-		})
+		group.Go(func() error { return s.check(piece, signedHere) })
 	}
 	return group.Wait()
 }

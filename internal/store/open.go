@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
@@ -107,18 +108,46 @@ func load(o Options, report func(problem string)) (_ *Store, err error) {
 // indexed in its place, because damage took an ancestor, goes to the pool. It
 // is appended again once the ancestor is back, so the log is never rewritten.
 func (s *Store) replay(report func(problem string)) error {
-	return s.scanRecords(s.log, s.head.end, report, func(c *candidate, r blocklog.Record) error {
-		if err := s.replayOne(c, r); err != nil {
-			return err
-		}
-		if !s.checkpointDue(1) {
+	var batch replayBatch
+	err := s.scanRecords(s.log, s.head.end, report, func(c *candidate, r blocklog.Record) error {
+		batch.candidates, batch.records = append(batch.candidates, c), append(batch.records, r)
+		if batch.bytes += r.Size(); batch.bytes < admitBytes {
 			return nil
 		}
-		if err := s.checkpoint(); !errors.Is(err, ErrFull) {
+		return s.replayAll(&batch)
+	})
+	if err != nil {
+		return err
+	}
+	return s.replayAll(&batch)
+}
+
+// replayBatch is records that are surveyed together, so that a restart with a
+// cold cache does not wait for one read at a time.
+type replayBatch struct {
+	candidates []*candidate
+	records    []blocklog.Record
+	bytes      int
+}
+
+// replayAll indexes a batch and empties it.
+func (s *Store) replayAll(batch *replayBatch) error {
+	if err := s.surveyAhead(batch.candidates); err != nil {
+		return err
+	}
+	for i, c := range batch.candidates {
+		if err := s.replayOne(c, batch.records[i]); err != nil {
 			return err
 		}
+	}
+	*batch = replayBatch{}
+	if !s.checkpointDue(1) {
 		return nil
-	})
+	}
+	if err := s.checkpoint(); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
 }
 
 func (s *Store) replayOne(c *candidate, r blocklog.Record) error {
@@ -145,6 +174,7 @@ func (s *Store) scanRecords(
 			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position))
 		}
 		from = r.End()
+		r.Payload = slices.Clone(r.Payload) // the scan reuses its buffer
 		if c := s.decodeRecord(r, afterDamage); c != nil {
 			return fn(c, r)
 		}

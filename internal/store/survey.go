@@ -2,14 +2,18 @@ package store
 
 import (
 	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
 )
 
 // survey is what the writer must read before it can index a block. Those reads
-// cost more than its writes, so a large batch takes its surveys beforehand, on
-// many cores, and the writer only fills in what was missing or has changed.
+// cost more than its writes, so a large batch takes its surveys beforehand, side
+// by side, and the writer only fills in what was missing or has changed.
 type survey struct {
 	// A parent's seq, row and inheritance never change.
 	parents   []parent
@@ -31,21 +35,43 @@ type parent struct {
 	read bool // it is accepted, and row is its own
 }
 
-// surveyAhead surveys the blocks that have no outcome yet, as far as their
-// parents are accepted already.
-func (s *Store) surveyAhead(piece []candidate) error {
-	return s.readInSteps(context.Background(), func() (bool, error) {
-		v := s.view()
-		for n := 0; n < readStep && len(piece) > 0; piece = piece[1:] {
-			if c := &piece[0]; c.Status == 0 {
-				if err := v.surveyAccepted(c); err != nil {
-					return false, err
+const (
+	// surveyors is more than most nodes have cores, because in a store that is
+	// larger than memory they mostly wait for the disk.
+	surveyors = 16
+	// surveyStep is about how many parents are read in one hold of the lock.
+	surveyStep = 32
+	// A store of largeStore claims may be larger than memory.
+	largeStore = 10_000_000
+)
+
+// worthSurveyingAhead reports whether sharing out the reads for so many blocks
+// saves more than waking goroutines costs.
+func (s *Store) worthSurveyingAhead(blocks int) bool {
+	if blocks >= 2*leastCheckBatch && runtime.GOMAXPROCS(0) > 1 {
+		return true
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return blocks >= surveyStep && s.head.claims >= largeStore
+}
+
+// surveyAhead surveys blocks side by side, as far as their parents are accepted already.
+func (s *Store) surveyAhead(all []*candidate) error {
+	var group errgroup.Group
+	for piece := range slices.Chunk(all, max(len(all)/surveyors+1, surveyStep/4)) {
+		group.Go(func() error {
+			return s.readInSteps(context.Background(), func() (done bool, err error) {
+				v := s.view()
+				for n := 0; n < surveyStep && len(piece) > 0 && err == nil; piece = piece[1:] {
+					err = v.surveyAccepted(piece[0])
+					n += max(len(piece[0].parents), 1)
 				}
-				n += max(len(c.parents), 1)
-			}
-		}
-		return len(piece) == 0, nil
-	})
+				return len(piece) == 0, err
+			})
+		})
+	}
+	return group.Wait()
 }
 
 func (v view) surveyAccepted(c *candidate) error {

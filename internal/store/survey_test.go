@@ -24,7 +24,7 @@ func TestStaleSurveysGiveTheSameAnswers(t *testing.T) {
 				surveyed = append(surveyed, &all[i])
 			}
 			must(t, s.check(all, true))
-			must(t, s.surveyAhead(all))
+			must(t, s.surveyAhead(surveyed))
 			ingest(t, s, claims[:w.rng.IntN(10)]...)
 			ingest(t, s, w.grow(20)...)
 			if w.rng.IntN(2) == 0 {
