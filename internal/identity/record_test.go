@@ -2,7 +2,9 @@ package identity
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -62,6 +64,22 @@ func TestWellSignedButWrongRecordsAreRefusedByCause(t *testing.T) {
 		if added != 0 || !errors.Is(err, ErrBadRecord) || !strings.Contains(err.Error(), c.cause) {
 			t.Errorf("%s: added %d, error %v; want one naming %q", c.name, added, err, c.cause)
 		}
+	}
+}
+
+// The expected bytes are written out from docs/records.md, without the encoder.
+func TestARecordIsLaidOutAsDocumented(t *testing.T) {
+	authority, agent := sig.NewPrivateKey([32]byte{1}), sig.NewPrivateKey([32]byte{2}).Public()
+	public := authority.Public()
+	lab := sha256.Sum256(append([]byte("echomem lab 1\n"), public[:]...))
+	payload := slices.Concat(
+		[]byte{0xa7, 0, 1, 1, 0x48}, lab[:8], []byte{2, 2, 3, 0x19, 0x01, 0x00},
+		[]byte("\x04\x64fuzz\x05\x58\x20"), agent[:], []byte("\x06\x65rack1"))
+	signature, id := authority.Sign(append([]byte("echomem record 1\n"), payload...)), sha256.Sum256(payload)
+
+	got := must(seal(statement{Lab: labOf(public), Kind: agentEnrolment, Issued: 256, Name: "fuzz", Key: agent, Node: "rack1"}, authority))
+	if want := append(payload, signature[:]...); !bytes.Equal(got, want) || !bytes.Equal(must(decodeRecord(got)).id[:], id[:16]) {
+		t.Errorf("got  %x\nwant %x", got, want)
 	}
 }
 
