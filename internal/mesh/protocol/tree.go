@@ -101,9 +101,7 @@ func (m *Machine) keepWaving() {
 	top, gap := t.up() == nil, ownBeat
 	if top || m.silent(t.up()) {
 		gap = topBeat
-		if t.wavedTo < m.live.ring.end {
-			gap = m.waveLength()
-		} else if t.news {
+		if t.news {
 			gap = maxWave
 		}
 	}
@@ -130,7 +128,7 @@ func (m *Machine) startWave() {
 	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end, false
 	for _, l := range m.links {
 		if isChild(l) {
-			l.waveDue, l.goal = true, t.wavedTo
+			l.waveDue = true
 		}
 	}
 }
