@@ -174,14 +174,7 @@ func (m *Machine) handle(l *link, message wire.Message) bool {
 		return l.role == child && m.onReport(l, msg)
 	case *wire.Nudge:
 		return (l.role != outside || l.forRepair()) && m.onNudge(l, msg)
-	case *wire.Announce:
-		return inMesh(l) && m.onAnnounce(l, msg)
-	case *wire.Ask:
-		return inMesh(l) && m.onAsk(l, msg)
 	case *wire.Push:
-		if inMesh(l) {
-			return m.onAsked(l, msg)
-		}
 		return carriesLive && m.onPush(l, msg)
 	case *wire.Confirm:
 		return carriesLive && m.onConfirm(l, msg)
@@ -257,7 +250,7 @@ func (m *Machine) expireLinks() {
 // expiry returns when l is to be dropped if nothing more is heard.
 func (m *Machine) expiry(l *link) time.Time {
 	switch {
-	case l.role != outside || inMesh(l):
+	case l.role != outside:
 		return l.heard.Add(maxSilence)
 	case !l.open || l.purpose == wire.Tree:
 		return l.since.Add(openTimeout)

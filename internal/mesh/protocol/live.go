@@ -43,7 +43,6 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 		return false
 	}
 	defer m.live.ring.trim(now)
-	m.noteHeldIDs(a.IDs...)
 	switch tag := a.Tag.(type) {
 	case Local:
 		m.addLive(a, 0)
@@ -130,7 +129,7 @@ func (m *Machine) feedNudge(l *link) {
 // closes the gap left by a failed link in one round trip. The nudge has the peer reconcile all that is older.
 func (m *Machine) startLive(l *link, peerRecent []uint64) {
 	ring := &m.live.ring
-	l.next, l.goal, l.replayEnd = ring.end, ring.end, ring.end
+	l.next, l.goal, l.replayEnd = ring.since(m.now.Add(-replayAge)), ring.end, ring.end
 	l.peerHas = make(map[uint64]struct{}, len(peerRecent))
 	for _, short := range peerRecent {
 		l.peerHas[short] = struct{}{}
@@ -149,10 +148,9 @@ func (m *Machine) feedLive(l *link) {
 		l.next = ring.end
 		l.nudge(clockOf(m.now))
 	}
-	if len(l.confirms.waiting) > 0 {
-		l.goal = ring.end
-	} else if l.next >= l.goal {
-		l.next = max(l.next, ring.since(m.now.Add(-confirmRetry)))
+	if len(l.confirms.waiting) > 0 ||
+		l.role == above && ring.skip(&l.liveCursor, l.id, ring.end) && m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave)) {
+		l.goal, l.pushedAt = ring.end, m.now
 	}
 	blocks := ring.take(&l.liveCursor, l.id)
 	l.writing = len(blocks) > 0
@@ -210,7 +208,7 @@ func (m *Machine) closeGap(l *link, gap bool, missing []claim.ID) {
 		l.orphanFrames = 0
 		return
 	}
-	if l.orphanFrames++; l.orphanFrames <= 3 && len(missing) > 0 {
+	if l.orphanFrames++; l.purpose == wire.Copy && l.orphanFrames <= 3 && len(missing) > 0 {
 		m.send(l, &wire.Want{IDs: missing})
 		return
 	}

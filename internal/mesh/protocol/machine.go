@@ -100,7 +100,6 @@ type Machine struct {
 
 	live      live
 	tree      tree
-	gossip    gossip
 	search    search
 	copies    copies
 	repair    repair
@@ -128,7 +127,6 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.expireLinks()
 	if !m.NoTree {
 		m.keepUplink()
-		m.keepGossiping()
 	}
 	m.countMembers()
 	m.startCold()

@@ -29,7 +29,7 @@ func (m *Machine) handleOpening(l *link, message wire.Message) bool {
 
 func (m *Machine) onHello(l *link, hello *wire.Hello) bool {
 	if !l.dialled {
-		if hello.Purpose < wire.Tree || hello.Purpose > wire.Mesh {
+		if hello.Purpose < wire.Tree || hello.Purpose > wire.Copy {
 			return false
 		}
 		l.purpose = hello.Purpose

@@ -93,7 +93,7 @@ type liveCursor struct {
 func (r *ring) skip(c *liveCursor, link LinkID, limit uint64) bool {
 	for ; c.next < limit; c.next++ {
 		e := r.at(c.next)
-		if _, has := c.peerHas[e.short]; !has && e.from == 0 {
+		if _, has := c.peerHas[e.short]; !has && e.from != link {
 			return true
 		}
 	}

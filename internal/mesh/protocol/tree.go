@@ -101,7 +101,9 @@ func (m *Machine) keepWaving() {
 	top, gap := t.up() == nil, ownBeat
 	if top || m.silent(t.up()) {
 		gap = topBeat
-		if t.news {
+		if t.wavedTo < m.live.ring.end {
+			gap = m.waveLength()
+		} else if t.news {
 			gap = maxWave
 		}
 	}
@@ -128,7 +130,7 @@ func (m *Machine) startWave() {
 	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end, false
 	for _, l := range m.links {
 		if isChild(l) {
-			l.waveDue = true
+			l.waveDue, l.goal = true, t.wavedTo
 		}
 	}
 }

@@ -27,8 +27,6 @@ const (
 	Repair
 	// Copy links carry claims to a node that is asked for their second copy.
 	Copy
-	// Mesh links carry announcements, and the claims asked for.
-	Mesh
 )
 
 // Nodes is a set of nodes. Bit i stands for the node of rank i in the roster whose hash is Roster.
@@ -144,8 +142,6 @@ const (
 	kindFetch
 	kindSupply
 	kindWant
-	kindAnnounce
-	kindAsk
 )
 
 var blank = map[kind]func() Message{
@@ -164,8 +160,6 @@ var blank = map[kind]func() Message{
 	kindCompared:  func() Message { return new(Compared) },
 	kindFetch:     func() Message { return new(Fetch) },
 	kindWant:      func() Message { return new(Want) },
-	kindAnnounce:  func() Message { return new(Announce) },
-	kindAsk:       func() Message { return new(Ask) },
 	kindSupply:    func() Message { return new(Supply) },
 }
 
@@ -228,22 +222,3 @@ func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
 func (m *Want) fields(c *codec)      { c.ids(&m.IDs) }
 func (m *Fetch) fields(c *codec)     { c.prefixes(&m.Prefixes) }
 func (m *Supply) fields(c *codec)    { c.blocks(&m.Blocks) }
-
-// Announce lists the sender's new claims by short id, from a position in its ring.
-type Announce struct {
-	First  uint64
-	Shorts []uint64
-}
-
-// Ask asks for announced claims by position. They come as Push.
-type Ask struct{ Positions []uint64 }
-
-func (*Announce) kind() kind { return kindAnnounce }
-func (*Ask) kind() kind      { return kindAsk }
-
-func (m *Announce) fields(c *codec) {
-	c.uint64(&m.First)
-	list(c, &m.Shorts, 8, (*codec).uint64)
-}
-
-func (m *Ask) fields(c *codec) { list(c, &m.Positions, 8, (*codec).uint64) }

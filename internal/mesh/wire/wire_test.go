@@ -31,8 +31,6 @@ func examples() []Message {
 		&Compare{Request: []byte{1}},
 		&Compared{Ready: true, Gathered: nodes, Answer: []byte{2}},
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
-		&Announce{First: 1, Shorts: []uint64{2}},
-		&Ask{Positions: []uint64{1}},
 		&Want{IDs: ids},
 		&Supply{Blocks: blocks},
 	}
