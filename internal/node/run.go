@@ -79,8 +79,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer stopHTTP()
 	defer n.startUpkeep()()
 
-	current, err := n.open()
-	if err != nil {
+	current, err := n.open(ctx)
+	if err != nil && ctx.Err() != nil {
+		n.Log.Info("stopping", "cause", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for current != nil {
@@ -103,9 +106,11 @@ type parts struct {
 	opened time.Time
 }
 
-func (n *node) open() (*parts, error) {
+func (n *node) open(ctx context.Context) (*parts, error) {
 	started := time.Now()
-	s, err := store.Open(n.storeOptions(n.FS, n.Log))
+	options := n.storeOptions(n.FS, n.Log)
+	options.Abort = ctx.Done()
+	s, err := store.Open(options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
@@ -153,7 +158,7 @@ func (n *node) reopen(ctx context.Context, failed *parts) *parts {
 			return nil
 		case <-time.After(n.reopenDelay):
 		}
-		p, err := n.open()
+		p, err := n.open(ctx)
 		if err == nil {
 			return p
 		}

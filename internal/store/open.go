@@ -114,7 +114,12 @@ func (s *Store) replay(report func(problem string)) error {
 		if batch.bytes += r.Size(); batch.bytes < admitBytes {
 			return nil
 		}
-		return s.replayAll(&batch)
+		select {
+		case <-s.options.Abort:
+			return errAborted
+		default:
+			return s.replayAll(&batch)
+		}
 	})
 	if err != nil {
 		return err

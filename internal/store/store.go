@@ -41,6 +41,7 @@ var (
 )
 
 var (
+	errAborted      = errors.New("told to stop while replaying the log")
 	errClosed       = errors.New("closed")
 	errInconsistent = errors.New("the index disagrees with the log")
 )
@@ -62,6 +63,9 @@ type Options struct {
 	Dir     string
 	Signers Signers
 	Log     *slog.Logger // silent if nil
+	// Abort, once closed, makes Open give up a replay of the log, which after a
+	// lost index is long. The next Open carries on from the last checkpoint.
+	Abort <-chan struct{}
 
 	// The pool's budgets, overall and for each origin. 0 means the default.
 	PendingBytes, PendingBytesPerAgent int64

@@ -1,9 +1,14 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -55,4 +60,22 @@ func TestLargeBatchesSideBySide(t *testing.T) {
 	senders.Wait()
 	w.check(s, w.claims)
 	w.verify(s)
+}
+
+func TestRebuildCanBeAbortedAndResumed(t *testing.T) {
+	w, fs := newWorld(t, 4, 3), disktest.New()
+	s := w.open(fs)
+	for i := range 40 {
+		large := claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(i), Body: strings.Repeat("x", admitBytes/20)}
+		ingest(t, s, w.make(w.enrolments[0], large))
+		ingest(t, s, w.grow(5)...)
+	}
+	must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data/index")))
+	o, abort := w.options(fs), make(chan struct{})
+	o.Abort = abort
+	close(abort)
+	if _, err := Open(o); !errors.Is(err, errAborted) {
+		t.Fatalf("Open gave %v", err)
+	}
+	w.check(w.open(fs), w.claims)
 }

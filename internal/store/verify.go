@@ -27,6 +27,7 @@ var errEnoughProblems = errors.New("too many problems to list")
 // themselves. It recovers from a crash as Open does. progress may be nil.
 func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (Report, error) {
 	a := &audit{}
+	o.Abort = ctx.Done()
 	s, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
 		return a.Report, err
