@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -55,4 +56,16 @@ func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportR
 			return err
 		}
 	}
+}
+
+// ImportPiece is Import for blocks that are held in memory, and so is retried.
+func (c *Client) ImportPiece(ctx context.Context, blocks []byte) (results []ImportResult, err error) {
+	err = c.retry(ctx, func() error {
+		results = results[:0]
+		return c.Import(ctx, bytes.NewReader(blocks), func(result ImportResult) error {
+			results = append(results, result)
+			return nil
+		})
+	})
+	return results, err
 }

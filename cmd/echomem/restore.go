@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/terminal"
 )
@@ -28,7 +29,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer func() { _ = file.Close() }()
 		progress := terminal.NewProgress(s.notes, "blocks restored")
-		r, err := backup.Restore(s.ctx, s.node, file, progress.Set, func(line int, cause string) {
+		r, err := backup.Restore(s.ctx, s.node.With(client.RetryFor(client.DefaultRetryFor)), file, progress.Set, func(line int, cause string) {
 			progress.Clear()
 			s.note("%s: line %d: %s", args[0], line, cause)
 		})

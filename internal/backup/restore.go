@@ -18,7 +18,10 @@ import (
 
 const (
 	recordsPerCall = 1000
-	maxLine        = 256 << 20 // the header of a lab with 200,000 records fits
+	// A node answers an import only once it has read all of it. Pieces keep its
+	// scratch file small, let progress show, and can be retried.
+	pieceBytes = 16 << 20
+	maxLine    = 256 << 20 // the header of a lab with 200,000 records fits
 )
 
 // Restored counts what a node made of an export.
@@ -50,24 +53,30 @@ func Restore(ctx context.Context, node *client.Client, file io.Reader, progress 
 		}
 		restored.NewRecords += added.Added
 	}
-	blocks := &blockReader{lines: lines}
-	err = node.Import(ctx, blocks, func(result client.ImportResult) error {
-		switch result.Status {
-		case client.Accepted:
-			restored.Accepted++
-		case client.Pending:
-			restored.Pending++
-		default:
-			restored.Refused++
-			onRefusal(result.Line+1, result.Error.Detail) // the header is line 1
+	blocks := &blockReader{lines: lines, line: 1}
+	for {
+		before := blocks.line
+		piece := blocks.next()
+		if len(piece) == 0 {
+			return restored, blocks.checkEnd(restored.answered())
+		}
+		results, err := node.ImportPiece(ctx, piece)
+		if err != nil {
+			return restored, fmt.Errorf("stopped after %d blocks (restoring again is safe): %w", restored.answered(), err)
+		}
+		for _, result := range results {
+			switch result.Status {
+			case client.Accepted:
+				restored.Accepted++
+			case client.Pending:
+				restored.Pending++
+			default:
+				restored.Refused++
+				onRefusal(before+result.Line, result.Error.Detail)
+			}
 		}
 		progress(restored.answered(), head.Claims)
-		return nil
-	})
-	if err != nil {
-		return restored, fmt.Errorf("stopped after %d blocks (restoring again is safe): %w", restored.answered(), err)
 	}
-	return restored, blocks.checkEnd(restored.answered())
 }
 
 func (r Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused }
@@ -90,20 +99,21 @@ func readHeader(lines *bufio.Scanner) (header, error) {
 // A blockReader reads the lines between the header and the trailer.
 type blockReader struct {
 	lines   *bufio.Scanner
-	unread  bytes.Buffer
+	line    int // the number of the last line read
 	trailer []byte
 }
 
-func (r *blockReader) Read(p []byte) (int, error) {
-	for r.unread.Len() < len(p) && r.trailer == nil && r.lines.Scan() {
+// next returns about pieceBytes of whole lines, or nothing at the end.
+func (r *blockReader) next() (piece []byte) {
+	for len(piece) < pieceBytes && r.trailer == nil && r.lines.Scan() {
+		r.line++
 		if line := r.lines.Bytes(); bytes.HasPrefix(line, []byte(`{"end":`)) {
 			r.trailer = bytes.Clone(line)
 		} else {
-			r.unread.Write(line)
-			r.unread.WriteByte('\n')
+			piece = append(append(piece, line...), '\n')
 		}
 	}
-	return r.unread.Read(p)
+	return piece
 }
 
 // checkEnd confirms that the file was whole, and that the node answered for all of it.
