@@ -34,6 +34,8 @@ const (
 	reportEvery = 1500 * time.Millisecond
 	// stallSlack is how late this node's own timer may be before it blames itself for its peers' silence.
 	stallSlack = 100 * time.Millisecond
+	// fullPeerWait is how long a node looks for a better peer before it lets one with a full store make it ready.
+	fullPeerWait = 10 * time.Second
 	// pauseLimit is the pause after which what a node holds may be old.
 	pauseLimit = 10 * time.Second
 )

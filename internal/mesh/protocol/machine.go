@@ -95,7 +95,8 @@ type Machine struct {
 	roster   *roster
 	links    []*link
 	lastLink LinkID
-	// shunned holds, for each peer that has misbehaved, the time until which it is given no part in the tree.
+	// shunned holds, for each peer that has misbehaved or failed to pass claims on,
+	// the time until which it is given no part in the tree.
 	shunned map[string]time.Time
 
 	live      live

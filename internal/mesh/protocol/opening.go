@@ -11,7 +11,7 @@ import (
 // greet starts the opening exchange. No claim crosses a link before each end has the other's records.
 func (m *Machine) greet(l *link) {
 	l.connected, l.shared = true, m.roster.view
-	m.send(l, &wire.Hello{Purpose: l.purpose, Ready: m.offersReady(), Records: l.shared.Digest()})
+	m.send(l, &wire.Hello{Purpose: l.purpose, Ready: m.readiness.ready, Records: l.shared.Digest()})
 }
 
 // handleOpening deals with Hello, Summary and Records, and reports whether message was one that l's state allows.

@@ -48,7 +48,7 @@ func (m *Machine) becomeReady(why string) {
 	m.startWave()
 }
 
-// offersReady is what peers are told. A full node still answers reads, but it falls behind, so none may rely on it.
+// offersReady is what neighbours in the tree are told. A full node still answers reads, but it falls behind, so they may not rely on it.
 func (m *Machine) offersReady() bool { return m.readiness.ready && !m.readiness.full }
 
 func (m *Machine) lag() time.Duration {
@@ -67,7 +67,7 @@ func (m *Machine) noteLevel(t time.Time) {
 
 func (m *Machine) notePeerReady(l *link, ready bool) {
 	l.peerReady = ready
-	pulling := m.repair.pull != nil && m.repair.pull.first != nil && m.repair.pull.first.Ready
+	pulling := m.repair.pull != nil && m.repair.pull.first != nil && m.repair.pull.first.Ready && !m.repair.pull.first.Full
 	if ready && !m.readiness.ready && !pulling && !m.shuns(l.peer) {
 		m.owe(debt{peer: l.peer})
 	}
@@ -81,6 +81,7 @@ func (m *Machine) levelWith(peer identity.Node, first *wire.Compared) {
 	case r.ready && first.Ready && m.NoTree:
 		r.syncedAt = m.now
 	case r.ready:
+	case first.Ready && first.Full && m.now.Sub(r.since) < fullPeerWait:
 	case first.Ready:
 		m.becomeReady("level with " + peer.Name)
 	case m.NoTree:

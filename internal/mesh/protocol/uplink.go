@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -184,8 +183,12 @@ func (m *Machine) noteWithheld(peer identity.Node, found bool) {
 		s.suspicion = max(0, s.suspicion-1)
 	case found && peer.Name != s.accuser && m.now.Sub(s.accusedAt) > skipBehind:
 		s.accuser, s.accusedAt = peer.Name, m.now
-		if s.suspicion += 4; s.suspicion >= maxSuspicion && m.tree.uplink != nil {
-			m.shun(m.tree.uplink, errors.New("it withholds claims"))
+		if s.suspicion++; m.lag() < skipBehind {
+			s.suspicion += 3 // an uplink that admits to being behind is given longer
+		}
+		if up := m.tree.uplink; up != nil && s.suspicion >= maxSuspicion {
+			m.shunned[up.peer.Name] = m.now.Add(shunFor)
+			m.drop(up, "other peers keep having claims that it has not passed on")
 		}
 	}
 }

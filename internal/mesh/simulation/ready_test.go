@@ -81,6 +81,21 @@ func TestWipedNodesDoNotVouchForEachOther(t *testing.T) {
 	})
 }
 
+func TestAFullPeerIsTheLastResortForBecomingReady(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3, rate: 50})
+	w.run(4 * time.Second)
+	w.all[2].store.full = true
+	w.run(time.Second)
+	for _, n := range w.all[:2] {
+		n.wipe()
+		n.start()
+		n.publish() // which the full node cannot take
+	}
+	w.staysCatchingUp(9*time.Second, w.all[:2]...)
+	w.within(10*time.Second, "ready", w.allReady) // checkReady holds both to what the full node has
+}
+
 func TestAPauseEndsReadinessBeforeAnyTimerRuns(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 12, rate: 50})

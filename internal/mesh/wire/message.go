@@ -87,9 +87,10 @@ type Nudge struct{ Newest uint64 }
 // Compare carries one request of a range reconciliation.
 type Compare struct{ Request []byte }
 
-// Compared answers Compare. Ready and Gathered are as they stood before the ranges were read.
+// Compared answers Compare. The other fields are as they stood before the ranges were read.
 type Compared struct {
 	Ready    bool
+	Full     bool // the sender's store has no room, so it is falling behind
 	Gathered Nodes
 	Answer   []byte
 }
@@ -207,6 +208,7 @@ func (m *Report) fields(c *codec) {
 
 func (m *Compared) fields(c *codec) {
 	c.flag(&m.Ready)
+	c.flag(&m.Full)
 	c.nodes(&m.Gathered)
 	c.bytes(&m.Answer)
 }
