@@ -42,6 +42,6 @@ Page cursors carry one too, since they hold numbers that mean something else aft
 ## The pool
 
 Keeping the pool in the keyed index would need deletions there, and would make the index something that cannot be
-thrown away. It is a second log with about 80 bytes of memory for each block, bounded by its budget. It needs no
+thrown away. It is a second log with about 50 bytes of memory for each block, bounded by its budget. It needs no
 tombstones: a block that is found there but is already accepted is ignored. A chain in the worst order frees one block
 at a time, which would have meant one write for each; a release batch therefore follows the chain as it plans.

@@ -75,8 +75,8 @@ func (q *ClaimQuery) pendingSource(v view) (list, error) {
 		return concat(), nil // a pending claim is in no finding
 	}
 	return func(from []byte, fn func([]byte, uint32) bool) error {
-		return numberList(1, int64(len(v.pool.entries))-1, 1)(from, func(key []byte, slot uint32) bool {
-			e := &v.pool.entries[slot]
+		return numberList(1, int64(v.pool.slots)-1, 1)(from, func(key []byte, slot uint32) bool {
+			e := v.pool.entry(poolSlot(slot))
 			return e.position == 0 || q.Agent != "" && v.pool.accounts[e.account].origin != q.Agent || fn(key, slot)
 		})
 	}, nil

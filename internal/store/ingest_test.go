@@ -235,3 +235,29 @@ func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
 		})
 	}
 }
+
+// BenchmarkRelease frees 200,000 orphans with one root.
+func BenchmarkRelease(b *testing.B) {
+	const orphans = 200_000
+	for _, shape := range []string{"chain", "one parent"} {
+		b.Run(shape, func(b *testing.B) {
+			w := newWorld(b, 1, 4)
+			root := w.observe(0, "late")
+			for parent := root; len(w.claims) <= orphans; {
+				relay := w.make(w.enrolments[1], claim.Claim{Kind: claim.Relay, At: uint64(orphans + 1 - len(w.claims))}, parent)
+				if shape == "chain" {
+					parent = relay
+				}
+			}
+			for b.Loop() {
+				b.StopTimer()
+				s := open(b, Options{Dir: b.TempDir(), Signers: w})
+				ingest(b, s, w.claims[1:]...)
+				b.StartTimer()
+				ingest(b, s, root)
+				settle(b, s)
+				w.equal("claims", s.Stats().Claims, uint64(orphans+1))
+			}
+		})
+	}
+}

@@ -94,7 +94,8 @@ func findingsOf(claims []*made) map[claim.FindingID]*expectedFinding {
 		f.members, f.Claims = append(f.members, m), f.Claims+1
 		if m.Kind == claim.Relay {
 			f.Relays++
-		} else if m.Kind == claim.Observe {
+		}
+		if m.Kind == claim.Observe {
 			f.observed[m] = true
 		}
 	}

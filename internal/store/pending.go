@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -15,7 +16,7 @@ func (s *Store) loadPool(report func(problem string)) error {
 		return err
 	}
 	return s.scanRecords(s.pool.log, 0, report, func(c *candidate, r blocklog.Record) error {
-		if s.pool.byID[s.pool.key(&c.ID)] != 0 {
+		if s.pool.find(&c.ID) != 0 {
 			return nil // copied by a compaction that did not finish
 		}
 		missing, err := s.place(c, new(plan))
@@ -50,7 +51,7 @@ func (s *Store) hold(orphans []*candidate) error {
 		if seen[c.ID] {
 			continue
 		}
-		if slot := s.pool.byID[s.pool.key(&c.ID)]; slot != 0 {
+		if slot := s.pool.find(&c.ID); slot != 0 {
 			if other, err := s.pooled(s.pool.log.Reader(), slot); err != nil {
 				return err
 			} else if other.ID != c.ID {
@@ -132,7 +133,7 @@ func (s *Store) tendPool(ctx context.Context) error {
 			if err := s.release(); err != nil {
 				return err
 			}
-			if more = s.pool.hasReady(); len(s.pool.byID) == 0 && len(s.pool.entries) > admitBlocks {
+			if more = s.pool.hasReady(); s.pool.len() == 0 && s.pool.slots > poolChunk {
 				s.pool.reset()
 			}
 			wasteful = s.pool.log.Bytes() > 2*s.pool.stored+min(leastPoolGarbage, s.options.segmentSize)
@@ -176,8 +177,8 @@ func (p *pool) move(slot poolSlot, seal blocklog.Position) (next poolSlot, err e
 	var slots []poolSlot
 	var records []blocklog.Record
 	reader := p.log.Reader()
-	for bytes := 0; int(slot) < len(p.entries) && bytes < admitBytes; slot++ {
-		if position := p.entries[slot].position; position == 0 || position >= seal {
+	for bytes := 0; slot < p.slots && bytes < admitBytes; slot++ {
+		if position := p.entry(slot).position; position == 0 || position >= seal {
 			continue
 		}
 		record, err := p.read(reader, slot)
@@ -193,7 +194,7 @@ func (p *pool) move(slot poolSlot, seal blocklog.Position) (next poolSlot, err e
 		return 0, err
 	}
 	for i, moved := range slots {
-		p.entries[moved].position = records[i].Position
+		p.entry(moved).position = records[i].Position
 	}
 	return slot, nil
 }
@@ -216,16 +217,16 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 // Wanted returns up to limit ids that blocks wait for and that the pool does not
 // hold itself. In a large pool it looks at a different part each time.
 func (s *Store) Wanted(limit int) (wanted []claim.ID) {
-	const mostLists = 4096
+	const mostLists = 512
 	_ = s.read(func() error { // a failure shows in Failed
-		reader, lists := s.pool.log.Reader(), 0
-		for key, slot := range s.pool.waiting {
-			if lists++; lists > mostLists || len(wanted) >= limit {
-				break
-			}
-			if s.pool.byID[key] != 0 {
+		reader, cells := s.pool.log.Reader(), s.pool.waiting.cells
+		start := rand.IntN(len(cells))
+		for i, lists := 0, 0; i < len(cells) && lists < mostLists && len(wanted) < limit; i++ {
+			slot := cells[(start+i)%len(cells)]
+			if slot == 0 {
 				continue
 			}
+			lists++
 			c, err := s.pooled(reader, slot)
 			if err != nil {
 				return err
@@ -235,7 +236,7 @@ func (s *Store) Wanted(limit int) (wanted []claim.ID) {
 				return err
 			}
 			for _, id := range missing {
-				if s.pool.byID[s.pool.key(&id)] == 0 {
+				if s.pool.find(&id) == 0 {
 					wanted = append(wanted, id)
 				}
 			}

@@ -17,12 +17,14 @@ const (
 
 	// leastCharge is what the smallest block costs, which bounds the pool's memory too.
 	leastCharge = 400
+
+	poolChunk = 1024
 )
 
 var errPoolDamaged = errors.New("the pool is damaged")
 
 // pool is the blocks that wait for a parent. They are in a log of their own;
-// memory holds about 80 bytes for each, and nothing that the collector must trace.
+// memory holds about 50 bytes for each, and nothing that the collector must trace.
 //
 // A block leaves the log only by compaction, after the main log is flushed. One
 // that is found there on opening but is already accepted is simply ignored.
@@ -31,10 +33,11 @@ var errPoolDamaged = errors.New("the pool is damaged")
 type pool struct {
 	log     *blocklog.Log
 	seed    maphash.Seed
-	entries []poolEntry // slot 0 is unused, so that 0 ends a list
-	byID    map[poolKey]poolSlot
-	waiting map[poolKey]poolSlot // by missing parent
-	ready   []poolSlot           // lists whose parent has come
+	chunks  []*[poolChunk]poolEntry // in pieces, so that growing copies nothing
+	slots   poolSlot                // how many have been used; slot 0 is not, so that 0 ends a list
+	byID    slotTable
+	waiting slotTable  // the first of each list, by missing parent
+	ready   []poolSlot // lists whose parent has come
 	free    poolSlot
 
 	charged  int64
@@ -51,6 +54,7 @@ type poolSlot uint32
 type poolEntry struct {
 	position blocklog.Position // 0 in a free slot
 	key      poolKey
+	parent   uint32 // of the missing parent's key. Parents that share it share a list, and wake it early.
 	next     poolSlot
 	size     uint32
 	account  uint32
@@ -73,9 +77,17 @@ func openPool(o Options) (*pool, error) {
 
 // reset gives back the memory of an empty pool.
 func (p *pool) reset() {
-	p.entries, p.free = make([]poolEntry, 1), 0
-	p.byID, p.waiting = make(map[poolKey]poolSlot), make(map[poolKey]poolSlot)
+	p.chunks, p.slots, p.free = nil, 1, 0
+	p.byID = newSlotTable(func(slot poolSlot) poolKey { return p.entry(slot).key })
+	p.waiting = newSlotTable(func(slot poolSlot) poolKey { return poolKey(p.entry(slot).parent) })
 }
+
+func (p *pool) entry(slot poolSlot) *poolEntry { return &p.chunks[slot/poolChunk][slot%poolChunk] }
+
+func (p *pool) len() int { return p.byID.used }
+
+// find returns the slot that probably holds id, or 0 if none does.
+func (p *pool) find(id *claim.ID) poolSlot { return p.byID.get(p.key(id)) }
 
 func (p *pool) key(id *claim.ID) poolKey { return poolKey(maphash.Bytes(p.seed, id[:])) }
 
@@ -97,20 +109,23 @@ func (p *pool) add(c *candidate, position blocklog.Position) poolSlot {
 	}
 	slot := p.free
 	if slot == 0 {
-		slot, p.entries = poolSlot(len(p.entries)), append(p.entries, poolEntry{})
+		slot, p.slots = p.slots, p.slots+1
 	}
-	e := &p.entries[slot]
+	if int(slot/poolChunk) == len(p.chunks) {
+		p.chunks = append(p.chunks, new([poolChunk]poolEntry))
+	}
+	e := p.entry(slot)
 	p.free = e.next
 	*e = poolEntry{position: position, key: p.key(&c.ID), size: uint32(c.block.Size()), account: n}
-	p.byID[e.key] = slot
+	p.byID.put(slot)
 	p.book(e, 1)
 	return slot
 }
 
 // remove frees an entry that is on no list.
 func (p *pool) remove(slot poolSlot) {
-	e := &p.entries[slot]
-	delete(p.byID, e.key)
+	e := p.entry(slot)
+	p.byID.take(e.key)
 	p.book(e, -1)
 	*e, p.free = poolEntry{next: p.free}, slot
 }
@@ -127,23 +142,22 @@ func (p *pool) park(slot poolSlot, missing []claim.ID) {
 		p.makeReady(slot)
 		return
 	}
-	key := p.key(&missing[len(missing)-1])
-	p.entries[slot].next, p.waiting[key] = p.waiting[key], slot
+	e := p.entry(slot)
+	e.parent = uint32(p.key(&missing[len(missing)-1]))
+	e.next = p.waiting.put(slot)
 }
 
 func (p *pool) makeReady(slot poolSlot) {
-	p.entries[slot].next = 0
+	p.entry(slot).next = 0
 	p.ready = append(p.ready, slot)
 }
 
 // arrived readies all that wait for id, in constant time.
 func (p *pool) arrived(id *claim.ID) {
-	if len(p.waiting) == 0 {
+	if p.waiting.used == 0 {
 		return
 	}
-	key := p.key(id)
-	if first, ok := p.waiting[key]; ok {
-		delete(p.waiting, key)
+	if first := p.waiting.take(poolKey(uint32(p.key(id)))); first != 0 {
 		p.ready = append(p.ready, first)
 	}
 }
@@ -154,7 +168,7 @@ func (p *pool) hasReady() bool { return len(p.ready) > 0 }
 func (p *pool) takeReady() poolSlot {
 	last := len(p.ready) - 1
 	slot := p.ready[last]
-	if p.ready[last] = p.entries[slot].next; p.ready[last] == 0 {
+	if p.ready[last] = p.entry(slot).next; p.ready[last] == 0 {
 		p.ready = p.ready[:last]
 	}
 	return slot
@@ -164,7 +178,7 @@ func (p *pool) takeReady() poolSlot {
 func (p *pool) drop(doomed func(*poolEntry) bool) (dropped int) {
 	filter := func(slot poolSlot) (kept poolSlot) {
 		for slot != 0 {
-			e := &p.entries[slot]
+			e := p.entry(slot)
 			next := e.next
 			if doomed(e) {
 				p.remove(slot)
@@ -176,9 +190,11 @@ func (p *pool) drop(doomed func(*poolEntry) bool) (dropped int) {
 		}
 		return kept
 	}
-	for key, first := range p.waiting {
-		if p.waiting[key] = filter(first); p.waiting[key] == 0 {
-			delete(p.waiting, key)
+	waiting := p.waiting.cells
+	p.waiting = newSlotTable(p.waiting.keyOf)
+	for _, first := range waiting {
+		if first = filter(first); first != 0 {
+			p.waiting.put(first)
 		}
 	}
 	lists := p.ready
@@ -193,7 +209,7 @@ func (p *pool) drop(doomed func(*poolEntry) bool) (dropped int) {
 
 // read returns an entry's record.
 func (p *pool) read(reader *blocklog.Reader, slot poolSlot) (blocklog.Record, error) {
-	record, err := reader.Read(p.entries[slot].position)
+	record, err := reader.Read(p.entry(slot).position)
 	if err != nil {
 		// The cause is not wrapped: the index needs no rebuilding.
 		return record, fmt.Errorf("%w: %v", errPoolDamaged, err)

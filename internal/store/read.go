@@ -90,7 +90,7 @@ func (v view) resolveHeld(seq uint32, h *held) (Resolved, error) {
 }
 
 func (v view) pending(id *claim.ID) (Resolved, error) {
-	slot := v.pool.byID[v.pool.key(id)]
+	slot := v.pool.find(id)
 	if slot == 0 {
 		return Resolved{}, ErrNotFound
 	}

@@ -243,7 +243,7 @@ func (s *Store) Stats() Stats {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	stats := Stats{
-		Claims: uint64(s.head.claims), Findings: uint64(s.head.findings), Pending: uint64(len(s.pool.byID)),
+		Claims: uint64(s.head.claims), Findings: uint64(s.head.findings), Pending: uint64(s.pool.len()),
 		Duplicates: s.duplicates.Load(), Refused: s.refused.Load(),
 		PendingBytes: s.pool.charged, LogBytes: s.log.Bytes(), DiskFree: free, Full: s.full.Load(),
 	}

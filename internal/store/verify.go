@@ -32,7 +32,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	if err != nil {
 		return a.Report, err
 	}
-	a.view, a.Claims, a.Pending = s.view(), uint64(s.head.claims), uint64(len(s.pool.byID))
+	a.view, a.Claims, a.Pending = s.view(), uint64(s.head.claims), uint64(s.pool.len())
 	err = s.eachHeld(ctx, func(seq uint32, h *held) error {
 		if progress != nil && (seq%mostCheckBatch == 0 || seq+1 == s.head.claims) {
 			progress(uint64(seq)+1, a.Claims)
