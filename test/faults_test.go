@@ -100,7 +100,7 @@ func testHeal(t *testing.T, serve []string, within time.Duration) {
 
 	l.Heal()
 	healed := history.Now()
-	l.AwaitAgreedBefore(older, l.All()...)
+	awaitLoggingCPU(t, l, older)
 	took := history.Now().Sub(healed)
 	after := l.Statuses(0, l.All()...)
 	if took > within {
@@ -119,6 +119,20 @@ func testHeal(t *testing.T, serve []string, within time.Duration) {
 		t.Errorf("a node received %.2f times the bytes that it was missing, want at most 1.5", worst)
 	}
 	run.check("publish pending")
+}
+
+// awaitLoggingCPU waits for agreement. If that fails, the CPU that the nodes
+// got tells a stalled heal from a starved one.
+func awaitLoggingCPU(t *testing.T, l *lab.Lab, before history.Time) {
+	used := func() (total time.Duration) {
+		for node := range l.Nodes {
+			total += l.CPU(node)
+		}
+		return total
+	}
+	earlier := used()
+	defer func() { t.Logf("the heal took %v of CPU on all nodes together", used()-earlier) }()
+	l.AwaitAgreedBefore(before, l.All()...)
 }
 
 func meanBlockBytes(t *testing.T, client httpapi.Client) float64 {
