@@ -66,7 +66,7 @@ func (c *Client) ExplainClaim(ctx context.Context, id string) (Explanation, erro
 	return read[Explanation](ctx, c, claimPath(id)+"/explain", params{})
 }
 
-// Findings returns one page of findings, newest first or, with a prefix, by subject.
+// Findings returns one page of findings, newest first or, with a prefix alone, by subject.
 // A page may be short or empty and still have a Next.
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).

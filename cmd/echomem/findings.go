@@ -19,7 +19,7 @@ func newFindingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "findings [SUBJECT [VERDICT]]",
 		Short: "List findings with their counts",
-		Long: "List findings, newest first, or by subject with --prefix.\n\n" +
+		Long: "List findings, newest first, or by subject with --prefix alone.\n\n" +
 			"COUNT is the different agents that observed this very statement: escalate on it.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.",

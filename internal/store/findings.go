@@ -32,7 +32,8 @@ type FindingQuery struct {
 }
 
 // Findings returns a page of findings and the cursor of the next, or "". They
-// come newest first or, for a prefix, by subject.
+// come newest first or, for a prefix, by subject. A prefix with another filter
+// gives either order, whichever is cheaper.
 func (s *Store) Findings(ctx context.Context, q FindingQuery) ([]Finding, string, error) {
 	return page(ctx, s, q.After, q.Limit, q.source, q.pick)
 }
@@ -42,15 +43,20 @@ func (q *FindingQuery) source(v view) (list, error) {
 	bySubject := func(prefix []byte) list {
 		return tableList(v.ix.subjects, prefix, above(prefix), func(key, _ []byte) uint32 { return subjectKeyFinding(key) })
 	}
-	switch {
-	case q.Subject != "":
+	if q.Subject != "" {
 		return bySubject(append(appendSubjectKey(nil, q.Subject), 0)), nil
-	case q.Prefix != "":
-		return bySubject(appendSubjectKey(nil, q.Prefix)), nil
-	case q.Verdict != "" && level(max(q.MinCount, q.MinCited)) == 0:
-		return v.ix.postingList(listOfVerdict, verdictNumber(q.Verdict)), nil
 	}
-	return v.candidates(Threshold{q.MinCount, q.MinCited}, v.head.claims), nil
+	var lists []list
+	if q.Prefix != "" {
+		lists = append(lists, bySubject(appendSubjectKey(nil, q.Prefix)))
+	}
+	if len(lists) == 0 && q.Verdict == "" || level(max(q.MinCount, q.MinCited)) > 0 {
+		lists = append(lists, v.candidates(Threshold{q.MinCount, q.MinCited}, v.head.claims))
+	}
+	if q.Verdict != "" {
+		lists = append(lists, v.ix.postingList(listOfVerdict, verdictNumber(q.Verdict)))
+	}
+	return shortest(lists), nil
 }
 
 // candidates lists, newest first, every finding among so many claims that could meet a threshold.

@@ -261,3 +261,27 @@ func BenchmarkRelease(b *testing.B) {
 		})
 	}
 }
+
+func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	for i := range 3000 {
+		w.observe(0, fmt.Sprint("pkg:", i))
+	}
+	for _, subject := range []string{"pkg:998", "other", "pkg:999"} {
+		w.observe(1, subject)
+		w.observe(2, subject)
+	}
+	ingest(t, s, w.claims...)
+	q, examined := FindingQuery{Prefix: "pkg:", MinCount: 2, Limit: 1}, 0
+	var subjects []string
+	for more := true; more; more = q.After != "" {
+		found, next, err := page(t.Context(), s, q.After, q.Limit, q.source, func(v view, seq uint32) (Finding, bool, error) {
+			examined++
+			return q.pick(v, seq)
+		})
+		must(t, err)
+		subjects, q.After = append(subjects, found[0].Subject), next
+	}
+	w.equal("subjects, and findings examined", []any{subjects, examined}, []any{[]string{"pkg:999", "pkg:998"}, 4})
+}

@@ -70,6 +70,40 @@ func concat(lists ...list) list {
 	}
 }
 
+// shortest lists whichever of some lists is clearly the shortest, or else the
+// first. Its keys start with that choice, so later pages keep to it.
+func shortest(lists []list) list {
+	return func(from []byte, fn func([]byte, uint32) bool) (err error) {
+		var choice byte
+		if len(from) > 0 {
+			choice, from = from[0], from[1:]
+		} else if choice, err = findShortest(lists); err != nil {
+			return err
+		}
+		if int(choice) >= len(lists) {
+			return ErrBadCursor
+		}
+		chosen := []byte{choice}
+		return lists[choice](from, func(key []byte, seq uint32) bool {
+			chosen = append(chosen[:1], key...)
+			return fn(chosen, seq)
+		})
+	}
+}
+
+// findShortest reads ever more of each list until one ends. A key costs far less than the finding behind it.
+func findShortest(lists []list) (choice byte, err error) {
+	for most := 1 << 8; len(lists) > 1 && most <= 1<<14; most <<= 3 {
+		for i, l := range lists {
+			n := 0
+			if err := l(nil, func([]byte, uint32) bool { n++; return n < most }); err != nil || n < most {
+				return byte(i), err
+			}
+		}
+	}
+	return 0, nil
+}
+
 // numberList lists the numbers from first to last, rising or falling by step.
 func numberList(first, last, step int64) list {
 	return func(from []byte, fn func([]byte, uint32) bool) error {
