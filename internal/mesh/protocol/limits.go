@@ -16,6 +16,8 @@ const (
 	minWave      = time.Millisecond
 	maxWave      = 150 * time.Millisecond
 	fullWaveLoad = 20_000
+	// leastTurn is the unit in which the top spaces its children. A shorter gap is not worth a timer.
+	leastTurn = 2 * time.Millisecond
 	// pushesPerWave limits how often a node passes on its children's claims.
 	pushesPerWave = 8
 	// topBeat is the longest gap between the top's waves.

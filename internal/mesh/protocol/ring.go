@@ -80,6 +80,8 @@ type liveCursor struct {
 	peerHas   map[uint64]struct{}
 	replayEnd uint64
 
+	// turnAt is when this child's next wave becomes due, or zero.
+	turnAt  time.Time
 	waveDue bool
 	// pushedAt is when claims last went up this link.
 	pushedAt time.Time

@@ -56,7 +56,18 @@ func (r *roster) holdsSecondCopy(n identity.Node) bool {
 }
 
 // heapParent returns the rank of a rank's parent in the heap. Rank 0 has none.
-func heapParent(rank int) int { return (rank - 1) / fanOut }
+//
+// A level fills family by family, and the families are dealt to the subtrees of the top's children in turn, so that
+// those stay even: a family's parent is found by swapping the two lowest digits of its number, in base fanOut.
+func heapParent(rank int) int {
+	const two = fanOut * fanOut
+	first, end := heapLevel((rank - 1) / fanOut)
+	family := (rank-1)/fanOut - first
+	if end-first >= two {
+		family = family/two*two + family%fanOut*fanOut + family/fanOut%fanOut
+	}
+	return first + family
+}
 
 // heapLevel returns the ranks [first, end) that share a level of the heap with rank.
 func heapLevel(rank int) (first, end int) {

@@ -128,10 +128,27 @@ func (m *Machine) startWave() {
 	t := &m.tree
 	m.live.ring.trim(m.now)
 	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end, false
+	turnAt, step := m.now, m.turnLength()
 	for _, l := range m.links {
-		if isChild(l) {
-			l.waveDue, l.goal = true, t.wavedTo
+		if isChild(l) && l.turnAt.IsZero() {
+			l.turnAt, turnAt = turnAt, turnAt.Add(step)
 		}
+	}
+}
+
+// turnLength spaces the top's children over the length of a wave. Each still gets all that is new, once a wave, but
+// the lab's nodes do not all work at the same instant, which would stall those that share a machine or a switch.
+func (m *Machine) turnLength() time.Duration {
+	if m.tree.up() != nil {
+		return 0
+	}
+	return (m.waveLength() / time.Duration(max(1, m.countLinks(isChild)))).Truncate(leastTurn)
+}
+
+// takeTurn makes the wave due on a child's link once its turn has come.
+func (m *Machine) takeTurn(l *link) {
+	if !l.turnAt.IsZero() && m.due(l.turnAt) {
+		l.waveDue, l.goal, l.turnAt = true, m.live.ring.end, time.Time{}
 	}
 }
 
