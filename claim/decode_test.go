@@ -1,0 +1,90 @@
+package claim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// libraryDecode is the definition that Decode must equal: a payload is whatever
+// the CBOR library reads as a valid claim and writes back byte for byte.
+func libraryDecode(payload []byte) (Claim, bool) {
+	var w wire
+	if cbor.Unmarshal(payload, &w) != nil {
+		return Claim{}, false
+	}
+	c := w.claim()
+	var again bytes.Buffer
+	c.encode(&again)
+	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil
+}
+
+func (w *wire) claim() Claim {
+	c := Claim{
+		Kind: Kind(w.Kind), At: w.At, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body,
+		Confidence: w.Confidence, Drop: dropOf(w.DropFlags, w.DropEvidence),
+	}
+	copy(c.Lab[:], w.Lab)
+	copy(c.Enrolment[:], w.Enrolment)
+	if n := len(w.Parents) / IDSize; n > 0 {
+		c.Parents = make([]ID, n)
+		for i := range c.Parents {
+			c.Parents[i] = ID(w.Parents[i*IDSize:])
+		}
+	}
+	for _, e := range w.Evidence {
+		if len(e.SHA256) == 0 {
+			e.SHA256 = nil
+		}
+		c.Evidence = append(c.Evidence, Evidence{e.URI, e.SHA256})
+	}
+	return c
+}
+
+func agreesWithLibrary(t *testing.T, payload []byte) (valid bool) {
+	want, valid := libraryDecode(payload)
+	got, _, err := Decode(payload)
+	if valid != (err == nil) || valid && !reflect.DeepEqual(got, want) {
+		t.Fatalf("%x: Decode gives %+v, %v; the library %+v, %t", payload, got, err, want, valid)
+	}
+	return valid
+}
+
+func TestDecodeEqualsTheLibrary(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	verdicts := map[bool]int{}
+	for _, c := range vectorClaims(t) {
+		block, _ := seal(t, c)
+		for at := range min(len(block.Payload), 400) {
+			head, tail := block.Payload[:at], block.Payload[at+1:]
+			verdicts[agreesWithLibrary(t, head)]++
+			for b := range 256 {
+				verdicts[agreesWithLibrary(t, slices.Concat(head, []byte{byte(b)}, tail))]++
+			}
+			// The same head in each longer form, and with a random argument.
+			for width := range 4 {
+				long := make([]byte, 1+1<<width)
+				long[0], long[len(long)-1] = block.Payload[at]&0xe0|byte(24+width), block.Payload[at]&0x1f
+				verdicts[agreesWithLibrary(t, slices.Concat(head, long, tail))]++
+				long[1+rng.IntN(1<<width)] = byte(rng.Uint32())
+				verdicts[agreesWithLibrary(t, slices.Concat(head, long, tail))]++
+			}
+		}
+		verdicts[agreesWithLibrary(t, append(block.Payload, 0))]++
+	}
+	if verdicts[true] < 1000 || verdicts[false] < 1000 {
+		t.Fatalf("too few of each verdict: %v", verdicts)
+	}
+}
+
+func FuzzDecodeEqualsTheLibrary(f *testing.F) {
+	for _, c := range vectorClaims(f) {
+		block, _ := seal(f, c)
+		f.Add(block.Payload)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) { agreesWithLibrary(t, payload) })
+}
