@@ -4,7 +4,8 @@ import "time"
 
 // The tree's shape.
 const (
-	fanOut = 8
+	// fanOut keeps 1,111 nodes within three hops of the top.
+	fanOut = 10
 	// maxChildren leaves room for the orphans of a failed node.
 	maxChildren = 3 * fanOut
 )
@@ -16,10 +17,8 @@ const (
 	minWave      = time.Millisecond
 	maxWave      = 150 * time.Millisecond
 	fullWaveLoad = 20_000
-	// leastTurn is the unit in which the top spaces its children. A shorter gap is not worth a timer.
-	leastTurn = 2 * time.Millisecond
 	// pushesPerWave limits how often a node passes on its children's claims.
-	pushesPerWave = 8
+	pushesPerWave = 5
 	// topBeat is the longest gap between the top's waves.
 	topBeat = 400 * time.Millisecond
 	// ownBeat is when any other node stops waiting for a wave and sends its own, so that only the children of a
@@ -110,8 +109,9 @@ const (
 	// pullTurn is how long a pull may keep others waiting.
 	pullTurn  = 10 * time.Second
 	pullRetry = time.Second
-	// maxSuspicion, three rounds' worth, has an uplink replaced for withholding.
-	maxSuspicion = 12
+	// maxSuspicion, with no gap of over suspicionLasts, has an uplink replaced for withholding.
+	maxSuspicion   = 4
+	suspicionLasts = 15 * time.Second
 
 	// bulkClaims is the size from which a pull is taken to be catching up, not mending.
 	bulkClaims  = 4096

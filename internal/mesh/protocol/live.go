@@ -141,7 +141,7 @@ func (m *Machine) startLive(l *link, peerRecent []uint64) {
 // confirmation waits for them, and otherwise a few times in a wave, because each frame costs both ends a wake-up.
 func (m *Machine) feedLive(l *link) {
 	ring := &m.live.ring
-	if m.takeTurn(l); l.writing {
+	if l.writing {
 		return
 	}
 	if l.next < ring.first {

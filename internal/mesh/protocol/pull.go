@@ -219,7 +219,7 @@ func (m *Machine) noteSupplied(p *pull, r store.Result) {
 	case store.Accepted:
 		p.found++
 		m.repair.repaired++
-		if up := m.tree.uplink; up != nil && p.round && p.partial {
+		if up := m.tree.uplink; up != nil && p.partial {
 			p.withheld = p.withheld || r.ID.Clock() > clockOf(up.since) && r.ID.Clock() < clockOf(m.now)
 		}
 	case store.Pending, store.Refused:
@@ -243,8 +243,11 @@ func (m *Machine) finishPull(p *pull) {
 	if p.offer && p.exchange.PeerLacks() {
 		m.send(p.link, &wire.Nudge{})
 	}
-	if p.round {
-		m.roundEnded(p)
+	if p.round && p.found > 0 {
+		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
+	}
+	if p.withheld && p.found < bulkClaims {
+		m.noteWithheld(p)
 	}
 }
 

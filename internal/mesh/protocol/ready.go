@@ -45,7 +45,7 @@ func (m *Machine) becomeReady(why string) {
 	m.Log.Info("ready", "because", why, "after", m.now.Sub(m.readiness.since).Round(time.Millisecond))
 	r := &m.readiness
 	r.ready, r.syncedAt, r.gathered, r.met, r.probe = true, m.now, nil, nil, nil
-	m.startWave()
+	m.waveToAll()
 }
 
 // offersReady is what neighbours in the tree are told. A full node still answers reads, but it falls behind, so they may not rely on it.

@@ -80,11 +80,10 @@ type liveCursor struct {
 	peerHas   map[uint64]struct{}
 	replayEnd uint64
 
-	// turnAt is when this child's next wave becomes due, or zero.
-	turnAt  time.Time
-	waveDue bool
-	// pushedAt is when claims last went up this link.
-	pushedAt time.Time
+	// news is set when a child's next wave has more than claims to tell.
+	waveDue, news bool
+	// wavedAt and pushedAt are when claims last went down and up this link.
+	wavedAt, pushedAt time.Time
 	// nudgeDue is set when the peer is to pull claims up to clock nudgeNewest.
 	nudgeDue    bool
 	nudgeNewest uint64

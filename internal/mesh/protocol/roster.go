@@ -55,18 +55,12 @@ func (r *roster) holdsSecondCopy(n identity.Node) bool {
 	return n.Name != r.self.Name && r.rankOf(n) < len(r.nodes) && (n.Host != r.self.Host || !r.otherHosts)
 }
 
-// heapParent returns the rank of a rank's parent in the heap. Rank 0 has none.
-//
-// A level fills family by family, and the families are dealt to the subtrees of the top's children in turn, so that
-// those stay even: a family's parent is found by swapping the two lowest digits of its number, in base fanOut.
+// heapParent returns the rank of a rank's parent in the heap. Each level is dealt in turn to the one above, so the
+// subtrees stay even while the last level is part full. Rank 0 has none, and gets itself.
 func heapParent(rank int) int {
-	const two = fanOut * fanOut
-	first, end := heapLevel((rank - 1) / fanOut)
-	family := (rank-1)/fanOut - first
-	if end-first >= two {
-		family = family/two*two + family%fanOut*fanOut + family/fanOut%fanOut
-	}
-	return first + family
+	first, _ := heapLevel(rank)
+	above, end := heapLevel(first - 1)
+	return above + (rank-first)%(end-above)
 }
 
 // heapLevel returns the ranks [first, end) that share a level of the heap with rank.

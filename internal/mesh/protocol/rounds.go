@@ -95,13 +95,6 @@ func (m *Machine) repairLinkOpened(l *link) {
 	}
 }
 
-func (m *Machine) roundEnded(p *pull) {
-	m.noteWithheld(p.peer, p.withheld && p.found < bulkClaims)
-	if p.found > 0 {
-		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
-	}
-}
-
 func (m *Machine) roundLinkClosed(l *link) {
 	if r := &m.rounds; r.bridge != nil && r.bridge.Name == l.peer.Name && l.dialled && !l.greeted {
 		r.bridge = nil

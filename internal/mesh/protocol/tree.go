@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
@@ -22,10 +21,8 @@ type tree struct {
 	subtree, members nodeSet
 	stale            bool
 
-	// The last wave left at wavedAt and took the ring up to wavedTo. news is set when the next has more than claims to tell.
-	wavedAt time.Time
-	wavedTo uint64
-	news    bool
+	// nextTurn is when this node may next start a wave of its own.
+	nextTurn time.Time
 }
 
 // up returns the link by which waves are arriving, or nil at the top.
@@ -51,9 +48,10 @@ func (m *Machine) onJoin(l *link, join *wire.Join) bool {
 		m.drop(l, "this node cannot take the child")
 		return true
 	}
-	l.role, l.waveDue = child, true
+	l.role = child
 	m.send(l, &wire.Welcome{Recent: m.live.ring.recent()})
 	m.startLive(l, join.Recent)
+	m.waveTo(l)
 	m.retryConfirmations()
 	return true
 }
@@ -74,86 +72,6 @@ func (m *Machine) makeRoomFor(newcomer *link) bool {
 	}
 	m.drop(last, "this node has too many children")
 	return last != newcomer
-}
-
-func (m *Machine) onWave(l *link, wave *wire.Wave) bool {
-	if l == m.tree.uplink {
-		m.uplinkSpoke()
-	}
-	if members := m.roster.read(wave.Members); members != nil && !bytes.Equal(members, l.members) {
-		l.members, m.tree.stale = members, true
-	}
-	m.notePeerReady(l, wave.Ready)
-	m.ingestLive(l, wave.Blocks, func() {
-		m.noteLevel(m.now.Add(-wave.Lag))
-		m.startWave()
-		if m.now.Sub(l.spoke) >= reportEvery {
-			l.reported = nil
-		}
-	})
-	return true
-}
-
-// keepWaving starts the waves that this node makes itself: all of them while none come from above, and
-// otherwise only heartbeats.
-func (m *Machine) keepWaving() {
-	t := &m.tree
-	top, gap := t.up() == nil, ownBeat
-	if top || m.silent(t.up()) {
-		gap = topBeat
-		if t.wavedTo < m.live.ring.end {
-			gap = m.waveLength()
-		} else if t.news {
-			gap = maxWave
-		}
-	}
-	if !m.due(t.wavedAt.Add(gap)) {
-		return
-	}
-	if top && !m.NoTree {
-		m.noteLevel(m.now)
-	}
-	m.startWave()
-	m.after(topBeat)
-}
-
-// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
-// little when nodes are few, for then publishing is most of the cost.
-func (m *Machine) waveLength() time.Duration {
-	load := m.live.ring.len() * len(m.roster.nodes) / int(ringAge/time.Second)
-	return max(minWave, maxWave*time.Duration(min(load, fullWaveLoad))/fullWaveLoad)
-}
-
-func (m *Machine) startWave() {
-	t := &m.tree
-	m.live.ring.trim(m.now)
-	t.wavedAt, t.wavedTo, t.news = m.now, m.live.ring.end, false
-	turnAt, step := m.now, m.turnLength()
-	for _, l := range m.links {
-		if isChild(l) && l.turnAt.IsZero() {
-			l.turnAt, turnAt = turnAt, turnAt.Add(step)
-		}
-	}
-}
-
-// turnLength spaces the top's children over the length of a wave. Each still gets all that is new, once a wave, but
-// the lab's nodes do not all work at the same instant, which would stall those that share a machine or a switch.
-func (m *Machine) turnLength() time.Duration {
-	if m.tree.up() != nil {
-		return 0
-	}
-	return (m.waveLength() / time.Duration(max(1, m.countLinks(isChild)))).Truncate(leastTurn)
-}
-
-// takeTurn makes the wave due on a child's link once its turn has come.
-func (m *Machine) takeTurn(l *link) {
-	if !l.turnAt.IsZero() && m.due(l.turnAt) {
-		l.waveDue, l.goal, l.turnAt = true, m.live.ring.end, time.Time{}
-	}
-}
-
-func (m *Machine) wave(blocks []claim.Block) *wire.Wave {
-	return &wire.Wave{Ready: m.offersReady(), Lag: m.lag(), Members: m.roster.write(m.tree.members), Blocks: blocks}
 }
 
 func (m *Machine) onReport(l *link, report *wire.Report) bool {
@@ -192,7 +110,11 @@ func (m *Machine) countMembers() {
 	if up := t.up(); up != nil {
 		members.add(up.members)
 	}
-	t.news = t.news || !bytes.Equal(members, t.members)
+	if !bytes.Equal(members, t.members) {
+		for _, l := range m.links {
+			l.news = true
+		}
+	}
 	t.subtree, t.members, t.stale = subtree, members, false
 	m.countGathered()
 }

@@ -17,15 +17,17 @@ type search struct {
 	alarmed bool
 	// rehomeAt is when to try the parent in the heap, if the uplink is a makeshift.
 	rehomeAt time.Time
-	// suspicion rises with each round that finds claims which the uplink should have brought, and falls with each other.
+	// suspicion counts the pulls from other peers that found claims which the uplink should have pushed.
+	// The last was from accuser, and it last changed at judgedAt.
 	suspicion int
 	accuser   string
-	accusedAt time.Time
+	judgedAt  time.Time
 }
 
 func joining(l *link) bool { return l.purpose == wire.Tree && l.dialled && l.role == outside }
 
-// keepUplink looks for an uplink while there is none, and for a standby while it is silent.
+// keepUplink looks for an uplink while there is none or it is suspect, and for a standby while it is silent.
+// Whatever is wrong with an uplink, it is kept until another has answered.
 func (m *Machine) keepUplink() {
 	t, s := &m.tree, &m.search
 	if t.patience > minPatience && m.now.Sub(t.patienceAt) > patienceDecay {
@@ -37,6 +39,8 @@ func (m *Machine) keepUplink() {
 	case t.standby != nil:
 	case m.silent(t.uplink):
 		s.alarmed = true
+		m.dialCandidate()
+	case m.shuns(t.uplink.peer):
 		m.dialCandidate()
 	case !m.now.Before(s.rehomeAt):
 		m.rehome()
@@ -174,22 +178,25 @@ func (m *Machine) uplinkSpoke() {
 	}
 }
 
-// noteWithheld takes the result of a round: whether it found claims that the uplink should have brought.
-// One peer alone proves nothing, for it may be the only bridge to another side, and nor does the moment of a heal.
-func (m *Machine) noteWithheld(peer identity.Node, found bool) {
-	s := &m.search
+// noteWithheld takes a pull that has found claims which the uplink should have pushed. If the uplink offered them,
+// the fault lies higher up. One other peer proves nothing, for it may be the only bridge to another side.
+func (m *Machine) noteWithheld(p *pull) {
+	s, up := &m.search, m.tree.uplink
+	if up == nil || m.now.Sub(s.judgedAt) < skipBehind {
+		return
+	}
+	if m.now.Sub(s.judgedAt) > suspicionLasts {
+		s.suspicion = 0
+	}
 	switch {
-	case !found && m.inTree(peer):
-		s.suspicion = max(0, s.suspicion-1)
-	case found && peer.Name != s.accuser && m.now.Sub(s.accusedAt) > skipBehind:
-		s.accuser, s.accusedAt = peer.Name, m.now
-		if s.suspicion++; m.lag() < skipBehind {
-			s.suspicion += 3 // an uplink that admits to being behind is given longer
-		}
-		if up := m.tree.uplink; up != nil && s.suspicion >= maxSuspicion {
-			m.shunned[up.peer.Name] = m.now.Add(shunFor)
-			m.drop(up, "other peers keep having claims that it has not passed on")
-		}
+	case p.peer.Name == up.peer.Name && !p.round:
+		s.suspicion, s.judgedAt = max(0, s.suspicion-1), m.now
+	case p.peer.Name != s.accuser:
+		s.suspicion, s.judgedAt, s.accuser = s.suspicion+1, m.now, p.peer.Name
+	}
+	if s.suspicion >= maxSuspicion && !m.shuns(up.peer) {
+		m.Log.Info("other peers keep having claims that the uplink has not passed on", "uplink", up.peer.Name)
+		m.shunned[up.peer.Name] = m.now.Add(shunFor)
 	}
 }
 

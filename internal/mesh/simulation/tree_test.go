@@ -60,6 +60,19 @@ func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	w.converge(time.Second)
 }
 
+func TestALoneClaimInAQuietLabDoesNotWait(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{})
+	for _, n := range append(w.sample(10), w.all[0]) {
+		c := n.publish()
+		w.run(30 * time.Millisecond)
+		if reached := len(w.claims[c].delays); reached != w.nodes-1 {
+			t.Errorf("a claim from rank %d has reached %d nodes", n.rank, reached)
+		}
+		w.run(2 * time.Second)
+	}
+}
+
 func TestRaggedStartEndsInAShallowTree(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{rate: 20})
@@ -67,7 +80,7 @@ func TestRaggedStartEndsInAShallowTree(t *testing.T) {
 	w.within(40*time.Second, "ready", w.allReady)
 	w.run(20 * time.Second)
 	ideal := 0
-	for rank := w.nodes - 1; rank > 0; rank = (rank - 1) / 8 {
+	for above := 1; above < w.nodes; above = 10*above + 1 {
 		ideal++
 	}
 	atMost(t, "depth", w.depth(), ideal)
@@ -110,6 +123,7 @@ func TestATenthOfTheNodesFail(t *testing.T) {
 func TestTwoDistantSitesKeepUp(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{rate: 100})
+	w.run(15 * time.Second)
 	w.delay = func(from, to int) time.Duration {
 		if from%2 == to%2 {
 			return time.Millisecond

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"bytes"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+func (m *Machine) onWave(l *link, wave *wire.Wave) bool {
+	if l == m.tree.uplink {
+		m.uplinkSpoke()
+	}
+	if members := m.roster.read(wave.Members); members != nil && !bytes.Equal(members, l.members) {
+		l.members, m.tree.stale = members, true
+	}
+	m.notePeerReady(l, wave.Ready)
+	m.ingestLive(l, wave.Blocks, func() {
+		m.noteLevel(m.now.Add(-wave.Lag))
+		m.waveToAll()
+		if m.now.Sub(l.spoke) >= reportEvery {
+			l.reported = nil
+		}
+	})
+	return true
+}
+
+// keepWaving starts the waves that this node makes itself: all of them while none can be expected from above, and otherwise
+// only heartbeats. Children take turns, so nodes that share a machine or a switch are not all busy at one instant.
+func (m *Machine) keepWaving() {
+	t := &m.tree
+	m.live.ring.trim(m.now)
+	if t.up() == nil && !m.NoTree {
+		m.noteLevel(m.now)
+	}
+	m.after(ownBeat) // so that any long gap between inputs is a pause
+	leads := t.up() == nil || m.silent(t.up()) || m.shuns(t.up().peer)
+	for {
+		var next *link
+		for _, l := range m.links {
+			if isChild(l) && !l.closed && m.due(l.wavedAt.Add(m.waveGap(l, leads))) && (next == nil || l.wavedAt.Before(next.wavedAt)) {
+				next = l
+			}
+		}
+		if next == nil || !m.due(t.nextTurn) {
+			return
+		}
+		m.waveTo(next)
+		if turn := m.waveLength() / time.Duration(m.countLinks(isChild)+1); leads && turn >= minWave {
+			t.nextTurn = m.now.Add(turn)
+		}
+	}
+}
+
+// waveGap returns how long after its last wave a child is due the next.
+func (m *Machine) waveGap(l *link, leads bool) time.Duration {
+	switch {
+	case !leads:
+		return ownBeat
+	case l.goal < m.live.ring.end: // even if all came from this child, whose own children wait for them
+		return m.waveLength()
+	case l.news:
+		return maxWave
+	}
+	return topBeat
+}
+
+// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
+// little when nodes are few, for then publishing is most of the cost.
+func (m *Machine) waveLength() time.Duration {
+	load := m.live.ring.len() * len(m.roster.nodes) / int(ringAge/time.Second)
+	return max(minWave, maxWave*time.Duration(min(load, fullWaveLoad))/fullWaveLoad)
+}
+
+func (m *Machine) waveTo(l *link) {
+	l.waveDue, l.goal, l.wavedAt, l.news = true, m.live.ring.end, m.now, false
+}
+
+func (m *Machine) waveToAll() {
+	for _, l := range m.links {
+		if isChild(l) {
+			m.waveTo(l)
+		}
+	}
+}
+
+func (m *Machine) wave(blocks []claim.Block) *wire.Wave {
+	return &wire.Wave{Ready: m.offersReady(), Lag: m.lag(), Members: m.roster.write(m.tree.members), Blocks: blocks}
+}
