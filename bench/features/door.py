@@ -32,9 +32,7 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
         case "derive":
             return node.derive([a, b], subject, VERDICT).finding
         case "batch":
-            results = node.publish_batch(
-                [observation(f"{subject}{i}") for i in range(BATCH_SIZE)]
-            )
+            results = node.publish_batch([observation(f"{subject}{i}") for i in range(BATCH_SIZE)])
             return [result.status for result in results if isinstance(result, Claim)]
         case "show":
             return node.claim(a).finding
@@ -44,10 +42,7 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
                 prefix=given["prefix"] or None,
                 min_count=min_count or None,
             )
-            return [
-                {"id": finding.id, "cited": finding.cited}
-                for finding in islice(found, PAGE_SIZE)
-            ]
+            return [{"id": finding.id, "cited": finding.cited} for finding in islice(found, PAGE_SIZE)]
         case "explain":
             return node.explain(given["finding"]).finding.id
         case "compare":
