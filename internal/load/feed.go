@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,16 +21,18 @@ type feed struct {
 	node        *member
 	lastEventID []byte
 
-	mu        sync.Mutex
-	unmatched []sighting  // their publishes have not been answered yet
-	seen      []bool      // by Seq
-	windows   []Histogram // from due to counted
-	broke     bool        // the stream was interrupted, so the node may have restarted
-	gap       bool        // it could not be resumed, so some claims will never show
-	complete  int         // the ledger's first so many stored claims have all shown
+	mu       sync.Mutex
+	seen     []bool      // by Seq
+	windows  []Histogram // from due to counted
+	broke    bool        // the stream was interrupted, so the node may have restarted
+	gap      bool        // it could not be resumed, so some claims will never show
+	complete int         // the ledger's first so many stored claims have all shown
 }
 
+// A sighting is one event of a feed.
 type sighting struct {
+	feed  *feed
+	claim *traffic.Claim // once it is identified
 	key   idKey
 	count int
 	at    time.Time
@@ -119,6 +120,7 @@ func (f *feed) read(stream *bufio.Reader) {
 			eventID = append(eventID[:0], bytes.TrimSpace(id)...)
 		} else if data, ok := bytes.CutPrefix(line, []byte("data:")); ok {
 			if s, ok := parseEvent(data); ok {
+				s.feed = f
 				fresh = append(fresh, s)
 			} else {
 				f.run.faults.add("%s sent the feed event %.200q", f.node.Name, data)
@@ -149,34 +151,30 @@ func parseEvent(data []byte) (sighting, bool) {
 	return s, err == nil
 }
 
-// match checks and times the sightings whose claims the ledger knows. One that
-// outlasts every publish in flight is not this run's, or lost its answer.
+// match counts the sightings whose claims the ledger knows, and leaves it the rest.
 func (f *feed) match(fresh []sighting) {
+	known := f.run.ledger.identify(fresh)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	r, checked, expired := f.run, 0, time.Now().Add(-callTimeout)
-	r.ledger.mu.RLock()
-	f.unmatched = slices.DeleteFunc(append(f.unmatched, fresh...), func(s sighting) bool {
-		c := r.ledger.byKey[s.key]
-		if c == nil {
-			return s.at.Before(expired)
-		}
-		checked++
-		r.faults.checkCount(f.node, c, s.count)
-		if !f.hasSeen(c) && r.timed(c) {
-			f.windows[r.window(c)].Add(s.at.Sub(r.start.Add(c.Due)))
-		}
-		f.seen = append(f.seen, make([]bool, max(0, c.Seq+1-len(f.seen)))...)
-		f.seen[c.Seq] = true
-		return true
-	})
-	r.ledger.mu.RUnlock()
-	r.faults.addChecked(checked)
+	for _, s := range known {
+		f.count(s)
+	}
+	f.run.faults.addChecked(len(known))
+}
+
+// count checks and times a sighting. The caller holds mu.
+func (f *feed) count(s sighting) {
+	r, c := f.run, s.claim
+	r.faults.checkCount(f.node, c, s.count)
+	if !f.hasSeen(c) && r.timed(c) {
+		f.windows[r.window(c)].Add(s.at.Sub(r.start.Add(c.Due)))
+	}
+	f.seen = append(f.seen, make([]bool, max(0, c.Seq+1-len(f.seen)))...)
+	f.seen[c.Seq] = true
 }
 
 // missing returns a stored claim that the feed should have shown and has not.
 func (f *feed) missing(stored []*traffic.Claim) *traffic.Claim {
-	f.match(nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for ; !f.gap && f.complete < len(stored); f.complete++ {

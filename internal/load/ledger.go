@@ -3,6 +3,7 @@ package load
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -20,21 +21,25 @@ func keyOf(id claim.ID) idKey {
 
 // ledger records what the lab answered to publishes and reads.
 type ledger struct {
-	mu                 sync.RWMutex
+	mu                 sync.Mutex
 	byKey              map[idKey]*traffic.Claim // every claim that got an id
+	early              map[idKey][]sighting     // a feed can show a claim before its publish is answered
 	stored             []*traffic.Claim
 	blocks, blockBytes int                   // admitted since the warm-up
 	outcomes           map[string]*Histogram // of timed publishes and of reads
 	lateness           Histogram             // how long after its due time each request left
 }
 
-func (l *ledger) admit(c *traffic.Claim, id claim.ID, blockBytes int, timed bool) {
+func newLedger() *ledger {
+	return &ledger{byKey: map[idKey]*traffic.Claim{}, early: map[idKey][]sighting{}, outcomes: map[string]*Histogram{}}
+}
+
+// admit enters a claim's id, and returns the sightings that came before it.
+func (l *ledger) admit(c *traffic.Claim, id claim.ID, blockBytes int, timed bool) []sighting {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.byKey == nil {
-		l.byKey = map[idKey]*traffic.Claim{}
-	}
-	l.byKey[keyOf(id)] = c
+	key := keyOf(id)
+	l.byKey[key] = c
 	if timed {
 		l.blocks++
 		l.blockBytes += blockBytes
@@ -42,14 +47,36 @@ func (l *ledger) admit(c *traffic.Claim, id claim.ID, blockBytes int, timed bool
 	if c.Fate() == traffic.Stored {
 		l.stored = append(l.stored, c)
 	}
+	early := l.early[key]
+	delete(l.early, key)
+	return early
+}
+
+// identify returns, in the same memory, the sightings of claims that have been admitted. It keeps the rest for admit.
+func (l *ledger) identify(sightings []sighting) []sighting {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known := sightings[:0]
+	for _, s := range sightings {
+		if s.claim = l.byKey[s.key]; s.claim != nil {
+			known = append(known, s)
+		} else {
+			l.early[s.key] = append(l.early[s.key], s)
+		}
+	}
+	return known
+}
+
+// forgetStrangers drops sightings far older than any call can be: they are of another publisher's claims.
+func (l *ledger) forgetStrangers() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.early, func(_ idKey, s []sighting) bool { return time.Since(s[0].at) > 6*callTimeout })
 }
 
 func (l *ledger) record(outcome string, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.outcomes == nil {
-		l.outcomes = map[string]*Histogram{}
-	}
 	if l.outcomes[outcome] == nil {
 		l.outcomes[outcome] = new(Histogram)
 	}
@@ -58,8 +85,8 @@ func (l *ledger) record(outcome string, took time.Duration) {
 
 // storedSoFar returns a slice that later calls of admit leave alone.
 func (l *ledger) storedSoFar() []*traffic.Claim {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return l.stored
 }
 

@@ -50,6 +50,7 @@ func (r *run) meterAll(ctx context.Context) {
 		if !sleepUntil(ctx, start.Add(elapsed)) {
 			return
 		}
+		r.ledger.forgetStrangers()
 		r.progress("%v: %d claims stored", elapsed, len(r.ledger.storedSoFar()))
 		r.scrapeAll(ctx, func(m *meter, now *reading) { m.last = now })
 	}

@@ -142,7 +142,9 @@ func (r *run) accepted(c *traffic.Claim, unsigned claim.Claim, reply client.Clai
 	}
 	c.Settle(id, fate)
 	block, _, _ := claim.Seal(unsigned, measuringKey) // valid: the node has just sealed it
-	r.ledger.admit(c, id, block.Size(), r.timed(c))
+	for _, early := range r.ledger.admit(c, id, block.Size(), r.timed(c)) {
+		early.feed.match([]sighting{early})
+	}
 	r.acknowledged(c, string(reply.Status), answered)
 	if reply.Count != nil {
 		r.faults.checkCount(node, c, *reply.Count)

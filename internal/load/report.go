@@ -14,7 +14,7 @@ type Report struct {
 	Start   time.Time `json:"start"` // of the timed traffic
 	Seconds float64   `json:"seconds"`
 
-	StoredRate float64 `json:"stored_rate"` // claims a second that got a 201
+	StoredRate float64 `json:"stored_rate"` // claims a second that got a 201, until the last answer
 	BlockBytes float64 `json:"block_bytes"` // mean
 
 	CPU         Spread `json:"cpu_us_per_claim"`
@@ -80,7 +80,7 @@ func (r *run) report(agreement Agreement, findings int) *Report {
 	for outcome, took := range r.ledger.outcomes {
 		report.Calls[outcome] = took.Latency()
 	}
-	report.StoredRate = float64(report.Stored().N) / report.Seconds
+	report.StoredRate = float64(report.Stored().N) / max(r.Duration, r.answered-r.Warmup).Seconds()
 	for i := range r.windows() {
 		report.Windows = append(report.Windows, Window{float64(i) * r.Window.Seconds(), r.delivery(i, i+1)})
 	}

@@ -105,8 +105,9 @@ type run struct {
 	nodes     []*member
 	agents    []agent
 	generator *traffic.Generator
-	start     time.Time // when the warm-up began; claims are due relative to it
-	ledger    ledger
+	start     time.Time     // when the warm-up began; claims are due relative to it
+	answered  time.Duration // when the last publish was
+	ledger    *ledger
 	faults    faults
 }
 
@@ -127,7 +128,10 @@ func Run(ctx context.Context, nodes []cluster.Node, opts Options) (*Report, erro
 	r.start = time.Now()
 	r.progress("%g claims a second on %d nodes, from Unix time %d", r.Rate, len(nodes), r.start.Add(r.Warmup).Unix())
 	var work sync.WaitGroup
-	work.Go(func() { r.publishAll(ctx) })
+	work.Go(func() {
+		r.publishAll(ctx)
+		r.answered = time.Since(r.start)
+	})
 	work.Go(func() { r.readAll(ctx) })
 	work.Go(func() { r.meterAll(ctx) })
 	work.Wait()
@@ -146,7 +150,7 @@ func newRun(nodes []cluster.Node, opts Options) (*run, error) {
 	if err := opts.Validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: opts, http: &http.Client{Transport: &http.Transport{
+	r := &run{Options: opts, ledger: newLedger(), http: &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 64, MaxConnsPerHost: 512, DisableCompression: true,
 	}}}
 	var nodeOf []int

@@ -16,6 +16,7 @@ const (
 	// and one from its own node after seenHere.
 	seenElsewhere = time.Second
 	seenHere      = 25 * time.Millisecond
+	overdue       = seenElsewhere * 9 / 10
 
 	// Each burstPeriod has one burst, at a random moment, in which claims
 	// arrive burstFactor times as fast as in the rest of it.
@@ -51,7 +52,7 @@ type Generator struct {
 	statements map[Statement]*Finding
 	motifs     motifs
 
-	now        time.Duration
+	sent, now  time.Duration // when the last request was due, and the one being planned
 	burstStart time.Duration
 	agent      int // of the request being planned, or noAgent
 }
@@ -84,6 +85,7 @@ func New(opts Options) (*Generator, error) {
 
 // Next plans the next request. Arrivals are Poisson, with bursts.
 func (g *Generator) Next() Request {
+	g.sent = g.now
 	if g.now >= g.burstStart+burstLength {
 		period := g.burstStart.Truncate(burstPeriod) + burstPeriod
 		g.burstStart = period + time.Duration(g.rng.Int64N(int64(burstPeriod-burstLength)))
@@ -103,6 +105,7 @@ func (g *Generator) Next() Request {
 func (g *Generator) Past(claims int, yield func(Request) bool) {
 	const batch, gap = 500, 50 * time.Millisecond
 	g.now = -seenElsewhere - time.Duration(claims/batch+1)*gap
+	g.sent = g.now // these are sent closed-loop, so none is overdue
 	for ; claims > 0 && yield(g.request(min(batch, claims), (*Generator).mixed)); claims -= batch {
 		g.now += gap
 	}
@@ -149,10 +152,13 @@ func (g *Generator) authorNear(c *Claim) {
 	}
 }
 
-// failed reports whether c is known not to have reached the lab at large.
-func failed(c *Claim) bool {
-	fate := c.Fate()
-	return fate != InFlight && fate != Stored
+// failed reports whether c has not reached the lab at large, or is overdue.
+// Citing an overdue claim would make the load wait for the lab that it tests.
+func (g *Generator) failed(c *Claim) bool {
+	if fate := c.Fate(); fate != InFlight {
+		return fate != Stored
+	}
+	return c.Due <= g.sent-overdue
 }
 
 // seen reports whether the request's agent can have seen c by now.
@@ -161,7 +167,7 @@ func (g *Generator) seen(c *Claim) bool {
 	if g.opts.NodeOf[c.Agent] == g.opts.NodeOf[g.author()] {
 		wait = seenHere
 	}
-	return c.Due <= g.now-wait && !failed(c)
+	return c.Due <= g.now-wait && !g.failed(c)
 }
 
 // recent draws a claim that any agent can have seen, or nil. Its age is
@@ -176,7 +182,7 @@ func (g *Generator) recent() *Claim {
 func (g *Generator) citable(i int) *Claim {
 	const tries = 16
 	for j := i; j >= 0 && j > i-tries; j-- {
-		if c := g.history[j]; !failed(c) {
+		if c := g.history[j]; !g.failed(c) {
 			return c
 		}
 	}
@@ -202,7 +208,7 @@ func (g *Generator) relay(parent *Claim) *Claim {
 // derive concludes something about its first parent's subject, or restates
 // that parent's finding. With nothing to cite, the agent observes instead.
 func (g *Generator) derive(parents []*Claim, restate bool) *Claim {
-	parents = slices.DeleteFunc(parents, func(c *Claim) bool { return c == nil || failed(c) })
+	parents = slices.DeleteFunc(parents, func(c *Claim) bool { return c == nil || g.failed(c) })
 	if len(parents) == 0 {
 		return g.observeNew()
 	}

@@ -72,7 +72,7 @@ func (g *Generator) reproduce() *Claim {
 // chain extends one of a few long lines of relays, each kept on one node.
 func (g *Generator) chain() *Claim {
 	tip := &g.motifs.chains[g.rng.IntN(len(g.motifs.chains))]
-	if *tip == nil || failed(*tip) {
+	if *tip == nil || g.failed(*tip) {
 		*tip = g.relay(g.recent())
 		return *tip
 	}
@@ -113,7 +113,7 @@ func (g *Generator) echo(paths int) *Claim {
 // lastObservation returns the newest root that all can have seen, if any.
 func (g *Generator) lastObservation() []*Claim {
 	for _, c := range slices.Backward(g.history[:g.spread]) {
-		if len(c.Parents) == 0 && !failed(c) {
+		if len(c.Parents) == 0 && !g.failed(c) {
 			return []*Claim{c}
 		}
 	}
@@ -130,7 +130,7 @@ func (g *Generator) diamond() *Claim {
 	}
 	m.lane = (m.lane + 1) % len(m.diamonds)
 	lane := &m.diamonds[m.lane]
-	if len(*lane) == 0 || slices.ContainsFunc(*lane, failed) {
+	if len(*lane) == 0 || slices.ContainsFunc(*lane, g.failed) {
 		*lane = []*Claim{g.observeNew()}
 		return (*lane)[0]
 	}
