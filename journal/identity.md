@@ -68,7 +68,8 @@ claims are. With a few thousand records, 256 bucket hashes do it in one round tr
 
 It first polled `/v1/status` with each node's first token, which would have waited for ever on a lab in which that agent had been
 revoked. It now reads `/healthz`. That needs no token, so another lab on the same ports would answer in the node's place: `up`
-therefore checks that the ports are free before it starts anything.
+therefore checks that the ports are free before it starts anything. The first such check listened and closed, and now and then
+found a port taken by an earlier check: a child holds its parent's sockets between fork and exec. It now binds without listening.
 
 ## Not done
 

@@ -104,9 +104,4 @@ func (c *Cluster) where(keep func(host string) bool) []Node {
 
 func canListenOn(host string) bool { return canListen(net.JoinHostPort(host, "0")) }
 
-func canListen(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
-}
-
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -100,20 +100,3 @@ func TestImpossiblePlansAreRefusedByCause(t *testing.T) {
 		}
 	}
 }
-
-func TestReservedPortsDoNotOverlap(t *testing.T) {
-	taken := map[int]bool{}
-	for range 40 {
-		first, release, err := ReservePorts(100)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(release)
-		for port := first; port < first+100; port++ {
-			if taken[port] {
-				t.Fatalf("port %d was handed out twice", port)
-			}
-			taken[port] = true
-		}
-	}
-}

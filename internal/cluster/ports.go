@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"golang.org/x/sys/unix"
 )
 
 // Ports are reserved in blocks, below the range from which Linux picks the
@@ -55,4 +57,25 @@ func reserve(first, count int) (release func(), ok bool) {
 		}
 	}
 	return release, true
+}
+
+// canListen binds a socket as a listener would, but never listens. A process
+// that is being started holds a copy of every socket for a moment, and a copy
+// of a listening one would keep the port from the node that it is meant for.
+func canListen(address string) bool {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return false
+	}
+	family, target := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: resolved.Port, Addr: resolved.AddrPort().Addr().As16()})
+	if ip := resolved.IP.To4(); ip != nil {
+		family, target = unix.AF_INET, &unix.SockaddrInet4{Port: resolved.Port, Addr: [4]byte(ip)}
+	}
+	socket, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	unix.CloseOnExec(socket)
+	defer func() { _ = unix.Close(socket) }()
+	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) == nil && unix.Bind(socket, target) == nil
 }
