@@ -73,6 +73,7 @@ const (
 	liveFrameBytes = 1 << 20
 	// Claims that leave the pending pool travel as live ones up to releasesPerSecond, and as a backlog past it.
 	releasesPerSecond = 1000
+	maxOrphanFrames   = 3
 	maxPooledSources  = 4096
 	nudgeEvery        = 100 * time.Millisecond
 )
@@ -99,6 +100,9 @@ const (
 	// Rounds come every roundEvery, or every busyRoundEvery while they find claims or the tree cannot be relied on.
 	roundEvery     = 5 * time.Second
 	busyRoundEvery = time.Second
+	wantEvery      = 100 * time.Millisecond
+	// inFlight is how long a round within the tree waits before it fetches what it has found.
+	inFlight = 700 * time.Millisecond
 	// A pass over the nodes that are absent from the tree takes at most sweepEvery, in steps of sweepStep.
 	// Nodes other than a top rest for sweepPause between passes.
 	sweepEvery = 16 * time.Second

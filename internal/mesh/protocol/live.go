@@ -16,7 +16,7 @@ type Local struct{}
 // pushed and pulled are the ingest tags of claims from peers.
 type (
 	pushed struct {
-		link       LinkID
+		source
 		frameBytes int
 	}
 	pulled struct{ peer string }
@@ -45,9 +45,9 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 	defer m.live.ring.trim(now)
 	switch tag := a.Tag.(type) {
 	case Local:
-		m.addLive(a, 0)
+		m.addLive(a, source{})
 	case pushed:
-		m.addLive(detached(a, tag.frameBytes), tag.link)
+		m.addLive(detached(a, tag.frameBytes), tag.source)
 	case pulled:
 		m.addBacklog(a.IDs, tag.peer)
 	case store.Released:
@@ -78,7 +78,7 @@ func detached(a store.Acceptance, frameBytes int) store.Acceptance {
 	return a
 }
 
-func (m *Machine) addLive(a store.Acceptance, from LinkID) {
+func (m *Machine) addLive(a store.Acceptance, from source) {
 	for i, id := range a.IDs {
 		m.live.ring.add(id, a.Blocks[i], from, m.now)
 	}
@@ -94,7 +94,7 @@ func (m *Machine) addReleased(a store.Acceptance) {
 		return
 	}
 	for i, id := range a.IDs {
-		m.live.ring.add(id, a.Blocks[i], m.live.pooledFrom[id], m.now)
+		m.live.ring.add(id, a.Blocks[i], source{link: m.live.pooledFrom[id]}, m.now)
 	}
 }
 
@@ -149,10 +149,10 @@ func (m *Machine) feedLive(l *link) {
 		l.nudge(clockOf(m.now))
 	}
 	if len(l.confirms.waiting) > 0 ||
-		l.role == above && ring.skip(&l.liveCursor, l.id, ring.end) && m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave)) {
+		l.role == above && ring.skip(l, ring.end) && m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave)) {
 		l.goal, l.pushedAt = ring.end, m.now
 	}
-	blocks := ring.take(&l.liveCursor, l.id)
+	blocks := ring.take(l)
 	l.writing = len(blocks) > 0
 	switch {
 	case l.waveDue:
@@ -174,7 +174,8 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 		next()
 		return
 	}
-	m.ingest(l, blocks, pushed{l.id, bytesOf(blocks)}, func(results []store.Result) {
+	from := source{l.id, l.purpose == wire.Copy && m.inTree(l.peer)}
+	m.ingest(l, blocks, pushed{from, bytesOf(blocks)}, func(results []store.Result) {
 		var missing []claim.ID
 		gap := false
 		for _, r := range results {
@@ -201,14 +202,14 @@ func (m *Machine) notePooled(id claim.ID, l *link) {
 	m.live.pooledFrom[id] = l.id
 }
 
-// closeGap gets what a frame's claims were missing, all of which its sender holds. On a copy link that is usually a
-// parent or two still on their way through the tree, which are asked for by id. Anything else takes a pull.
+// closeGap gets what a frame's claims were missing, all of which its sender holds. That is usually a parent or two
+// still on their way through the tree, which are asked for by id. A deeper gap takes a pull.
 func (m *Machine) closeGap(l *link, gap bool, missing []claim.ID) {
 	if !gap {
 		l.orphanFrames = 0
 		return
 	}
-	if l.orphanFrames++; l.purpose == wire.Copy && l.orphanFrames <= 3 && len(missing) > 0 {
+	if l.orphanFrames++; l.orphanFrames <= maxOrphanFrames && len(missing) > 0 && !m.behind() {
 		m.send(l, &wire.Want{IDs: missing})
 		return
 	}

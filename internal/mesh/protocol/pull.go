@@ -41,6 +41,11 @@ type pull struct {
 	preparing, asked, compared bool
 	// first is the peer's first answer, which tells how it stood as the exchange began.
 	first *wire.Compared
+	// doubtful lists missing claims that may just be on their way through the tree, with clocks too old to skip.
+	// While patient is set they are not fetched before recheckAt.
+	doubtful  []claim.ID
+	patient   bool
+	recheckAt time.Time
 	// expected lists the blocks that have been fetched and have not come.
 	expected []claim.ID
 	// partial is set if clocks were skipped, and flawed if a block came that could not be accepted yet.
@@ -92,8 +97,12 @@ func (m *Machine) keepPulling() {
 	if r.pull == nil {
 		m.startPull()
 	}
-	if p := r.pull; p != nil && !p.preparing && !p.asked && !p.compared && len(p.expected) < fetchAhead {
+	switch p := r.pull; {
+	case p == nil || p.preparing || p.asked:
+	case !p.compared && len(p.expected) < fetchAhead:
 		m.compare(p)
+	case p.patient && m.due(p.recheckAt):
+		m.recheck(p)
 	}
 }
 
@@ -115,6 +124,7 @@ func (m *Machine) startPull() {
 				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
 				exchange: reconcile.NewPull(m.Rand.Uint64(), skip),
 			}
+			m.repair.pull.patient = d.round && m.repair.pull.partial && m.inTree(d.peer)
 			return
 		}
 	}
@@ -174,14 +184,35 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 			return
 		}
 		p.asked, p.compared = false, p.exchange.Done()
-		m.fetch(p, missing)
+		if p.doubtful = append(p.doubtful, missing...); !p.patient || len(p.doubtful) > fetchAhead {
+			m.fetch(p, p.doubtful)
+		}
+		p.recheckAt = m.now.Add(inFlight)
 		m.finishPull(p)
 	})
 	return true
 }
 
+// recheck fetches those of the doubtful claims that have still not come.
+func (m *Machine) recheck(p *pull) {
+	ids := p.doubtful
+	p.patient = false
+	m.work(func() {
+		ids = slices.DeleteFunc(ids, func(id claim.ID) bool {
+			held, _ := m.Store.Has(id) // a failed store also fails the ingest
+			return held
+		})
+	}, func() {
+		if m.repair.pull == p {
+			p.link.heard = m.now
+			m.fetch(p, ids)
+			m.finishPull(p)
+		}
+	})
+}
+
 func (m *Machine) fetch(p *pull, ids []claim.ID) {
-	p.expected = append(p.expected, ids...)
+	p.expected, p.doubtful, p.patient = append(p.expected, ids...), nil, false
 	for chunk := range slices.Chunk(ids, maxFetch) {
 		prefixes := make([]wire.Prefix, len(chunk))
 		for i, id := range chunk {
@@ -229,7 +260,7 @@ func (m *Machine) noteSupplied(p *pull, r store.Result) {
 
 // finishPull ends p if nothing is left to compare or to come.
 func (m *Machine) finishPull(p *pull) {
-	if !p.compared || len(p.expected) > 0 {
+	if !p.compared || len(p.expected)+len(p.doubtful) > 0 {
 		return
 	}
 	m.repair.pull = nil

@@ -19,8 +19,15 @@ type ring struct {
 type ringEntry struct {
 	block claim.Block
 	short uint64
-	from  LinkID
 	at    time.Time
+	source
+}
+
+// source is how a live claim came. It is not sent back that way.
+type source struct {
+	link LinkID
+	// copied is set on a second copy from a node in this tree, which sends the claim up itself.
+	copied bool
 }
 
 // shortID is the start of an id's hash. A collision delays a claim until repair finds it, and does no other harm.
@@ -30,11 +37,11 @@ func (r *ring) at(position uint64) *ringEntry { return &r.entries[position&uint6
 
 func (r *ring) len() int { return int(r.end - r.first) }
 
-func (r *ring) add(id claim.ID, block claim.Block, from LinkID, now time.Time) {
+func (r *ring) add(id claim.ID, block claim.Block, from source, now time.Time) {
 	if r.len() == len(r.entries) {
 		r.resize(max(64, 2*len(r.entries)))
 	}
-	*r.at(r.end) = ringEntry{block, shortID(id), from, now}
+	*r.at(r.end) = ringEntry{block, shortID(id), now, from}
 	r.end++
 	r.bytes += block.Size()
 }
@@ -90,28 +97,31 @@ type liveCursor struct {
 	nudgedAt    time.Time
 }
 
-// skip moves c past the entries that came by link or that its peer has, and reports whether any other follows.
-func (r *ring) skip(c *liveCursor, link LinkID, limit uint64) bool {
-	for ; c.next < limit; c.next++ {
-		e := r.at(c.next)
-		if _, has := c.peerHas[e.short]; !has && e.from != link {
+// skip moves l past the entries that are not for it, and reports whether any other comes before limit.
+func (r *ring) skip(l *link, limit uint64) bool {
+	for ; l.next < limit; l.next++ {
+		e := r.at(l.next)
+		if e.link == l.id || e.copied && l.role == above {
+			continue
+		}
+		if _, has := l.peerHas[e.short]; !has {
 			return true
 		}
 	}
 	return false
 }
 
-// take returns the next frame's worth of due blocks.
-func (r *ring) take(c *liveCursor, link LinkID) (blocks []claim.Block) {
-	for size := 0; size < liveFrameBytes && r.skip(c, link, c.goal); c.next++ {
+// take returns l's next frame's worth of due blocks.
+func (r *ring) take(l *link) (blocks []claim.Block) {
+	for size := 0; size < liveFrameBytes && r.skip(l, l.goal); l.next++ {
 		if blocks == nil {
-			blocks = make([]claim.Block, 0, c.goal-c.next)
+			blocks = make([]claim.Block, 0, l.goal-l.next)
 		}
-		blocks = append(blocks, r.at(c.next).block)
-		size += r.at(c.next).block.Size()
+		blocks = append(blocks, r.at(l.next).block)
+		size += r.at(l.next).block.Size()
 	}
-	if r.first > c.replayEnd {
-		c.peerHas = nil
+	if r.first > l.replayEnd {
+		l.peerHas = nil
 	}
 	return blocks
 }

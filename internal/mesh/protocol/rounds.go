@@ -10,7 +10,7 @@ import (
 
 // rounds is the state of meeting peers outside the tree. Agreement rests on it; the tree is only for speed.
 type rounds struct {
-	next time.Time
+	next, nextWant time.Time
 	// bridge is a peer that answers although it is in another tree. Every other round goes to it while that lasts.
 	bridge     *identity.Node
 	bridgeTurn bool
@@ -30,9 +30,9 @@ func (m *Machine) keepRounds() {
 		r.next = m.after(m.jitter(m.roundGap()))
 		if m.repair.pull == nil {
 			m.meet(m.roundPeer())
-			m.askForWanted()
 		}
 	}
+	m.keepWanting()
 	if m.tree.members.size() < len(m.roster.nodes) && m.due(r.nextSweep) {
 		m.sweep()
 	}
@@ -66,7 +66,7 @@ func (m *Machine) inTree(peer identity.Node) bool { return m.tree.members.has(m.
 func (m *Machine) meet(peer identity.Node) *link {
 	if l := m.repairLink(peer); l != nil {
 		if l.open {
-			m.owe(debt{peer: peer, round: true, offer: true})
+			m.owe(debt{peer: peer, round: true, offer: !m.inTree(peer)})
 		}
 		return l
 	}
@@ -80,7 +80,7 @@ func (m *Machine) meet(peer identity.Node) *link {
 
 func (m *Machine) repairLinkOpened(l *link) {
 	if l.round {
-		m.owe(debt{peer: l.peer, round: true, offer: true})
+		m.owe(debt{peer: l.peer, round: true, offer: !m.inTree(l.peer)})
 	}
 	if m.inTree(l.peer) {
 		return
@@ -131,16 +131,39 @@ func (m *Machine) planSweep() {
 	}
 }
 
-// askForWanted asks a neighbour for the ids that the pending pool waits for.
-func (m *Machine) askForWanted() {
+// keepWanting asks for the ids that the pending pool waits for. A neighbour in the tree will pass them on anyway, so
+// it is asked seldom. A node with none asks one peer after another, or a chain of claims that wait on different nodes
+// would take several rounds for each step.
+func (m *Machine) keepWanting() {
+	r := &m.rounds
+	if m.repair.pull != nil || !m.due(r.nextWant) {
+		return
+	}
+	r.nextWant = m.after(m.roundGap())
 	var wanted []claim.ID
 	m.work(func() { wanted = m.Store.Wanted(maxWanted) }, func() {
-		l := m.tree.up()
-		if l == nil {
-			l = m.findLink(isChild)
+		if len(wanted) == 0 {
+			return
 		}
-		if l != nil && len(wanted) > 0 && !m.behind() {
+		l := m.findLink(func(l *link) bool { return l.role != outside })
+		if l == nil {
+			l, r.nextWant = m.anyCopyLink(), m.now.Add(wantEvery)
+		}
+		if l != nil {
 			m.send(l, &wire.Want{IDs: wanted})
 		}
 	})
+}
+
+// anyCopyLink returns a random open copy link, if there is one. Now and then it dials another.
+func (m *Machine) anyCopyLink() *link {
+	if m.Rand.IntN(int(busyRoundEvery/wantEvery)) == 0 {
+		m.dialForCopy()
+	}
+	for _, i := range m.Rand.Perm(len(m.links)) {
+		if l := m.links[i]; l.open && l.purpose == wire.Copy {
+			return l
+		}
+	}
+	return nil
 }

@@ -54,6 +54,9 @@ func (w *world) chooseParents(n *node) (parents []int32) {
 func (w *world) newClaim(n *node, parents []int32) int32 {
 	c := int32(len(w.claims))
 	clock := uint64(n.clock().UnixMicro())
+	if w.backdated {
+		clock -= w.rand.Uint64N(uint64(1000 * time.Hour / time.Microsecond))
+	}
 	for _, parent := range parents {
 		clock = max(clock, w.claims[parent].id.Clock()+1)
 	}

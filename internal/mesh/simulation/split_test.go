@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -49,6 +50,29 @@ func TestRepairAloneAgrees(t *testing.T) {
 	w.run(15 * time.Second)
 	w.heal()
 	w.converge(60 * time.Second)
+}
+
+func TestClaimsThatWaitOnEachOtherAcrossNodes(t *testing.T) {
+	for name, noTree := range map[string]bool{"tree": false, "no tree": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 16, noTree: noTree})
+			w.split(func(int, int) bool { return true })
+			tip := w.all[0].publish()
+			for i := range 40 {
+				tip = w.all[(i+1)%w.nodes].publish(tip)
+			}
+			w.run(10 * time.Second)
+			w.heal()
+			w.within(60*time.Second, "released", func() error {
+				if !w.all[0].store.holds(tip) {
+					return errors.New("the tip has not reached rank 0")
+				}
+				return nil
+			})
+			w.converge(10 * time.Second)
+		})
+	}
 }
 
 // randomFaults applies a fault every second or two for a while, then ends them all.

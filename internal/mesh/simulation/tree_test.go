@@ -60,6 +60,16 @@ func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	w.converge(time.Second)
 }
 
+func TestRoundsDoNotFetchBackdatedClaimsThatAreOnTheirWay(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30, rate: 700, backdated: true})
+	w.run(10 * time.Second)
+	received := w.received()
+	w.run(10 * time.Second)
+	atMost(t, "blocks received for each gained", received(), 1.1)
+	w.converge(time.Second)
+}
+
 func TestALoneClaimInAQuietLabDoesNotWait(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{})

@@ -26,9 +26,9 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // setup describes a lab. Nodes are known by rank, so that a run does not depend on their random keys.
 type setup struct {
-	nodes, hosts int
-	seed         uint64
-	noTree       bool
+	nodes, hosts      int
+	seed              uint64
+	noTree, backdated bool
 	// rate is the claims published each second, over all nodes.
 	rate int
 }
