@@ -9,7 +9,7 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// maxNesting bounds chains of base ids and of archives, and so ends any loop.
+// maxNesting bounds chains of base ids, archives and addresses, and so ends any loop.
 const maxNesting = 64
 
 // A locator turns one run's locations into text.
@@ -42,8 +42,10 @@ func (l *locator) describe(locations []location) (first string, places []Place, 
 			return "", nil, err
 		}
 		position := physical.Region.position()
-		if address := physical.Address.AbsoluteAddress; position == "" && address != nil && *address >= 0 {
-			position = fmt.Sprintf("@%#x", *address)
+		if position == "" {
+			if position, err = l.run.position(physical.Address); err != nil {
+				return "", nil, err
+			}
 		}
 		text := uri + position
 		if place := (Place{text, sha256}); uri != "" && len(places) < claim.MaxEvidence && !slices.Contains(places, place) {

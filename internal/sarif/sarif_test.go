@@ -60,7 +60,8 @@ func TestRulesAndMessages(t *testing.T) {
 
 func TestLocations(t *testing.T) {
 	for result, want := range map[string]string{
-		at(`"artifactLocation": {"uri": "./x/../a.c", "uriBaseId": "SRC"}, "region": {"startLine": 3}`): "src/a.c:3",
+		at(`"artifactLocation": {"uri": ".//a.c", "uriBaseId": "SRC"}, "region": {"startLine": 3}`):     "src/a.c:3",
+		at(`"artifactLocation": {"uri": "./x/../a.c", "uriBaseId": "SRC"}, "region": {"startLine": 3}`): "src/x/../a.c:3",
 		at(`"artifactLocation": {"index": 0}, "region": {"startLine": 3, "startColumn": 1}`):            "src/a.c:3",
 		at(`"artifactLocation": {"index": 0}, "region": {"startLine": 3, "startColumn": 7}`):            "src/a.c:3:7",
 		at(`"artifactLocation": {"index": 2}, "region": {"byteOffset": 0}`):                             "app.zip!/lib/b.so@byte0",

@@ -1,5 +1,7 @@
 package sarif
 
+import "math/big"
+
 // The types below are the parts of SARIF 2.1.0 that decide what a result says.
 // An array index is a pointer because both its absence and -1 mean "none".
 
@@ -24,6 +26,7 @@ type run struct {
 	ExternalPropertyFileReferences struct {
 		Results []struct{} `json:"results"`
 	} `json:"externalPropertyFileReferences"`
+	Addresses        []address         `json:"addresses"`
 	Artifacts        []artifact        `json:"artifacts"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
 	Results          []result          `json:"results"`
@@ -81,11 +84,18 @@ type location struct {
 	PhysicalLocation struct {
 		ArtifactLocation artifactLocation `json:"artifactLocation"`
 		Region           region           `json:"region"`
-		Address          struct {
-			AbsoluteAddress *int64 `json:"absoluteAddress"`
-		} `json:"address"`
+		Address          address          `json:"address"`
 	} `json:"physicalLocation"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
+}
+
+// An address has no upper limit, and a kernel's do not fit an int64.
+type address struct {
+	Index            *int     `json:"index"`
+	AbsoluteAddress  *big.Int `json:"absoluteAddress"`
+	RelativeAddress  *big.Int `json:"relativeAddress"`
+	ParentIndex      *int     `json:"parentIndex"`
+	OffsetFromParent *big.Int `json:"offsetFromParent"`
 }
 
 type artifactLocation struct {

@@ -2,7 +2,7 @@ package sarif
 
 import (
 	"net/url"
-	"path"
+	"slices"
 	"strings"
 )
 
@@ -41,7 +41,7 @@ func absolute(uri string) bool {
 	return found && !strings.Contains(scheme, "/")
 }
 
-// normalURI gives equivalent URIs one spelling: no dot segments, a lower-case
+// normalURI gives equivalent URIs one spelling: no "." or empty segments, a lower-case
 // scheme and host, and uniform percent escapes. Text that is no URI stays as it is.
 func normalURI(uri string) string {
 	parsed, err := url.Parse(uri)
@@ -49,11 +49,17 @@ func normalURI(uri string) string {
 		return uri
 	}
 	parsed.Host, parsed.OmitHost, parsed.User = strings.ToLower(parsed.Host), false, nil
-	parsed.RawPath, parsed.Path = "", path.Clean(parsed.Path)
-	if parsed.Path == "." {
-		parsed.Path = ""
-	}
+	parsed.RawPath, parsed.Path = "", cleanPath(parsed.Path)
 	return parsed.String()
+}
+
+// cleanPath keeps "..", as SARIF §3.10.2 demands: past a symbolic link, x/../a.c is not a.c.
+func cleanPath(path string) string {
+	segments := slices.DeleteFunc(strings.Split(path, "/"), func(s string) bool { return s == "" || s == "." })
+	if strings.HasPrefix(path, "/") {
+		return "/" + strings.Join(segments, "/")
+	}
+	return strings.Join(segments, "/")
 }
 
 // repositoryName drops what differs between clones: credentials and ".git".
