@@ -198,3 +198,17 @@ func TestACutExportIsAnError(t *testing.T) {
 		t.Error("no error")
 	}
 }
+
+func TestRawBatchKeepsARepeatedNameForTheNodeToRefuse(t *testing.T) {
+	const request = `{"kind":"relay","subject":"s","verdict":"v","kind":"observe"}`
+	c := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		var sent struct{ Claims []json.RawMessage }
+		if err := json.NewDecoder(r.Body).Decode(&sent); err != nil || string(sent.Claims[0]) != request {
+			t.Errorf("sent %s, %v", sent.Claims, err)
+		}
+		say(200, `{"results":[{}]}`)(w, r)
+	})
+	if _, err := c.PublishBatchJSON(t.Context(), []json.RawMessage{[]byte(request)}); err != nil {
+		t.Error(err)
+	}
+}

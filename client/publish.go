@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Publish signs and publishes one claim. The reply's Status says what is
@@ -40,8 +42,9 @@ func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessag
 	pinned := make([]any, len(requests))
 	for i, r := range requests {
 		var fields map[string]json.RawMessage
-		if json.Unmarshal(r, &fields) != nil || fields == nil {
-			pinned[i] = r // no object: the node will refuse it, and say why
+		if !jsontext.Value(r).IsValid(jsontext.AllowInvalidUTF8(true)) || json.Unmarshal(r, &fields) != nil || fields == nil {
+			// No object, or one with a repeated name, which a map would hide. The node will refuse it, and say why.
+			pinned[i] = r
 			continue
 		}
 		if at := fields["at"]; at == nil || string(at) == "null" {
