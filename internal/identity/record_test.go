@@ -169,3 +169,19 @@ func FuzzRecordFile(f *testing.F) {
 		}
 	})
 }
+
+func TestARecordFileHoldsAnyNumberOfRecords(t *testing.T) {
+	authority := NewAuthority()
+	revocation, err := authority.RevokeAgent("a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const many = 1<<17 + 1 // past the CBOR decoder's default limit
+	content, err := encodeRecordFile(authority.Public(), slices.Repeat([][]byte{revocation}, many))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, records, err := decodeRecordFile(content); err != nil || len(records) != many {
+		t.Errorf("read %d records: %v", len(records), err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"path/filepath"
 
 	"github.com/fxamacker/cbor/v2"
@@ -30,6 +31,9 @@ type recordFile struct {
 	Authority sig.PublicKey `cbor:"1,keyasint"`
 	Records   [][]byte      `cbor:"2,keyasint"`
 }
+
+// fileDecoding lifts the decoder's default limit of 131,072 items, which a lab's records can outgrow.
+var fileDecoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode() // the options are valid
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -108,7 +112,7 @@ func decodeRecordFile(content []byte) (sig.PublicKey, []*record, error) {
 		return sig.PublicKey{}, nil, errors.New("the file is damaged; replace its folder with a copy of the same folder from another node")
 	}
 	var file recordFile
-	err := cbor.Unmarshal(content[:end], &file)
+	err := fileDecoding.Unmarshal(content[:end], &file)
 	if file.Version != formatVersion {
 		err = fmt.Errorf("record file version %d is unknown", file.Version)
 	}
