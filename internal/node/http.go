@@ -92,6 +92,7 @@ func serveHTTP(address string, handler http.Handler, log *slog.Logger) (stop fun
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return requests },
+		ConnState:         newConnections(connectionLimit()).track,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
