@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -100,6 +101,15 @@ func (f *file) readFull(p []byte, offset int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: %s ends before %d", ErrCorrupt, f.path, offset+int64(len(p)))
+	}
+	return readError(err)
+}
+
+// readError counts an unreadable sector as damage. A file system with checksums
+// of its own reports a flipped bit so, and a rebuild loses nothing.
+func readError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
 }

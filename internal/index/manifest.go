@@ -84,7 +84,7 @@ func readManifest(fsys disk.FS, dir string) (*manifest, error) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, err
+		return nil, readError(err)
 	}
 	return decodeManifest(b)
 }

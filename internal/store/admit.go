@@ -68,15 +68,15 @@ func (s *Store) admit(candidates []*candidate, o IngestOptions) error {
 	if err := s.accept(p, o.Tag); err != nil {
 		return err
 	}
-	if err := s.hold(orphans); err != nil {
-		return err
+	freed := len(p.accepted) > 0 && s.pool.hasReady()
+	if freed {
+		signal(s.wantRelease) // whatever becomes of the orphans
 	}
-	if len(p.accepted) == 0 || !s.pool.hasReady() {
-		return nil
+	if err := s.hold(orphans); err != nil || !freed {
+		return err
 	}
 	// A few waiting descendants are accepted before the caller hears of their
 	// parent. The worker does the rest, and tries again if there is no room.
-	signal(s.wantRelease)
 	if err := s.judge(s.release()); !errors.Is(err, ErrFull) {
 		return err
 	}

@@ -160,6 +160,7 @@ var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 func (s *Store) check(piece []candidate, signedHere bool) error {
 	for i := range piece {
 		piece[i].decode(s.options.Signers)
+		piece[i].claim.Body, piece[i].claim.Evidence = "", nil // not indexed, and as large again as the payload
 	}
 	if signedHere {
 		return s.Err()

@@ -76,6 +76,10 @@ func load(o Options, report func(problem string)) (_ *Store, err error) {
 			err = errors.Join(err, s.closeFiles())
 		}
 	}()
+	// A folder that a killed process or an operator made may not be durable yet.
+	if err := o.FS.MkdirAll(o.Dir); err != nil {
+		return nil, err
+	}
 	if s.log, err = blocklog.Open(o.FS, filepath.Join(o.Dir, logDir), o.segmentSize); err != nil {
 		return nil, err
 	}

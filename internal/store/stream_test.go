@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -144,4 +146,29 @@ func FuzzPositions(f *testing.F) {
 			must(t, s.Err())
 		}
 	})
+}
+
+// The caller holds a batch for as long as its reader takes.
+func TestAWatchGivesLargeFindingsAFewAtATime(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	s := w.open(disktest.New())
+	following, err := s.Watch(Threshold{MinCount: 1}, "")
+	must(t, err)
+	const findings = 20
+	for i := range findings {
+		ingest(t, s, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(i), Body: strings.Repeat("b", claim.MaxBody)}))
+	}
+	standing, err := s.Watch(Threshold{MinCount: 1}, "")
+	must(t, err)
+	for _, watch := range []*Watch{following, standing} {
+		for seen := map[string]bool{}; len(seen) < findings; {
+			events, err := watch.Next(t.Context())
+			must(t, err)
+			w.equal("a batch is small", len(events) <= 2, true)
+			for _, e := range events {
+				w.equal("reported before", seen[e.Finding.Subject], false)
+				seen[e.Finding.Subject] = true
+			}
+		}
+	}
 }

@@ -81,6 +81,9 @@ func (s *Store) Watch(t Threshold, lastEventID string) (*Watch, error) {
 // Position returns the event id from which a watch would go on as this one will.
 func (w *Watch) Position() string { return w.at.token() }
 
+// watchBatchBytes ends a batch of events early, because the caller holds it for as long as its reader takes.
+const watchBatchBytes = 64 << 10
+
 // Next waits for some events, and returns them.
 func (w *Watch) Next(ctx context.Context) (events []WatchEvent, err error) {
 	err = w.store.await(ctx, func(v view) (p progress, err error) {
@@ -112,10 +115,10 @@ func (w *Watch) Next(ctx context.Context) (events []WatchEvent, err error) {
 func (w *Watch) scanSome(v view) (events []WatchEvent, err error) {
 	candidates := v.candidates(w.threshold, w.at.claims)
 	var event *WatchEvent
-	examined := 0
+	examined, bytes := 0, 0
 	flush := func() {
 		if event != nil {
-			event.EventID = w.Position()
+			event.EventID, bytes = w.Position(), bytes+event.Finding.size()
 			events, event = append(events, *event), nil
 		}
 	}
@@ -123,7 +126,7 @@ func (w *Watch) scanSome(v view) (events []WatchEvent, err error) {
 	scanErr := candidates(w.at.key, func(key []byte, finding uint32) bool {
 		w.at.key = append(w.at.key[:0:0], key...)
 		flush()
-		if examined++; examined > readStep {
+		if examined++; examined > readStep || bytes > watchBatchBytes {
 			finished = false
 			return false
 		}
@@ -158,7 +161,7 @@ func (w *Watch) examine(v view, finding uint32) (*WatchEvent, error) {
 // followSome goes on through the claims, looking for those that lift a finding to the threshold.
 func (w *Watch) followSome(v view) (events []WatchEvent, err error) {
 	end := w.at.claims + min(v.head.claims-w.at.claims, readStep)
-	for seq := w.at.claims; seq < end; seq++ {
+	for seq, bytes := w.at.claims, 0; seq < end && bytes <= watchBatchBytes; seq++ {
 		finding, lifted, err := w.lifts(v, seq)
 		if err != nil {
 			return nil, err
@@ -174,7 +177,7 @@ func (w *Watch) followSome(v view) (events []WatchEvent, err error) {
 		if err = errors.Join(err, v.describe(&f, finding)); err != nil {
 			return nil, err
 		}
-		events = append(events, WatchEvent{EventID: w.Position(), Finding: f})
+		events, bytes = append(events, WatchEvent{EventID: w.Position(), Finding: f}), bytes+f.size()
 	}
 	return events, nil
 }

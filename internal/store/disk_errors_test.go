@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// failing makes one kind of operation fail on the files whose path holds part.
+func failing(fs *disktest.FS, kind disktest.OpKind, part string, cause error) {
+	fs.SetHook(func(op disktest.Op) error {
+		if op.Kind == kind && strings.Contains(op.Path, part) {
+			return cause
+		}
+		return nil
+	})
+}
+
+func TestAParentFreesItsChildrenThoughTheRestOfItsBatchFindsNoRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, fs := newWorld(t, 1, 2), disktest.New()
+		s := w.open(fs)
+		root := w.observe(0, "s")
+		child, stranger := w.relay(1, root), w.relay(1, w.observe(0, "never sent"))
+		ingest(t, s, child)
+		synctest.Wait() // for the pass over the pool that follows Open
+		failing(fs, disktest.Write, pendingDir, syscall.ENOSPC)
+		_, err := s.Ingest(blocksOf(root, stranger), IngestOptions{})
+		w.equal("the batch is refused", errors.Is(err, ErrFull), true)
+		synctest.Wait()
+		held, err := s.Has(child.id)
+		must(t, err)
+		w.equal("the child is accepted", held, true)
+	})
+}
+
+// A bad sector, or a flipped bit on a file system with checksums, reads as EIO.
+func TestAnUnreadableIndexIsRebuilt(t *testing.T) {
+	for _, name := range []string{".run", ".column", "manifest"} {
+		w, fs := newWorld(t, 1, 5), disktest.New()
+		s, claims := w.open(fs), w.grow(200)
+		ingest(t, s, claims...)
+		must(t, s.Close())
+		s = w.open(fs)
+		failing(fs, disktest.Read, name, syscall.EIO)
+		w.equal("the scrubber on "+name, errors.Is(s.scrubPass(t.Context(), 0), ErrFailed), true)
+		must(t, s.Close())
+		w.equal("the index's files", len(fs.Files("data/"+indexDir)), 0)
+		fs.SetHook(nil)
+		w.check(w.open(fs), claims)
+	}
+}
+
+// The error may pass, and the log may hold the only copy of a claim.
+func TestAnUnreadableLogIsNeitherServedNorCut(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := w.open(fs), w.grow(200)
+	ingest(t, s, claims...)
+	must(t, s.Sync())
+	failing(fs, disktest.Read, "data/"+logDir, syscall.EIO)
+	_, err := s.Claim(claims[0].id)
+	w.equal("a read", errors.Is(err, ErrFailed), true)
+	must(t, s.Close())
+	_, err = Open(w.options(fs))
+	w.equal("opening", errors.Is(err, syscall.EIO), true)
+	fs.SetHook(nil)
+	w.check(w.open(fs), claims)
+}
