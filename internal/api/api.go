@@ -60,7 +60,7 @@ type server struct {
 // New returns the API's handler. It starts no goroutine. It sets its own
 // deadlines, so the http.Server needs no ReadTimeout or WriteTimeout; a stream
 // ends when its request's context does.
-func New(config Config) http.Handler { return newServer(config).mux }
+func New(config Config) http.Handler { return newServer(config) }
 
 func newServer(config Config) *server {
 	if config.Log == nil {
@@ -79,6 +79,11 @@ func newServer(config Config) *server {
 	s.routePublic()
 	s.mux.HandleFunc(anyPath, s.unrouted)
 	return s
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	setDeadlines(w, r)
+	s.mux.ServeHTTP(w, r)
 }
 
 // Unavailable answers every request with 503 and the cause, for a node that has no store open.

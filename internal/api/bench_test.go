@@ -43,7 +43,7 @@ func BenchmarkHandlers(b *testing.B) {
 			for b.Loop() {
 				r.Body = io.NopCloser(strings.NewReader(c.body))
 				w := sink{header: http.Header{}}
-				if n.server.mux.ServeHTTP(&w, r); w.status > http.StatusCreated {
+				if n.server.ServeHTTP(&w, r); w.status > http.StatusCreated {
 					b.Fatal(w.status)
 				}
 			}

@@ -31,6 +31,7 @@ type call struct {
 	writer  http.ResponseWriter
 	control *http.ResponseController
 	agent   *identity.AgentKey
+	replies *budget // pays for a large reply until it is sent; nil if none may be refused
 	stale   bool
 	drained bool // the request's body has been read to its end
 	started bool // the status code has been written
@@ -38,6 +39,17 @@ type call struct {
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {
 	return &call{Context: r.Context(), request: r, writer: w, control: http.NewResponseController(w)}
+}
+
+// setDeadlines covers the reads and writes that go round a call: those of the page
+// and the metrics, and net/http's own, which waits for a body that no handler read
+// before it sends the reply. A call's Read and Write move the deadlines on.
+func setDeadlines(w http.ResponseWriter, r *http.Request) {
+	control, deadline := http.NewResponseController(w), time.Now().Add(patience)
+	_ = control.SetWriteDeadline(deadline)
+	if r.ContentLength != 0 { // otherwise it would cancel the request's context
+		_ = control.SetReadDeadline(deadline)
+	}
 }
 
 // start writes the status code and the headers.
@@ -100,6 +112,12 @@ func (c *call) send(status int, mediaType string, value any) error {
 	defer recycle(body)
 	if err := writeLine(body, value); err != nil {
 		return err
+	}
+	if size := int64(body.Cap()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
+		if err := c.replies.take(size); err != nil {
+			return err
+		}
+		defer c.replies.release(size)
 	}
 	c.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	c.start(status, mediaType)

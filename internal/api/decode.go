@@ -19,7 +19,11 @@ var strict = json.RejectUnknownMembers(true)
 
 // decode reads one JSON value into target, or says which field is at fault and why.
 func decode(data []byte, target any) error {
-	err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), target, strict)
+	data = bytes.TrimPrefix(data, byteOrderMark)
+	if err := checkTokens(data); err != nil {
+		return err
+	}
+	err := json.Unmarshal(data, target, strict)
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		switch {
 		case errors.Is(err, jsontext.ErrDuplicateName):
@@ -29,6 +33,24 @@ func decode(data []byte, target any) error {
 		}
 	}
 	return explainJSON(err)
+}
+
+// maxTokens is more than the parents that fit in a request, repeats and all.
+const maxTokens = 1 << 16
+
+// checkTokens refuses a long list before it is built: an item of three bytes takes 30 to 100 times that once decoded.
+func checkTokens(data []byte) error {
+	if len(data) <= maxTokens {
+		return nil
+	}
+	tokens := jsontext.NewDecoder(bytes.NewBuffer(data), lenient, jsontext.AllowDuplicateNames(true))
+	for range maxTokens {
+		if _, err := tokens.ReadToken(); err != nil {
+			return nil // the end, or a fault that decoding will name
+		}
+	}
+	field, _, _ := strings.Cut(fieldAt(tokens.StackPointer()), "[")
+	return invalid(field, "has too many items: a request may hold %d JSON tokens", maxTokens)
 }
 
 // decodeStream reads a long JSON value as it arrives. It judges only the

@@ -21,8 +21,8 @@ type explainParams struct {
 }
 
 func (s *server) routeExplanations() {
-	read(s, "explain-finding", "/v1/findings/{id}/explain", "Say why a finding has its count", s.explainFinding)
-	read(s, "explain-claim", "/v1/claims/{id}/explain", "Say why a claim has its count", s.explainClaim)
+	read(s, "explain-finding", "/v1/findings/{id}/explain", "Say why a finding has its count", inTurn(s, s.explainFinding))
+	read(s, "explain-claim", "/v1/claims/{id}/explain", "Say why a claim has its count", inTurn(s, s.explainClaim))
 }
 
 func (s *server) explainFinding(c *call, params *explainParams) (client.Explanation, error) {

@@ -22,7 +22,7 @@ type findingsParams struct {
 }
 
 func (s *server) routeFindings() {
-	read(s, "list-findings", "/v1/findings", "List findings", s.listFindings)
+	read(s, "list-findings", "/v1/findings", "List findings", inTurn(s, s.listFindings))
 	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", s.getFinding)
 }
 

@@ -54,17 +54,22 @@ type testNode struct {
 }
 
 func newTestNode(t testing.TB, adjust ...func(*store.Options)) *testNode {
+	return enrolled(t).restartOn(disktest.New(), adjust...)
+}
+
+// enrolled is a node that has its keys and has yet to start.
+func enrolled(t testing.TB) *testNode {
 	lab := identitytest.NewLab(t)
 	lab.AddNode("n0", "127.0.0.1:1")
 	keys := map[string]*identity.AgentKey{}
 	for _, name := range []string{"ann", "bob", "cat"} {
 		keys[name] = lab.AddAgent(name, "n0")
 	}
-	return (&testNode{t: t, lab: lab, keys: keys}).restartOn(disktest.New(), adjust...)
+	return &testNode{t: t, lab: lab, keys: keys}
 }
 
-// restartOn starts the same node again on another disk.
-func (n *testNode) restartOn(fs *disktest.FS, adjust ...func(*store.Options)) *testNode {
+// openOn gives the same node a store and a server on another disk, and no socket.
+func (n *testNode) openOn(fs *disktest.FS, adjust ...func(*store.Options)) *testNode {
 	registry := n.lab.Registry()
 	options := store.Options{FS: fs, Dir: "/data", Signers: registry}
 	for _, change := range adjust {
@@ -80,11 +85,17 @@ func (n *testNode) restartOn(fs *disktest.FS, adjust ...func(*store.Options)) *t
 		Store: opened, Registry: registry, Keyring: n.lab.Keyring(registry, "n0"), Mesh: next.mesh,
 		OperatorToken: "operator", Node: "n0", Version: "test", Scratch: n.t.TempDir(),
 	})
-	listener := httptest.NewServer(next.server.mux)
+	n.t.Cleanup(func() { _ = opened.Close() })
+	return next
+}
+
+// restartOn starts the same node again on another disk.
+func (n *testNode) restartOn(fs *disktest.FS, adjust ...func(*store.Options)) *testNode {
+	next := n.openOn(fs, adjust...)
+	listener := httptest.NewServer(next.server)
 	n.t.Cleanup(func() {
 		listener.CloseClientConnections()
 		listener.Close()
-		_ = opened.Close()
 	})
 	next.url = listener.URL
 	as := func(name string) *client.Client { return client.New(next.url, n.keys[name].Token, client.RetryFor(0)) }

@@ -3,7 +3,10 @@ package api
 import (
 	"io"
 	"net/http"
+	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // Limits on the size of a request, in bytes.
@@ -21,16 +24,31 @@ const (
 type limits struct {
 	bodies    *budget // in the bytes of bodyCost
 	reads     *budget
+	replies   *budget // in bytes, of the reads' large replies
 	streams   *budget
-	transfers *budget // exports and imports
+	transfers *budget             // exports and imports
+	lists     *semaphore.Weighted // being put together, before their size is known
 }
 
 func newLimits() limits {
 	return limits{
 		bodies:    &budget{of: "publishes", size: bodyCost(maxBatchBytes) + 28<<20},
 		reads:     &budget{of: "reads", size: 1024},
+		replies:   &budget{of: "large replies", size: 64 << 20},
 		streams:   &budget{of: "streams", size: 1024},
 		transfers: &budget{of: "exports and imports", size: 16},
+		lists:     semaphore.NewWeighted(int64(max(8, runtime.GOMAXPROCS(0)))),
+	}
+}
+
+// inTurn makes a read whose answer may take megabytes wait until few others are being put together.
+func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
+	return func(c *call, in *I) (out O, err error) {
+		if err := s.limits.lists.Acquire(c, 1); err != nil {
+			return out, err
+		}
+		defer s.limits.lists.Release(1)
+		return handler(c, in)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -70,4 +71,21 @@ func TestOpenStreamsAreBounded(t *testing.T) {
 	defer feed.Close()
 	wantProblem(t, n.get("/v1/watch?min_count=1"), 429, "")
 	equal(t, "a read meanwhile", n.get("/v1/findings").status, 200)
+}
+
+func TestALongListOfNothingIsRefusedWithoutBeingBuilt(t *testing.T) {
+	n := newTestNode(t)
+	for _, c := range []struct{ path, field, item string }{
+		{"/v1/claims", "evidence", "{}"}, {"/v1/claims", "parents", `""`}, {"/v1/records", "records", `""`},
+	} {
+		body := fmt.Sprintf(`{%q:[%s%s]}`, c.field, strings.Repeat(c.item+",", 1_000_000), c.item)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		reply := n.post(c.path, body)
+		runtime.ReadMemStats(&after)
+		wantProblem(t, reply, 422, c.field)
+		if times := (after.TotalAlloc - before.TotalAlloc) / uint64(len(body)); times > 8 {
+			t.Errorf("%s took %d times its size in memory", c.field, times)
+		}
+	}
 }

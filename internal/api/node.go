@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"io"
 	"net/http"
 
 	"tallowreach.example/echomem/client"
@@ -101,8 +102,12 @@ func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, er
 		return reply, err
 	}
 	defer body.release()
+	request, err := io.ReadAll(body)
+	if err != nil {
+		return reply, err
+	}
 	var given client.Records
-	if err := decodeStream(body, &given); err != nil {
+	if err := decode(request, &given); err != nil {
 		return reply, err
 	}
 	if reply.Added, err = s.Registry.Add(given.Records...); err != nil {

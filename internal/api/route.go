@@ -48,6 +48,7 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 		}
 		if r.slots != nil {
 			defer r.slots.release(1)
+			c.replies = s.limits.replies
 		}
 		next(huma.WithValue(ctx, callKey{}, c))
 	}}

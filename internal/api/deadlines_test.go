@@ -1,0 +1,139 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// pipedNode is a node on a simulated clock. Its connections have no buffers, so
+// a caller that stops reading holds up the very next write.
+type pipedNode struct {
+	*testNode
+	conns chan net.Conn
+}
+
+func withPipedNode(t *testing.T, test func(*testing.T, *pipedNode)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &pipedNode{enrolled(t).openOn(disktest.New()), make(chan net.Conn)}
+		server := &http.Server{Handler: n.server}
+		go func() { _ = server.Serve(n) }()
+		t.Cleanup(func() { _ = server.Close() })
+		test(t, n)
+	})
+}
+
+func (n *pipedNode) Accept() (net.Conn, error) {
+	if conn, ok := <-n.conns; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (n *pipedNode) Close() error   { close(n.conns); return nil }
+func (n *pipedNode) Addr() net.Addr { return new(net.TCPAddr) }
+
+// ask sends a request as ann, with a body that is said to be length bytes long.
+func (n *pipedNode) ask(request string, length int, body string) *bufio.Reader {
+	ours, theirs := net.Pipe()
+	n.t.Cleanup(func() { _ = ours.Close() })
+	n.conns <- theirs
+	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		request, n.keys["ann"].Token, length, body))
+	_ = ours.SetReadDeadline(time.Now().Add(time.Hour))
+	return bufio.NewReader(ours)
+}
+
+func (n *pipedNode) call(request, body string) rawReply {
+	return replyOf(must(http.ReadResponse(n.ask(request, len(body), body), nil)))
+}
+
+// events opens a stream, and returns a function that reads up to its next blank line.
+func (n *pipedNode) events(path string) (next func() string) {
+	lines := bufio.NewReader(must(http.ReadResponse(n.ask("GET "+path, 0, ""), nil)).Body)
+	return func() (event string) {
+		for !strings.HasSuffix(event, "\n\n") {
+			event += must(lines.ReadString('\n'))
+		}
+		return event
+	}
+}
+
+func TestAQuietStreamHasHeartbeatsAndOutlivesEveryDeadline(t *testing.T) {
+	for _, path := range []string{"/v1/feed", "/v1/watch?min_count=1"} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			next := n.events(path)
+			equal(t, "it starts with an id alone", strings.Count(strings.TrimPrefix(next(), "id: "), ":"), 0)
+			for range 20 {
+				since := time.Now()
+				equal(t, "a comment", next(), ":\n\n")
+				equal(t, "after", time.Since(since), heartbeat)
+			}
+			n.call("POST /v1/claims", plainObservation)
+			equal(t, "an event", strings.Contains(next(), `"count":1`), true)
+		})
+	}
+}
+
+func TestAStreamThatIsNotReadGivesUpItsPlace(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		n.events("/v1/feed")()
+		equal(t, "a publish beside it", n.call("POST /v1/claims", plainObservation).status, 201)
+		time.Sleep(patience - time.Second)
+		equal(t, "streams within the deadline", n.server.limits.streams.used.Load(), 1)
+		time.Sleep(heartbeat)
+		equal(t, "streams past it", n.server.limits.streams.used.Load(), 0)
+	})
+}
+
+func TestNoCallerHoldsAConnectionByStalling(t *testing.T) {
+	for request, unsent := range map[string]int{
+		"POST /v1/claims": 10, "GET /v1/status": 10, "GET /healthz": 10, "GET /v1/feed": 10, "GET /page": 10,
+		"GET /metrics": 0, "GET /openapi.json": 0, "GET /": 0,
+	} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			n.server.Page = http.NotFoundHandler()
+			reply := n.ask(request, unsent, "")
+			time.Sleep(3 * patience)
+			if text, err := io.ReadAll(reply); err != nil || len(text) > 0 {
+				t.Errorf("%s: the node still waited to send %d bytes (%v)", request, len(text), err)
+			}
+		})
+	}
+}
+
+func TestUnreadRepliesAreBounded(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		for i := range 16 {
+			n.call("POST /v1/claims", fmt.Sprintf(`{"kind":"observe","subject":"s%d","body":%q}`, i, strings.Repeat("b", 64<<10)))
+		}
+		const page = "GET /v1/claims"
+		for range 100 {
+			n.ask(page, 0, "")
+			synctest.Wait()
+		}
+		wantProblem(t, n.call(page, ""), 429, "")
+		equal(t, "a small read meanwhile", n.call("GET /v1/status", "").status, 200)
+		time.Sleep(patience + time.Second)
+		equal(t, "once they have been given up", n.call(page, "").status, 200)
+	})
+}
+
+func TestListsWaitTheirTurnAndOtherReadsDoNot(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		for n.server.limits.lists.TryAcquire(1) {
+		}
+		wantProblem(t, n.call("GET /v1/findings", ""), 503, "")
+		equal(t, "the status", n.call("GET /v1/status", "").status, 200)
+		time.AfterFunc(time.Second, func() { n.server.limits.lists.Release(1) })
+		equal(t, "once one ends", n.call("GET /v1/claims", "").status, 200)
+	})
+}
