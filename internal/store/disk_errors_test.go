@@ -70,3 +70,18 @@ func TestAnUnreadableLogIsNeitherServedNorCut(t *testing.T) {
 	fs.SetHook(nil)
 	w.check(w.open(fs), claims)
 }
+
+// A power cut leaves such a gap when a later page reaches the disk and an earlier one does not.
+func TestOpenLeavesNoGapInThePoolForVerifyToFind(t *testing.T) {
+	w, fs := newWorld(t, 1, 2), disktest.New()
+	s, root := w.open(fs), w.observe(0, "never sent")
+	lost, kept := w.relay(0, root), w.relay(1, root)
+	ingest(t, s, lost)
+	ingest(t, s, kept)
+	must(t, s.Close())
+	must(t, fs.FlipBit(fs.Files("data/" + pendingDir)[0], 8*40))
+	must(t, w.open(fs).Close())
+	report, err := Verify(t.Context(), w.options(fs.Crash(nil)), nil)
+	must(t, err)
+	w.equal("the report", report, Report{Pending: 1})
+}

@@ -33,6 +33,12 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
+	if s.pool.hadGap {
+		if err := s.compactPool(context.Background()); err != nil && !errors.Is(err, ErrFull) {
+			return nil, errors.Join(err, s.closeFiles())
+		}
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.workers.Go(func() { s.work(ctx, s.wantCheckpoint, s.checkpoint) })

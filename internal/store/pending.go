@@ -15,7 +15,11 @@ func (s *Store) loadPool(report func(problem string)) error {
 	if err := s.pool.log.Recover(0); err != nil {
 		return err
 	}
-	return s.scanRecords(s.pool.log, 0, report, func(c *candidate, r blocklog.Record) error {
+	reportGap := func(problem string) {
+		s.pool.hadGap = true
+		report(problem)
+	}
+	return s.scanRecords(s.pool.log, 0, reportGap, func(c *candidate, r blocklog.Record) error {
 		if s.pool.find(&c.ID) != 0 {
 			return nil // copied by a compaction that did not finish
 		}

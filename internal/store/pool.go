@@ -32,6 +32,7 @@ var errPoolDamaged = errors.New("the pool is damaged")
 // Each live entry is on exactly one list: that of a missing parent, or ready.
 type pool struct {
 	log     *blocklog.Log
+	hadGap  bool // when the log was read back
 	seed    maphash.Seed
 	chunks  []*[poolChunk]poolEntry // in pieces, so that growing copies nothing
 	slots   poolSlot                // how many have been used; slot 0 is not, so that 0 ends a list

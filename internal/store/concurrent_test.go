@@ -1,0 +1,56 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// Writers, flushes, checkpoints and compactions of the pool all run at once,
+// and the power goes at any instant between them.
+func TestPowerCutsAmongConcurrentWriters(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 10)
+		fs := disktest.New()
+		s, order := w.open(fs), w.deliveries(w.grow(400))
+		type cut struct {
+			image        *disktest.FS
+			acknowledged map[*made]Status
+		}
+		var mu sync.Mutex
+		var cuts []cut
+		acknowledged := map[*made]Status{}
+		var writers sync.WaitGroup
+		for share := range slices.Chunk(order, len(order)/4+1) {
+			rng := rand.New(rand.NewPCG(seed, w.rng.Uint64()))
+			writers.Go(func() {
+				for batch := range slices.Chunk(share, 4) {
+					results, err := s.Ingest(blocksOf(batch...), IngestOptions{})
+					if err == nil && rng.IntN(8) == 0 {
+						_, err = s.PurgePending("nobody") // compacts the pool
+					}
+					if err = errors.Join(err, s.Sync()); err != nil {
+						t.Error(err)
+						return
+					}
+					mu.Lock()
+					if note(acknowledged, batch, results); rng.IntN(25) == 0 {
+						cuts = append(cuts, cut{fs.Crash(rng), maps.Clone(acknowledged)})
+					}
+					mu.Unlock()
+				}
+			})
+		}
+		writers.Wait()
+		w.check(s, order)
+		for _, c := range cuts {
+			after := w.open(c.image)
+			w.check(after, w.survivors(after, c.acknowledged))
+		}
+	})
+}
