@@ -3,17 +3,20 @@ package main
 import (
 	"context"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -54,7 +57,7 @@ func spawn(ctx context.Context, procs int, s settings) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startWithSlack(cmd); err != nil {
 		return nil, err
 	}
 	p := &process{cmd: cmd, orders: make(chan order, 1<<14), answers: gob.NewDecoder(stdout)}
@@ -67,6 +70,16 @@ func spawn(ctx context.Context, procs int, s settings) (*process, error) {
 	started, err := p.ask(order{Start: &s})
 	p.address = started.Address
 	return p, err
+}
+
+// startWithSlack gives a child the timer slack that an echomem node gives itself.
+func startWithSlack(cmd *exec.Cmd) error {
+	runtime.LockOSThread() // a child inherits the slack of the thread that starts it
+	defer runtime.UnlockOSThread()
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0); err != nil {
+		return err
+	}
+	return errors.Join(cmd.Start(), unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(50*time.Microsecond), 0, 0, 0))
 }
 
 func (p *process) ask(o order) (a answer, err error) {
