@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"syscall"
 	"testing"
@@ -84,4 +85,27 @@ func TestOpenLeavesNoGapInThePoolForVerifyToFind(t *testing.T) {
 	report, err := Verify(t.Context(), w.options(fs.Crash(nil)), nil)
 	must(t, err)
 	w.equal("the report", report, Report{Pending: 1})
+}
+
+func TestClaimsBehindDamageThatOverflowThePoolAreReportedAndCanBeRecovered(t *testing.T) {
+	w, fs := newWorld(t, 1, 2), disktest.New()
+	s, chain := w.open(fs), []*made{w.observe(0, "root")}
+	for range 10 {
+		chain = append(chain, w.relay(1, chain[len(chain)-1]))
+	}
+	ingest(t, s, chain...)
+	must(t, s.Close())
+	must(t, fs.FlipBit(fs.Files("data/" + logDir)[0], 8*40))
+
+	var warnings strings.Builder
+	o := w.options(fs)
+	o.PendingBytes, o.Log = 4*leastCharge, slog.New(slog.NewTextHandler(&warnings, nil))
+	must(t, removeIndex(o))
+	s = open(t, o)
+	w.equal("the log says so", strings.Contains(warnings.String(), "6 claims"), true)
+	ingest(t, s, chain[0])
+	must(t, s.Close())
+
+	must(t, removeIndex(o))
+	w.check(w.open(fs), chain)
 }

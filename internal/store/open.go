@@ -131,10 +131,14 @@ func (s *Store) replay(report func(problem string)) error {
 			return s.replayAll(&batch)
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.replayAll(&batch)
 	}
-	return s.replayAll(&batch)
+	if batch.leftOut > 0 {
+		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; peers will send them again, "+
+			"and if none has them, raise the pool's budgets and remove %s", batch.leftOut, filepath.Join(s.options.Dir, indexDir)))
+	}
+	return err
 }
 
 // replayBatch is records that are surveyed together, so that a restart with a
@@ -143,6 +147,7 @@ type replayBatch struct {
 	candidates []*candidate
 	records    []blocklog.Record
 	bytes      int
+	leftOut    int // of all the batches so far
 }
 
 // replayAll indexes a batch and empties it.
@@ -153,9 +158,11 @@ func (s *Store) replayAll(batch *replayBatch) error {
 	for i, c := range batch.candidates {
 		if err := s.replayOne(c, batch.records[i]); err != nil {
 			return err
+		} else if c.Status == Refused {
+			batch.leftOut++
 		}
 	}
-	*batch = replayBatch{}
+	*batch = replayBatch{leftOut: batch.leftOut}
 	if !s.checkpointDue(1) {
 		return nil
 	}
@@ -177,6 +184,7 @@ func (s *Store) replayOne(c *candidate, r blocklog.Record) error {
 	if err := s.hold([]*candidate{c}); !disk.IsFull(err) {
 		return err
 	}
+	c.refuse(ErrFull)
 	return nil
 }
 
