@@ -89,6 +89,15 @@ func (h events) wipe(node string, at history.Time) {
 	h["wipe"] = &history.Event{Op: history.DiskLost, Node: node, Start: at, End: at}
 }
 
+// witness adds an observation at time 6 that got no answer and did not last,
+// and a read of its finding that names a witness with the given clock.
+func (h events) witness(clock int) {
+	h["unanswered"] = &history.Event{Op: history.Publish, Node: "n0", Agent: "eve", Start: 50, End: 60,
+		Request: &httpapi.Request{Kind: "observe", Subject: "u", Verdict: "v", At: history.Time(6).String()}}
+	h["witness"] = &history.Event{Op: history.Finding, Node: "n0", Code: 200, Start: 55, End: 56, Findings: []httpapi.Finding{
+		{ID: "h", Subject: "u", Verdict: "v", Count: 1, Cited: 1, Claims: 1, Witnesses: []httpapi.Witness{{Origin: "eve", ID: id(clock)}}}}}
+}
+
 func TestDoctoredHistories(t *testing.T) {
 	const kept = checker.Promise("")
 	audit := sound()["agreement"].Start
@@ -96,28 +105,31 @@ func TestDoctoredHistories(t *testing.T) {
 		broken checker.Promise
 		doctor func(events)
 	}{
-		"as it is":                    {kept, func(events) {}},
-		"a 202 lost with its disk":    {kept, func(h events) { h.loseMerge(); h.wipe("n1", audit) }},
-		"a pool lost with its disk":   {kept, func(h events) { delete(h, "pool"); h.wipe("n0", audit) }},
-		"a read refused openly":       {kept, func(h events) { h["read"].Code, h["read"].Claims = 503, nil }},
-		"a 202 lost in a crash":       {checker.Survives, events.loseMerge},
-		"a 202 lost after a wipe":     {checker.Survives, func(h events) { h.loseMerge(); h.wipe("n1", 1) }},
-		"a changed body":              {checker.Survives, func(h events) { h["n1"].Claims[0].Body = "c" }},
-		"a hash of other content":     {checker.Survives, func(h events) { h["blocks"].Blocks[0].Hash = id(2)[17:] }},
-		"a claim that nobody sent":    {checker.Survives, func(h events) { delete(h, "orphan") }},
-		"a dropped body comes back":   {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Body = "b" }},
-		"a relay changes the verdict": {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Verdict = "w" }},
-		"a child announced first":     {checker.AncestorsFirst, func(h events) { slices.Reverse(h["feed"].Feed.Items) }},
-		"a child without its parent":  {checker.AncestorsFirst, func(h events) { h["early read"].Other = id(3) }},
-		"a pending claim counted":     {checker.AncestorsFirst, func(h events) { h["orphan"].Claims[0].Count = new(1) }},
-		"an echo counted":             {checker.Counts, func(h events) { h["read"].Claims[0].Count = new(2) }},
-		"a count too low":             {checker.Counts, func(h events) { h["n1"].Claims[3].Count = new(1) }},
-		"a finding too high":          {checker.Counts, func(h events) { h["subject"].Findings[0].Count = 3 }},
-		"a finding too low":           {checker.Counts, func(h events) { h["findings"].Findings[0].Count = 1 }},
-		"a finding left out":          {checker.Counts, func(h events) { h["findings"].Findings = h["findings"].Findings[1:] }},
-		"two ids for one finding":     {checker.Counts, func(h events) { h["read"].Claims[0].Finding = "x" }},
-		"a relay as a witness":        {checker.Counts, func(h events) { h["roots"].Roots.Witnesses[0] = httpapi.Witness{Origin: "cy", ID: id(3)} }},
-		"a wrong comparison":          {checker.Counts, func(h events) { h["compare"].Comparison.Relation = "independent" }},
+		"as it is":                         {kept, func(events) {}},
+		"a 202 lost with its disk":         {kept, func(h events) { h.loseMerge(); h.wipe("n1", audit) }},
+		"a pool lost with its disk":        {kept, func(h events) { delete(h, "pool"); h.wipe("n0", audit) }},
+		"a read refused openly":            {kept, func(h events) { h["read"].Code, h["read"].Claims = 503, nil }},
+		"an unanswered witness, then lost": {kept, func(h events) { h.witness(6) }},
+		"a witness that nobody sent":       {checker.Counts, func(h events) { h.witness(7) }},
+		"a witness under another id":       {checker.Counts, func(h events) { h["roots"].Roots.Witnesses[0].ID = id(1)[:17] + id(2)[17:] }},
+		"a 202 lost in a crash":            {checker.Survives, events.loseMerge},
+		"a 202 lost after a wipe":          {checker.Survives, func(h events) { h.loseMerge(); h.wipe("n1", 1) }},
+		"a changed body":                   {checker.Survives, func(h events) { h["n1"].Claims[0].Body = "c" }},
+		"a hash of other content":          {checker.Survives, func(h events) { h["blocks"].Blocks[0].Hash = id(2)[17:] }},
+		"a claim that nobody sent":         {checker.Survives, func(h events) { delete(h, "orphan") }},
+		"a dropped body comes back":        {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Body = "b" }},
+		"a relay changes the verdict":      {checker.AncestorsFirst, func(h events) { h["read"].Claims[0].Verdict = "w" }},
+		"a child announced first":          {checker.AncestorsFirst, func(h events) { slices.Reverse(h["feed"].Feed.Items) }},
+		"a child without its parent":       {checker.AncestorsFirst, func(h events) { h["early read"].Other = id(3) }},
+		"a pending claim counted":          {checker.AncestorsFirst, func(h events) { h["orphan"].Claims[0].Count = new(1) }},
+		"an echo counted":                  {checker.Counts, func(h events) { h["read"].Claims[0].Count = new(2) }},
+		"a count too low":                  {checker.Counts, func(h events) { h["n1"].Claims[3].Count = new(1) }},
+		"a finding too high":               {checker.Counts, func(h events) { h["subject"].Findings[0].Count = 3 }},
+		"a finding too low":                {checker.Counts, func(h events) { h["findings"].Findings[0].Count = 1 }},
+		"a finding left out":               {checker.Counts, func(h events) { h["findings"].Findings = h["findings"].Findings[1:] }},
+		"two ids for one finding":          {checker.Counts, func(h events) { h["read"].Claims[0].Finding = "x" }},
+		"a relay as a witness":             {checker.Counts, func(h events) { h["roots"].Roots.Witnesses[0] = httpapi.Witness{Origin: "cy", ID: id(3)} }},
+		"a wrong comparison":               {checker.Counts, func(h events) { h["compare"].Comparison.Relation = "independent" }},
 		"a revoked origin counted": {checker.Counts, func(h events) {
 			h["revoked"] = &history.Event{Op: history.Revoked, Node: "n0", Agent: "bob", Start: audit, End: audit}
 		}},

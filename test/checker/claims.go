@@ -165,7 +165,10 @@ func (k *checker) judgeWitnesses(v view, witnesses []httpapi.Witness, count int,
 	origins := map[string]bool{}
 	for _, w := range witnesses {
 		origins[w.Origin] = true
-		if c := k.byID[w.ID]; c == nil || c.agent != w.Origin || !v.mayCount(w.Origin) || !slices.Contains(candidates, c) {
+		// An observation's clock is its `at`. That finds one whose id no client
+		// learnt: its reply never came, and it was then lost with its disk.
+		c := k.bySignature[signature{w.Origin, clockOf(w.ID)}]
+		if c == nil || c.id != w.ID && c.id != "" || !v.mayCount(w.Origin) || !slices.Contains(candidates, c) {
 			k.fail(Counts, v.Event, "%v is no witness of %s", w, v.ID)
 		}
 	}
