@@ -155,17 +155,24 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 
 // read gives the machine a link's frames, one at a time, until the link ends.
 //
-// While a large batch is ingested it reads the next frame. That overlaps the two during a pull, and lets the answer
-// that a publisher waits for overtake a wave.
+// While a large batch is ingested it reads the next frame. That lets the answer that a publisher waits for overtake a
+// wave, and a pull check each frame's signatures while the last frame is accepted. Records are never in flight
+// meanwhile, so the check knows every enrolment that the peer has sent.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
 	var ingesting sync.WaitGroup
 	defer ingesting.Wait()
-	for {
+	for large := false; ; {
 		message, err := wire.Read(c.tls)
 		if err == nil {
 			err = c.ctx.Err()
+		}
+		afterLarge := large
+		large = len(wire.Blocks(message)) >= largeBatch
+		if supply, ok := message.(*wire.Supply); ok && large && afterLarge && err == nil {
+			m.input(func(time.Time) { m.machine.Checking(c.id) })
+			message = &protocol.CheckedSupply{Supply: supply, Checked: m.store.Check(supply.Blocks)}
 		}
 		if _, overtakes := message.(*wire.Confirmed); !overtakes || err != nil {
 			ingesting.Wait()
@@ -175,7 +182,7 @@ func (m *Mesh) read(c *conn) {
 			return
 		}
 		receive := func() { m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) }) }
-		if len(wire.Blocks(message)) >= largeBatch {
+		if large {
 			ingesting.Go(receive)
 		} else {
 			receive()

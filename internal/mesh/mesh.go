@@ -29,6 +29,7 @@ type Status = protocol.Status
 // Store is the part of the store that the mesh uses.
 type Store interface {
 	protocol.Store
+	Check([]claim.Block) *store.Checked
 	OnAccept(func(store.Acceptance))
 }
 
@@ -49,6 +50,7 @@ type Config struct {
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
 type Mesh struct {
 	log      *slog.Logger
+	store    Store
 	tls      *identity.TLS
 	listener net.Listener
 	dialer   net.Dialer
@@ -82,7 +84,7 @@ func Start(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m := &Mesh{
-		log: c.Log, tls: tls, listener: listener, dialer: net.Dialer{Timeout: connectTimeout, KeepAlive: -1},
+		log: c.Log, store: c.Store, tls: tls, listener: listener, dialer: net.Dialer{Timeout: connectTimeout, KeepAlive: -1},
 		conns: map[protocol.LinkID]*conn{}, waiting: map[*protocol.Confirmation]chan struct{}{},
 	}
 	if ip := listener.Addr().(*net.TCPAddr).IP; ip.IsLoopback() {

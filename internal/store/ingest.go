@@ -48,6 +48,8 @@ type IngestOptions struct {
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.
 	SignedHere bool
+	// Checked, if set, is what Check returned for the same blocks. It serves once.
+	Checked *Checked
 }
 
 // Acceptance is some newly accepted blocks, parents first.
@@ -105,21 +107,14 @@ func (c *candidate) decode(signers Signers) {
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
 // them again is safe. The caller must not change the payloads afterwards.
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
-	results := make([]Result, len(blocks))
-	all := make([]candidate, len(blocks))
-	for i := range all {
-		all[i].Result, all[i].block = &results[i], blocks[i]
+	checked := o.Checked
+	if checked == nil {
+		checked = s.checkAndSort(blocks, o.SignedHere, runtime.GOMAXPROCS(0))
 	}
-	if err := s.checkAll(all, o.SignedHere); err != nil {
-		return nil, err
+	results, sound := checked.results, checked.sound
+	if checked.err != nil {
+		return nil, checked.err
 	}
-	sound := make([]*candidate, 0, len(all))
-	for i := range all {
-		if all[i].Status == 0 {
-			sound = append(sound, &all[i])
-		}
-	}
-	slices.SortFunc(sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
 	if s.worthSurveyingAhead(len(sound)) {
 		if err := s.surveyAhead(sound); err != nil {
 			return nil, err
@@ -137,15 +132,44 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 	return results, nil
 }
 
+// Checked is blocks that have been through the first half of Ingest.
+type Checked struct {
+	results []Result
+	sound   []*candidate // those with no outcome yet, in id order
+	err     error
+}
+
+// Check decodes and verifies blocks for a later Ingest, and changes nothing. A
+// caller with a stream of batches checks each while the last is being accepted,
+// so Check leaves some cores for that.
+func (s *Store) Check(blocks []claim.Block) *Checked {
+	return s.checkAndSort(blocks, false, runtime.GOMAXPROCS(0)/2+1)
+}
+
+func (s *Store) checkAndSort(blocks []claim.Block, signedHere bool, cores int) *Checked {
+	c := &Checked{results: make([]Result, len(blocks)), sound: make([]*candidate, 0, len(blocks))}
+	all := make([]candidate, len(blocks))
+	for i := range all {
+		all[i].Result, all[i].block = &c.results[i], blocks[i]
+	}
+	c.err = s.checkAll(all, signedHere, cores)
+	for i := range all {
+		if all[i].Status == 0 {
+			c.sound = append(c.sound, &all[i])
+		}
+	}
+	slices.SortFunc(c.sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
+	return c
+}
+
 // A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
 const leastCheckBatch, mostCheckBatch = 256, 2048
 
 // checkAll does all that needs no write lock, on as many cores as it can use.
-func (s *Store) checkAll(all []candidate, signedHere bool) error {
+func (s *Store) checkAll(all []candidate, signedHere bool, cores int) error {
 	if len(all) < 2*leastCheckBatch {
 		return s.check(all, signedHere)
 	}
-	cores := runtime.GOMAXPROCS(0)
 	pieces := max(min(cores, len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
 	var group errgroup.Group
 	group.SetLimit(cores)

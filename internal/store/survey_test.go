@@ -79,3 +79,21 @@ func TestRebuildCanBeAbortedAndResumed(t *testing.T) {
 	}
 	w.check(w.open(fs), w.claims)
 }
+
+func TestCheckingAheadChangesNothingAndSparesNoCheck(t *testing.T) {
+	w := newWorld(t, 5, 3)
+	s := w.open(disktest.New())
+	early, late, forged := w.observe(0, "early"), w.observe(0, "late"), w.observe(1, "forged")
+	blocks := blocksOf(early, late, forged)
+	blocks[2].Signature = early.block.Signature
+	checked := s.Check(blocks)
+	if held := s.Stats().Claims; held != 0 {
+		t.Fatalf("Check accepted %d claims", held)
+	}
+	ingest(t, s, early)
+	results, err := s.Ingest(blocks, IngestOptions{Checked: checked})
+	must(t, err)
+	if results[0].Status != Duplicate || results[1].Status != Accepted || !errors.Is(results[2].Err, ErrBadSignature) {
+		t.Errorf("Ingest gave %+v", results)
+	}
+}

@@ -37,6 +37,8 @@ type link struct {
 	since, heard, spoke time.Time
 	// held is set while a job deals with the last frame: the peer's silence then means nothing.
 	held bool
+	// checking counts the frames that have come and will be received as CheckedSupply. Silence means nothing then either.
+	checking int
 	// writing is set from sending blocks until the driver has written them, so a slow peer costs one frame.
 	writing bool
 
@@ -189,7 +191,10 @@ func (m *Machine) handle(l *link, message wire.Message) bool {
 	case *wire.Compared:
 		return m.onCompared(l, msg)
 	case *wire.Supply:
-		return m.onSupply(l, msg)
+		return m.onSupply(l, msg, nil)
+	case *CheckedSupply:
+		l.checking--
+		return m.onSupply(l, msg.Supply, msg.Checked)
 	}
 	return false
 }
@@ -241,7 +246,7 @@ func (m *Machine) shuns(peer identity.Node) bool { return m.now.Before(m.shunned
 
 func (m *Machine) expireLinks() {
 	for _, l := range m.links {
-		if !l.closed && !l.held && m.due(m.expiry(l)) {
+		if !l.closed && !l.held && l.checking == 0 && m.due(m.expiry(l)) {
 			m.drop(l, "silent for too long")
 		}
 	}

@@ -175,7 +175,7 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 		return
 	}
 	from := source{l.id, l.purpose == wire.Copy && m.inTree(l.peer)}
-	m.ingest(l, blocks, pushed{from, bytesOf(blocks)}, func(results []store.Result) {
+	m.ingest(l, blocks, store.IngestOptions{Tag: pushed{from, bytesOf(blocks)}}, func(results []store.Result) {
 		var missing []claim.ID
 		gap := false
 		for _, r := range results {
@@ -218,10 +218,10 @@ func (m *Machine) closeGap(l *link, gap bool, missing []claim.ID) {
 
 // ingest gives the store blocks from l, and calls next unless the link has had to be dropped.
 // The results are empty if the disk is full.
-func (m *Machine) ingest(l *link, blocks []claim.Block, tag any, next func([]store.Result)) {
+func (m *Machine) ingest(l *link, blocks []claim.Block, o store.IngestOptions, next func([]store.Result)) {
 	var results []store.Result
 	var err error
-	m.workFor(l, func() { results, err = m.Store.Ingest(blocks, store.IngestOptions{Tag: tag}) }, func() {
+	m.workFor(l, func() { results, err = m.Store.Ingest(blocks, o) }, func() {
 		if err != nil {
 			if m.storeFailed(l, err); !l.closed {
 				next(nil)

@@ -222,12 +222,25 @@ func (m *Machine) fetch(p *pull, ids []claim.ID) {
 	}
 }
 
-func (m *Machine) onSupply(l *link, msg *wire.Supply) bool {
+// CheckedSupply is a Supply whose blocks the driver has had the store check already.
+type CheckedSupply struct {
+	*wire.Supply
+	Checked *store.Checked
+}
+
+// Checking says that a CheckedSupply is about to be received on a link.
+func (m *Machine) Checking(id LinkID) {
+	if l := m.link(id); l != nil {
+		l.checking++
+	}
+}
+
+func (m *Machine) onSupply(l *link, msg *wire.Supply, checked *store.Checked) bool {
 	p := m.repair.pull
 	if p == nil || p.link != l {
 		return false
 	}
-	m.ingest(l, msg.Blocks, pulled{l.peer.Name}, func(results []store.Result) {
+	m.ingest(l, msg.Blocks, store.IngestOptions{Tag: pulled{l.peer.Name}, Checked: checked}, func(results []store.Result) {
 		awaited := len(p.expected)
 		for _, r := range results {
 			// Any other block shares a prefix with one that was fetched.
