@@ -115,10 +115,8 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 	if checked.err != nil {
 		return nil, checked.err
 	}
-	if s.worthSurveyingAhead(len(sound)) {
-		if err := s.surveyAhead(sound); err != nil {
-			return nil, err
-		}
+	if err := s.surveyAhead(sound); err != nil {
+		return nil, err
 	}
 	if err := s.admitAll(sound, o); err != nil {
 		return nil, err

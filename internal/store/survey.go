@@ -36,30 +36,38 @@ type parent struct {
 }
 
 const (
-	// surveyors is more than most nodes have cores, because in a store that is
-	// larger than memory they mostly wait for the disk.
-	surveyors = 16
+	// From largeStore claims on, a survey may have to wait for the disk, so there
+	// are more surveyors than cores. Each one that waits holds a thread, which a
+	// thousand small nodes on one machine cannot afford.
+	largeStore     = 2_000_000
+	largeSurveyors = 16
 	// surveyStep is about how many parents are read in one hold of the lock.
 	surveyStep = 32
-	// A store of largeStore claims may be larger than memory.
-	largeStore = 10_000_000
 )
 
-// worthSurveyingAhead reports whether sharing out the reads for so many blocks
-// saves more than waking goroutines costs.
-func (s *Store) worthSurveyingAhead(blocks int) bool {
-	if blocks >= 2*leastCheckBatch && runtime.GOMAXPROCS(0) > 1 {
-		return true
-	}
+// surveyors returns how many goroutines should share the surveys of so many
+// blocks. It is 1 where waking more would cost more than it saves.
+func (s *Store) surveyors(blocks int) int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return blocks >= surveyStep && s.head.claims >= largeStore
+	if s.head.claims >= largeStore && blocks >= surveyStep {
+		return min(largeSurveyors, 4*blocks/surveyStep)
+	}
+	return max(1, min(runtime.GOMAXPROCS(0), blocks/leastCheckBatch))
 }
 
-// surveyAhead surveys blocks side by side, as far as their parents are accepted already.
+// surveyAhead surveys blocks side by side if that pays, as far as their parents
+// are accepted already.
 func (s *Store) surveyAhead(all []*candidate) error {
+	if surveyors := s.surveyors(len(all)); surveyors > 1 {
+		return s.surveyWith(surveyors, all)
+	}
+	return nil
+}
+
+func (s *Store) surveyWith(surveyors int, all []*candidate) error {
 	var group errgroup.Group
-	for piece := range slices.Chunk(all, max(len(all)/surveyors+1, surveyStep/4)) {
+	for piece := range slices.Chunk(all, len(all)/surveyors+1) {
 		group.Go(func() error {
 			return s.readInSteps(context.Background(), func() (done bool, err error) {
 				v := s.view()

@@ -29,7 +29,7 @@ func TestStaleSurveysGiveTheSameAnswers(t *testing.T) {
 				surveyed = append(surveyed, &all[i])
 			}
 			must(t, s.check(all, true))
-			must(t, s.surveyAhead(surveyed))
+			must(t, s.surveyWith(3, surveyed))
 			ingest(t, s, claims[:w.rng.IntN(10)]...)
 			ingest(t, s, w.grow(20)...)
 			if w.rng.IntN(2) == 0 {
