@@ -88,7 +88,7 @@ func Start(c Config) (*Mesh, error) {
 		conns: map[protocol.LinkID]*conn{}, waiting: map[*protocol.Confirmation]chan struct{}{},
 	}
 	if ip := listener.Addr().(*net.TCPAddr).IP; ip.IsLoopback() {
-		m.dialer.LocalAddr = &net.TCPAddr{IP: ip}
+		m.dialer.LocalAddr, m.dialer.Control = &net.TCPAddr{IP: ip}, shareLocalPorts
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	var seed [32]byte
