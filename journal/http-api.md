@@ -47,7 +47,8 @@ Floods of 5 s against one node on two cores, with an empty store each time; a re
 | 4, each 1,000 bodies of 64 KiB | 7 | 6 | 619 MiB |
 
 So memory is bounded, but at up to four times the budget. We did not profile why; the collector's headroom, the store's
-copies and the idle connections of refused clients are not in the estimate. Nothing bounds the number of connections.
+copies and the idle connections of refused clients are not in the estimate. Nothing bounded the number of connections.
+These floods also missed two worse ones: [reading-against-sources.md](reading-against-sources.md) has the causes and the fixes.
 
 ## When an import answers
 
