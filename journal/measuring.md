@@ -1,0 +1,51 @@
+# How speed is measured
+
+## The problem
+
+The figure that matters is CPU for each claim on each node, at a latency, with every count right. Each
+of the three is easy to flatter: by a load that slows down when the lab does, by traffic that suits
+the design, and by not looking at the answers.
+
+## What `echomem load` does, and why
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| Open loop; latency counts from the scheduled time | Waiting for each reply | A stalled lab would get less load, and its stall would be timed once. The generator's own lateness is printed as `sent`, and is part of every latency. |
+| Its own origin sets, as bitmaps, held against an ancestor walk in its tests | Comparing nodes with one another | Nodes run the same code and would agree on a wrong count. A test puts a lying proxy before one node, and the checks must catch five kinds of lie. |
+| Delivery read from `/v1/feed` on every node | Timestamps inside the node | It is what a user sees, and it works across machines with one clock. The open feed costs the node about 3% of its CPU, which stays in our figure. |
+| CPU from each node's `/metrics`, over the claims that it accepted between two scrapes | The machine's CPU | The generator shares the machine. |
+| Agents cite claims a second old, or 25 ms old on their own node | Any earlier claim | Citing what cannot have arrived would measure the pending pool. |
+| Bursts: three times the rate for 200 ms in every 4 s | A steady rate | They are 14% of the claims, so they decide every p99. |
+
+## The other systems
+
+`bench/peers` gives them the same payloads at the same times, and every advantage that we could find:
+records arrive by a pipe and not by HTTP; nothing is fsynced, indexed or counted; Pebble's keys start
+with the time; they use our signature library with expanded keys, JetStream in batches; `GOGC` is 400.
+
+`GOMAXPROCS=1` was cheapest for them. On 100 nodes at 1,333 a second, three runs of 8 s at 0e70b45, in µs:
+
+| | `GOMAXPROCS=1` | `GOMAXPROCS=2` |
+| --- | --- | --- |
+| Lean gossipsub | 201, 207, 216 | 230, 231, 224 |
+| JetStream | 135, 146, 153 | 137, 170, 153 |
+| JetStream, fetched every 150 ms | 64, 64, 65 | 85, 89, 84 |
+
+When timer slack saved us a fifth (cpu-per-claim.md), they got it too (0a11ee6), which raised our bar.
+The last row is not among the targets. It is there because it is the honest answer to "is the gain
+just batching?": most of it is.
+
+## What went wrong
+
+- **The load was not open-loop under overload.** A claim waited for its parent's id. At 150,000 a
+  second nearly every batch waited for another, no node ever saw enough at once to answer 429, and
+  the report said "stored 148,919 a second" of a run that took 58 s instead of 8. Claims that are
+  overdue are no longer cited, and the rate runs to the last answer (f975886).
+- **A false alarm.** A feed can show a claim before its publish is answered. Such events were kept in
+  a list, rescanned at every read and forgotten after 10 s. Overloaded, the rescans starved the
+  generator for 25 s, and it reported claims as never shown. They are now kept by id (f975886).
+- **A busy machine says little about CPU.** One batch of 200 signatures took from 11 to 28 µs a
+  signature within one second of one process, which we put down to the other half of the core. Figures
+  come from a machine that runs nothing else, and only figures from the same run are compared.
+- **Go's profiler missed the largest single saving**, because the runtime's monitor thread hardly
+  shows in it. `/proc/PID/task/*/schedstat` did show it.
