@@ -112,7 +112,8 @@ func (b *bench) run(ctx context.Context, system string) (_ row, err error) {
 }
 
 // runEchomem runs `echomem load` at the product's default settings. It fails
-// unless every claim reached every node with the right count.
+// unless every claim reached every node with the right count. The others serve
+// no reads, so it makes none, but each node does serve a feed.
 func (b *bench) runEchomem(ctx context.Context, dir string) (row, error) {
 	binary := b.binary
 	if binary == "" {
@@ -121,7 +122,7 @@ func (b *bench) runEchomem(ctx context.Context, dir string) (row, error) {
 			return row{}, fmt.Errorf("building: %w\n%s", err, out)
 		}
 	}
-	cmd := exec.CommandContext(ctx, binary, "load", "--json",
+	cmd := exec.CommandContext(ctx, binary, "load", "--json", "--reads=0",
 		fmt.Sprint("--nodes=", b.nodes), fmt.Sprint("--watch=", b.nodes), fmt.Sprint("--rate=", b.load.Rate),
 		fmt.Sprint("--duration=", b.load.Duration), fmt.Sprint("--seed=", b.load.Seed))
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it stops its nodes
