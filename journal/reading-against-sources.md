@@ -4,7 +4,7 @@
 
 Tests show that the code does what its authors expected of the disk, the libraries and the standards. They cannot show that the
 expectation is right. So a model that wrote none of the code read it against those sources, and then looked for orders of events
-that break a promise. Each fix below has a test that failed first, but for the three that say otherwise.
+that break a promise. Each fix below has a test that failed first, unless it says otherwise.
 
 | Read | Against |
 | --- | --- |
@@ -54,7 +54,7 @@ flood was a throwaway script; the first two rows ran for 5 s.
 | Flood | Before, MiB | After, MiB | Cause, and fix |
 | --- | --- | --- | --- |
 | 32 callers, each 4 MiB of `{},` as evidence | 3,478, 3,209 | 158, 198 | A list was built before its length was judged. Tokens are counted first (b7fd3f3). |
-| 300 callers ask for a large page at once | 1,749 | 236, 207, 310 | Reads were counted, not weighed. Few lists are built at a time, and large replies share 64 MiB (b7fd3f3). |
+| 300 callers ask for a large page at once | 1,749 | 236, 207, 310 | Reads were counted, not weighed. Few lists are built at a time, and large replies share 64 MiB (b7fd3f3). The test of the first came with the fix. |
 | 4 callers, each 1,000 bodies of 64 KiB | 648, 680 | 421, 408, 479 | The store kept each decoded body beside its payload, and the collector doubles both. It drops the body (3fb4f45); only this flood shows it. |
 | 19,000 idle connections | 377 | 137 | Past the limit, 5,000 in this run, the longest idle is closed (16c721d). Its test came with the fix. |
 
