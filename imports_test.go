@@ -18,7 +18,7 @@ const module = "tallowreach.example/echomem/"
 // folder, imports only from earlier layers.
 var layers = [][]string{
 	{"claim", "internal/disk", "internal/terminal"},
-	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif"},
+	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif", "internal/pasted"},
 	{"internal/store"},
 	{"internal/mesh"},
 	{"internal/web"},

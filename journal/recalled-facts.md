@@ -40,5 +40,5 @@ and each retelling would be a new finding that the guard has never shown.
 ## What it cannot do
 
 It lives in one process's memory, and forgets at a restart; the model's own memory may not. Keeping it on disk was left out because
-the server has no folder, and several conversations of one agent would then refuse each other's work. It does not see evidence
-quoted in a body, and an invented URI passes. It is a guard against a mistake, and the threat model does not lean on it.
+the server has no folder, and several conversations of one agent would then refuse each other's work. An invented URI
+passes, and so does a bare path quoted in a body. [first-days.md](first-days.md) has two ways around it that were found and closed. It is a guard against a mistake, and the threat model does not lean on it.

@@ -241,3 +241,33 @@ func trusts(value any, text string) bool {
 	}
 	return false
 }
+
+func TestMCPRefusesTheMemoryItselfAsEvidence(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	ann, bob := connectAgent(t, node, 0), connectAgent(t, node, 1)
+	seen := sighting("v", object{"uri": "run/1/log"})
+	seen["body"] = "Crashes on s3://corpus/crash-9. See the [trace](https://ci.example/7?raw=1), too."
+	id := ann.call("observe", seen, "Count 1")["id"].(string)
+	finding := dig(bob.call("search", object{"subject": "CVE-1"}, "Count 1"), "findings", 0, "finding").(string)
+	for _, recalled := range []object{
+		{"uri": id}, {"uri": "echomem://claims/" + id}, {"uri": "finding:" + finding}, {"sha256": id[17:]},
+		{"uri": "s3://corpus/crash-9"}, {"uri": "https://ci.example/7?raw=1"},
+	} {
+		bob.refused("observe", sighting("v", recalled), "use relay with parent "+id)
+	}
+	// The log of a reproduction may well be named after the claim that it checks.
+	bob.call("observe", sighting("v", object{"uri": "s3://corpus/crash-9"}, object{"uri": "repro/" + id + "/asan.log"}), "Count 2")
+}
+
+func TestMCPSaysWhichIDToUse(t *testing.T) {
+	t.Parallel()
+	ann := connectAgent(t, startMCPLab(t, 1)[0], 0)
+	published := ann.call("observe", sighting("v", object{"uri": "run/1/log"}), "Count 1")
+	id, finding := published["id"].(string), dig(published, "finding", "finding")
+	ann.call("relay", object{"parent": " " + id + "\n"}, "Count 1: 1 independent observer in 2 messages")
+	ann.call("explain", object{"id": "`" + id + "`"}, "Count 1")
+	ann.refused("relay", object{"parent": finding}, "is a finding's", `under "id"`)
+	ann.refused("compare", object{"a": id, "b": finding}, "is a finding's")
+	ann.refused("explain", object{"id": "CVE-1"}, "not a whole id", "search")
+}

@@ -108,13 +108,15 @@ func (s *server) show(c client.Claim, within string, x extent) shownClaim {
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}
+	seen := citable(c.ID, own, shown.Untrusted.Body)
 	for _, e := range first(c.Evidence, x.evidence) {
 		cut := client.Evidence{URI: terminal.Cut(e.URI, x.text), SHA256: e.SHA256}
-		for _, finding := range []string{own, within} {
-			s.shown.add(finding, c.ID, e)
-			s.shown.add(finding, c.ID, cut)
-		}
+		seen = append(seen, e, cut)
 		shown.Untrusted.Evidence = append(shown.Untrusted.Evidence, evidence(cut))
+	}
+	for _, e := range seen {
+		s.shown.add(own, c.ID, e)
+		s.shown.add(within, c.ID, e)
 	}
 	return shown
 }

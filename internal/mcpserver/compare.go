@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 )
 
 const compareDescription = `Say whether claim b adds independent support to claim a, or only repeats it. Use it when a second report seems to confirm a first.
@@ -23,14 +24,18 @@ type compareAnswer struct {
 }
 
 func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswer, err error) {
-	if out.Comparison, err = s.node.Compare(ctx, in.A, in.B); err != nil {
-		return out, err
-	}
-	a, err := s.node.ExplainBriefly(ctx, in.A, briefLimit)
+	ids, err := pasted.ClaimIDs(in.A, in.B)
 	if err != nil {
 		return out, err
 	}
-	b, err := s.node.ExplainBriefly(ctx, in.B, briefLimit)
+	if out.Comparison, err = s.node.Compare(ctx, ids[0], ids[1]); err != nil {
+		return out, err
+	}
+	a, err := s.node.ExplainBriefly(ctx, ids[0], briefLimit)
+	if err != nil {
+		return out, err
+	}
+	b, err := s.node.ExplainBriefly(ctx, ids[1], briefLimit)
 	out.FindingA, out.FindingB, out.Lab = standingOf(a, brief), standingOf(b, brief), labOf(b.View)
 	return out, err
 }

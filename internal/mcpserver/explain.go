@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -32,7 +33,11 @@ type sharedEvidence struct {
 }
 
 func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, error) {
-	e, err := s.node.Explain(ctx, in.ID)
+	id, _, err := pasted.ID(in.ID)
+	if err != nil {
+		return explainAnswer{}, err
+	}
+	e, err := s.node.Explain(ctx, id)
 	if err != nil {
 		return explainAnswer{}, err
 	}

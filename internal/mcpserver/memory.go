@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -81,6 +82,27 @@ const (
 	byUnhashedURI = "uri without hash"
 )
 
+// A URI in prose ends before a space, a bracket or a quote, and before the punctuation of its sentence.
+var quotedURI = regexp.MustCompile(`[a-zA-Z][a-zA-Z0-9+.-]*://[^\s<>()\[\]"'\x60]*[^\s<>()\[\]"'\x60.,;:!?]`)
+
+// maxQuotedURIs keeps one long body from pushing all else out of the guard's memory.
+const maxQuotedURIs = 64
+
+// citable returns what a reader of a claim may give as evidence, beside the
+// claim's own list: the claim itself, its finding, and the URIs in its body.
+func citable(claimID, finding, body string) []client.Evidence {
+	list := []client.Evidence{{SHA256: endingHash(claimID)}, {SHA256: finding}}
+	for _, uri := range quotedURI.FindAllString(body, maxQuotedURIs) {
+		list = append(list, client.Evidence{URI: uri})
+	}
+	return list
+}
+
+// endingHash returns as much of the end of text as a hash takes. Both sorts of id end in one.
+func endingHash(text string) string {
+	return strings.ToLower(text[max(0, len(text)-2*sha256.Size):])
+}
+
 func (s *shownEvidence) add(finding, claimID string, e client.Evidence) {
 	uri, hash := comparableForm(e)
 	if uri != "" {
@@ -95,9 +117,13 @@ func (s *shownEvidence) add(finding, claimID string, e client.Evidence) {
 
 // source returns the claim in which e was shown. Equal hashes are the same
 // evidence wherever it lies; so are equal URIs, unless two hashes tell them apart.
+// A bare URI that ends in a hash stands for that hash.
 func (s *shownEvidence) source(finding string, e client.Evidence) (claimID string, shown bool) {
 	uri, hash := comparableForm(e)
 	if hash == "" {
+		if claimID, shown = s.claims.get(digestOf(finding, byHash, endingHash(uri))); shown {
+			return claimID, true
+		}
 		return s.claims.get(digestOf(finding, byURI, uri))
 	}
 	if claimID, shown = s.claims.get(digestOf(finding, byHash, hash)); shown {

@@ -11,12 +11,13 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 )
 
 const observeDescription = `Record something that YOU saw first-hand in this task: you ran the test, reproduced the crash or read the code. This is the only tool that raises a finding's count.
 It needs a verdict, and evidence that your own work produced. Reproducing another agent's result is an observation: use its exact subject and verdict, with your own evidence. Do NOT use it for what you read in search results, were told or remember (use relay), or for what you inferred from other claims (use derive).`
 
-const relayDescription = `Pass on one existing claim, unchanged, that you did not check yourself. Use it for anything that you read here, were told or remember.
+const relayDescription = `Pass on one existing claim, unchanged, that you did not check yourself. Use it for anything that you read here, were told or remember. If search finds no claim for it, publish nothing.
 It never raises a count. You may give your own confidence, and drop parts that you do not trust. To change the wording or combine claims, use derive; if you reproduced it yourself, use observe.`
 
 const deriveDescription = `Record a conclusion, summary or rebuttal that you reasoned out from existing claims, which you cite as parents.
@@ -68,7 +69,7 @@ func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, e
 }
 
 var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
-	"If you have none because you read or remember this, find its claim with search and use relay")
+	"If you have none because you read or remember this, find its claim with search and use relay, or publish nothing if there is none")
 
 // adviseOnMissingEvidence adds errNoEvidence where the schema refuses an observation
 // before guard sees it. Told only that a property is missing, a model may invent one.
@@ -119,6 +120,10 @@ func (s *server) derive(ctx context.Context, in deriveInput) (publishAnswer, err
 }
 
 func (s *server) publish(ctx context.Context, request client.Request) (publishAnswer, error) {
+	var err error
+	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
+		return publishAnswer{}, err
+	}
 	published, err := s.node.Publish(ctx, s.pins.pin(request))
 	if err != nil {
 		return publishAnswer{}, err

@@ -86,7 +86,7 @@ func (s *server) claimsIfUnobserved(ctx context.Context, e client.Explanation, x
 
 func (a searchAnswer) headline() string {
 	if len(a.Findings) == 0 {
-		return "No finding matches. A subject must match exactly; try a prefix." + a.Lab.warning()
+		return "No finding matches. A subject must match whole, and case matters; try a short prefix." + a.Lab.warning()
 	}
 	var lines []string
 	for i, f := range a.Findings {

@@ -14,6 +14,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -69,7 +70,12 @@ func addTool[In any, Out answer](m *mcp.Server, name, description string, hints 
 // advise tells the model what to do about a refusal.
 func advise(err error) error {
 	problem, ok := errors.AsType[*client.Problem](err)
+	_, wrongID := errors.AsType[*pasted.SortError](err)
 	switch {
+	case wrongID:
+		return fmt.Errorf(`%w. In what search and explain return, a claim's id is under "id" and a finding's under "finding"`, err)
+	case ok && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden):
+		return fmt.Errorf("no call will work until whoever runs you sets a working ECHOMEM_TOKEN, so tell them: %w", err)
 	case client.Temporary(err):
 		return fmt.Errorf("the node cannot answer now; repeating the same call later is safe: %w", err)
 	case ok && problem.Status == http.StatusConflict && len(problem.Missing) > 0:

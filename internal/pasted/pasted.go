@@ -1,0 +1,65 @@
+// Package pasted reads ids as people and models hand them over: with spaces or
+// quotes around them, in either case, or of the wrong sort. The HTTP API takes
+// only the canonical form.
+package pasted
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+// A Sort says what an id names. The form of its text tells.
+type Sort int
+
+// The sorts of id.
+const (
+	Neither Sort = iota
+	Claim
+	Finding
+)
+
+// A SortError says that text is not the sort of id that was needed.
+type SortError struct {
+	Text string
+	// Is is Finding where a claim's id was needed, and otherwise Neither.
+	Is Sort
+}
+
+func (e *SortError) Error() string {
+	if e.Is == Finding {
+		return fmt.Sprintf("a claim's id is needed, and %s is a finding's, or the half of a claim's after the dash", e.Text)
+	}
+	return fmt.Sprintf("%q is not a whole id: a claim's is 16 hex digits, a dash and 64 more, and a finding's is 64", terminal.Cut(e.Text, 100))
+}
+
+// ID returns the canonical form of a claim's or a finding's id.
+func ID(text string) (string, Sort, error) {
+	id := strings.ToLower(strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("\"'`", r) }))
+	if _, err := claim.ParseID(id); err == nil {
+		return id, Claim, nil
+	}
+	if _, err := claim.ParseFindingID(id); err == nil {
+		return id, Finding, nil
+	}
+	return "", Neither, &SortError{text, Neither}
+}
+
+// ClaimIDs returns the canonical forms of texts, which must all be claims' ids.
+func ClaimIDs(texts ...string) ([]string, error) {
+	var ids []string
+	for _, text := range texts {
+		id, sort, err := ID(text)
+		if err != nil {
+			return nil, err
+		}
+		if sort != Claim {
+			return nil, &SortError{id, sort}
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}
