@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -16,7 +17,11 @@ func newCompareCommand() *cobra.Command {
 		Long:  "Say what claim b adds to claim a, by the observations beneath each.",
 		Args:  arguments(2, 2),
 	}, func(s *session, args []string) error {
-		c, err := s.node.Compare(s.ctx, args[0], args[1])
+		ids, err := pasted.ClaimIDs(args...)
+		if err != nil {
+			return err
+		}
+		c, err := s.node.Compare(s.ctx, ids[0], ids[1])
 		if err != nil {
 			return err
 		}

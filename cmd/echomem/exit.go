@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -34,11 +35,21 @@ func reportError(err error) int {
 	if coded, ok := errors.AsType[codedError](err); ok {
 		return coded.code
 	}
+	if wrong, ok := errors.AsType[*pasted.SortError](err); ok {
+		if wrong.Is == pasted.Finding {
+			terminal.Printf(os.Stderr, "  `echomem show FINDING` lists a finding's claims.")
+		} else {
+			terminal.Printf(os.Stderr, "  `echomem explain SUBJECT` gives the ids of a finding and of its witnesses.")
+		}
+	}
+	problem, _ := errors.AsType[*client.Problem](err)
 	switch status := client.StatusCode(err); {
+	case status == http.StatusNotFound && problem.Field == "": // the path is unknown, not an id
+		terminal.Printf(os.Stderr, "  ECHOMEM_API is a node's address alone, with no /v1 after it.")
 	case status == http.StatusNotFound || status == http.StatusConflict:
 		return exitNotHeld
 	case status == http.StatusUnauthorized:
-		terminal.Printf(os.Stderr, "  A token works only on its agent's own node: check ECHOMEM_TOKEN and ECHOMEM_API.")
+		terminal.Printf(os.Stderr, "  A token works only on its agent's own node, until the agent is moved or rekeyed: check ECHOMEM_TOKEN and ECHOMEM_API.")
 	case client.Temporary(err):
 		if status == 0 {
 			terminal.Printf(os.Stderr, "  Check that the node is running, and that ECHOMEM_API is its address.")

@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -40,8 +41,9 @@ func newExplainCommand() *cobra.Command {
 // idToExplain takes an id as it is, and looks anything else up as a subject. A
 // subject may be a file's hash, which looks like a finding id, so that is tried first.
 func idToExplain(s *session, args []string) (string, error) {
-	if _, err := claim.ParseID(args[0]); err == nil && len(args) == 1 {
-		return args[0], nil
+	id, sort, _ := pasted.ID(args[0])
+	if sort == pasted.Claim && len(args) == 1 {
+		return id, nil
 	}
 	if claim.NormalSubject(args[0]) == "" {
 		return "", errors.New("the subject or id is empty")
@@ -60,8 +62,8 @@ func idToExplain(s *session, args []string) (string, error) {
 	if best.ID != "" {
 		return best.ID, nil
 	}
-	if _, err := claim.ParseFindingID(args[0]); err == nil && len(args) == 1 {
-		return args[0], nil
+	if sort == pasted.Finding && len(args) == 1 {
+		return id, nil
 	}
 	return "", codedError{fmt.Errorf("no finding matches %q; `echomem findings --prefix` finds a subject from its beginning", strings.Join(args, " ")), exitNotHeld}
 }
@@ -81,7 +83,7 @@ func (s *session) printExplanation(e client.Explanation) {
 	f := e.Finding
 	s.printStatement(f)
 	s.print("\nThe finding's count is %d: %s observed it first-hand.", f.Count, terminal.Plural(f.Count, "agent"))
-	s.print("Of %s, %d added nothing to the count (%s).", terminal.Plural(f.Claims, "message"), e.Echoes, terminal.Plural(f.Relays, "relay"))
+	s.print("Of %s, %d added nothing to the count%s.", terminal.Plural(f.Claims, "message"), e.Echoes, echoKinds(e))
 	if f.Cited > f.Count {
 		s.print("Through derivations from other statements it rests on %s in all (cited).", terminal.Plural(f.Cited, "observer"))
 	}
@@ -101,6 +103,21 @@ func (s *session) printExplanation(e client.Explanation) {
 		table.Indent = "  "
 		table.Print(s.out)
 	}
+}
+
+// echoKinds says what the echoes were, in brackets, if there were any.
+func echoKinds(e client.Explanation) string {
+	var kinds []string
+	if e.Finding.Relays > 0 {
+		kinds = append(kinds, terminal.Plural(e.Finding.Relays, "relay"))
+	}
+	if others := e.Echoes - e.Finding.Relays; others > 0 {
+		kinds = append(kinds, fmt.Sprintf("%d repeated, derived or revoked", others))
+	}
+	if kinds == nil {
+		return ""
+	}
+	return " (" + strings.Join(kinds, "; ") + ")"
 }
 
 func (s *session) printWitness(number int, w client.Testimony, f client.Finding) {

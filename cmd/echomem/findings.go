@@ -24,6 +24,7 @@ func newFindingsCommand() *cobra.Command {
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.",
 		Example:           "  echomem findings --min-count 2\n  echomem findings --prefix libfoo/ --verdict exploitable",
+		SuggestFor:        []string{"search", "list", "query"},
 		Args:              arguments(0, 2),
 		ValidArgsFunction: completeStatement,
 	}
@@ -47,6 +48,9 @@ func newFindingsCommand() *cobra.Command {
 		return s.answer(page, page.View, func() {
 			if len(page.Findings) == 0 {
 				s.print("No finding matches.")
+				if query.Subject != "" {
+					s.note("A subject must match whole, and case matters. --prefix finds one from its beginning.")
+				}
 				return
 			}
 			findingsTable(page.Findings, *ids).Print(s.out)

@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand())
 	}
+	groupCommands(root)
 	return root
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 )
 
 // publishFlags builds the request of observe, relay or derive.
@@ -29,7 +29,10 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 	p := &publishFlags{cmd: cmd, request: client.Request{Kind: kind}}
 	flags := cmd.Flags()
 	flags.Float64Var(&p.confidence, "confidence", 0, "how sure you are, from 0 to 1")
-	flags.TimeVar(&p.request.At, "at", time.Time{}, []string{time.RFC3339}, "when, in RFC 3339 (default now); the same time gives the same id")
+	flags.Func("at", "when: a `time` in RFC 3339 (default now); the same time gives the same id", func(text string) (err error) {
+		p.request.At, err = parseTime(text)
+		return err
+	})
 	if kind != client.Observe {
 		flags.BoolVar(&p.allowPending, "allow-pending", false, "if the node lacks a parent, let the claim wait there for it")
 	}
@@ -62,6 +65,9 @@ func (p *publishFlags) build() (client.Request, error) {
 		request.Evidence = append(request.Evidence, parseEvidence(text))
 	}
 	var err error
+	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
+		return request, err
+	}
 	if p.bodyFile != "" {
 		request.Body, err = readBody(p.bodyFile)
 	}
@@ -78,11 +84,13 @@ func (p *publishFlags) publish(s *session) error {
 		node = node.With(client.RefuseMissing())
 	}
 	published, err := node.Publish(s.ctx, request)
+	problem, refused := errors.AsType[*client.Problem](err)
 	switch {
 	case client.Temporary(err):
 		return fmt.Errorf("the claim may or may not be kept; add --at %s to try again without making a second: %w", request.At.Format(time.RFC3339Nano), err)
-	case client.StatusCode(err) == http.StatusConflict:
-		return fmt.Errorf("nothing was published; check the ids, or pass --allow-pending to wait for them: %w", err)
+	case refused && len(problem.Missing) > 0:
+		return codedError{fmt.Errorf("nothing was published; check these ids, which the node has not accepted, or pass --allow-pending to wait for them:\n%s",
+			strings.Join(problem.Missing, "\n")), exitNotHeld}
 	case err != nil:
 		return err
 	}

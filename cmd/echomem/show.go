@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -24,11 +24,15 @@ func newShowCommand() *cobra.Command {
 	var query client.ClaimQuery
 	pageFlags(cmd, &query.Limit, &query.After)
 	return withReadSession(cmd, func(s *session, args []string) error {
-		if _, err := claim.ParseFindingID(args[0]); err == nil {
-			query.Finding = args[0]
+		id, sort, err := pasted.ID(args[0])
+		if err != nil {
+			return err
+		}
+		if sort == pasted.Finding {
+			query.Finding = id
 			return showFinding(s, query)
 		}
-		shown, err := s.node.Claim(s.ctx, args[0])
+		shown, err := s.node.Claim(s.ctx, id)
 		if err != nil {
 			return err
 		}
@@ -51,7 +55,11 @@ func showFinding(s *session, query client.ClaimQuery) error {
 		var table terminal.Table
 		table.Row("AT", "KIND", "AGENT", "CLAIM")
 		for _, c := range page.Claims {
-			table.Row(timeText(c.At), c.Kind, c.Agent, c.ID)
+			agent := c.Agent
+			if c.Revoked {
+				agent += " (revoked)"
+			}
+			table.Row(timeText(c.At), c.Kind, agent, c.ID)
 		}
 		table.Print(s.out)
 		s.noteMore(page.Next)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,7 +63,15 @@ func beforeFlag(cmd *cobra.Command, before *time.Time, usage string) {
 			*before = time.Now().Add(-age)
 			return nil
 		}
-		*before, err = time.Parse(time.RFC3339, text)
+		*before, err = parseTime(text)
 		return err
 	})
+}
+
+func parseTime(text string) (time.Time, error) {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return parsed, errors.New("a time needs its date, hour and zone, such as 2031-03-04T10:00:00Z")
+	}
+	return parsed, nil
 }

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+func init() { commands = append(commands, newVersionCommand) }
+
+// helpGroups sorts the commands by what their user is doing. Cobra lists the rest after them.
+var helpGroups = []struct {
+	title    string
+	commands []string
+}{
+	{"Publish:", []string{"observe", "relay", "derive", "import", "mcp"}},
+	{"Read:", []string{"findings", "explain", "show", "compare", "watch", "status"}},
+	{"Run a lab:", []string{"demo", "cluster", "serve", "enrol", "retire", "revoke", "roster"}},
+	{"Check and repair:", []string{"verify", "diff", "pending", "export", "restore", "load"}},
+}
+
+func groupCommands(root *cobra.Command) {
+	for _, group := range helpGroups {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(group.commands, cmd.Name()) {
+				cmd.GroupID = group.title
+			}
+		}
+	}
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print this program's version",
+		Args:  arguments(0, 0),
+		Run: func(cmd *cobra.Command, _ []string) {
+			terminal.Printf(cmd.OutOrStdout(), "echomem version %s", version())
+		},
+	}
+}
