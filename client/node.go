@@ -25,6 +25,9 @@ type Status struct {
 	Pending  uint64 `json:"pending"`
 	Findings uint64 `json:"findings"`
 	Digest   string `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	// Digest is made of these two, which tell what it is that differs.
+	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
+	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
 	View
 	PeerBytesSent     uint64 `json:"peer_bytes_sent"`
 	PeerBytesReceived uint64 `json:"peer_bytes_received"`

@@ -39,30 +39,30 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	}
 	// The mesh is asked first: a node that says it is ready must show what it held by then.
 	peers := s.Mesh.Status()
-	digest, digested, err := s.digest(before)
+	membership := s.Registry.View().MembershipDigest()
+	ids, digested, err := s.digestClaims(before)
+	digest := sha256.Sum256(append(ids[:], membership[:]...))
 	stats := s.Store.Stats()
 	if before == 0 {
 		stats.Claims = digested // of the same instant as the digest
 	}
 	return client.Status{
 		Node: s.Node, Version: s.Version, Agent: c.agent.Name(), State: stateOf(peers), View: viewOf(peers),
-		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings, Digest: digest,
+		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings,
+		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
 		DiskFree: stats.DiskFree, DiskFull: stats.Full,
 	}, err
 }
 
-// digest hashes the accepted claims below a clock, or all of them for 0, with the enrolments and revocations.
-func (s *server) digest(before uint64) (digest string, claims uint64, err error) {
-	membership := s.Registry.View().MembershipDigest()
-	var ids [sha256.Size]byte
+// digestClaims hashes the accepted claims below a clock, or all of them for 0.
+func (s *server) digestClaims(before uint64) (ids [sha256.Size]byte, claims uint64, err error) {
 	err = s.Store.WithRanges(func(tree *reconcile.Tree) (err error) {
 		ids, claims, err = tree.Digest(before)
 		return err
 	})
-	sum := sha256.Sum256(append(ids[:], membership[:]...))
-	return hex.EncodeToString(sum[:]), claims, err
+	return ids, claims, err
 }
 
 func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {

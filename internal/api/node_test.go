@@ -21,10 +21,15 @@ func TestStatusAndDigest(t *testing.T) {
 	agree := func(before time.Time) bool {
 		return must(a.ann.StatusBefore(t.Context(), before)).Digest == must(b.ann.StatusBefore(t.Context(), before)).Digest
 	}
+	partsAgree := func() [2]bool {
+		x, y := must(a.ann.Status(t.Context())), must(b.ann.Status(t.Context()))
+		return [2]bool{x.ClaimsDigest == y.ClaimsDigest, x.MembershipDigest == y.MembershipDigest}
+	}
 	request := observe("s", "v")
 	request.At = time.Unix(1e9, 0)
 	a.publish(a.ann, request)
 	equal(t, "with a claim apart", agree(time.Time{}), false)
+	equal(t, "its parts", partsAgree(), [2]bool{false, true})
 	equal(t, "before that claim", agree(request.At), true)
 	equal(t, "just after it", agree(request.At.Add(time.Microsecond)), false)
 	b.publish(b.ann, request)
@@ -32,6 +37,7 @@ func TestStatusAndDigest(t *testing.T) {
 	equal(t, "with a pending claim apart", agree(time.Time{}), true)
 	must(a.ann.AddRecords(t.Context(), a.lab.RevokeAgent("cat")))
 	equal(t, "with a revocation apart", agree(time.Time{}), false)
+	equal(t, "its parts", partsAgree(), [2]bool{true, false})
 	must(b.ann.AddRecords(t.Context(), must(a.ann.Records(t.Context()))...))
 	equal(t, "with the same records", agree(time.Time{}), true)
 }

@@ -27,8 +27,7 @@ type Difference struct {
 	Equal bool          `json:"equal"`
 	A     client.Status `json:"a"`
 	B     client.Status `json:"b"`
-	// RecordsDiffer is set if the enrolments or revocations do. No digest leaves
-	// out the ids of clock 0, so while those differ it cannot be told, and is not set.
+	// RecordsDiffer is set if the enrolments or revocations do.
 	RecordsDiffer bool     `json:"records_differ"`
 	OnlyA         []string `json:"only_a"`
 	OnlyB         []string `json:"only_b"`
@@ -39,8 +38,8 @@ type Difference struct {
 type pair [2]*client.Client
 
 // Compare bisects the nodes' digests for the oldest difference, and lists ids
-// from there on. Equal nodes cost one call each, and a recent difference little
-// more, whatever the size of the store.
+// from there on. Nodes with the same claims cost one call each, and
+// a recent difference little more, whatever the size of the store.
 func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, error) {
 	nodes := pair{a, b}
 	status, err := nodes.status(ctx, o.Before)
@@ -48,7 +47,9 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 	if err != nil {
 		return d, err
 	}
-	if d.Equal = d.A.Digest == d.B.Digest; d.Equal {
+	d.RecordsDiffer = d.A.MembershipDigest != d.B.MembershipDigest
+	if d.A.ClaimsDigest == d.B.ClaimsDigest {
+		d.Equal = !d.RecordsDiffer
 		return d, nil
 	}
 	level, err := nodes.levelBefore(ctx, o.Before)
@@ -56,8 +57,6 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 		return d, err
 	}
 	err = nodes.list(ctx, level, o, &d)
-	atClockZero := func(ids []string) bool { return len(ids) > 0 && ids[0] < lowestID(1) }
-	d.RecordsDiffer = level == 0 && !atClockZero(d.OnlyA) && !atClockZero(d.OnlyB)
 	// Busy nodes may have come level while they were compared.
 	d.Equal = err == nil && !d.RecordsDiffer && len(d.OnlyA)+len(d.OnlyB) == 0 && !d.More
 	return d, err
@@ -97,7 +96,7 @@ func (p pair) levelBefore(ctx context.Context, before time.Time) (int64, error) 
 		if err != nil {
 			return 0, err
 		}
-		if status[0].Digest == status[1].Digest {
+		if status[0].ClaimsDigest == status[1].ClaimsDigest {
 			level = probe
 		} else {
 			apart = probe

@@ -32,7 +32,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if before, err := time.Parse(time.RFC3339, r.FormValue("before")); err == nil {
 			older = below(older, before)
 		}
-		_ = json.NewEncoder(w).Encode(client.Status{Digest: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, n.records, older)))})
+		_ = json.NewEncoder(w).Encode(client.Status{ClaimsDigest: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, older))), MembershipDigest: n.records})
 		return
 	}
 	start, _ := slices.BinarySearch(n.ids, r.FormValue("after")+" ")
@@ -85,8 +85,7 @@ func TestDifferenceIsExact(t *testing.T) {
 		}
 		d := compare(t, a, b, options)
 		equal := len(onlyA)+len(onlyB) == 0 && b.records == ""
-		records := b.records != "" && !slices.Contains(slices.Concat(onlyA, onlyB), idAt(0))
-		if !slices.Equal(d.OnlyA, onlyA) || !slices.Equal(d.OnlyB, onlyB) || d.More || d.Equal != equal || d.RecordsDiffer != records {
+		if !slices.Equal(d.OnlyA, onlyA) || !slices.Equal(d.OnlyB, onlyB) || d.More || d.Equal != equal || d.RecordsDiffer != (b.records != "") {
 			t.Fatalf("got %+v, want %v and %v", d, onlyA, onlyB)
 		}
 	})
@@ -97,8 +96,11 @@ func TestRecentDifferenceListsLittle(t *testing.T) {
 	for second := range int64(2000) {
 		a.ids = append(a.ids, idAt(second))
 	}
-	d := compare(t, a, &fakeNode{ids: a.ids[:1997]}, Options{Limit: 2})
-	if !slices.Equal(d.OnlyA, a.ids[1997:1999]) || !d.More || a.listed.Load() != 3 {
-		t.Errorf("got %+v after listing %d ids", d, a.listed.Load())
+	for _, records := range []string{"", "revoked"} {
+		a.listed.Store(0)
+		d := compare(t, a, &fakeNode{ids: a.ids[:1997], records: records}, Options{Limit: 2})
+		if !slices.Equal(d.OnlyA, a.ids[1997:1999]) || !d.More || a.listed.Load() != 3 {
+			t.Errorf("with records %q, got %+v after listing %d ids", records, d, a.listed.Load())
+		}
 	}
 }
