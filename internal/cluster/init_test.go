@@ -38,7 +38,7 @@ func TestInitDealsNodesToHostsAndKeepsAPIsOnLoopback(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 		registry := must(identity.Open(disk.OS, filepath.Join(lab.NodeDir(n), node.RecordsDir)))
-		keyring := must(identity.OpenKeyring(filepath.Join(lab.NodeDir(n), node.AgentsDir), registry, n.Name))
+		keyring := identity.OpenKeyring(filepath.Join(lab.NodeDir(n), node.AgentsDir), registry, n.Name)
 		if len(registry.View().Roster()) != 3 || must(keyring.Lookup(n.Agents[1].Token)).Name() != n.Agents[1].Name {
 			t.Errorf("%s lacks the roster or its agent", n.Name)
 		}

@@ -40,14 +40,13 @@ type loadedKey struct {
 	key  *AgentKey
 }
 
-// OpenKeyring reads the keys in dir, which must be enrolled for the named node.
-func OpenKeyring(dir string, registry *Registry, node string) (*Keyring, error) {
+// OpenKeyring reads the keys in dir that are enrolled for the named node. A file
+// that it cannot use locks out no other agent, and Reload reports it.
+func OpenKeyring(dir string, registry *Registry, node string) *Keyring {
 	k := &Keyring{dir: dir, registry: registry, node: node}
 	k.byToken.Store(&map[[sha256.Size]byte]*AgentKey{})
-	if err := k.Reload(); err != nil {
-		return nil, err
-	}
-	return k, nil
+	_ = k.Reload()
+	return k
 }
 
 // Lookup returns the key of the agent that has token, or ErrUnknownToken or ErrRevoked.

@@ -40,10 +40,7 @@ func TestKeyringTellsWorkingEndedAndRevokedTokensApart(t *testing.T) {
 func TestKeyringFollowsItsFolder(t *testing.T) {
 	lab, dir := identitytest.NewLab(t), t.TempDir()
 	registry := lab.Registry()
-	keyring, err := identity.OpenKeyring(dir, registry, "here")
-	if err != nil {
-		t.Fatal(err)
-	}
+	keyring := identity.OpenKeyring(dir, registry, "here")
 	put := func(file string, key *identity.AgentKey) *identity.AgentKey {
 		if err := os.WriteFile(filepath.Join(dir, file), key.File(), 0o600); err != nil {
 			t.Fatal(err)

@@ -56,6 +56,9 @@ func openFolder(dir string) (*folder, error) {
 		return nil, err
 	}
 	if f.registry, err = identity.Open(disk.OS, filepath.Join(dir, RecordsDir)); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w; copy the folder %s/ from any other node of the lab", err, RecordsDir)
+		}
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil

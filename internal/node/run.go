@@ -62,9 +62,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
-	if n.keyring, err = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name()); err != nil {
-		return err
-	}
+	n.keyring = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name())
 	if n.operatorToken, err = ReadOperatorToken(n.Dir); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}

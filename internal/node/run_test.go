@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -145,5 +147,43 @@ func TestAnOpenStreamDoesNotKeepANodeOrItsFolder(t *testing.T) {
 	report, err := node.Verify(ctx, dir, nil, func(_, _ uint64) {})
 	if err != nil || report.Claims != 1 || len(report.Problems) > 0 {
 		t.Errorf("verify gave %+v, %v", report, err)
+	}
+}
+
+// A key file that is copied to the wrong machine does no harm while the node runs, so nobody notices until a restart.
+func TestAKeyFileThatDoesNotFitLocksOutNobodyElse(t *testing.T) {
+	lab := newLab(t, 2)
+	here, there := filepath.Join(lab.NodeDir(lab.Nodes[0]), node.AgentsDir), filepath.Join(lab.NodeDir(lab.Nodes[1]), node.AgentsDir)
+	stray := lab.Nodes[1].Agents[0]
+	if err := os.Rename(filepath.Join(there, stray.Name+".key"), filepath.Join(here, stray.Name+".key")); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(here, "empty.key"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run(t, node.Options{Dir: lab.NodeDir(lab.Nodes[0])})
+	if _, err := lab.Nodes[0].Client(0).Status(t.Context()); err != nil {
+		t.Error(err)
+	}
+	if _, err := client.New(lab.Nodes[0].API, stray.Token).Status(t.Context()); client.StatusCode(err) != http.StatusUnauthorized {
+		t.Errorf("the other node's agent got %v", err)
+	}
+}
+
+func TestLostRecordsCanBeCopiedFromAnotherNode(t *testing.T) {
+	lab := newLab(t, 2)
+	dir := lab.NodeDir(lab.Nodes[0])
+	if err := os.RemoveAll(filepath.Join(dir, node.RecordsDir)); err != nil {
+		t.Fatal(err)
+	}
+	if err := node.Run(t.Context(), node.Options{Dir: dir}); err == nil || !strings.Contains(err.Error(), "from any other node") {
+		t.Fatalf("without records, the node gave %v", err)
+	}
+	if err := os.CopyFS(filepath.Join(dir, node.RecordsDir), os.DirFS(filepath.Join(lab.NodeDir(lab.Nodes[1]), node.RecordsDir))); err != nil {
+		t.Fatal(err)
+	}
+	run(t, node.Options{Dir: dir})
+	if status, err := lab.Nodes[0].Client(0).Status(t.Context()); err != nil || status.Roster != 2 {
+		t.Errorf("got a roster of %d, %v", status.Roster, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -60,11 +61,11 @@ func parseSettings(text io.Reader) (Settings, error) {
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return s, fmt.Errorf("line %d: there is no setting %q", line, unknown.Errors[0].Key())
+		return s, fmt.Errorf("line %d: there is no setting %q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return s, fmt.Errorf("line %d: %w", line, err)
+		return s, fmt.Errorf("line %d: an address goes in quotes, and a size is a plain number of bytes: %w", line, err)
 	}
 	if err != nil {
 		return s, err
@@ -84,6 +85,9 @@ func (s Settings) check() error {
 	}
 	if _, _, err := net.SplitHostPort(s.API); err != nil {
 		return fmt.Errorf("api must be HOST:PORT, such as %s, not %q", DefaultAPI, s.API)
+	}
+	if _, _, err := net.SplitHostPort(s.Metrics); err != nil && s.Metrics != "" {
+		return fmt.Errorf("metrics must be HOST:PORT or :PORT, such as :7402, not %q", s.Metrics)
 	}
 	if s.PendingBytes < 0 || s.PendingBytesPerAgent < 0 {
 		return errors.New("pending_bytes and pending_bytes_per_agent cannot be negative")

@@ -23,17 +23,17 @@ func (n *node) startUpkeep() (stop func()) {
 		defer ticker.Stop()
 		var reported string // each fault is logged once, however long it lasts
 		for {
-			select {
-			case <-done:
-				return
-			case <-ticker.C:
-			}
 			err := errors.Join(n.keyring.Reload(), n.announce(), n.checkAdmitted())
 			if err == nil {
 				reported = ""
 			} else if err.Error() != reported {
 				reported = err.Error()
 				n.Log.Warn("this node's keys need attention", "cause", err)
+			}
+			select {
+			case <-done:
+				return
+			case <-ticker.C:
 			}
 		}
 	})

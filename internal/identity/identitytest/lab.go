@@ -76,8 +76,8 @@ func (l *Lab) Keyring(registry *identity.Registry, node string) *identity.Keyrin
 	for _, key := range l.agents[node] {
 		l.must(os.WriteFile(filepath.Join(dir, key.Enrolment().String()+identity.KeySuffix), key.File(), 0o600))
 	}
-	keyring, err := identity.OpenKeyring(dir, registry, node)
-	l.must(err)
+	keyring := identity.OpenKeyring(dir, registry, node)
+	l.must(keyring.Reload())
 	return keyring
 }
 
