@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 )
@@ -61,6 +63,7 @@ func TestAnAnalystFollowsAFinding(t *testing.T) {
 	b.await("h2", "This claim rests on 3 independent origins")
 
 	b.enter("#search input", tip.String())
+	b.await(".eyebrow", "Derived by") // the view before it draws the same lineage
 	b.await(".pill", "500 paths, up to 3 relays long")
 	b.expect(".legend li", "fuzzer-04", "review-27", "symex-14")
 	if colours := b.rootColours(); len(colours) != 3 || len(slices.Compact(colours)) != 3 {
@@ -93,6 +96,38 @@ func TestTheHighestCountsComeFirstHoweverOld(t *testing.T) {
 	b.expect(".findings tr:first-child a", "target 399")
 	b.click(".pager a")
 	b.expect(".findings tr:first-child a", "target 349")
+}
+
+func TestSearchTakesIDsAsTheyArePasted(t *testing.T) {
+	n := startNode(t)
+	hash := strings.Repeat("ab", 32)
+	root := n.observe(1, hash, "malicious", "")
+	n.flush()
+	b := signedIn(t, n)
+	for _, search := range []struct{ text, selector, want string }{
+		{" " + strings.ToUpper(root.String()), ".eyebrow", "Observed by"},
+		{hash, ".findings .verdict", "malicious"},
+		{claim.FindingOf(hash, "malicious", "").String(), "h2", "Why the count is 1"},
+		{"AB", ".empty", "case matters"},
+	} {
+		b.visit("#/")
+		b.enter("#search input", search.text)
+		b.await(search.selector, search.want)
+	}
+}
+
+func TestANarrowWindowKeepsTheVerdictInSight(t *testing.T) {
+	n := startNode(t)
+	n.story()
+	n.observe(1, "file:///"+strings.Repeat("folder", 20), "fixed-by:"+strings.Repeat("9f2c1e", 7), "")
+	n.flush()
+	b := signedIn(t, n)
+	b.do(chromedp.EmulateViewport(390, 800))
+	b.await(".findings .verdict", "fixed-by")
+	b.screenshot("narrow")
+	if evaluate[bool](b, `[...document.querySelectorAll(".findings .verdict")].some((e) => e.getBoundingClientRect().right > innerWidth)`) {
+		t.Error("a verdict lies outside the window")
+	}
 }
 
 func TestAnAgentsTextStaysText(t *testing.T) {

@@ -2,6 +2,7 @@
 
 import { api } from "./api.js";
 import { html, svg } from "./dom.js";
+import { findingView } from "./finding.js";
 import { number, pager, quoted, route, statement, table } from "./parts.js";
 
 /** @import { Child } from "./dom.js" */
@@ -89,7 +90,10 @@ export async function findingsView(query) {
   const page = order
     ? await api.findings({ prefix: q, min_count: min, after, limit: rows })
     : await highest(q, Number(min ?? 0));
-  const nothing = page.next || page.note ? "Nothing matches so far." : "No finding on this node matches.";
+  // A subject may be a file's hash, which looks like a finding's id, so subjects are tried first.
+  if (page.findings.length === 0 && !min && /^[0-9a-f]{64}$/i.test(q)) return findingView({ id: q.toLowerCase() });
+  const advice = q ? " A search matches the start of a subject, and case matters." : "";
+  const nothing = page.next || page.note ? "Nothing matches so far." : `No finding on this node matches.${advice}`;
   return [
     html(
       "div",

@@ -139,7 +139,7 @@ signIn.addEventListener("submit", (event) => {
 byID("search").addEventListener("submit", (event) => {
   event.preventDefault();
   const q = search.value.trim();
-  location.hash = /^[0-9a-f]{16}-[0-9a-f]{64}$/.test(q) ? route("claim", { id: q }) : route("", { q });
+  location.hash = /^[0-9a-f]{16}-[0-9a-f]{64}$/i.test(q) ? route("claim", { id: q.toLowerCase() }) : route("", { q });
 });
 
 byID("notices").addEventListener("click", (event) => {
