@@ -25,11 +25,14 @@ mkdir -p "$out"
 archives=()
 for architecture in "${architectures[@]}"; do
 	name=echomem-$version-linux-$architecture
-	mkdir -p "$stage/$name/deploy"
+	mkdir -p "$stage/$name"/{deploy,python/{echomem,examples}}
 	CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go -C "$source" build -trimpath -buildvcs=false \
 		-ldflags "-s -w -X main.release=$version" -o "$stage/$name/echomem" ./cmd/echomem
 	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs} "$stage/$name/"
 	cp "$source"/deploy/{echomem.service,alerts.yml,dashboard.json} "$stage/$name/deploy/"
+	cp "$source"/python/{pyproject.toml,backend.py} "$stage/$name/python/"
+	cp "$source"/python/echomem/{*.py,py.typed} "$stage/$name/python/echomem/"
+	cp "$source"/python/examples/*.py "$stage/$name/python/examples/"
 	tar -C "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX --mtime=2027-01-01T00:00Z -cf - "$name" |
 		gzip -n >"$out/$name.tar.gz"
 	archives+=("$name.tar.gz")

@@ -132,6 +132,14 @@ func TestTheDemoPassesFromAnArchive(t *testing.T) {
 	runDemo(t, program)
 }
 
+func TestThePythonPackageBuildsFromAnArchive(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	python := filepath.Join(filepath.Dir(unpack(t, archive(t))), "python")
+	run(t, python, nil, "python3", "-c", "import backend, echomem; backend.build_wheel('.')")
+	read(t, filepath.Join(python, "examples", "triage.py"))
+}
+
 // This installs what is committed, so it also finds a file that was never added.
 func TestTheDemoPassesAfterGoInstallInAClone(t *testing.T) {
 	t.Parallel()

@@ -49,6 +49,14 @@ class Request:
     drop: Sequence[str] = ()
     at: datetime | None = None
 
+    def __post_init__(self) -> None:
+        # A type checker lets these by, because a string is a sequence of strings.
+        for name, given in (("parents", self.parents), ("drop", self.drop)):
+            if isinstance(given, str):
+                raise TypeError(f"{name} is a list, so write [{given!r}]")
+        if not isinstance(self.evidence, Sequence) or not all(isinstance(e, Evidence) for e in self.evidence):
+            raise TypeError('evidence is a list such as [Evidence(uri="s3://crashes/4711")]')
+
     def to_json(self, now: datetime) -> dict[str, object]:
         """Return the request as it is sent, with its time pinned to `now` if it has none."""
         return {

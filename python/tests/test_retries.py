@@ -6,7 +6,7 @@ import unittest
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from echomem import Client, Problem, Status, Unreachable
+from echomem import Client, Evidence, Problem, Status, Unreachable
 
 LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
 "parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
@@ -54,6 +54,17 @@ class Scripted(unittest.TestCase):
             client.observe("s", "v")
         self.assertTrue(refused.exception.temporary)
         self.assertRaises(Unreachable, client.observe, "s", "v")
+
+    def test_one_item_in_place_of_a_list_is_named(self):
+        client = self.client()
+        self.assertRaisesRegex(
+            TypeError, r"parents is a list, so write \['id'\]", client.derive, "id", "s", "v"
+        )
+        self.assertRaisesRegex(TypeError, "drop is a list", client.relay, "id", drop="body")
+        for evidence in ("s3://log", ["s3://log"], [{"uri": "s3://log"}], Evidence(uri="s3://log")):
+            self.assertRaisesRegex(
+                TypeError, "evidence is a list", client.observe, "s", "v", evidence=evidence
+            )
 
     def test_a_time_needs_a_zone(self):
         self.assertRaisesRegex(ValueError, "time zone", self.client().observe, "s", "v", at=datetime.now())
