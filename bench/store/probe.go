@@ -37,16 +37,15 @@ func runProbes(l *lab, a *author) (err error) {
 	defer func() { err = errors.Join(err, p.store.Close()) }()
 	fmt.Printf("  %-22s cold %.2f s\n", "restart after kill", time.Since(began).Seconds())
 
-	thresholds := []int{2, 3, 5, 10, 20}
 	return errors.Join(
 		p.time("count of a claim", len(p.want.claims), p.count),
 		p.time("subject's first page", len(p.want.subjects), p.firstPage),
-		p.time("min_count's first page", len(thresholds), func(i int) error { return p.minCount(thresholds[i]) }),
+		p.timeMinCount(2), p.timeMinCount(5), p.timeMinCount(20),
 		p.checkFindings(),
 	)
 }
 
-// time makes n calls with a cold cache, and then again.
+// time makes n calls with a cold cache, and then again, and prints the medians.
 func (p *probe) time(name string, n int, call func(i int) error) error {
 	if err := p.lab.dropCache(); err != nil {
 		return err
@@ -62,7 +61,9 @@ func (p *probe) time(name string, n int, call func(i int) error) error {
 			times[i] = time.Since(began)
 		}
 		slices.Sort(times)
-		line += fmt.Sprintf(" %s p50 %7.3f p99 %7.3f ms ", cache, 1000*times[n/2].Seconds(), 1000*times[n*99/100].Seconds())
+		if line += fmt.Sprintf(" %s %7.3f ms", cache, 1000*times[n/2].Seconds()); n > 1 {
+			line += fmt.Sprintf(" (p99 %.3f)", 1000*times[n*99/100].Seconds())
+		}
 	}
 	fmt.Println(line)
 	return nil
@@ -85,10 +86,18 @@ func (p *probe) firstPage(i int) error {
 	return err
 }
 
-func (p *probe) minCount(least int) error {
-	page, _, err := p.store.Findings(context.Background(), store.FindingQuery{MinCount: least, Limit: pageLimit})
+// timeMinCount says how long the page is too, since a small store may not fill it.
+func (p *probe) timeMinCount(least int) error {
+	var page []store.Finding
+	err := p.time(fmt.Sprint("min_count=", least), 1, func(int) (err error) {
+		page, _, err = p.store.Findings(context.Background(), store.FindingQuery{MinCount: least, Limit: pageLimit})
+		return err
+	})
 	if slices.ContainsFunc(page, func(f store.Finding) bool { return f.Count < least }) {
 		return fmt.Errorf("a finding counts less than %d", least)
+	}
+	if err == nil && len(page) < pageLimit {
+		fmt.Printf("    (only %d findings)\n", len(page))
 	}
 	return err
 }
