@@ -12,19 +12,23 @@ const unfinished = "There were too many to look through, so higher counts may be
 
 /**
  * Finds the findings with the highest counts. The API filters by count but does
- * not sort by it, so this raises the threshold until one page holds all above it.
+ * not sort by it, so this looks for a threshold at which one page holds all that
+ * could still change the list: it doubles until a page is whole, then bisects.
  * @type {(prefix: string, least: number) => Promise<{findings: Finding[], note: string}>}
  */
 async function highest(prefix, least) {
   /** @type {Map<string, Finding>} */
   const seen = new Map();
-  for (let threshold = least; ; ) {
+  let needed = least; // no unseen finding with a lower count can change the list
+  let whole = Infinity; // every finding from this count up has been seen
+  for (let threshold = least; ; threshold = Math.min(2 * needed, Math.floor((needed + whole) / 2))) {
     const page = await api.findings({ prefix, min_count: threshold, limit: 2 * rows });
     for (const finding of page.findings) seen.set(finding.id, finding);
     const findings = [...seen.values()].sort((a, b) => b.count - a.count).slice(0, rows);
-    if (!page.next) return { findings, note: seen.size > rows ? `These are the ${rows} highest.` : "" };
-    if (page.findings.length < rows) return { findings, note: unfinished };
-    threshold = Math.max(threshold, findings.at(-1)?.count ?? 0) + 1;
+    if (!page.next) whole = threshold;
+    else if (page.findings.length < rows) return { findings, note: unfinished };
+    if (findings.length === rows) needed = (findings.at(-1)?.count ?? 0) + 1;
+    if (whole <= needed) return { findings, note: seen.size > rows ? `These are the ${rows} highest.` : "" };
   }
 }
 
