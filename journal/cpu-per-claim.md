@@ -1,0 +1,80 @@
+# Where a claim's CPU went
+
+## The problem
+
+The bar is a quarter of lean gossipsub's CPU and a third of JetStream's, in the same run: on 100
+nodes at 1,333 claims a second, under 50 µs a claim a node. The baseline took 109. An early prototype
+had spent 35, without indexes, counts, CBOR or HTTP.
+
+All figures here are from `echomem load --nodes 100` on a quiet machine with 32 vCPUs, in runs of
+12 to 16 s with fresh seeds. Where there are three, they are three runs.
+
+| Step | Commit | CPU, µs | Worst node's p99, ms | p99 to a 201, ms |
+| --- | --- | --- | --- | --- |
+| Baseline | f35ad99 | 109 | 582 | 180 |
+| Flat index for Pebble (indexes.md) | 1cfa5d8 | 75 | 242 | 62 |
+| Before turns | 9a4f7ee | 88, 72, 70 | 688, 242, 260 | 160, 42, 50 |
+| The top's children take turns | a trial of what became 2cd6967 | 71, 69, 67 | 221, 215, 221 | 37, 24, 31 |
+| Claims go up in batches, fan-out 10, direct decoding | f975886, slack left at 50 µs | 69, 66, 63 | 227, 215, 211 | 25, 29, 20 |
+| Timer slack of 1 ms | f975886 | 51, 54, 55 | 207, 203, 244 | 17, 16, 17 |
+
+## Turns
+
+Every node worked on each wave at the same instant, so 32 vCPUs were full for 30 ms in every 150,
+and a publish or a read that came then waited. We guessed that spreading the work would save a
+quarter of the CPU, because fewer threads would share a core. It saved 4%. What it did halve was the
+tails. On separate machines it only smooths the top's outgoing traffic.
+
+## Timer slack (a9b7b8f)
+
+After turns the profile was flat, and did not explain the total. Each thread's `schedstat` did: the
+second thread of each process took 12% of the CPU and was switched in 641 times a second, more than
+all the others together, on a node that handles about 45 events a second. That is the Go runtime's
+monitor. Any wake-up wakes it, and it then naps 20 µs at a time while anything runs. In a virtual
+machine each nap is a costly trip through the hypervisor, and more so on an idle machine.
+
+The runtime has no setting for this, but Linux lets a thread's timers be late by a chosen slack.
+
+| Slack | CPU, µs | p99 to a 201, ms |
+| --- | --- | --- |
+| 50 µs, Linux's default | 69, 66, 63 | 25, 29, 20 |
+| 0.3 ms | 53, 58, 56 | 13, 14, 14 |
+| **1 ms** | 51, 54, 55 | 17, 16, 17 |
+| 4 ms | 51, 54, 52 | 25, 28, 39 |
+
+Too much slack hurts, presumably because the monitor is also what frees a processor from a thread
+that is in fsync. A thread can set only its own slack without privileges, and Go's call for all threads
+is refused in a program linked with cgo, which a plain `go build` makes. So `serve` sets it and
+executes itself again.
+
+## Decoding (5addbda)
+
+The CBOR library decodes by reflection, accepts over-long integers, and so needed a second encoding
+to check the first: 9% of a node. A reader for the payload's one shape takes 2.0 µs against 4.6, and
+5 allocations against 13 (`go test ./claim -bench Decode`, busy machine). The price is 120 lines of our own
+facing the network. The library still writes every payload, and its round trip is the oracle in a test
+that mutates every byte, and in a fuzz target.
+
+## What did not help
+
+One run each at 1cfa5d8, against 75 µs.
+
+| Tried | CPU, µs | Why not |
+| --- | --- | --- |
+| `GOMAXPROCS=1` | 74 | A read waits behind a wave or an fsync: its p99 went from 17 to 200 ms. |
+| `GOGC=400` | 87 | Twice the memory and no gain. The collector was only 3%. |
+| Both | 73 | Both faults. |
+| Stores on tmpfs | 73 | fsync is 3%; preallocating the log could save only part of that. |
+
+Signatures without the library's AVX2 code took 23 µs in a batch of 200, against 15.
+
+## What is left
+
+Signatures are a third of a node. They take 11 µs on an undisturbed core and about 20 in the
+cluster. Merging the terms of one signer in a batch would save about 2% with 500 agents and nothing with
+4,000 (worked out, not built). Field arithmetic in AVX-512 IFMA could remove most of the third, but no
+maintained Go library that we found has it, and we will not keep our own curve code. Trusting a
+neighbour's check would remove all of it, and the threat model with it.
+
+The rest, by `perf` at about f975886: indexing 15%, commits of the index 5%, decoding 4%, HTTP 12%
+(the feed 3%), fsync 4%, Go's scheduler and monitor 9%, the collector 3%. No single function is over 3%.
