@@ -1,0 +1,73 @@
+# A newcomer's first days
+
+## The problem
+
+Each part was tested by whoever wrote it, with the input that they had in mind. To find what they had not, a model that had
+written none of the code went through each role's day on f815c5e, from the README and `docs/` alone, and read the source only
+afterwards. No person took part, so this says little about what a person would find hard. It worked as a user without root, once
+from a release archive and once after `go install`, and made a newcomer's slips on purpose. The operator's five machines were
+folders with 127.x addresses: SSH and systemd were not tried.
+
+## What held
+
+Both installs and the demo. The Go and Python examples, once they were installed. Eight public SARIF samples, and JSON Lines
+saved as UTF-16, Latin-1, an array, pretty-printed or gzipped: each was read rightly or refused with its cause. Enrolling, moving,
+retiring, revoking, a wiped node, a full disk, the pending pool, and a restore under the right and the wrong authority. Verdicts
+in upper case. The commands and the page said when the node saw only part of the lab.
+
+## A false count: two ways around the guard
+
+Refused for copied evidence, a model that wants to record what it read looks for something else to cite. Both of the first things
+to hand worked, and took a finding with one real observer to 3:
+
+| Evidence given to `observe` | Why it passed | Now (653cc67) |
+| --- | --- | --- |
+| `echomem://` and the id of the claim just read | An id was in no evidence list. | The ids shown with a finding count as shown hashes, and a bare URI that ends in a hash stands for it. |
+| A URI from that claim's body | Bodies were not looked at. | The first 64 URIs with a scheme in a shown body count as shown. |
+
+Refusing any URI that *contains* a claim's id would be simpler, but a real reproduction may well keep its log in
+`repro/ID/asan.log`. Taking every word with a slash from a body would refuse two agents that read the same source file.
+
+The descriptions were enough to pick the right tool in all but one case. They sent a remembered fact to `relay`, which needs a
+claim. If there was none, `observe` was the only tool left. They now say to publish nothing.
+
+## A node that did not come back
+
+An agent's key file was copied to the wrong machine. The node logged it once and carried on. At the rolling upgrade it refused to
+start, because the check that was a warning at run time was fatal at the start, and the guide's loop would have waited for ever.
+
+Making the fault loud at once would mean stopping a running node for one agent's file. So it is a warning in both places (0a56f55):
+the file is ignored, and the node's other agents keep working.
+
+## Smaller things
+
+| What was hit | Change |
+| --- | --- |
+| An id with a space, in upper case, cut short, or a finding's in place of a claim's all gave "an id is 16 lower-case hex digits...". | Commands and MCP tidy the first two, and name the others with the way on (244884d). The HTTP API stays strict. |
+| "This node has not accepted the ids in missing" listed no id. `--at 2027-01-05` was answered with Go's layout string. An address ending in `/v1` gave the exit code for "no such claim". | Each names its cause. |
+| After a revocation, `explain` said "2 added nothing to the count (0 relays)". | It says what the others may be, and `show` marks revoked claims. |
+| The help was one alphabetical list. `search` and `version` led nowhere. | Grouped by task; one is pointed to `findings`, and the other exists. |
+| In a window 390 pixels wide the verdict was out of sight, so rival findings looked the same. Search did not take the finding ids that commands print. | Fixed (99586f3). |
+| `go get` of the client failed, since no proxy serves its path. Debian's `pip` refuses to install outside a virtual environment. The archive had no `python/`. | The docs give the commands, and the archive has the package (49d3557). |
+| In Python, `drop="body"` was sent as four letters, and no type checker objects. | A `TypeError` says to write a list. |
+| The guide's example for one machine lacked `--authority`: it was outside the blocks that the test runs. `pending_bytes = '2GiB'` gave Go's type names. | Rewritten. |
+
+## Two slow answers
+
+Both on 10 million claims in memory-backed files, on a busy 32-core machine, old and new alternately.
+
+**`diff` after a revocation** took 35.8, 34.0 and 33.2 s. One digest covered claims and membership, so it differed at every time, and
+bisecting narrowed nothing. Comparing the lists of records would say that membership differs, but not where the claims do. The
+status now gives the digest's two parts, and the same difference takes 0.05, 0.06 and 0.03 s (75a88c3). One very old claim that a node
+lacks still means listing every id since.
+
+**The page's front list** took 327, 287 and 320 ms, and 19 calls. The API filters by count and does not sort by it, so the page raised
+its threshold past the 50th count that it had seen. With many findings at each count, that crept up by two or three at a call. Doubling
+and then bisecting takes 7 calls, and 104, 105 and 102 ms (062a4b7). A narrow search, where counts are low, pays one call more: 63 to
+70 ms became 76 to 89.
+
+## Left as it is
+
+- `cluster up` on an existing lab ignores `--port`, and says only that it uses the lab as it was made.
+- `verify` on a node whose `data/` is missing finds 0 claims, and calls that sound.
+- Subjects match by case. An empty result now says so.
