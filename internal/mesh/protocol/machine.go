@@ -97,7 +97,8 @@ type Machine struct {
 	lastLink LinkID
 	// shunned holds, for each peer that has misbehaved or failed to pass claims on,
 	// the time until which it is given no part in the tree.
-	shunned map[string]time.Time
+	shunned         map[string]time.Time
+	recordsWarnedAt time.Time
 
 	live      live
 	tree      tree

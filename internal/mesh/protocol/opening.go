@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -77,7 +78,10 @@ func (m *Machine) onRecords(l *link, msg *wire.Records) bool {
 		case errors.Is(err, identity.ErrBadRecord):
 			m.shun(l, err)
 		case err != nil:
-			m.Log.Warn("cannot store a peer's records", "peer", l.peer.Name, "error", err)
+			if m.now.Sub(m.recordsWarnedAt) > time.Minute {
+				m.Log.Warn("cannot store a peer's records", "peer", l.peer.Name, "error", err)
+				m.recordsWarnedAt = m.now
+			}
 			m.drop(l, err.Error())
 		case msg.Last && !l.open && !l.closed:
 			m.opened(l)
