@@ -57,7 +57,7 @@ manifest, needs space to open, and missed flipped bits in its manifest and optio
 thing: it creates a manifest, creates the marker that points to it and removes the old marker with no folder sync
 between, so where a crash may reorder those it opens as empty or not at all. The adapter added the syncs.
 
-So the flat index stays. The price is about 1,700 lines of our own, in place of a library that many others test.
+So the flat index stays. The price is about 2,300 lines of our own, in place of a library that many others test.
 
 ## Choices inside the flat index
 
@@ -91,3 +91,23 @@ not saved. Three alternating runs on a quiet machine, 1cfa5d8 against fe3068d, `
 On one core it is no better, and perhaps worse. Eight cores then ran four phases in a row: reading a frame (1.3 µs a
 claim), signatures (5.1), the reads (1.9) and the serial step (4.4). 21726cd checks the next frame's signatures during
 the last two.
+
+Three more alternating runs on a quiet machine, 59b97e3 against d514a84, timed a node from its start until it was ready,
+pinned with `taskset`, filling from a peer that held 500,000 claims of 690 bytes from `bench/store -large`:
+
+| Claims a second | Before | After |
+| --- | --- | --- |
+| 8 cores | 86,200, 88,900, 89,900 | 118,100, 119,600, 128,700 |
+| 2 cores | 53,600, 56,000, 59,000 | 60,000, 53,200, 65,200 |
+| 1 core | 34,000, 38,600, 38,300 | 30,600, 34,500, 35,500 |
+
+With one core there is nothing to overlap and it only cost, so such a node now keeps to the old order.
+
+The aims were 40,000 on one core and 200,000 on eight; both are missed. On eight cores a claim costs 32 to 35 µs of CPU
+against 24 to 28 on one, so even perfect overlap would give about 240,000, and the reads and the serial step still run
+one after the other. Half of the CPU is signatures. What is left on this side:
+
+- Confirming a finding's 8-byte key from the log costs about 2.5 µs a claim. Keeping the whole id would save that for 11
+  more bytes a claim, which leaves no room under 120 in a full store. Not built.
+- Splitting one batch into stages was worked out on paper and dropped: on eight cores the signatures of a frame are
+  all done before the first stage could be accepted.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -163,14 +164,15 @@ func (m *Mesh) read(c *conn) {
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
 	var ingesting sync.WaitGroup
 	defer ingesting.Wait()
+	severalCores := runtime.GOMAXPROCS(0) > 1
 	for large := false; ; {
 		message, err := wire.Read(c.tls)
 		if err == nil {
 			err = c.ctx.Err()
 		}
-		afterLarge := large
+		overlaps := large && severalCores
 		large = len(wire.Blocks(message)) >= largeBatch
-		if supply, ok := message.(*wire.Supply); ok && large && afterLarge && err == nil {
+		if supply, ok := message.(*wire.Supply); ok && large && overlaps && err == nil {
 			m.input(func(time.Time) { m.machine.Checking(c.id) })
 			message = &protocol.CheckedSupply{Supply: supply, Checked: m.store.Check(supply.Blocks)}
 		}
