@@ -102,18 +102,31 @@ func (c *Confirmation) unconfirmed() (ids []claim.ID) {
 	return ids
 }
 
-// bestForCopy returns the responsive link that has refused least, and among those the uplink, which gets the claims anyway.
+// bestForCopy returns the responsive link that costs least to ask.
 func (m *Machine) bestForCopy() (best *link) {
 	for _, l := range m.links {
 		usable := l.open && (l.role != outside || l.purpose == wire.Copy && l.dialled)
 		if !usable || m.slowToConfirm(l) || !m.roster.holdsSecondCopy(l.peer) {
 			continue
 		}
-		if best == nil || l.confirms.refused < best.confirms.refused || l.confirms.refused == best.confirms.refused && l.role == above {
+		if best == nil || copyCost(l) < copyCost(best) {
 			best = l
 		}
 	}
 	return best
+}
+
+// copyCost prefers a peer that has not refused, then one that is not busy catching up, then the uplink, which gets
+// the claims anyway.
+func copyCost(l *link) int {
+	cost := 4 * l.confirms.refused
+	if !l.peerReady {
+		cost += 2
+	}
+	if l.role != above {
+		cost++
+	}
+	return cost
 }
 
 func (m *Machine) slowToConfirm(l *link) bool {

@@ -1,0 +1,48 @@
+# When to pull, and when to be ready
+
+## The problem
+
+Reconciling finds a difference between two nodes (reconciling.md). It does not say who should ask whom. After a split
+every node lacks the same 400,000 claims, and must receive at most 1.5 times their bytes while live claims keep moving.
+And a node with an old disk may not answer until it knows that it has caught up, in a lab with no leader.
+
+## Pulling
+
+One pull at a time, on a connection of its own, with a Nudge to the neighbours after each frame. Pushing repaired claims
+was not built: every node that meets the other side at a heal would push the same claims at the same neighbours.
+
+| What failed | How we knew | What replaced it |
+| --- | --- | --- |
+| Fetching by whole id | The fault test of a heal saw 1.55 times the missing bytes. A node that serves eight pulls receives 8 × 40 bytes for each block of 480. | A clock difference and 6 bytes of hash (2de1404): 1.29. The server sends every match, so a crafted collision costs one block. |
+| Both ends pull when a link opens | With one bridging link, claims crossed one way only: the link stayed open, so the far end never pulled again. | The puller sends a Nudge if the peer lacks anything (a716622). |
+| Skipping the last 2 s keeps rounds off the tree's claims | Backdated claims in flight have old clocks. Real nodes received 1.32 bytes a byte, and the simulation 1.31 blocks a block. | A round within the tree waits 0.7 s and looks again (c48d4a0): 1.00 in the simulation. |
+| Asking one neighbour for what the pool wants | With no tree, on two starved cores, claims that waited on each other across nodes took 73 s to agree. | A node with no neighbour asks a peer every 100 ms (c48d4a0). A simulated chain of 40 went from 27.8 to 19.6 s. |
+| Only the top sweeps the roster | On paper: the one working link need not touch a top, and random rounds would take over 20 minutes to find it among 1,000 nodes. | Waves carry the tree's members as a bitmap, 125 bytes for 1,000, and every node dials just the absent. |
+
+We guessed that a long heal, which took 24.9 s on a shared machine, was held up by levels of the tree waiting on each
+other. It was not: sampled each second, all 16 nodes advanced together, on as many cores as the machine had free.
+
+## Becoming ready
+
+Level with a ready peer is simple: one complete pull. The cold start was the decision.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each node pulls from a majority | 500,000 handshakes in a lab of 1,000. |
+| The top is ready once its tree has a majority | Connected is not level: a leaf's claims may not have reached it. |
+| Gather up the tree (chosen) | Each node pulls from its children and reports a bitmap of whose claims it holds. One node becomes ready, and the simple rule does the rest. 1,000 processes were ready in 12 s, making their keys included. |
+
+A majority alone is not enough. Two wiped nodes of three are one, and would vouch for each other while the third held
+everything. So the top first dials every node that it has not gathered, and gives way to any that is ready. If the third is
+unreachable they do become ready, as the interface says. A mark outside `data/` could tell a wiped node from a new one,
+but a lab whose disks were all wiped on purpose could then never start unaided.
+
+We first had a node with a full disk say that it was not ready, since it falls behind. That let two wiped nodes start cold
+beside it, and left a restarted peer catching up for ever. It now says that it is ready and full, and counts after 10 s (ddcc5e4).
+
+## A state machine without a goroutine
+
+The protocol takes inputs and returns what to do, and all its rules are checked against the time on every input. The
+driver has no loop of its own: the goroutine that read a frame ingests it and writes to the children without blocking.
+The simulation runs the same code. It found the one-way bridge and the three wrong guesses in tree-or-mesh.md. It missed
+the size of a Fetch and the backdated claims, because it counts blocks and had no such traffic; real processes found those.
