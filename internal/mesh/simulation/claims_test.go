@@ -215,8 +215,14 @@ func (w *world) measure(d time.Duration) (spread, confirmed time.Duration) {
 		}
 		return n
 	}
+	// A claim that cites one from across a split must wait for the heal.
+	acrossSplit := func(c simClaim) bool {
+		return slices.ContainsFunc(c.parents, func(parent int32) bool {
+			return !c.publisher.store.holds(parent) && w.blocked(w.claims[parent].publisher.rank, c.publisher.rank)
+		})
+	}
 	for _, c := range w.claims[first:last] {
-		if peers := reachable(c.publisher); peers > w.nodes/2 {
+		if peers := reachable(c.publisher); peers > w.nodes/2 && !acrossSplit(c) {
 			delays = append(append(delays, c.delays...), slices.Repeat([]time.Duration{never}, max(0, peers-len(c.delays)))...)
 			if c.stored {
 				confirms = append(confirms, c.confirmedIn)
