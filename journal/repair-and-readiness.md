@@ -15,7 +15,7 @@ was not built: every node that meets the other side at a heal would push the sam
 | --- | --- | --- |
 | Fetching by whole id | The fault test of a heal saw 1.55 times the missing bytes. A node that serves eight pulls receives 8 × 40 bytes for each block of 480. | A clock difference and 6 bytes of hash (2de1404): 1.29. The server sends every match, so a crafted collision costs one block. |
 | Both ends pull when a link opens | With one bridging link, claims crossed one way only: the link stayed open, so the far end never pulled again. | The puller sends a Nudge if the peer lacks anything (a716622). |
-| Skipping the last 2 s keeps rounds off the tree's claims | Backdated claims in flight have old clocks. Real nodes received 1.32 bytes a byte, and the simulation 1.31 blocks a block. | A round within the tree waits 0.7 s and looks again (c48d4a0): 1.00 in the simulation. |
+| Skipping the last 2 s keeps rounds off the tree's claims | Backdated claims in flight have old clocks. Real nodes received 1.32 bytes a byte, and the simulation 1.31 blocks a block. | A round within the tree waits 0.7 s and looks again (c48d4a0): no duplicates in the simulation. |
 | Asking one neighbour for what the pool wants | With no tree, on two starved cores, claims that waited on each other across nodes took 73 s to agree. | A node with no neighbour asks a peer every 100 ms (c48d4a0). A simulated chain of 40 went from 27.8 to 19.6 s. |
 | Only the top sweeps the roster | On paper: the one working link need not touch a top, and random rounds would take over 20 minutes to find it among 1,000 nodes. | Waves carry the tree's members as a bitmap, 125 bytes for 1,000, and every node dials just the absent. |
 

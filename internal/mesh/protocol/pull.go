@@ -42,7 +42,7 @@ type pull struct {
 	// first is the peer's first answer, which tells how it stood as the exchange began.
 	first *wire.Compared
 	// doubtful lists missing claims that may just be on their way through the tree, with clocks too old to skip.
-	// While patient is set they are not fetched before recheckAt.
+	// While patient is set they are not fetched before recheckAt, unless a neighbour's nudge is kept waiting.
 	doubtful  []claim.ID
 	patient   bool
 	recheckAt time.Time
@@ -101,7 +101,7 @@ func (m *Machine) keepPulling() {
 	case p == nil || p.preparing || p.asked:
 	case !p.compared && len(p.expected) < fetchAhead:
 		m.compare(p)
-	case p.patient && m.due(p.recheckAt):
+	case p.patient && (m.behind() || m.due(p.recheckAt)):
 		m.recheck(p)
 	}
 }
@@ -124,7 +124,7 @@ func (m *Machine) startPull() {
 				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
 				exchange: reconcile.NewPull(m.Rand.Uint64(), skip),
 			}
-			m.repair.pull.patient = d.round && m.repair.pull.partial && m.inTree(d.peer)
+			m.repair.pull.patient = d.round && m.repair.pull.partial && m.inTree(d.peer) && !m.suspectsUplink()
 			return
 		}
 	}
@@ -312,7 +312,7 @@ func (m *Machine) repairLinkClosed(l *link) {
 	case !m.isNeighbour(l.peer) && m.repairLink(l.peer) == nil:
 		r.debts = slices.Delete(r.debts, i, i+1)
 	case interrupted || !l.greeted:
-		r.debts[i].notBefore = m.now.Add(pullRetry)
+		r.debts[i].notBefore = l.since.Add(pullRetry) // at once, if the peer merely closed an idle link
 	}
 	m.roundLinkClosed(l)
 }

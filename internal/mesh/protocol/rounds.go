@@ -39,7 +39,7 @@ func (m *Machine) keepRounds() {
 }
 
 func (m *Machine) roundGap() time.Duration {
-	if m.NoTree || m.rounds.bridge != nil {
+	if m.NoTree || m.rounds.bridge != nil || m.suspectsUplink() {
 		return busyRoundEvery
 	}
 	return roundEvery

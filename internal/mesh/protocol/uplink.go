@@ -185,7 +185,7 @@ func (m *Machine) noteWithheld(p *pull) {
 	if up == nil || m.now.Sub(s.judgedAt) < skipBehind {
 		return
 	}
-	if m.now.Sub(s.judgedAt) > suspicionLasts {
+	if !m.suspectsUplink() {
 		s.suspicion = 0
 	}
 	switch {
@@ -198,6 +198,10 @@ func (m *Machine) noteWithheld(p *pull) {
 		m.Log.Info("other peers keep having claims that the uplink has not passed on", "uplink", up.peer.Name)
 		m.shunned[up.peer.Name] = m.now.Add(shunFor)
 	}
+}
+
+func (m *Machine) suspectsUplink() bool {
+	return m.search.suspicion > 0 && m.now.Sub(m.search.judgedAt) <= suspicionLasts
 }
 
 // noteLate clears the uplink of withholding when it pushes a claim that repair has already brought.
