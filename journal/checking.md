@@ -57,12 +57,12 @@ All on one 32-core machine that was shared with other work; the load average is 
 | A short heal moved 1.55 times the missing bytes, where 1.5 is allowed. Then 1.2 to 1.35. | `TestHeal` | 2de1404 |
 | One bridging link joined two sides only after 30 s. That is within the promise, but not the 20 s that a sweep was meant to take. Then 12 s. | `TestOneLinkJoinsTwoSides` | 2de1404 |
 | 2,000,000 orphans took 489 MiB. Then 195. | `TestOrphansOfInventedParents` | 1bc912b |
-| The heal after ten minutes misses its 20 s. See below. | `TestHeal` | |
+| The heal after ten minutes misses its 20 s. See below. | `TestHeal` | Not fixed |
 | With the tree off and 16 starved nodes on two shared cores, a short heal took 73 s. The last claims were all chains of pending claims that cross nodes, a repair round or more to each link. It then took 4 s on two quieter cores, so the fix and the load are not told apart. | `TestHeal` | c48d4a0 |
 | 800,000 relays of one root were not all released in 60 s at a load of 360. They take 27 to 29 s at a load of 30 to 50, against 4 to 5 s for a chain. They all have one clock, so their ids arrive in random order, which is the likely cause. | `TestManyOrphans` | Not fixed |
 
 It found no lost claim, wrong count or wrong field. The runs behind that are seeds 1 and 21 to 23 at 200 claims a second, and
-seed 2 at 1,333 on 12 to 16 nodes, with 217,000 claims under all faults together.
+seeds 2 and 31 at 1,333 on 12 to 16 nodes, each with over 210,000 claims under all faults together.
 
 ### The long heal
 
@@ -76,7 +76,7 @@ Sixteen nodes, 384,000 claims missing on each, 36,000 pending in all, and 1,333 
 | 59b97e3 | off | about 27 | 27.0 s (60 allowed) | 1.21 | 439 s |
 | ce45f69 | on | 12 | 39.7 s | 1.83 | 522 s |
 
-The first two were put down to a busy machine. The quiet run was the slowest to finish, which ended that excuse. Its feeds show the bulk
+The first two misses were put down to a busy machine. The quiet run took longer than the busy one before it, which ended that excuse. Its feeds show the bulk
 arriving by 10, 14 and 26 s on three nodes, and then a trickle until 40 s. The trickle looks like the pending claims: their chains cross
 nodes, so each has to be released on one node and reach the next before its child can follow.
 
