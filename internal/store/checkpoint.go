@@ -1,11 +1,9 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
 )
@@ -89,30 +87,6 @@ func (s *Store) checkpoint() error {
 		return s.fail(err)
 	}
 	return err
-}
-
-// work runs job whenever it is woken, and once a second while it lacks room.
-func (s *Store) work(ctx context.Context, wake <-chan struct{}, job func() error) {
-	var retry <-chan time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-wake:
-		case <-retry:
-		}
-		switch err := job(); {
-		case err == nil:
-			retry = nil
-		case errors.Is(err, ErrFull):
-			retry = time.After(time.Second)
-		case ctx.Err() != nil:
-			return
-		default:
-			_ = s.fail(err)
-			return
-		}
-	}
 }
 
 // makeRoom keeps the index's memory bounded when checkpoints lag or fail.

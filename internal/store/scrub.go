@@ -48,12 +48,3 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	}
 	return s.judge(s.ix.db.Check(ctx))
 }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}

@@ -12,7 +12,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,6 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/index"
-	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/reconcile"
 )
 
@@ -114,49 +111,6 @@ type Store struct {
 	duplicates, refused atomic.Uint64
 }
 
-// Failed is closed when the store finds damage, fails to flush or is closed.
-// Every call then gives ErrFailed. Close the store and open it again, which
-// rebuilds what it can, and catch up from peers.
-func (s *Store) Failed() <-chan struct{} { return s.failed }
-
-// Err returns nil, or ErrFailed with its cause.
-func (s *Store) Err() error {
-	select {
-	case <-s.failed:
-		return s.failure
-	default:
-		return nil
-	}
-}
-
-func (s *Store) fail(cause error) error {
-	s.failOnce.Do(func() {
-		s.failure = fmt.Errorf("%w: %w", ErrFailed, cause)
-		close(s.failed)
-	})
-	return s.failure
-}
-
-// needsRebuild reports whether the index can no longer be trusted to match the log.
-func needsRebuild(err error) bool {
-	return errors.Is(err, index.ErrCorrupt) || errors.Is(err, blocklog.ErrDamaged) ||
-		errors.Is(err, lineage.ErrMalformed) || errors.Is(err, errInconsistent)
-}
-
-// judge takes the store out of service if err shows that it cannot be trusted.
-func (s *Store) judge(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case needsRebuild(err), errors.Is(err, errPoolDamaged), errors.Is(err, blocklog.ErrSync):
-		return s.fail(err)
-	case disk.IsFull(err):
-		s.full.Store(true)
-		return ErrFull
-	}
-	return err
-}
-
 // read runs fn under the read lock, if the store is in service.
 func (s *Store) read(fn func() error) error {
 	s.mu.RLock()
@@ -223,12 +177,6 @@ func (s *Store) refreshRanges() error {
 	return err
 }
 
-// announce wakes the streams. The caller holds the write lock.
-func (s *Store) announce() {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
 // Stats is a store's size and tallies. Duplicates and Refused count from Open.
 type Stats struct {
 	Claims, Pending, Findings, Duplicates, Refused uint64
@@ -251,12 +199,4 @@ func (s *Store) Stats() Stats {
 		stats.IndexBytes = s.ix.db.DiskBytes()
 	}
 	return stats
-}
-
-// signal wakes a worker, or leaves it word if it is busy.
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -136,25 +136,3 @@ func (v view) surveyFinding(c *candidate) (err error) {
 	c.asOf = v.ix.db.Epoch()
 	return err
 }
-
-// findingCache spares a read of the log for a finding that the writer met lately.
-type findingCache [1 << 12]struct {
-	id      claim.FindingID
-	finding uint32
-}
-
-func (c *findingCache) place(id claim.FindingID) int { return (int(id[0])<<8 | int(id[1])) % len(c) }
-
-// remember needs the write lock.
-func (c *findingCache) remember(id claim.FindingID, finding uint32) {
-	entry := &c[c.place(id)]
-	entry.id, entry.finding = id, finding
-}
-
-// find is view.findFinding through the cache.
-func (c *findingCache) find(v view, id claim.FindingID) (finding uint32, found bool, free findingSlot, err error) {
-	if entry := &c[c.place(id)]; entry.id == id {
-		return entry.finding, true, free, nil
-	}
-	return v.findFinding(id)
-}

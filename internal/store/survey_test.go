@@ -28,7 +28,7 @@ func TestStaleSurveysGiveTheSameAnswers(t *testing.T) {
 				all[i].Result, all[i].block = new(Result), m.block
 				surveyed = append(surveyed, &all[i])
 			}
-			must(t, s.check(all, true))
+			must(t, s.checkPiece(all, true))
 			must(t, s.surveyWith(3, surveyed))
 			ingest(t, s, claims[:w.rng.IntN(10)]...)
 			ingest(t, s, w.grow(20)...)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"tallowreach.example/echomem/claim"
@@ -66,23 +65,4 @@ func (v view) count(sets ...lineage.SetRef) (int, error) {
 	}
 	members, err := v.ix.graph.Members(sets...)
 	return v.signers.census.Count(members, v.asOf), err
-}
-
-// findingSlot is a key of the findings table.
-type findingSlot [8]byte
-
-// findFinding returns the finding with an id, or else the free slot for it. The
-// table keeps only the start of each id, so a match is confirmed from the log,
-// and a finding whose slot is taken has the next.
-func (v view) findFinding(id claim.FindingID) (finding uint32, found bool, free findingSlot, err error) {
-	for slot := binary.BigEndian.Uint64(id[:]); ; slot++ {
-		binary.BigEndian.PutUint64(free[:], slot)
-		if finding, found, err = getSeq(v.ix.findings, free[:]); !found || err != nil {
-			return 0, false, free, err
-		}
-		first, err := v.load(finding)
-		if err != nil || first.Finding() == id {
-			return finding, true, free, err
-		}
-	}
 }
