@@ -48,6 +48,7 @@ func (s *Store) admitAll(sound []*candidate, o IngestOptions) error {
 	return nil
 }
 
+// admit accepts, pools or refuses each block. The caller holds the write lock.
 func (s *Store) admit(candidates []*candidate, o IngestOptions) error {
 	p := newPlan(len(candidates))
 	var orphans []*candidate
@@ -96,7 +97,8 @@ func (s *Store) place(c *candidate, p *plan) (missing []claim.ID, err error) {
 		c.Status = Duplicate
 		return nil, err
 	}
-	if c.Missing = nil; c.parents == nil {
+	c.Missing = nil
+	if c.parents == nil {
 		c.parents = make([]parent, len(c.claim.Parents))
 	}
 	for i := range c.parents {
@@ -111,6 +113,11 @@ func (s *Store) place(c *candidate, p *plan) (missing []claim.ID, err error) {
 		}
 	}
 	return c.Missing, nil
+}
+
+// placeAlone is place for a block that is in no plan.
+func (s *Store) placeAlone(c *candidate) (missing []claim.ID, err error) {
+	return s.place(c, new(plan))
 }
 
 // accept carries out a plan: the log first, then the index.

@@ -31,6 +31,8 @@ type FindingQuery struct {
 	After                    string
 }
 
+func (q *FindingQuery) threshold() Threshold { return Threshold{q.MinCount, q.MinCited} }
+
 // Findings returns a page of findings and the cursor of the next, or "". They
 // come newest first or, for a prefix, by subject. A prefix with another filter
 // gives either order, whichever is cheaper.
@@ -51,7 +53,7 @@ func (q *FindingQuery) source(v view) (list, error) {
 		lists = append(lists, bySubject(appendSubjectKey(nil, q.Prefix)))
 	}
 	if len(lists) == 0 && q.Verdict == "" || level(max(q.MinCount, q.MinCited)) > 0 {
-		lists = append(lists, v.candidates(Threshold{q.MinCount, q.MinCited}, v.head.claims))
+		lists = append(lists, v.candidates(q.threshold(), v.head.claims))
 	}
 	if q.Verdict != "" {
 		lists = append(lists, v.ix.postingList(listOfVerdict, verdictNumber(q.Verdict)))
@@ -85,7 +87,7 @@ func (v view) candidates(t Threshold, claims uint32) list {
 
 func (q *FindingQuery) pick(v view, finding uint32) (Finding, bool, error) {
 	f, ok, err := v.numbers(finding, v.head.claims)
-	if !ok || err != nil || !f.meets(Threshold{q.MinCount, q.MinCited}) {
+	if !ok || err != nil || !f.meets(q.threshold()) {
 		return f, false, err
 	}
 	err = v.describe(&f, finding)

@@ -89,10 +89,10 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 	if checked == nil {
 		checked = s.checkAndSort(blocks, o.SignedHere, runtime.GOMAXPROCS(0))
 	}
-	results, sound := checked.results, checked.sound
 	if checked.err != nil {
 		return nil, checked.err
 	}
+	results, sound := checked.results, checked.sound
 	if err := s.surveyAhead(sound); err != nil {
 		return nil, err
 	}

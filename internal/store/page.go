@@ -25,7 +25,8 @@ func page[T interface{ size() int }](
 	examined, bytes, full := 0, 0, false
 	take := func(seq uint32) (bool, error) {
 		item, ok, err := pick(v, seq)
-		if examined++; err != nil || !ok {
+		examined++
+		if err != nil || !ok {
 			return true, err
 		}
 		if full = len(items) == limit || bytes > mostPageBytes; !full {

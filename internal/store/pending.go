@@ -23,7 +23,7 @@ func (s *Store) loadPool(report func(problem string)) error {
 		if s.pool.find(&c.ID) != 0 {
 			return nil // copied by a compaction that did not finish
 		}
-		missing, err := s.place(c, new(plan))
+		missing, err := s.placeAlone(c)
 		if err == nil && c.Status != Duplicate {
 			s.pool.park(s.pool.add(c, r.Position), missing)
 		}
@@ -134,7 +134,8 @@ func (s *Store) tendPool(ctx context.Context) error {
 			if err := s.release(); err != nil {
 				return err
 			}
-			if more = s.pool.hasReady(); s.pool.len() == 0 && s.pool.slots > poolChunk {
+			more = s.pool.hasReady()
+			if s.pool.len() == 0 && s.pool.slots > poolChunk {
 				s.pool.reset()
 			}
 			wasteful = s.pool.log.Bytes() > 2*s.pool.stored+min(leastPoolGarbage, s.options.segmentSize)
@@ -182,7 +183,7 @@ func (s *Store) Wanted(limit int) (wanted []claim.ID) {
 			if err != nil {
 				return err
 			}
-			missing, err := s.place(c, new(plan))
+			missing, err := s.placeAlone(c)
 			if err != nil {
 				return err
 			}

@@ -108,12 +108,13 @@ func (v view) resolvePooled(slot poolSlot) (r Resolved, waits bool, err error) {
 		return r, false, err
 	}
 	r = v.own(c.ID, c.block, &c.claim)
-	if r.Confidence = c.claim.Confidence; c.claim.Kind != claim.Relay {
+	r.Confidence = c.claim.Confidence
+	if c.claim.Kind != claim.Relay {
 		r.Source, r.AssertedBy = r.ID, r.Agent
 		inheritance{}.apply(&r, &c.claim)
 	}
 	r.Pending, r.Finding = true, claim.FindingID{}
-	r.Missing, err = v.place(c, new(plan))
+	r.Missing, err = v.placeAlone(c)
 	return r, c.Status != Duplicate, err
 }
 

@@ -70,7 +70,7 @@ func (s *Store) replayAll(batch *replayBatch) error {
 }
 
 func (s *Store) replayOne(c *candidate, r blocklog.Record) error {
-	missing, err := s.place(c, new(plan))
+	missing, err := s.placeAlone(c)
 	switch {
 	case err != nil || c.Status == Duplicate:
 		return err

@@ -1,5 +1,7 @@
 // Package store keeps a node's claims. Ingest is the one door by which a block
-// is accepted.
+// is accepted. It has four stages, each in a file of its name: check (decode and
+// verify, outside the lock), survey (read what indexing will need), admit (append
+// to the log or the pool) and apply (index and count).
 //
 // Two things on disk are the truth: the log of accepted blocks, in order of
 // acceptance, and the pool of blocks that wait for an ancestor. The index is

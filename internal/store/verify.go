@@ -155,7 +155,8 @@ func (a *audit) checkFinding(finding uint32, id claim.ID) error {
 			return false, err
 		}
 		a.expect(r.finding == finding, id, "its finding lists a stranger")
-		if want.claims++; r.relay {
+		want.claims++
+		if r.relay {
 			want.relays++
 			return true, nil
 		}
