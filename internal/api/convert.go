@@ -27,7 +27,7 @@ func claimOf(r *store.Resolved) client.Claim {
 		c.Count, c.Finding = new(r.Count), r.Finding.String()
 	}
 	switch {
-	case r.Kind != claim.Relay:
+	case r.Kind != claim.Relay: // its own source, whose ids are already spelt out
 		c.Source, c.AssertedBy, c.ObservedAt, c.DerivedFrom = c.ID, c.Agent, c.At, c.Parents
 	case !r.Pending:
 		c.Source, c.AssertedBy, c.ObservedAt = r.Source.String(), r.AssertedBy, timeOf(r.ObservedAt)

@@ -114,7 +114,3 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 }
 
 func (b *meteredBody) release() { b.budget.release(b.paid) }
-
-func tooLarge(limit int64) error {
-	return refuseField(http.StatusRequestEntityTooLarge, "request", "is over the limit of %d MiB", limit>>20)
-}

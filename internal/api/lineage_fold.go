@@ -35,9 +35,9 @@ func (p paths) through(q paths) paths {
 	return paths{max(p.width, q.width), p.relays + q.relays, p.derives + q.derives + 1}
 }
 
-// A folder visits a claim's ancestors newest first, jumping over relays. In that
+// A lineageFold visits a claim's ancestors newest first, jumping over relays. In that
 // order a claim's turn comes after all that rest on it, so its links up are known.
-type folder struct {
+type lineageFold struct {
 	lineage client.Lineage
 	queue   []claim.ID                 // sorted; met but not visited
 	above   map[claim.ID]map[int]paths // for each queued claim, the drawn nodes that rest on it
@@ -50,7 +50,7 @@ type folder struct {
 
 // foldLineage returns the lineage of an accepted claim, without Beyond and View.
 func foldLineage(ctx context.Context, read func(claim.ID) (store.Resolved, error), tip claim.ID) (client.Lineage, error) {
-	f := folder{read: read, queue: []claim.ID{tip}, above: make(map[claim.ID]map[int]paths)}
+	f := lineageFold{read: read, queue: []claim.ID{tip}, above: make(map[claim.ID]map[int]paths)}
 	for len(f.queue) > 0 && f.reads < maxLineageReads && f.bytes < maxLineageBytes {
 		if err := ctx.Err(); err != nil {
 			return client.Lineage{}, err
@@ -74,7 +74,7 @@ func foldLineage(ctx context.Context, read func(claim.ID) (store.Resolved, error
 }
 
 // visit draws a claim or, if one node rests on it and it on one claim, folds it into their link.
-func (f *folder) visit(id claim.ID) error {
+func (f *lineageFold) visit(id claim.ID) error {
 	above := f.above[id]
 	delete(f.above, id)
 	c, err := f.claim(id)
@@ -100,7 +100,7 @@ func (f *folder) visit(id claim.ID) error {
 	return nil
 }
 
-func (f *folder) draw(c *store.Resolved, above map[int]paths) {
+func (f *lineageFold) draw(c *store.Resolved, above map[int]paths) {
 	drawn := lineageNodeOf(c)
 	f.lineage.Nodes = append(f.lineage.Nodes, drawn)
 	for _, node := range slices.Sorted(maps.Keys(above)) {
@@ -112,7 +112,7 @@ func (f *folder) draw(c *store.Resolved, above map[int]paths) {
 }
 
 // sources groups parents by the nearest claim at or beneath each that is no relay.
-func (f *folder) sources(parents []claim.ID) (map[claim.ID]paths, error) {
+func (f *lineageFold) sources(parents []claim.ID) (map[claim.ID]paths, error) {
 	sources := make(map[claim.ID]paths)
 	for _, id := range parents {
 		parent, err := f.claim(id)
@@ -129,7 +129,7 @@ func (f *folder) sources(parents []claim.ID) (map[claim.ID]paths, error) {
 }
 
 // link notes that a drawn node rests on source, and queues source if it is new.
-func (f *folder) link(source claim.ID, node int, p paths) {
+func (f *lineageFold) link(source claim.ID, node int, p paths) {
 	if i, queued := slices.BinarySearchFunc(f.queue, source, claim.ID.Compare); !queued {
 		f.queue = slices.Insert(f.queue, i, source)
 		f.above[source] = make(map[int]paths, 1)
@@ -137,7 +137,7 @@ func (f *folder) link(source claim.ID, node int, p paths) {
 	f.above[source][node] = f.above[source][node].beside(p)
 }
 
-func (f *folder) claim(id claim.ID) (_ store.Resolved, err error) {
+func (f *lineageFold) claim(id claim.ID) (_ store.Resolved, err error) {
 	if f.last.ID != id {
 		f.last, err = f.read(id)
 		f.reads++

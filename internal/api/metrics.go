@@ -1,17 +1,12 @@
 package api
 
 import (
-	"context"
-	"slices"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 )
 
@@ -98,50 +93,4 @@ func oneIf(condition bool) float64 {
 		return 1
 	}
 	return 0
-}
-
-const (
-	// oneCopyProbes is how many of the latest unconfirmed claims stand for them all.
-	oneCopyProbes = 256
-	probeDeadline = 500 * time.Millisecond
-)
-
-// oneCopy counts the claims answered as local, in bounded memory. Repair fetches
-// ids in order, so once a peer confirms the latest, it is taken to hold the rest.
-type oneCopy struct {
-	mutex          sync.Mutex
-	added, cleared int
-	latest         [oneCopyProbes]claim.ID // claim number n is at n % oneCopyProbes
-}
-
-func (o *oneCopy) add(id claim.ID) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.latest[o.added%oneCopyProbes] = id
-	o.added++
-}
-
-// recheck asks a peer about the latest claims, if there are any, and returns how many still have one copy.
-func (o *oneCopy) recheck(peers Mesh) int {
-	o.mutex.Lock()
-	upTo := o.added
-	var probes []claim.ID
-	for n := max(o.cleared, upTo-oneCopyProbes); n < upTo; n++ {
-		probes = append(probes, o.latest[n%oneCopyProbes])
-	}
-	o.mutex.Unlock()
-	if len(probes) == 0 {
-		return 0
-	}
-
-	ctx, cancel := context.WithTimeout(context.Background(), probeDeadline)
-	defer cancel()
-	confirmed := !slices.Contains(peers.Confirm(ctx, probes), false)
-
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if confirmed {
-		o.cleared = max(o.cleared, upTo)
-	}
-	return o.added - o.cleared
 }

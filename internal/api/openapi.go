@@ -84,13 +84,3 @@ func (s *server) operation(r route) huma.Operation {
 	}
 	return op
 }
-
-// batchResult documents one result of a batch.
-type batchResult struct{}
-
-func (batchResult) Schema(r huma.Registry) *huma.Schema {
-	return &huma.Schema{OneOf: []*huma.Schema{
-		r.Schema(reflect.TypeFor[client.Claim](), true, ""),
-		r.Schema(reflect.TypeFor[refusedItem](), true, ""),
-	}}
-}

@@ -94,3 +94,13 @@ func refusalOfHuma(status int, message string, errs ...error) huma.StatusError {
 	}
 	return refuse(status, "%s", message)
 }
+
+func refusalOfResult(result store.Result) *refusal {
+	r := refusalOf(result.Err)
+	r.Missing = idStrings(result.Missing)
+	return r
+}
+
+func tooLarge(limit int64) error {
+	return refuseField(http.StatusRequestEntityTooLarge, "request", "is over the limit of %d MiB", limit>>20)
+}

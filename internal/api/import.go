@@ -1,0 +1,193 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// maxLineBytes holds the largest block in base64.
+	maxLineBytes = 1 << 20
+	// An import is ingested, and later answered, in windows of this many lines or bytes.
+	windowLines = 1024
+	windowBytes = 2 << 20
+)
+
+// importBlocks reads the whole request before it answers any line, because many
+// clients do not read until they have sent everything. The answers wait in a
+// file, so that an import of any length takes the same memory.
+func (s *server) importBlocks(c *call, _ *struct{}) error {
+	spool, err := os.CreateTemp(s.Scratch, "import-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = spool.Close() }()
+	if err := os.Remove(spool.Name()); err != nil { // at once, so that a crash leaves nothing behind
+		return err
+	}
+	in := blockImport{store: s.Store, answers: bufio.NewWriterSize(spool, chunkBytes)}
+	if err := in.ingestAll(c); err != nil {
+		return err
+	}
+	if err := s.Store.Sync(); err != nil {
+		return err
+	}
+	if _, err := spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	c.start(http.StatusOK, linesType)
+	return s.answerImport(c, jsontext.NewDecoder(bufio.NewReaderSize(spool, chunkBytes)))
+}
+
+// blockImport ingests the lines of an import, and writes an answer for each in order.
+type blockImport struct {
+	store   *store.Store
+	answers *bufio.Writer
+
+	window []client.ImportResult // those with no status yet belong to blocks, in order
+	blocks []claim.Block
+	bytes  int
+}
+
+func (in *blockImport) ingestAll(body io.Reader) error {
+	lines := bufio.NewReaderSize(body, maxLineBytes)
+	for number := 1; ; number++ {
+		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) {
+			in.refuse(client.ImportResult{Line: number}, tooLarge(maxLineBytes))
+			for line = nil; errors.Is(err, bufio.ErrBufferFull); {
+				_, err = lines.ReadSlice('\n')
+			}
+		}
+		if err != nil && err != io.EOF {
+			return err
+		}
+		if line = bytes.TrimSpace(bytes.TrimPrefix(line, byteOrderMark)); len(line) > 0 {
+			in.add(number, line)
+		}
+		if err == io.EOF {
+			return errors.Join(in.ingestWindow(), in.answers.Flush())
+		}
+		if len(in.window) >= windowLines || in.bytes >= windowBytes {
+			if err := in.ingestWindow(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (in *blockImport) add(number int, line []byte) {
+	block, id, err := parseBlock(line)
+	answer := client.ImportResult{ID: id, Line: number}
+	if err != nil {
+		in.refuse(answer, err)
+		return
+	}
+	in.window, in.blocks = append(in.window, answer), append(in.blocks, block)
+	in.bytes += block.Size()
+}
+
+func (in *blockImport) refuse(answer client.ImportResult, err error) {
+	answer.Status, answer.Error = client.Refused, refusalOf(err).problem()
+	in.window = append(in.window, answer)
+}
+
+// parseBlock reads one line. It returns the id that the line gave, even with an error.
+func parseBlock(line []byte) (block claim.Block, id string, err error) {
+	var given client.Block
+	err = decode(line, &given)
+	if id = given.ID; len(id) > 100 {
+		id = fmt.Sprintf("%.100s", id)
+	}
+	if err != nil {
+		return block, id, err
+	}
+	_, actual, err := claim.Decode(given.Payload)
+	switch {
+	case err != nil:
+		return block, id, err
+	case id != "" && id != actual.String():
+		return block, id, invalid("id", "does not match the payload, whose id is %s", actual)
+	case len(given.Signature) != len(block.Signature):
+		return block, id, invalid("signature", "is %d bytes, not %d", len(given.Signature), len(block.Signature))
+	}
+	return claim.Block{Payload: given.Payload, Signature: sig.Signature(given.Signature)}, actual.String(), nil
+}
+
+func (in *blockImport) ingestWindow() error {
+	results, err := in.store.Ingest(in.blocks, store.IngestOptions{})
+	if err != nil {
+		return err
+	}
+	for _, answer := range in.window {
+		if answer.Status == "" {
+			switch results[0].Status {
+			case store.Refused:
+				answer.Status, answer.Error = client.Refused, refusalOfResult(results[0]).problem()
+			case store.Pending:
+				answer.Status, answer.Missing = client.Pending, idStrings(results[0].Missing)
+			default:
+				answer.Status = client.Accepted
+			}
+			results = results[1:]
+		}
+		if err := writeLine(in.answers, &answer); err != nil {
+			return err
+		}
+	}
+	in.window, in.blocks, in.bytes = in.window[:0], nil, 0
+	return nil
+}
+
+// answerImport sends the answers, a window at a time. A block that was pending
+// and has since got its ancestors is reported as accepted, once that is flushed.
+func (s *server) answerImport(c *call, answers *jsontext.Decoder) error {
+	var window bytes.Buffer
+	for released := false; ; {
+		var answer client.ImportResult
+		err := json.UnmarshalDecode(answers, &answer)
+		if last := errors.Is(err, io.EOF); last || window.Len() >= windowBytes {
+			if released {
+				if err := s.Store.Sync(); err != nil {
+					return err
+				}
+			}
+			if _, err := window.WriteTo(c); err != nil || last {
+				return err
+			}
+			released = false
+		}
+		if err != nil {
+			return err
+		}
+		if answer.Status == client.Pending && s.accepted(answer.ID) {
+			answer.Status, answer.Missing, released = client.Accepted, nil, true
+		}
+		if err := writeLine(&window, &answer); err != nil {
+			return err
+		}
+	}
+}
+
+// accepted reports whether the store is known to have accepted a claim.
+func (s *server) accepted(text string) bool {
+	id, err := claim.ParseID(text)
+	if err != nil {
+		return false
+	}
+	has, err := s.Store.Has(id)
+	return has && err == nil
+}
