@@ -176,21 +176,17 @@ func (c *Client) send(req *http.Request) (*http.Response, error) {
 
 func discard(resp *http.Response) { _ = resp.Body.Close() }
 
-// unreachable marks a failure of the connection, after which the outcome is unknown.
-type unreachable struct{ error }
-
-func (u unreachable) Unwrap() error { return u.error }
-
 // retry repeats attempt until it succeeds, fails for good, or the time for retries is spent.
 func (c *Client) retry(ctx context.Context, attempt func() error) error {
 	var deadline time.Time
 	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
 		err := attempt()
-		wait := backoff
-		if p, ok := errors.AsType[*Problem](err); ok && p.Temporary() {
-			wait = max(wait, p.RetryAfter)
-		} else if _, ok := errors.AsType[unreachable](err); !ok {
+		if !Temporary(err) {
 			return err
+		}
+		wait := backoff
+		if p, ok := errors.AsType[*Problem](err); ok {
+			wait = max(wait, p.RetryAfter)
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.retryFor)

@@ -52,3 +52,18 @@ func problemOf(resp *http.Response) *Problem {
 	}
 	return p
 }
+
+// Temporary reports whether a call failed because the node could not be reached,
+// or refused for load, state or space. It may then succeed later.
+func Temporary(err error) bool {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Temporary()
+	}
+	_, ok := errors.AsType[unreachable](err)
+	return ok
+}
+
+// unreachable marks a failure of the connection, after which the outcome is unknown.
+type unreachable struct{ error }
+
+func (u unreachable) Unwrap() error { return u.error }

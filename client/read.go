@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"iter"
 	"net/url"
 	"time"
 )
@@ -56,16 +55,6 @@ func (c *Client) Finding(ctx context.Context, id string) (FindingDetail, error) 
 	return read[FindingDetail](ctx, c, findingPath(id), params{})
 }
 
-// ExplainFinding says why a finding has its count.
-func (c *Client) ExplainFinding(ctx context.Context, id string) (Explanation, error) {
-	return read[Explanation](ctx, c, findingPath(id)+"/explain", params{})
-}
-
-// ExplainClaim says why a claim has its count.
-func (c *Client) ExplainClaim(ctx context.Context, id string) (Explanation, error) {
-	return read[Explanation](ctx, c, claimPath(id)+"/explain", params{})
-}
-
 // Findings returns one page of findings, newest first or, with a prefix alone, by subject.
 // A page may be short or empty and still have a Next.
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
@@ -89,51 +78,4 @@ func (c *Client) Claims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
 // IDs returns one page of accepted ids, in order. after is any id, held or not, or empty for the start.
 func (c *Client) IDs(ctx context.Context, after string, limit int) (IDPage, error) {
 	return read[IDPage](ctx, c, "/v1/ids", params{}.text("after", after).number("limit", limit))
-}
-
-// AllFindings yields the findings of every page. An error is the last thing it yields.
-func (c *Client) AllFindings(ctx context.Context, q FindingQuery) iter.Seq2[Finding, error] {
-	return pages(q.After, func(after string) ([]Finding, string, error) {
-		q.After = after
-		page, err := c.Findings(ctx, q)
-		return page.Findings, page.Next, err
-	})
-}
-
-// AllClaims yields the claims of every page. An error is the last thing it yields.
-func (c *Client) AllClaims(ctx context.Context, q ClaimQuery) iter.Seq2[Claim, error] {
-	return pages(q.After, func(after string) ([]Claim, string, error) {
-		q.After = after
-		page, err := c.Claims(ctx, q)
-		return page.Claims, page.Next, err
-	})
-}
-
-// AllIDs yields every accepted id above after, in order. An error is the last thing it yields.
-func (c *Client) AllIDs(ctx context.Context, after string) iter.Seq2[string, error] {
-	return pages(after, func(after string) ([]string, string, error) {
-		page, err := c.IDs(ctx, after, MaxLimit)
-		return page.IDs, page.Next, err
-	})
-}
-
-func pages[T any](start string, fetch func(after string) ([]T, string, error)) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for after := start; ; {
-			items, next, err := fetch(after)
-			if err != nil {
-				var none T
-				yield(none, err)
-				return
-			}
-			for _, item := range items {
-				if !yield(item, nil) {
-					return
-				}
-			}
-			if after = next; after == "" {
-				return
-			}
-		}
-	}
 }
