@@ -1,5 +1,7 @@
 package client
 
+import "fmt"
+
 // Meaning says in a phrase what the status promises.
 func (s ClaimStatus) Meaning() string {
 	return map[ClaimStatus]string{
@@ -19,4 +21,12 @@ func (r Relation) Meaning() string {
 		Independent: "b shares no observation with a, and brings new observers",
 		Overlapping: "b shares observations with a, and also brings new observers",
 	}[r]
+}
+
+// Caveat says in a phrase what a partial view does to an answer. It is empty for a whole one.
+func (v View) Caveat() string {
+	if !v.Partial() {
+		return ""
+	}
+	return fmt.Sprintf("this node sees only part of the lab (%d of %d nodes), so counts may be too low and findings missing", v.Connected, v.Roster)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -104,6 +105,23 @@ func (c *Client) Records(ctx context.Context) ([][]byte, error) {
 // AddRecords hands signed records to the node, and returns once its counts and digest show them.
 func (c *Client) AddRecords(ctx context.Context, records ...[]byte) (RecordsAdded, error) {
 	return post[RecordsAdded](ctx, c, "/v1/records", nil, Records{Records: records})
+}
+
+// recordsPerCall keeps a call of AddAllRecords far below the node's limit on a request.
+const recordsPerCall = 1000
+
+// AddAllRecords is AddRecords for any number of records, in as many calls as they take.
+// After an error, it counts what the earlier calls added.
+func (c *Client) AddAllRecords(ctx context.Context, records [][]byte) (all RecordsAdded, err error) {
+	for chunk := range slices.Chunk(records, recordsPerCall) {
+		added, err := c.AddRecords(ctx, chunk...)
+		if err != nil {
+			return all, err
+		}
+		all.Added += added.Added
+		all.Status = added.Status // a peer that has the last chunk has all the node's records
+	}
+	return all, nil
 }
 
 // PurgePending deletes an agent's pending claims from this node, or everyone's

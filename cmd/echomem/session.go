@@ -88,7 +88,7 @@ func (s *session) view() client.View {
 
 func (s *session) warnIfPartial(view client.View) {
 	if view.Partial() {
-		s.note("warning: this node sees only part of the lab (%d of %d nodes), so counts may be too low and findings missing", view.Connected, view.Roster)
+		s.note("warning: %s", view.Caveat())
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	recordsPerCall = 1000
 	// A node answers an import only once it has read all of it. Pieces keep its
 	// scratch file small, let progress show, and can be retried.
 	pieceBytes = 16 << 20
@@ -43,15 +41,12 @@ func Restore(ctx context.Context, node *client.Client, file io.Reader, progress 
 	if err != nil {
 		return Restored{}, err
 	}
-	restored := Restored{Records: len(head.Records)}
-	for records := range slices.Chunk(head.Records, recordsPerCall) {
-		added, err := node.AddRecords(ctx, records...)
-		if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Field != "" {
-			return restored, fmt.Errorf("the node refused the export's records; it must belong to the same lab, under the same authority key: %w", err)
-		} else if err != nil {
-			return restored, err
-		}
-		restored.NewRecords += added.Added
+	added, err := node.AddAllRecords(ctx, head.Records)
+	restored := Restored{Records: len(head.Records), NewRecords: added.Added}
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Field != "" {
+		return restored, fmt.Errorf("the node refused the export's records; it must belong to the same lab, under the same authority key: %w", err)
+	} else if err != nil {
+		return restored, err
 	}
 	blocks := &blockReader{lines: lines, line: 1}
 	for {

@@ -4,18 +4,14 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
 )
 
-const (
-	recordsPerCall = 1000
-	// readyPatience is how long an enrolment waits for a node that is catching up.
-	readyPatience = 15 * time.Second
-)
+// readyPatience is how long an enrolment waits for a node that is catching up.
+const readyPatience = 15 * time.Second
 
 // Admin changes the membership of a running lab. It signs where it runs and
 // sends only signed records to a node, so no node sees the authority's key.
@@ -194,15 +190,11 @@ func (a *Admin) currentRecords(ctx context.Context) (*identity.Registry, error) 
 }
 
 func (a *Admin) send(ctx context.Context, records ...[]byte) (Change, error) {
-	var change Change
-	for chunk := range slices.Chunk(records, recordsPerCall) {
-		added, err := a.node.AddRecords(ctx, chunk...)
-		if err != nil {
-			return Change{}, err
-		}
-		change.Status = added.Status // a peer that has the last chunk has all the node's records
+	added, err := a.node.AddAllRecords(ctx, records)
+	if err != nil {
+		return Change{}, err
 	}
-	return change, nil
+	return Change{Status: added.Status}, nil
 }
 
 func checkUnused(view *identity.View, members []Member) error {

@@ -143,7 +143,7 @@ func (l lab) warning() string {
 	if !l.Partial {
 		return ""
 	}
-	return fmt.Sprintf("\nWarning: this node sees only part of the lab (%d of %d nodes), so counts may be too low and findings missing.", l.Connected, l.Roster)
+	return "\nWarning: " + client.View{Connected: l.Connected, Roster: l.Roster}.Caveat() + "."
 }
 
 func first[T any](items []T, n int) []T { return items[:min(len(items), n)] }
