@@ -41,7 +41,7 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	unobserved, err := s.claimsIfUnobserved(ctx, e, brief)
+	unobserved, err := s.claimsIfUnobserved(ctx, e)
 	if err != nil {
 		return explainAnswer{}, err
 	}

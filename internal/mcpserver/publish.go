@@ -2,12 +2,7 @@ package mcpserver
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"strings"
-
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -68,48 +63,6 @@ func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, e
 	return s.publish(ctx, request)
 }
 
-var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
-	"If you have none because you read or remember this, find its claim with search and use relay, or publish nothing if there is none")
-
-// adviseOnMissingEvidence adds errNoEvidence where the schema refuses an observation
-// before guard sees it. Told only that a property is missing, a model may invent one.
-func adviseOnMissingEvidence(next mcp.MethodHandler) mcp.MethodHandler {
-	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
-		result, err := next(ctx, method, request)
-		call, isCall := request.GetParams().(*mcp.CallToolParamsRaw)
-		refusal, answered := result.(*mcp.CallToolResult)
-		if err != nil || !isCall || !answered || call.Name != "observe" || !refusal.IsError {
-			return result, err
-		}
-		var given struct{ Evidence json.RawMessage }
-		if json.Unmarshal(call.Arguments, &given) == nil && given.Evidence == nil {
-			refusal.Content = []mcp.Content{&mcp.TextContent{Text: fmt.Sprintf("%v (%v)", errNoEvidence, refusal.GetError())}}
-		}
-		return refusal, nil
-	}
-}
-
-// guard refuses what looks like a recalled fact, which would count as a new witness.
-func (s *server) guard(request client.Request) error {
-	if request.Verdict == "" {
-		return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding")
-	}
-	if len(request.Evidence) == 0 {
-		return errNoEvidence
-	}
-	for i, e := range request.Evidence {
-		if e == (client.Evidence{}) {
-			return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
-		}
-	}
-	finding := claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
-	if source, recalled := s.shown.recalled(finding, request.Evidence); recalled {
-		return fmt.Errorf("nothing was published: you were shown this finding together with all of this evidence, so it is not your own observation. "+
-			"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run", source)
-	}
-	return nil
-}
-
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Relay, Parents: []string{in.Parent}, Confidence: in.Confidence, Drop: in.Drop})
 }
@@ -142,7 +95,8 @@ func (s *server) publish(ctx context.Context, request client.Request) (publishAn
 func requestEvidence(given []evidence) []client.Evidence {
 	var list []client.Evidence
 	for _, e := range given {
-		list = append(list, client.Evidence{URI: strings.TrimSpace(e.URI), SHA256: strings.ToLower(e.SHA256)})
+		uri, hash := comparableForm(client.Evidence(e))
+		list = append(list, client.Evidence{URI: uri, SHA256: hash})
 	}
 	return list
 }

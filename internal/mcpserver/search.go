@@ -54,7 +54,7 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 	for i, finding := range page.Findings {
 		calls.Go(func() (err error) {
 			if explanations[i], err = s.node.ExplainBriefly(ctx, finding.ID, briefLimit); err == nil {
-				unobserved[i], err = s.claimsIfUnobserved(ctx, explanations[i], brief)
+				unobserved[i], err = s.claimsIfUnobserved(ctx, explanations[i])
 			}
 			return err
 		})
@@ -76,11 +76,11 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 }
 
 // claimsIfUnobserved gives the client something to cite for a finding that has no witness.
-func (s *server) claimsIfUnobserved(ctx context.Context, e client.Explanation, x extent) ([]client.Claim, error) {
+func (s *server) claimsIfUnobserved(ctx context.Context, e client.Explanation) ([]client.Claim, error) {
 	if len(e.Witnesses) > 0 || e.Claim != nil {
 		return nil, nil
 	}
-	page, err := s.node.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: x.claims})
+	page, err := s.node.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: brief.claims})
 	return page.Claims, err
 }
 

@@ -1,75 +1,60 @@
 package mcpserver
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
-	"sync"
-	"time"
 
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 )
 
-// remembered is how many entries a recent keeps at least: far more than fit in
-// a model's context, in a few tens of megabytes at most.
-const remembered = 100_000
-
-type digest [sha256.Size]byte
-
-func digestOf(parts ...string) digest { return sha256.Sum256(fmt.Appendf(nil, "%q", parts)) }
-
-// A recent is a map that forgets its oldest entries. It is safe for concurrent use.
-type recent[V any] struct {
-	mu         sync.Mutex
-	young, old map[digest]V
-}
-
-func (r *recent[V]) get(key digest) (V, bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.find(key)
-}
-
-func (r *recent[V]) find(key digest) (V, bool) {
-	if value, ok := r.young[key]; ok {
-		return value, true
+// guard refuses what looks like a recalled fact, which would count as a new witness.
+func (s *server) guard(request client.Request) error {
+	if request.Verdict == "" {
+		return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding")
 	}
-	value, ok := r.old[key]
-	return value, ok
-}
-
-// keep returns the value that key already has, or else gives it this one.
-func (r *recent[V]) keep(key digest, value V) V {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if earlier, ok := r.find(key); ok {
-		value = earlier
+	if len(request.Evidence) == 0 {
+		return errNoEvidence
 	}
-	if r.young == nil || len(r.young) == remembered {
-		r.young, r.old = map[digest]V{}, r.young
+	for i, e := range request.Evidence {
+		if e == (client.Evidence{}) {
+			return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
+		}
 	}
-	r.young[key] = value
-	return value
+	finding := claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
+	if source, recalled := s.shown.recalled(finding, request.Evidence); recalled {
+		return fmt.Errorf("nothing was published: you were shown this finding together with all of this evidence, so it is not your own observation. "+
+			"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run", source)
+	}
+	return nil
 }
 
-// pins gives equal requests the same time, and so the same id.
-type pins struct{ times recent[time.Time] }
+var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
+	"If you have none because you read or remember this, find its claim with search and use relay, or publish nothing if there is none")
 
-func requestDigest(request client.Request) digest {
-	encoded, _ := json.Marshal(request) // cannot fail: the request was decoded from JSON
-	return sha256.Sum256(encoded)
-}
-
-func (p *pins) has(request client.Request) bool {
-	_, ok := p.times.get(requestDigest(request))
-	return ok
-}
-
-func (p *pins) pin(request client.Request) client.Request {
-	request.At = p.times.keep(requestDigest(request), time.Now().UTC())
-	return request
+// adviseOnMissingEvidence adds errNoEvidence where the schema refuses an observation
+// before guard sees it. Told only that a property is missing, a model may invent one.
+func adviseOnMissingEvidence(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
+		result, err := next(ctx, method, request)
+		call, isCall := request.GetParams().(*mcp.CallToolParamsRaw)
+		refusal, answered := result.(*mcp.CallToolResult)
+		if err != nil || !isCall || !answered || call.Name != "observe" || !refusal.IsError {
+			return result, err
+		}
+		var given struct{ Evidence json.RawMessage }
+		if json.Unmarshal(call.Arguments, &given) == nil && given.Evidence == nil {
+			refusal.Content = []mcp.Content{&mcp.TextContent{Text: fmt.Sprintf("%v (%v)", errNoEvidence, refusal.GetError())}}
+		}
+		return refusal, nil
+	}
 }
 
 // shownEvidence remembers which evidence the client saw with which finding, and in which claim.
