@@ -62,22 +62,6 @@ func endingCommand(cmd *cobra.Command, end func(*cluster.Admin, context.Context,
 	return cmd
 }
 
-// commandGroup returns a command that only holds two others. Cobra's own would
-// answer a mistyped subcommand with help and exit code 0.
-func commandGroup(use, short string, first, second *cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use:                use,
-		Short:              short,
-		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return fmt.Errorf("%s must be followed by %s or %s (see `%s --help`)",
-				use, first.Name(), second.Name(), cmd.CommandPath())
-		},
-	}
-	group.AddCommand(first, second)
-	return group
-}
-
 const membersHelp = "a file with one line for each node: NAME HOST[:PORT] AGENT..."
 
 func readMembers(path string) ([]cluster.Member, error) {

@@ -68,17 +68,6 @@ func idToExplain(s *session, args []string) (string, error) {
 	return "", codedError{fmt.Errorf("no finding matches %q; `echomem findings --prefix` finds a subject from its beginning", strings.Join(args, " ")), exitNotHeld}
 }
 
-func (s *session) printStatement(f client.Finding) {
-	var table terminal.Table
-	table.Field("subject", f.Subject)
-	table.Field("verdict", f.Verdict)
-	table.Field("finding", f.ID)
-	table.Print(s.out)
-	if f.Verdict == "" {
-		terminal.Quote(s.out, "  ", f.Body)
-	}
-}
-
 func (s *session) printExplanation(e client.Explanation) {
 	f := e.Finding
 	s.printStatement(f)

@@ -1,19 +1,12 @@
 package main
 
 import (
-	"errors"
-	"strings"
-
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/terminal"
 )
 
 func init() { commands = append(commands, newFindingsCommand) }
-
-// cellWidth is the most characters of a verdict or a body that a table shows.
-const cellWidth = 48
 
 func newFindingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -57,52 +50,4 @@ func newFindingsCommand() *cobra.Command {
 			s.noteMore(page.Next)
 		})
 	})
-}
-
-// selectStatement narrows a query by the arguments [SUBJECT [VERDICT]].
-func selectStatement(query *client.FindingQuery, args []string) {
-	if len(args) > 0 {
-		query.Subject = args[0]
-	}
-	if len(args) > 1 {
-		query.Verdict = args[1]
-	}
-}
-
-func findingsTable(findings []client.Finding, ids bool) *terminal.Table {
-	columns := []any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}
-	if ids {
-		columns = append(columns, "FINDING")
-	}
-	table := new(terminal.Table)
-	table.Row(columns...)
-	for _, f := range findings {
-		table.Row([]any{f.Count, f.Cited, f.Claims, verdictCell(f.Verdict, f.Body), f.Subject, f.ID}[:len(columns)]...)
-	}
-	return table
-}
-
-// verdictCell is the verdict or, in quotes, the start of the body that stands for one.
-func verdictCell(verdict, body string) string {
-	if verdict != "" {
-		return terminal.Cut(verdict, cellWidth)
-	}
-	return `"` + terminal.Cut(strings.Join(strings.Fields(body), " "), cellWidth-2) + `"`
-}
-
-func pageFlags(cmd *cobra.Command, limit *int, after *string) {
-	cmd.Flags().IntVar(limit, "limit", 50, "list at most this many")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if *limit < 1 {
-			return errors.New("--limit must be at least 1")
-		}
-		return nil
-	}
-	cmd.Flags().StringVar(after, "after", "", "go on from where an earlier list stopped")
-}
-
-func (s *session) noteMore(next string) {
-	if next != "" {
-		s.note("There may be more: raise --limit, or add --after %s", next)
-	}
 }

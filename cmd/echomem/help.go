@@ -4,11 +4,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-
-	"tallowreach.example/echomem/internal/terminal"
 )
-
-func init() { commands = append(commands, newVersionCommand) }
 
 // helpGroups sorts the commands by what their user is doing. Cobra lists the rest after them.
 var helpGroups = []struct {
@@ -29,16 +25,5 @@ func groupCommands(root *cobra.Command) {
 				cmd.GroupID = group.title
 			}
 		}
-	}
-}
-
-func newVersionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print this program's version",
-		Args:  arguments(0, 0),
-		Run: func(cmd *cobra.Command, _ []string) {
-			terminal.Printf(cmd.OutOrStdout(), "echomem version %s", version())
-		},
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -16,9 +15,6 @@ import (
 
 // commands holds a constructor for each top-level command.
 var commands []func() *cobra.Command
-
-// release is the version that the linker stamps on a release build.
-var release string
 
 func main() {
 	os.Exit(run())
@@ -56,15 +52,4 @@ func newRootCommand() *cobra.Command {
 	}
 	groupCommands(root)
 	return root
-}
-
-// version names this build: its release, or else what the Go tool recorded.
-func version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

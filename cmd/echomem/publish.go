@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -97,32 +96,6 @@ func (p *publishFlags) publish(s *session) error {
 	return s.answerClaim(published, false)
 }
 
-const hashMark = "sha256:"
-
-// parseEvidence reads what evidenceText writes.
-func parseEvidence(text string) client.Evidence {
-	if hash, ok := strings.CutPrefix(text, hashMark); ok {
-		return client.Evidence{SHA256: hash}
-	}
-	uri, hash, _ := strings.Cut(text, ","+hashMark)
-	return client.Evidence{URI: uri, SHA256: hash}
-}
-
-func evidenceText(list ...client.Evidence) []string {
-	var texts []string
-	for _, e := range list {
-		switch {
-		case e.SHA256 == "":
-			texts = append(texts, e.URI)
-		case e.URI == "":
-			texts = append(texts, hashMark+e.SHA256)
-		default:
-			texts = append(texts, e.URI+","+hashMark+e.SHA256)
-		}
-	}
-	return texts
-}
-
 func readBody(path string) (string, error) {
 	file, err := openInput(path)
 	if err != nil {
@@ -134,12 +107,4 @@ func readBody(path string) (string, error) {
 		return "", errors.New("body: the file is longer than the limit of 64 KiB; give it as evidence instead")
 	}
 	return string(body), err
-}
-
-// openInput opens a file for reading, or standard input for "-".
-func openInput(path string) (*os.File, error) {
-	if path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(path)
 }

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,15 +36,7 @@ func withSession(cmd *cobra.Command, run func(s *session, args []string) error) 
 		if err != nil {
 			return err
 		}
-		stale := cmd.Flags().Lookup("stale")
-		if stale != nil && stale.Value.String() == "true" {
-			node = node.With(client.Stale())
-		}
-		err = run(&session{cmd.Context(), node, cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
-		if stale != nil && !stale.Changed && client.StatusCode(err) == http.StatusServiceUnavailable {
-			return fmt.Errorf("%w\nwhile a node catches up, --stale reads what it holds so far", err)
-		}
-		return err
+		return run(&session{cmd.Context(), node, cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
 	}
 	return cmd
 }
@@ -56,9 +46,14 @@ func withReadSession(cmd *cobra.Command, run func(s *session, args []string) err
 	stale := cmd.Flags().Bool("stale", false, "answer even while the node catches up, when counts may be out of date")
 	return withSession(cmd, func(s *session, args []string) error {
 		if *stale {
+			s.node = s.node.With(client.Stale())
 			s.note("warning: with --stale, the answer may be out of date")
 		}
-		return run(s, args)
+		err := run(s, args)
+		if !cmd.Flags().Changed("stale") && client.StatusCode(err) == http.StatusServiceUnavailable {
+			return fmt.Errorf("%w\nwhile a node catches up, --stale reads what it holds so far", err)
+		}
+		return err
 	})
 }
 
@@ -92,53 +87,8 @@ func (s *session) warnIfPartial(view client.View) {
 	}
 }
 
-// arguments requires between least and most arguments, and otherwise shows how the command is used.
-func arguments(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || len(args) > most {
-			return fmt.Errorf("got %s; usage: %s", terminal.Plural(len(args), "argument"), cmd.UseLine())
-		}
-		return nil
+func (s *session) noteMore(next string) {
+	if next != "" {
+		s.note("There may be more: raise --limit, or add --after %s", next)
 	}
-}
-
-// completeSubjects offers the subjects that the node knows.
-func completeSubjects(cmd *cobra.Command, _ []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	return completeFindings(cmd, client.FindingQuery{Prefix: prefix}, func(f client.Finding) string { return f.Subject })
-}
-
-// completeStatement completes the arguments SUBJECT and VERDICT.
-func completeStatement(cmd *cobra.Command, args []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	switch len(args) {
-	case 0:
-		return completeSubjects(cmd, args, prefix)
-	case 1:
-		return completeFindings(cmd, client.FindingQuery{Subject: args[0]}, func(f client.Finding) string { return f.Verdict })
-	}
-	return nil, cobra.ShellCompDirectiveNoFileComp
-}
-
-// completeFindings offers nothing if the node is slow or away. It leaves out text
-// that a shell might expand or a terminal obey.
-func completeFindings(cmd *cobra.Command, query client.FindingQuery, part func(client.Finding) string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	node, err := client.FromEnv(client.RetryFor(0), client.Stale())
-	if err != nil {
-		return nil, cobra.ShellCompDirectiveNoFileComp
-	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), time.Second)
-	defer cancel()
-	query.Limit = 200
-	page, _ := node.Findings(ctx, query)
-	var offers []cobra.Completion
-	for _, finding := range page.Findings {
-		text := part(finding)
-		if text != "" && text == terminal.Line(text) && !strings.ContainsAny(text, "$`<>") && !slices.Contains(offers, text) {
-			offers = append(offers, text)
-		}
-	}
-	return offers, cobra.ShellCompDirectiveNoFileComp
-}
-
-func completeFiles(*cobra.Command, []string, string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	return nil, cobra.ShellCompDirectiveDefault
 }

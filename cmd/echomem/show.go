@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -125,13 +123,4 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("dropped", strings.Join(c.Drop, ", "))
 	table.Field("confidence", confidenceText(c.Confidence))
 	table.Field("evidence", evidenceText(c.Evidence...)...)
-}
-
-func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
-
-func confidenceText(confidence *float64) string {
-	if confidence == nil {
-		return ""
-	}
-	return strconv.FormatFloat(*confidence, 'f', -1, 64)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -54,24 +53,4 @@ func statusTable(status client.Status) *terminal.Table {
 		table.Field("disk full", "publishes are refused until space is freed")
 	}
 	return table
-}
-
-// beforeFlag adds --before, which takes a time or an age.
-func beforeFlag(cmd *cobra.Command, before *time.Time, usage string) {
-	cmd.Flags().Func("before", usage+": a `time` in RFC 3339, or an age such as 10s", func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil {
-			*before = time.Now().Add(-age)
-			return nil
-		}
-		*before, err = parseTime(text)
-		return err
-	})
-}
-
-func parseTime(text string) (time.Time, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return parsed, errors.New("a time needs its date, hour and zone, such as 2031-03-04T10:00:00Z")
-	}
-	return parsed, nil
 }
