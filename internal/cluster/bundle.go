@@ -3,14 +3,11 @@ package cluster
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
-	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/node"
 )
@@ -109,47 +106,4 @@ func (b bundle) write(dir string) error {
 	return writeFiles(dir, map[string][]byte{
 		node.KeyFile: b.key.File(), node.SettingsFile: settings, node.OperatorTokenFile: []byte(rand.Text() + "\n"),
 	})
-}
-
-// linkOrWrite makes path a hard link to shared or, where the file system has none, a copy.
-func linkOrWrite(shared, path string, content []byte) error {
-	if path == shared {
-		return nil
-	}
-	if err := disk.OS.MkdirAll(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if os.Link(shared, path) != nil {
-		return disk.WriteAtomic(disk.OS, path, content)
-	}
-	return disk.OS.SyncDir(filepath.Dir(path))
-}
-
-func writeFile(path string, content []byte) error {
-	return writeFiles(filepath.Dir(path), map[string][]byte{filepath.Base(path): content})
-}
-
-// writeFiles durably writes files that only their owner can read.
-func writeFiles(dir string, files map[string][]byte) error {
-	if err := disk.OS.MkdirAll(dir); err != nil {
-		return err
-	}
-	for name, content := range files {
-		if err := disk.WriteAtomic(disk.OS, filepath.Join(dir, name), content); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkAbsent guards keys against being overwritten.
-func checkAbsent(path string) error {
-	_, err := os.Lstat(path)
-	if err == nil {
-		return fmt.Errorf("%s exists already, and may hold keys; choose another place, or move it away", path)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

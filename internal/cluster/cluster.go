@@ -102,6 +102,4 @@ func (c *Cluster) where(keep func(host string) bool) []Node {
 	return nodes
 }
 
-func canListenOn(host string) bool { return canListen(net.JoinHostPort(host, "0")) }
-
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -79,3 +79,5 @@ func canListen(address string) bool {
 	defer func() { _ = unix.Close(socket) }()
 	return unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) == nil && unix.Bind(socket, target) == nil
 }
+
+func canListenOn(host string) bool { return canListen(net.JoinHostPort(host, "0")) }

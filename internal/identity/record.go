@@ -15,6 +15,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -209,3 +210,7 @@ func (r *record) supersedes(other *record) bool {
 	}
 	return bytes.Compare(r.id[:], other.id[:]) > 0
 }
+
+// issueAfter returns the time, or a later number if a slow clock would put a
+// new record before the last.
+func issueAfter(last uint64) uint64 { return max(uint64(time.Now().UnixMicro()), last+1) }

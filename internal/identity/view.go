@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -229,7 +228,3 @@ func encodedWhere(records []*record, keep func(*record) bool) [][]byte {
 	}
 	return encoded
 }
-
-// issueAfter returns the time, or a later number if a slow clock would put a
-// new record before the last.
-func issueAfter(last uint64) uint64 { return max(uint64(time.Now().UnixMicro()), last+1) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -15,6 +16,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // The content of a node's folder. All but DataDir must outlive a wipe of the
@@ -90,3 +92,10 @@ func lock(dir string) (*os.File, error) {
 }
 
 func (f *folder) close() error { return f.lock.Close() }
+
+func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
+	return store.Options{
+		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log,
+		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
+	}
+}

@@ -163,10 +163,3 @@ func (n *node) reopen(ctx context.Context, failed *parts) *parts {
 		n.Log.Error("reopening failed, and will be tried again", "cause", err)
 	}
 }
-
-func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
-	return store.Options{
-		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log,
-		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
-	}
-}
