@@ -58,6 +58,25 @@ func TestAllFaultsTogether(t *testing.T) {
 	})
 }
 
+// Five nodes share each host, so a split or a lost disk hits five at once, and
+// a second copy on the same host would be lost. The rate leaves 32 cores room to heal.
+func TestAHundredNodes(t *testing.T) {
+	if !*long {
+		t.Skip("needs -long")
+	}
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 100, Hosts: 20})
+		run := recordAt(t, l, 400)
+		faults := slices.Concat(lab.Crashes, lab.Splits)
+		l.Inflict(*seed, *rounds, faults)
+		l.AwaitReady(0)
+		l.Revoke(l.Nodes[1].Agents[1].Name, 0)
+		l.Inflict(*seed+1, *rounds, faults)
+		run.check("publish local", "publish pending", "publish unknown", "publish 403", "read 503", "level")
+		l.Verify(l.All()[2:20]...) // with the two that check took, one node of each host
+	})
+}
+
 // One working link joins two sides, and the split never heals.
 func TestOneLinkJoinsTwoSides(t *testing.T) {
 	t.Parallel()

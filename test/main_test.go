@@ -40,12 +40,18 @@ type recorded struct {
 
 func record(t *testing.T, l *lab.Lab) *recorded {
 	t.Helper()
+	return recordAt(t, l, sized(200.0, 1333))
+}
+
+// recordAt starts a load of rate claims a second.
+func recordAt(t *testing.T, l *lab.Lab, rate float64) *recorded {
+	t.Helper()
 	path := filepath.Join(l.Dir, "history.jsonl.gz")
 	recorder, err := history.Create(path)
 	must(t, err)
 	l.Recorder = recorder
 	run := workload.Start(workload.Config{
-		Nodes: l.Nodes, Seed: *seed, Rate: sized(200.0, 1333), Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Timeout: 4 * time.Second,
+		Nodes: l.Nodes, Seed: *seed, Rate: rate, Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Timeout: 4 * time.Second,
 	}, recorder)
 	t.Cleanup(func() { run.Stop() })
 	return &recorded{run, t, l, path}

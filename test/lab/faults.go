@@ -42,7 +42,24 @@ func Linger(rng *rand.Rand, d time.Duration) { time.Sleep(d/2 + time.Duration(rn
 // some draws between 1 and most nodes.
 func (l *Lab) some(rng *rand.Rand, most int) []int { return rng.Perm(len(l.Nodes))[:1+rng.IntN(most)] }
 
-func (l *Lab) half(rng *rand.Rand) []int { return rng.Perm(len(l.Nodes))[:len(l.Nodes)/2] }
+// on returns the nodes of the given hosts. Splits and lost disks hit whole
+// hosts, since a host's nodes share its address and its disk.
+func (l *Lab) on(hosts ...int) (nodes []int) {
+	for _, host := range hosts {
+		for node := host; node < len(l.Nodes); node += l.Hosts {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (l *Lab) oneHost(rng *rand.Rand) []int { return l.on(rng.IntN(l.Hosts)) }
+
+func (l *Lab) oneOrTwoHosts(rng *rand.Rand) []int {
+	return l.on(rng.Perm(l.Hosts)[:1+rng.IntN(2)]...)
+}
+
+func (l *Lab) half(rng *rand.Rand) []int { return l.on(rng.Perm(l.Hosts)[:l.Hosts/2]...) }
 
 func killSome(l *Lab, rng *rand.Rand) {
 	nodes := l.some(rng, len(l.Nodes)-1)
@@ -103,27 +120,32 @@ func (l *Lab) awaitRefilled() {
 	}
 }
 
-func (l *Lab) loseDisk(node int, replace func()) {
-	l.Kill(node)
-	replace()
-	l.Start(node)
+func (l *Lab) loseDisk(nodes []int, replace func(node int)) {
+	l.Kill(nodes...)
+	for _, node := range nodes {
+		replace(node)
+	}
+	l.Start(nodes...)
 	l.diskLostAt = history.Now()
 }
 
 func wipe(l *Lab, rng *rand.Rand) {
-	node := rng.IntN(len(l.Nodes))
+	nodes := l.oneHost(rng)
 	l.awaitRefilled()
-	l.loseDisk(node, func() { l.Wipe(node) })
+	l.loseDisk(nodes, l.Wipe)
 }
 
 func putBackOldDisk(l *Lab, rng *rand.Rand) {
-	node := rng.IntN(len(l.Nodes))
+	nodes := l.oneHost(rng)
 	l.awaitRefilled()
-	l.Kill(node)
-	putBack := l.Copy(node)
-	l.Start(node)
+	l.Kill(nodes...)
+	putBack := map[int]func(){}
+	for _, node := range nodes {
+		putBack[node] = l.Copy(node)
+	}
+	l.Start(nodes...)
 	Linger(rng, 5*time.Second)
-	l.loseDisk(node, putBack)
+	l.loseDisk(nodes, func(node int) { putBack[node]() })
 }
 
 func across(side []int) func(from, to int) bool {
@@ -141,7 +163,7 @@ func splitEvenly(l *Lab, rng *rand.Rand) {
 }
 
 func splitLopsidedly(l *Lab, rng *rand.Rand) {
-	l.Split(l.some(rng, 2)...)
+	l.Split(l.oneOrTwoHosts(rng)...)
 	l.healAfter(rng)
 }
 
@@ -158,10 +180,10 @@ func splitButOneLink(l *Lab, rng *rand.Rand) {
 	l.healAfter(rng)
 }
 
-// Bridge splits the lab evenly, but for the link between one node of each side.
+// Bridge splits the lab evenly, but for the link between one host of each side.
 func (l *Lab) Bridge(rng *rand.Rand) {
-	order := rng.Perm(len(l.Nodes))
-	side, ends := order[:len(order)/2], []int{order[0], order[len(order)-1]}
+	order := rng.Perm(l.Hosts)
+	side, ends := l.on(order[:len(order)/2]...), l.on(order[0], order[len(order)-1])
 	l.Cut(fmt.Sprint("split off ", side, " but for the link ", ends), func(from, to int) bool {
 		return across(side)(from, to) && (!slices.Contains(ends, from) || !slices.Contains(ends, to))
 	})
@@ -169,7 +191,7 @@ func (l *Lab) Bridge(rng *rand.Rand) {
 
 // splitAndKill crashes nodes that hold local and pending claims.
 func splitAndKill(l *Lab, rng *rand.Rand) {
-	side := l.some(rng, 2)
+	side := l.oneOrTwoHosts(rng)
 	l.Split(side...)
 	Linger(rng, 5*time.Second)
 	killSome(l, rng)
@@ -178,13 +200,13 @@ func splitAndKill(l *Lab, rng *rand.Rand) {
 	l.Heal()
 }
 
-// splitAndWipe loses every claim that a lone node acknowledged without a second copy.
+// splitAndWipe loses every claim that a lone host acknowledged without a second copy.
 func splitAndWipe(l *Lab, rng *rand.Rand) {
-	node := rng.IntN(len(l.Nodes))
+	nodes := l.oneHost(rng)
 	l.awaitRefilled()
-	l.Split(node)
+	l.Split(nodes...)
 	Linger(rng, 6*time.Second)
-	l.loseDisk(node, func() { l.Wipe(node) })
+	l.loseDisk(nodes, l.Wipe)
 	Linger(rng, 2*time.Second)
 	l.Heal()
 }

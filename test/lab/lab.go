@@ -106,10 +106,12 @@ func Scratch(t testing.TB) string {
 
 // FreePorts returns the first of n ports that are the test's until it ends.
 // They lie below the kernel's own range, in a block whose first port is held as its lock.
+// More than a block needs Isolate.
 func FreePorts(t testing.TB, n int) int {
 	const block, lowest, highest = 100, 2000, 7000
 	if n >= block {
-		t.Fatalf("%d ports do not fit in a block of %d", n, block)
+		mustBeIsolated(t) // where the ports above the blocks are free too
+		return highest
 	}
 	for range 1000 {
 		first := lowest + block*rand.IntN((highest-lowest)/block)
