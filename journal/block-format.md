@@ -11,7 +11,7 @@ one block is a split that never heals.
 | --- | --- | --- |
 | Shape | A CBOR map with optional keys; an array of fixed length | The array. A map has two ways to say "no verdict" (absent, empty) and needs a rule for each field. The array costs a relay 7 bytes of empty items. |
 | Parents | An array of byte strings; one string | One string: 1,024 parents are one copy, not 1,024 reflective decodes. Not measured against the other. |
-| Canonical check | The decoder's strict mode; encode again and compare | Encoding again. Strict mode accepts over-long integers. The whole of `Decode`, hash included, took 3.4 µs for 600 bytes on a busy machine. |
+| Canonical check | The decoder's strict mode; encode again and compare | Encoding again. Strict mode accepts over-long integers. The whole of `Decode`, hash included, took 3.4 µs for 600 bytes on a busy machine. A direct reader later replaced this ([cpu-per-claim.md](cpu-per-claim.md)). |
 | What is signed | The payload; a domain and the payload's hash | The hash. It is needed for the id anyway, and Ed25519 would otherwise pass the body through SHA-512 too, which has no hardware help on these processors. |
 | Verifier | Standard library, ed25519consensus, curve25519-voi | voi. Early prototypes gave 46 to 71, 34 to 41 and 13 to 20 µs a signature in batches of 64 or more. Here, busy: 53 alone, 21 in 8, 17 in 200, 15 in 512 and in 2,048. |
 | Lab id in the payload | No; 8 bytes | Yes. Without it another lab's block looks like one whose enrolment has not arrived. |

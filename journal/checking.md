@@ -30,7 +30,7 @@ system that drops unsynced writes, and to `labcheck` on machines that lose power
 
 ## Does the checker see anything?
 
-39 histories made by hand, nearly all with one thing changed, must each be passed or blamed on exactly the right promise.
+39 scripted histories, nearly all with one thing changed, must each be passed or blamed on exactly the right promise.
 Then eight one-line bugs were planted in the real product (e3dd343), under one script of two splits, a wipe and a crash.
 
 | Bug | Promise | Breaches seen in about 4,500 claims |
@@ -85,7 +85,7 @@ nodes, so each has to be released on one node and reach the next before its chil
 - **That the first runs would find wrong answers.** Every trouble was a crash, time or memory, and the dearest showed only at full size:
   the short heal passed while the long one missed its limit threefold.
 - **That the checker was right.** It once called a witness invented. The observation was real: its publish was never answered and its
-  disk was then wiped, so no client had learnt its id. Fixed in 59b97e3, with three more doctored histories and a second reader.
+  disk was then wiped, so no client had learnt its id. Fixed in 59b97e3, with three more doctored histories which a second model read.
 - **That backdating 1% of claims at random was harmless.** At 1,333 a second one is always in flight, so digests of older ids would never
   be equal and the checker would lose its lower bound. Backdating now comes in bursts.
 - **That fault tests can share a machine freely.** Five at once, with 32 threads to each node, took the load to 360 and caused one of the

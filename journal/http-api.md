@@ -6,7 +6,7 @@ The API landed in fc7bad6. Figures are from a shared 32-core AMD EPYC virtual ma
 ## Who decodes a request
 
 **Problem.** A body is signed byte for byte, hearsay must never become a root by accident, and one bad item must not fail
-its batch. The design names huma, which decodes a body with `encoding/json` once to validate it and again to fill a struct.
+its batch. We had chosen huma, which decodes a body with `encoding/json` once to validate it and again to fill a struct.
 
 **Options.** A throwaway handler, not committed, took `client.Request` as huma's `Body`. It was set against the one that
 landed, which reads the body itself with `go-json-experiment/json` (the mirror of `encoding/json/v2`).

@@ -24,4 +24,5 @@ The first two were timed alternately, three times each; the others once.
   program would save part of it, and nobody at a terminal would notice.
 - **MCP costs 3 to 8 ms more.** Each answer takes a further call or several, for rivals and witnesses, and is checked against its schema.
 - **`diff` lists every id when the records differ** (39 s for 10 million), because the status digest folds records and claims together
-  and bisection then finds nothing equal. A digest of the claims alone would fix it. Records spread within seconds, so it is rare.
+  and bisection then finds nothing equal. Records spread within seconds, so it is rare. A digest of the claims alone fixed it later
+  ([first-days.md](first-days.md)).
