@@ -71,24 +71,10 @@ type LabID [8]byte
 
 func (id LabID) String() string { return hex.EncodeToString(id[:]) }
 
-// MarshalText returns the ID in hex.
-func (id LabID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
-
-// UnmarshalText reads the ID from hex.
-func (id *LabID) UnmarshalText(text []byte) error { return unmarshalHex(id[:], "a lab id", text) }
-
 // EnrolmentID names the record that binds an agent's name to one key.
 type EnrolmentID [16]byte
 
 func (id EnrolmentID) String() string { return hex.EncodeToString(id[:]) }
-
-// MarshalText returns the ID in hex.
-func (id EnrolmentID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
-
-// UnmarshalText reads the ID from hex.
-func (id *EnrolmentID) UnmarshalText(text []byte) error {
-	return unmarshalHex(id[:], "an enrolment id", text)
-}
 
 // FindingID names a statement.
 type FindingID [sha256.Size]byte
@@ -119,12 +105,8 @@ func (id FindingID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil,
 
 // UnmarshalText reads the ID from hex.
 func (id *FindingID) UnmarshalText(text []byte) error {
-	return unmarshalHex(id[:], "a finding id", text)
-}
-
-func unmarshalHex(dst []byte, what string, text []byte) error {
-	if !parseHex(dst, string(text)) {
-		return fmt.Errorf("%s is %d lower-case hex digits", what, 2*len(dst))
+	if !parseHex(id[:], string(text)) {
+		return fmt.Errorf("a finding id is %d lower-case hex digits", 2*len(id))
 	}
 	return nil
 }

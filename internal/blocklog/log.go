@@ -18,8 +18,8 @@ import (
 const (
 	// DefaultSegmentSize is the size past which a new segment is started.
 	DefaultSegmentSize = 192 << 20
-	// MaxAppend is the most bytes of records that one Append takes.
-	MaxAppend = 32 << 20
+	// maxAppend is the most bytes of records that one Append takes.
+	maxAppend = 32 << 20
 )
 
 // ErrSync means that a flush failed. What the disk holds is then unknown, so
@@ -129,8 +129,8 @@ func (l *Log) Append(records []Record) error {
 		r.Position, r.Stamp = positionOf(s.number, s.size+int64(len(b))), rand.Uint32()
 		b = appendRecord(b, r)
 	}
-	if len(b) > MaxAppend {
-		return fmt.Errorf("append of %d bytes; the limit is %d", len(b), MaxAppend)
+	if len(b) > maxAppend {
+		return fmt.Errorf("append of %d bytes; the limit is %d", len(b), maxAppend)
 	}
 	if cap(b) <= 1<<20 {
 		l.buffer = b

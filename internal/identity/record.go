@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// MaxRecordBytes bounds an encoded record, signature included.
-	MaxRecordBytes = 1024
+	// maxRecordBytes bounds an encoded record, signature included.
+	maxRecordBytes = 1024
 
 	formatVersion = 1
 	signingDomain = "echomem record 1\n"
@@ -133,7 +133,7 @@ func signedMessage(payload []byte) []byte { return append([]byte(signingDomain),
 
 // decodeRecord reads a record without judging it. The result keeps encoded.
 func decodeRecord(encoded []byte) (*record, error) {
-	if len(encoded) <= len(sig.Signature{}) || len(encoded) > MaxRecordBytes {
+	if len(encoded) <= len(sig.Signature{}) || len(encoded) > maxRecordBytes {
 		return nil, fmt.Errorf("a record cannot be %d bytes long", len(encoded))
 	}
 	r := &record{encoded: encoded}

@@ -56,7 +56,7 @@ func TestWellSignedButWrongRecordsAreRefusedByCause(t *testing.T) {
 		{"another node's address", "signature", signed(addressOf(node.enrolledKey, "h:1"), other.Key)},
 		{"an agent's address", "not held", signed(addressOf(agent.enrolledKey, "h:1"), agent.Key)},
 		{"no one machine", "one machine", signed(addressOf(node.enrolledKey, "0.0.0.0:1"), node.Key)},
-		{"too long", "bytes long", make([]byte, MaxRecordBytes+1)},
+		{"too long", "bytes long", make([]byte, maxRecordBytes+1)},
 	} {
 		registry := NewRegistry(authority.Public())
 		must(registry.Add(node.Record(), other.Record(), agent.Record()))
@@ -86,7 +86,7 @@ func TestARecordIsLaidOutAsDocumented(t *testing.T) {
 func TestTheLongestRecordFits(t *testing.T) {
 	host := strings.Repeat("h", 253)
 	record := must(must(NewAuthority().EnrolNode("n")).Address(host+":65535", host))
-	if len(record) > MaxRecordBytes {
+	if len(record) > maxRecordBytes {
 		t.Errorf("%d bytes", len(record))
 	}
 }

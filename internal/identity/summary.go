@@ -14,12 +14,12 @@ const (
 	buckets     = 256
 	bucketBytes = 16
 
-	// SummaryBytes is the length of every summary.
-	SummaryBytes = buckets * bucketBytes
+	// summaryBytes is the length of every summary.
+	summaryBytes = buckets * bucketBytes
 )
 
 type digests struct {
-	summary         [SummaryBytes]byte
+	summary         [summaryBytes]byte
 	all, membership [sha256.Size]byte
 }
 
@@ -57,8 +57,8 @@ func (v *View) Summary() []byte { return v.digests.summary[:] }
 // few that it has. Each follows those that it depends on, so the list may be
 // cut into several calls of Registry.Add.
 func (v *View) Differing(summary []byte) ([][]byte, error) {
-	if len(summary) != SummaryBytes {
-		return nil, fmt.Errorf("a summary of records has %d bytes, not %d", SummaryBytes, len(summary))
+	if len(summary) != summaryBytes {
+		return nil, fmt.Errorf("a summary of records has %d bytes, not %d", summaryBytes, len(summary))
 	}
 	return encodedWhere(v.records, func(r *record) bool {
 		return !bytes.Equal(bucket(summary, r.id[0]), bucket(v.Summary(), r.id[0]))

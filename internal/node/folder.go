@@ -30,8 +30,8 @@ const (
 	// OperatorTokenFile holds the secret that an agent's token cannot stand in
 	// for: the one that allows a purge of the pending pool.
 	OperatorTokenFile = "operator.token"
-	// LockFile is locked by the process that uses the folder, and holds its pid.
-	LockFile = "lock"
+	// lockFile is locked by the process that uses the folder, and holds its pid.
+	lockFile = "lock"
 )
 
 // folder is a node's folder, locked and read.
@@ -46,7 +46,7 @@ type folder struct {
 func openFolder(dir string) (*folder, error) {
 	f := &folder{dir: dir}
 	var err error
-	if f.settings, err = ReadSettings(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+	if f.settings, err = readSettings(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a node's folder: it has no %s (`echomem cluster init` and `echomem enrol node` make them)", dir, SettingsFile)
 	} else if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func ReadOperatorToken(dir string) (string, error) {
 
 // lock takes the folder for this process. The kernel frees the lock however the process ends.
 func lock(dir string) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,8 @@ import (
 const (
 	settingsVersion = 1
 
-	// DefaultAPI is where a node serves HTTP unless its settings say otherwise.
-	DefaultAPI = "127.0.0.1:7400"
+	// defaultAPI is where a node serves HTTP unless its settings say otherwise.
+	defaultAPI = "127.0.0.1:7400"
 )
 
 // Settings are what an operator may change about a node. They are read at each start.
@@ -38,8 +38,8 @@ type Settings struct {
 	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty"`
 }
 
-// ReadSettings reads a settings file, and fills in the defaults.
-func ReadSettings(path string) (Settings, error) {
+// readSettings reads a settings file, and fills in the defaults.
+func readSettings(path string) (Settings, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Settings{}, err
@@ -53,7 +53,7 @@ func ReadSettings(path string) (Settings, error) {
 }
 
 func parseSettings(text io.Reader) (Settings, error) {
-	s := Settings{API: DefaultAPI}
+	s := Settings{API: defaultAPI}
 	text = transform.NewReader(text, unicode.BOMOverride(transform.Nop))
 	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&s)
 	if s.Version != settingsVersion && s.Version != 0 {
@@ -84,7 +84,7 @@ func (s Settings) check() error {
 		return fmt.Errorf("peer: %w", err)
 	}
 	if _, _, err := net.SplitHostPort(s.API); err != nil {
-		return fmt.Errorf("api must be HOST:PORT, such as %s, not %q", DefaultAPI, s.API)
+		return fmt.Errorf("api must be HOST:PORT, such as %s, not %q", defaultAPI, s.API)
 	}
 	if _, _, err := net.SplitHostPort(s.Metrics); err != nil && s.Metrics != "" {
 		return fmt.Errorf("metrics must be HOST:PORT or :PORT, such as :7402, not %q", s.Metrics)

@@ -10,7 +10,7 @@ import (
 // Answer replies to a peer's [Pull.Request]. It keeps no state, and whatever
 // the request, reads about maxWork ids at most. An error is ErrProtocol or the source's.
 func (t *Tree) Answer(request []byte) ([]byte, error) {
-	if len(request) > MaxMessage {
+	if len(request) > maxMessage {
 		return nil, protocolError("a request of %d bytes", len(request))
 	}
 	a := answerer{in: reader{rest: request}}

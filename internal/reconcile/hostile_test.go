@@ -30,9 +30,9 @@ func TestNoRequestCausesUnboundedWork(t *testing.T) {
 	} {
 		for _, skip := range []Window{{}, {From: middle.Clock(), To: middle.Clock() + 9e6}, {To: math.MaxUint64}} {
 			source.reads = 0
-			request := append(requestHeader(skip), bytes.Repeat(query, (MaxMessage-50)/len(query))...)
+			request := append(requestHeader(skip), bytes.Repeat(query, (maxMessage-50)/len(query))...)
 			answer, err := NewTree(source).Answer(request)
-			if err != nil || len(answer) > MaxMessage || source.reads > maxWork+4*maxLeaf {
+			if err != nil || len(answer) > maxMessage || source.reads > maxWork+4*maxLeaf {
 				t.Errorf("%s, skipping %v: %d bytes after %d reads, %v", name, skip, len(answer), source.reads, err)
 			}
 		}
@@ -52,7 +52,7 @@ func TestBadRequestsAreRefusedByName(t *testing.T) {
 		{query(append([]byte{opSplit, maxDepth}, make([]byte, claim.IDSize)...)...), "malformed"},
 		{query(opList, 0, 0xff, 0xff, 0xff, 0xff, 0x7f), "malformed"},
 		{query(append([]byte{opListFrom, 1, 0x10}, make([]byte, claim.IDSize)...)...), "outside its range"},
-		{make([]byte, MaxMessage+1), "1048577 bytes"},
+		{make([]byte, maxMessage+1), "1048577 bytes"},
 	} {
 		if _, err := tree.Answer(c.request); !errors.Is(err, ErrProtocol) || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %q", err, c.want)
@@ -132,7 +132,7 @@ func TestFalsePrintsCannotProlongAPull(t *testing.T) {
 			queries += len(p.asked)
 			missing, err := p.Receive(tree, answer)
 			check(t, err)
-			if len(missing) > 0 || queries > size || len(request) > MaxMessage || len(p.tasks) > 4*maxAhead {
+			if len(missing) > 0 || queries > size || len(request) > maxMessage || len(p.tasks) > 4*maxAhead {
 				t.Fatalf("claiming %d: %d missing, %d queries, %d tasks", claimed, len(missing), queries, len(p.tasks))
 			}
 		}
@@ -163,7 +163,7 @@ func FuzzAnswer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
 		answer, err := theirs.Tree().Answer(request)
-		if err != nil && !errors.Is(err, ErrProtocol) || err == nil && len(answer) == 0 || len(answer) > MaxMessage {
+		if err != nil && !errors.Is(err, ErrProtocol) || err == nil && len(answer) == 0 || len(answer) > maxMessage {
 			t.Fatalf("%d bytes, %v", len(answer), err)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 // lacks, perhaps none. They rise within and across calls, so parents come
 // first. An error is ErrProtocol or the source's.
 func (p *Pull) Receive(t *Tree, answer []byte) (missing []claim.ID, err error) {
-	if len(answer) == 0 || len(answer) > MaxMessage {
+	if len(answer) == 0 || len(answer) > maxMessage {
 		return nil, protocolError("an answer of %d bytes", len(answer))
 	}
 	v, err := t.view(p.skip)

@@ -35,11 +35,11 @@ const (
 )
 
 const (
-	// MaxMessage is the size of the largest request or answer.
-	MaxMessage = 1 << 20
+	// maxMessage is the size of the largest request or answer.
+	maxMessage = 1 << 20
 
 	// maxWork is the work after which an answerer starts no further query. It
-	// also keeps answers within MaxMessage: a unit of work yields at most 14 bytes.
+	// also keeps answers within maxMessage: a unit of work yields at most 14 bytes.
 	maxWork = 1 << 16
 
 	// minPage is the fewest ids in a list that stops early, so that a peer

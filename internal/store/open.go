@@ -54,8 +54,8 @@ func recoverStore(o Options, report func(problem string)) (*Store, error) {
 	o.FS = cmp.Or(o.FS, disk.OS)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.segmentSize = cmp.Or(o.segmentSize, blocklog.DefaultSegmentSize)
-	o.PendingBytes = cmp.Or(o.PendingBytes, DefaultPendingBytes)
-	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, DefaultPendingBytesPerAgent)
+	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
+	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
 	s, err := load(o, report)
 	if needsRebuild(err) {

@@ -12,8 +12,8 @@ import (
 
 // The pool's default budgets hold 2,000,000 blocks of 500 bytes, and 800,000 from one origin.
 const (
-	DefaultPendingBytes         = 1 << 30
-	DefaultPendingBytesPerAgent = 400 << 20
+	defaultPendingBytes         = 1 << 30
+	defaultPendingBytesPerAgent = 400 << 20
 
 	// leastCharge is what the smallest block costs, which bounds the pool's memory too.
 	leastCharge = 400
