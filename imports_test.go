@@ -57,6 +57,10 @@ var bans = []struct {
 		packages: []string{"client", "claim"}, imports: []string{module + "internal"},
 		reason: "other programs import these",
 	},
+	{
+		packages: []string{"test"}, imports: []string{module + "claim", module + "client", module + "internal"},
+		reason: "a check that shared the product's code would share its mistakes",
+	},
 }
 
 func within(path string, roots ...string) bool {
