@@ -212,3 +212,40 @@ func TestRawBatchKeepsARepeatedNameForTheNodeToRefuse(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestFirstFindingsAsksOnlyForWhatItStillLacks(t *testing.T) {
+	page := func(query, reply string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.RawQuery != query {
+				t.Errorf("asked for %s, want %s", r.URL.RawQuery, query)
+			}
+			say(200, reply)(w, r)
+		}
+	}
+	c := scripted(t,
+		page("after=a&limit=3", `{"findings":[{"id":"1"}],"next":"b"}`),
+		page("after=b&limit=2", `{"findings":[],"next":"c"}`),
+		page("after=c&limit=2", `{"findings":[{"id":"2"},{"id":"3"}],"next":"d","roster":5}`))
+	got, err := c.FirstFindings(t.Context(), client.FindingQuery{Limit: 3, After: "a"})
+	want := []client.Finding{{ID: "1"}, {ID: "2"}, {ID: "3"}}
+	if err != nil || !slices.Equal(got.Findings, want) || got.Next != "d" || got.Roster != 5 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestManyRecordsTakeSeveralCalls(t *testing.T) {
+	take := func(n int, status client.ClaimStatus) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			var given client.Records
+			if err := json.NewDecoder(r.Body).Decode(&given); err != nil || len(given.Records) != n {
+				t.Errorf("a call had %d records, want %d: %v", len(given.Records), n, err)
+			}
+			say(200, fmt.Sprintf(`{"added":%d,"status":%q}`, n, status))(w, r)
+		}
+	}
+	c := scripted(t, take(1000, client.Stored), take(1, client.Local))
+	got, err := c.AddAllRecords(t.Context(), slices.Repeat([][]byte{{1}}, 1001))
+	if want := (client.RecordsAdded{Added: 1001, Status: client.Local}); err != nil || got != want {
+		t.Errorf("got %+v, %v; want %+v", got, err, want)
+	}
+}
