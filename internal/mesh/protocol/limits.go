@@ -72,10 +72,13 @@ const (
 	// liveFrameBytes bounds the blocks in one Wave or Push, give or take one block.
 	liveFrameBytes = 1 << 20
 	// Claims that leave the pending pool travel as live ones up to releasesPerSecond, and as a backlog past it.
-	releasesPerSecond = 1000
+	releasesPerSecond = 5000
 	maxOrphanFrames   = 3
-	maxPooledSources  = 4096
-	nudgeEvery        = 100 * time.Millisecond
+	maxPooledSources  = 1 << 17
+	// A pull of over mendingClaims shows that a heal or refill is under way, for bulkLasts.
+	mendingClaims = 256
+	bulkLasts     = time.Second
+	nudgeEvery    = 100 * time.Millisecond
 )
 
 // Second copies.

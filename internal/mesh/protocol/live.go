@@ -26,13 +26,7 @@ type (
 // imported or released in bulk) is never pushed: neighbours are nudged, and pull what they lack.
 type live struct {
 	ring ring
-	// backlogNewest is the newest clock, short of the future, in any backlog so far.
-	backlogNewest uint64
-	// pooledFrom remembers the link by which a pending claim came, so that its release is not sent back.
-	pooledFrom map[claim.ID]LinkID
-	// released counts the claims that have left the pool since releasedSince.
-	released      int
-	releasedSince time.Time
+	backlog
 }
 
 // Accepted takes claims that the store has accepted, in order. It reports whether the driver must arrange an Advance:
@@ -49,7 +43,7 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 	case pushed:
 		m.addLive(detached(a, tag.frameBytes), tag.source)
 	case pulled:
-		m.addBacklog(a.IDs, tag.peer)
+		m.addPulled(a, tag.peer)
 	case store.Released:
 		m.addReleased(a)
 		return true
@@ -84,47 +78,6 @@ func (m *Machine) addLive(a store.Acceptance, from source) {
 	}
 }
 
-// addReleased treats a trickle from the pool as live: an agent often cites a claim that is still on its way here.
-func (m *Machine) addReleased(a store.Acceptance) {
-	if m.now.Sub(m.live.releasedSince) > time.Second {
-		m.live.released, m.live.releasedSince = 0, m.now
-	}
-	if m.live.released += len(a.IDs); m.live.released > releasesPerSecond || m.catchingUpInBulk() {
-		m.addBacklog(a.IDs, "")
-		return
-	}
-	for i, id := range a.IDs {
-		m.live.ring.add(id, a.Blocks[i], source{link: m.live.pooledFrom[id]}, m.now)
-	}
-}
-
-func (m *Machine) addBacklog(ids []claim.ID, from string) {
-	var newest uint64
-	future := clockOf(m.now.Add(skipAhead))
-	for _, id := range ids {
-		if clock := id.Clock(); clock < future {
-			newest = max(newest, clock)
-		}
-	}
-	m.live.backlogNewest = max(m.live.backlogNewest, newest)
-	for _, l := range m.links {
-		if l.role != outside && l.peer.Name != from {
-			l.nudge(newest)
-		}
-	}
-}
-
-func (c *liveCursor) nudge(newest uint64) {
-	c.nudgeDue, c.nudgeNewest = true, max(c.nudgeNewest, newest)
-}
-
-func (m *Machine) feedNudge(l *link) {
-	if l.nudgeDue && !l.writing && m.due(l.nudgedAt.Add(nudgeEvery)) {
-		m.send(l, &wire.Nudge{Newest: l.nudgeNewest})
-		l.nudgeDue, l.nudgeNewest, l.nudgedAt = false, 0, m.now
-	}
-}
-
 // startLive begins a tree link's stream. It replays the last few seconds, less what the peer says it has, which
 // closes the gap left by a failed link in one round trip. The nudge has the peer reconcile all that is older.
 func (m *Machine) startLive(l *link, peerRecent []uint64) {
@@ -134,7 +87,7 @@ func (m *Machine) startLive(l *link, peerRecent []uint64) {
 	for _, short := range peerRecent {
 		l.peerHas[short] = struct{}{}
 	}
-	l.nudge(m.live.backlogNewest)
+	l.nudge(wire.Nudge{Newest: m.live.newest})
 }
 
 // feedLive sends l's next frame of live claims. They go down with a wave. They go up at once if a
@@ -146,10 +99,10 @@ func (m *Machine) feedLive(l *link) {
 	}
 	if l.next < ring.first {
 		l.next = ring.end
-		l.nudge(clockOf(m.now))
+		l.nudge(wire.Nudge{Newest: clockOf(m.now)})
 	}
 	if len(l.confirms.waiting) > 0 ||
-		l.role == above && ring.skip(l, ring.end) && m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave)) {
+		l.role == above && ring.skip(l, ring.end) && (l.hurry || m.due(l.pushedAt.Add(m.waveLength()/pushesPerWave))) {
 		l.goal, l.pushedAt = ring.end, m.now
 	}
 	blocks := ring.take(l)
@@ -159,12 +112,17 @@ func (m *Machine) feedLive(l *link) {
 		l.waveDue = l.next < l.goal
 		m.send(l, m.wave(blocks))
 	case len(blocks) > 0:
-		m.send(l, &wire.Push{Blocks: blocks})
+		m.send(l, &wire.Push{Hurry: l.hurry, Blocks: blocks})
+		l.hurry = l.hurry && l.role == child
 	}
 }
 
 func (m *Machine) onPush(l *link, push *wire.Push) bool {
-	m.ingestLive(l, push.Blocks, func() {})
+	m.ingestLive(l, push.Blocks, func() {
+		if push.Hurry && isChild(l) {
+			m.hurry()
+		}
+	})
 	return true
 }
 
@@ -176,44 +134,47 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 	}
 	from := source{l.id, l.purpose == wire.Copy && m.inTree(l.peer)}
 	m.ingest(l, blocks, store.IngestOptions{Tag: pushed{from, bytesOf(blocks)}}, func(results []store.Result) {
-		var missing []claim.ID
-		gap := false
+		var g gap
 		for _, r := range results {
 			switch r.Status {
 			case store.Duplicate:
 				m.noteLate(l)
 			case store.Pending:
-				missing = append(missing, r.Missing[:min(len(r.Missing), maxWanted-len(missing))]...)
+				g.add(r.Missing...)
 				m.notePooled(r.ID, l)
-				gap = true
 			case store.Refused:
-				gap = true
+				g.add(r.ID)
 			}
 		}
-		m.closeGap(l, gap, missing)
+		m.closeGap(l, g)
 		next()
 	})
 }
 
-func (m *Machine) notePooled(id claim.ID, l *link) {
-	if len(m.live.pooledFrom) >= maxPooledSources {
-		clear(m.live.pooledFrom)
-	}
-	m.live.pooledFrom[id] = l.id
+// gap is what a frame's claims were missing, all of which its sender holds.
+type gap struct {
+	some   []claim.ID
+	newest uint64
 }
 
-// closeGap gets what a frame's claims were missing, all of which its sender holds. That is usually a parent or two
-// still on their way through the tree, which are asked for by id. A deeper gap takes a pull.
-func (m *Machine) closeGap(l *link, gap bool, missing []claim.ID) {
-	if !gap {
+func (g *gap) add(ids ...claim.ID) {
+	for _, id := range ids {
+		if g.newest = max(g.newest, id.Clock()); len(g.some) < maxWanted {
+			g.some = append(g.some, id)
+		}
+	}
+}
+
+// closeGap asks by id for a parent or two that are still on their way through the tree. A deeper gap takes a pull,
+// which stops at the newest missing id: later claims are the tree's to bring.
+func (m *Machine) closeGap(l *link, g gap) {
+	if len(g.some) == 0 {
 		l.orphanFrames = 0
-		return
+	} else if l.orphanFrames++; l.orphanFrames <= maxOrphanFrames && !m.behind() {
+		m.send(l, &wire.Want{IDs: g.some})
+	} else {
+		m.owe(debt{peer: l.peer, newest: g.newest, only: true})
 	}
-	if l.orphanFrames++; l.orphanFrames <= maxOrphanFrames && len(missing) > 0 && !m.behind() {
-		m.send(l, &wire.Want{IDs: missing})
-		return
-	}
-	m.owe(debt{peer: l.peer, newest: clockOf(m.now)})
 }
 
 // ingest gives the store blocks from l, and calls next unless the link has had to be dropped.

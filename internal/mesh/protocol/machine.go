@@ -113,7 +113,7 @@ type Machine struct {
 func New(now time.Time, c Config) *Machine {
 	m := &Machine{Config: c, now: now, wake: now, shunned: map[string]time.Time{}}
 	m.roster = newRoster(c.Registry.View(), c.Name)
-	m.live.pooledFrom = map[claim.ID]LinkID{}
+	m.live.pooledFrom = map[uint64]LinkID{}
 	m.tree.patience = minPatience
 	m.catchUp()
 	if c.AssumeReady {
@@ -134,6 +134,7 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.startCold()
 	m.keepRounds()
 	m.keepPulling()
+	m.keepNudging()
 	m.keepConfirming()
 	m.keepWaving()
 	for _, l := range m.links {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,8 +23,9 @@ type repair struct {
 // debt is a pull that is yet to be made.
 type debt struct {
 	peer identity.Node
-	// newest is the newest clock that the pull may not skip.
+	// newest is the newest clock that the pull may not skip. With only, a ready node skips all that are later.
 	newest uint64
+	only   bool
 	// round is set if nothing but a round asked for the pull.
 	round bool
 	// offer has the peer pull in turn if it lacks anything, so that one meeting repairs both.
@@ -51,6 +53,8 @@ type pull struct {
 	// partial is set if clocks were skipped, and flawed if a block came that could not be accepted yet.
 	partial, flawed bool
 	found           int
+	// reached is the newest clock that has come.
+	reached uint64
 	// withheld is set if a claim was found that the uplink should have brought.
 	withheld bool
 }
@@ -60,6 +64,7 @@ func (m *Machine) owe(d debt) {
 	for i := range m.repair.debts {
 		if old := &m.repair.debts[i]; old.peer.Name == d.peer.Name {
 			old.newest, old.round, old.offer = max(old.newest, d.newest), old.round && d.round, old.offer || d.offer
+			old.only = old.only && d.only
 			return
 		}
 	}
@@ -67,7 +72,7 @@ func (m *Machine) owe(d debt) {
 }
 
 func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {
-	m.owe(debt{peer: l.peer, newest: nudge.Newest, round: l.forRepair()})
+	m.owe(debt{peer: l.peer, newest: nudge.Newest, only: nudge.Only, round: l.forRepair()})
 	return true
 }
 
@@ -79,10 +84,6 @@ func (m *Machine) isNeighbour(peer identity.Node) bool {
 func (m *Machine) behind() bool {
 	fromTree := func(d debt) bool { return !d.round && m.isNeighbour(d.peer) }
 	return m.repair.pull != nil && fromTree(m.repair.pull.debt) || slices.ContainsFunc(m.repair.debts, fromTree)
-}
-
-func (m *Machine) catchingUpInBulk() bool {
-	return m.repair.pull != nil && m.repair.pull.found+len(m.repair.pull.expected) > bulkClaims
 }
 
 func (m *Machine) keepPulling() {
@@ -119,6 +120,9 @@ func (m *Machine) startPull() {
 		if l != nil && l.open {
 			m.repair.debts = slices.Delete(m.repair.debts, i, i+1)
 			skip := m.skipFor(d)
+			if d.only && m.offersReady() && d.newest < math.MaxUint64-1 {
+				skip = reconcile.Window{From: d.newest + 1, To: math.MaxUint64}
+			}
 			l.heard = m.now
 			m.repair.pull = &pull{
 				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
@@ -171,6 +175,10 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 	}
 	if p.first == nil {
 		p.first = msg
+	}
+	if p.patient && msg.Busy { // a round has nothing to gain that the tree will not bring
+		m.repair.pull = nil
+		return true
 	}
 	var missing []claim.ID
 	var err error
@@ -304,7 +312,7 @@ func (m *Machine) repairLinkClosed(l *link) {
 	interrupted := r.pull != nil && r.pull.link == l
 	if interrupted {
 		m.owe(r.pull.debt)
-		r.pull = nil
+		m.repair.pull = nil
 	}
 	i := slices.IndexFunc(r.debts, func(d debt) bool { return d.peer.Name == l.peer.Name })
 	switch {

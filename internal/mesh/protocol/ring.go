@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // ring holds the newest live claims in order of acceptance. All links share it, and each keeps only a position.
@@ -89,12 +90,13 @@ type liveCursor struct {
 
 	// news is set when a child's next wave has more than claims to tell.
 	waveDue, news bool
+	// hurry is set when the next claims to go on this link are not to wait long.
+	hurry bool
 	// wavedAt and pushedAt are when claims last went down and up this link.
 	wavedAt, pushedAt time.Time
-	// nudgeDue is set when the peer is to pull claims up to clock nudgeNewest.
-	nudgeDue    bool
-	nudgeNewest uint64
-	nudgedAt    time.Time
+	// nudgeDue is the Nudge that the peer is owed, if any.
+	nudgeDue *wire.Nudge
+	nudgedAt time.Time
 }
 
 // skip moves l past the entries that are not for it, and reports whether any other comes before limit.

@@ -40,7 +40,7 @@ func (m *Machine) onConfirm(l *link, msg *wire.Confirm) bool {
 
 func (m *Machine) onCompare(l *link, msg *wire.Compare) bool {
 	m.countMembers()
-	answer := &wire.Compared{Ready: m.readiness.ready, Full: m.readiness.full, Gathered: m.roster.write(m.readiness.gathered)}
+	answer := &wire.Compared{Ready: m.readiness.ready, Full: m.readiness.full, Busy: m.inBulk(), Gathered: m.roster.write(m.readiness.gathered)}
 	var err error
 	m.workFor(l, func() {
 		err = m.Store.WithRanges(func(ranges *reconcile.Tree) (err error) {

@@ -43,7 +43,7 @@ func (m *Machine) keepWaving() {
 				next = l
 			}
 		}
-		if next == nil || !m.due(t.nextTurn) {
+		if next == nil || !next.hurry && !m.due(t.nextTurn) {
 			return
 		}
 		m.waveTo(next)
@@ -58,6 +58,8 @@ func (m *Machine) waveGap(l *link, leads bool) time.Duration {
 	switch {
 	case !leads:
 		return ownBeat
+	case l.hurry && l.goal < m.live.ring.end:
+		return m.waveLength() / pushesPerWave
 	case l.goal < m.live.ring.end: // even if all came from this child, whose own children wait for them
 		return m.waveLength()
 	case l.news:
@@ -74,7 +76,7 @@ func (m *Machine) waveLength() time.Duration {
 }
 
 func (m *Machine) waveTo(l *link) {
-	l.waveDue, l.goal, l.wavedAt, l.news = true, m.live.ring.end, m.now, false
+	l.waveDue, l.goal, l.wavedAt, l.news, l.hurry = true, m.live.ring.end, m.now, false, false
 }
 
 func (m *Machine) waveToAll() {

@@ -73,7 +73,11 @@ type Report struct {
 }
 
 // Push carries live claims up the tree or over a copy link.
-type Push struct{ Blocks []claim.Block }
+type Push struct {
+	// Hurry asks for a short wave: a claim here waited long for a parent, and others may be waiting for it in turn.
+	Hurry  bool
+	Blocks []claim.Block
+}
 
 // Confirm asks the receiver to flush these claims and say which it has accepted.
 type Confirm struct{ IDs []claim.ID }
@@ -82,7 +86,11 @@ type Confirm struct{ IDs []claim.ID }
 type Confirmed struct{ Held []bool }
 
 // Nudge tells a peer to pull: the sender has claims, up to clock Newest, that it will not push.
-type Nudge struct{ Newest uint64 }
+type Nudge struct {
+	Newest uint64
+	// Only says that nothing later is worth comparing.
+	Only bool
+}
 
 // Compare carries one request of a range reconciliation.
 type Compare struct{ Request []byte }
@@ -91,6 +99,7 @@ type Compare struct{ Request []byte }
 type Compared struct {
 	Ready    bool
 	Full     bool // the sender's store has no room, so it is falling behind
+	Busy     bool // the sender is pulling in bulk
 	Gathered Nodes
 	Answer   []byte
 }
@@ -193,6 +202,16 @@ func (m *Records) fields(c *codec) {
 	c.flag(&m.Last)
 }
 
+func (m *Push) fields(c *codec) {
+	c.flag(&m.Hurry)
+	c.blocks(&m.Blocks)
+}
+
+func (m *Nudge) fields(c *codec) {
+	c.uint64(&m.Newest)
+	c.flag(&m.Only)
+}
+
 func (m *Wave) fields(c *codec) {
 	c.flag(&m.Ready)
 	c.duration(&m.Lag)
@@ -209,6 +228,7 @@ func (m *Report) fields(c *codec) {
 func (m *Compared) fields(c *codec) {
 	c.flag(&m.Ready)
 	c.flag(&m.Full)
+	c.flag(&m.Busy)
 	c.nodes(&m.Gathered)
 	c.bytes(&m.Answer)
 }
@@ -216,10 +236,8 @@ func (m *Compared) fields(c *codec) {
 func (m *Summary) fields(c *codec)   { c.bytes(&m.Buckets) }
 func (m *Join) fields(c *codec)      { list(c, &m.Recent, 8, (*codec).uint64) }
 func (m *Welcome) fields(c *codec)   { list(c, &m.Recent, 8, (*codec).uint64) }
-func (m *Push) fields(c *codec)      { c.blocks(&m.Blocks) }
 func (m *Confirm) fields(c *codec)   { c.ids(&m.IDs) }
 func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }
-func (m *Nudge) fields(c *codec)     { c.uint64(&m.Newest) }
 func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
 func (m *Want) fields(c *codec)      { c.ids(&m.IDs) }
 func (m *Fetch) fields(c *codec)     { c.prefixes(&m.Prefixes) }

@@ -1,0 +1,143 @@
+package protocol
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// backlog is the state of passing on claims that were not accepted as they came through the tree.
+type backlog struct {
+	// newest is the newest clock, short of the future, in any backlog so far.
+	newest uint64
+	// heldBack is set when a nudge has left out claims beyond the reach of the pull in hand.
+	heldBack bool
+	// bulkAt is when this node last had many claims to pull.
+	bulkAt time.Time
+	// pooledFrom remembers, by short id, the link by which each pending claim came.
+	pooledFrom map[uint64]LinkID
+	// released counts the claims that have left the pool since releasedSince.
+	released      int
+	releasedSince time.Time
+}
+
+// inBulk reports whether this node, and so probably its neighbours, are in the midst of a heal or a refill.
+func (m *Machine) inBulk() bool { return m.now.Sub(m.live.bulkAt) < bulkLasts }
+
+func (m *Machine) old(id claim.ID) bool { return id.Clock() < clockOf(m.now.Add(-ringAge)) }
+
+// addPulled pushes on the few recent claims that mend a gap on a tree link, just as if that link had pushed them.
+// Otherwise each level of the tree would have to pull them in turn.
+func (m *Machine) addPulled(a store.Acceptance, peer string) {
+	p := m.repair.pull
+	if p == nil || p.found+len(p.expected) > mendingClaims {
+		m.live.bulkAt = m.now
+	}
+	l := m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer })
+	if l != nil && !m.inBulk() && !m.old(a.IDs[0]) {
+		m.addLive(detached(a, supplyBytes), source{link: l.id})
+		return
+	}
+	if p != nil {
+		p.reached = max(p.reached, a.IDs[len(a.IDs)-1].Clock())
+	}
+	m.addBacklog(a.IDs, peer)
+}
+
+// addReleased pushes on claims that leave the pool, up to a rate. One that was published here has no other copy, so it
+// is pushed even in a heal. One that a link brought is then left to the pulls, like its parents.
+func (m *Machine) addReleased(a store.Acceptance) {
+	b := &m.live.backlog
+	if m.now.Sub(b.releasedSince) > time.Second {
+		b.released, b.releasedSince = 0, m.now
+	}
+	var left []claim.ID
+	hurry := false
+	for i, id := range a.IDs {
+		from := b.pooledFrom[shortID(id)]
+		delete(b.pooledFrom, shortID(id))
+		if b.released >= releasesPerSecond || from != 0 && m.inBulk() {
+			left = append(left, id)
+			continue
+		}
+		b.released++
+		m.live.ring.add(id, a.Blocks[i], source{link: from}, m.now)
+		hurry = hurry || m.old(id)
+	}
+	if hurry {
+		m.hurry()
+	}
+	if len(left) > 0 {
+		m.addBacklog(left, "")
+	}
+}
+
+// hurry shortens the next wave. After a split, claims wait on each other across nodes in long chains, and each step takes a wave.
+func (m *Machine) hurry() {
+	for _, l := range m.links {
+		l.hurry = l.role != outside
+	}
+}
+
+func (m *Machine) notePooled(id claim.ID, l *link) {
+	if len(m.live.pooledFrom) >= maxPooledSources {
+		clear(m.live.pooledFrom)
+	}
+	m.live.pooledFrom[shortID(id)] = l.id
+}
+
+// addBacklog nudges every neighbour but the one that the claims came from.
+//
+// A pull goes in order of clock, so during one a nudge reaches no further than it has. Beyond that this node lacks
+// much, and a neighbour that compared it again and again would slow down the very node that is behind.
+func (m *Machine) addBacklog(ids []claim.ID, from string) {
+	nudge, future := wire.Nudge{Only: true}, clockOf(m.now.Add(skipAhead))
+	for _, id := range ids {
+		if clock := id.Clock(); clock < future {
+			nudge.Newest = max(nudge.Newest, clock)
+		} else {
+			nudge.Only = false
+		}
+	}
+	m.live.newest = max(m.live.newest, nudge.Newest)
+	reached := m.repair.pull != nil && nudge.Only && nudge.Newest <= m.repair.pull.reached
+	if m.stillPullingBulk() && !reached {
+		m.live.heldBack = true
+		return
+	}
+	m.nudgeAll(nudge, from)
+}
+
+func (m *Machine) stillPullingBulk() bool { return m.inBulk() && (m.repair.pull != nil || m.behind()) }
+
+// keepNudging sends the nudge that was held back, once the pulls are over.
+func (m *Machine) keepNudging() {
+	if m.live.heldBack && !m.stillPullingBulk() {
+		m.live.heldBack = false
+		m.nudgeAll(wire.Nudge{Newest: m.live.newest}, "")
+	}
+}
+
+func (m *Machine) nudgeAll(nudge wire.Nudge, except string) {
+	for _, l := range m.links {
+		if l.role != outside && l.peer.Name != except {
+			l.nudge(nudge)
+		}
+	}
+}
+
+func (c *liveCursor) nudge(n wire.Nudge) {
+	if old := c.nudgeDue; old != nil {
+		n.Newest, n.Only = max(n.Newest, old.Newest), n.Only && old.Only
+	}
+	c.nudgeDue = &n
+}
+
+func (m *Machine) feedNudge(l *link) {
+	if l.nudgeDue != nil && !l.writing && m.due(l.nudgedAt.Add(nudgeEvery)) {
+		m.send(l, l.nudgeDue)
+		l.nudgeDue, l.nudgedAt = nil, m.now
+	}
+}
