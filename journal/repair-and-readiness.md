@@ -19,8 +19,25 @@ was not built: every node that meets the other side at a heal would push the sam
 | Asking one neighbour for what the pool wants | With no tree, on two starved cores, claims that waited on each other across nodes took 73 s to agree. | A node with no neighbour asks a peer every 100 ms (c48d4a0). A simulated chain of 40 went from 27.8 to 19.6 s. |
 | Only the top sweeps the roster | On paper: the one working link need not touch a top, and random rounds would take over 20 minutes to find it among 1,000 nodes. | Waves carry the tree's members as a bitmap, 125 bytes for 1,000, and every node dials just the absent. |
 
-We guessed that a long heal, which took 24.9 s on a shared machine, was held up by levels of the tree waiting on each
-other. It was not: sampled each second, all 16 nodes advanced together, on as many cores as the machine had free.
+## The long heal
+
+A heal after a 10-minute split took 24.9 s on a shared machine. We rebuilt it without live traffic or pending claims, saw
+all 16 nodes advance together, and blamed the machine. That was wrong: on a quiet one the real test took 39.7 s and 1.83
+times the bytes (checking.md). With both put back, `bench/mesh/heal.sh` showed it. Thirteen nodes were done in 20 s, and
+the slowest received 722 MB where the rest received about 270.
+
+A Nudge said only "pull". Each neighbour that was ahead then compared all that the slow node still lacked, which means
+sending it 8 bytes for each id and having it scan its index, after every frame that it took. Being slow made it slower.
+eff02a8 made four changes, which were not measured apart:
+
+- A node that is pulling nudges only up to the clock that it has reached, and the neighbour skips all after that.
+- A pull for a missing parent stops at that parent's clock. It used to take claims in flight, which then were not pushed.
+- A round within the tree gives up on a peer that is pulling in bulk.
+- A node's own claims are pushed as they leave the pool, and shorten the next wave. Pending claims form chains across
+  nodes, and each step had taken a pull.
+
+At a rate of 12,000 (about 350,000 claims missing on each node, 160,000 pending in all), one run each on a shared machine:
+30.3 s and 722 MB before, 15.2 s and 280 MB after.
 
 ## Becoming ready
 

@@ -32,7 +32,8 @@ most of the work on CPU, so compare the columns only with each other.
 Four of the twelve runs, three of the tree's and one of the mesh's, ended with the load's check failing at every
 surviving node. The script then left the failed nodes down. A smaller repeat showed the same failure to be stored claims
 that no survivor had, which is what to expect when a publisher and its second copy both stop. The script now brings the
-nodes back before the check, and with that it passed.
+nodes back before the check. At eff02a8 it passed, with a slowest claim of 10.2 s: one that had waited for their return.
+The p99 there was 209 ms after the kill and 819 ms after the freeze (one run each, on a shared machine).
 
 ## Why the tree
 

@@ -120,9 +120,6 @@ func (m *Machine) startPull() {
 		if l != nil && l.open {
 			m.repair.debts = slices.Delete(m.repair.debts, i, i+1)
 			skip := m.skipFor(d)
-			if d.only && m.offersReady() && d.newest < math.MaxUint64-1 {
-				skip = reconcile.Window{From: d.newest + 1, To: math.MaxUint64}
-			}
 			l.heard = m.now
 			m.repair.pull = &pull{
 				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
@@ -145,6 +142,9 @@ func (m *Machine) repairLink(peer identity.Node) *link {
 // skipFor returns the clocks that a pull leaves to the tree. Catching up skips nothing.
 func (m *Machine) skipFor(d debt) reconcile.Window {
 	from, to := clockOf(m.now.Add(-skipBehind)), clockOf(m.now.Add(skipAhead))
+	if d.only && m.offersReady() && d.newest < math.MaxUint64-1 {
+		return reconcile.Window{From: d.newest + 1, To: math.MaxUint64}
+	}
 	if !m.offersReady() || m.NoTree || d.newest >= to-1 {
 		return reconcile.Window{}
 	}

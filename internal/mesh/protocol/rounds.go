@@ -66,7 +66,7 @@ func (m *Machine) inTree(peer identity.Node) bool { return m.tree.members.has(m.
 func (m *Machine) meet(peer identity.Node) *link {
 	if l := m.repairLink(peer); l != nil {
 		if l.open {
-			m.owe(debt{peer: peer, round: true, offer: !m.inTree(peer)})
+			m.oweRound(peer)
 		}
 		return l
 	}
@@ -78,9 +78,13 @@ func (m *Machine) meet(peer identity.Node) *link {
 	return l
 }
 
+func (m *Machine) oweRound(peer identity.Node) {
+	m.owe(debt{peer: peer, round: true, offer: !m.inTree(peer)})
+}
+
 func (m *Machine) repairLinkOpened(l *link) {
 	if l.round {
-		m.owe(debt{peer: l.peer, round: true, offer: !m.inTree(l.peer)})
+		m.oweRound(l.peer)
 	}
 	if m.inTree(l.peer) {
 		return
