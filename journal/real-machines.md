@@ -29,8 +29,10 @@ found every promise kept: no 201 or 202 was lost. `verify` found all 60 stores s
 ## What it found
 
 - Two honest uplinks were shunned for withholding claims, somewhere among the pause, the slow link and the heal. They were only late.
+  A node now needs several peers' word before it leaves an uplink, and does not log that as misbehaviour.
 - The heal began 5 to 8 s after the network returned, which is a large part of a 20 s allowance.
-- Both are dealt with in [repair-and-readiness.md](repair-and-readiness.md). Neither fix has been on real machines.
+
+The protocol has changed a good deal since ([repair-and-readiness.md](repair-and-readiness.md)), and none of that has run on real machines.
 
 ## What it cannot say
 
