@@ -17,6 +17,9 @@ const (
 	minWave      = time.Millisecond
 	maxWave      = 150 * time.Millisecond
 	fullWaveLoad = 20_000
+	// Past crowdedLoad, in claims a second times the nodes on the top's own host, waves grow on to crowdedWave.
+	crowdedLoad = 250_000
+	crowdedWave = 300 * time.Millisecond
 	// pushesPerWave limits how often a node passes on its children's claims.
 	pushesPerWave = 5
 	// topBeat is the longest gap between the top's waves.

@@ -20,6 +20,8 @@ type roster struct {
 	rank int
 	// others and otherHosts say whether the roster has any other node, and any on another host.
 	others, otherHosts bool
+	// onThisHost counts the nodes that share this node's host, itself included.
+	onThisHost int
 }
 
 func newRoster(view *identity.View, name string) *roster {
@@ -30,6 +32,9 @@ func newRoster(view *identity.View, name string) *roster {
 	for i := range r.nodes {
 		n := &r.nodes[i]
 		hash.Write(n.Rank[:])
+		if n.Host == r.self.Host {
+			r.onThisHost++
+		}
 		if n.Name != name {
 			r.others = true
 			r.otherHosts = r.otherHosts || n.Host != r.self.Host

@@ -69,10 +69,15 @@ func (m *Machine) waveGap(l *link, leads bool) time.Duration {
 }
 
 // waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
-// little when nodes are few, for then publishing is most of the cost.
+// little when nodes are few, for then publishing is most of the cost. It is worth most on a host that runs so many
+// nodes that it could not keep up otherwise.
 func (m *Machine) waveLength() time.Duration {
-	load := m.live.ring.len() * len(m.roster.nodes) / int(ringAge/time.Second)
-	return max(minWave, maxWave*time.Duration(min(load, fullWaveLoad))/fullWaveLoad)
+	rate := func(nodes int) time.Duration {
+		return time.Duration(m.live.ring.len() * nodes / int(ringAge/time.Second))
+	}
+	usual := min(maxWave, maxWave*rate(len(m.roster.nodes))/fullWaveLoad)
+	crowded := min(crowdedWave, maxWave*rate(m.roster.onThisHost)/crowdedLoad)
+	return max(minWave, usual, crowded)
 }
 
 func (m *Machine) waveTo(l *link) {
