@@ -217,7 +217,7 @@ func (b *bench) send(ctx context.Context, all []*process, start time.Time) (sent
 		nodeOf[agent] = agent / agentsPerNode
 	}
 	generator, err := traffic.New(traffic.Options{
-		Seed: b.load.Seed, Shape: b.load.Shape, Rate: b.load.Rate, Batch: 1, NodeOf: nodeOf, Tag: "00000000",
+		Seed: b.load.Seed, Shape: b.load.Shape, Rate: b.load.Rate, Ramp: b.load.Warmup, Batch: 1, NodeOf: nodeOf, Tag: "00000000",
 	})
 	if err != nil {
 		return 0, 0, err

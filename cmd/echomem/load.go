@@ -58,7 +58,7 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 	flags.IntVar(&f.Batch, "batch", f.Batch, "claims in each request")
 	flags.IntVar(&f.Preload, "preload", f.Preload, "claims to publish first, untimed")
 	flags.Float64Var(&f.Reads, "reads", f.Reads, "reads a second, over the whole lab")
-	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "traffic before the timing starts")
+	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "untimed traffic first, rising to the full rate")
 	flags.DurationVar(&f.Window, "window", f.Window, "give latency for each span of this length")
 	flags.DurationVar(&f.Idle, "idle", f.Idle, "afterwards, measure CPU at rest for this long")
 	flags.DurationVar(&f.Settle, "settle", f.Settle, "how long the nodes may take to agree at the end")

@@ -40,7 +40,7 @@ type Options struct {
 	Rate     float64       // claims a second, over the whole lab
 	Batch    int           // claims in a request
 	Preload  int           // claims to publish first, as fast as the lab takes them
-	Warmup   time.Duration // traffic that is checked but not timed
+	Warmup   time.Duration // traffic that rises to Rate, checked but not timed
 	Duration time.Duration // traffic that is timed
 	Window   time.Duration // the span of each line of the time series
 	Reads    float64       // reads a second, over the whole lab
@@ -176,7 +176,7 @@ func newRun(nodes []cluster.Node, opts Options) (*run, error) {
 	}
 	var err error
 	r.generator, err = traffic.New(traffic.Options{
-		Seed: opts.Seed, Shape: opts.Shape, Rate: opts.Rate, Batch: opts.Batch, NodeOf: nodeOf,
+		Seed: opts.Seed, Shape: opts.Shape, Rate: opts.Rate, Ramp: opts.Warmup, Batch: opts.Batch, NodeOf: nodeOf,
 		Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
 	})
 	return r, err

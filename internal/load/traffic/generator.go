@@ -28,11 +28,12 @@ const (
 // Options describe the traffic.
 type Options struct {
 	Seed   uint64
-	Shape  string  // one of Shapes
-	Rate   float64 // claims a second, on average
-	Batch  int     // claims in a request
-	NodeOf []int   // for each agent, its node
-	Tag    string  // in every subject, to keep the findings of two runs apart
+	Shape  string        // one of Shapes
+	Rate   float64       // claims a second, on average
+	Ramp   time.Duration // the rate rises from a tenth to the whole over this time
+	Batch  int           // claims in a request
+	NodeOf []int         // for each agent, its node
+	Tag    string        // in every subject, to keep the findings of two runs apart
 }
 
 // Generator plans requests in order of time. It is not safe for concurrent use.
@@ -93,6 +94,9 @@ func (g *Generator) Next() Request {
 	rate := g.opts.Rate / (1 + (burstFactor-1)*burstLength.Seconds()/burstPeriod.Seconds())
 	if g.now >= g.burstStart {
 		rate *= burstFactor
+	}
+	if g.now < g.opts.Ramp {
+		rate *= 0.1 + 0.9*g.now.Seconds()/g.opts.Ramp.Seconds()
 	}
 	gap := g.rng.ExpFloat64() * float64(g.opts.Batch) / rate
 	// Each claim gets a microsecond of its own, or two equal relays would be one.
