@@ -116,7 +116,8 @@ const (
 	sweepStep  = 250 * time.Millisecond
 	// pullStall is how long a pull waits for the peer's next frame.
 	pullStall = 3 * time.Second
-	// pullTurn is how long a pull may keep others waiting.
+	longSplit = 30 * time.Second
+	// pullTurn is how long a pull may keep others waiting, and as long again for each bulkClaims that it brings.
 	pullTurn  = 10 * time.Second
 	pullRetry = time.Second
 	// maxSuspicion, with no gap of over suspicionLasts, has an uplink replaced for withholding.

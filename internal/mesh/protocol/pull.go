@@ -88,7 +88,7 @@ func (m *Machine) behind() bool {
 
 func (m *Machine) keepPulling() {
 	r := &m.repair
-	if p := r.pull; p != nil && len(r.debts) > 0 && m.now.Sub(p.began) > pullTurn {
+	if p := r.pull; p != nil && len(r.debts) > 0 && m.now.Sub(p.began) > pullTurn*time.Duration(1+p.found/bulkClaims) {
 		// An endless pull may be a lie. If it is not, the next one resumes it at the cost of a few round trips.
 		if slices.ContainsFunc(r.debts, func(d debt) bool { return d.peer.Name != p.peer.Name }) {
 			m.drop(p.link, "its turn is over")

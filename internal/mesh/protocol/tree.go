@@ -115,6 +115,7 @@ func (m *Machine) countMembers() {
 			l.news = true
 		}
 	}
+	m.noteMembers(members)
 	t.subtree, t.members, t.stale = subtree, members, false
 	m.countGathered()
 }
