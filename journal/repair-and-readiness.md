@@ -39,6 +39,14 @@ eff02a8 made four changes, which were not measured apart:
 At a rate of 12,000 (about 350,000 claims missing on each node, 160,000 pending in all), one run each on a shared machine:
 30.3 s and 722 MB before, 15.2 s and 280 MB after.
 
+The real test gained less: 29.9 s and 1.60 times the bytes. The sum that fits is a top which serves ten children, at 16 bytes
+a claim each in prefixes and prints. In 1125f0f a node whose long split has healed pulls first from a random node of the other
+side, and a fruitful pull is no longer cut short. That gave 1.36, and 29.4 s.
+
+So the aim of 20 s is missed, and we do not know the whole reason. The heal took 454 s of CPU, about one core a node where each
+may use two, so 20 s needs either less CPU or less waiting. The test's pending chains grow for ten minutes, and the script's for
+37 s, which may be why the script is quicker. The next step is to sample claims and pending each second in the test itself.
+
 ## Becoming ready
 
 Level with a ready peer is simple: one complete pull. The cold start was the decision.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Splits 16 nodes in half, publishes what a 10-minute split at 1,333 claims a second would leave, but in 40 s, and times
-# the heal while 1,333 a second go on. It needs nftables,
-# 10 GB in $TMPDIR and a network namespace of its own.
+# the heal while 1,333 a second go on. It needs nftables, 10 GB in $TMPDIR and a
+# network namespace of its own.
 #
 # Usage: unshare -rn bench/mesh/heal.sh ECHOMEM [RATE]
 set -euo pipefail
