@@ -78,3 +78,7 @@ neighbour's check would remove all of it, and the threat model with it.
 
 The rest, by `perf` at about f975886: indexing 15%, commits of the index 5%, decoding 4%, HTTP 12%
 (the feed 3%), fsync 4%, Go's scheduler and monitor 9%, the collector 3%. No single function is over 3%.
+
+At eff02a8, in the same runs as the others, that is 0.23 to 0.26 of lean gossipsub and 0.40 to 0.45 of
+JetStream, which timer slack helped more than it helped gossipsub (from about 146 µs to 124). The third is missed.
+`GOMAXPROCS` of 2, 4 and 32 cost 51, 54 and 55 µs once there was slack (75 and 90 before), so a node leaves it alone.

@@ -33,7 +33,7 @@ with the time; they use our signature library with expanded keys, JetStream in b
 
 When timer slack saved us a fifth (cpu-per-claim.md), they got it too (0a11ee6), which raised our bar.
 The last row is not among the targets. It is there because it is the honest answer to "is the gain
-just batching?": most of it is.
+just batching?": it is. With slack that row costs 48 µs, a little under ours.
 
 ## What went wrong
 

@@ -1,0 +1,44 @@
+# A thousand nodes on one machine
+
+## What broke
+
+**Starting ran the machine out of threads.** A node on a loopback address dials from it, and Go binds that address
+with port 0 before it connects. Something else had used up the ephemeral ports, each `bind` spun in the kernel (94% of the
+profile), and every waiting dial held a thread. The port is now chosen on connecting (e6e3d65).
+
+**The first runs collapsed.** At 500 claims a second the p99 was 43 s and a claim cost 138 µs. Profiles of such runs had
+15% in reconciling, 10% in checking pulled blocks and 4% in handshakes: once the tree lags by 2 s, repair fetches what is
+only late. So we blamed the protocol, and were mostly wrong about the cause.
+
+All runs are single, 1,000 nodes at 500 a second, on a machine with 32 vCPUs that ran nothing else. The trials were
+commits beside main; 43d614b has their longer waves.
+
+| Waves | Stores | Machine's memory | Also | CPU, µs | p99 / worst node's, ms | p99 to a 201, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 ms (5d4f5f6) | disk | untouched | | 138 | 43,000 / 48,000 | 21,000 |
+| 300 ms (trial) | disk | used before | 3 s of warm-up | 72 | 17,000 / 19,000 | 14,000 |
+| 300 ms (trial) | disk | untouched | rounds skip 8 s | 82 | 15,000 / 18,000 | 1,700 |
+| 150 ms (eff02a8) | disk | touched | | 54 | 3,600 / 3,900 | 2,000 |
+| 150 ms (eff02a8) | tmpfs | touched | two runs | 49, 50 | 909 / 1,065; 934 / 1,556 | 471, 442 |
+| 300 ms (trial) | tmpfs | used before | rounds skip 8 s | 44 | 705 / 811 | 124 |
+| 300 ms (trial) | tmpfs | used before | | 46 | 746 / 852 | 129 |
+| 300 ms (0919da2) | tmpfs | touched | the hypervisor was contended | 52 | about 1,030 / 1,278 | not recorded |
+
+With untouched memory a third of all CPU was the kernel's, against under a tenth later; we take that to be the hypervisor
+supplying pages. The one disk, at 400 MB a second, is the other cause. Repair only deepens a hole that these dig.
+
+## Choices
+
+- **Longer waves on a crowded host: kept** (43d614b). They grow to 300 ms once the top's own host carries over 250,000
+  claims a second times nodes, which no lab of separate machines reaches. The evidence is thin: about 8% less CPU and a
+  much shorter wait for a 201 in two runs, no gain in a third, on different machines and not alternated, and with
+  a rising warm-up that the 150 ms runs lacked.
+- **Leaving 8 s and not 2 to the tree, in rounds within it: dropped.** It changed nothing here, nor on 16 overloaded nodes,
+  where gaps and not rounds start the pulls.
+- **A warm-up that rises** (0919da2). A cold node expands each of 5,000 keys once, and grows its heap.
+
+## Still missed
+
+A burst at three times the rate needs about 60 cores for 200 ms, so the p99 cannot be 500 ms without a cheaper claim.
+800 nodes fill the machine at 800 a second; 1,333 would need 28 µs a claim, and we have 45. Not built: merging the waves
+that have queued at a late node into one batch, and refusing publishes by the tree's lag.
