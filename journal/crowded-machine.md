@@ -24,6 +24,7 @@ commits beside main; 43d614b has their longer waves.
 | 300 ms (trial) | tmpfs | used before | | 46 | 746 / 852 | 129 |
 | 300 ms (0919da2) | tmpfs | touched | the hypervisor was contended | 52 | about 1,030 / 1,278 | not recorded |
 
+In the first run the nodes had not agreed 15 s after the load, which is all that we waited, so it failed its checks.
 With untouched memory a third of all CPU was the kernel's, against under a tenth later; we take that to be the hypervisor
 supplying pages. The one disk, at 400 MB a second, is the other cause. Repair only deepens a hole that these dig.
 
