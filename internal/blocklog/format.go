@@ -69,7 +69,7 @@ func segmentHeader() []byte {
 }
 
 // checkVersion refuses an intact header of another version. A damaged header
-// is passed over, since each record has its own checksum.
+// is left to MendHeaders, since each record has its own checksum.
 func checkVersion(header []byte) error {
 	body, sum := header[:segmentHeaderSize-4], binary.LittleEndian.Uint32(header[segmentHeaderSize-4:])
 	found := binary.LittleEndian.Uint32(body[len(magic):])

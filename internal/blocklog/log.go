@@ -51,6 +51,8 @@ type segment struct {
 	number uint32
 	file   disk.File
 	size   int64
+	// badHeader is set until MendHeaders has dealt with it.
+	badHeader bool
 }
 
 func segmentName(number uint32) string { return fmt.Sprintf("%08d.log", number) }
@@ -96,6 +98,7 @@ func (l *Log) openSegment(number uint32) error {
 	if _, err := file.ReadAt(header, 0); err != nil {
 		return err
 	}
+	s.badHeader = !slices.Equal(header, segmentHeader())
 	return checkVersion(header)
 }
 

@@ -90,6 +90,21 @@ func TestEachFlippedBitCostsOnlyItsRecord(t *testing.T) {
 	}
 }
 
+func TestADamagedHeaderIsReportedAndMended(t *testing.T) {
+	for bit := range int64(8 * segmentHeaderSize) {
+		fs := disktest.New()
+		write(t, open(t, fs), 5)
+		must(t, fs.FlipBit(firstSegment, bit))
+		for _, want := range []int{1, 0} {
+			reports := 0
+			must(t, open(t, fs).MendHeaders(func(string) { reports++ }))
+			if fs = fs.Crash(nil); reports != want {
+				t.Fatalf("bit %d: %d reports, not %d", bit, reports, want)
+			}
+		}
+	}
+}
+
 func TestAnUnknownVersionIsRefusedByName(t *testing.T) {
 	fs := disktest.New()
 	header := binary.LittleEndian.AppendUint32([]byte(magic), 9)

@@ -55,6 +55,27 @@ func (l *Log) Recover(synced Position) error {
 	return nil
 }
 
+// MendHeaders reports each segment whose header is damaged, and writes it again
+// if the disk has room. Call it after Recover, which empties a torn new segment.
+func (l *Log) MendHeaders(report func(problem string)) error {
+	for _, s := range l.segments {
+		if !s.badHeader || s.size == 0 {
+			continue
+		}
+		report(fmt.Sprintf("the header of %s is damaged", l.path(s.number)))
+		if _, err := s.file.WriteAt(segmentHeader(), 0); disk.IsFull(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if err := s.file.Sync(); err != nil {
+			return err
+		}
+		s.badHeader = false
+	}
+	return nil
+}
+
 func (l *Log) rewriteSuspect() error {
 	if l.suspect == nil {
 		return nil

@@ -106,6 +106,9 @@ func load(o Options, report func(problem string)) (_ *Store, err error) {
 	if err := s.loadPool(report); err != nil {
 		return nil, err
 	}
+	if err := errors.Join(s.log.MendHeaders(report), s.pool.log.MendHeaders(report)); err != nil {
+		return nil, err
+	}
 	if err := s.replay(report); err != nil {
 		return nil, err
 	}
