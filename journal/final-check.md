@@ -1,0 +1,58 @@
+# The last check
+
+## The problem
+
+The protocol changed until the end, and the fault tests had never run on more than 16 nodes. So a model that wrote none of the
+product repeated the check on the final code, 7ddb540. The program was built from f8e19fd, which differs only in documents.
+Of the product's code it read nothing but some tests: the order of imports, and the mesh's simulation.
+
+**Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. None of it
+ran on separate machines, and no power was cut: a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what did.
+
+## Outcome
+
+No claim was lost, and no count, field or order was wrong. The five promises held in every history. Two tests fail with `-long`,
+and both are left failing.
+
+- **The long heal misses both its aims with the tree on:** 33.2 s against 20, and 1.55 times the missing bytes against 1.5. The run
+  before, on the same protocol, gave 1.36, so the bytes are not reliably met. Repair alone took 17.7 s: the tree slows a long heal.
+- **A flipped bit in a log segment's header is not found.** `verify` calls the store sound, and the node does not mend it. Counts stayed
+  right for each of six bytes tried. The manual promised this of any file, and now states the limit. Only `-long` flips a file's first
+  byte. With those two flips taken out, the rest of the test passed. The fix is for `verify` to report it, and for opening to rewrite it.
+
+[promise-list.md](promise-list.md) has 77 promises, and what held each. Only the flipped bit's was broken. Statements that `test/` does not
+hold were tried by 172 checks in throwaway scripts. One differed from the manual, harmlessly: an empty store's event id is good on any node.
+Reading found three more faults in the manual: an agent's right to purge, the tree's fan-out, and no word of a majority that has lost its disks.
+
+## The runs
+
+Each seed was new, and every run on this code is listed. Up to six ran at once, at a load of 13 to 48; the heals came when it was under 20.
+
+| Test, with `-long` | Seed | Claims sent / held | Result |
+| --- | --- | --- | --- |
+| `TestAHundredNodes` | 8111 | 70,946 / 63,012 | Passed; agreed 0.8 s after the load |
+| `TestAHundredNodes` | 8121 | 68,883 / 60,594 | Passed; 1.7 s |
+| `TestAllFaultsTogether` | 8131 | 217,445 / 202,454 | Passed |
+| `TestCrashes`, `TestSplits`, `TestSkewedClocks` | 8141 | 109,869 / 97,008 | Passed |
+| `TestOneLinkJoinsTwoSides`, `TestRevocationDuringASplit`, `TestFullDiskUnderLoad`, `TestFlippedBitsUnderLoad` | 8161 | 128,034 / 123,097 | Passed |
+| `TestFlippedBits` | 8161 | | **Failed** |
+| `TestHeal/tree` | 8101 | 843,926 / 841,897 | **Failed** its aims; kept the promises |
+| `TestHeal/no-tree` | 8102 | 822,695 / 820,728 | Passed |
+| The four tests of a large pool, and `TestInterruptedRefill` | none used | | Passed |
+| `TestAPausedNodeCatchesUpFirst` | none used | | Spoilt once, then passed |
+
+Claims that are not held were refused, sent to dead nodes, cite parents that never came, or were 202s whose disk was wiped. The spoilt run's
+shell ended while a node was frozen, and that node got SIGHUP; a frozen `sleep` fared the same. Without `-long`, `test/` passed with seed 8151
+and two rounds, and so did every other package. All eight planted bugs were caught (seed 8171).
+
+## A hundred nodes
+
+`TestAHundredNodes` deals 100 nodes to 20 hosts, and inflicts 30 faults and a revocation in three minutes, at 400 claims a second. That takes
+4.5 cores on average, and 4 GB. The lab's 1,333 would need over three times both, and a starved heal says nothing of the protocol.
+
+A host for each node needed no new code, but then one lost disk never holds both copies of a claim. So splits and lost disks hit whole
+hosts: each run wipes or restores 30 nodes, five at a time. It had passed twice on earlier code, with seeds 7001 and 7011.
+
+## Wrong guess
+
+That a hundred nodes would be where something broke. Both failures came from old tests at full size, which the default run leaves out.
