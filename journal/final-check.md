@@ -3,7 +3,8 @@
 ## The problem
 
 The protocol changed until the end, and the fault tests had never run on more than 16 nodes. So a model that wrote none of the
-product repeated the check on the final code, 7ddb540. The program was built from f8e19fd, which differs only in documents.
+product repeated the check on 7ddb540. The program was built from f8e19fd, which differs only in documents. The one fix
+that followed, 3f057d0, was checked again in part.
 Of the product's code it read nothing but some tests: the order of imports, and the mesh's simulation.
 
 **Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. None of it
@@ -11,14 +12,14 @@ ran on separate machines, and no power was cut: a kill cannot show a missing fsy
 
 ## Outcome
 
-No claim was lost, and no count, field or order was wrong. The five promises held in every history. Two tests fail with `-long`,
-and both are left failing.
+No claim was lost, and no count, field or order was wrong. The five promises held in every history. Two tests failed with `-long`.
+The first of them still does.
 
 - **The long heal misses both its aims with the tree on:** 33.2 s against 20, and 1.55 times the missing bytes against 1.5. The run
   before, on the same protocol, gave 1.36, so the bytes are not reliably met. Repair alone took 17.7 s: the tree slows a long heal.
-- **A flipped bit in a log segment's header is not found.** `verify` calls the store sound, and the node does not mend it. Counts stayed
-  right for each of six bytes tried. The manual promised this of any file, and now states the limit. Only `-long` flips a file's first
-  byte. With those two flips taken out, the rest of the test passed. The fix is for `verify` to report it, and for opening to rewrite it.
+- **A flipped bit in a log segment's header was not found.** `verify` called the store sound, and the node did not mend it. Counts stayed
+  right for each of six bytes tried. Only `-long` flips a file's first byte; with those two flips taken out, the rest passed. Since 3f057d0
+  the damage is reported and mended, by `verify` too, so a second `verify` passes. The unchanged test passes with the same seed.
 
 [promise-list.md](promise-list.md) has 77 promises, and what held each. Only the flipped bit's was broken. Statements that `test/` does not
 hold were tried by 172 checks in throwaway scripts. One differed from the manual, harmlessly: an empty store's event id is good on any node.
@@ -26,7 +27,7 @@ Reading found three more faults in the manual: an agent's right to purge, the tr
 
 ## The runs
 
-Each seed was new, and every run on this code is listed. Up to six ran at once, at a load of 13 to 48; the heals came when it was under 20.
+Each seed was new, and every run of these tests on that code is listed. Up to six ran at once, at a load of 13 to 48; the heals came when it was under 20.
 
 | Test, with `-long` | Seed | Claims sent / held | Result |
 | --- | --- | --- | --- |
@@ -44,6 +45,9 @@ Each seed was new, and every run on this code is listed. Up to six ran at once, 
 Claims that are not held were refused, sent to dead nodes, cite parents that never came, or were 202s whose disk was wiped. The spoilt run's
 shell ended while a node was frozen, and that node got SIGHUP; a frozen `sleep` fared the same. Without `-long`, `test/` passed with seed 8151
 and two rounds, and so did every other package. All eight planted bugs were caught (seed 8171).
+
+On 3f057d0 these passed: `TestAHundredNodes` (seed 8211; 69,001 claims sent and 61,056 held), both tests of flipped bits with `-long` (8161),
+`test/` without it (8221), and the tests of the log, the store and the node. The other long runs were not repeated.
 
 ## A hundred nodes
 

@@ -16,7 +16,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 5 | `local` comes after 2 s, survives a crash and spreads | Faults, `AColdStartNeedsAMajority` |
 | 6 | `pending` survives a crash, has no count and is in no finding | Faults, `APendingClaim` |
 | 7 | A failed fsync is never acknowledged | store: `AFailedFlushIsNeverFollowedByAnAcknowledgement` |
-| 8 | A hash matches its content; a flipped bit is never served, and is repaired | Faults, `FlippedBits`. **Broken** for a log segment's header, which is not repaired |
+| 8 | A hash matches its content; a flipped bit is never served, and is repaired | Faults, `FlippedBits`. Broken for a log segment's header until 3f057d0 |
 | 9 | A full disk gives 507, serves reads and recovers | `FullDisk`, `FullDiskUnderLoad` |
 | 10 | No claim is accepted before its ancestors | Faults |
 | 11 | Inherited fields never change, and drops last | Faults, `RelaysInherit` |
@@ -71,7 +71,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 60 | `cluster init` deals nodes in turn, keeps to its ports, and keeps secrets private | `ClusterInit`, probe |
 | 61 | `cluster up` starts a lab, and SIGTERM stops a node cleanly | `ClusterUp`, faults |
 | 62 | `demo` exits with 0, also from an archive and after `go install` | `DemoCommand`; deploy: `TheDemoPassesFromAnArchive` |
-| 63 | `verify` passes a sound node, and fails a damaged one | Faults, `FlippedBits`, with the exception in 8 |
+| 63 | `verify` passes a sound node, and fails a damaged one | Faults, `FlippedBits` |
 | 64 | Commands have their listed flags, `--json` and exit codes | Probe; cmd: `Scripts` |
 | 65 | Commands escape control characters, and warn of a partial view | Probe |
 | 66 | `diff` lists exactly the ids that differ | nodediff: `DifferenceIsExact`, probe |
