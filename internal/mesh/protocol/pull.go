@@ -53,6 +53,8 @@ type pull struct {
 	// partial is set if clocks were skipped, and flawed if a block came that could not be accepted yet.
 	partial, flawed bool
 	found           int
+	// fruitless counts the bytes compared since a missing claim was last found, less those of lastRequest.
+	fruitless, lastRequest int
 	// reached is the newest clock that has come.
 	reached uint64
 	// withheld is set if a claim was found that the uplink should have brought.
@@ -64,7 +66,9 @@ func (m *Machine) owe(d debt) {
 	for i := range m.repair.debts {
 		if old := &m.repair.debts[i]; old.peer.Name == d.peer.Name {
 			old.newest, old.round, old.offer = max(old.newest, d.newest), old.round && d.round, old.offer || d.offer
-			old.only = old.only && d.only
+			if old.only = old.only && d.only; d.notBefore.After(old.notBefore) {
+				old.notBefore = d.notBefore
+			}
 			return
 		}
 	}
@@ -163,6 +167,7 @@ func (m *Machine) compare(p *pull) {
 	}, func() {
 		if m.repair.pull == p && m.rangesRead(p.link, err) {
 			p.preparing, p.asked, p.link.heard = false, true, m.now
+			p.lastRequest = len(request)
 			m.send(p.link, &wire.Compare{Request: request})
 		}
 	})
@@ -180,6 +185,12 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 		m.repair.pull = nil
 		return true
 	}
+	if msg.Busy && m.offersReady() && p.fruitless > mostFruitless && len(p.expected) == 0 {
+		// The peer is catching up on what this node has. Comparing all that, for each of its neighbours, would starve it.
+		m.repair.pull, p.notBefore = nil, m.now.Add(busyRest)
+		m.owe(p.debt)
+		return true
+	}
 	var missing []claim.ID
 	var err error
 	m.workFor(l, func() {
@@ -191,7 +202,10 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 		if !m.rangesRead(l, err) {
 			return
 		}
-		p.asked, p.compared = false, p.exchange.Done()
+		p.fruitless += p.lastRequest + len(msg.Answer)
+		if p.asked, p.compared = false, p.exchange.Done(); len(missing) > 0 {
+			p.fruitless = 0
+		}
 		if p.doubtful = append(p.doubtful, missing...); !p.patient || len(p.doubtful) > fetchAhead {
 			m.fetch(p, p.doubtful)
 		}
