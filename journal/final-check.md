@@ -3,8 +3,8 @@
 ## The problem
 
 The protocol changed until the end, and the fault tests had never run on more than 16 nodes. So a model that wrote none of the
-product repeated the check on 7ddb540. The program was built from f8e19fd, which differs only in documents. The one fix
-that followed, 3f057d0, was checked again in part.
+product repeated the check on 7ddb540. The program was built from f8e19fd, which differs only in documents. The two fixes
+that followed, 3f057d0 and 38dab9a, were checked again in part.
 Of the product's code it read nothing but some tests: the order of imports, and the mesh's simulation.
 
 **Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. None of it
@@ -12,8 +12,9 @@ ran on separate machines, and no power was cut: a kill cannot show a missing fsy
 
 ## Outcome
 
-No claim was lost, and no count, field or order was wrong. The five promises held in every history. Two tests failed with `-long`.
-The first of them still does.
+No claim was lost, and no count, field or order was wrong. The five promises held in every history here. **A separate run of the same
+code on 800 nodes broke the fifth** ([real-machines.md](real-machines.md)), which nothing here showed. Two tests failed with `-long`,
+and the first has not passed since.
 
 - **The long heal misses both its aims with the tree on:** 33.2 s against 20, and 1.55 times the missing bytes against 1.5. The run
   before, on the same protocol, gave 1.36, so the bytes are not reliably met. Repair alone took 17.7 s: the tree slows a long heal.
@@ -21,7 +22,7 @@ The first of them still does.
   right for each of six bytes tried. Only `-long` flips a file's first byte; with those two flips taken out, the rest passed. Since 3f057d0
   the damage is reported and mended, by `verify` too, so a second `verify` passes. The unchanged test passes with the same seed.
 
-[promise-list.md](promise-list.md) has 77 promises, and what held each. Only the flipped bit's was broken. Statements that `test/` does not
+[promise-list.md](promise-list.md) has 77 promises, and what held each. Of them, only the flipped bit's was broken here. Statements that `test/` does not
 hold were tried by 172 checks in throwaway scripts. One differed from the manual, harmlessly: an empty store's event id is good on any node.
 Reading found three more faults in the manual: an agent's right to purge, the tree's fan-out, and no word of a majority that has lost its disks.
 
@@ -47,7 +48,10 @@ shell ended while a node was frozen, and that node got SIGHUP; a frozen `sleep` 
 and two rounds, and so did every other package. All eight planted bugs were caught (seed 8171).
 
 On 3f057d0 these passed: `TestAHundredNodes` (seed 8211; 69,001 claims sent and 61,056 held), both tests of flipped bits with `-long` (8161),
-`test/` without it (8221), and the tests of the log, the store and the node. The other long runs were not repeated.
+`test/` without it (8221), and the tests of the log, the store and the node.
+
+On 38dab9a, the final code, these passed: `TestAHundredNodes` (8311; 70,039 sent and 62,343 held), `TestSplits` with `-long` (8331),
+`test/` without it (8321), and the mesh's tests. The other long runs were not repeated, the heal among them, though this fix changes repair.
 
 ## A hundred nodes
 
@@ -60,3 +64,4 @@ hosts: each run wipes or restores 30 nodes, five at a time. It had passed twice 
 ## Wrong guess
 
 That a hundred nodes would be where something broke. Both failures came from old tests at full size, which the default run leaves out.
+The hundred's splits last seconds, so it could not show what a 10-minute split does to a large lab.

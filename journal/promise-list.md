@@ -33,7 +33,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
-| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, which misses its own stricter aims |
+| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, which misses its own stricter aims. **Broken** once on 800 nodes; no margin since 38dab9a |
 | 26 | One working link joins two sides | `OneLinkJoinsTwoSides` |
 | 27 | Both sides of a split keep working, and say how much they see | Faults, `AColdStartNeedsAMajority` |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |
