@@ -79,6 +79,7 @@ Sixteen nodes, 384,000 claims missing on each, 36,000 pending in all, and 1,333 
 | 1125f0f, before a rebase | on | 8 | 29.4 s | 1.36 | 454 s |
 | f8e19fd, seed 8101 | on | about 13 | 33.2 s | 1.55 | 444 s |
 | f8e19fd, seed 8102 | off | about 17 | 17.7 s (60 allowed) | 1.25 | 333 s |
+| 38dab9a | on | not noted | 27.8 s | 1.25 | not noted |
 
 The first two misses were put down to a busy machine. The quiet run took longer than the busy one before it, which ended that excuse. Its feeds show the bulk
 arriving by 10, 14 and 26 s on three nodes, and then a trickle until 40 s. The trickle looks like the pending claims: their chains cross
