@@ -23,7 +23,7 @@ const (
 	acceptRetry   = 100 * time.Millisecond
 	// largeBatch is the number of blocks that is worth another goroutine.
 	largeBatch = 32
-	// maxQueuedBytes is more than a peer that reads can ever be owed at once.
+	// maxQueuedBytes is more than a peer that reads can ever be owed at once, over all its links.
 	maxQueuedBytes = 16 << 20
 )
 
@@ -36,7 +36,8 @@ func recycle(buffer *[]byte) {
 
 // conn is one link's connection.
 type conn struct {
-	id protocol.LinkID
+	id   protocol.LinkID
+	peer string
 	// ctx ends when the link is closed.
 	ctx   context.Context
 	close context.CancelFunc
@@ -54,8 +55,8 @@ type write struct {
 	frames *[]byte
 }
 
-func (m *Mesh) newConn(id protocol.LinkID) *conn {
-	c := &conn{id: id}
+func (m *Mesh) newConn(id protocol.LinkID, peer identity.Node) *conn {
+	c := &conn{id: id, peer: peer.Name}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	m.conns[id] = c
 	return c
@@ -132,7 +133,7 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 	if err == nil {
 		m.input(func(now time.Time) {
 			if id := m.machine.Admit(now, peer); id != 0 {
-				c = m.newConn(id)
+				c = m.newConn(id, peer)
 				c.socket, c.tls = s, secure
 			}
 		})

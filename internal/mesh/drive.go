@@ -49,7 +49,7 @@ func (m *Mesh) advance(todo *chores, give func(now time.Time)) {
 	give(now)
 	out := m.machine.Advance(now)
 	for _, d := range out.Dials {
-		c := m.newConn(d.Link)
+		c := m.newConn(d.Link, d.Peer)
 		m.running.Go(func() { m.dialPeer(c, d.Peer) })
 	}
 	for _, s := range out.Sends {
@@ -85,8 +85,24 @@ func (m *Mesh) queue(now time.Time, s protocol.Send) {
 	if c.queued == nil {
 		c.queued = buffers.Get().(*[]byte)
 	}
-	if *c.queued = wire.Append(*c.queued, s.Message); len(*c.queued) > maxQueuedBytes {
-		m.machine.Closed(now, c.id, errNotReading)
+	if *c.queued = wire.Append(*c.queued, s.Message); c.writing {
+		m.boundQueues(now, c.peer)
+	}
+}
+
+// boundQueues ends the link on which most waits for a peer, if too much waits for it in all.
+func (m *Mesh) boundQueues(now time.Time, peer string) {
+	var longest *conn
+	total := 0
+	for _, c := range m.conns {
+		if c.peer == peer && c.queued != nil {
+			if total += len(*c.queued); longest == nil || len(*c.queued) > len(*longest.queued) {
+				longest = c
+			}
+		}
+	}
+	if total > maxQueuedBytes {
+		m.machine.Closed(now, longest.id, errNotReading)
 		m.wakeBy(now)
 	}
 }

@@ -277,3 +277,67 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 		t.Errorf("the heap grew from %d to %d bytes", before, after)
 	}
 }
+
+func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
+	t.Parallel()
+	_, honest, enrolled := labWithRogue(t)
+	ids := honest[0].add(Local, 400, 64<<10)
+	slices.SortFunc(ids, claim.ID.Compare)
+	var everything wire.Fetch
+	for _, id := range ids {
+		everything.Prefixes = append(everything.Prefixes, wire.PrefixOf(id))
+	}
+	fetch := func() (r *rogue, supplied int) {
+		r = enrolled.open(honest[0], wire.Repair)
+		r.send(&everything)
+		return r, len(await[*wire.Supply](r).Blocks)
+	}
+	former, suppliedBefore := fetch()
+	latter, supplied := fetch()
+	for supplied < len(ids) {
+		supplied += len(await[*wire.Supply](latter).Blocks)
+	}
+	for message, err := wire.Read(former.conn); err == nil; message, err = wire.Read(former.conn) {
+		if suppliedBefore += len(wire.Blocks(message)); suppliedBefore == len(ids) {
+			t.Fatal("both pulls were served")
+		}
+	}
+}
+
+// costliestRequest returns the request with the longest answer in a pull of ids by a node that has none.
+func (l *lab) costliestRequest(ids []claim.ID) (costliest []byte, answerBytes int) {
+	source, empty := reconcile.NewMemory(), reconcile.NewMemory()
+	for _, id := range ids {
+		source.Insert(id)
+	}
+	for pull := reconcile.NewPull(1, reconcile.Window{}); !pull.Done(); {
+		request, err := pull.Request(empty.Tree())
+		l.must(err)
+		answer, err := source.Tree().Answer(request)
+		l.must(err)
+		_, err = pull.Receive(empty.Tree(), answer)
+		if l.must(err); len(answer) > answerBytes {
+			costliest, answerBytes = request, len(answer)
+		}
+	}
+	return costliest, answerBytes
+}
+
+func TestUnreadAnswersAreBoundedOverAllOfAPeersLinks(t *testing.T) {
+	t.Parallel()
+	l, honest, enrolled := labWithRogue(t)
+	request, answerBytes := l.costliestRequest(honest[0].add(Local, 2000, 10))
+	links := make([]*rogue, 4)
+	for i := range links {
+		links[i] = enrolled.open(honest[0], wire.Repair)
+		for range maxQueuedBytes * 3 / 4 / answerBytes {
+			links[i].send(&wire.Compare{Request: request})
+		}
+	}
+	l.eventually("hung up", func() bool {
+		return slices.ContainsFunc(links, func(r *rogue) bool {
+			_, err := r.conn.Write(wire.Append(nil, &wire.Records{})) // so that no link is closed as idle
+			return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+		})
+	})
+}

@@ -79,9 +79,22 @@ func (m *Machine) onFetch(l *link, msg *wire.Fetch) bool {
 			m.drop(l, err.Error())
 		} else if !l.request(ids) {
 			m.shun(l, errors.New("it fetches more than it reads"))
+		} else {
+			m.endFormerPull(l)
 		}
 	})
 	return true
+}
+
+// endFormerPull drops any link but l on which l's peer has yet to read what it fetched. A node makes one pull at a time
+// from a peer, so it has given that one up. A peer that never reads thus costs one queue of ids and one frame, however
+// many links it makes.
+func (m *Machine) endFormerPull(l *link) {
+	for _, o := range m.links {
+		if o != l && o.forRepair() && o.peer.Name == l.peer.Name && len(o.requested) > 0 {
+			m.drop(o, "the peer fetches on another link")
+		}
+	}
 }
 
 // idsWith returns the ids that have one of the rising prefixes. It reads long pages of ids where the prefixes lie
