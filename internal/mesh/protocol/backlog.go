@@ -12,8 +12,6 @@ import (
 type backlog struct {
 	// newest is the newest clock, short of the future, in any backlog so far.
 	newest uint64
-	// heldBack is set when a nudge has left out claims beyond the reach of the pull in hand.
-	heldBack bool
 	// bulkAt is when this node last had many claims to pull.
 	bulkAt time.Time
 	// pooledFrom remembers, by short id, the link by which each pending claim came.
@@ -40,14 +38,10 @@ func (m *Machine) addPulled(a store.Acceptance, peer string) {
 		m.addLive(detached(a, supplyBytes), source{link: l.id})
 		return
 	}
-	if p != nil {
-		p.reached = max(p.reached, a.IDs[len(a.IDs)-1].Clock())
-	}
 	m.addBacklog(a.IDs, peer)
 }
 
-// addReleased pushes on claims that leave the pool, up to a rate. One that was published here has no other copy, so it
-// is pushed even in a heal. One that a link brought is then left to the pulls, like its parents.
+// addReleased pushes on claims that leave the pool, up to a rate. In a heal they are offered instead, like their parents.
 func (m *Machine) addReleased(a store.Acceptance) {
 	b := &m.live.backlog
 	if m.now.Sub(b.releasedSince) > time.Second {
@@ -58,7 +52,7 @@ func (m *Machine) addReleased(a store.Acceptance) {
 	for i, id := range a.IDs {
 		from := b.pooledFrom[shortID(id)]
 		delete(b.pooledFrom, shortID(id))
-		if b.released >= releasesPerSecond || from != 0 && m.inBulk() {
+		if b.released >= releasesPerSecond || m.inBulk() {
 			left = append(left, id)
 			continue
 		}
@@ -88,51 +82,26 @@ func (m *Machine) notePooled(id claim.ID, l *link) {
 	m.live.pooledFrom[shortID(id)] = l.id
 }
 
-// addBacklog nudges every neighbour but the one that the claims came from.
-//
-// A pull goes in order of clock, so during one a nudge reaches no further than it has. Beyond that this node lacks
-// much, and a neighbour that compared it again and again would slow down the very node that is behind.
+// addBacklog offers claims to every neighbour but the one that they came from.
 func (m *Machine) addBacklog(ids []claim.ID, from string) {
-	nudge, future := wire.Nudge{Only: true}, clockOf(m.now.Add(skipAhead))
+	future := clockOf(m.now.Add(skipAhead))
 	for _, id := range ids {
 		if clock := id.Clock(); clock < future {
-			nudge.Newest = max(nudge.Newest, clock)
-		} else {
-			nudge.Only = false
+			m.live.newest = max(m.live.newest, clock)
 		}
 	}
-	m.live.newest = max(m.live.newest, nudge.Newest)
-	reached := m.repair.pull != nil && nudge.Only && nudge.Newest <= m.repair.pull.reached
-	if m.stillPullingBulk() && !reached {
-		m.live.heldBack = true
-		return
-	}
-	m.nudgeAll(nudge, from)
-}
-
-func (m *Machine) stillPullingBulk() bool { return m.inBulk() && (m.repair.pull != nil || m.behind()) }
-
-// keepNudging sends the nudge that was held back, once the pulls are over.
-func (m *Machine) keepNudging() {
-	if m.live.heldBack && !m.stillPullingBulk() {
-		m.live.heldBack = false
-		m.nudgeAll(wire.Nudge{Newest: m.live.newest}, "")
-	}
-}
-
-func (m *Machine) nudgeAll(nudge wire.Nudge, except string) {
 	for _, l := range m.links {
-		if l.role != outside && l.peer.Name != except {
-			l.nudge(nudge)
+		if l.role != outside && l.peer.Name != from {
+			m.offer(l, ids)
 		}
 	}
 }
 
-func (c *liveCursor) nudge(n wire.Nudge) {
-	if old := c.nudgeDue; old != nil {
-		n.Newest, n.Only = max(n.Newest, old.Newest), n.Only && old.Only
+func (c *liveCursor) nudge(newest uint64) {
+	if c.nudgeDue != nil {
+		newest = max(newest, c.nudgeDue.Newest)
 	}
-	c.nudgeDue = &n
+	c.nudgeDue = &wire.Nudge{Newest: newest}
 }
 
 func (m *Machine) feedNudge(l *link) {

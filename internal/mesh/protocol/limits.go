@@ -124,9 +124,8 @@ const (
 	maxSuspicion   = 4
 	suspicionLasts = 15 * time.Second
 
-	// A pull that has compared mostFruitless bytes with a busy peer, and found nothing, is put off for busyRest.
-	mostFruitless = 32 << 10
-	busyRest      = 3 * time.Second
+	// maxOffered caps the offers that wait on a link, at either end.
+	maxOffered = 64 << 10
 	// bulkClaims is the size from which a pull is taken to be catching up, not mending.
 	bulkClaims  = 4096
 	supplyBytes = 2 << 20

@@ -176,6 +176,8 @@ func (m *Machine) handle(l *link, message wire.Message) bool {
 		return l.role == child && m.onReport(l, msg)
 	case *wire.Nudge:
 		return (l.role != outside || l.forRepair()) && m.onNudge(l, msg)
+	case *wire.Offer:
+		return l.role != outside && m.onOffer(l, msg)
 	case *wire.Push:
 		return carriesLive && m.onPush(l, msg)
 	case *wire.Confirm:
@@ -211,8 +213,8 @@ func (m *Machine) send(l *link, message wire.Message) {
 func (m *Machine) feed(l *link) {
 	m.feedRecords(l)
 	if l.role != outside {
-		m.feedLive(l)
 		m.feedNudge(l)
+		m.feedLive(l)
 	}
 	if l.role == above {
 		m.feedReport(l)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -23,7 +24,7 @@ type (
 )
 
 // live is the state of spreading new claims. Live claims are pushed from the ring. A backlog (what was repaired,
-// imported or released in bulk) is never pushed: neighbours are nudged, and pull what they lack.
+// imported or released in bulk) is never pushed: it is offered, and neighbours pull what they lack.
 type live struct {
 	ring ring
 	backlog
@@ -87,7 +88,7 @@ func (m *Machine) startLive(l *link, peerRecent []uint64) {
 	for _, short := range peerRecent {
 		l.peerHas[short] = struct{}{}
 	}
-	l.nudge(wire.Nudge{Newest: m.live.newest})
+	l.nudge(m.live.newest)
 }
 
 // feedLive sends l's next frame of live claims. They go down with a wave. They go up at once if a
@@ -99,14 +100,14 @@ func (m *Machine) feedLive(l *link) {
 	}
 	if l.next < ring.first {
 		l.next = ring.end
-		l.nudge(wire.Nudge{Newest: clockOf(m.now)})
+		l.nudge(clockOf(m.now))
 	}
 	if len(l.confirms.waiting) > 0 ||
 		l.role == above && ring.skip(l, ring.end) && (l.hurry || m.due(l.pushedAt.Add(min(m.waveLength(), maxWave)/pushesPerWave))) {
 		l.goal, l.pushedAt = ring.end, m.now
 	}
 	blocks := ring.take(l)
-	l.writing = len(blocks) > 0
+	l.writing = m.feedOffers(l) || len(blocks) > 0
 	switch {
 	case l.waveDue:
 		l.waveDue = l.next < l.goal
@@ -143,7 +144,7 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 				g.add(r.Missing...)
 				m.notePooled(r.ID, l)
 			case store.Refused:
-				g.add(r.ID)
+				m.owe(debt{peer: l.peer, newest: r.ID.Clock(), only: true})
 			}
 		}
 		m.closeGap(l, g)
@@ -166,9 +167,11 @@ func (g *gap) add(ids ...claim.ID) {
 }
 
 // closeGap asks by id for a parent or two that are still on their way through the tree. A deeper gap takes a pull,
-// which stops at the newest missing id: later claims are the tree's to bring.
+// which stops at the newest missing id: later claims are the tree's to bring. A pull that a neighbour is already owed
+// will bring the parents.
 func (m *Machine) closeGap(l *link, g gap) {
-	if len(g.some) == 0 {
+	sender := func(peer identity.Node) bool { return peer.Name == l.peer.Name }
+	if len(g.some) == 0 || l.role != outside && m.owes(sender) {
 		l.orphanFrames = 0
 	} else if l.orphanFrames++; l.orphanFrames <= maxOrphanFrames && !m.behind() {
 		m.send(l, &wire.Want{IDs: g.some})

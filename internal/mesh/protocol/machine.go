@@ -134,7 +134,6 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.startCold()
 	m.keepRounds()
 	m.keepPulling()
-	m.keepNudging()
 	m.keepConfirming()
 	m.keepWaving()
 	for _, l := range m.links {

@@ -20,24 +20,12 @@ type repair struct {
 	repaired uint64
 }
 
-// debt is a pull that is yet to be made.
-type debt struct {
-	peer identity.Node
-	// newest is the newest clock that the pull may not skip. With only, a ready node skips all that are later.
-	newest uint64
-	only   bool
-	// round is set if nothing but a round asked for the pull.
-	round bool
-	// offer has the peer pull in turn if it lacks anything, so that one meeting repairs both.
-	offer     bool
-	notBefore time.Time
-}
-
-// pull is one exchange that ends with this node holding all that the peer held as it began, less any clocks skipped.
+// pull is one exchange that ends with this node holding what the peer offered or else, by comparing, all that the peer
+// held as it began, less any clocks skipped.
 type pull struct {
 	debt
 	link     *link
-	exchange *reconcile.Pull
+	exchange *reconcile.Pull // nil in a pull of offered claims
 	began    time.Time
 	// preparing is set while a job makes a request, asked while the peer has it, and compared after the last answer.
 	preparing, asked, compared bool
@@ -48,46 +36,13 @@ type pull struct {
 	doubtful  []claim.ID
 	patient   bool
 	recheckAt time.Time
-	// expected lists the blocks that have been fetched and have not come.
+	// expected lists the blocks that have been fetched and have not come. An offered one is known only by its prefix.
 	expected []claim.ID
 	// partial is set if clocks were skipped, and flawed if a block came that could not be accepted yet.
 	partial, flawed bool
 	found           int
-	// fruitless counts the bytes compared since a missing claim was last found, less those of lastRequest.
-	fruitless, lastRequest int
-	// reached is the newest clock that has come.
-	reached uint64
 	// withheld is set if a claim was found that the uplink should have brought.
 	withheld bool
-}
-
-// owe notes a pull to be made. Debts to one peer merge.
-func (m *Machine) owe(d debt) {
-	for i := range m.repair.debts {
-		if old := &m.repair.debts[i]; old.peer.Name == d.peer.Name {
-			old.newest, old.round, old.offer = max(old.newest, d.newest), old.round && d.round, old.offer || d.offer
-			if old.only = old.only && d.only; d.notBefore.After(old.notBefore) {
-				old.notBefore = d.notBefore
-			}
-			return
-		}
-	}
-	m.repair.debts = append(m.repair.debts, d)
-}
-
-func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {
-	m.owe(debt{peer: l.peer, newest: nudge.Newest, only: nudge.Only, round: l.forRepair()})
-	return true
-}
-
-func (m *Machine) isNeighbour(peer identity.Node) bool {
-	return m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer.Name }) != nil
-}
-
-// behind reports whether a neighbour in the tree has claims that this node is yet to pull.
-func (m *Machine) behind() bool {
-	fromTree := func(d debt) bool { return !d.round && m.isNeighbour(d.peer) }
-	return m.repair.pull != nil && fromTree(m.repair.pull.debt) || slices.ContainsFunc(m.repair.debts, fromTree)
 }
 
 func (m *Machine) keepPulling() {
@@ -123,13 +78,15 @@ func (m *Machine) startPull() {
 		}
 		if l != nil && l.open {
 			m.repair.debts = slices.Delete(m.repair.debts, i, i+1)
-			skip := m.skipFor(d)
 			l.heard = m.now
-			m.repair.pull = &pull{
-				debt: d, link: l, began: m.now, partial: skip != reconcile.Window{},
-				exchange: reconcile.NewPull(m.Rand.Uint64(), skip),
+			p := &pull{debt: d, link: l, began: m.now}
+			if m.repair.pull = p; d.offered != nil {
+				m.takeOffered(p)
+				return
 			}
-			m.repair.pull.patient = d.round && m.repair.pull.partial && m.inTree(d.peer) && !m.suspectsUplink()
+			skip := m.skipFor(d)
+			p.exchange, p.partial = reconcile.NewPull(m.Rand.Uint64(), skip), skip != reconcile.Window{}
+			p.patient = d.round && p.partial && m.inTree(d.peer) && !m.suspectsUplink()
 			return
 		}
 	}
@@ -167,7 +124,6 @@ func (m *Machine) compare(p *pull) {
 	}, func() {
 		if m.repair.pull == p && m.rangesRead(p.link, err) {
 			p.preparing, p.asked, p.link.heard = false, true, m.now
-			p.lastRequest = len(request)
 			m.send(p.link, &wire.Compare{Request: request})
 		}
 	})
@@ -185,12 +141,6 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 		m.repair.pull = nil
 		return true
 	}
-	if msg.Busy && m.offersReady() && p.fruitless > mostFruitless && len(p.expected) == 0 {
-		// The peer is catching up on what this node has. Comparing all that, for each of its neighbours, would starve it.
-		m.repair.pull, p.notBefore = nil, m.now.Add(busyRest)
-		m.owe(p.debt)
-		return true
-	}
 	var missing []claim.ID
 	var err error
 	m.workFor(l, func() {
@@ -202,10 +152,7 @@ func (m *Machine) onCompared(l *link, msg *wire.Compared) bool {
 		if !m.rangesRead(l, err) {
 			return
 		}
-		p.fruitless += p.lastRequest + len(msg.Answer)
-		if p.asked, p.compared = false, p.exchange.Done(); len(missing) > 0 {
-			p.fruitless = 0
-		}
+		p.asked, p.compared = false, p.exchange.Done()
 		if p.doubtful = append(p.doubtful, missing...); !p.patient || len(p.doubtful) > fetchAhead {
 			m.fetch(p, p.doubtful)
 		}
@@ -266,7 +213,7 @@ func (m *Machine) onSupply(l *link, msg *wire.Supply, checked *store.Checked) bo
 		awaited := len(p.expected)
 		for _, r := range results {
 			// Any other block shares a prefix with one that was fetched.
-			if len(p.expected) > 0 && r.ID == p.expected[0] {
+			if p.expects(r.ID) {
 				p.expected = p.expected[1:]
 				m.noteSupplied(p, r)
 			}
@@ -280,13 +227,21 @@ func (m *Machine) onSupply(l *link, msg *wire.Supply, checked *store.Checked) bo
 	return true
 }
 
+func (p *pull) expects(id claim.ID) bool {
+	if p.exchange == nil {
+		id = wire.PrefixOf(id).First()
+	}
+	return len(p.expected) > 0 && p.expected[0] == id
+}
+
 func (m *Machine) noteSupplied(p *pull, r store.Result) {
 	switch r.Status {
 	case store.Accepted:
 		p.found++
 		m.repair.repaired++
 		if up := m.tree.uplink; up != nil && p.partial {
-			p.withheld = p.withheld || r.ID.Clock() > clockOf(up.since) && r.ID.Clock() < clockOf(m.now)
+			since := max(clockOf(up.since), clockOf(m.now.Add(-suspicionLasts)))
+			p.withheld = p.withheld || r.ID.Clock() > since && r.ID.Clock() < clockOf(m.now)
 		}
 	case store.Pending, store.Refused:
 		p.flawed = true
@@ -306,35 +261,15 @@ func (m *Machine) finishPull(p *pull) {
 	case !p.flawed && !p.partial:
 		m.levelWith(p.peer, p.first)
 	}
-	if p.offer && p.exchange.PeerLacks() {
+	if p.mutual && p.exchange != nil && p.exchange.PeerLacks() {
 		m.send(p.link, &wire.Nudge{})
 	}
 	if p.round && p.found > 0 {
 		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
 	}
-	if p.withheld && p.found < bulkClaims {
+	if p.found >= bulkClaims {
+		m.forgiveRounds()
+	} else if p.withheld {
 		m.noteWithheld(p)
 	}
-}
-
-// repairLinkClosed ends the pull on l. A debt to a neighbour in the tree stands; rounds make up for any other.
-func (m *Machine) repairLinkClosed(l *link) {
-	if !l.forRepair() {
-		return
-	}
-	r := &m.repair
-	interrupted := r.pull != nil && r.pull.link == l
-	if interrupted {
-		m.owe(r.pull.debt)
-		m.repair.pull = nil
-	}
-	i := slices.IndexFunc(r.debts, func(d debt) bool { return d.peer.Name == l.peer.Name })
-	switch {
-	case i < 0:
-	case !m.isNeighbour(l.peer) && m.repairLink(l.peer) == nil:
-		r.debts = slices.Delete(r.debts, i, i+1)
-	case interrupted || !l.greeted:
-		r.debts[i].notBefore = l.since.Add(pullRetry) // at once, if the peer merely closed an idle link
-	}
-	m.roundLinkClosed(l)
 }

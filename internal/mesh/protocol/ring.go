@@ -94,6 +94,8 @@ type liveCursor struct {
 	hurry bool
 	// wavedAt and pushedAt are when claims last went down and up this link.
 	wavedAt, pushedAt time.Time
+	// offers lists the claims that are yet to be offered.
+	offers []wire.Prefix
 	// nudgeDue is the Nudge that the peer is owed, if any.
 	nudgeDue *wire.Nudge
 	nudgedAt time.Time

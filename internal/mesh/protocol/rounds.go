@@ -32,9 +32,7 @@ func (m *Machine) keepRounds() {
 	r := &m.rounds
 	if m.due(r.next) {
 		r.next = m.after(m.jitter(m.roundGap()))
-		if m.repair.pull == nil {
-			m.meet(m.roundPeer())
-		}
+		m.meet(m.roundPeer())
 	}
 	m.keepWanting()
 	if m.tree.members.size() < len(m.roster.nodes) && m.due(r.nextSweep) {
@@ -83,7 +81,7 @@ func (m *Machine) meet(peer identity.Node) *link {
 }
 
 func (m *Machine) oweRound(peer identity.Node) {
-	m.owe(debt{peer: peer, round: true, offer: !m.inTree(peer)})
+	m.owe(debt{peer: peer, round: true, mutual: !m.inTree(peer)})
 }
 
 func (m *Machine) repairLinkOpened(l *link) {
@@ -125,8 +123,8 @@ func (m *Machine) noteMembers(members nodeSet) {
 	}
 	for _, rank := range m.Rand.Perm(len(nodes)) {
 		if members.has(rank) && !m.tree.members.has(rank) {
-			others := slices.DeleteFunc(m.repair.debts, func(d debt) bool { return d.peer.Name == nodes[rank].Name })
-			m.repair.debts = slices.Insert(others, 0, debt{peer: nodes[rank], newest: clockOf(m.now)})
+			m.forgive(func(d debt) bool { return d.peer.Name == nodes[rank].Name })
+			m.repair.debts = slices.Insert(m.repair.debts, 0, debt{peer: nodes[rank], newest: clockOf(m.now)})
 			return
 		}
 	}

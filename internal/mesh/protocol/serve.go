@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"errors"
 
 	"tallowreach.example/echomem/claim"
@@ -103,8 +102,7 @@ func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
 	const minPage, maxPage = 4, 1024
 	var after claim.ID
 	for pageSize := minPage; len(prefixes) > 0 && len(ids) <= maxRequested; {
-		var start claim.ID
-		if copy(start[:], prefixes[0][:]); start.Compare(after) > 0 {
+		if start := prefixes[0].First(); start.Compare(after) > 0 {
 			after = start
 		}
 		page, err := s.IDs(after, pageSize)
@@ -113,7 +111,7 @@ func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
 		}
 		before := len(ids)
 		for _, id := range page {
-			for len(prefixes) > 0 && bytes.Compare(prefixes[0][:], id[:len(prefixes[0])]) < 0 {
+			for len(prefixes) > 0 && prefixes[0].Compare(wire.PrefixOf(id)) < 0 {
 				prefixes = prefixes[1:]
 			}
 			if len(prefixes) > 0 && prefixes[0] == wire.PrefixOf(id) {

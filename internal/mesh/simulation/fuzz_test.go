@@ -14,6 +14,7 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		&wire.Hello{}, &wire.Summary{}, &wire.Records{Last: true}, &wire.Join{}, &wire.Welcome{}, &wire.Wave{Lag: time.Hour},
 		&wire.Report{}, &wire.Push{}, &wire.Confirm{}, &wire.Confirmed{}, &wire.Nudge{Newest: 1 << 63}, &wire.Compare{},
 		&wire.Compared{Ready: true}, &wire.Fetch{}, &wire.Want{}, &wire.Supply{},
+		&wire.Offer{Prefixes: []wire.Prefix{{7: 1}}},
 	} {
 		f.Add(uint8(0), uint8(3), wire.Append(nil, m))
 		f.Add(uint8(1), uint8(0), wire.Append(nil, m))

@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"bytes"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -85,12 +86,11 @@ type Confirm struct{ IDs []claim.ID }
 // Confirmed answers the oldest unanswered Confirm, with one flag for each id.
 type Confirmed struct{ Held []bool }
 
-// Nudge tells a peer to pull: the sender has claims, up to clock Newest, that it will not push.
-type Nudge struct {
-	Newest uint64
-	// Only says that nothing later is worth comparing.
-	Only bool
-}
+// Nudge tells a peer to compare: the sender has claims, up to clock Newest, that it will neither push nor offer.
+type Nudge struct{ Newest uint64 }
+
+// Offer names claims that the sender has accepted and will not push. The prefixes rise.
+type Offer struct{ Prefixes []Prefix }
 
 // Compare carries one request of a range reconciliation.
 type Compare struct{ Request []byte }
@@ -112,6 +112,18 @@ type Prefix [14]byte
 
 // PrefixOf returns id's prefix.
 func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
+
+// Clock returns the clock of the ids with this prefix.
+func (p Prefix) Clock() uint64 { return p.First().Clock() }
+
+// First returns the lowest id with this prefix.
+func (p Prefix) First() (id claim.ID) {
+	copy(id[:], p[:])
+	return id
+}
+
+// Compare orders prefixes as their ids are ordered.
+func (p Prefix) Compare(q Prefix) int { return bytes.Compare(p[:], q[:]) }
 
 // Fetch asks for every block with one of these prefixes, which rise. They come in order, as Supply.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
@@ -152,6 +164,7 @@ const (
 	kindFetch
 	kindSupply
 	kindWant
+	kindOffer
 )
 
 var blank = map[kind]func() Message{
@@ -171,6 +184,7 @@ var blank = map[kind]func() Message{
 	kindFetch:     func() Message { return new(Fetch) },
 	kindWant:      func() Message { return new(Want) },
 	kindSupply:    func() Message { return new(Supply) },
+	kindOffer:     func() Message { return new(Offer) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -189,6 +203,7 @@ func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
 func (*Want) kind() kind      { return kindWant }
 func (*Supply) kind() kind    { return kindSupply }
+func (*Offer) kind() kind     { return kindOffer }
 
 func (m *Hello) fields(c *codec) {
 	c.version()
@@ -205,11 +220,6 @@ func (m *Records) fields(c *codec) {
 func (m *Push) fields(c *codec) {
 	c.flag(&m.Hurry)
 	c.blocks(&m.Blocks)
-}
-
-func (m *Nudge) fields(c *codec) {
-	c.uint64(&m.Newest)
-	c.flag(&m.Only)
 }
 
 func (m *Wave) fields(c *codec) {
@@ -241,4 +251,6 @@ func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }
 func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
 func (m *Want) fields(c *codec)      { c.ids(&m.IDs) }
 func (m *Fetch) fields(c *codec)     { c.prefixes(&m.Prefixes) }
+func (m *Nudge) fields(c *codec)     { c.uint64(&m.Newest) }
+func (m *Offer) fields(c *codec)     { c.prefixes(&m.Prefixes) }
 func (m *Supply) fields(c *codec)    { c.blocks(&m.Blocks) }
