@@ -15,8 +15,10 @@ type Confirmation struct {
 	// complete or cancelled.
 	Held []bool
 
-	over  bool
-	tries int
+	// through is a position in the ring past all of the claims.
+	through uint64
+	over    bool
+	tries   int
 	// dueAt is when to ask next.
 	dueAt time.Time
 }
@@ -44,7 +46,7 @@ type askedConfirm struct {
 // Records precede everything on a link, so with no ids it confirms that a peer holds this node's records.
 func (m *Machine) Confirm(now time.Time, ids []claim.ID) *Confirmation {
 	m.observe(now)
-	c := &Confirmation{ids: ids, Held: make([]bool, len(ids))}
+	c := &Confirmation{ids: ids, Held: make([]bool, len(ids)), through: m.live.ring.end}
 	m.copies.open = append(m.copies.open, c)
 	return c
 }
@@ -162,13 +164,17 @@ func (m *Machine) dialForCopy() {
 	m.dial(m.roster.nodes[choice], wire.Copy)
 }
 
+// wantsToAsk reports whether a Confirm would go now, if its claims had. Until then they gather into one frame.
+func (lc *linkConfirms) wantsToAsk() bool { return len(lc.waiting) > 0 && len(lc.asked) < maxConfirms }
+
 // feedConfirms asks about all that is waiting, in one message, once the claims themselves have been sent.
 func (m *Machine) feedConfirms(l *link) {
 	lc := &l.confirms
-	for len(lc.waiting) > 0 && len(lc.asked) < maxConfirms && l.next >= l.goal && len(l.requested) == 0 {
+	sent := func(c *Confirmation) bool { return l.role == outside || c.through <= l.next }
+	for lc.wantsToAsk() && sent(lc.waiting[0]) && len(l.requested) == 0 {
 		var ids []claim.ID
 		n := 0
-		for ; n < len(lc.waiting) && len(ids)+len(lc.waiting[n].ids) <= MaxConfirmIDs; n++ {
+		for ; n < len(lc.waiting) && sent(lc.waiting[n]) && len(ids)+len(lc.waiting[n].ids) <= MaxConfirmIDs; n++ {
 			ids = append(ids, lc.waiting[n].ids...)
 		}
 		lc.asked = append(lc.asked, askedConfirm{m.now, slices.Clone(lc.waiting[:n])})

@@ -102,7 +102,7 @@ func (m *Machine) feedLive(l *link) {
 		l.next = ring.end
 		l.nudge(clockOf(m.now))
 	}
-	if len(l.confirms.waiting) > 0 ||
+	if l.confirms.wantsToAsk() ||
 		l.role == above && ring.skip(l, ring.end) && (l.hurry || m.due(l.pushedAt.Add(min(m.waveLength(), maxWave)/pushesPerWave))) {
 		l.goal, l.pushedAt = ring.end, m.now
 	}

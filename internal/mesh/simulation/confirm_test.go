@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 func (w *world) storedWithin(limit time.Duration, c int32) {
@@ -81,5 +84,30 @@ func TestAWipedNodePublishesAtOnce(t *testing.T) {
 		n.start()
 		w.storedWithin(100*time.Millisecond, n.publish())
 		w.converge(5 * time.Second)
+	}
+}
+
+// A Confirm that overtook its claim would be refused, and the claim sent again or offered to a worse peer.
+func TestASlowUplinkIsNeverAskedAboutAClaimBeforeItIsSent(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4, hosts: 1})
+	leaf := w.all[3]
+	uplink := w.byName[leaf.status().Uplink]
+	uplink.slowness = 5 * time.Millisecond
+	uplink.tamper = func(message wire.Message) wire.Message {
+		if answer, ok := message.(*wire.Confirmed); ok && slices.Contains(answer.Held, false) {
+			t.Errorf("at %v the uplink was asked about a claim that it had not been sent", w.now)
+		}
+		return message
+	}
+	w.window = 1 // so a link is often still writing when the next claim comes
+	var last int32
+	for range 500 {
+		last = leaf.publish()
+		w.run(w.upTo(2 * time.Millisecond))
+	}
+	w.storedWithin(100*time.Millisecond, last)
+	if uplink.blocksReceived != 500 {
+		t.Errorf("the uplink received %d blocks for 500 claims", uplink.blocksReceived)
 	}
 }

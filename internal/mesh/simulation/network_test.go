@@ -11,8 +11,6 @@ import (
 const (
 	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
-	// window is how many unread messages fill a connection.
-	window = 8
 )
 
 var (
@@ -124,7 +122,7 @@ func (e *end) deliver() {
 	}
 	n.blocksReceived += len(wire.Blocks(message))
 	n.input(func(now time.Time) { n.machine.Receive(now, e.id, message) })
-	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < window {
+	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < w.window {
 		sender.full = false
 		sender.node.after(0, func() { sender.node.input(func(time.Time) { sender.node.machine.Sent(sender.id) }) })
 	}

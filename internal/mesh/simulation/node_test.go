@@ -148,7 +148,7 @@ func (n *node) carryOut(out protocol.Output) (told bool) {
 			s.Message = n.tamper(s.Message)
 		}
 		e.send(s.Message)
-		if e.full = len(e.other.inbox) >= window; !e.full {
+		if e.full = len(e.other.inbox) >= n.w.window; !e.full {
 			n.machine.Sent(s.Link)
 			told = true
 		}

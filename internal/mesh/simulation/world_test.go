@@ -53,6 +53,8 @@ type world struct {
 	delay   func(from, to int) time.Duration
 	stalled []*end
 	dials   int
+	// window is how many unread messages fill a connection.
+	window int
 
 	claims []simClaim
 	byID   map[claim.ID]int32
@@ -74,7 +76,7 @@ func newWorld(t testing.TB, s setup) *world {
 	}
 	w := &world{
 		setup: s, t: t, rand: rand.New(rand.NewPCG(s.seed, 0)), registry: registryOf(t, s.nodes, s.hosts),
-		lastDiskLoss: -time.Hour, byName: map[string]*node{}, byID: map[claim.ID]int32{},
+		window: 8, lastDiskLoss: -time.Hour, byName: map[string]*node{}, byID: map[claim.ID]int32{},
 		blocked: func(int, int) bool { return false },
 		delay:   func(int, int) time.Duration { return 500 * time.Microsecond },
 	}
