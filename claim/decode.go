@@ -1,10 +1,11 @@
 package claim
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"math"
+	"slices"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // Decode reads a payload, which must be the one encoding of a valid claim.
@@ -13,11 +14,19 @@ import (
 // Every node decodes every claim, and a general CBOR decoder can tell that its
 // input was canonical only by encoding it again. So this reads the one shape
 // that a payload has, and the tests hold it equal to the library's round trip.
-func Decode(payload []byte) (Claim, ID, error) {
+func Decode(payload []byte) (Claim, ID, error) { return decode(reader{rest: payload}) }
+
+// DecodeInPlace is Decode without the copying. The claim's text and evidence
+// point into the payload, which must never change afterwards.
+func DecodeInPlace(payload []byte) (Claim, ID, error) {
+	return decode(reader{rest: payload, inPlace: true})
+}
+
+func decode(r reader) (Claim, ID, error) {
+	payload := r.rest
 	if len(payload) > MaxPayload {
 		return Claim{}, ID{}, fieldErrorf("payload", "is %d bytes; the limit is %d", len(payload), MaxPayload)
 	}
-	r := reader{rest: payload}
 	c := r.claim()
 	if r.err != nil {
 		return Claim{}, ID{}, r.err
@@ -43,8 +52,9 @@ const wireItems, evidenceItems = 13, 2
 // reader takes canonical CBOR items from rest. After its first error, rest is
 // empty and every further item is zero.
 type reader struct {
-	rest []byte
-	err  error
+	rest    []byte
+	inPlace bool
+	err     error
 }
 
 func (r *reader) fail(format string, args ...any) {
@@ -106,7 +116,7 @@ func (r *reader) evidence() (list []Evidence) {
 		r.expect(r.head(majorArray, evidenceItems) == evidenceItems, "a piece of evidence is incomplete")
 		list[i].URI = r.text()
 		if hash := r.content(majorBytes); len(hash) > 0 {
-			list[i].SHA256 = bytes.Clone(hash)
+			list[i].SHA256 = r.keep(hash)
 		}
 	}
 	return list
@@ -121,7 +131,15 @@ func (r *reader) exactly(into []byte) {
 func (r *reader) text() string {
 	content := r.content(majorText)
 	r.expect(utf8.Valid(content), "its text is not UTF-8")
-	return string(content)
+	return unsafe.String(unsafe.SliceData(r.keep(content)), len(content))
+}
+
+// keep returns content in memory that nobody will change.
+func (r *reader) keep(content []byte) []byte {
+	if r.inPlace {
+		return slices.Clip(content)
+	}
+	return slices.Clone(content)
 }
 
 func (r *reader) content(major byte) []byte { return r.take(r.head(major, MaxPayload)) }

@@ -47,9 +47,11 @@ func (w *wire) claim() Claim {
 
 func agreesWithLibrary(t *testing.T, payload []byte) (valid bool) {
 	want, valid := libraryDecode(payload)
-	got, _, err := Decode(payload)
-	if valid != (err == nil) || valid && !reflect.DeepEqual(got, want) {
-		t.Fatalf("%x: Decode gives %+v, %v; the library %+v, %t", payload, got, err, want, valid)
+	for _, decode := range []func([]byte) (Claim, ID, error){Decode, DecodeInPlace} {
+		got, _, err := decode(payload)
+		if valid != (err == nil) || valid && !reflect.DeepEqual(got, want) {
+			t.Fatalf("%x: Decode gives %+v, %v; the library %+v, %t", payload, got, err, want, valid)
+		}
 	}
 	return valid
 }
