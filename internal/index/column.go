@@ -25,7 +25,9 @@ type Column struct {
 	// while Append adds more.
 	recent      []byte
 	firstRecent uint64
-	frozenLen   uint64
+	// frozen is the column as the last Freeze left it. It is changed under both
+	// the caller's lock and DB.mu.
+	frozen frozenColumn
 
 	// committed is what the next manifest says. Only a commit changes it, and
 	// does so under DB.mu.
@@ -38,7 +40,7 @@ func (c *Column) fileName() string { return c.name + ".column" }
 func (c *Column) open(record columnRecord) error {
 	c.committed, c.firstRecent = record, record.Pages
 	c.recent = append([]byte(nil), record.Tail...)
-	c.frozenLen = c.Len()
+	c.frozen = frozenColumn{c.firstRecent, c.recent}
 	if record.Pages == 0 {
 		return nil
 	}
@@ -100,11 +102,14 @@ type frozenColumn struct {
 	bytes     []byte
 }
 
+func (f *frozenColumn) end() uint64 { return f.firstPage*pageContent + uint64(len(f.bytes)) }
+
 // freeze also forgets the pages that earlier commits wrote. It needs DB.mu.
 func (c *Column) freeze() frozenColumn {
 	c.recent = c.recent[(c.committed.Pages-c.firstRecent)*pageContent:]
-	c.firstRecent, c.frozenLen = c.committed.Pages, c.Len()
-	return frozenColumn{c.firstRecent, c.recent}
+	c.firstRecent = c.committed.Pages
+	c.frozen = frozenColumn{c.firstRecent, c.recent}
+	return c.frozen
 }
 
 // write makes the new full pages durable, and returns the record that would

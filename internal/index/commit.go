@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// snapshot is what one commit makes durable, by table and by column.
-type snapshot struct {
+// frozenWrites is what one commit makes durable, by table and by column.
+type frozenWrites struct {
 	meta    []byte
 	tables  [][]*memtable
 	columns []frozenColumn
@@ -21,8 +21,9 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.epoch++
-	s := &snapshot{meta: slices.Clone(meta)}
+	s := &frozenWrites{meta: slices.Clone(meta)}
 	for _, t := range db.tables {
+		t.lastPuts = t.active.hashed
 		if v := t.view.Load(); t.active.bytes > 0 {
 			t.setView(append([]*memtable{t.active}, v.frozen...), v.runs)
 			t.active = &memtable{}
@@ -35,7 +36,7 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 	return func() error { return db.commit(s) }
 }
 
-func (db *DB) commit(s *snapshot) error {
+func (db *DB) commit(s *frozenWrites) error {
 	db.mu.Lock()
 	err, first := db.mergeErr, len(db.files) == 0
 	db.mergeErr = nil
@@ -106,9 +107,9 @@ func (db *DB) writeRuns(tables []*Table, sources [][]cursor) ([]*run, error) {
 	return runs, nil
 }
 
-// install replaces the snapshot's memtables by their runs. From here on any
+// install replaces the frozen memtables by their runs. From here on any
 // manifest includes this commit, whole.
-func (db *DB) install(s *snapshot, runs []*run, columns []columnRecord) {
+func (db *DB) install(s *frozenWrites, runs []*run, columns []columnRecord) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.meta = s.meta

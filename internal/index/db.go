@@ -9,7 +9,8 @@
 // ErrCorrupt and never a wrong answer.
 //
 // The caller holds one read-write lock. Put, Append and Freeze need it for
-// writing; their readers, and Unflushed and Epoch, need it in either mode.
+// writing; their readers, and Unflushed and Epoch, need it in either mode. A
+// Snapshot is read without it.
 package index
 
 import (
@@ -31,7 +32,7 @@ var ErrCorrupt = errors.New("index is corrupt")
 type TableSpec struct {
 	Name string
 	// Lookups says that Get is hot, often for absent keys. Such a table has
-	// filters and smaller blocks, and sorts each Put at once.
+	// filters and smaller blocks, and a hash table of its newest writes.
 	Lookups bool
 }
 
@@ -56,8 +57,8 @@ type DB struct {
 	geometry geometry
 	tables   []*Table
 	columns  []*Column
-	cache    cache
-	epoch    Epoch // guarded by the caller's lock
+	cache    *cache
+	epoch    Epoch // changed under both the caller's lock and mu
 
 	closing atomic.Bool
 	merges  sync.WaitGroup
@@ -85,7 +86,7 @@ func Open(fs disk.FS, dir string, tables []TableSpec, columns []string) (*DB, er
 }
 
 func open(fs disk.FS, dir string, tables []TableSpec, columns []string, g geometry) (*DB, error) {
-	db := &DB{fs: fs, dir: dir, geometry: g, epoch: 1, files: map[uint64]*file{}}
+	db := &DB{fs: fs, dir: dir, geometry: g, cache: new(cache), epoch: 1, files: map[uint64]*file{}}
 	for _, spec := range tables {
 		db.tables = append(db.tables, newTable(db, spec))
 	}
@@ -130,7 +131,7 @@ func (db *DB) Unflushed() int {
 		total += t.active.bytes
 	}
 	for _, c := range db.columns {
-		total += int(c.Len() - c.frozenLen)
+		total += int(c.Len() - c.frozen.end())
 	}
 	return total
 }

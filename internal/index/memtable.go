@@ -2,57 +2,49 @@ package index
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	leafSlots = 64
 	chunkBits = 14
 	chunkSize = 1 << chunkBits
 	// entryHeader is a key's length (2 bytes) and a value's (4).
 	entryHeader = 6
-	// slotBytes is what an entry costs in leaves that are two thirds full.
-	slotBytes = 18
+	// entryOverhead is about what an entry costs outside the chunks.
+	entryOverhead = 24
 	// maxUnsorted bounds the work that a reader may be left, to a few milliseconds.
 	maxUnsorted = 1 << 15
 )
 
-// memtable holds a table's newest writes in order, so that a short scan costs one
-// search. It is a B-tree of two levels whose entries lie in chunks of bytes, where
-// the collector has nothing to trace. The zero value is empty.
+// memtable holds a table's newest writes. They lie in chunks of bytes, where the
+// collector has nothing to trace. The zero value is empty.
+//
+// Keeping keys in order one by one misses the processor's caches at every step, so
+// a write only appends. Entries are sorted in batches, when somebody needs the order.
 type memtable struct {
-	// leaves are in order and never empty. firsts[i] is leaves[i].heads[0],
-	// except that firsts[0] stays 0.
-	leaves []*leaf
-	firsts []uint64
 	chunks [][]byte
 	bytes  int
 	// top is the greatest head. Most lookups of a new id end at it.
 	top uint64
+	// hashed has each key's newest entry, if they come through putHashed.
+	hashed hashIndex
 
-	// unsorted holds the entries of putLater that are not in the leaves yet.
-	// Readers share the caller's lock, so the first to need them sorts them in
-	// under sorting, and the others wait.
-	unsorted    []unsortedEntry
-	hasUnsorted atomic.Bool
-	sorting     sync.Mutex
+	// Each entry is in sorted, where equal keys lie oldest first, or in unsorted.
+	// Readers share the caller's lock, so the first to need the order does the
+	// sorting, and the others wait.
+	sorted, unsorted []entryRef
+	hasUnsorted      atomic.Bool
+	sorting          sync.Mutex
 }
 
-type unsortedEntry struct {
+// entryRef locates an entry. Most comparisons end at the heads.
+type entryRef struct {
 	head uint64
-	at   uint32
-}
-
-// leaf is a sorted range of entries. Most comparisons end at the heads.
-type leaf struct {
-	n     int
-	heads [leafSlots]uint64
-	at    [leafSlots]uint32 // chunk number, then offset in chunkBits bits
+	at   uint32 // chunk number, then offset in chunkBits bits
 }
 
 func (m *memtable) entry(at uint32) (key, value []byte) {
@@ -74,153 +66,128 @@ func (m *memtable) store(key, value []byte) uint32 {
 	chunk = binary.LittleEndian.AppendUint16(chunk, uint16(len(key)))
 	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(len(value)))
 	m.chunks[last] = append(append(chunk, key...), value...)
-	m.bytes += size + slotBytes
+	m.bytes += size + entryOverhead
 	return at
 }
 
-func (m *memtable) compare(at uint32, key []byte) int {
-	stored, _ := m.entry(at)
-	return bytes.Compare(stored, key)
+func (m *memtable) key(at uint32) []byte {
+	key, _ := m.entry(at)
+	return key
 }
 
-// search returns the leaf in which key belongs and the first slot there that
-// is not below it, which may be the leaf's end. There must be a leaf.
-func (m *memtable) search(key []byte) (leafIndex, slot int, found bool) {
-	head := headOf(key)
-	if head > m.top {
-		leafIndex = len(m.leaves) - 1
-		return leafIndex, m.leaves[leafIndex].n, false
-	}
-	leafIndex = floorKey(m.firsts, head, func(i int) bool { return m.compare(m.leaves[i].at[0], key) <= 0 })
-	l := m.leaves[leafIndex]
-	slot = floorKey(l.heads[:l.n], head, func(i int) bool { return m.compare(l.at[i], key) <= 0 })
-	order := cmp.Compare(l.heads[slot], head)
-	if order == 0 {
-		order = m.compare(l.at[slot], key)
-	}
-	if order < 0 {
-		slot++
-	}
-	return leafIndex, slot, order == 0
-}
-
-// get returns a value that is valid until the next put.
-func (m *memtable) get(key []byte) (value []byte, ok bool) {
-	if m.sortIn(); len(m.leaves) == 0 || headOf(key) > m.top {
-		return nil, false
-	}
-	leafIndex, slot, found := m.search(key)
-	if found {
-		_, value = m.entry(m.leaves[leafIndex].at[slot])
-	}
-	return value, found
-}
-
-func (m *memtable) put(key, value []byte) {
-	l, slot, found := m.slotFor(key)
-	if found {
-		if _, old := m.entry(l.at[slot]); len(old) == len(value) {
-			copy(old, value)
-			return
-		}
-	}
-	l.at[slot] = m.store(key, value)
-}
-
-// putLater is put for a table that is seldom read. Entering keys one by one
-// misses the processor's caches at every step; a sorted batch hardly does. It must
-// not be mixed with put.
-func (m *memtable) putLater(key, value []byte) {
-	m.unsorted = append(m.unsorted, unsortedEntry{headOf(key), m.store(key, value)})
-	switch len(m.unsorted) {
+// put appends an entry, and returns where it lies.
+func (m *memtable) put(key, value []byte) uint32 {
+	ref := entryRef{headOf(key), m.store(key, value)}
+	m.top = max(m.top, ref.head)
+	switch m.unsorted = append(m.unsorted, ref); len(m.unsorted) {
 	case 1:
 		m.hasUnsorted.Store(true)
 	case maxUnsorted:
 		m.sortIn()
 	}
+	return ref.at
 }
 
-// sortIn moves the unsorted entries into the leaves.
+// putHashed is put for a table whose gets must not wait for a sort. A memtable
+// takes all its writes through the one or the other.
+func (m *memtable) putHashed(key, value []byte) {
+	cell, found := m.hashed.claim(tagOf(key), func(at uint32) bool { return bytes.Equal(m.key(at), key) })
+	if found {
+		if _, old := m.entry(cell.at); len(old) == len(value) {
+			copy(old, value)
+			return
+		}
+	}
+	cell.at = m.put(key, value)
+}
+
+// get returns a value that is valid until the next put.
+func (m *memtable) get(key []byte) (value []byte, ok bool) {
+	if m.bytes == 0 || headOf(key) > m.top {
+		return nil, false
+	}
+	if m.hashed.used == 0 {
+		next, value, ok, _ := m.seek(key).next()
+		return value, ok && bytes.Equal(next, key)
+	}
+	cell := m.hashed.find(tagOf(key), func(at uint32) bool { return bytes.Equal(m.key(at), key) })
+	if ok = cell.tag != 0; ok {
+		_, value = m.entry(cell.at)
+	}
+	return value, ok
+}
+
+// compare orders an entry and a key, whose head is given.
+func (m *memtable) compare(ref entryRef, head uint64, key []byte) int {
+	switch {
+	case ref.head < head:
+		return -1
+	case ref.head > head:
+		return 1
+	}
+	return bytes.Compare(m.key(ref.at), key)
+}
+
+// sortIn moves the unsorted entries among the sorted.
 func (m *memtable) sortIn() {
 	if !m.hasUnsorted.Load() {
 		return
 	}
 	m.sorting.Lock()
 	defer m.sorting.Unlock()
-	slices.SortFunc(m.unsorted, func(a, b unsortedEntry) int {
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
-		}
-		key, _ := m.entry(b.at)
-		// Of equal keys, the one stored last is entered last.
-		return cmp.Or(m.compare(a.at, key), cmp.Compare(a.at, b.at))
-	})
-	for _, e := range m.unsorted {
-		key, _ := m.entry(e.at)
-		l, slot, _ := m.slotFor(key)
-		l.at[slot] = e.at
+	if !m.hasUnsorted.Load() {
+		return
+	}
+	defer m.hasUnsorted.Store(false)
+	m.sortRefs(m.unsorted, make([]entryRef, len(m.unsorted)), 0)
+	if len(m.sorted) == 0 {
+		m.sorted, m.unsorted = m.unsorted, nil
+		return
+	}
+	// Merge from the back, so that each older entry moves once at most.
+	older := len(m.sorted)
+	m.sorted = append(m.sorted, m.unsorted...)
+	for i, ref := range slices.Backward(m.unsorted) {
+		below := m.countNotAbove(m.sorted[:older], ref)
+		copy(m.sorted[below+i+1:], m.sorted[below:older])
+		m.sorted[below+i], older = ref, below
 	}
 	m.unsorted = m.unsorted[:0]
-	m.hasUnsorted.Store(false)
 }
 
-// slotFor returns key's slot. If it has to make one, the caller must set its at.
-func (m *memtable) slotFor(key []byte) (l *leaf, slot int, found bool) {
-	leafIndex := 0
-	if len(m.leaves) == 0 {
-		m.leaves, m.firsts = []*leaf{{}}, []uint64{0}
-	} else if leafIndex, slot, found = m.search(key); found {
-		return m.leaves[leafIndex], slot, true
+// countNotAbove returns how many of the sorted refs are not above ref. It is
+// quickest when that is nearly all of them.
+func (m *memtable) countNotAbove(refs []entryRef, ref entryRef) int {
+	above := func(i int) bool {
+		return refs[i].head > ref.head || refs[i].head == ref.head && bytes.Compare(m.key(refs[i].at), m.key(ref.at)) > 0
 	}
-	if l = m.leaves[leafIndex]; l.n == leafSlots {
-		if right := m.split(leafIndex, slot); slot > l.n {
-			l, slot = right, slot-l.n
-		}
+	high, step := len(refs), 1
+	for ; high >= step && above(high-step); step *= 2 {
+		high -= step
 	}
-	copy(l.heads[slot+1:], l.heads[slot:l.n])
-	copy(l.at[slot+1:], l.at[slot:l.n])
-	l.heads[slot] = headOf(key)
-	l.n++
-	m.top = max(m.top, l.heads[slot])
-	return l, slot, false
-}
-
-// split moves the upper part of a full leaf to a new one, which it returns.
-// Keys that arrive in order leave the table's leaves nearly full.
-func (m *memtable) split(leafIndex, slot int) *leaf {
-	left, keep := m.leaves[leafIndex], leafSlots/2
-	if slot == leafSlots && leafIndex == len(m.leaves)-1 {
-		keep = leafSlots - 4
-	}
-	right := &leaf{n: leafSlots - keep}
-	copy(right.heads[:], left.heads[keep:])
-	copy(right.at[:], left.at[keep:])
-	left.n = keep
-	m.leaves = slices.Insert(m.leaves, leafIndex+1, right)
-	m.firsts = slices.Insert(m.firsts, leafIndex+1, right.heads[0])
-	return right
+	low := max(high-step+1, 0)
+	return low + sort.Search(high-low, func(i int) bool { return above(low + i) })
 }
 
 // memCursor is a cursor over a memtable.
 type memCursor struct {
-	m          *memtable
-	leaf, slot int
+	m    *memtable
+	rest []entryRef
 }
 
 // seek returns a cursor that starts at the first key not below from.
 func (m *memtable) seek(from []byte) *memCursor {
-	c := &memCursor{m: m, leaf: math.MaxInt}
-	if m.sortIn(); len(m.leaves) > 0 && headOf(from) <= m.top {
-		c.leaf, c.slot, _ = m.search(from)
-	}
-	return c
+	m.sortIn()
+	head := headOf(from)
+	below := sort.Search(len(m.sorted), func(i int) bool { return m.compare(m.sorted[i], head, from) >= 0 })
+	return &memCursor{m, m.sorted[below:]}
 }
 
 func (c *memCursor) next() (key, value []byte, ok bool, err error) {
-	for ; c.leaf < len(c.m.leaves); c.leaf, c.slot = c.leaf+1, 0 {
-		if l := c.m.leaves[c.leaf]; c.slot < l.n {
-			key, value = c.m.entry(l.at[c.slot])
-			c.slot++
+	for len(c.rest) > 0 {
+		ref := c.rest[0]
+		key, value = c.m.entry(ref.at)
+		if c.rest = c.rest[1:]; len(c.rest) == 0 || c.m.compare(c.rest[0], ref.head, key) != 0 {
 			return key, value, true, nil
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"math/bits"
 )
 
+const headSize = 8
+
 // headOf returns a key's first 8 bytes, padded with zeros. Keys whose heads
 // differ compare as their heads do.
 func headOf(key []byte) uint64 {
-	if len(key) >= 8 {
+	if len(key) >= headSize {
 		return binary.BigEndian.Uint64(key)
 	}
 	var head uint64

@@ -13,7 +13,9 @@ type Table struct {
 	db     *DB
 	spec   TableSpec
 	active *memtable
-	view   atomic.Pointer[view]
+	// lastPuts is the keys of the epoch before this one.
+	lastPuts hashIndex
+	view     atomic.Pointer[view]
 }
 
 // view is all of a table but its active memtable. It never changes: Freeze,
@@ -70,16 +72,19 @@ func (t *Table) Put(key, value []byte) {
 		panic(fmt.Sprintf("index: a key of %d bytes for table %s", len(key), t.spec.Name))
 	}
 	if t.spec.Lookups {
-		t.active.put(key, value)
+		t.active.putHashed(key, value)
 	} else {
-		t.active.putLater(key, value)
+		t.active.put(key, value)
 	}
 }
 
 // Changed reports whether key may have been put since it was read in an epoch.
 // It looks at memory alone, and so costs less than reading the key again.
 func (t *Table) Changed(key []byte, since Epoch) bool {
-	if since != t.db.epoch {
+	if since == 0 || since+1 < t.db.epoch {
+		return true
+	}
+	if since < t.db.epoch && (!t.spec.Lookups || t.lastPuts.mayHold(tagOf(key))) {
 		return true
 	}
 	_, put := t.active.get(key)
@@ -103,7 +108,7 @@ func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 		if head < r.firstHead || head > r.lastHead {
 			continue
 		}
-		if value, ok, err = r.get(&t.db.cache, key, head, hash, buf); ok || err != nil {
+		if value, ok, err = r.get(t.db.cache, key, head, hash, buf); ok || err != nil {
 			return value, ok, err
 		}
 	}

@@ -13,23 +13,6 @@ const admitBlocks, admitBytes = 512, 1 << 20
 
 var errTooManyClaims = errors.New("the store holds as many claims as it can number")
 
-// plan is the blocks that one write to the log will accept, parents first.
-// Nothing is indexed until that write has succeeded.
-type plan struct {
-	accepted []*candidate
-	seqs     map[claim.ID]uint32
-	bytes    int
-}
-
-func newPlan(size int) *plan {
-	return &plan{accepted: make([]*candidate, 0, size), seqs: make(map[claim.ID]uint32, size)}
-}
-
-func (p *plan) add(c *candidate, head *head) {
-	p.seqs[c.ID] = head.claims + uint32(len(p.accepted))
-	p.accepted = append(p.accepted, c)
-}
-
 // admitAll gives an outcome to each of some verified blocks, which are in id order.
 func (s *Store) admitAll(sound []*candidate, o IngestOptions) error {
 	for len(sound) > 0 {
@@ -50,19 +33,15 @@ func (s *Store) admitAll(sound []*candidate, o IngestOptions) error {
 
 // admit accepts, pools or refuses each block. The caller holds the write lock.
 func (s *Store) admit(candidates []*candidate, o IngestOptions) error {
-	p := newPlan(len(candidates))
+	p := newPlan(s.head.claims, len(candidates))
 	var orphans []*candidate
 	for _, c := range candidates {
-		missing, err := s.place(c, p)
-		switch {
+		switch orphan, err := s.enter(c, p); {
 		case err != nil:
 			return err
-		case c.Status == Duplicate:
-		case len(missing) == 0:
-			p.add(c, &s.head)
-		case o.RefuseMissing:
+		case orphan && o.RefuseMissing:
 			c.refuse(ErrMissingParents)
-		default:
+		case orphan:
 			orphans = append(orphans, c)
 		}
 	}
@@ -84,11 +63,20 @@ func (s *Store) admit(candidates []*candidate, o IngestOptions) error {
 	return nil
 }
 
+// enter adds a block to a plan, unless it is a duplicate or an orphan.
+func (s *Store) enter(c *candidate, p *plan) (orphan bool, err error) {
+	missing, err := s.place(c, p)
+	if err == nil && c.Status != Duplicate && len(missing) == 0 {
+		p.add(c)
+	}
+	return len(missing) > 0, err
+}
+
 // place finds a block's parents among the accepted and the planned, and returns
 // those that are in neither. It marks a block that is itself in either as Duplicate.
 func (s *Store) place(c *candidate, p *plan) (missing []claim.ID, err error) {
 	find := func(id *claim.ID) (uint32, bool, error) {
-		if seq, planned := p.seqs[*id]; planned {
+		if seq, planned := p.seqOf(id); planned {
 			return seq, true, nil
 		}
 		return s.ix.seqOf(id)

@@ -10,7 +10,7 @@ import (
 // work linear in the number of parents, and reads no further ancestor. After an
 // error the index is half-written, and the store must not go on.
 func (s *Store) apply(c *candidate, record blocklog.Record) error {
-	err := s.view().completeSurvey(c)
+	err := s.ix.completeSurvey(c)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,6 @@ func (s *Store) applyStatement(c *candidate, seq uint32, r *row) (err error) {
 	if r.note, err = s.ix.addTo(c.joined, c.tally, seq, contribution(seq, r)); r.note != 0 {
 		c.tally.lastChange = r.note
 	}
-	s.findings.remember(c.finding, c.joined)
 	s.join(c.joined, c.tally, seq)
 	return err
 }
@@ -84,12 +83,11 @@ func (s *Store) join(finding uint32, t tally, seq uint32) {
 func (s *Store) startFinding(c *candidate, seq uint32, first standing) error {
 	var buffer [256]byte
 	value := seqBytes(seq)
-	s.ix.findings.Put(c.slot[:], value[:])
+	s.ix.findings.Put(c.finding[:], value[:])
 	s.ix.subjects.Put(subjectKey(buffer[:], c.claim.Subject, seq), nil)
 	if c.claim.Verdict != "" {
 		s.ix.post(listOfVerdict, verdictNumber(c.claim.Verdict), seq)
 	}
-	s.findings.remember(c.finding, seq)
 	s.head.findings++
 	return s.ix.postLevels(seq, standing{}, first)
 }

@@ -11,51 +11,70 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// Checked is blocks that have been through the first half of Ingest.
+// Checked is blocks on their way through the stages that need no write lock.
 type Checked struct {
+	running sync.WaitGroup // the rest is set once it is done
 	results []Result
 	sound   []*candidate // those with no outcome yet, in id order
 	err     error
 }
 
-// Check decodes and verifies blocks for a later Ingest, and changes nothing. A
-// caller with a stream of batches checks each while the last is being accepted,
-// so Check leaves some cores for that.
+// Check starts to decode, verify and survey blocks for a later Ingest, and
+// returns at once. It changes nothing. A caller with a stream of batches reads
+// and checks the next ones while the last is being accepted.
 func (s *Store) Check(blocks []claim.Block) *Checked {
-	return s.checkAndSort(blocks, false, runtime.GOMAXPROCS(0)/2+1)
+	c := new(Checked)
+	c.running.Go(func() { c.err = s.prepare(c, blocks, false) })
+	return c
 }
 
-func (s *Store) checkAndSort(blocks []claim.Block, signedHere bool, cores int) *Checked {
-	c := &Checked{results: make([]Result, len(blocks)), sound: make([]*candidate, 0, len(blocks))}
+// prepare checks, sorts and surveys blocks.
+func (s *Store) prepare(c *Checked, blocks []claim.Block, signedHere bool) error {
+	c.results, c.sound = make([]Result, len(blocks)), make([]*candidate, 0, len(blocks))
 	all := make([]candidate, len(blocks))
 	for i := range all {
 		all[i].Result, all[i].block = &c.results[i], blocks[i]
 	}
-	c.err = s.checkAll(all, signedHere, cores)
+	if err := s.checkAll(all, signedHere); err != nil {
+		return err
+	}
 	for i := range all {
 		if all[i].Status == 0 {
 			c.sound = append(c.sound, &all[i])
 		}
 	}
 	slices.SortFunc(c.sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
-	return c
+	return s.surveyAhead(c.sound)
 }
 
 // A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
 const leastCheckBatch, mostCheckBatch = 256, 2048
 
-// checkAll does all that needs no write lock, on as many cores as it can use.
-func (s *Store) checkAll(all []candidate, signedHere bool, cores int) error {
+// checkAll checks blocks on as many cores as it can use.
+func (s *Store) checkAll(all []candidate, signedHere bool) error {
 	if len(all) < 2*leastCheckBatch {
 		return s.checkPiece(all, signedHere)
 	}
-	pieces := max(min(cores, len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
+	pieces := max(min(cap(s.checkers), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
 	var group errgroup.Group
-	group.SetLimit(cores)
 	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
-		group.Go(func() error { return s.checkPiece(piece, signedHere) })
+		s.checkers <- struct{}{}
+		group.Go(func() error {
+			defer func() { <-s.checkers }()
+			return s.checkPiece(piece, signedHere)
+		})
 	}
 	return group.Wait()
+}
+
+// checkerCores returns how many cores large batches may be checked on at once.
+// Accepting is serial, so where there are many it is left one of its own.
+func checkerCores() int {
+	cores := runtime.GOMAXPROCS(0)
+	if cores > 4 {
+		return cores - 1
+	}
+	return cores
 }
 
 var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
@@ -63,8 +82,7 @@ var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 // checkPiece refuses the blocks that are malformed, foreign or forged. It judges no parent.
 func (s *Store) checkPiece(piece []candidate, signedHere bool) error {
 	for i := range piece {
-		piece[i].decode(s.options.Signers)
-		piece[i].claim.Body, piece[i].claim.Evidence = "", nil // not indexed, and as large again as the payload
+		s.decode(&piece[i])
 	}
 	if signedHere {
 		return s.Err()
@@ -89,14 +107,15 @@ func (s *Store) checkPiece(piece []candidate, signedHere bool) error {
 	return nil
 }
 
-func (c *candidate) decode(signers Signers) {
+func (s *Store) decode(c *candidate) {
+	signers := s.options.Signers
 	var err error
-	if c.claim, c.ID, err = claim.Decode(c.block.Payload); err != nil {
+	if c.claim, c.ID, err = claim.DecodeInPlace(c.block.Payload); err != nil {
 		c.refuse(err)
 		return
 	}
 	if c.claim.Kind != claim.Relay {
-		c.finding = c.claim.Finding()
+		c.finding = s.ix.salt.keyOf(c.claim.Finding())
 	}
 	var known bool
 	if c.claim.Lab != signers.Lab() {

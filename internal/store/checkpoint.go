@@ -16,10 +16,13 @@ type head struct {
 }
 
 // indexVersion changes with the layout of any table or column. Another version is rebuilt.
-const indexVersion = 1
+const indexVersion = 2
 
-func (h *head) encode() []byte {
-	return appendUvarints(nil, indexVersion, uint64(h.claims), uint64(h.findings), uint64(h.stamp), uint64(h.end))
+// meta returns what is committed with the index: its version, the head and the salt.
+func (s *Store) meta() []byte {
+	h := &s.head
+	b := appendUvarints(nil, indexVersion, uint64(h.claims), uint64(h.findings), uint64(h.stamp), uint64(h.end))
+	return append(b, s.ix.salt[:]...)
 }
 
 // loadHead reads the head, and checks that the index was made from this log.
@@ -32,11 +35,14 @@ func (s *Store) loadHead() error {
 		return fmt.Errorf("%w: its version is %d, not %d", errInconsistent, version, indexVersion)
 	}
 	var version, claims, findings, stamp, end uint64
-	if err := readUvarints(meta, &version, &claims, &findings, &stamp, &end); err != nil {
+	saltAt := max(len(meta)-len(s.ix.salt), 0)
+	if err := readUvarints(meta[:saltAt], &version, &claims, &findings, &stamp, &end); err != nil {
 		return err
 	}
+	s.ix.salt = findingSalt(meta[saltAt:])
 	s.head = head{uint32(claims), uint32(findings), uint32(stamp), blocklog.Position(end)}
 	s.recent.first = s.head.claims
+	s.claimsAtCheckpoint.Store(s.head.claims)
 	found, err := s.view().stampBefore(s.head.claims)
 	if err == nil && found != s.head.stamp {
 		err = fmt.Errorf("%w: it was made from another log", errInconsistent)
@@ -73,7 +79,8 @@ func (s *Store) checkpoint() error {
 		if err := s.refreshRanges(); err != nil {
 			return err
 		}
-		commit, s.uncovered = s.ix.db.Freeze(s.head.encode()), 0
+		commit, s.uncovered = s.ix.db.Freeze(s.meta()), 0
+		s.claimsAtCheckpoint.Store(s.head.claims)
 		return nil
 	})
 	if err == nil {

@@ -37,7 +37,7 @@ func (s *Store) Claims(ctx context.Context, q ClaimQuery) ([]Resolved, string, e
 func (q *ClaimQuery) source(v view) (list, error) {
 	switch {
 	case q.Finding != nil:
-		finding, found, _, err := v.findFinding(*q.Finding)
+		finding, found, err := v.ix.findFinding(*q.Finding)
 		if !found || err != nil {
 			return concat(), err
 		}

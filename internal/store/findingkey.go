@@ -1,48 +1,35 @@
 package store
 
 import (
-	"encoding/binary"
+	"crypto/rand"
+	"crypto/sha256"
 
 	"tallowreach.example/echomem/claim"
 )
 
-// findingSlot is a key of the findings table.
-type findingSlot [8]byte
+// findingKey stands for a finding's id in the findings table, at half the size.
+// It is a hash under a salt that never leaves this index, so nobody can search
+// for two ids with one key. That any two of 2³² findings share one by chance has
+// odds of 2⁻⁶⁵.
+type findingKey [16]byte
 
-// findFinding returns the finding with an id, or else the free slot for it. The
-// table keeps only the start of each id, so a match is confirmed from the log,
-// and a finding whose slot is taken has the next.
-func (v view) findFinding(id claim.FindingID) (finding uint32, found bool, free findingSlot, err error) {
-	for slot := binary.BigEndian.Uint64(id[:]); ; slot++ {
-		binary.BigEndian.PutUint64(free[:], slot)
-		if finding, found, err = getSeq(v.ix.findings, free[:]); !found || err != nil {
-			return 0, false, free, err
-		}
-		first, err := v.load(finding)
-		if err != nil || first.Finding() == id {
-			return finding, true, free, err
-		}
-	}
+// findingSalt is drawn for each new index, and committed with its head.
+type findingSalt [16]byte
+
+func newFindingSalt() (salt findingSalt) {
+	_, _ = rand.Read(salt[:]) // never fails
+	return salt
 }
 
-// findingCache spares a read of the log for a finding that the writer met lately.
-type findingCache [1 << 12]struct {
-	id      claim.FindingID
-	finding uint32
+func (s *findingSalt) keyOf(id claim.FindingID) findingKey {
+	var salted [len(s) + len(id)]byte
+	copy(salted[copy(salted[:], s[:]):], id[:])
+	sum := sha256.Sum256(salted[:])
+	return findingKey(sum[:])
 }
 
-func (c *findingCache) place(id claim.FindingID) int { return (int(id[0])<<8 | int(id[1])) % len(c) }
-
-// remember needs the write lock.
-func (c *findingCache) remember(id claim.FindingID, finding uint32) {
-	entry := &c[c.place(id)]
-	entry.id, entry.finding = id, finding
-}
-
-// find is view.findFinding through the cache.
-func (c *findingCache) find(v view, id claim.FindingID) (finding uint32, found bool, free findingSlot, err error) {
-	if entry := &c[c.place(id)]; entry.id == id {
-		return entry.finding, true, free, nil
-	}
-	return v.findFinding(id)
+// findFinding returns the finding with an id.
+func (ix *indexes) findFinding(id claim.FindingID) (finding uint32, found bool, err error) {
+	key := ix.salt.keyOf(id)
+	return getSeq(ix.findings, key[:])
 }

@@ -140,7 +140,7 @@ func (s *Store) Finding(id claim.FindingID) (f Finding, _ []Witness, err error) 
 	err = s.read(func() (err error) {
 		var found bool
 		v, claims = s.view(), s.head.claims
-		if finding, found, _, err = v.findFinding(id); err != nil {
+		if finding, found, err = v.ix.findFinding(id); err != nil {
 			return err
 		} else if !found {
 			return ErrNotFound

@@ -14,10 +14,12 @@ import (
 // indexes is everything derived from the log. A finding is known here by the
 // seq of its first claim.
 type indexes struct {
-	db *index.DB
+	db    *index.DB // nil in a snapshot
+	epoch func() index.Epoch
+	salt  findingSalt
 
 	ids      *index.Table // id → seq
-	findings *index.Table // a slot near the finding id's first bytes → finding
+	findings *index.Table // findingKey → finding
 	tallies  *index.Table // finding → tally, once it has a second claim
 	subjects *index.Table // subjectKey
 	postings *index.Table // postingKey
@@ -37,12 +39,26 @@ func openIndexes(fs disk.FS, dir string) (*indexes, error) {
 	if err != nil {
 		return nil, err
 	}
+	ix := indexesOf(db, newFindingSalt())
+	ix.db = db
+	return ix, nil
+}
+
+// indexParts is an index, or a snapshot of one.
+type indexParts interface {
+	Table(name string) *index.Table
+	Column(name string) *index.Column
+	Epoch() index.Epoch
+}
+
+func indexesOf(parts indexParts, salt findingSalt) *indexes {
 	return &indexes{
-		db: db, ids: db.Table("ids"), findings: db.Table("findings"), tallies: db.Table("tallies"),
-		subjects: db.Table("subjects"), postings: db.Table("postings"), ranges: db.Table("ranges"),
-		rows: db.Column("rows"), notes: db.Column("notes"), signers: db.Column("signers"),
-		graph: lineage.NewGraph(db.Column("lineage")),
-	}, nil
+		epoch: parts.Epoch, salt: salt,
+		ids: parts.Table("ids"), findings: parts.Table("findings"), tallies: parts.Table("tallies"),
+		subjects: parts.Table("subjects"), postings: parts.Table("postings"), ranges: parts.Table("ranges"),
+		rows: parts.Column("rows"), notes: parts.Column("notes"), signers: parts.Column("signers"),
+		graph: lineage.NewGraph(parts.Column("lineage")),
+	}
 }
 
 // ScanIDs implements reconcile.Source.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"runtime"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -71,7 +70,7 @@ type candidate struct {
 	*Result
 	block   claim.Block
 	claim   claim.Claim
-	finding claim.FindingID // unless it is a relay
+	finding findingKey // unless it is a relay
 	signer  Signer
 	survey
 }
@@ -87,16 +86,14 @@ func (c *candidate) refuse(err error) { c.Status, c.Err = Refused, err }
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
 	checked := o.Checked
 	if checked == nil {
-		checked = s.checkAndSort(blocks, o.SignedHere, runtime.GOMAXPROCS(0))
+		checked = new(Checked)
+		checked.err = s.prepare(checked, blocks, o.SignedHere)
 	}
-	if checked.err != nil {
+	if checked.running.Wait(); checked.err != nil {
 		return nil, checked.err
 	}
-	results, sound := checked.results, checked.sound
-	if err := s.surveyAhead(sound); err != nil {
-		return nil, err
-	}
-	if err := s.admitAll(sound, o); err != nil {
+	results := checked.results
+	if err := s.admitAll(checked.sound, o); err != nil {
 		return nil, err
 	}
 	var outcomes [Refused + 1]uint64

@@ -195,16 +195,23 @@ func TestThePoolGivesItsSpaceBack(t *testing.T) {
 	w.check(w.open(fs.Crash(nil)), append(chain, root, stays))
 }
 
-// Finding ids that share a slot cannot be found by search, so the test takes the slot itself.
-func TestFindingsThatShareASlotStayApart(t *testing.T) {
+func TestFindingKeysDependOnTheWholeIDAndTheIndex(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
 	s := w.open(fs)
-	squatter, first, second := w.observe(0, "one"), w.observe(1, "two"), w.observe(2, "two")
-	ingest(t, s, squatter)
-	id := first.Finding()
-	must(t, s.write(func() error { s.ix.findings.Put(id[:len(findingSlot{})], make([]byte, 4)); return nil }))
+	first, second := w.observe(1, "two"), w.observe(2, "two")
 	ingest(t, s, first)
+	id := first.Finding()
+	for i := range id {
+		other := id
+		other[i] ^= 1
+		if _, _, err := s.Finding(other); !errors.Is(err, ErrNotFound) {
+			t.Errorf("an id that differs in byte %d gives %v", i, err)
+		}
+	}
+	if s.ix.salt.keyOf(id) == w.open(disktest.New()).ix.salt.keyOf(id) {
+		t.Error("two indexes give a finding the same key")
+	}
 	must(t, s.Close())
 	s = w.open(fs)
 	ingest(t, s, second)

@@ -85,7 +85,7 @@ func (s *Store) hold(orphans []*candidate) error {
 // release accepts one bounded batch of the blocks whose parent has come. It
 // follows chains within the batch, so the worst order costs no more than the best.
 func (s *Store) release() (err error) {
-	p, reader := newPlan(0), s.pool.log.Reader()
+	p, reader := newPlan(s.head.claims, admitBlocks), s.pool.log.Reader()
 	var taken []poolSlot
 	defer func() {
 		for _, slot := range taken {
@@ -96,25 +96,23 @@ func (s *Store) release() (err error) {
 			}
 		}
 	}()
-	for n := 0; n < admitBlocks && p.bytes < admitBytes && s.pool.hasReady(); n++ {
+	for n, bytes := 0, 0; n < admitBlocks && bytes < admitBytes && s.pool.hasReady(); n++ {
 		slot := s.pool.takeReady()
 		taken = append(taken, slot)
 		c, err := s.pooled(reader, slot)
 		if err != nil {
 			return err
 		}
-		p.bytes += c.block.Size()
-		missing, err := s.place(c, p)
-		switch {
-		case err != nil:
+		bytes += c.block.Size()
+		orphan, err := s.enter(c, p)
+		if err != nil {
 			return err
-		case c.Status == Duplicate:
-		case len(missing) == 0:
-			p.add(c, &s.head)
-			s.pool.arrived(&c.ID)
-		default:
+		}
+		if orphan {
 			taken = taken[:len(taken)-1]
-			s.pool.park(slot, missing)
+			s.pool.park(slot, c.Missing)
+		} else {
+			s.pool.arrived(&c.ID)
 		}
 	}
 	return s.accept(p, Released{})

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // listKind is a family of lists of seqs in the postings table.
@@ -48,10 +49,7 @@ func (ix *indexes) post(kind listKind, number, seq uint32) {
 }
 
 // verdictNumber names a verdict's list. Verdicts may share one, so readers check.
-func verdictNumber(verdict string) uint32 {
-	sum := sha256.Sum256([]byte(verdict))
-	return binary.BigEndian.Uint32(sum[:])
-}
+func verdictNumber(verdict string) uint32 { return uint32(xxhash.Sum64String(verdict)) }
 
 // level ranks a number of enrolments: 2, 3, 4, 8, 16 and so on each start a
 // level. A count is at most the number of enrolments behind it, so a level's

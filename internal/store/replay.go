@@ -106,7 +106,7 @@ func (s *Store) scanRecords(
 // returns nil for one that damage has put in doubt and that fails a new check.
 func (s *Store) decodeRecord(r blocklog.Record, inDoubt bool) *candidate {
 	c := &candidate{Result: new(Result), block: r.Block}
-	if c.decode(s.options.Signers); c.ID == (claim.ID{}) {
+	if s.decode(c); c.ID == (claim.ID{}) {
 		return nil
 	}
 	if inDoubt && (c.Status == Refused || !c.signer.Key.Verify(c.ID.SignedMessage(), r.Signature)) {

@@ -1,7 +1,7 @@
 // Package store keeps a node's claims. Ingest is the one door by which a block
 // is accepted. It has four stages, each in a file of its name: check (decode and
-// verify, outside the lock), survey (read what indexing will need), admit (append
-// to the log or the pool) and apply (index and count).
+// verify) and survey (read what indexing will need), both outside the lock, then
+// admit (append to the log or the pool) and apply (index and count).
 //
 // Two things on disk are the truth: the log of accepted blocks, in order of
 // acceptance, and the pool of blocks that wait for an ancestor. The index is
@@ -89,11 +89,11 @@ type Store struct {
 	signers     signerTable
 	head        head
 	recent      recentClaims
-	findings    findingCache
 	uncovered   int           // log bytes since the last checkpoint began
 	changed     chan struct{} // closed and replaced when a claim is accepted or a revocation arrives
 	onAccept    func(Acceptance)
 
+	checkers       chan struct{} // holds one token for each piece of a large batch that is being checked
 	checkpointMu   sync.Mutex
 	wantCheckpoint chan struct{}
 	wantRelease    chan struct{}
@@ -110,6 +110,7 @@ type Store struct {
 
 	full                atomic.Bool
 	uncommitted         atomic.Bool // the last checkpoint found no room
+	claimsAtCheckpoint  atomic.Uint32
 	duplicates, refused atomic.Uint64
 }
 

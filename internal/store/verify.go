@@ -109,7 +109,7 @@ func (a *audit) checkClaim(seq uint32, h *held) error {
 	if h.Kind == claim.Relay {
 		return a.checkRelay(seq, h, parents[0], &rows[0])
 	}
-	finding, found, _, err := v.findFinding(h.Finding())
+	finding, found, err := v.ix.findFinding(h.Finding())
 	a.expect(err != nil || found && finding == h.row.finding && !h.row.relay, h.id, "it is in the wrong finding")
 	if err != nil || h.row.finding != seq {
 		return err

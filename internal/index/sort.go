@@ -1,0 +1,89 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// leastRadixSort is the number of entries from which counting beats comparing.
+const leastRadixSort = 48
+
+// sortRefs sorts entries by key, and keeps the order of equal keys. The keys
+// agree in their first depth bytes, and each head is the 8 bytes after those.
+// spare is as long as refs.
+func (m *memtable) sortRefs(refs, spare []entryRef, depth int) {
+	if len(refs) < leastRadixSort {
+		m.sortByComparing(refs)
+		return
+	}
+	sortByHead(refs, spare)
+	for len(refs) > 0 {
+		n := 1
+		for n < len(refs) && refs[n].head == refs[0].head {
+			n++
+		}
+		if n > 1 {
+			m.sortTies(refs[:n], spare[:n], depth+headSize)
+		}
+		refs = refs[n:]
+	}
+}
+
+// sortTies sorts entries with one head by what their keys have from depth on.
+func (m *memtable) sortTies(refs, spare []entryRef, depth int) {
+	head, anyLonger := refs[0].head, false
+	for i := range refs {
+		key := m.key(refs[i].at)
+		refs[i].head, anyLonger = headOf(key[min(depth, len(key)):]), anyLonger || len(key) > depth
+	}
+	if anyLonger {
+		m.sortRefs(refs, spare, depth)
+	} else {
+		m.sortByComparing(refs)
+	}
+	for i := range refs {
+		refs[i].head = head
+	}
+}
+
+func (m *memtable) sortByComparing(refs []entryRef) {
+	slices.SortFunc(refs, func(a, b entryRef) int {
+		if a.head != b.head {
+			return cmp.Compare(a.head, b.head)
+		}
+		return cmp.Or(bytes.Compare(m.key(a.at), m.key(b.at)), cmp.Compare(a.at, b.at))
+	})
+}
+
+// sortByHead is a stable radix sort, with one pass for each byte in which the heads differ.
+func sortByHead(refs, spare []entryRef) {
+	differing, sorted := uint64(0), true
+	for i, ref := range refs[1:] {
+		differing, sorted = differing|(ref.head^refs[i].head), sorted && refs[i].head <= ref.head
+	}
+	if sorted {
+		return
+	}
+	from, to := refs, spare[:len(refs)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var next [256]int
+		for _, ref := range from {
+			next[byte(ref.head>>shift)]++
+		}
+		start := 0
+		for digit, count := range next {
+			next[digit], start = start, start+count
+		}
+		for _, ref := range from {
+			digit := byte(ref.head >> shift)
+			to[next[digit]] = ref
+			next[digit]++
+		}
+		from, to = to, from
+	}
+	copy(refs, from)
+}
