@@ -44,3 +44,24 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != liar }))
 	})
 }
+
+// A neighbour that keeps asking to be pulled from, and never answers, must not keep a node from meeting others.
+func TestStalledPullsDoNotPutOffRounds(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4})
+	w.run(10 * time.Second)
+	top := w.all[0]
+	top.tamper = func(message wire.Message) wire.Message {
+		switch m := message.(type) {
+		case *wire.Wave:
+			return &wire.Wave{Ready: true, Members: m.Members}
+		case *wire.Compared, *wire.Push:
+			return &wire.Records{}
+		}
+		return message
+	}
+	top.ingest(w.newClaim(top, nil), nil) // so that it nudges every child
+	w.run(time.Second)
+	w.all[1].publish()
+	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != top }))
+}
