@@ -37,9 +37,6 @@ after_install_the_nodes() {
 	as rack2 fuzz-2 observe overflow exploitable
 	as rack2 triage-2 observe overflow exploitable
 	becomes 2 count rack1 operator
-	# A new node gets level with any one ready peer, so the claims are old only once every founder has them.
-	wait_ready rack3
-	becomes 2 count rack3 fuzz-3
 }
 
 after_add_machines() {

@@ -40,6 +40,8 @@ const (
 	stallSlack = 100 * time.Millisecond
 	// fullPeerWait is how long a node looks for a better peer before it lets one with a full store make it ready.
 	fullPeerWait = 10 * time.Second
+	// vouchingWait is the longest that a node which is level with a ready peer waits to reach a majority, and join its tree.
+	vouchingWait = 2 * time.Second
 	// pauseLimit is the pause after which what a node holds may be old.
 	pauseLimit = 10 * time.Second
 )

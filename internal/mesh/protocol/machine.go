@@ -131,7 +131,7 @@ func (m *Machine) Advance(now time.Time) Output {
 		m.keepUplink()
 	}
 	m.countMembers()
-	m.startCold()
+	m.keepReadiness()
 	m.keepRounds()
 	m.keepPulling()
 	m.keepConfirming()

@@ -12,14 +12,16 @@ import (
 
 // readiness is the state of knowing whether this node may answer.
 //
-// A node becomes ready by a complete pull from a ready peer. When there is none, claims are gathered up the tree:
-// each node pulls from its children, and tells its uplink whose claims it now holds. A top that has gathered a
-// majority, and then finds no ready node among the rest, is the first to be ready.
+// A node becomes ready by a complete pull from a ready peer (see vouching). When there is none, claims are gathered up
+// the tree: each node pulls from its children, and tells its uplink whose claims it now holds. A top that has gathered
+// a majority, and then finds no ready node among the rest, is the first to be ready.
 type readiness struct {
 	ready bool
+	// vouching is set from being level with a ready peer until this node answers.
+	vouching *vouching
 	// since is when catching up began. syncedAt is when this node was last level with its tree.
 	since, syncedAt time.Time
-	// gathered is the nodes whose claims this node holds. It is nil once the node is ready.
+	// gathered is the nodes whose claims this node holds. Once the node is ready, that is its tree.
 	gathered nodeSet
 	// met stands in for the children's sets when there is no tree.
 	met   nodeSet
@@ -29,7 +31,7 @@ type readiness struct {
 	full bool
 }
 
-// probe is a top's last look for a ready node before it declares a cold start.
+// probe is a look for ready nodes: the ranks left to dial, and the links that have yet to open or fail.
 type probe struct {
 	ranks []int
 	links []*link
@@ -44,8 +46,13 @@ func (m *Machine) catchUp() {
 func (m *Machine) becomeReady(why string) {
 	m.Log.Info("ready", "because", why, "after", m.now.Sub(m.readiness.since).Round(time.Millisecond))
 	r := &m.readiness
-	r.ready, r.syncedAt, r.gathered, r.met, r.probe = true, m.now, nil, nil, nil
+	r.ready, r.syncedAt, r.gathered, r.met, r.probe = true, m.now, m.tree.members, nil, nil
 	m.waveToAll()
+}
+
+// answers reports whether this node may answer reads.
+func (m *Machine) answers() bool {
+	return m.readiness.ready && m.readiness.vouching == nil || !m.roster.others
 }
 
 // offersReady is what neighbours in the tree are told. A full node still answers reads, but it falls behind, so they may not rely on it.
@@ -68,7 +75,7 @@ func (m *Machine) noteLevel(t time.Time) {
 func (m *Machine) notePeerReady(l *link, ready bool) {
 	l.peerReady = ready
 	pulling := m.repair.pull != nil && m.repair.pull.first != nil && m.repair.pull.first.Ready && !m.repair.pull.first.Full
-	if ready && !m.readiness.ready && !pulling && !m.shuns(l.peer) {
+	if ready && !m.readiness.ready && !pulling && !m.shuns(l.peer) && !m.hasVouched(l.peer) {
 		m.owe(debt{peer: l.peer})
 	}
 }
@@ -83,7 +90,7 @@ func (m *Machine) levelWith(peer identity.Node, first *wire.Compared) {
 	case r.ready:
 	case first.Ready && first.Full && m.now.Sub(r.since) < fullPeerWait:
 	case first.Ready:
-		m.becomeReady("level with " + peer.Name)
+		m.noteVouched(peer, m.roster.read(first.Gathered))
 	case m.NoTree:
 		met := m.roster.alone()
 		met.add(r.met)
@@ -107,6 +114,7 @@ func (m *Machine) noteGathered(l *link, gathered nodeSet) {
 func (m *Machine) countGathered() {
 	r := &m.readiness
 	if r.ready {
+		r.gathered = m.tree.members
 		return
 	}
 	gathered := m.roster.alone()
@@ -119,38 +127,49 @@ func (m *Machine) countGathered() {
 	r.gathered = gathered
 }
 
+func (m *Machine) keepReadiness() {
+	switch r := &m.readiness; {
+	case r.vouching != nil:
+		m.keepVouching(r.vouching)
+	case r.ready:
+	case !m.roster.others:
+		m.becomeReady("it is the only node")
+	default:
+		m.startCold()
+	}
+}
+
 // startCold makes a top ready once it has gathered a majority and no other node proves to be ready.
 // Without that last look, two wiped nodes of three would vouch for each other while the third held the claims.
 func (m *Machine) startCold() {
 	r := &m.readiness
-	if r.ready {
-		return
-	}
-	if !m.roster.others {
-		m.becomeReady("it is the only node")
-		return
-	}
-	readyPeer := m.findLink(func(l *link) bool { return l.open && l.peerReady && !m.shuns(l.peer) })
-	if m.tree.uplink != nil || readyPeer != nil || r.gathered.size() <= len(m.roster.nodes)/2 {
+	if m.tree.uplink != nil || m.findLink(m.leadsToReadyPeer) != nil || !m.roster.majority(r.gathered) {
 		r.probe = nil
 		return
 	}
 	if r.probe == nil {
 		r.probe = &probe{ranks: m.Rand.Perm(len(m.roster.nodes))}
 	}
-	p := r.probe
+	if m.probed(r.probe, r.gathered) {
+		m.becomeReady("level with a majority, and no other node is ready")
+	}
+}
+
+func (m *Machine) leadsToReadyPeer(l *link) bool { return l.open && l.peerReady && !m.shuns(l.peer) }
+
+// probed meets p's ranks, less those known, and reports whether each has answered or failed to.
+func (m *Machine) probed(p *probe, known nodeSet) bool {
 	for ; len(p.ranks) > 0; p.ranks = p.ranks[1:] {
-		if rank := p.ranks[0]; !r.gathered.has(rank) {
+		if rank := p.ranks[0]; !known.has(rank) {
 			l := m.meet(m.roster.nodes[rank])
 			if l == nil {
-				return
+				return false
 			}
 			p.links = append(p.links, l)
 		}
 	}
-	if p.links = slices.DeleteFunc(p.links, func(l *link) bool { return l.open || l.closed }); len(p.links) == 0 {
-		m.becomeReady("level with a majority, and no other node is ready")
-	}
+	p.links = slices.DeleteFunc(p.links, func(l *link) bool { return l.open || l.closed })
+	return len(p.links) == 0
 }
 
 // storeFailed deals with an error from the store while it worked for l.

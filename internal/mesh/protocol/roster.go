@@ -82,11 +82,18 @@ type nodeSet []byte
 // alone returns a new set of this node only.
 func (r *roster) alone() nodeSet {
 	s := make(nodeSet, (len(r.nodes)+7)/8)
-	if r.rank < len(r.nodes) {
-		s[r.rank/8] = 1 << (r.rank % 8)
-	}
+	r.insert(s, r.self)
 	return s
 }
+
+// insert adds n to a set made from this roster, if it is on the roster.
+func (r *roster) insert(s nodeSet, n identity.Node) {
+	if rank := r.rankOf(n); rank < len(r.nodes) {
+		s[rank/8] |= 1 << (rank % 8)
+	}
+}
+
+func (r *roster) majority(s nodeSet) bool { return s.size() > len(r.nodes)/2 }
 
 // read returns a peer's set, or nil if it was made from another roster.
 func (r *roster) read(n wire.Nodes) nodeSet {
@@ -157,4 +164,7 @@ func (m *Machine) forgetRanks() {
 	m.tree.stale = true
 	m.search.candidates, m.rounds.sweep = nil, nil
 	m.readiness.met, m.readiness.probe = nil, nil
+	if v := m.readiness.vouching; v != nil {
+		v.trees, v.probe = nil, nil
+	}
 }

@@ -29,7 +29,7 @@ func (m *Machine) Status(now time.Time) Status {
 	m.followRoster()
 	m.countMembers()
 	s := Status{
-		Ready: m.readiness.ready || !m.roster.others, Connected: m.tree.members.size(), Roster: len(m.roster.nodes),
+		Ready: m.answers(), Connected: m.tree.members.size(), Roster: len(m.roster.nodes),
 		SyncedAt: m.readiness.syncedAt, Lag: m.lag(), Children: m.countLinks(isChild),
 		LinkChanges: m.tree.linkChanges, Repaired: m.repair.repaired,
 	}

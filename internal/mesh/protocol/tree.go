@@ -84,6 +84,9 @@ func (m *Machine) onReport(l *link, report *wire.Report) bool {
 // feedReport tells the uplink of any change below it.
 func (m *Machine) feedReport(l *link) {
 	last, gathered := l.reported, m.readiness.gathered
+	if m.readiness.ready {
+		gathered = nil // it is the whole tree, which the uplink knows
+	}
 	unchanged := last != nil && last.Ready == m.offersReady() &&
 		bytes.Equal(last.Members.Bits, m.tree.subtree) && bytes.Equal(last.Gathered.Bits, gathered)
 	if !unchanged && !l.writing {

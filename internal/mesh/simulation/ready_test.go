@@ -152,3 +152,94 @@ func TestAPeerFrozenInMidExchangeIsLeftBehind(t *testing.T) {
 	w.split(w.isolate(w.all[:1]))
 	w.within(10*time.Second, "ready", w.allReady)
 }
+
+// runUntilReady returns as soon as n answers, and says how long that took.
+func (w *world) runUntilReady(n *node, limit time.Duration) time.Duration {
+	w.t.Helper()
+	start := w.now
+	for ; !n.status().Ready; w.run(100 * time.Microsecond) {
+		if w.now-start > limit {
+			w.t.Fatalf("rank %d is not ready within %v: %+v", n.rank, limit, n.status())
+		}
+	}
+	return w.now - start
+}
+
+func TestALateTopIsInTheTreeWhenItFirstAnswers(t *testing.T) {
+	for _, nodes := range []int{3, 4, 30} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: nodes, rate: 50})
+			for range 20 {
+				top := w.all[0]
+				top.kill()
+				w.run(2*time.Second + w.upTo(time.Second))
+				top.start()
+				w.runUntilReady(top, 1500*time.Millisecond)
+				if s := top.status(); s.Connected != nodes {
+					t.Fatalf("at %v it answers from outside the tree: %+v", w.now, s)
+				}
+			}
+			w.converge(time.Second)
+		})
+	}
+}
+
+func TestNodesThatAnswerAfterARaggedColdStartAreOneTree(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(200) {
+		w := newWorld(t, setup{nodes: 3 + int(i%3), seed: *seedFlag<<16 + i})
+		w.startAll(50 * time.Millisecond)
+		for _, n := range w.all {
+			w.runUntilReady(n, 3*time.Second)
+		}
+		c := w.all[w.nodes-1].publish()
+		if w.run(30 * time.Millisecond); len(w.claims[c].delays) != w.nodes-1 {
+			t.Fatalf("in start %d, a claim has reached %d of %d peers", i, len(w.claims[c].delays), w.nodes-1)
+		}
+	}
+}
+
+func TestAMajorityIsPreferredForBecomingReady(t *testing.T) {
+	for _, nodes := range []int{4, 5, 30} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: nodes, rate: 50})
+			n, apart := w.all[1], w.isolate(w.all[:1]) // rank 0 is its parent, and so the first that it finds
+			n.kill()
+			w.split(func(from, to int) bool { return apart(from, to) && from != n.rank && to != n.rank })
+			w.run(10 * time.Second)
+			c := w.all[2].publish()
+			w.run(time.Second)
+			n.start()
+			if w.runUntilReady(n, 3*time.Second); !n.store.holds(c) {
+				t.Error("it answers without a claim that the majority holds")
+			}
+		})
+	}
+}
+
+func TestAMinorityWillDoForBecomingReady(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose  func(w *world, majority []*node)
+		limit time.Duration
+	}{
+		"the rest are cut off": {func(w *world, majority []*node) { w.split(w.isolate(majority)) }, 2100 * time.Millisecond},
+		"the rest are stopped": {func(_ *world, majority []*node) {
+			for _, n := range majority {
+				n.kill()
+			}
+		}, 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 30, rate: 50})
+			c.lose(w, w.all[3:])
+			w.run(10 * time.Second)
+			n := w.all[1]
+			n.wipe()
+			n.start()
+			w.runUntilReady(n, c.limit)
+		})
+	}
+}

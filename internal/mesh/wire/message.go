@@ -98,9 +98,9 @@ type Compare struct{ Request []byte }
 // Compared answers Compare. The other fields are as they stood before the ranges were read.
 type Compared struct {
 	Ready    bool
-	Full     bool // the sender's store has no room, so it is falling behind
-	Busy     bool // the sender is pulling in bulk
-	Gathered Nodes
+	Full     bool  // the sender's store has no room, so it is falling behind
+	Busy     bool  // the sender is pulling in bulk
+	Gathered Nodes // whose claims the sender holds: its tree, if it is ready
 	Answer   []byte
 }
 
