@@ -44,7 +44,7 @@ func (m *Machine) onJoin(l *link, join *wire.Join) bool {
 	if former := m.findLink(func(o *link) bool { return isChild(o) && o.peer.Name == l.peer.Name }); former != nil {
 		m.drop(former, "the child has joined again")
 	}
-	if m.NoTree || m.readiness.full || !m.mayAdopt(l.peer) || m.shuns(l.peer) || !m.makeRoomFor(l) {
+	if m.NoTree || m.readiness.full || !m.mayAdopt(l.peer) || m.shuns(l.peer) || !m.makeRoomFor(l, join.Standby) {
 		m.drop(l, "this node cannot take the child")
 		return true
 	}
@@ -58,7 +58,8 @@ func (m *Machine) onJoin(l *link, join *wire.Join) bool {
 
 // makeRoomFor keeps the children within their cap. The one to go is the highest rank, which has the most other places
 // to try, among those that are not this node's children in the heap. It reports false if that is the newcomer.
-func (m *Machine) makeRoomFor(newcomer *link) bool {
+// A standby is most often a false alarm, so it displaces only a node on a deeper level than its own.
+func (m *Machine) makeRoomFor(newcomer *link, standby bool) bool {
 	if m.countLinks(isChild) < maxChildren {
 		return true
 	}
@@ -69,6 +70,9 @@ func (m *Machine) makeRoomFor(newcomer *link) bool {
 				last, lastRank = l, rank
 			}
 		}
+	}
+	if _, deeper := heapLevel(m.roster.rankOf(newcomer.peer)); standby && lastRank < deeper {
+		last = newcomer
 	}
 	m.drop(last, "this node has too many children")
 	return last != newcomer

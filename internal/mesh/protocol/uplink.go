@@ -128,7 +128,7 @@ func (m *Machine) join(l *link) {
 		m.drop(l, "the peer is catching up")
 		return
 	}
-	m.send(l, &wire.Join{Recent: m.live.ring.recent()})
+	m.send(l, &wire.Join{Standby: m.search.alarmed, Recent: m.live.ring.recent()})
 }
 
 func (m *Machine) onWelcome(l *link, welcome *wire.Welcome) bool {

@@ -53,7 +53,10 @@ type Records struct {
 }
 
 // Join asks to become the receiver's child. Recent lists the sender's newest claims by short id.
-type Join struct{ Recent []uint64 }
+type Join struct {
+	Standby bool // the sender still has an uplink, which is silent
+	Recent  []uint64
+}
 
 // Welcome grants a Join. Recent is as in Join.
 type Welcome struct{ Recent []uint64 }
@@ -243,8 +246,12 @@ func (m *Compared) fields(c *codec) {
 	c.bytes(&m.Answer)
 }
 
+func (m *Join) fields(c *codec) {
+	c.flag(&m.Standby)
+	list(c, &m.Recent, 8, (*codec).uint64)
+}
+
 func (m *Summary) fields(c *codec)   { c.bytes(&m.Buckets) }
-func (m *Join) fields(c *codec)      { list(c, &m.Recent, 8, (*codec).uint64) }
 func (m *Welcome) fields(c *codec)   { list(c, &m.Recent, 8, (*codec).uint64) }
 func (m *Confirm) fields(c *codec)   { c.ids(&m.IDs) }
 func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }

@@ -20,7 +20,7 @@ func examples() []Message {
 		&Hello{Purpose: Tree, Ready: true, Records: [32]byte{3}},
 		&Summary{Buckets: []byte{1, 2}},
 		&Records{Records: [][]byte{bytes.Repeat([]byte{4}, 100)}, Last: true},
-		&Join{Recent: []uint64{1, 1 << 63}},
+		&Join{Standby: true, Recent: []uint64{1, 1 << 63}},
 		&Welcome{},
 		&Wave{Ready: true, Lag: time.Second, Members: nodes, Blocks: blocks},
 		&Report{Members: nodes, Gathered: nodes},
