@@ -5,13 +5,17 @@ import "bytes"
 // cursor yields entries in rising order of key. An entry is valid until the
 // next call.
 type cursor interface {
+	// floor returns a key below which the cursor yields nothing. It reads nothing.
+	floor() []byte
 	next() (key, value []byte, ok bool, err error)
 	close()
 }
 
-// front is a cursor with the entry that it yielded last.
+// front is a cursor with the entry that it yielded last or, until it is started,
+// with its floor. So a scan never reads a run that begins after the scan ends.
 type front struct {
 	cursor     cursor
+	started    bool
 	age        int // of equal keys the lowest age wins
 	head       uint64
 	key, value []byte
@@ -21,8 +25,13 @@ func (f *front) before(other *front) bool {
 	if f.head != other.head {
 		return f.head < other.head
 	}
-	order := bytes.Compare(f.key, other.key)
-	return order < 0 || order == 0 && f.age < other.age
+	if order := bytes.Compare(f.key, other.key); order != 0 {
+		return order < 0
+	}
+	if f.started != other.started {
+		return other.started
+	}
+	return f.age < other.age
 }
 
 // mergeCursors calls fn for each distinct key of cursors, which are ordered
@@ -39,19 +48,18 @@ func mergeCursors(cursors []cursor, to []byte, fn func(key, value []byte) bool) 
 	all := make([]*front, len(cursors))
 	queue := all[len(all):]
 	for i, c := range cursors {
-		fronts[i] = front{cursor: c, age: i}
+		floor := c.floor()
+		fronts[i] = front{cursor: c, age: i, head: headOf(floor), key: floor}
 		queue = all[len(all)-len(queue)-1:]
 		queue[0] = &fronts[i]
-		if queue, err = advance(queue); err != nil {
-			return err
-		}
+		sink(queue)
 	}
 	for len(queue) > 0 {
 		first := queue[0]
-		if to != nil && bytes.Compare(first.key, to) >= 0 || !fn(first.key, first.value) {
+		if to != nil && bytes.Compare(first.key, to) >= 0 || first.started && !fn(first.key, first.value) {
 			return nil
 		}
-		for len(queue) > 1 && queue[1].head == first.head && bytes.Equal(queue[1].key, first.key) {
+		for first.started && len(queue) > 1 && queue[1].head == first.head && bytes.Equal(queue[1].key, first.key) {
 			rest, err := advance(queue[1:])
 			if err != nil {
 				return err
@@ -74,9 +82,15 @@ func advance(queue []*front) ([]*front, error) {
 	if !ok {
 		return queue[1:], err
 	}
-	f.head, f.key, f.value = headOf(key), key, value
+	f.started, f.head, f.key, f.value = true, headOf(key), key, value
+	sink(queue)
+	return queue, nil
+}
+
+// sink moves the first of a queue to its place among the rest.
+func sink(queue []*front) {
+	f := queue[0]
 	for i := 1; i < len(queue) && queue[i].before(f); i++ {
 		queue[i-1], queue[i] = queue[i], f
 	}
-	return queue, nil
 }

@@ -194,4 +194,6 @@ func (c *memCursor) next() (key, value []byte, ok bool, err error) {
 	return nil, nil, false, nil
 }
 
+func (*memCursor) floor() []byte { return nil }
+
 func (*memCursor) close() {}

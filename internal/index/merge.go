@@ -166,7 +166,7 @@ func (db *DB) writeMerged(m *merge) (*run, error) {
 	}
 	cursors := make([]cursor, len(m.runs))
 	for i, r := range m.runs {
-		cursors[i] = r.seek(nil)
+		cursors[i] = r.seek(db.cache, nil)
 	}
 	runs, err := db.writeRuns([]*Table{m.table}, [][]cursor{cursors})
 	if err != nil {

@@ -5,9 +5,11 @@ import (
 	"sync"
 )
 
-// runCursor is a cursor over a run. It goes round the cache, so that a long scan
-// evicts nothing. It reads one block at first, then twice as many each time.
+// runCursor is a cursor over a run. Its first block comes through the cache, since
+// short scans often follow one another. Then it goes round the cache, so that a
+// long scan evicts nothing, and reads twice as many blocks each time.
 type runCursor struct {
+	cache   *cache
 	run     *run
 	from    []byte
 	started bool
@@ -26,9 +28,9 @@ var runCursors = sync.Pool{New: func() any { return new(runCursor) }}
 
 // seek returns a cursor that starts at the first key not below from. Close it
 // after use.
-func (r *run) seek(from []byte) *runCursor {
+func (r *run) seek(cache *cache, from []byte) *runCursor {
 	c := runCursors.Get().(*runCursor)
-	c.run, c.from, c.ahead = r, from, 1
+	c.cache, c.run, c.from, c.ahead = cache, r, from, 2
 	return c
 }
 
@@ -36,6 +38,8 @@ func (c *runCursor) close() {
 	*c = runCursor{buf: c.buf, key: c.key}
 	runCursors.Put(c)
 }
+
+func (c *runCursor) floor() []byte { return c.run.bounds.key(0) }
 
 func (c *runCursor) next() (key, value []byte, ok bool, err error) {
 	if !c.started {
@@ -57,13 +61,19 @@ func (c *runCursor) next() (key, value []byte, ok bool, err error) {
 func (c *runCursor) start() (found bool, err error) {
 	head := headOf(c.from)
 	c.started, c.part = true, c.run.bounds.floor(c.from, head)
-	if c.list, err = c.run.blocksOf(&c.run.parts[c.part]); err != nil {
+	p := &c.run.parts[c.part]
+	if c.list, err = c.run.blocksOf(p); err != nil {
 		return false, err
 	}
-	c.block = c.list.floor(c.from, head)
-	if _, err := c.openBlock(); err != nil {
+	first := c.list.floor(c.from, head)
+	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), func(block []byte) error {
+		c.buf = append(c.buf[:0], block...)
+		return nil
+	})
+	if err != nil {
 		return false, err
 	}
+	c.reader, c.block = blockReader{block: c.buf}, first+1
 	found, _ = c.reader.seek(c.from)
 	c.key = append(c.key[:0], c.from...)
 	return found, c.reader.err()

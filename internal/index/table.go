@@ -127,7 +127,7 @@ func (t *Table) Scan(from, to []byte, fn func(key, value []byte) bool) error {
 	}
 	for _, r := range v.runs {
 		if r.overlaps(from, to) {
-			cursors = append(cursors, r.seek(from))
+			cursors = append(cursors, r.seek(t.db.cache, from))
 		}
 	}
 	return mergeCursors(cursors, to, fn)
