@@ -78,6 +78,10 @@ type Options struct {
 type Store struct {
 	options Options
 
+	// writing is taken before mu by whoever may accept a claim, so its holder can
+	// trade mu's write lock for the read lock with no claim accepted in between.
+	writing sync.Mutex
+
 	// mu guards everything down to the blank line. Accepting holds it for
 	// writing. No holder does more than a bounded amount of work.
 	mu          sync.RWMutex
@@ -123,6 +127,8 @@ func (s *Store) read(fn func() error) error {
 
 // write runs fn under the write lock, if the store is in service.
 func (s *Store) write(fn func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.run(fn)
@@ -166,12 +172,17 @@ func (s *Store) WithRanges(fn func(*reconcile.Tree) error) error {
 	if !stale {
 		return err
 	}
-	return s.write(func() error {
-		if err := s.refreshRanges(); err != nil {
-			return err
-		}
-		return fn(s.ranges)
-	})
+	s.writing.Lock()
+	s.mu.Lock()
+	err = s.run(s.refreshRanges)
+	s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.writing.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.run(func() error { return fn(s.ranges) })
 }
 
 func (s *Store) refreshRanges() error {
