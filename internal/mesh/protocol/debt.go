@@ -11,7 +11,7 @@ import (
 // debt is a pull that is yet to be made. There is at most one for each peer.
 type debt struct {
 	peer identity.Node
-	// offered, unless nil, is all that the peer has and this node lacks, so the pull need not compare.
+	// offered, unless nil, names all that the peer has and this node may lack, so the pull need not compare.
 	offered []wire.Prefix
 	// newest is the newest clock that the pull may not skip. With only, a ready node skips all that are later.
 	newest uint64
@@ -19,7 +19,9 @@ type debt struct {
 	// round is set if nothing but a round asked for the pull.
 	round bool
 	// mutual has the peer pull in turn if it lacks anything, so that one meeting repairs both.
-	mutual    bool
+	mutual bool
+	// first keeps later debts waiting while its link is being made.
+	first     bool
 	notBefore time.Time
 }
 
@@ -63,9 +65,10 @@ func (m *Machine) forgive(match func(debt) bool) {
 	m.repair.debts = slices.DeleteFunc(m.repair.debts, match)
 }
 
-// forgiveRounds drops the rounds that piled up during a long pull, with peers that have joined the tree meanwhile.
-func (m *Machine) forgiveRounds() {
-	m.forgive(func(d debt) bool { return d.round && m.readiness.ready && m.inTree(d.peer) })
+// forgiveTree drops the debts that piled up during a long pull, to peers whose claims the tree now brings.
+// Just after a heal each would take a long comparison, to find what neighbours are offering anyway.
+func (m *Machine) forgiveTree() {
+	m.forgive(func(d debt) bool { return m.offersReady() && m.inTree(d.peer) && (d.round || !m.isNeighbour(d.peer)) })
 }
 
 func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {

@@ -122,6 +122,8 @@ const (
 	// pullTurn is how long a pull may keep others waiting, and as long again for each bulkClaims that it brings.
 	pullTurn  = 10 * time.Second
 	pullRetry = time.Second
+	// notablePull is how long a pull must take to be logged.
+	notablePull = time.Second
 	// maxSuspicion, with no gap of over suspicionLasts, has an uplink replaced for withholding.
 	maxSuspicion   = 4
 	suspicionLasts = 15 * time.Second

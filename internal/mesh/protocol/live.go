@@ -168,14 +168,14 @@ func (g *gap) add(ids ...claim.ID) {
 
 // closeGap asks by id for a parent or two that are still on their way through the tree. A deeper gap takes a pull,
 // which stops at the newest missing id: later claims are the tree's to bring. A pull that a neighbour is already owed
-// will bring the parents.
+// will bring the parents, and so will the tree if the sender is elsewhere in it.
 func (m *Machine) closeGap(l *link, g gap) {
 	sender := func(peer identity.Node) bool { return peer.Name == l.peer.Name }
 	if len(g.some) == 0 || l.role != outside && m.owes(sender) {
 		l.orphanFrames = 0
 	} else if l.orphanFrames++; l.orphanFrames <= maxOrphanFrames && !m.behind() {
 		m.send(l, &wire.Want{IDs: g.some})
-	} else {
+	} else if l.role != outside || !m.inTree(l.peer) {
 		m.owe(debt{peer: l.peer, newest: g.newest, only: true})
 	}
 }

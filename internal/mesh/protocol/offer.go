@@ -33,37 +33,25 @@ func (m *Machine) feedOffers(l *link) bool {
 }
 
 func (m *Machine) onOffer(l *link, offer *wire.Offer) bool {
-	if len(offer.Prefixes) > maxFetch {
+	if len(offer.Prefixes) == 0 || len(offer.Prefixes) > maxFetch {
 		return false
 	}
-	var lacked []wire.Prefix
-	var err error
-	m.workFor(l, func() { lacked, err = lackedOf(m.Store, offer.Prefixes) }, func() {
-		if err != nil {
-			m.drop(l, err.Error())
-		} else if len(lacked) > 0 {
-			m.owe(debt{peer: l.peer, offered: lacked, newest: lacked[len(lacked)-1].Clock()})
-		}
-	})
+	m.owe(debt{peer: l.peer, offered: offer.Prefixes, newest: offer.Prefixes[len(offer.Prefixes)-1].Clock()})
 	return true
 }
 
-// takeOffered fetches those of the offered claims that have not come by another way meanwhile.
-// Should the pull break off, what is left of its debt is to compare.
+// takeOffered fetches those of the offered claims that this node lacks. Should the pull break off, its debt is to compare.
 func (m *Machine) takeOffered(p *pull) {
 	offered := p.offered
 	p.offered, p.partial, p.preparing = nil, true, true
 	var err error
-	m.work(func() {
-		slices.SortFunc(offered, wire.Prefix.Compare)
-		offered, err = lackedOf(m.Store, slices.Compact(offered))
-	}, func() {
+	m.work(func() { offered, err = sift(m.Store, offered) }, func() {
 		if m.repair.pull != p || !m.rangesRead(p.link, err) {
 			return
 		}
 		ids := make([]claim.ID, len(offered))
-		for i, prefix := range offered {
-			ids[i] = prefix.First()
+		for i := range ids {
+			ids[i] = offered[i].First()
 		}
 		p.preparing, p.compared, p.link.heard = false, true, m.now
 		m.fetch(p, ids)
@@ -71,16 +59,22 @@ func (m *Machine) takeOffered(p *pull) {
 	})
 }
 
-// lackedOf returns those of the rising prefixes that no accepted claim has. A crafted collision hides a claim until a round finds it.
-func lackedOf(s Store, prefixes []wire.Prefix) (lacked []wire.Prefix, err error) {
-	held, err := idsWith(s, prefixes)
-	for _, prefix := range prefixes {
-		for len(held) > 0 && wire.PrefixOf(held[0]).Compare(prefix) < 0 {
-			held = held[1:]
+// sift returns, in order, the prefixes that no accepted claim has. A crafted collision hides a claim until a round finds it.
+func sift(s Store, prefixes []wire.Prefix) (lacked []wire.Prefix, err error) {
+	slices.SortFunc(prefixes, wire.Prefix.Compare)
+	for chunk := range slices.Chunk(slices.Compact(prefixes), maxFetch) {
+		held, err := idsWith(s, chunk)
+		if err != nil {
+			return nil, err
 		}
-		if len(held) == 0 || wire.PrefixOf(held[0]) != prefix {
-			lacked = append(lacked, prefix)
+		for _, prefix := range chunk {
+			for len(held) > 0 && wire.PrefixOf(held[0]).Compare(prefix) < 0 {
+				held = held[1:]
+			}
+			if len(held) == 0 || wire.PrefixOf(held[0]) != prefix {
+				lacked = append(lacked, prefix)
+			}
 		}
 	}
-	return lacked, err
+	return lacked, nil
 }

@@ -89,6 +89,9 @@ func (m *Machine) startPull() {
 			p.patient = d.round && p.partial && m.inTree(d.peer) && !m.suspectsUplink()
 			return
 		}
+		if d.first {
+			return
+		}
 	}
 }
 
@@ -254,6 +257,9 @@ func (m *Machine) finishPull(p *pull) {
 		return
 	}
 	m.repair.pull = nil
+	if took := m.now.Sub(p.began); took > notablePull {
+		m.Log.Info("pulled", "peer", p.peer.Name, "claims", p.found, "compared", p.exchange != nil, "took", took.Round(time.Millisecond))
+	}
 	switch {
 	case p.flawed && !m.readiness.ready:
 		p.notBefore = m.now.Add(nudgeEvery)
@@ -268,7 +274,7 @@ func (m *Machine) finishPull(p *pull) {
 		m.rounds.next = earlier(m.rounds.next, m.now.Add(busyRoundEvery))
 	}
 	if p.found >= bulkClaims {
-		m.forgiveRounds()
+		m.forgiveTree()
 	} else if p.withheld {
 		m.noteWithheld(p)
 	}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -104,29 +103,6 @@ func (m *Machine) repairLinkOpened(l *link) {
 func (m *Machine) roundLinkClosed(l *link) {
 	if r := &m.rounds; r.bridge != nil && r.bridge.Name == l.peer.Name && l.dialled && !l.greeted {
 		r.bridge = nil
-	}
-}
-
-// noteMembers sees a long split heal, and pulls first from a random node of the other side. That shares out the work
-// of serving: through the tree, the top would serve everything to each of its children while it was itself behind.
-func (m *Machine) noteMembers(members nodeSet) {
-	r, nodes := &m.rounds, m.roster.nodes
-	if members.size() < len(nodes)*3/4 {
-		if r.splitSince.IsZero() {
-			r.splitSince = m.now
-		}
-		return
-	}
-	long := m.readiness.ready && !r.splitSince.IsZero() && m.now.Sub(r.splitSince) > longSplit
-	if r.splitSince = (time.Time{}); !long {
-		return
-	}
-	for _, rank := range m.Rand.Perm(len(nodes)) {
-		if members.has(rank) && !m.tree.members.has(rank) {
-			m.forgive(func(d debt) bool { return d.peer.Name == nodes[rank].Name })
-			m.repair.debts = slices.Insert(m.repair.debts, 0, debt{peer: nodes[rank], newest: clockOf(m.now)})
-			return
-		}
 	}
 }
 

@@ -99,7 +99,7 @@ func (m *Machine) endFormerPull(l *link) {
 // idsWith returns the ids that have one of the rising prefixes. It reads long pages of ids where the prefixes lie
 // close together, and short ones where they are scattered.
 func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
-	const minPage, maxPage = 4, 1024
+	const minPage, maxPage = 64, 4096 // a seek costs as much as reading about minPage ids
 	var after claim.ID
 	for pageSize := minPage; len(prefixes) > 0 && len(ids) <= maxRequested; {
 		if start := prefixes[0].First(); start.Compare(after) > 0 {
@@ -109,7 +109,7 @@ func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
 		if err != nil || len(page) == 0 {
 			return ids, err
 		}
-		before := len(ids)
+		before := len(prefixes)
 		for _, id := range page {
 			for len(prefixes) > 0 && prefixes[0].Compare(wire.PrefixOf(id)) < 0 {
 				prefixes = prefixes[1:]
@@ -118,7 +118,7 @@ func idsWith(s Store, prefixes []wire.Prefix) (ids []claim.ID, err error) {
 				ids = append(ids, id)
 			}
 		}
-		after, pageSize = page[len(page)-1], min(maxPage, minPage*max(1, len(ids)-before))
+		after, pageSize = page[len(page)-1], min(maxPage, minPage*max(1, min(len(prefixes), before-len(prefixes))))
 	}
 	return ids, nil
 }
