@@ -41,7 +41,8 @@ func (m *Machine) addPulled(a store.Acceptance, peer string) {
 	m.addBacklog(a.IDs, peer)
 }
 
-// addReleased pushes on claims that leave the pool, up to a rate. In a heal they are offered instead, like their parents.
+// addReleased pushes on claims that leave the pool, up to a rate. It does so in a heal too: a neighbour that lacks their
+// parents pools them until its own pull brings those, which costs far less than finding scattered claims afterwards.
 func (m *Machine) addReleased(a store.Acceptance) {
 	b := &m.live.backlog
 	if m.now.Sub(b.releasedSince) > time.Second {
@@ -52,7 +53,7 @@ func (m *Machine) addReleased(a store.Acceptance) {
 	for i, id := range a.IDs {
 		from := b.pooledFrom[shortID(id)]
 		delete(b.pooledFrom, shortID(id))
-		if b.released >= releasesPerSecond || m.inBulk() {
+		if b.released >= releasesPerSecond {
 			left = append(left, id)
 			continue
 		}
