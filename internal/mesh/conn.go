@@ -157,14 +157,16 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 
 // read gives the machine a link's frames, one at a time, until the link ends.
 //
-// While a large batch is ingested it reads the next frame. That lets the answer that a publisher waits for overtake a
-// wave, and a pull check each frame's signatures while the last frame is accepted. Records are never in flight
-// meanwhile, so the check knows every enrolment that the peer has sent.
+// While a large batch is ingested it reads on. That lets late waves merge, the answer that a publisher waits for
+// overtake them, and a pull check each frame's signatures while the last frame is accepted. Records are never in
+// flight meanwhile, so the check knows every enrolment that the peer has sent.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
-	var ingesting sync.WaitGroup
-	defer ingesting.Wait()
+	in := &intake{receive: func(message wire.Message) {
+		m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) })
+	}}
+	defer in.wait()
 	severalCores := runtime.GOMAXPROCS(0) > 1
 	for large := false; ; {
 		message, err := wire.Read(c.tls)
@@ -177,18 +179,20 @@ func (m *Mesh) read(c *conn) {
 			m.input(func(time.Time) { m.machine.Checking(c.id) })
 			message = &protocol.CheckedSupply{Supply: supply, Checked: m.store.Check(supply.Blocks)}
 		}
+		if wave, ok := message.(*wire.Wave); ok && err == nil && in.merge(wave) {
+			continue
+		}
 		if _, overtakes := message.(*wire.Confirmed); !overtakes || err != nil {
-			ingesting.Wait()
+			in.wait()
 		}
 		if err != nil {
 			m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
 			return
 		}
-		receive := func() { m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) }) }
 		if large {
-			ingesting.Go(receive)
+			in.start(message)
 		} else {
-			receive()
+			in.receive(message)
 		}
 	}
 }
