@@ -55,6 +55,7 @@ type server struct {
 	huma    huma.API
 	limits  limits
 	metrics *metrics
+	singles gatherer
 }
 
 // New returns the API's handler. It starts no goroutine. It sets its own

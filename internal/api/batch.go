@@ -58,7 +58,7 @@ func (b *batchItems) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 }
 
 func (s *server) publishBatch(c *call, params *publishParams) error {
-	body, err := s.openBody(c, maxBatchBytes)
+	body, err := s.openClaims(c, maxBatchBytes)
 	if err != nil {
 		return err
 	}

@@ -23,8 +23,8 @@ import (
 
 // fakeMesh is a ready node whose peer confirms everything, until a test says otherwise.
 type fakeMesh struct {
-	catchingUp, alone atomic.Bool
-	onConfirm         atomic.Pointer[func(context.Context)]
+	catchingUp, alone, overloaded atomic.Bool
+	onConfirm                     atomic.Pointer[func(context.Context)]
 }
 
 func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
@@ -37,7 +37,10 @@ func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
 func (m *fakeMesh) ConfirmRecords(context.Context) bool { return !m.alone.Load() }
 
 func (m *fakeMesh) Status() mesh.Status {
-	return mesh.Status{Ready: !m.catchingUp.Load(), Connected: 2, Roster: 3, SyncedAt: time.Now(), BytesSent: 11, BytesReceived: 22}
+	return mesh.Status{
+		Ready: !m.catchingUp.Load(), Overloaded: m.overloaded.Load(),
+		Connected: 2, Roster: 3, SyncedAt: time.Now(), BytesSent: 11, BytesReceived: 22,
+	}
 }
 
 // testNode is the API over a real store. Its agents are ann, bob and cat.

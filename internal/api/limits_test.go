@@ -64,6 +64,16 @@ func TestPublishesPastTheBudgetGet429(t *testing.T) {
 	equal(t, "once there is room", n.post("/v1/claims", plainObservation).status, 201)
 }
 
+func TestAnOverloadedNodeRefusesPublishesAndServesReads(t *testing.T) {
+	n := newTestNode(t)
+	n.mesh.overloaded.Store(true)
+	wantProblem(t, n.post("/v1/claims", plainObservation), 429, "")
+	wantProblem(t, n.post("/v1/claims/batch", `{"claims":[`+plainObservation+`]}`), 429, "")
+	wantFields(t, n.get("/v1/status"), 200, `{"claims":0}`)
+	n.mesh.overloaded.Store(false)
+	equal(t, "once the lab has caught up", n.post("/v1/claims", plainObservation).status, 201)
+}
+
 func TestOpenStreamsAreBounded(t *testing.T) {
 	n := newTestNode(t)
 	n.server.limits.streams.size = 1

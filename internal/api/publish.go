@@ -20,6 +20,8 @@ type publishParams struct {
 	Missing string `query:"missing" enum:"wait,refuse" doc:"Whether a claim with missing parents waits as pending (the default) or is refused with 409."`
 }
 
+func (p *publishParams) refusesMissing() bool { return p.Missing == "refuse" }
+
 func (s *server) routePublishing() {
 	handle(s, route{
 		id: "publish", method: http.MethodPost, path: "/v1/claims",
@@ -55,8 +57,16 @@ func (s *server) seal(c *call, request []byte, now time.Time) (p publication) {
 	return p
 }
 
+// openClaims opens the body of a publish, unless more claims would only put the lab further behind.
+func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
+	if s.Mesh.Status().Overloaded {
+		return nil, refuse(http.StatusTooManyRequests, "claims are being published faster than the lab can take them")
+	}
+	return s.openBody(c, limit)
+}
+
 func (s *server) publishOne(c *call, params *publishParams) error {
-	body, err := s.openBody(c, maxClaimBytes)
+	body, err := s.openClaims(c, maxClaimBytes)
 	if err != nil {
 		return err
 	}
@@ -67,7 +77,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	p := s.seal(c, request.Bytes(), time.Now())
-	if err := s.publish(c, params, []*publication{&p}); err != nil {
+	if err := s.publishWithOthers(c, params, &p); err != nil {
 		return err
 	}
 	reply, err := s.replyTo(&p, s.Mesh.Status().Ready)
@@ -78,6 +88,15 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return c.reply(http.StatusCreated, &reply)
 	}
 	return c.reply(http.StatusAccepted, &reply)
+}
+
+// publishWithOthers publishes p together with the other single claims that come at about the same time.
+func (s *server) publishWithOthers(ctx context.Context, params *publishParams, p *publication) error {
+	if p.err != nil || params.refusesMissing() {
+		return s.publish(ctx, params, []*publication{p})
+	}
+	// One caller's leaving must not cost the others their second copy.
+	return s.singles.join(p, func(group []*publication) error { return s.publish(context.WithoutCancel(ctx), params, group) })
 }
 
 // publish ingests the sealed claims in order, and gives each a status or an
@@ -94,7 +113,7 @@ func (s *server) publish(ctx context.Context, params *publishParams, batch []*pu
 		return nil
 	}
 	results, err := s.Store.Ingest(blocks, store.IngestOptions{
-		Tag: mesh.Local, SignedHere: true, RefuseMissing: params.Missing == "refuse",
+		Tag: mesh.Local, SignedHere: true, RefuseMissing: params.refusesMissing(),
 	})
 	if err != nil {
 		return err

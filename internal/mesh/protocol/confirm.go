@@ -38,8 +38,9 @@ type linkConfirms struct {
 }
 
 type askedConfirm struct {
-	at time.Time
-	of []*Confirmation
+	at      time.Time
+	ringEnd uint64
+	of      []*Confirmation
 }
 
 // Confirm starts asking for a second copy of accepted claims, and goes on until all are held or Cancel is called.
@@ -177,7 +178,7 @@ func (m *Machine) feedConfirms(l *link) {
 		for ; n < len(lc.waiting) && sent(lc.waiting[n]) && len(ids)+len(lc.waiting[n].ids) <= MaxConfirmIDs; n++ {
 			ids = append(ids, lc.waiting[n].ids...)
 		}
-		lc.asked = append(lc.asked, askedConfirm{m.now, slices.Clone(lc.waiting[:n])})
+		lc.asked = append(lc.asked, askedConfirm{m.now, m.live.ring.end, slices.Clone(lc.waiting[:n])})
 		lc.waiting = slices.Delete(lc.waiting, 0, n)
 		m.send(l, &wire.Confirm{IDs: ids})
 	}

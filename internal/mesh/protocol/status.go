@@ -6,6 +6,8 @@ import "time"
 type Status struct {
 	// Ready is false while the node is catching up.
 	Ready bool
+	// Overloaded is set while live claims come faster than they can be taken, so publishers should hold back.
+	Overloaded bool
 	// Connected counts the nodes in this node's tree, itself included, out of the Roster.
 	Connected, Roster int
 	// SyncedAt is when this node was last level with its tree. It is zero until then.
@@ -31,7 +33,7 @@ func (m *Machine) Status(now time.Time) Status {
 	s := Status{
 		Ready: m.answers(), Connected: m.tree.members.size(), Roster: len(m.roster.nodes),
 		SyncedAt: m.readiness.syncedAt, Lag: m.lag(), Children: m.countLinks(isChild),
-		LinkChanges: m.tree.linkChanges, Repaired: m.repair.repaired,
+		Overloaded: m.overloaded(), LinkChanges: m.tree.linkChanges, Repaired: m.repair.repaired,
 	}
 	if up := m.tree.up(); up != nil {
 		s.Uplink = up.peer.Name

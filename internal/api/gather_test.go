@@ -1,0 +1,74 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// joiner publishes through a gatherer, and holds each group until told its outcome.
+type joiner struct {
+	gatherer
+	sizes    chan int
+	outcomes chan error
+	results  chan error
+}
+
+func newJoiner() *joiner {
+	return &joiner{sizes: make(chan int, 8), outcomes: make(chan error), results: make(chan error, 8)}
+}
+
+func (j *joiner) start(publications int) {
+	for range publications {
+		go func() {
+			j.results <- j.join(new(publication), func(group []*publication) error {
+				j.sizes <- len(group)
+				return <-j.outcomes
+			})
+		}()
+	}
+	synctest.Wait()
+}
+
+func TestPublicationsThatComeMeanwhileShareAGroupAndItsFate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, began := newJoiner(), time.Now()
+		j.start(1)
+		equal(t, "the first group", <-j.sizes, 1)
+		j.start(3)
+		j.outcomes <- nil
+		equal(t, "the second group", <-j.sizes, 3)
+		equal(t, "the first result", <-j.results, nil)
+		equal(t, "results before their group is done", len(j.results), 0)
+		failure := errors.New("the flush failed")
+		j.outcomes <- failure
+		for range 3 {
+			equal(t, "a later result", <-j.results, failure)
+		}
+		equal(t, "time spent waiting", time.Since(began), 0)
+	})
+}
+
+func TestAStuckGroupHoldsUpTheNextOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j, began := newJoiner(), time.Now()
+		j.start(1)
+		j.start(2)
+		if sizes := []int{<-j.sizes, <-j.sizes}; !slices.Equal(sizes, []int{1, 2}) || time.Since(began) != longestGather {
+			t.Errorf("groups of %v after %v", sizes, time.Since(began))
+		}
+		close(j.outcomes)
+	})
+}
+
+func TestACallerThatLeavesDoesNotEndItsGroupsConfirmation(t *testing.T) {
+	n := newTestNode(t)
+	ctx, leave := context.WithCancel(t.Context())
+	n.mesh.onConfirm.Store(new(func(context.Context) { leave() }))
+	p := n.server.seal(&call{agent: n.keys["ann"]}, []byte(plainObservation), time.Now())
+	equal(t, "the error", n.server.publishWithOthers(ctx, new(publishParams), &p), nil)
+	equal(t, "the status", p.status, "stored")
+}

@@ -1,0 +1,28 @@
+package protocol
+
+import "time"
+
+// A node is overloaded once a Confirm has waited overloadWait while overloadClaims went by.
+const (
+	overloadWait   = 500 * time.Millisecond
+	overloadClaims = 4096
+)
+
+// overloaded reports whether live claims come faster than this node, or its neighbour in the tree, can take them.
+//
+// A Confirm goes behind this node's claims, and its answer comes behind the neighbour's, so its wait measures the
+// queues in both directions, on one clock. The wait alone could also be a slow disk or a long way, but few claims
+// go by then; or a split, but then nothing is heard. A node that is catching up or healing is late for that reason.
+func (m *Machine) overloaded() bool {
+	if !m.readiness.ready || m.inBulk() {
+		return false
+	}
+	return m.findLink(func(l *link) bool {
+		if l.role == outside || len(l.confirms.asked) == 0 {
+			return false
+		}
+		oldest := l.confirms.asked[0]
+		lively := l.held || m.now.Sub(l.heard) < overloadWait/2
+		return lively && m.now.Sub(oldest.at) >= overloadWait && m.live.ring.end-oldest.ringEnd >= overloadClaims
+	}) != nil
+}
