@@ -20,8 +20,8 @@ type debt struct {
 	round bool
 	// mutual has the peer pull in turn if it lacks anything, so that one meeting repairs both.
 	mutual bool
-	// first keeps later debts waiting while its link is being made.
-	first     bool
+	// urgent keeps later debts waiting while its link is being made.
+	urgent    bool
 	notBefore time.Time
 }
 
@@ -107,7 +107,7 @@ func (m *Machine) repairLinkClosed(l *link) {
 	switch d := m.debtTo(l.peer); {
 	case d == nil || l.greeted && !interrupted:
 	case m.isNeighbour(l.peer) || m.repairLink(l.peer) != nil:
-		d.notBefore = l.since.Add(pullRetry)
+		d.notBefore, d.urgent = l.since.Add(pullRetry), false
 	default:
 		m.forgive(func(d debt) bool { return d.peer.Name == l.peer.Name })
 	}

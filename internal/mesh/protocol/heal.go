@@ -28,7 +28,7 @@ func (m *Machine) noteMembers(members nodeSet) {
 		m.drop(p.link, "a split has healed")
 	}
 	m.forgive(func(d debt) bool { return d.peer.Name == partner.Name })
-	m.repair.debts = slices.Insert(m.repair.debts, 0, debt{peer: partner, newest: clockOf(m.now), first: true})
+	m.repair.debts = slices.Insert(m.repair.debts, 0, debt{peer: partner, newest: clockOf(m.now), urgent: true})
 }
 
 // partnerIn deals the nodes of this side, in turn, to the nodes that have just joined it. The lowest-ranked quarter of

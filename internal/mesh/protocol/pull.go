@@ -32,7 +32,7 @@ type pull struct {
 	// first is the peer's first answer, which tells how it stood as the exchange began.
 	first *wire.Compared
 	// doubtful lists missing claims that may just be on their way through the tree, with clocks too old to skip.
-	// While patient is set they are not fetched before recheckAt, unless a neighbour's nudge is kept waiting.
+	// While patient is set they are not fetched before recheckAt, unless a neighbour's debt is kept waiting.
 	doubtful  []claim.ID
 	patient   bool
 	recheckAt time.Time
@@ -89,7 +89,7 @@ func (m *Machine) startPull() {
 			p.patient = d.round && p.partial && m.inTree(d.peer) && !m.suspectsUplink()
 			return
 		}
-		if d.first {
+		if d.urgent {
 			return
 		}
 	}
