@@ -8,7 +8,7 @@ And a node with an old disk may not answer until it knows that it has caught up,
 
 ## Pulling
 
-One pull at a time, on a connection of its own, with a Nudge to the neighbours after each frame. Pushing repaired claims
+One pull at a time, on a connection of its own, at first with a Nudge to the neighbours after each frame. Pushing repaired claims
 was not built: every node that meets the other side at a heal would push the same claims at the same neighbours.
 
 | What failed | How we knew | What replaced it |
@@ -43,9 +43,8 @@ The real test gained less: 29.9 s and 1.60 times the bytes. The sum that fits is
 a claim each in prefixes and prints. In 1125f0f a node whose long split has healed pulls first from a random node of the other
 side, and a fruitful pull is no longer cut short. That gave 1.36, and 29.4 s.
 
-So the aim of 20 s is missed, and we do not know the whole reason. The heal took 454 s of CPU, about one core a node where each
-may use two, so 20 s needs either less CPU or less waiting. The test's pending chains grow for ten minutes, and the script's for
-37 s, which may be why the script is quicker. The next step is to sample claims and pending each second in the test itself.
+So the aim of 20 s was still missed, and we did not know why. A fourth rule (38dab9a) put off a pull that had compared 32 kB with
+a busy peer and found nothing, and gave 27.8 s. Most of these rules are now gone: [healing.md](healing.md) says what replaced them.
 
 ## Becoming ready
 

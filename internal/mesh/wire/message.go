@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the peer protocol's version. It opens the first frame on every link.
-const Version = 1
+const Version = 2
 
 // Message is the content of one frame.
 type Message interface {

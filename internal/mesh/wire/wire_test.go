@@ -68,7 +68,7 @@ func TestBadFramesAreRefusedByName(t *testing.T) {
 	otherVersion := Append(nil, &Hello{})
 	otherVersion[lengthBytes+1] = Version + 1
 	for cause, frame := range map[string][]byte{
-		"version 2 is unknown": otherVersion,
+		"version 3 is unknown": otherVersion,
 		"length 0":             {0, 0, 0, 0},
 		"length 4294967295":    {255, 255, 255, 255},
 		"unknown kind 99":      {0, 0, 0, 1, 99},
