@@ -1,11 +1,8 @@
 package store
 
 import (
-	"runtime"
 	"slices"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -22,20 +19,29 @@ type Checked struct {
 // Check starts to decode, verify and survey blocks for a later Ingest, and
 // returns at once. It changes nothing. A caller with a stream of batches reads
 // and checks the next ones while the last is being accepted.
+//
+// It is for blocks that this node was found to lack. So it takes no lock to look
+// for duplicates, which merely have their signatures checked before Ingest finds them.
 func (s *Store) Check(blocks []claim.Block) *Checked {
 	c := new(Checked)
-	c.running.Go(func() { c.err = s.prepare(c, blocks, false) })
+	c.running.Go(func() {
+		c.err = s.prepare(c, blocks, func(piece []candidate) error {
+			s.decodeAll(piece)
+			checkSignatures(piece)
+			return nil
+		})
+	})
 	return c
 }
 
 // prepare checks, sorts and surveys blocks.
-func (s *Store) prepare(c *Checked, blocks []claim.Block, signedHere bool) error {
+func (s *Store) prepare(c *Checked, blocks []claim.Block, check func(piece []candidate) error) error {
 	c.results, c.sound = make([]Result, len(blocks)), make([]*candidate, 0, len(blocks))
 	all := make([]candidate, len(blocks))
 	for i := range all {
 		all[i].Result, all[i].block = &c.results[i], blocks[i]
 	}
-	if err := s.checkAll(all, signedHere); err != nil {
+	if err := s.checkAll(all, check); err != nil {
 		return err
 	}
 	for i := range all {
@@ -48,48 +54,32 @@ func (s *Store) prepare(c *Checked, blocks []claim.Block, signedHere bool) error
 }
 
 // A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
-const leastCheckBatch, mostCheckBatch = 256, 2048
+const leastCheckBatch, mostCheckBatch = 256, 4096
 
 // checkAll checks blocks on as many cores as it can use.
-func (s *Store) checkAll(all []candidate, signedHere bool) error {
+func (s *Store) checkAll(all []candidate, check func(piece []candidate) error) error {
 	if len(all) < 2*leastCheckBatch {
-		return s.checkPiece(all, signedHere)
+		return check(all)
 	}
-	pieces := max(min(cap(s.checkers), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
-	var group errgroup.Group
-	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
-		s.checkers <- struct{}{}
-		group.Go(func() error {
-			defer func() { <-s.checkers }()
-			return s.checkPiece(piece, signedHere)
-		})
-	}
-	return group.Wait()
-}
-
-// checkerCores returns how many cores large batches may be checked on at once.
-// Accepting is serial, so where there are many it is left one of its own.
-func checkerCores() int {
-	cores := runtime.GOMAXPROCS(0)
-	if cores > 4 {
-		return cores - 1
-	}
-	return cores
+	pieces := max(min(cap(s.cores), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
+	return sideBySide(all, pieces, s.cores, check)
 }
 
 var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 
 // checkPiece refuses the blocks that are malformed, foreign or forged. It judges no parent.
 func (s *Store) checkPiece(piece []candidate, signedHere bool) error {
-	for i := range piece {
-		s.decode(&piece[i])
-	}
-	if signedHere {
+	if s.decodeAll(piece); signedHere {
 		return s.Err()
 	}
 	if err := s.read(func() error { return s.view().markDuplicates(piece) }); err != nil {
 		return err
 	}
+	checkSignatures(piece)
+	return nil
+}
+
+func checkSignatures(piece []candidate) {
 	batch := signatureBatches.Get().(*sig.Batch)
 	defer signatureBatches.Put(batch)
 	unchecked := make([]*candidate, 0, len(piece))
@@ -104,7 +94,12 @@ func (s *Store) checkPiece(piece []candidate, signedHere bool) error {
 			unchecked[i].refuse(ErrBadSignature)
 		}
 	}
-	return nil
+}
+
+func (s *Store) decodeAll(piece []candidate) {
+	for i := range piece {
+		s.decode(&piece[i])
+	}
 }
 
 func (s *Store) decode(c *candidate) {

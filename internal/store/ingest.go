@@ -87,7 +87,7 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) 
 	checked := o.Checked
 	if checked == nil {
 		checked = new(Checked)
-		checked.err = s.prepare(checked, blocks, o.SignedHere)
+		checked.err = s.prepare(checked, blocks, func(piece []candidate) error { return s.checkPiece(piece, o.SignedHere) })
 	}
 	if checked.running.Wait(); checked.err != nil {
 		return nil, checked.err

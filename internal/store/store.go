@@ -97,7 +97,9 @@ type Store struct {
 	changed     chan struct{} // closed and replaced when a claim is accepted or a revocation arrives
 	onAccept    func(Acceptance)
 
-	checkers       chan struct{} // holds one token for each piece of a large batch that is being checked
+	// All large batches together take turns at the cores and, in a large store, at the disk.
+	cores, coldReads turns
+
 	checkpointMu   sync.Mutex
 	wantCheckpoint chan struct{}
 	wantRelease    chan struct{}

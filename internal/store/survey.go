@@ -2,10 +2,6 @@ package store
 
 import (
 	"cmp"
-	"runtime"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
@@ -45,13 +41,15 @@ const (
 	leastColdSurveys = 8
 )
 
+func (s *Store) isLarge() bool { return s.claimsAtCheckpoint.Load() >= largeStore }
+
 // surveyors returns how many goroutines should share the surveys of so many
 // blocks. It is 1 where waking more would cost more than it saves.
 func (s *Store) surveyors(blocks int) int {
-	if s.claimsAtCheckpoint.Load() >= largeStore && blocks >= 4*leastColdSurveys {
+	if s.isLarge() && blocks >= 4*leastColdSurveys {
 		return min(largeSurveyors, blocks/leastColdSurveys)
 	}
-	return max(1, min(runtime.GOMAXPROCS(0), blocks/leastCheckBatch))
+	return max(1, min(cap(s.cores), blocks/leastCheckBatch))
 }
 
 // surveyAhead surveys blocks side by side if that pays, as far as the last
@@ -67,18 +65,18 @@ func (s *Store) surveyWith(surveyors int, all []*candidate) error {
 	snapshot := s.ix.db.Snapshot()
 	defer snapshot.Release()
 	settled := indexesOf(snapshot, s.ix.salt)
-	var group errgroup.Group
-	for piece := range slices.Chunk(all, len(all)/surveyors+1) {
-		group.Go(func() error {
-			for _, c := range piece {
-				if err := settled.surveyAccepted(c); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	t := s.cores
+	if s.isLarge() {
+		t = s.coldReads
 	}
-	err := group.Wait()
+	err := sideBySide(all, surveyors, t, func(piece []*candidate) error {
+		for _, c := range piece {
+			if err := settled.surveyAccepted(c); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	return cmp.Or(s.Err(), s.judge(err)) // Close may have taken the files away
 }
 
