@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -158,41 +159,52 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 // read gives the machine a link's frames, one at a time, until the link ends.
 //
 // While a large batch is ingested it reads on. That lets late waves merge, the answer that a publisher waits for
-// overtake them, and a pull check each frame's signatures while the last frame is accepted. Records are never in
+// overtake them, and a pull check the next frames' signatures while the last is accepted. Records are never in
 // flight meanwhile, so the check knows every enrolment that the peer has sent.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
-	in := &intake{receive: func(message wire.Message) {
+	in := newIntake(func(message wire.Message) {
 		m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) })
-	}}
+	})
 	defer in.wait()
 	severalCores := runtime.GOMAXPROCS(0) > 1
-	for large := false; ; {
+	for pulling := false; ; {
 		message, err := wire.Read(c.tls)
-		if err == nil {
-			err = c.ctx.Err()
-		}
-		overlaps := large && severalCores
-		large = len(wire.Blocks(message)) >= largeBatch
-		if supply, ok := message.(*wire.Supply); ok && large && overlaps && err == nil {
-			m.input(func(time.Time) { m.machine.Checking(c.id) })
-			message = &protocol.CheckedSupply{Supply: supply, Checked: m.store.Check(supply.Blocks)}
-		}
-		if wave, ok := message.(*wire.Wave); ok && err == nil && in.merge(wave) {
-			continue
-		}
-		if _, overtakes := message.(*wire.Confirmed); !overtakes || err != nil {
+		if err = cmp.Or(err, c.ctx.Err()); err != nil {
 			in.wait()
-		}
-		if err != nil {
 			m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
 			return
 		}
-		if large {
+		if pulling && m.readAhead(c, in, message) {
+			continue
+		}
+		if wave, ok := message.(*wire.Wave); ok && in.merge(wave) {
+			continue
+		}
+		if _, overtakes := message.(*wire.Confirmed); !overtakes {
+			in.wait()
+		}
+		large := len(wire.Blocks(message)) >= largeBatch
+		_, isSupply := message.(*wire.Supply)
+		if pulling = large && isSupply && severalCores; large {
 			in.start(message)
 		} else {
 			in.receive(message)
 		}
 	}
+}
+
+// readAhead gives the intake a frame of a long pull without waiting for the last. It reports whether it was one.
+func (m *Mesh) readAhead(c *conn, in *intake, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Supply:
+		m.input(func(time.Time) { m.machine.Checking(c.id) })
+		in.start(&protocol.CheckedSupply{Supply: message, Checked: m.store.Check(message.Blocks)})
+	case *wire.Compared:
+		in.start(message)
+	default:
+		return false
+	}
+	return true
 }

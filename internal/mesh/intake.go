@@ -6,29 +6,48 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-// mostMergedBytes of blocks may wait for a link's ingestion, give or take one frame.
-const mostMergedBytes = 1 << 20
+const (
+	// mostMergedBytes of blocks may wait for a link's ingestion, give or take one frame.
+	mostMergedBytes = 1 << 20
+	// mostWaiting frames of a pull may wait, so that the next are checked while one is accepted.
+	mostWaiting = 2
+)
 
-// intake ingests a link's large frames beside its reader. Waves that come meanwhile merge into one, so a node that
-// is late catches up in larger batches, which cost less for each claim.
+// intake receives a link's large frames beside its reader, in order. Waves that come meanwhile merge into one, so a
+// node that is late catches up in larger batches, which cost less for each claim.
 type intake struct {
 	receive func(wire.Message)
 	running sync.WaitGroup
 
-	mu sync.Mutex
-	// busy is set while a goroutine will look at merged before it ends.
+	mu    sync.Mutex
+	taken sync.Cond // signalled when waiting shrinks
+	// busy is set while a goroutine will look at waiting before it ends.
 	busy        bool
-	merged      *wire.Wave
+	waiting     []wire.Message
 	mergedBytes int
 }
 
-// start receives a message in the background. The intake must be idle.
+func newIntake(receive func(wire.Message)) *intake {
+	in := &intake{receive: receive}
+	in.taken.L = &in.mu
+	return in
+}
+
+// start receives a message in the background, after any earlier ones. It waits for room.
 func (in *intake) start(message wire.Message) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for len(in.waiting) >= mostWaiting {
+		in.taken.Wait()
+	}
+	if in.busy {
+		in.waiting = append(in.waiting, message)
+		return
+	}
 	in.busy = true
 	in.running.Go(func() {
-		in.receive(message)
-		for wave := in.take(); wave != nil; wave = in.take() {
-			in.receive(wave)
+		for ; message != nil; message = in.take() {
+			in.receive(message)
 		}
 	})
 }
@@ -43,20 +62,27 @@ func (in *intake) merge(wave *wire.Wave) bool {
 	if !in.busy || in.mergedBytes >= mostMergedBytes {
 		return false
 	}
-	in.mergedBytes += heldBytes(wave)
-	if in.merged != nil {
-		wave.Blocks = append(in.merged.Blocks, wave.Blocks...)
+	bytes := heldBytes(wave)
+	if len(in.waiting) > 0 {
+		earlier, isWave := in.waiting[0].(*wire.Wave)
+		if !isWave || len(in.waiting) > 1 {
+			return false
+		}
+		wave.Blocks = append(earlier.Blocks, wave.Blocks...)
 	}
-	in.merged = wave
+	in.waiting, in.mergedBytes = []wire.Message{wave}, in.mergedBytes+bytes
 	return true
 }
 
-func (in *intake) take() *wire.Wave {
+func (in *intake) take() (next wire.Message) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	wave := in.merged
-	in.merged, in.mergedBytes, in.busy = nil, 0, wave != nil
-	return wave
+	if in.busy = len(in.waiting) > 0; in.busy {
+		next, in.waiting[0], in.waiting = in.waiting[0], nil, in.waiting[1:]
+	}
+	in.mergedBytes = 0
+	in.taken.Signal()
+	return next
 }
 
 // heldBytes is about the size of the frame that a wave's blocks keep in memory.

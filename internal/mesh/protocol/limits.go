@@ -134,7 +134,7 @@ const (
 	bulkClaims  = 4096
 	supplyBytes = 2 << 20
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
-	fetchAhead = 16 << 10
+	fetchAhead = 32 << 10
 	maxFetch   = 16 << 10
 	// maxRequested caps the ids queued for one link. It leaves room for fetchAhead and one more answer.
 	maxRequested = 128 << 10
