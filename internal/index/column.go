@@ -104,10 +104,11 @@ type frozenColumn struct {
 
 func (f *frozenColumn) end() uint64 { return f.firstPage*pageContent + uint64(len(f.bytes)) }
 
-// freeze also forgets the pages that earlier commits wrote. It needs DB.mu.
+// freeze also forgets all but the last of the pages that earlier commits wrote. It needs DB.mu.
 func (c *Column) freeze() frozenColumn {
-	c.recent = c.recent[(c.committed.Pages-c.firstRecent)*pageContent:]
-	c.firstRecent = c.committed.Pages
+	written := c.committed.Pages - c.firstRecent
+	forgotten := written - min(written, c.db.geometry.keptPages)
+	c.recent, c.firstRecent = c.recent[forgotten*pageContent:], c.firstRecent+forgotten
 	c.frozen = frozenColumn{c.firstRecent, c.recent}
 	return c.frozen
 }

@@ -39,15 +39,17 @@ type TableSpec struct {
 // geometry holds the sizes that shape the files. Reading depends on none of
 // them, and tests shrink them.
 type geometry struct {
-	blockBytes    int   // a block ends once it is this long
-	lookupEntries int   // or, in a table with Lookups, has this many entries
-	partBlocks    int   // blocks that share one list of fences and one filter
-	smallRun      int64 // runs under this size count as equal when merging
-	largeMerge    int64 // merges over this size have a goroutine of their own
+	blockBytes    int    // a block ends once it is this long
+	lookupEntries int    // or, in a table with Lookups, has this many entries
+	partBlocks    int    // blocks that share one list of fences and one filter
+	smallRun      int64  // runs under this size count as equal when merging
+	largeMerge    int64  // merges over this size have a goroutine of their own
+	keptPages     uint64 // a column's newest pages, which are read most, stay in memory
 }
 
 var defaultGeometry = geometry{
 	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
+	keptPages: 1024,
 }
 
 // DB is a set of tables and columns that are committed together.
