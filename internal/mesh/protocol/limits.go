@@ -108,7 +108,9 @@ const (
 	// Rounds come every roundEvery, or every busyRoundEvery while they find claims or the tree cannot be relied on.
 	roundEvery     = 5 * time.Second
 	busyRoundEvery = time.Second
-	wantEvery      = 100 * time.Millisecond
+	// upRoundEvery is the least gap between the rounds that go to the uplink in place of a random peer.
+	upRoundEvery = 15 * time.Second
+	wantEvery    = 100 * time.Millisecond
 	// inFlight is how long a round within the tree waits before it fetches what it has found.
 	inFlight = 700 * time.Millisecond
 	// A pass over the nodes that are absent from the tree takes at most sweepEvery, in steps of sweepStep.

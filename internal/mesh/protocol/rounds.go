@@ -11,6 +11,8 @@ import (
 // rounds is the state of meeting peers outside the tree. Agreement rests on it; the tree is only for speed.
 type rounds struct {
 	next, nextWant time.Time
+	// nextUp is when a round next goes to the uplink.
+	nextUp time.Time
 	// bridge is a peer that answers although it is in another tree. Every other round goes to it while that lasts.
 	bridge     *identity.Node
 	bridgeTurn bool
@@ -48,6 +50,11 @@ func (m *Machine) roundGap() time.Duration {
 
 func (m *Machine) roundPeer() identity.Node {
 	r, nodes := &m.rounds, m.roster.nodes
+	// A tree link can miss a claim, and may be the only way between its two sides. Chance must not decide when that is seen.
+	if up := m.tree.up(); up != nil && m.now.Sub(up.since) > roundEvery && !m.now.Before(r.nextUp) {
+		r.nextUp = m.now.Add(upRoundEvery)
+		return up.peer
+	}
 	if r.bridge != nil && m.inTree(*r.bridge) {
 		r.bridge = nil
 	}
@@ -80,7 +87,7 @@ func (m *Machine) meet(peer identity.Node) *link {
 }
 
 func (m *Machine) oweRound(peer identity.Node) {
-	m.owe(debt{peer: peer, round: true, mutual: !m.inTree(peer)})
+	m.owe(debt{peer: peer, round: true, mutual: !m.inTree(peer) || m.isNeighbour(peer)})
 }
 
 func (m *Machine) repairLinkOpened(l *link) {

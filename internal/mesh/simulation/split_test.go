@@ -158,3 +158,16 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Errorf("seed 5 gave traces %x and %x, and seed 6 gave %x", first, again, other)
 	}
 }
+
+// Until a split is noticed, a second copy is not passed up the tree, because its publisher is expected to do that.
+// The copy's holder may then be the only way for it to the other side.
+func TestOneLinkIsLeftAsASplitBegins(t *testing.T) {
+	t.Parallel()
+	for bridge := 1; bridge < 12; bridge += 2 {
+		w := running(t, setup{nodes: 12, rate: 100})
+		w.split(func(from, to int) bool { return from%2 != to%2 && (min(from, to) != 0 || max(from, to) != bridge) })
+		w.run(5 * time.Second)
+		w.rate = 0
+		w.within(30*time.Second, "agreed", w.agreeOn(len(w.claims)))
+	}
+}
