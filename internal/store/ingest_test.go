@@ -178,6 +178,23 @@ func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
 	w.check(s, append(second, other, root))
 }
 
+func TestAClaimIsNeverReadAsWaitingForNothing(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	root := w.observe(0, "late")
+	var orphans []*made
+	for range 8 * admitBlocks {
+		orphans = append(orphans, w.relay(1, root))
+	}
+	ingest(t, s, orphans...)
+	ingest(t, s, root)
+	for _, m := range orphans {
+		r, err := s.Claim(m.id)
+		w.equal("pending after its parent came", []any{r.Pending, err}, []any{false, nil})
+	}
+	w.check(s, w.claims)
+}
+
 func TestThePoolGivesItsSpaceBack(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tallowreach.example/echomem/claim"
@@ -38,7 +39,21 @@ type Resolved struct {
 
 // Claim returns a claim that is accepted or pending, or ErrNotFound. It reads at
 // most two records, however deep the claim is.
-func (s *Store) Claim(id claim.ID) (r Resolved, err error) {
+//
+// A pending claim has a missing parent, unless the disk is full: one that only waits for its turn to be released is accepted now.
+func (s *Store) Claim(id claim.ID) (Resolved, error) {
+	r, err := s.lookUp(id)
+	if err != nil || !r.Pending || len(r.Missing) > 0 {
+		return r, err
+	}
+	_, err = s.Ingest([]claim.Block{r.Block}, IngestOptions{Tag: Released{}})
+	if err != nil && !errors.Is(err, ErrFull) {
+		return Resolved{}, err
+	}
+	return s.lookUp(id)
+}
+
+func (s *Store) lookUp(id claim.ID) (r Resolved, err error) {
 	err = s.read(func() error {
 		seq, held, err := s.ix.seqOf(&id)
 		if err != nil {
