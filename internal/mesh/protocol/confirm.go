@@ -86,12 +86,17 @@ func (m *Machine) ask(c *Confirmation) {
 		c.dueAt = m.after(confirmRetry)
 		return
 	}
+	if slices.Contains(l.confirms.waiting, c) {
+		// Its claims are still on their way. Queueing them again would keep the Confirm behind them for ever.
+		c.dueAt = m.after(confirmHedge)
+		return
+	}
 	// A tree link has carried a new claim already. An old one, or one that the peer did not keep, is sent again.
 	if (l.role == outside || c.tries > 0) && !l.request(c.unconfirmed()) {
 		c.dueAt = m.after(confirmRetry)
 		return
 	}
-	l.confirms.waiting = append(slices.DeleteFunc(l.confirms.waiting, func(o *Confirmation) bool { return o.over || o == c }), c)
+	l.confirms.waiting = append(slices.DeleteFunc(l.confirms.waiting, func(o *Confirmation) bool { return o.over }), c)
 	c.tries++
 	c.dueAt = m.after(confirmHedge)
 }

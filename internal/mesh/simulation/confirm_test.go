@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -110,4 +112,21 @@ func TestASlowUplinkIsNeverAskedAboutAClaimBeforeItIsSent(t *testing.T) {
 	if uplink.blocksReceived != 500 {
 		t.Errorf("the uplink received %d blocks for 500 claims", uplink.blocksReceived)
 	}
+}
+
+func TestABatchThatIsSlowToSendGetsItsSecondCopy(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4, hosts: 2})
+	n := w.all[2] // its uplink is on its own host
+	w.storedWithin(time.Second, n.publish())
+	w.window, w.delay = 1, func(int, int) time.Duration { return 150 * time.Millisecond }
+	var last int32
+	ids := make([]claim.ID, protocol.MaxConfirmIDs)
+	for i := range ids {
+		last = w.newClaim(n, nil)
+		n.ingest(last, protocol.Local{})
+		ids[i] = w.claims[last].id
+	}
+	n.input(func(now time.Time) { n.confirms[n.machine.Confirm(now, ids)] = last })
+	w.storedWithin(confirmTimeout, last)
 }
