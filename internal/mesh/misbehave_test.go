@@ -58,6 +58,15 @@ func (n *node) open(to *node, purpose wire.Purpose) *rogue {
 // send ignores errors, because the node may hang up at any point.
 func (r *rogue) send(m wire.Message) { _, _ = r.conn.Write(wire.Append(nil, m)) }
 
+// keepTalking keeps the link from being dropped for silence, as it would be 3 s after the node began a pull on it.
+func (r *rogue) keepTalking() {
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = r.conn.Write(wire.Append(nil, &wire.Records{}))
+		}
+	}()
+}
+
 func await[M wire.Message](r *rogue) M {
 	r.lab.t.Helper()
 	for {
@@ -289,6 +298,7 @@ func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 	}
 	fetch := func() (r *rogue, supplied int) {
 		r = enrolled.open(honest[0], wire.Repair)
+		r.keepTalking()
 		r.send(&everything)
 		return r, len(await[*wire.Supply](r).Blocks)
 	}
