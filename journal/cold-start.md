@@ -56,3 +56,19 @@ What is left: for the first 5 s of a split a node still counts its silent neighb
 - **A peer that never read could pin 97 MiB.** We expected frames and pooled buffers. The heap profile showed the queues
   of fetched ids, one for each of its six links. A Fetch now ends that peer's other pull (ef1d3af). Over 96 runs, 24 at once
   on 32 cores, the heap grew by 2 to 11 MiB, and before by 23 to 97.
+
+## Three more, from starving the tests
+
+We ran three copies of the process tests at once on four cores, at a load average of 140. Most failures there were plain
+timeouts, but three were faults that an idle machine hides.
+
+- **Promise 5 rested on chance.** `TestOneLinkJoinsTwoSides` still differed by 30 claims after 60 s. A second copy is not passed
+  up, because its publisher does that, and for 5 s of a split the publisher still seems to be in the tree. The holder's uplink
+  was the one link left, so only that uplink could find them, by drawing the holder from the whole roster. With 8 nodes
+  it misses for a minute about one time in six, and with 800 almost always. A simulation of 12 nodes took over 30 s in 16 of 20
+  seeds. Drawing only from the tree would have improved the odds and kept the flaw. Now a round goes to the uplink every 15 s,
+  and works both ways, which covers any claim that a tree link has missed for any reason: 0 of 100 seeds.
+- **A large batch could never get its second copy.** A retry after 250 ms queued the claims again on the same link, and a Confirm
+  waits for that queue to empty. With 16 copies of a test on one core, 11 had no copy after 30 s. Now none fails.
+- **A claim was pending with nothing missing.** Its parent had come, and the worker that releases had not reached it. We could have
+  let the checker allow that, but an agent can do nothing with such an answer. The read now accepts the claim.
