@@ -27,6 +27,8 @@ type Confirmation struct {
 type copies struct {
 	open     []*Confirmation
 	nextDial time.Time
+	// drainedAt is when the queues that the last late answer showed should be gone.
+	drainedAt time.Time
 }
 
 // linkConfirms is what has been, or is about to be, asked on one link.
@@ -194,6 +196,7 @@ func (m *Machine) onConfirmed(l *link, msg *wire.Confirmed) bool {
 	if len(lc.asked) == 0 {
 		return false
 	}
+	m.noteAnswer(l)
 	asked, held := lc.asked[0].of, msg.Held
 	lc.asked = slices.Delete(lc.asked, 0, 1)
 	if lc.refused++; !slices.Contains(held, false) {

@@ -6,6 +6,8 @@ import "time"
 const (
 	overloadWait   = 500 * time.Millisecond
 	overloadClaims = 4096
+	// longestDrain is the most that it stays so after the answer.
+	longestDrain = time.Second
 )
 
 // overloaded reports whether live claims come faster than this node, or its neighbour in the tree, can take them.
@@ -17,12 +19,22 @@ func (m *Machine) overloaded() bool {
 	if !m.readiness.ready || m.inBulk() {
 		return false
 	}
-	return m.findLink(func(l *link) bool {
-		if l.role == outside || len(l.confirms.asked) == 0 {
-			return false
-		}
-		oldest := l.confirms.asked[0]
-		lively := l.held || m.now.Sub(l.heard) < overloadWait/2
-		return lively && m.now.Sub(oldest.at) >= overloadWait && m.live.ring.end-oldest.ringEnd >= overloadClaims
-	}) != nil
+	return m.now.Before(m.copies.drainedAt) || m.findLink(m.congested) != nil
+}
+
+func (m *Machine) congested(l *link) bool {
+	if l.role == outside || len(l.confirms.asked) == 0 {
+		return false
+	}
+	oldest := l.confirms.asked[0]
+	lively := l.held || m.now.Sub(l.heard) < overloadWait/2
+	return lively && m.now.Sub(oldest.at) >= overloadWait && m.live.ring.end-oldest.ringEnd >= overloadClaims
+}
+
+// noteAnswer takes the answer to l's oldest Confirm. If it is late, what was published meanwhile still queues
+// behind it, and needs about as long again.
+func (m *Machine) noteAnswer(l *link) {
+	if m.overloaded() && m.congested(l) {
+		m.copies.drainedAt = m.now.Add(min(longestDrain, m.now.Sub(l.confirms.asked[0].at)))
+	}
 }
