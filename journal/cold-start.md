@@ -65,7 +65,7 @@ timeouts, but three were faults that an idle machine hides.
 - **Promise 5 rested on chance.** `TestOneLinkJoinsTwoSides` still differed by 30 claims after 60 s. A second copy is not passed
   up, because its publisher does that, and for 5 s of a split the publisher still seems to be in the tree. The holder's uplink
   was the one link left, so only that uplink could find them, by drawing the holder from the whole roster. With 8 nodes
-  it misses for a minute about one time in six, and with 800 almost always. A simulation of 12 nodes took over 30 s in 16 of 20
+  it misses for a minute about one time in six, and with 800 almost always. A simulation of 12 nodes took over 30 s in 17 of 20
   seeds. Drawing only from the tree would have improved the odds and kept the flaw. Now a round goes to the uplink every 15 s,
   and works both ways, which covers any claim that a tree link has missed for any reason: 0 of 100 seeds.
 - **A large batch could never get its second copy.** A retry after 250 ms queued the claims again on the same link, and a Confirm
