@@ -22,6 +22,7 @@ func newSocket(conn net.Conn, t *traffic) *socket {
 	tcp := conn.(*net.TCPConn)
 	// A link ends only when nothing on it matters any more. Resetting it leaves no port tied up in TIME_WAIT.
 	_ = tcp.SetLinger(0)
+	rideOutLoss(tcp)
 	return &socket{TCPConn: tcp, traffic: t}
 }
 

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -12,4 +13,12 @@ func shareLocalPorts(_, _ string, c syscall.RawConn) error {
 	return c.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // the dial works without it
 	})
+}
+
+// rideOutLoss asks for BBR. Cubic, the usual default, takes each lost packet for congestion, and between distant
+// sites then carries less than the lab publishes. Where the system does not offer BBR, the socket stays as it is.
+func rideOutLoss(tcp *net.TCPConn) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+	}
 }

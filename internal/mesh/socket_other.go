@@ -2,6 +2,11 @@
 
 package mesh
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func shareLocalPorts(_, _ string, _ syscall.RawConn) error { return nil }
+
+func rideOutLoss(*net.TCPConn) {}
