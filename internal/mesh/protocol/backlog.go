@@ -32,6 +32,7 @@ func (m *Machine) addPulled(a store.Acceptance, peer string) {
 	p := m.repair.pull
 	if p == nil || p.found+len(p.expected) > mendingClaims {
 		m.live.bulkAt = m.now
+		m.noteBulk(a.IDs[0])
 	}
 	l := m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer })
 	if l != nil && !m.inBulk() && !m.old(a.IDs[0]) {

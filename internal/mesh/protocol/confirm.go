@@ -27,8 +27,7 @@ type Confirmation struct {
 type copies struct {
 	open     []*Confirmation
 	nextDial time.Time
-	// drainedAt is when the queues that the last late answer showed should be gone.
-	drainedAt time.Time
+	overload
 }
 
 // linkConfirms is what has been, or is about to be, asked on one link.
@@ -37,6 +36,8 @@ type linkConfirms struct {
 	asked   []askedConfirm
 	// refused counts the answers in a row that left something unconfirmed.
 	refused int
+	// peerHealing is set while a neighbour says that it is healing.
+	peerHealing bool
 }
 
 type askedConfirm struct {

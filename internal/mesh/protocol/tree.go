@@ -81,6 +81,7 @@ func (m *Machine) makeRoomFor(newcomer *link, standby bool) bool {
 func (m *Machine) onReport(l *link, report *wire.Report) bool {
 	l.members, m.tree.stale = m.roster.read(report.Members), true
 	m.noteGathered(l, m.roster.read(report.Gathered))
+	l.confirms.peerHealing = report.Healing
 	m.notePeerReady(l, report.Ready)
 	return true
 }
@@ -91,11 +92,11 @@ func (m *Machine) feedReport(l *link) {
 	if m.readiness.ready {
 		gathered = nil // it is the whole tree, which the uplink knows
 	}
-	unchanged := last != nil && last.Ready == m.offersReady() &&
+	unchanged := last != nil && last.Ready == m.offersReady() && last.Healing == m.healing() &&
 		bytes.Equal(last.Members.Bits, m.tree.subtree) && bytes.Equal(last.Gathered.Bits, gathered)
 	if !unchanged && !l.writing {
 		l.reported = &wire.Report{
-			Ready: m.offersReady(), Members: m.roster.write(m.tree.subtree), Gathered: m.roster.write(gathered),
+			Ready: m.offersReady(), Healing: m.healing(), Members: m.roster.write(m.tree.subtree), Gathered: m.roster.write(gathered),
 		}
 		m.send(l, l.reported)
 	}

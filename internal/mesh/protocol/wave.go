@@ -15,6 +15,7 @@ func (m *Machine) onWave(l *link, wave *wire.Wave) bool {
 	if members := m.roster.read(wave.Members); members != nil && !bytes.Equal(members, l.members) {
 		l.members, m.tree.stale = members, true
 	}
+	l.confirms.peerHealing = wave.Healing
 	m.notePeerReady(l, wave.Ready)
 	m.ingestLive(l, wave.Blocks, func() {
 		m.noteLevel(m.now.Add(-wave.Lag))
@@ -93,5 +94,5 @@ func (m *Machine) waveToAll() {
 }
 
 func (m *Machine) wave(blocks []claim.Block) *wire.Wave {
-	return &wire.Wave{Ready: m.offersReady(), Lag: m.lag(), Members: m.roster.write(m.tree.members), Blocks: blocks}
+	return &wire.Wave{Ready: m.offersReady(), Healing: m.healing(), Lag: m.lag(), Members: m.roster.write(m.tree.members), Blocks: blocks}
 }

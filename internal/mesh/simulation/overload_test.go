@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -37,9 +38,26 @@ func (w *world) keepCatchingUp(n *node) {
 	n.start()
 }
 
+// startHealing has n pull many old claims that only a neighbour holds.
+func (w *world) startHealing(n, neighbour *node) {
+	w.backdated = true
+	for range 2000 {
+		neighbour.ingest(w.newClaim(neighbour, nil), nil)
+	}
+	w.backdated = false
+	before := n.status().Repaired
+	w.within(time.Second, "healing", func() error {
+		if n.status().Repaired == before {
+			return errors.New("it has pulled nothing")
+		}
+		return nil
+	})
+	w.run(500 * time.Millisecond) // until its next wave
+}
+
 func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 	const usual, heavy = 1333, 12_000
-	slowUplink := func(w *world, n *node) { w.byName[n.status().Uplink].slowness = time.Second }
+	slowUplink := func(w *world, _ *node) { w.all[0].slowness = time.Second }
 	for name, c := range map[string]struct {
 		rate  int
 		fault func(*world, *node)
@@ -50,6 +68,7 @@ func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 		"a slow uplink":                             {usual, slowUplink, false},
 		"cut off":                                   {heavy, func(w *world, n *node) { w.split(w.isolate([]*node{n})) }, false},
 		"a frozen uplink":                           {heavy, func(w *world, n *node) { w.byName[n.status().Uplink].pause() }, false},
+		"a healing uplink":                          {heavy, func(w *world, n *node) { w.startHealing(w.all[0], n); slowUplink(w, n) }, false},
 		"catching up":                               {heavy, func(w *world, n *node) { slowUplink(w, n); w.keepCatchingUp(n) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -61,6 +80,7 @@ func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 			if got := w.overloadedWithin(2*time.Second, c.rate, leaf); got != c.want {
 				t.Fatalf("overloaded: got %t, want %t", got, c.want)
 			}
+			w.all[0].slowness = 0
 			if w.run(5 * time.Second); w.overloadedWithin(time.Second, 0, leaf) {
 				t.Error("still overloaded, with hardly any traffic")
 			}

@@ -64,6 +64,7 @@ type Welcome struct{ Recent []uint64 }
 // Wave goes down the tree with live claims, and is the uplink's heartbeat when it has none.
 type Wave struct {
 	Ready   bool
+	Healing bool          // the sender is fetching old claims in bulk, so it may be slow
 	Lag     time.Duration // since the sender was last level with its tree
 	Members Nodes         // the whole tree
 	Blocks  []claim.Block
@@ -72,6 +73,7 @@ type Wave struct {
 // Report goes up the tree when it changes, and is the child's heartbeat.
 type Report struct {
 	Ready    bool
+	Healing  bool  // as in Wave
 	Members  Nodes // the sender's subtree
 	Gathered Nodes // the nodes that the sender is level with during a cold start
 }
@@ -227,6 +229,7 @@ func (m *Push) fields(c *codec) {
 
 func (m *Wave) fields(c *codec) {
 	c.flag(&m.Ready)
+	c.flag(&m.Healing)
 	c.duration(&m.Lag)
 	c.nodes(&m.Members)
 	c.blocks(&m.Blocks)
@@ -234,6 +237,7 @@ func (m *Wave) fields(c *codec) {
 
 func (m *Report) fields(c *codec) {
 	c.flag(&m.Ready)
+	c.flag(&m.Healing)
 	c.nodes(&m.Members)
 	c.nodes(&m.Gathered)
 }

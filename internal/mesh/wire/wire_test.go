@@ -22,8 +22,8 @@ func examples() []Message {
 		&Records{Records: [][]byte{bytes.Repeat([]byte{4}, 100)}, Last: true},
 		&Join{Standby: true, Recent: []uint64{1, 1 << 63}},
 		&Welcome{},
-		&Wave{Ready: true, Lag: time.Second, Members: nodes, Blocks: blocks},
-		&Report{Members: nodes, Gathered: nodes},
+		&Wave{Ready: true, Healing: true, Lag: time.Second, Members: nodes, Blocks: blocks},
+		&Report{Healing: true, Members: nodes, Gathered: nodes},
 		&Push{Hurry: true, Blocks: blocks},
 		&Confirm{IDs: ids},
 		&Confirmed{Held: []bool{true, false}},
@@ -58,7 +58,7 @@ func TestEveryMessageSurvivesTheWire(t *testing.T) {
 // The frame is the example in docs/protocol.md.
 func TestTheLayoutIsAsDocumented(t *testing.T) {
 	frame := Append(nil, &Report{Ready: true, Members: Nodes{Roster: 7, Bits: []byte{5}}, Gathered: Nodes{Roster: 7}})
-	const want = "00000015" + "07" + "01" + "0000000000000007" + "0105" + "0000000000000007" + "00"
+	const want = "00000016" + "07" + "01" + "00" + "0000000000000007" + "0105" + "0000000000000007" + "00"
 	if got := hex.EncodeToString(frame); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
