@@ -28,6 +28,11 @@ nodes had priority over that work. Accepting a claim and scanning ids also becam
 
 120 nodes on the same machine, 80,000 claims short each, agreed in 11 s at 33 µs a claim, with all cores full and no node far behind.
 
+The real test then took 23.7 s and 1.41 times the bytes (22f38ec), at a load average of 90. Its logs showed more than starved
+nodes: four had lost their partners and fallen back on the top. We infer that a link had failed at once, being either a dial from
+before the heal or one that the partner dropped as it turned to its own. A partner is now tried for 3 s, and in two replays every
+node pulled from the one that it was dealt.
+
 ## Why these
 
 **Offers.** Comparing costs as much as two sets differ, in either direction. A node that is ahead learns nothing from it, and

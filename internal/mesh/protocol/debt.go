@@ -19,10 +19,10 @@ type debt struct {
 	// round is set if nothing but a round asked for the pull.
 	round bool
 	// mutual has the peer pull in turn if it lacks anything, so that one meeting repairs both.
-	mutual bool
-	// urgent keeps later debts waiting while its link is being made.
-	urgent    bool
+	mutual    bool
 	notBefore time.Time
+	// Before urgentUntil no other pull starts, and the debt outlives any failure.
+	urgentUntil time.Time
 }
 
 // owe notes a pull to be made.
@@ -47,9 +47,7 @@ func (d *debt) merge(o debt) {
 	}
 	d.newest, d.only = max(d.newest, o.newest), d.only && o.only
 	d.round, d.mutual = d.round && o.round, d.mutual || o.mutual
-	if o.notBefore.After(d.notBefore) {
-		d.notBefore = o.notBefore
-	}
+	d.notBefore, d.urgentUntil = later(d.notBefore, o.notBefore), later(d.urgentUntil, o.urgentUntil)
 }
 
 func (m *Machine) debtTo(peer identity.Node) *debt {
@@ -106,8 +104,10 @@ func (m *Machine) repairLinkClosed(l *link) {
 	}
 	switch d := m.debtTo(l.peer); {
 	case d == nil || l.greeted && !interrupted:
+	case m.now.Before(d.urgentUntil):
+		d.notBefore = m.now.Add(nudgeEvery)
 	case m.isNeighbour(l.peer) || m.repairLink(l.peer) != nil:
-		d.notBefore, d.urgent = l.since.Add(pullRetry), false
+		d.notBefore = l.since.Add(pullRetry)
 	default:
 		m.forgive(func(d debt) bool { return d.peer.Name == l.peer.Name })
 	}

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
@@ -21,18 +20,27 @@ func (m *Machine) noteMembers(members nodeSet) {
 	if r.splitSince = (time.Time{}); !long {
 		return
 	}
-	partner, found := m.partnerIn(members)
-	if p := m.repair.pull; !found || p != nil && p.peer.Name == partner.Name {
+	if partner, found := m.partnerIn(members); found {
+		m.turnTo(partner)
+	}
+}
+
+// turnTo puts a pull from partner before all others. Its link may well fail at first: the partner is giving up a pull too.
+func (m *Machine) turnTo(partner identity.Node) {
+	if p := m.repair.pull; p != nil && p.peer.Name == partner.Name {
 		return
 	} else if p != nil {
 		m.drop(p.link, "a split has healed")
 	}
+	if l := m.repairLink(partner); l != nil && !l.connected {
+		m.drop(l, "it was dialled during the split")
+	}
 	m.forgive(func(d debt) bool { return d.peer.Name == partner.Name })
-	m.repair.debts = slices.Insert(m.repair.debts, 0, debt{peer: partner, newest: clockOf(m.now), urgent: true})
+	m.owe(debt{peer: partner, newest: clockOf(m.now), urgentUntil: m.now.Add(partnerWait)})
 }
 
-// partnerIn deals the nodes of this side, in turn, to the nodes that have just joined it. The lowest-ranked quarter of
-// those is spared, for it has children to serve.
+// partnerIn deals the nodes of this side, in turn, to the nodes that have just joined it, from the highest rank down.
+// The lowest quarter is spared, for it has children to serve.
 func (m *Machine) partnerIn(members nodeSet) (partner identity.Node, found bool) {
 	var joined []identity.Node
 	turn := 0
@@ -47,5 +55,5 @@ func (m *Machine) partnerIn(members nodeSet) (partner identity.Node, found bool)
 	if joined = joined[len(joined)/4:]; len(joined) == 0 {
 		return partner, false
 	}
-	return joined[turn%len(joined)], true
+	return joined[len(joined)-1-turn%len(joined)], true
 }

@@ -120,7 +120,9 @@ const (
 	sweepStep  = 250 * time.Millisecond
 	// pullStall is how long a pull waits for the peer's next frame.
 	pullStall = 3 * time.Second
-	longSplit = 30 * time.Second
+	// After a split of over longSplit, a node tries for partnerWait to reach its partner on the other side.
+	longSplit   = 30 * time.Second
+	partnerWait = 3 * time.Second
 	// pullTurn is how long a pull may keep others waiting, and as long again for each bulkClaims that it brings.
 	pullTurn  = 10 * time.Second
 	pullRetry = time.Second

@@ -221,4 +221,11 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
 func clockOf(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }

@@ -68,8 +68,10 @@ func (m *Machine) keepPulling() {
 
 // startPull starts the oldest debt whose link is open, and dials for those before it.
 func (m *Machine) startPull() {
+	urgent := func(d debt) bool { return !m.due(d.urgentUntil) }
+	someUrgent := slices.ContainsFunc(m.repair.debts, urgent)
 	for i, d := range m.repair.debts {
-		if !m.due(d.notBefore) {
+		if someUrgent && !urgent(d) || !m.due(d.notBefore) {
 			continue
 		}
 		l := m.repairLink(d.peer)
@@ -87,9 +89,6 @@ func (m *Machine) startPull() {
 			skip := m.skipFor(d)
 			p.exchange, p.partial = reconcile.NewPull(m.Rand.Uint64(), skip), skip != reconcile.Window{}
 			p.patient = d.round && p.partial && m.inTree(d.peer) && !m.suspectsUplink()
-			return
-		}
-		if d.urgent {
 			return
 		}
 	}

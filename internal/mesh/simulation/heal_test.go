@@ -47,9 +47,8 @@ func TestAHealSharesOutTheServing(t *testing.T) {
 	w.run(5 * time.Second)
 	sent := w.countTraffic()
 	for _, n := range w.all {
-		n.slowness = 150 * time.Millisecond // about twice what a frame of a pull takes
+		n.slowness = 400 * time.Millisecond // so that a pull outlasts the joining of the trees, as a long one does
 	}
-	w.all[0].slowness *= 2
 	w.heal()
 	w.converge(20 * time.Second)
 	for _, s := range sent {
