@@ -50,12 +50,14 @@ func (s *Store) loadHead() error {
 	return err
 }
 
-// The index is committed when its writes take this much memory, more in a
-// larger store, or when this much log would have to be replayed after a crash.
+// The index is committed when its writes take so much memory, or when so much log
+// would have to be replayed after a crash. Larger commits cost less for each
+// claim, so the memory grows with the store, less what the pool has taken.
 const (
-	leastCheckpointBytes = 2 << 20
-	mostCheckpointBytes  = 16 << 20
-	mostUncoveredLog     = 256 << 20
+	checkpointBytesPerClaim = 32
+	leastCheckpointBytes    = 2 << 20
+	mostCheckpointBytes     = 16 << 20
+	mostUncoveredLog        = 256 << 20
 
 	// Ingest waits for a checkpoint that is this many times overdue.
 	overdue = 3
@@ -65,7 +67,8 @@ const (
 func (s *Store) checkpointDue(times int) bool {
 	limit := s.options.checkpointBytes
 	if limit == 0 {
-		limit = min(max(4*int(s.head.claims), leastCheckpointBytes), mostCheckpointBytes)
+		limit = checkpointBytesPerClaim*int(s.head.claims) - poolSlotBytes*int(s.pool.slots)
+		limit = min(max(limit, leastCheckpointBytes), mostCheckpointBytes)
 	}
 	return s.ix.db.Unflushed() >= times*limit || s.uncovered >= times*mostUncoveredLog
 }

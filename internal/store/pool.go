@@ -19,12 +19,14 @@ const (
 	leastCharge = 400
 
 	poolChunk = 1024
+	// poolSlotBytes is about the memory that a slot takes, with its share of the tables.
+	poolSlotBytes = 50
 )
 
 var errPoolDamaged = errors.New("the pool is damaged")
 
 // pool is the blocks that wait for a parent. They are in a log of their own;
-// memory holds about 50 bytes for each, and nothing that the collector must trace.
+// memory holds a slot for each, and nothing that the collector must trace.
 //
 // A block leaves the log only by compaction, after the main log is flushed. One
 // that is found there on opening but is already accepted is simply ignored.
