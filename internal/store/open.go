@@ -74,7 +74,7 @@ func load(o Options, report func(problem string)) (_ *Store, err error) {
 	s := &Store{
 		options: o, changed: make(chan struct{}), failed: make(chan struct{}), stop: func() {},
 		wantCheckpoint: make(chan struct{}, 1), wantRelease: make(chan struct{}, 1),
-		cores: newTurns(sharedCores()), coldReads: newTurns(largeSurveyors),
+		cores: newTurns(sharedCores()),
 	}
 	defer func() {
 		if err != nil {

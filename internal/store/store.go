@@ -97,8 +97,7 @@ type Store struct {
 	changed     chan struct{} // closed and replaced when a claim is accepted or a revocation arrives
 	onAccept    func(Acceptance)
 
-	// All large batches together take turns at the cores and, in a large store, at the disk.
-	cores, coldReads turns
+	cores turns // shared by all large batches
 
 	checkpointMu   sync.Mutex
 	wantCheckpoint chan struct{}

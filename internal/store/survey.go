@@ -67,7 +67,7 @@ func (s *Store) surveyWith(surveyors int, all []*candidate) error {
 	settled := indexesOf(snapshot, s.ix.salt)
 	t := s.cores
 	if s.isLarge() {
-		t = s.coldReads
+		t = newTurns(surveyors) // a wave must not queue behind a pull that waits for the disk
 	}
 	err := sideBySide(all, surveyors, t, func(piece []*candidate) error {
 		for _, c := range piece {
