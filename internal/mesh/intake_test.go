@@ -3,6 +3,7 @@ package mesh
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -42,4 +43,36 @@ func TestWavesMergeOnlyWhileTheIntakeIsBusyAndHasRoom(t *testing.T) {
 	if in.merge(waveOf(5, 5)) {
 		t.Error("the intake kept a wave after it had ended")
 	}
+}
+
+func TestTheIntakeKeepsOrderAndHoldsFewFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent, received []wire.Message
+		proceed := make(chan struct{})
+		in := newIntake(func(message wire.Message) {
+			<-proceed
+			received = append(received, message)
+		})
+		taken := make(chan struct{}, 10)
+		for range cap(taken) {
+			sent = append(sent, new(wire.Supply))
+		}
+		go func() {
+			for _, message := range sent {
+				in.start(message)
+				taken <- struct{}{}
+			}
+		}()
+		if synctest.Wait(); len(taken) != 1+mostWaiting {
+			t.Errorf("it took %d frames while the first was being received", len(taken))
+		}
+		if in.merge(new(wire.Wave)) {
+			t.Error("a wave was merged in place of other frames")
+		}
+		close(proceed)
+		synctest.Wait()
+		if in.wait(); !slices.Equal(received, sent) {
+			t.Errorf("%d frames were received, or not in order", len(received))
+		}
+	})
 }
