@@ -35,7 +35,7 @@ var plantedBugs = []struct {
 		File: "internal/mesh/protocol/pull.go", Old: "skip := m.skipFor(d)",
 		New: "skip := m.skipFor(d); if m.readiness.ready { skip = reconcile.Window{To: uint64(m.now.UnixMicro() - 1e6)} }"}},
 	{"ready-without-catching-up", checker.CatchesUp, lab.Edit{
-		File: "internal/mesh/protocol/ready.go", Old: "if !m.roster.others {", New: "if true {"}},
+		File: "internal/mesh/protocol/ready.go", Old: "case !m.roster.others:", New: "case true:"}},
 }
 
 // The same faults meet the product as it is, which must pass, and then each bug,
