@@ -68,11 +68,10 @@ One run each at 1cfa5d8, against 75 µs.
 
 Signatures without the library's AVX2 code took 23 µs in a batch of 200, against 15.
 
-## What is left
+## What was left at eff02a8
 
 Signatures are a third of a node. They take 11 µs on an undisturbed core and about 20 in the
-cluster. Merging the terms of one signer in a batch would save about 2% with 500 agents and nothing with
-4,000 (worked out, not built). Field arithmetic in AVX-512 IFMA could remove most of the third, but no
+cluster. Field arithmetic in AVX-512 IFMA could remove most of the third, but no
 maintained Go library that we found has it, and we will not keep our own curve code. Trusting a
 neighbour's check would remove all of it, and the threat model with it.
 
@@ -82,3 +81,43 @@ The rest, by `perf` at about f975886: indexing 15%, commits of the index 5%, dec
 At eff02a8, in the same runs as the others, that is 0.23 to 0.26 of lean gossipsub and 0.40 to 0.45 of
 JetStream, which timer slack helped more than it helped gossipsub (from about 146 µs to 124). The third is missed.
 `GOMAXPROCS` of 2, 4 and 32 cost 51, 54 and 55 µs once there was slack (75 and 90 before), so a node leaves it alone.
+
+## A second pass over accepting
+
+Runs of a whole lab differ by more than the gains that were left. So these were measured inside one lab of 44 nodes on 6
+cores of a busy machine, in which the builds took turns by node and so met the same traffic at the same moment. Four nodes
+took all the publishes, from 500 agents. The figure is the median CPU of the other 40, which only accept and pass on; it
+is good to about 2%.
+
+Such a node takes 25 to 32 µs a claim. So about two fifths of the 50 µs in a lab of 100 is publishing, feeds and the
+tree's upper nodes, which no work on accepting can touch.
+
+| Tried | Against its own control | |
+| --- | --- | --- |
+| Decoding in place, memtables that append, salted finding keys (75d3b5a, 51b6a1d; see [catching-up.md](catching-up.md)) | 0.955 | Kept |
+| Profile-guided optimisation, with the merged profiles of 30 loaded nodes | 0.985, 1.017 | Dropped |
+| Huge pages for the heap (24 to 28 of its 35 MiB got them) | 1.026 | Dropped |
+| Pooling the candidates, and sizing memtables and columns ahead | 0.993 | Dropped |
+| `GOGC=200`; `GOGC=50` | 0.985 for 11 MiB more; 1.054 for 5 less | Left alone |
+
+We had expected 10% from the first row and 5% from the second. But a node sleeps between waves while its neighbours use
+the processor's caches, so its time goes in waiting for memory and in the signature library's assembly. Neither is helped
+by inlining. That suggested huge pages, since address translation is dear in a virtual machine; that guess was wrong too.
+
+We also wrote the batch equation ourselves, on the library's points and scalars, as a benchmark only. That allows one term
+for each signer, and a bare point for each key in place of its 1.5 kB table. µs a signature, the median of three, busy machine:
+
+| Batch | The library's | Ours |
+| --- | --- | --- |
+| 200, from 500 signers | 11.5 | 11.4 |
+| 200, from 4,000 | 11.9 | 12.1 |
+| 2,800, from 4,000 | 8.7 | 8.6 |
+| 200, from one | 11.4 | 7.9 |
+| 50, with keys that are in no cache | 17.5 (23.0 with no tables kept) | 16.8 |
+| 150, likewise | 14.5 (18.3) | 14.3 |
+
+It pays only when one agent signs a whole batch, which is not worth a verifier of our own. The size of the batch is the
+one thing that moves this cost, and the length of a wave sets that.
+
+A node that only accepts now spends 45% on signatures, 13% on indexing, 7% on decoding and hashing, 4% on commits, 4% on
+reading frames, 3% on the log, 3% in the collector, and 8% in Go's scheduler and monitor.

@@ -111,3 +111,5 @@ one after the other. Half of the CPU is signatures. What is left on this side:
   more bytes a claim, which leaves no room under 120 in a full store. Not built.
 - Splitting one batch into stages was worked out on paper and dropped: on eight cores the signatures of a frame are
   all done before the first stage could be accepted.
+
+[catching-up.md](catching-up.md) goes on from here.
