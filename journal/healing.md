@@ -31,7 +31,12 @@ nodes had priority over that work. Accepting a claim and scanning ids also becam
 The real test then took 23.7 s and 1.41 times the bytes (22f38ec), at a load average of 90. Its logs showed more than starved
 nodes: four had lost their partners and fallen back on the top. We infer that a link had failed at once, being either a dial from
 before the heal or one that the partner dropped as it turned to its own. A partner is now tried for 3 s, and in two replays every
-node pulled from the one that it was dealt.
+node pulled from the one that it was dealt. The real test then took 15.6 s and 1.24 times the bytes (7fe54a3, a quieter machine, with priority).
+
+The simulated test of partners first gave each job up to 150 ms. It failed 2 seeds of 64, with a node serving 4.7 times what it
+lacked; in the one that we traced, whole pulls ended before the two trees had joined. We slowed the jobs to 400 ms and kept the
+limit. A second reader found that it then passes 64 seeds, and fails without partners. So partners do nothing for a gap that takes
+under about 2 s to pull.
 
 ## Why these
 
