@@ -36,8 +36,9 @@ type linkConfirms struct {
 	asked   []askedConfirm
 	// refused counts the answers in a row that left something unconfirmed.
 	refused int
-	// peerHealing is set while a neighbour says that it is healing.
-	peerHealing bool
+	// peerHealing is set while a neighbour says that it is healing, which it last did at peerHealedAt.
+	peerHealing  bool
+	peerHealedAt time.Time
 }
 
 type askedConfirm struct {

@@ -6,14 +6,15 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// A node is overloaded once a Confirm has waited overloadWait while overloadClaims went by.
+// A node is overloaded once a Confirm has waited overloadWait while overloadClaims went by, at overloadRate a second or more.
 const (
 	overloadWait   = 500 * time.Millisecond
 	overloadClaims = 4096
+	overloadRate   = 2500
 	// longestDrain is the most that it stays so after the answer.
 	longestDrain = time.Second
 	// healingLasts outlasts the gaps between a starved node's pulls, and the queues that they leave.
-	healingLasts = 5 * time.Second
+	healingLasts = 10 * time.Second
 )
 
 // overload is the state of telling too many new claims from other reasons to be late.
@@ -34,6 +35,12 @@ func (m *Machine) noteBulk(oldest claim.ID) {
 
 func (m *Machine) healing() bool { return m.now.Sub(m.copies.healedAt) < healingLasts }
 
+func (m *Machine) notePeerHealing(l *link, healing bool) {
+	if healing || l.confirms.peerHealing {
+		l.confirms.peerHealing, l.confirms.peerHealedAt = healing, m.now
+	}
+}
+
 // overloaded reports whether live claims come faster than this node, or its neighbour in the tree, can take them.
 //
 // A Confirm goes behind this node's claims, and its answer comes behind the neighbour's, so its wait measures the
@@ -51,8 +58,13 @@ func (m *Machine) congested(l *link) bool {
 		return false
 	}
 	oldest := l.confirms.asked[0]
+	if oldest.at.Before(l.confirms.peerHealedAt) {
+		return false // it queued behind the heal
+	}
+	waited, claims := m.now.Sub(oldest.at), float64(m.live.ring.end-oldest.ringEnd)
 	lively := l.held || m.now.Sub(l.heard) < overloadWait/2
-	return lively && m.now.Sub(oldest.at) >= overloadWait && m.live.ring.end-oldest.ringEnd >= overloadClaims
+	// A neighbour that never answers, though it goes on sending, has a stuck disk and not a queue.
+	return lively && waited >= overloadWait && waited < maxSilence && claims >= max(overloadClaims, overloadRate*waited.Seconds())
 }
 
 // noteAnswer takes the answer to l's oldest Confirm. If it is late, what was published meanwhile still queues

@@ -81,7 +81,7 @@ func (m *Machine) makeRoomFor(newcomer *link, standby bool) bool {
 func (m *Machine) onReport(l *link, report *wire.Report) bool {
 	l.members, m.tree.stale = m.roster.read(report.Members), true
 	m.noteGathered(l, m.roster.read(report.Gathered))
-	l.confirms.peerHealing = report.Healing
+	m.notePeerHealing(l, report.Healing)
 	m.notePeerReady(l, report.Ready)
 	return true
 }

@@ -15,7 +15,7 @@ func (m *Machine) onWave(l *link, wave *wire.Wave) bool {
 	if members := m.roster.read(wave.Members); members != nil && !bytes.Equal(members, l.members) {
 		l.members, m.tree.stale = members, true
 	}
-	l.confirms.peerHealing = wave.Healing
+	m.notePeerHealing(l, wave.Healing)
 	m.notePeerReady(l, wave.Ready)
 	m.ingestLive(l, wave.Blocks, func() {
 		m.noteLevel(m.now.Add(-wave.Lag))
@@ -78,7 +78,19 @@ func (m *Machine) waveLength() time.Duration {
 	}
 	usual := min(maxWave, maxWave*rate(len(m.roster.nodes))/fullWaveLoad)
 	crowded := min(crowdedWave, maxWave*rate(m.roster.onThisHost)/crowdedLoad)
-	return max(minWave, usual, crowded)
+	if crowded > usual {
+		return m.hastened(crowded)
+	}
+	return max(minWave, usual)
+}
+
+// hastened shortens a long wave during a burst, to the time in which a little over its usual claims have come.
+// A crowded host cannot make up for the time that it idles while a burst gathers.
+func (m *Machine) hastened(length time.Duration) time.Duration {
+	ring := &m.live.ring
+	usual := uint64(time.Duration(ring.len()) * length / ringAge)
+	gatheredIn := m.now.Sub(ring.at(ring.end - usual*6/5 - 1).at)
+	return min(length, max(length/3, gatheredIn))
 }
 
 func (m *Machine) waveTo(l *link) {

@@ -9,6 +9,8 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
+func (n *node) uplink() *node { return n.w.byName[n.status().Uplink] }
+
 // overloadedWithin has the nodes publish batches at a rate for d, and reports whether n ever says that it is overloaded.
 func (w *world) overloadedWithin(d time.Duration, rate int, n *node) (overloaded bool) {
 	const perSecond = 50
@@ -55,9 +57,23 @@ func (w *world) startHealing(n, neighbour *node) {
 	w.run(500 * time.Millisecond) // until its next wave
 }
 
+func TestAnUplinkThatNeverConfirmsIsNotOverloadAtTheUsualRate(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3, hosts: 1})
+	w.all[2].uplink().tamper = func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Confirmed); ok {
+			return &wire.Want{}
+		}
+		return message
+	}
+	if w.overloadedWithin(10*time.Second, 1333, w.all[2]) {
+		t.Error("it refuses publishes that another peer would confirm")
+	}
+}
+
 func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 	const usual, heavy = 1333, 12_000
-	slowUplink := func(w *world, _ *node) { w.all[0].slowness = time.Second }
+	slowUplink := func(w *world, n *node) { n.uplink().jobTime, n.uplink().slowness = time.Second/4, time.Second*3/4 }
 	for name, c := range map[string]struct {
 		rate  int
 		fault func(*world, *node)
@@ -67,8 +83,8 @@ func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 		"heavy traffic that it can":                 {heavy, func(*world, *node) {}, false},
 		"a slow uplink":                             {usual, slowUplink, false},
 		"cut off":                                   {heavy, func(w *world, n *node) { w.split(w.isolate([]*node{n})) }, false},
-		"a frozen uplink":                           {heavy, func(w *world, n *node) { w.byName[n.status().Uplink].pause() }, false},
-		"a healing uplink":                          {heavy, func(w *world, n *node) { w.startHealing(w.all[0], n); slowUplink(w, n) }, false},
+		"a frozen uplink":                           {heavy, func(w *world, n *node) { n.uplink().pause() }, false},
+		"a healing uplink":                          {heavy, func(w *world, n *node) { w.startHealing(n.uplink(), n); slowUplink(w, n) }, false},
 		"catching up":                               {heavy, func(w *world, n *node) { slowUplink(w, n); w.keepCatchingUp(n) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +96,6 @@ func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 			if got := w.overloadedWithin(2*time.Second, c.rate, leaf); got != c.want {
 				t.Fatalf("overloaded: got %t, want %t", got, c.want)
 			}
-			w.all[0].slowness = 0
 			if w.run(5 * time.Second); w.overloadedWithin(time.Second, 0, leaf) {
 				t.Error("still overloaded, with hardly any traffic")
 			}
