@@ -21,8 +21,8 @@ type node struct {
 	peer  identity.Node
 	store *memStore
 	skew  time.Duration
-	// A job takes jobTime, and up to slowness more.
-	jobTime, slowness time.Duration
+	// slowness is the most that a job takes.
+	slowness time.Duration
 	// tamper, if set, changes what the node sends.
 	tamper func(wire.Message) wire.Message
 
@@ -172,7 +172,7 @@ func (n *node) startJob(job *protocol.Job) {
 	if e != nil {
 		e.held = true
 	}
-	n.after(n.jobTime+n.w.upTo(time.Millisecond+n.slowness), func() {
+	n.after(n.w.upTo(time.Millisecond+n.slowness), func() {
 		job.Run()
 		if e != nil {
 			e.held = false

@@ -73,7 +73,7 @@ func TestAnUplinkThatNeverConfirmsIsNotOverloadAtTheUsualRate(t *testing.T) {
 
 func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 	const usual, heavy = 1333, 12_000
-	slowUplink := func(w *world, n *node) { n.uplink().jobTime, n.uplink().slowness = time.Second/4, time.Second*3/4 }
+	slowUplink := func(w *world, n *node) { n.uplink().slowness = time.Second }
 	for name, c := range map[string]struct {
 		rate  int
 		fault func(*world, *node)
@@ -90,6 +90,7 @@ func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := running(t, setup{nodes: 3, hosts: 1})
+			w.run(10 * time.Second) // until the leaf has left any makeshift uplink
 			leaf := w.all[2]
 			w.overloadedWithin(200*time.Millisecond, c.rate, leaf)
 			c.fault(w, leaf)
