@@ -38,8 +38,29 @@ supplying pages. The one disk, at 400 MB a second, is the other cause. Repair on
   where gaps and not rounds start the pulls.
 - **A warm-up that rises** (0919da2). A cold node expands each of 5,000 keys once, and grows its heap.
 
+## A second try
+
+A cheaper claim, a Confirm that no longer overtakes it ([publishing-under-load.md](publishing-under-load.md)) and merging the
+waves that queue at a late node (08562dd) came first. Then these trials, beside main: 1,000 nodes at 500 a second on tmpfs, for
+12 s after 15 s of warm-up, seeds 71 to 73, on a quiet host. The first three rows were alternated, and then the last two.
+
+| | CPU, µs | Worst node's p99, ms | p99 to a 201, ms | Worst memory, MiB |
+| --- | --- | --- | --- | --- |
+| Waves of 300 ms | 45, 43, 46 | 705, 631, 1,081 | 75, 227, 141 | 58, 59, 56 |
+| `GOMAXPROCS=1` | 42, 44, 45 | 664, 1,049, 1,016 | 172, 332, 422 | 61, 59, 55 |
+| That, and waves of 200 ms | 44, 48, 46 | 868, 893, 1,098 | 340, 414, 582 | 56, 59, 54 |
+| **Waves of 300 ms that a burst cuts short** (34e66c3) | 46, 44, 43 | 737, 655, 598 | 68, 70, 92 | 53, 56, 55 |
+| That, and each node's first commit of its index at a random moment | 45, 43, 45 | 565, 745, 565 | 53, 73, 71 | 51, 53, 52 |
+
+- **Cutting a wave short: kept**, on crowded hosts alone. A machine that is nearly full cannot make up for idling while a burst
+  gathers. On 100 nodes it lowered the worst p99 from 203-227 ms to 188-195, but the p99 to a 201 was 16-25 ms against 12-18.
+- **Staggered commits: dropped.** The gain is within the noise, and on 100 nodes the p99 to a 201 was 18-35 ms.
+- **Shorter waves throughout are worse.** Signatures cost more in small batches, and they are 45% of such a node.
+- With the host taking a fifth of the processors' time, single runs gave 1.2 to 8.8 s, and told the variants apart no better than
+  chance. One of them, without merging, was no worse than its neighbour with it.
+
 ## Still missed
 
-A burst at three times the rate needs about 60 cores for 200 ms, so the p99 cannot be 500 ms without a cheaper claim.
-800 nodes fill the machine at 800 a second; 1,333 would need 28 µs a claim, and we have 45. Not built: merging the waves
-that have queued at a late node into one batch, and refusing publishes by the tree's lag.
+At 44 µs the machine takes about 700 claims a second, and a burst brings 1,360 for 200 ms. That leaves a queue of about 190 ms
+on top of a wave of 300, so 500 ms needs a cheaper claim. Before this try, 800 nodes filled the machine at 800 a second; 1,333
+would need 28 µs a claim.
