@@ -49,6 +49,9 @@ func (m *Machine) addReleased(a store.Acceptance) {
 	if m.now.Sub(b.releasedSince) > time.Second {
 		b.released, b.releasedSince = 0, m.now
 	}
+	if len(a.IDs) > mendingClaims {
+		m.noteBulk(a.IDs[0])
+	}
 	var left []claim.ID
 	hurry := false
 	for i, id := range a.IDs {

@@ -21,11 +21,11 @@ const (
 type overload struct {
 	// drainedAt is when the queues that the last late answer showed should be gone.
 	drainedAt time.Time
-	// healedAt is when this node last pulled old claims in bulk.
+	// healedAt is when this node last pulled or released old claims in bulk.
 	healedAt time.Time
 }
 
-// noteBulk takes the oldest of many claims that a pull has brought. Recent ones are no sign of a heal:
+// noteBulk takes the oldest of many claims that a pull or the pool has brought. Recent ones are no sign of a heal:
 // overload itself has them pulled.
 func (m *Machine) noteBulk(oldest claim.ID) {
 	if m.old(oldest) {
