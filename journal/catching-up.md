@@ -17,10 +17,13 @@ read lock and the serial step the write lock.
 | Surveys without the lock; cheaper memtables and finding keys | b7ac6ae | 31,900, 35,000, 38,000 | 109,000-152,000 |
 | The same work, some commits later | edf6409 | 36,100, 30,500, 37,400 | 103,000-130,000 |
 | A pipeline that stays full; no lock in a pull's checks | bcb0b65 | 35,600, 34,900, 39,100 | 170,000-191,000 |
+| Before all of it, once more | fffca9b | 32,600-36,700 | 97,000-117,000 |
+| **All of it**, with larger checkpoints | 6d133f6 | **40,300-43,300** | **177,000-190,000** |
 
 Each pair of rows is three alternating runs of `bench/catchup --claims 300000` on an otherwise idle machine of 32 vCPUs,
-with two or three refills on eight cores in each. The host's other tenants move a one-core figure by 20%, so smaller
-gains were judged by `perf`, against the share of the signatures, whose code did not change.
+with one or two refills on one core in each, and two or three on eight. One core now just meets its aim, and eight miss
+theirs by 5 to 11%. The host's other tenants move a one-core figure by 20%, so smaller gains were
+judged by `perf`, against the share of the signatures, whose code did not change.
 
 **Surveys read a snapshot** (51b6a1d). Everything up to the last checkpoint is immutable, so it needs no lock. What a
 survey finds there is either true for ever (a parent's row) or can be checked against the few keys written since (a
