@@ -55,6 +55,28 @@ func (n *node) open(to *node, purpose wire.Purpose) *rogue {
 	return r
 }
 
+// adopt takes the next node that calls for an uplink as its child.
+func (n *node) adopt() *rogue {
+	registry := n.lab.Registry()
+	settings, err := identity.NewTLS(registry, n.key)
+	n.lab.must(errors.Join(err, n.reserved.Close()))
+	listener, err := tls.Listen("tcp", n.address, settings.Server())
+	n.lab.must(err)
+	defer func() { _ = listener.Close() }()
+	for {
+		conn, err := listener.Accept()
+		n.lab.must(err)
+		n.lab.t.Cleanup(func() { _ = conn.Close() })
+		n.lab.must(conn.SetDeadline(time.Now().Add(30 * time.Second)))
+		if r := (&rogue{n, conn.(*tls.Conn)}); await[*wire.Hello](r).Purpose == wire.Tree {
+			r.send(&wire.Hello{Ready: true, Records: registry.View().Digest()})
+			await[*wire.Join](r)
+			r.send(&wire.Welcome{})
+			return r
+		}
+	}
+}
+
 // send ignores errors, because the node may hang up at any point.
 func (r *rogue) send(m wire.Message) { _, _ = r.conn.Write(wire.Append(nil, m)) }
 
@@ -283,6 +305,24 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 	}
 	l.stillWorks(len(ids), honest)
 	if after := heapInUse(); after > before+64<<20 {
+		t.Errorf("the heap grew from %d to %d bytes", before, after)
+	}
+}
+
+// It is not parallel, because it measures the whole process.
+func TestPaddedWavesAreNotKeptForTheirClaims(t *testing.T) {
+	const waves = 40
+	l := newLab(t, 2)
+	n := l.nodes[1]
+	n.start(true)
+	uplink, padding := l.nodes[0].adopt(), wire.Nodes{Bits: make([]byte, 3<<20)}
+	before := heapInUse()
+	for range waves {
+		block, _ := l.seal(l.observation(uplink.agent, 10), uplink.agent)
+		uplink.send(&wire.Wave{Ready: true, Members: padding, Blocks: []claim.Block{block}})
+	}
+	l.agree(waves, n)
+	if after := heapInUse(); after > before+32<<20 {
 		t.Errorf("the heap grew from %d to %d bytes", before, after)
 	}
 }

@@ -24,7 +24,7 @@ func Append(buf []byte, m Message) []byte {
 	return c.buf
 }
 
-// Read reads one frame. The message's byte slices share one new buffer.
+// Read reads one frame. The message's byte slices may share one new buffer.
 func Read(r io.Reader) (Message, error) {
 	var length [lengthBytes]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {

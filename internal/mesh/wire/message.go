@@ -232,7 +232,13 @@ func (m *Wave) fields(c *codec) {
 	c.flag(&m.Healing)
 	c.duration(&m.Lag)
 	c.nodes(&m.Members)
-	c.blocks(&m.Blocks)
+	padded := c.decoding && len(m.Members.Bits) > len(c.buf)
+	if c.blocks(&m.Blocks); padded {
+		// The receiver keeps blocks for seconds and charges them by their own size, so they may not hold a larger frame in memory.
+		for i := range m.Blocks {
+			m.Blocks[i].Payload = bytes.Clone(m.Blocks[i].Payload)
+		}
+	}
 }
 
 func (m *Report) fields(c *codec) {
