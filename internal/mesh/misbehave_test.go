@@ -327,6 +327,30 @@ func TestPaddedWavesAreNotKeptForTheirClaims(t *testing.T) {
 	}
 }
 
+// The pool's log is read ahead, so a small claim that leaves it lies in a buffer with whatever waited beside it.
+// The test is not parallel, because it measures the whole process.
+func TestAReleasedClaimDoesNotKeepItsNeighboursInMemory(t *testing.T) {
+	const chain = 500
+	l, honest, enrolled := labWithRogue(t)
+	r := enrolled.open(honest[0], wire.Copy)
+	root, tip := l.seal(l.observation(r.agent, 10), r.agent)
+	for i, fillerBytes := 0, 100; i < chain; i, fillerBytes = i+1, min(fillerBytes*5/4, 64<<10) {
+		var relay claim.Block
+		relay, tip = l.seal(claim.Claim{Kind: claim.Relay, Lab: l.id, Enrolment: r.agent.Enrolment(), Parents: []claim.ID{tip}}, r.agent)
+		c := l.observation(r.agent, fillerBytes)
+		c.Kind, c.Parents = claim.Derive, []claim.ID{{39: 1}}
+		filler, _ := l.seal(c, r.agent)
+		r.send(&wire.Push{Blocks: []claim.Block{relay, filler}})
+	}
+	l.eventually("pooled", func() bool { return honest[0].store.Stats().Pending == 2*chain })
+	before := heapInUse()
+	r.send(&wire.Push{Blocks: []claim.Block{root}})
+	l.agree(1+chain, honest[0])
+	if after := heapInUse(); after > before+16<<20 {
+		t.Errorf("the heap grew from %d to %d bytes", before, after)
+	}
+}
+
 func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 	t.Parallel()
 	_, honest, enrolled := labWithRogue(t)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -62,7 +63,9 @@ func (m *Machine) addReleased(a store.Acceptance) {
 			continue
 		}
 		b.released++
-		m.live.ring.add(id, a.Blocks[i], source{link: from}, m.now)
+		block := a.Blocks[i]
+		block.Payload = slices.Clone(block.Payload) // or it would keep a stretch of the pool's log in memory
+		m.live.ring.add(id, block, source{link: from}, m.now)
 		hurry = hurry || m.old(id)
 	}
 	if hurry {
