@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -308,4 +309,33 @@ func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
 		subjects, q.After = append(subjects, found[0].Subject), next
 	}
 	w.equal("subjects, and findings examined", []any{subjects, examined}, []any{[]string{"pkg:999", "pkg:998"}, 4})
+}
+
+// A peer chooses which blocks go in a frame, and the log is read ahead of each.
+// The test is not parallel, because it measures the whole process.
+func TestBlocksTakeNoMoreMemoryThanTheirSize(t *testing.T) {
+	w := newWorld(t, 6, 1)
+	o := w.options(disktest.New())
+	o.segmentSize = 0 // reading ahead stops at a segment's end
+	s := open(t, o)
+	var ids []claim.ID
+	for i, gap := 0, 100; i < 100; i, gap = i+1, min(gap*5/4, 64<<10) {
+		small := w.observe(0, fmt.Sprint("small ", i))
+		ingest(t, s, small)
+		ingest(t, s, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(i), Body: strings.Repeat("x", gap)}))
+		ids = append(ids, small.id)
+	}
+	heapInUse := func() uint64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	before := heapInUse()
+	blocks, _, err := s.Blocks(slices.Repeat(ids, 30), 1<<20)
+	must(t, err)
+	if after := heapInUse(); after > before+16<<20 {
+		t.Errorf("%d small blocks grew the heap from %d to %d bytes", len(blocks), before, after)
+	}
+	runtime.KeepAlive(blocks)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -165,6 +166,7 @@ func (s *Store) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, cons
 				return false, err
 			}
 			if consumed++; held {
+				block.Payload = slices.Clone(block.Payload) // or it would keep all that was read ahead in memory
 				blocks, bytes = append(blocks, block), bytes+block.Size()
 			}
 		}
