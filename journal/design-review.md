@@ -43,3 +43,25 @@ unreachable functions serve tests. The twins below were found by reading.
   membership's state and how much of the lab a node sees. Each has one meaning within a package, and some are public.
 - **`load.Lab` belongs in `internal/cluster`**, since the demo imports the load tool for it alone, and `protocol/uplink.go` both
   finds an uplink and judges it. Those two packages were still being tuned.
+
+## A second reading, for faults
+
+Healing by offers and partners, vouching, overload, gathered publishes, merged waves and the faster ingest were also written
+side by side. They were read against the five promises, and no breach was found. Nor did one show under the race detector,
+in 60 more seeds of the simulation's fault tests at 40 nodes, or in 417,000 runs of the misbehaving peer's fuzzer. The searches
+for repeated lines and unreachable functions found nothing to remove.
+
+Three faults were of one kind: a small block that is a slice of a large buffer, kept by something that charges only the block.
+An enrolled peer could arrange each. Each now copies the payload, and has a test that measures the heap.
+
+| Kept by | The buffer | Before the fix |
+| --- | --- | --- |
+| The ring | A wave padded with a long set of members | 40 claims held 123 MB |
+| The ring | What was read ahead in the pool's log, behind a released claim | 500 claims held 32 MB |
+| A frame being made for a peer | What was read ahead in the log | 3,000 blocks held 146 MB |
+
+The last fix raises the cost of reading a 700-byte block for a peer from about 0.6 to 0.8 µs. Its test passed at first without
+the fix, because the tests' 8 KiB segments cut reading ahead short.
+
+Left as they are, and known from reading alone: a flooding peer can keep a node's one pull or cause its 429s, which the
+[threat model](../docs/threat-model.md#limits) now says; and a node does not log that the kernel refused it BBR.
