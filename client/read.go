@@ -64,7 +64,8 @@ func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, err
 	return read[FindingPage](ctx, c, "/v1/findings", query)
 }
 
-// Claims returns one page of claims, oldest first. A page may be short or empty and still have a Next.
+// Claims returns one page of claims, in id order or, by finding or agent, in the order in which the node accepted them.
+// A page may be short or empty and still have a Next.
 func (c *Client) Claims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
 	query := params{}.text("finding", q.Finding).text("agent", q.Agent).
 		time("since", q.Since).time("until", q.Until).

@@ -11,7 +11,7 @@ import (
 type listKind byte
 
 const (
-	// These lists hold claims, oldest first.
+	// These lists hold claims, in the order of acceptance.
 	listOfFinding listKind = iota // a finding's claims after its first
 	listOfWitness                 // those of them that added an enrolment to its count
 	listOfSigner                  // an enrolment's claims

@@ -160,7 +160,7 @@ class Client:
         until: datetime | None = None,
         pending: bool = False,
     ) -> Iterator[Claim]:
-        """Iterate over accepted claims, oldest first, or over pending ones."""
+        """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims."""
         query = {
             "finding": finding,
             "agent": agent,
