@@ -6,6 +6,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 - A bare name is in `test/`, which shares no code with the product.
 - A name with a package is the product's own test. It was matched by its name and run, not read.
 - *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/promises.md.
+- Probes of rows up to 77 were made on 7ddb540 and not repeated.
 
 | | Promise | Held by |
 | --- | --- | --- |
@@ -30,11 +31,11 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 19 | A revoked node's agents leave the counts, and no peer talks to it | Probe |
 | 20 | A moved or rekeyed agent is one origin, and its old token ends | `AMovedAgentIsOneOrigin`, probe |
 | 21 | The roster follows enrolment and retirement; a retired node's observations count | `TheRosterChanges` |
-| 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan` |
+| 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan`; store: `AClaimIsNeverReadAsWaitingForNothing` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
 | 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, which misses its own stricter aims. **Broken** once on 800 nodes; no margin since 38dab9a |
-| 26 | One working link joins two sides | `OneLinkJoinsTwoSides` |
+| 26 | One working link joins two sides | `OneLinkJoinsTwoSides`; simulation: `OneLinkIsLeftAsASplitBegins` |
 | 27 | Both sides of a split keep working, and say how much they see | Faults, `AColdStartNeedsAMajority` |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |
 | 29 | A wiped or restored node refills before it answers | Faults, `InterruptedRefill`, `AnOldDiskDoesNotFork` |
@@ -86,3 +87,8 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 75 | The operations guide works as written, but for SSH and systemd | deploy: `TheOperationsGuide` |
 | 76 | The alerts and the dashboard use metrics that exist | deploy: `EveryMetricThatWeNameIsServed` |
 | 77 | Packages import only in the stated order | root: `PackagesImportOnlyEarlierLayers` |
+| 78 | A node that starts is level with a majority's tree, and joined to it, if that takes under 2 s | `TheRosterChanges`; simulation: `AMajorityIsPreferredForBecomingReady`, `ALateTopIsInTheTreeWhenItFirstAnswers`, `AMinorityWillDoForBecomingReady` |
+| 79 | An overloaded lab answers publishes with 429, serves reads, and takes them again; a cut, a refill or a heal is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `OnlyALateTreeUnderHeavyTrafficIsOverload` |
+| 80 | A peer that never reads costs little memory | mesh: `AFetchEndsThePeersPullOnAnotherLink`, `UnreadAnswersAreBoundedOverAllOfAPeersLinks` |
+| 81 | A backlog crosses the tree without comparing, and no node serves many in a heal | simulation: `ABacklogCrossesTheTreeWithoutComparing`, `AHealSharesOutTheServing` |
+| 82 | Peers use BBR where the kernel has it | mesh: `APeerSocketUsesBBRWhereThereIsAny`; probe |
