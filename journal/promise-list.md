@@ -6,7 +6,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 - A bare name is in `test/`, which shares no code with the product.
 - A name with a package is the product's own test. It was matched by its name and run, not read.
 - *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/promises.md.
-- Probes of rows up to 77 were made on 7ddb540 and not repeated.
+- Probes of rows up to 77 were made on 7ddb540. Those of rows 19, 30, 41 and 67 were repeated in part on 9ba244b, as the index had changed.
 
 | | Promise | Held by |
 | --- | --- | --- |
@@ -59,7 +59,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 47 | Load past each bound gets 429, and a stalled caller is dropped | api: `PublishesPastTheBudgetGet429`, `NoCallerHoldsAConnectionByStalling` |
 | 48 | Every `/v1` call needs a token; the open calls show no claim | `EveryCallNeedsAToken` |
 | 49 | A batch answers in order, and one bad item stops no other | `Batch`, probe |
-| 50 | Findings and claims are filtered, ordered and paged as written | `Findings`, `ClaimLists`, probe |
+| 50 | Findings and claims are filtered, ordered and paged as written | `Findings`, `ClaimLists`, probe. Until a4fda62 the manual misstated the order under `agent` and `finding` |
 | 51 | An explanation has witnesses, shared evidence, echoes and rivals | Probe |
 | 52 | A lineage is folded, and says when it is cut | api: `EachDrawnNodeReachesExactlyItsRootsUnlessCut` |
 | 53 | The feed gives parents first, resumes with no gap, and gives 410 for a lost history | Faults, `Feed` |
@@ -88,7 +88,12 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 76 | The alerts and the dashboard use metrics that exist | deploy: `EveryMetricThatWeNameIsServed` |
 | 77 | Packages import only in the stated order | root: `PackagesImportOnlyEarlierLayers` |
 | 78 | A node that starts is level with a majority's tree, and joined to it, if that takes under 2 s | `TheRosterChanges`; simulation: `AMajorityIsPreferredForBecomingReady`, `ALateTopIsInTheTreeWhenItFirstAnswers`, `AMinorityWillDoForBecomingReady` |
-| 79 | An overloaded lab answers publishes with 429, serves reads, and takes them again; a cut, a refill or a heal is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `OnlyALateTreeUnderHeavyTrafficIsOverload` |
+| 79 | An overloaded lab answers publishes with 429, serves reads, and takes them again; a cut, a refill or a heal is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `OnlyALateTreeUnderHeavyTrafficIsOverload`, `ReleasingOldClaimsIsNoOverload`; probe |
 | 80 | A peer that never reads costs little memory | mesh: `AFetchEndsThePeersPullOnAnotherLink`, `UnreadAnswersAreBoundedOverAllOfAPeersLinks` |
 | 81 | A backlog crosses the tree without comparing, and no node serves many in a heal | simulation: `ABacklogCrossesTheTreeWithoutComparing`, `AHealSharesOutTheServing` |
 | 82 | Peers use BBR where the kernel has it | mesh: `APeerSocketUsesBBRWhereThereIsAny`; probe |
+| 83 | A kept block does not keep a much larger buffer | mesh: `PaddedWavesAreNotKeptForTheirClaims`, `AReleasedClaimDoesNotKeepItsNeighboursInMemory`; store: `BlocksTakeNoMoreMemoryThanTheirSize` |
+| 84 | Claims that come together share a flush and a second copy, and wait only briefly for it | api: `PublicationsThatComeMeanwhileShareAGroupAndItsFate`, `AStuckGroupHoldsUpTheNextOnlyBriefly` |
+| 85 | An index of another version is rebuilt with the same answers, and two protocols refuse each other by name | Probe, from 38dab9a to 9ba244b |
+| 86 | A peer that stalls a pull, or offers what it never supplies, only delays repair | simulation: `StalledPullsDoNotPutOffRounds`, `OffersThatAreNeverSuppliedHoldNobodyBack` |
+| 87 | Imports are not refused for overload | Probe |
