@@ -2,33 +2,64 @@
 
 ## The problem
 
-The protocol changed until the end, and the fault tests had never run on more than 16 nodes. So a model that wrote none of the
-product repeated the check on 7ddb540. The program was built from f8e19fd, which differs only in documents. The two fixes
-that followed, 3f057d0 and 38dab9a, were checked again in part.
-Of the product's code it read nothing but some tests: the order of imports, and the mesh's simulation.
+The protocol changed until the end, and its authors' tests share their blind spots. So a model that wrote none of the product
+checked it from the documents and `test/`. Of the product's code it read only tests. This was done twice, by separate models,
+because the heal, the cold start, overload and the index were rebuilt after the first time.
 
-**Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. None of it
-ran on separate machines, and no power was cut: a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what did.
+**Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. No power
+was cut, and a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what ran on separate machines.
+[promise-list.md](promise-list.md) lists each promise, and what held it.
 
-## Outcome
+## The final code (a4fda62)
 
-No claim was lost, and no count, field or order was wrong. The five promises held in every history here. **A separate run of the same
-code on 800 nodes broke the fifth** ([real-machines.md](real-machines.md)), which nothing here showed. Two tests failed with `-long`,
-and the first has not passed since.
+No test failed, and the five promises held in every history. Most runs were on 9ba244b. After it came three fixes that each copy a
+block out of a large buffer, so the two widest tests were repeated. Each seed was new, and every run is listed. Two ran at once,
+beside other work, at a load of 6 to 30. The long `TestHeal` was not part of this check; [healing.md](healing.md) has it.
 
-- **The long heal misses both its aims with the tree on:** 33.2 s against 20, and 1.55 times the missing bytes against 1.5. The run
-  before, on the same protocol, gave 1.36, so the bytes are not reliably met. Repair alone took 17.7 s: the tree slows a long heal.
+| Test, with `-long` | Commit | Seed | Claims sent / held | Notes |
+| --- | --- | --- | --- | --- |
+| `TestAHundredNodes` | 9ba244b | 9111 | 71,314 / 62,946 | Agreed 0.9 s after the load |
+| `TestAHundredNodes` | a4fda62 | 9311 | 70,561 / 63,202 | 3.1 s |
+| `TestAllFaultsTogether` | 9ba244b | 9131 | 213,954 / 174,962 | |
+| `TestAllFaultsTogether` | a4fda62 | 9331 | 212,745 / 185,044 | |
+| `TestCrashes`, `TestSplits`, `TestSkewedClocks` | 9ba244b | 9141-9143 | 118,839 / 106,542 | |
+| `TestOneLinkJoinsTwoSides`, `TestRevocationDuringASplit`, `TestFullDiskUnderLoad`, `TestFlippedBitsUnderLoad` | 9ba244b | 9144-9147 | 126,935 / 121,805 | |
+| `TestFlippedBits` | 9ba244b | 9151 | | |
+| The four tests of a large pool | 9ba244b | 9161 | | 203 MiB and 14 s at worst |
+| `TestInterruptedRefill`, `TestAPausedNodeCatchesUpFirst`, `TestNodesStartedAtOnceFormOneLab` | 9ba244b | 9161 | | |
+
+Claims that are not held were refused, sent to dead nodes, cite parents that never came, or were 202s whose disk was wiped.
+All eight planted bugs were caught (9ba244b, seed 9171). `go test ./...` passed on a4fda62.
+
+Since 6a1ceda, where the review of changed tests had stopped, four tests were added and none was altered. Each of the four fails
+without its fix.
+
+Throwaway scripts tried what the rebuilt parts promise and `test/` does not hold:
+
+- A store of 63,000 claims written by 38dab9a gave the same claims and findings after the upgrade. So did a node that lost its
+  index, one killed four times as it rebuilt it, a wiped one, and a lab restored from an export.
+- Three nodes on two cores, offered 60,000 claims a second, refused most with 429. They served every read and import meanwhile,
+  gave no wrong count, and took publishes again afterwards.
+- **The manual was wrong about one order.** The first run of the upgrade script failed six of its comparisons. Claims listed by
+  `agent` or `finding` come as that node accepted them, and not oldest first. The old code did the same, so the manual was
+  changed. With the agent's list sorted, all six passed.
+
+## The first time (7ddb540)
+
+The program was built from f8e19fd, which differs only in documents. No claim was lost, and no count, field or order was wrong.
+The five promises held in every history. **The same code on 800 nodes broke the fifth**, which nothing here showed. Two tests failed.
+
+- **The long heal missed both its aims with the tree on:** 33.2 s against 20, and 1.55 times the missing bytes against 1.5. The run
+  before, on the same protocol, gave 1.36. Repair alone took 17.7 s, so the tree slowed a long heal. It was [rebuilt](healing.md).
 - **A flipped bit in a log segment's header was not found.** `verify` called the store sound, and the node did not mend it. Counts stayed
   right for each of six bytes tried. Only `-long` flips a file's first byte; with those two flips taken out, the rest passed. Since 3f057d0
   the damage is reported and mended, by `verify` too, so a second `verify` passes. The unchanged test passes with the same seed.
 
-[promise-list.md](promise-list.md) has 77 promises, and what held each. Of them, only the flipped bit's was broken here. Statements that `test/` does not
-hold were tried by 172 checks in throwaway scripts. One differed from the manual, harmlessly: an empty store's event id is good on any node.
-Reading found three more faults in the manual: an agent's right to purge, the tree's fan-out, and no word of a majority that has lost its disks.
+Of the 77 promises then listed, only the flipped bit's was broken. Statements that `test/` does not hold were tried by 172 checks in
+throwaway scripts. One differed from the manual, harmlessly: an empty store's event id is good on any node. Reading found three more
+faults in the manual: an agent's right to purge, the tree's fan-out, and no word of a majority that has lost its disks.
 
-## The runs
-
-Each seed was new, and every run of these tests on that code is listed. Up to six ran at once, at a load of 13 to 48; the heals came when it was under 20.
+Up to six tests ran at once, at a load of 13 to 48; the heals came when it was under 20.
 
 | Test, with `-long` | Seed | Claims sent / held | Result |
 | --- | --- | --- | --- |
@@ -43,14 +74,13 @@ Each seed was new, and every run of these tests on that code is listed. Up to si
 | The four tests of a large pool, and `TestInterruptedRefill` | none used | | Passed |
 | `TestAPausedNodeCatchesUpFirst` | none used | | Spoilt once, then passed |
 
-Claims that are not held were refused, sent to dead nodes, cite parents that never came, or were 202s whose disk was wiped. The spoilt run's
-shell ended while a node was frozen, and that node got SIGHUP; a frozen `sleep` fared the same. Without `-long`, `test/` passed with seed 8151
-and two rounds, and so did every other package. All eight planted bugs were caught (seed 8171).
+The spoilt run's shell ended while a node was frozen, and that node got SIGHUP; a frozen `sleep` fared the same. Without `-long`,
+`test/` passed with seed 8151 and two rounds, and so did every other package. All eight planted bugs were caught (seed 8171).
 
 On 3f057d0 these passed: `TestAHundredNodes` (seed 8211; 69,001 claims sent and 61,056 held), both tests of flipped bits with `-long` (8161),
 `test/` without it (8221), and the tests of the log, the store and the node.
 
-On 38dab9a, the final code, these passed: `TestAHundredNodes` (8311; 70,039 sent and 62,343 held), `TestSplits` with `-long` (8331),
+On 38dab9a these passed: `TestAHundredNodes` (8311; 70,039 sent and 62,343 held), `TestSplits` with `-long` (8331),
 `test/` without it (8321), and the mesh's tests. The other long runs were not repeated, the heal among them, though this fix changes repair.
 
 ## A hundred nodes
@@ -61,7 +91,8 @@ On 38dab9a, the final code, these passed: `TestAHundredNodes` (8311; 70,039 sent
 A host for each node needed no new code, but then one lost disk never holds both copies of a claim. So splits and lost disks hit whole
 hosts: each run wipes or restores 30 nodes, five at a time. It had passed twice on earlier code, with seeds 7001 and 7011.
 
-## Wrong guess
+## Wrong guesses
 
-That a hundred nodes would be where something broke. Both failures came from old tests at full size, which the default run leaves out.
-The hundred's splits last seconds, so it could not show what a 10-minute split does to a large lab.
+- That a hundred nodes would be where something broke. Both failures came from old tests at full size, which the default run leaves out.
+  The hundred's splits last seconds, so it could not show what a 10-minute split does to a large lab.
+- That nodes with equal digests give every list in the same order. They give the same items.
