@@ -64,3 +64,11 @@ waves that queue at a late node (08562dd) came first. Then these trials, beside 
 At 44 µs the machine takes about 700 claims a second, and a burst brings 1,360 for 200 ms. That leaves a queue of about 190 ms
 on top of a wave of 300, so 500 ms needs a cheaper claim. Before this try, 800 nodes filled the machine at 800 a second; 1,333
 would need 28 µs a claim.
+
+At a4fda62 the worst node's p99 was 983, 680 and 721 ms on a shared host, against 1,458, 991 and 942 for fffca9b in turn with it. Three
+more runs there gave 1,049, 713 and 868. A quiet host gave 582 to 705 at 34 to 41 µs, so even a claim a fifth cheaper is not enough.
+
+That quiet host did take 1,333 a second on 800 nodes, at 26 to 29 µs: longer queues make larger batches, so the cost falls as the
+machine fills. We had guessed from the cost at 800 a second that it could not. It is the very limit. One run of 12 s and three of 30 s had a worst
+p99 of 1.9 to 4.8 s, and one of those ended with its delay still rising. A run at 1,100 just before them was no better (3.8 s), and
+refused six claims.

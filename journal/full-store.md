@@ -85,3 +85,18 @@ at 1,333 claims a second for 45 s. That traffic cites only its own claims. An em
   the disk once or twice for each old parent. At the lab's peak that is a few thousand reads a second, by estimate.
 - Filters and fences are never evicted. They are what grows in the memory row, about 3 bytes a claim with the
   collector's headroom.
+
+## Again, with the second index (9ba244b)
+
+[Salted finding keys and appending memtables](catching-up.md) changed the index, so the fill was repeated with seed 29. It took 29 minutes on
+a quieter host, so its times cannot be set against those above. All 1,000 counts and 90,870 findings of the last stage were right.
+
+| Claims | 1M | 10M | 50M | 100M | 150M | 200M |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU µs a claim | 21.4 | 23.5 | 26.5 | 26.2 | 27.7 | 28.1 |
+| Peak private MiB | 117 | 146 | 267 | 418 | 547 | 730 |
+| Index bytes a claim | 100.5 | 102.9 | 104.8 | 108.3 | 110.2 | 112.0 |
+| Cold restart after a kill, s | 0.4 | 0.5 | 1.0 | 1.9 | 2.5 | 1.4 |
+
+The ratio is 1.31, and the longer keys cost 3 bytes a claim. Most of what a refill cost its peers turned out to be
+[a bug in Confirm](publishing-under-load.md).

@@ -65,3 +65,8 @@ of them therefore resolve during the long pull and not after it.
   gave the last quarter.
 - That offers should never be dropped. During a long pull they are stale, and one comparison afterwards takes milliseconds.
 - That we needed a simulation which charges for bytes. We needed a saved state and a log line.
+
+## Where it ended
+
+At a4fda62, on a quiet host and with no priority, the real test took 9.3 s and 1.20 times the bytes (seed 9301), and 10.4 s and 1.32
+with no tree (9302). [real-machines.md](real-machines.md) has the large lab.

@@ -49,3 +49,21 @@ just batching?": it is. With slack that row costs 48 µs, a little under ours.
   come from a machine that runs nothing else, and only figures from the same run are compared.
 - **Go's profiler missed the largest single saving**, because the runtime's monitor thread hardly
   shows in it. `/proc/PID/task/*/schedstat` did show it.
+
+## The host is half of the figure
+
+We had taken a fresh machine that runs nothing else for a fair one, and believed that only its processors' waiting time could
+spoil a run. Then the same build (a4fda62) took 37 µs a claim on one host and 52 to 56 on others, even in rounds where they hardly
+waited. `baseline` moved alike, from 62-67 to 95-96. We infer that other tenants share the cores' caches and second threads, which
+no counter in the guest shows.
+
+| Code | Host | Of lean gossipsub's CPU | Of JetStream's | p99 to a 201, ms |
+| --- | --- | --- | --- | --- |
+| eff02a8 | Shared | 0.23-0.26 | 0.40-0.45 | 11-29 |
+| 7ddb540 | Shared, waiting 22 to 82 s a round | 0.30-0.33 | 0.50-0.54 | 27-108 |
+| 9ba244b | Shared, waiting 4 to 17 s | 0.27, 0.25, 0.24 | 0.45, 0.43, 0.42 | 18-47 |
+| a4fda62 | Shared, waiting 18 to 169 s | 0.29, 0.28, 0.25 | 0.44, 0.49, 0.41 | 17-33 |
+| a4fda62 | Quiet, waiting 0.3 s | 0.22, 0.22, 0.22 | 0.40, 0.40, 0.40 | 5-12 |
+
+The ratio moves too, because gossipsub is slowed less: it nearly fills the machine, so we infer that it already shares every core
+with itself. No single figure is true, and the manual gives both. A change is judged only against runs alternated on one host.
