@@ -63,6 +63,12 @@ other side being put off, or lost with its link, is the first thing to look at. 
 suspected an honest uplink of withholding during that heal. And every chain of pending claims through those
 nodes waits for them. The first step should be a simulation that charges for compared bytes, since today's counts only blocks.
 
+## A rehearsal of the rebuilt heal (ea899fc)
+
+The heal was then [rebuilt](healing.md), and tried once on 240 nodes on 27 machines. Each node was 403,000 to 486,000 claims short.
+They agreed 31.6 s after the heal, bound by CPU. Every promise was kept, and the peak private memory was 281 MiB. Only these figures
+were kept.
+
 ## What these runs cannot say
 
 The slow link ran with very large packets, so 1% loss hit few bytes. With 1,500-byte packets and loss-based congestion
