@@ -11,7 +11,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | | Promise | Held by |
 | --- | --- | --- |
 | 1 | A 201 survives any crashes, and the loss of one disk | Faults, `StoredMeansASecondDisk` |
-| 2 | A 201 survives a power cut | store: `NoAcknowledgedClaimIsLostToPowerCuts` |
+| 2 | A 201 survives a power cut | store: `NoAcknowledgedClaimIsLostToPowerCuts`; [real machines](real-machines.md) |
 | 3 | The second copy is on another host, and a retry asks afresh | `StoredMeansAnotherHostAskedAfresh`, `AHundredNodes` |
 | 4 | The `host` setting says what another host is | Probe |
 | 5 | `local` comes after 2 s, survives a crash and spreads | Faults, `AColdStartNeedsAMajority` |
@@ -34,7 +34,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan`; store: `AClaimIsNeverReadAsWaitingForNothing` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
-| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, which misses its own stricter aims. **Broken** once on 800 nodes; no margin since 38dab9a |
+| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`. On 800 nodes it was **broken** on 7ddb540, and kept in 47 s on a4fda62 |
 | 26 | One working link joins two sides | `OneLinkJoinsTwoSides`; simulation: `OneLinkIsLeftAsASplitBegins` |
 | 27 | Both sides of a split keep working, and say how much they see | Faults, `AColdStartNeedsAMajority` |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |

@@ -69,13 +69,76 @@ The heal was then [rebuilt](healing.md), and tried once on 240 nodes on 27 machi
 They agreed 31.6 s after the heal, bound by CPU. Every promise was kept, and the peak private memory was 281 MiB. Only these figures
 were kept.
 
+## The lab's size again (a4fda62)
+
+800 nodes and 4,000 agents on 54 machines of 8 EPYC cores, in two sites, with one more running `labcheck -seed 91733 -feeds 20` at
+1,333 claims a second for 862 s. We had planned for 80 machines and could not get them. So each ran 14 or 15 nodes with
+`GOMAXPROCS=2`, where the last run's had 8 or 9. One run, after a trial of the steps on 12 nodes and 3 machines, which kept every promise.
+
+**Every promise was kept, and the heal missed its aim:** 47 s against 45. 1,150,636 claims were sent and 1,142,446 held. No 201 was
+lost. Ten 202s went with the wiped machine, and 2,245 claims still waited for parents that never came. No publish got 429.
+`verify` found all 800 stores sound.
+
+The tenth was the same 7 machines each time, with 105 nodes, and the top was on one of them each time. The 20 followed feeds were on
+other machines. Times are in ms, over windows of 10 s that start with each fault.
+
+| From | Condition | p99 to counted | Aim | Worst followed node | p99 to a 201 |
+| --- | --- | --- | --- | --- | --- |
+| 0 s | Steady, five windows | 223, 227, 215, 222, 218 | 250 | 254 | 18-21 |
+| 50 s | A tenth killed, for 12 s | 258 | 500 | 270 | 19 |
+| 80 s | A tenth frozen, for 17 s | 948 | 1,500 | 1,044 | 20 |
+| 120 s | A tenth cut off, for 17 s | 859 | 1,500 | 900 | 14 |
+| 160 s | 80 ms and 1% loss between the sites, four windows | 485, 476, 550, 525 | Keeps up | 1,004 | 189-208 |
+| 210 s | 26 machines lose power for 4 s, and one its disk; two windows | 6,057, 3,059 | | 8,275 | 729, 37 |
+| 260 s | The sites are split for 601 s, 414 nodes from 386 | | | | 18 in the median window, 273 in the worst |
+
+The windows in which the frozen and the cut-off came back had a p99 of 4.3 and 2.7 s, since they count requests that had waited for
+them. Those of the power loss include feeds that lost power. Its nodes were ready within 2.5 s of their start, and the 15 wiped
+ones within 16 s.
+
+`labcheck`'s own windows began 0.17 s after each fault, and gave 247, 790 and 858 ms for the three tenths. That left out the claims
+that a fault hits hardest, so the table is from the same history, read again with `-timeline-from`.
+
+### The heal
+
+Each node was 400,000 to 427,000 claims short, and 27,000 were pending in all. The load ended 0.8 s after the heal began. `labcheck`
+saw agreement 46.6 s after that. Samples of every node, a second apart, saw it 47 to 48 s after the heal.
+
+| Seconds after the heal | 0 | 6 | 12 | 18 | 24 | 30 | 36 | 42 | 48 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Slowest node, thousands of claims | 715 | 721 | 767 | 801 | 828 | 876 | 946 | 1,011 | 1,142 |
+| Median node | 741 | 771 | 846 | 920 | 995 | 1,084 | 1,140 | 1,142 | 1,142 |
+| Pending in all, thousands | 27 | 53 | 93 | 165 | 258 | 388 | 407 | 97 | 2 |
+| Median machine's cores in use, % | 8 | 98 | 98 | 97 | 97 | 96 | 34 | 12 | 2 |
+
+The stalls of the last run are gone: no node stood still for more than two samples. The processors set the time. A node spent 26
+to 47 µs on a claim, depending on its machine, and had half a core. The fastest machine's nodes had nearly all their claims after
+27 s, and the slowest's after 47; that time and the cost of a claim correlate at 0.89. All nodes finished within a second of the
+slowest; we infer that its pool held the last claims.
+With a core for each node we would expect about half the time, but that is not measured.
+
+The median node received 1.14 times the bytes a claim that it did when steady, and the worst 1.6 times.
+
+Private memory, sampled every second, was at most 70 MiB while steady, 237 MiB before the heal and 301 MiB during it. The median
+node peaked at 182 MiB.
+
+### What else it found
+
+- **The tree stays uneven.** After the cold start 27 nodes had over 10 children, and two had 30. After the power loss two others
+  took 28 and 30, and still had 27 when the run ended 12 minutes later. Each sent 18 MiB a second while the lab was whole, and they
+  had the two highest peaks of memory. That is within the protocol's limit, but three times the usual load. Not fixed.
+- Four times a node suspected an honest uplink of withholding. No harm was seen.
+
 ## What these runs cannot say
 
-The slow link ran with very large packets, so 1% loss hit few bytes. With 1,500-byte packets and loss-based congestion
-control, one connection should carry far less than the lab's peak; docs/protocol.md states that limit, which is unmeasured.
+The slow link ran with very large packets, so 1% loss hit few bytes. [lossy-links.md](lossy-links.md) has a measurement made for that.
+
+In the last run, only ten of a machine's stores were on the disk whose unflushed writes a power loss drops. For the other four or five
+it was a kill.
 
 ## Wrong guesses
 
 - That 16 nodes would show what a heal does. They have one inner level, and no node with many children far ahead of it.
 - That machines would be there when wanted. After the rehearsal none could be had for over an hour, so the large run came last,
   with time for one fix. It should have followed the rehearsal at once.
+- That the aim would be met once the stalls were gone. It also takes enough cores, and the slowest machine's are the ones that count.
