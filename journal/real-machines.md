@@ -33,7 +33,8 @@ found every promise kept: no 201 or 202 was lost. `verify` found all 60 stores s
 
 ## The lab's size (7ddb540)
 
-800 nodes on 94 machines, with the delays in docs/performance.md. In turn: a tenth of the machines killed, frozen and cut off, the
+800 nodes on 94 machines. The p99 to counted was 219 to 236 ms when steady, 253 with a tenth killed, 1,073 frozen, 990 cut off, and
+455 to 497 on the slow link. Private memory peaked at 202 MiB. In turn: a tenth of the machines killed, frozen and cut off, the
 top among them; a slow link; half of them losing power, and one of those its disk; and a split of 608 s. 1,106,597 claims were
 sent and 1,098,551 held. No 201 was lost, and no count or field was wrong. Four 202s went with the wiped disk, as they may.
 `verify` found all 800 stores sound.
@@ -126,7 +127,9 @@ node peaked at 182 MiB.
 
 - **The tree stays uneven.** After the cold start 27 nodes had over 10 children, and two had 30. After the power loss two others
   took 28 and 30, and still had 27 when the run ended 12 minutes later. Each sent 18 MiB a second while the lab was whole, and they
-  had the two highest peaks of memory. That is within the protocol's limit, but three times the usual load. Not fixed.
+  had the two highest peaks of memory. That is within the protocol's limit, but three times the usual load. Not fixed: a
+  node could go back to its own parent once that is in its tree, but would then also go back, each minute, to one that withholds. And
+  no run of this size could have followed the change.
 - Four times a node suspected an honest uplink of withholding. No harm was seen.
 
 ## What these runs cannot say
