@@ -111,6 +111,13 @@ func (m *model) freeze(rng *rand.Rand, db *DB) (frozen *model, commit func() err
 // compare reads all of db in every way. It returns db's first error, or
 // describes the first wrong answer.
 func (m *model) compare(rng *rand.Rand, db *DB) error {
+	if err := m.compareContent(rng, db); err != nil {
+		return err
+	}
+	return db.Check(context.Background())
+}
+
+func (m *model) compareContent(rng *rand.Rand, db *DB) error {
 	for _, spec := range testTables {
 		if err := m.compareTable(rng, db.Table(spec.Name), spec.Name); err != nil {
 			return fmt.Errorf("table %s: %w", spec.Name, err)
@@ -121,7 +128,7 @@ func (m *model) compare(rng *rand.Rand, db *DB) error {
 			return fmt.Errorf("column %s: %w", name, err)
 		}
 	}
-	return db.Check(context.Background())
+	return nil
 }
 
 func (m *model) compareTable(rng *rand.Rand, table *Table, name string) error {

@@ -25,27 +25,13 @@ func TestASnapshotHoldsWhatWasFrozen(t *testing.T) {
 		snapshot := db.Snapshot()
 		readers.Go(func() error {
 			defer snapshot.Release()
-			return frozen.compareSnapshot(rand.New(rand.NewPCG(round, 5)), snapshot)
+			return frozen.compareContent(rand.New(rand.NewPCG(round, 5)), snapshot.db)
 		})
 		must(t, commit())
 	}
 	must(t, readers.Wait())
 	must(t, m.compare(rng, db))
 	must(t, db.Close())
-}
-
-func (m *model) compareSnapshot(rng *rand.Rand, s Snapshot) error {
-	for _, spec := range testTables {
-		if err := m.compareTable(rng, s.Table(spec.Name), spec.Name); err != nil {
-			return err
-		}
-	}
-	for _, name := range testColumns {
-		if err := compareColumn(rng, s.Column(name), m.columns[name]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func TestChangedCoversEveryPutSinceASnapshot(t *testing.T) {

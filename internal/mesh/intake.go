@@ -62,7 +62,7 @@ func (in *intake) merge(wave *wire.Wave) bool {
 	if !in.busy || in.mergedBytes >= mostMergedBytes {
 		return false
 	}
-	bytes := heldBytes(wave)
+	bytes := len(wave.Members.Bits) + wire.BytesOf(wave.Blocks) // about the frame that the blocks keep in memory
 	if len(in.waiting) > 0 {
 		earlier, isWave := in.waiting[0].(*wire.Wave)
 		if !isWave || len(in.waiting) > 1 {
@@ -83,13 +83,4 @@ func (in *intake) take() (next wire.Message) {
 	in.mergedBytes = 0
 	in.taken.Signal()
 	return next
-}
-
-// heldBytes is about the size of the frame that a wave's blocks keep in memory.
-func heldBytes(wave *wire.Wave) int {
-	n := len(wave.Members.Bits)
-	for i := range wave.Blocks {
-		n += wave.Blocks[i].Size()
-	}
-	return n
 }

@@ -16,10 +16,10 @@ func TestWavesMergeOnlyWhileTheIntakeIsBusyAndHasRoom(t *testing.T) {
 	}
 	var received []*wire.Wave
 	proceed := make(chan struct{})
-	in := &intake{receive: func(message wire.Message) {
+	in := newIntake(func(message wire.Message) {
 		<-proceed
 		received = append(received, message.(*wire.Wave))
-	}}
+	})
 	first := waveOf(1, 1)
 	if in.merge(first) {
 		t.Fatal("an idle intake kept a wave that nothing would receive")

@@ -35,7 +35,7 @@ func (m *Machine) addPulled(a store.Acceptance, peer string) {
 		m.live.bulkAt = m.now
 		m.noteBulk(a.IDs[0])
 	}
-	l := m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer })
+	l := m.treeLink(peer)
 	if l != nil && !m.inBulk() && !m.old(a.IDs[0]) {
 		m.addLive(detached(a, supplyBytes), source{link: l.id})
 		return

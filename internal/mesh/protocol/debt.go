@@ -63,6 +63,10 @@ func (m *Machine) forgive(match func(debt) bool) {
 	m.repair.debts = slices.DeleteFunc(m.repair.debts, match)
 }
 
+func (m *Machine) forgivePeer(peer identity.Node) {
+	m.forgive(func(d debt) bool { return d.peer.Name == peer.Name })
+}
+
 // forgiveTree drops the debts that piled up during a long pull, to peers whose claims the tree now brings.
 // Just after a heal each would take a long comparison, to find what neighbours are offering anyway.
 func (m *Machine) forgiveTree() {
@@ -74,9 +78,12 @@ func (m *Machine) onNudge(l *link, nudge *wire.Nudge) bool {
 	return true
 }
 
-func (m *Machine) isNeighbour(peer identity.Node) bool {
-	return m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer.Name }) != nil
+// treeLink returns the link to a neighbour in the tree, or nil if the peer is none.
+func (m *Machine) treeLink(peer string) *link {
+	return m.findLink(func(l *link) bool { return l.role != outside && l.peer.Name == peer })
 }
+
+func (m *Machine) isNeighbour(peer identity.Node) bool { return m.treeLink(peer.Name) != nil }
 
 // owes reports whether a pull that is more than a round is in hand, or owed, with a peer that matches.
 func (m *Machine) owes(match func(identity.Node) bool) bool {
@@ -109,7 +116,7 @@ func (m *Machine) repairLinkClosed(l *link) {
 	case m.isNeighbour(l.peer) || m.repairLink(l.peer) != nil:
 		d.notBefore = l.since.Add(pullRetry)
 	default:
-		m.forgive(func(d debt) bool { return d.peer.Name == l.peer.Name })
+		m.forgivePeer(l.peer)
 	}
 	m.roundLinkClosed(l)
 }

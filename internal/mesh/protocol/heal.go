@@ -35,7 +35,7 @@ func (m *Machine) turnTo(partner identity.Node) {
 	if l := m.repairLink(partner); l != nil && !l.connected {
 		m.drop(l, "it was dialled during the split")
 	}
-	m.forgive(func(d debt) bool { return d.peer.Name == partner.Name })
+	m.forgivePeer(partner)
 	m.owe(debt{peer: partner, newest: clockOf(m.now), urgentUntil: m.now.Add(partnerWait)})
 }
 

@@ -55,16 +55,9 @@ func (m *Machine) Accepted(now time.Time, a store.Acceptance) (advance bool) {
 	return false
 }
 
-func bytesOf(blocks []claim.Block) (n int) {
-	for _, b := range blocks {
-		n += b.Size()
-	}
-	return n
-}
-
 // detached copies blocks that are a small part of their frame, so that the ring does not keep the rest in memory.
 func detached(a store.Acceptance, frameBytes int) store.Acceptance {
-	if bytesOf(a.Blocks) < frameBytes/4 {
+	if wire.BytesOf(a.Blocks) < frameBytes/4 {
 		a.Blocks = slices.Clone(a.Blocks)
 		for i := range a.Blocks {
 			a.Blocks[i].Payload = slices.Clone(a.Blocks[i].Payload)
@@ -134,7 +127,7 @@ func (m *Machine) ingestLive(l *link, blocks []claim.Block, next func()) {
 		return
 	}
 	from := source{l.id, l.purpose == wire.Copy && m.inTree(l.peer)}
-	m.ingest(l, blocks, store.IngestOptions{Tag: pushed{from, bytesOf(blocks)}}, func(results []store.Result) {
+	m.ingest(l, blocks, store.IngestOptions{Tag: pushed{from, wire.BytesOf(blocks)}}, func(results []store.Result) {
 		var g gap
 		for _, r := range results {
 			switch r.Status {

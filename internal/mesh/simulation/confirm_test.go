@@ -56,7 +56,7 @@ func TestASecondCopyDespiteTheUplink(t *testing.T) {
 			t.Parallel()
 			w := running(t, setup{nodes: 20})
 			leaf := w.all[19]
-			fault(w.byName[leaf.status().Uplink])
+			fault(leaf.uplink())
 			w.storedWithin(500*time.Millisecond, leaf.publish())
 		})
 	}
@@ -94,7 +94,7 @@ func TestASlowUplinkIsNeverAskedAboutAClaimBeforeItIsSent(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 4, hosts: 1})
 	leaf := w.all[3]
-	uplink := w.byName[leaf.status().Uplink]
+	uplink := leaf.uplink()
 	uplink.slowness = 5 * time.Millisecond
 	uplink.tamper = func(message wire.Message) wire.Message {
 		if answer, ok := message.(*wire.Confirmed); ok && slices.Contains(answer.Held, false) {

@@ -44,6 +44,8 @@ func (n *node) clock() time.Time { return epoch.Add(n.w.now + n.skew) }
 
 func (n *node) awake() bool { return n.machine != nil && !n.paused }
 
+func (n *node) uplink() *node { return n.w.byName[n.status().Uplink] }
+
 func (n *node) status() protocol.Status { return n.machine.Status(n.clock()) }
 
 func (n *node) start() {

@@ -9,8 +9,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-func (n *node) uplink() *node { return n.w.byName[n.status().Uplink] }
-
 // overloadedWithin has the nodes publish batches at a rate for d, and reports whether n ever says that it is overloaded.
 func (w *world) overloadedWithin(d time.Duration, rate int, n *node) (overloaded bool) {
 	const perSecond = 50

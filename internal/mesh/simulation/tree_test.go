@@ -25,7 +25,7 @@ func (w *world) depth() (deepest int) {
 	for _, n := range w.awake() {
 		depth := 0
 		for ; n.status().Uplink != ""; depth++ {
-			n = w.byName[n.status().Uplink]
+			n = n.uplink()
 		}
 		deepest = max(deepest, depth)
 	}

@@ -150,6 +150,14 @@ func Blocks(message Message) []claim.Block {
 	return nil
 }
 
+// BytesOf returns the size of blocks together.
+func BytesOf(blocks []claim.Block) (n int) {
+	for _, b := range blocks {
+		n += b.Size()
+	}
+	return n
+}
+
 type kind uint8
 
 const (
