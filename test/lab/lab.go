@@ -8,8 +8,6 @@ package lab
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,26 +100,6 @@ func Scratch(t testing.TB) string {
 		}
 	})
 	return dir
-}
-
-// FreePorts returns the first of n ports that are the test's until it ends.
-// They lie below the kernel's own range, in a block whose first port is held as its lock.
-// More than a block needs Isolate.
-func FreePorts(t testing.TB, n int) int {
-	const block, lowest, highest = 100, 2000, 7000
-	if n >= block {
-		mustBeIsolated(t) // where the ports above the blocks are free too
-		return highest
-	}
-	for range 1000 {
-		first := lowest + block*rand.IntN((highest-lowest)/block)
-		if lock, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(first)); err == nil {
-			t.Cleanup(func() { _ = lock.Close() })
-			return first + 1
-		}
-	}
-	t.Fatal("no free block of ports")
-	return 0
 }
 
 // Add takes charge of a node that was enrolled later, and returns its number.
