@@ -95,3 +95,8 @@ nodes, so each has to be released on one node and reach the next before its chil
   be equal and the checker would lose its lower bound. Backdating now comes in bursts.
 - **That fault tests can share a machine freely.** Five at once, with 32 threads to each node, took the load to 360 and caused one of the
   misses above. Nodes now get two threads, and timed tests log the CPU that they got, to tell a stall from starvation.
+- **That a block of ports was free if its first one was.** After eleven clean runs of the whole suite, a node of the largest lab could not
+  bind a port on which another program listened. Every port that a test will use is now tried first.
+- **That a lab which is one tree has settled.** The test of a Confirm that overtakes its claim failed 5 seeds of 60, with up to 513 blocks for
+  500 claims. In the one that we traced, the leaf rightly left a makeshift uplink in mid-test, and the old one then got a few claims by both
+  ways. The test now lets the tree settle first, and keeps its exact count.

@@ -93,6 +93,7 @@ func TestAWipedNodePublishesAtOnce(t *testing.T) {
 func TestASlowUplinkIsNeverAskedAboutAClaimBeforeItIsSent(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 4, hosts: 1})
+	w.run(10 * time.Second) // until the leaf has left any makeshift uplink
 	leaf := w.all[3]
 	uplink := leaf.uplink()
 	uplink.slowness = 5 * time.Millisecond
