@@ -127,6 +127,7 @@ reading frames, 3% on the log, 3% in the collector, and 8% in Go's scheduler and
 On a quiet host a node takes 37 µs, 0.22 of lean gossipsub and 0.40 of JetStream; [measuring.md](measuring.md) has the other hosts.
 The third needs 31 µs. By `perf` over the whole lab, kernel included, signatures are 38% (the batch's sum 21%, and decompressing each
 signature's point 10%), HTTP with all that it calls 13%, the serial step 12%, Go's scheduler and monitor 11%, sockets 9%, fsync 4% and the collector 3%.
+That is one profile, and the shares overlap a little.
 
 One design would avoid the decompression: the top sends each point's other coordinate, 32 bytes, and every node checks it with a few
 multiplications. It was not built. The library cannot make a point from coordinates, so it needs a fork or `unsafe`, and a verifier
