@@ -117,7 +117,13 @@ func (m *model) compare(rng *rand.Rand, db *DB) error {
 	return db.Check(context.Background())
 }
 
-func (m *model) compareContent(rng *rand.Rand, db *DB) error {
+// content is a DB or a Snapshot.
+type content interface {
+	Table(name string) *Table
+	Column(name string) *Column
+}
+
+func (m *model) compareContent(rng *rand.Rand, db content) error {
 	for _, spec := range testTables {
 		if err := m.compareTable(rng, db.Table(spec.Name), spec.Name); err != nil {
 			return fmt.Errorf("table %s: %w", spec.Name, err)

@@ -25,7 +25,7 @@ func TestASnapshotHoldsWhatWasFrozen(t *testing.T) {
 		snapshot := db.Snapshot()
 		readers.Go(func() error {
 			defer snapshot.Release()
-			return frozen.compareContent(rand.New(rand.NewPCG(round, 5)), snapshot.db)
+			return frozen.compareContent(rand.New(rand.NewPCG(round, 5)), snapshot)
 		})
 		must(t, commit())
 	}
