@@ -44,6 +44,11 @@ Throwaway scripts tried what the rebuilt parts promise and `test/` does not hold
   `agent` or `finding` come as that node accepted them, and not oldest first. The old code did the same, so the manual was
   changed. With the agent's list sorted, all six passed.
 
+Three repeated pieces of the mesh were merged afterwards (7aa4d1c). A third model found the same traces before and after, in 20 seeds of the
+simulation. On 4a93d08 it ran `TestAHundredNodes` (seed 9511; 68,814 claims sent and 61,545 held), `TestAllFaultsTogether` (9531; 210,377
+and 191,611) and the planted bugs (9571), and all passed. It also found that merging two test helpers had stopped one test from calling a
+snapshot's own methods, which is mended, and that no test guards the gathering of claims into one frame behind a Confirm.
+
 ## The first time (7ddb540)
 
 The program was built from f8e19fd, which differs only in documents. No claim was lost, and no count, field or order was wrong.
