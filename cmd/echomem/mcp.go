@@ -1,7 +1,6 @@
 package main
 
 import (
-	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
@@ -23,7 +22,7 @@ func newMCPCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := mcpserver.New(node, version()).Run(cmd.Context(), &mcp.StdioTransport{}); cmd.Context().Err() == nil {
+			if err := mcpserver.New(node, version()).Run(cmd.Context(), mcpserver.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}); cmd.Context().Err() == nil {
 				return err
 			}
 			return nil

@@ -48,11 +48,16 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func connectAgent(t *testing.T, node *cluster.Process, agent int) mcpAgent {
-	t.Helper()
+func mcpProcess(node *cluster.Process, agent int) *exec.Cmd {
 	server := exec.Command("echomem", "mcp")
 	server.Env = append(os.Environ(), "ECHOMEM_API="+node.Node.API, "ECHOMEM_TOKEN="+node.Node.Agents[agent].Token)
 	server.Stderr = os.Stderr
+	return server
+}
+
+func connectAgent(t *testing.T, node *cluster.Process, agent int) mcpAgent {
+	t.Helper()
+	server := mcpProcess(node, agent)
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), &mcp.CommandTransport{Command: server}, nil)
 	must(t, err)
 	t.Cleanup(func() { must(t, session.Close()) })

@@ -45,7 +45,7 @@ func New(node *client.Client, version string) *mcp.Server {
 	addTool(m, "observe", observeDescription, writes, s.observe)
 	addTool(m, "relay", relayDescription, writes, s.relay)
 	addTool(m, "derive", deriveDescription, writes, s.derive)
-	m.AddReceivingMiddleware(adviseOnMissingEvidence)
+	m.AddReceivingMiddleware(refuseAlteredText, adviseOnMissingEvidence)
 	return m
 }
 
