@@ -1,6 +1,6 @@
 module tallowreach.example/echomem
 
-go 1.26.0
+go 1.26.8
 
 require (
 	github.com/cespare/xxhash/v2 v2.3.0

@@ -3,14 +3,21 @@ package claim
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// Version is the version of the payload's format.
-const Version = 1
+// version returns the format of a claim's payload: the lowest that can express
+// it, so that a claim has one id. Version 2 adds runs and retractions.
+func (c *Claim) version() uint64 {
+	if c.Run != "" || c.Kind == Retract {
+		return 2
+	}
+	return 1
+}
 
 // Block is a claim as it is stored and sent.
 type Block struct {
@@ -34,7 +41,21 @@ func Seal(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 	if err := c.checkText(); err != nil {
 		return Block{}, ID{}, err
 	}
-	c.normalize()
+	c.Subject, c.Verdict = NormalSubject(c.Subject), NormalVerdict(c.Verdict)
+	return c.seal(key)
+}
+
+// SealAsSpelt is Seal for a subject and verdict that are copied from a finding,
+// and must keep its spelling in order to join it.
+func SealAsSpelt(c Claim, key *sig.PrivateKey) (Block, ID, error) {
+	if err := c.checkText(); err != nil {
+		return Block{}, ID{}, err
+	}
+	return c.seal(key)
+}
+
+func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
+	c.Parents = slices.Compact(slices.SortedFunc(slices.Values(c.Parents), ID.Compare))
 	if err := c.validate(); err != nil {
 		return Block{}, ID{}, err
 	}
@@ -44,7 +65,7 @@ func Seal(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 	return Block{payload.Bytes(), key.Sign(id.SignedMessage())}, id, nil
 }
 
-// wire is the payload: a CBOR array of these items.
+// wire is a payload of version 1: a CBOR array of these items.
 type wire struct {
 	_            struct{} `cbor:",toarray"`
 	Version      uint64
@@ -60,6 +81,13 @@ type wire struct {
 	Confidence   *uint16
 	DropFlags    uint8
 	DropEvidence uint64
+}
+
+// wireWithRun is a payload of version 2, which has one more item.
+type wireWithRun struct {
+	_ struct{} `cbor:",toarray"`
+	wire
+	Run string
 }
 
 type wireEvidence struct {
@@ -88,7 +116,7 @@ func (c *Claim) encode(out *bytes.Buffer) {
 		ids = append(ids, c.Parents[i][:]...)
 	}
 	w := wire{
-		Version: Version, Kind: uint8(c.Kind), At: c.At,
+		Version: c.version(), Kind: uint8(c.Kind), At: c.At,
 		Lab: ids[:len(c.Lab)], Enrolment: ids[len(c.Lab):parentsAt], Parents: ids[parentsAt:],
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body,
 		Evidence:   make([]wireEvidence, len(c.Evidence)),
@@ -97,7 +125,11 @@ func (c *Claim) encode(out *bytes.Buffer) {
 	for i, e := range c.Evidence {
 		w.Evidence[i] = wireEvidence{URI: e.URI, SHA256: e.SHA256}
 	}
-	if err := encoding.MarshalToBuffer(&w, out); err != nil {
+	var items any = &w
+	if w.Version == 2 {
+		items = &wireWithRun{wire: w, Run: c.Run}
+	}
+	if err := encoding.MarshalToBuffer(items, out); err != nil {
 		panic(err) // wire holds no type that can fail
 	}
 }

@@ -9,9 +9,6 @@ package claim
 import (
 	"fmt"
 	"slices"
-	"strings"
-
-	"golang.org/x/text/unicode/norm"
 )
 
 // Limits of a claim. Sizes are in bytes.
@@ -22,6 +19,7 @@ const (
 	MaxBody       = 64 << 10
 	MaxEvidence   = 64
 	MaxURI        = 8 << 10
+	MaxRun        = 256
 	MaxConfidence = 10_000 // a confidence of 1
 
 	// MaxAt is the last microsecond of the year 9999.
@@ -40,9 +38,10 @@ const (
 	Observe Kind = iota + 1 // seen first-hand; the only kind of root
 	Relay                   // one parent passed on
 	Derive                  // concluded from its parents
+	Retract                 // withdraws what its signer said in the finding of its one parent
 )
 
-var kindNames = [...]string{Observe: "observe", Relay: "relay", Derive: "derive"}
+var kindNames = [...]string{Observe: "observe", Relay: "relay", Derive: "derive", Retract: "retract"}
 
 // ParseKind reads a kind's name.
 func ParseKind(name string) (Kind, error) {
@@ -53,7 +52,7 @@ func ParseKind(name string) (Kind, error) {
 }
 
 func (k Kind) String() string {
-	if k < Observe || k > Derive {
+	if k < Observe || k > Retract {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kindNames[k]
@@ -66,7 +65,8 @@ type Evidence struct {
 }
 
 // Claim is what an agent signs. A relay has no subject, verdict, body or
-// evidence of its own, so it cannot alter its parent's.
+// evidence of its own, so it cannot alter its parent's. A retraction has at most
+// a body, which says why.
 type Claim struct {
 	Kind       Kind
 	Lab        LabID
@@ -79,6 +79,7 @@ type Claim struct {
 	Evidence   []Evidence
 	Confidence *uint16 // in ten-thousandths; nil if not given
 	Drop       Drop
+	Run        string // which act of observing an observation reports; may be empty
 }
 
 // Finding returns the ID of the statement that an observation or derivation makes.
@@ -90,20 +91,4 @@ func (c *Claim) clock() uint64 {
 		return c.At
 	}
 	return max(c.At, c.Parents[len(c.Parents)-1].Clock()+1)
-}
-
-// NormalSubject returns a subject as it is signed: trimmed, in NFC.
-func NormalSubject(subject string) string { return norm.NFC.String(strings.TrimSpace(subject)) }
-
-// NormalVerdict returns a verdict as it is signed: trimmed, in lower case, in NFC.
-func NormalVerdict(verdict string) string {
-	// Composing first makes the two spellings of a capital such as İ lower alike.
-	return norm.NFC.String(strings.ToLower(NormalSubject(verdict)))
-}
-
-// normalize gives equal requests equal payloads. It leaves the caller's slices alone.
-func (c *Claim) normalize() {
-	c.Subject = NormalSubject(c.Subject)
-	c.Verdict = NormalVerdict(c.Verdict)
-	c.Parents = slices.Compact(slices.SortedFunc(slices.Values(c.Parents), ID.Compare))
 }

@@ -72,10 +72,11 @@ func (r *reader) expect(ok bool, otherwise string) {
 // claim reads the fields of wire, in order.
 func (r *reader) claim() (c Claim) {
 	items := r.head(majorArray, math.MaxUint64)
-	if version := r.head(majorUint, math.MaxUint64); version != Version {
-		r.fail("has format version %d; this program reads version %d", version, Version)
+	version := r.head(majorUint, math.MaxUint64)
+	if version != 1 && version != 2 {
+		r.fail("has format version %d; this program reads versions 1 and 2", version)
 	}
-	r.expect(items == wireItems, "it has the wrong number of items")
+	r.expect(items == wireItems+version-1, "it has the wrong number of items")
 	c.Kind = Kind(r.head(majorUint, math.MaxUint8))
 	r.exactly(c.Lab[:])
 	r.exactly(c.Enrolment[:])
@@ -91,6 +92,10 @@ func (r *reader) claim() (c Claim) {
 	flags := uint8(r.head(majorUint, math.MaxUint8))
 	c.Drop = dropOf(flags, r.head(majorUint, math.MaxUint64))
 	r.expect(c.Drop.flags() == flags, "it drops an unknown part")
+	if version == 2 {
+		c.Run = r.text()
+	}
+	r.expect(version == c.version(), "its version is not the lowest that can express it")
 	r.expect(len(r.rest) == 0, "bytes follow its last item")
 	return c
 }

@@ -13,11 +13,12 @@ import (
 // libraryDecode is the definition that Decode must equal: a payload is whatever
 // the CBOR library reads as a valid claim and writes back byte for byte.
 func libraryDecode(payload []byte) (Claim, bool) {
-	var w wire
-	if cbor.Unmarshal(payload, &w) != nil {
+	var w wireWithRun
+	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wire) != nil {
 		return Claim{}, false
 	}
 	c := w.claim()
+	c.Run = w.Run
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil

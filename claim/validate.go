@@ -15,25 +15,39 @@ func fieldErrorf(field, format string, args ...any) error {
 	return &FieldError{field, fmt.Sprintf(format, args...)}
 }
 
-var errKind = fieldErrorf("kind", "must be observe, relay or derive")
+const tooLong = "is %d bytes; the limit is %d"
+
+var errKind = fieldErrorf("kind", "must be observe, relay, derive or retract")
 
 // validate checks every rule but the encoding of text, which checkText and the decoder check.
 func (c *Claim) validate() error {
 	switch {
-	case c.Kind < Observe || c.Kind > Derive:
+	case c.Kind < Observe || c.Kind > Retract:
 		return errKind
 	case c.At > MaxAt:
 		return fieldErrorf("at", "must lie between 1970 and 9999")
 	case c.Confidence != nil && *c.Confidence > MaxConfidence:
 		return fieldErrorf("confidence", "must lie between 0 and 1")
+	case c.Run != "" && c.Kind != Observe:
+		return fieldErrorf("run", "only an observation names a run")
+	case c.Drop != Drop{} && c.Kind != Relay:
+		return fieldErrorf("drop", "only a relay can drop parts")
+	case len(c.Run) > MaxRun:
+		return fieldErrorf("run", tooLong, len(c.Run), MaxRun)
+	case len(c.Body) > MaxBody:
+		return fieldErrorf("body", tooLong, len(c.Body), MaxBody)
 	}
 	if err := c.validateParents(); err != nil {
 		return err
 	}
-	if c.Kind == Relay {
+	switch c.Kind {
+	case Relay:
 		return c.validateRelay()
+	case Retract:
+		return c.validateRetraction()
+	default:
+		return c.validateStatement()
 	}
-	return c.validateStatement()
 }
 
 func (c *Claim) validateParents() error {
@@ -43,6 +57,8 @@ func (c *Claim) validateParents() error {
 		return fieldErrorf("parents", "an observation has no parents; use relay or derive for what others said")
 	case c.Kind == Relay && n != 1:
 		return fieldErrorf("parents", "a relay has exactly one parent, not %d", n)
+	case c.Kind == Retract && n != 1:
+		return fieldErrorf("parents", "a retraction has exactly one parent, not %d", n)
 	case c.Kind == Derive && (n == 0 || n > MaxParents):
 		return fieldErrorf("parents", "a derivation has 1 to %d parents, not %d", MaxParents, n)
 	case n > 0 && c.Parents[n-1].Clock() >= MaxClock:
@@ -71,19 +87,29 @@ func (c *Claim) validateRelay() error {
 	return nil
 }
 
-func (c *Claim) validateStatement() error {
-	const tooLong = "is %d bytes; the limit is %d"
+func (c *Claim) validateRetraction() error {
+	const cause = "a retraction takes only its parent, and a body that says why"
 	switch {
-	case c.Drop != Drop{}:
-		return fieldErrorf("drop", "only a relay can drop parts")
+	case c.Subject != "":
+		return fieldErrorf("subject", cause)
+	case c.Verdict != "":
+		return fieldErrorf("verdict", cause)
+	case len(c.Evidence) != 0:
+		return fieldErrorf("evidence", cause)
+	case c.Confidence != nil:
+		return fieldErrorf("confidence", cause)
+	}
+	return nil
+}
+
+func (c *Claim) validateStatement() error {
+	switch {
 	case c.Subject == "":
 		return fieldErrorf("subject", "is required")
 	case len(c.Subject) > MaxSubject:
 		return fieldErrorf("subject", tooLong, len(c.Subject), MaxSubject)
 	case len(c.Verdict) > MaxVerdict:
 		return fieldErrorf("verdict", tooLong, len(c.Verdict), MaxVerdict)
-	case len(c.Body) > MaxBody:
-		return fieldErrorf("body", tooLong, len(c.Body), MaxBody)
 	case c.Verdict == "" && c.Body == "":
 		return fieldErrorf("body", "is required where there is no verdict")
 	case len(c.Evidence) > MaxEvidence:
@@ -112,6 +138,8 @@ func (c *Claim) checkText() error {
 		return fieldErrorf("verdict", cause)
 	case !utf8.ValidString(c.Body):
 		return fieldErrorf("body", cause)
+	case !utf8.ValidString(c.Run):
+		return fieldErrorf("run", cause)
 	}
 	for i, e := range c.Evidence {
 		if !utf8.ValidString(e.URI) {

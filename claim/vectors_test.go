@@ -24,7 +24,10 @@ func vectorClaims(t testing.TB) []Claim {
 	relay.Kind, relay.Parents, relay.Drop = Relay, []ID{root}, Drop{Confidence: true, Body: true, Evidence: 2}
 	_, echo := seal(t, relay)
 	derive.Kind, derive.Parents, derive.Subject, derive.Body = Derive, []ID{root, echo}, "libpng", "Patch first."
-	return []Claim{observe, relay, derive}
+	withRun, retract := observe, base
+	withRun.Run = "job-17"
+	retract.Kind, retract.Parents, retract.Body = Retract, []ID{root}, "A stale build."
+	return []Claim{observe, relay, derive, withRun, retract}
 }
 
 type vector struct {
@@ -52,7 +55,10 @@ func TestVectors(t *testing.T) {
 			t.Errorf("%v: another implementation refuses the signature", c.Kind)
 		}
 		v := vector{c.Kind.String(), hex.EncodeToString(block.Payload), id.String(), hex.EncodeToString(block.Signature[:]), ""}
-		if c.Kind != Relay {
+		if c.Run != "" {
+			v.Name += " with a run"
+		}
+		if c.Kind == Observe || c.Kind == Derive {
 			v.Finding = c.Finding().String()
 		}
 		file.Valid, payloads = append(file.Valid, v), append(payloads, block.Payload)
@@ -68,7 +74,11 @@ func TestVectors(t *testing.T) {
 		{"an integer longer than it need be", splice(observe, 2, 3, 0x18, 0x01)},
 		{"a byte after the end", append(slices.Clone(observe), 0)},
 		{"an array of indefinite length", append(splice(observe, 0, 1, 0x9f), 0xff)},
-		{"version 2", splice(observe, 1, 2, 2)},
+		{"version 2 with the items of version 1", splice(observe, 1, 2, 2)},
+		{"version 2 with nothing that needs it", append(splice(observe, 0, 2, 0x8e, 2), 0x60)},
+		{"a retraction in version 1", splice(payloads[4], 0, 2, 0x8d, 1)[:len(payloads[4])-1]},
+		{"a derivation with a run", append(splice(derive, 0, 2, 0x8e, 2), 0x61, 'r')},
+		{"version 3", splice(payloads[3], 1, 2, 3)},
 		{"a short lab id", splice(observe, 3, 5, 0x47)},
 		{"null for no parents", splice(observe, 38, 39, 0xf6)},
 		{"text that is not UTF-8", splice(observe, 40, 41, 0xff)},

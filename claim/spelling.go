@@ -1,0 +1,60 @@
+package claim
+
+import (
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// NormalSubject returns a subject as it is signed: without invisible characters,
+// with ASCII hyphens and spaces, trimmed, in NFC, and with CVE and CWE ids in upper case.
+func NormalSubject(subject string) string {
+	subject = plain(subject)
+	if !mayHoldLowerCaseID(subject) {
+		return subject
+	}
+	return catalogueID.ReplaceAllStringFunc(subject, strings.ToUpper)
+}
+
+// NormalVerdict returns a verdict as it is signed: spelt as a subject is, but all in lower case.
+func NormalVerdict(verdict string) string {
+	// Composing first makes the two spellings of a capital such as İ lower alike.
+	return norm.NFC.String(strings.ToLower(plain(verdict)))
+}
+
+// catalogueID matches the start of a CVE or CWE id, and the ASCII mark or space before it.
+var catalogueID = regexp.MustCompile(`(?:^|[\x00-/:-@\[-\x60{-\x7f])[Cc][VvWw][Ee]-[0-9]`)
+
+// mayHoldLowerCaseID spares nearly every subject the regular expression.
+func mayHoldLowerCaseID(s string) bool {
+	for i := 3; i < len(s); i++ {
+		if s[i] == '-' && s[i-3]|0x20 == 'c' && s[i-1]|0x20 == 'e' && s[i-3:i] != "CVE" && s[i-3:i] != "CWE" {
+			return true
+		}
+	}
+	return false
+}
+
+func plain(text string) string {
+	return norm.NFC.String(strings.TrimSpace(strings.Map(plainRune, text)))
+}
+
+// plainRune gives the character that r looks like, or -1 if it looks like nothing.
+func plainRune(r rune) rune {
+	switch {
+	case r < utf8.RuneSelf:
+		return r
+	case '\u2010' <= r && r <= '\u2015', r == '\u2212', r == '\ufe58', r == '\ufe63', r == '\uff0d':
+		return '-'
+	case unicode.Is(unicode.Zs, r):
+		return ' '
+	case unicode.Is(unicode.Prepended_Concatenation_Mark, r): // formatting characters that are drawn
+		return r
+	case unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+		return -1
+	}
+	return r
+}
