@@ -5,11 +5,12 @@ import "time"
 // Kind says how an agent came by a claim.
 type Kind string
 
-// The three kinds of claim. Only an observation is a root.
+// The kinds of claim. Only an observation is a root.
 const (
 	Observe Kind = "observe"
 	Relay   Kind = "relay"
 	Derive  Kind = "derive"
+	Retract Kind = "retract"
 )
 
 // ClaimStatus says what a node promises about a claim.
@@ -42,16 +43,19 @@ type Evidence struct {
 
 // Request is a claim to publish. The token says which agent signs it.
 type Request struct {
-	Kind       Kind       `json:"kind" enum:"observe,relay,derive"`
-	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay, 1 to 1,024 for a derive. Order and repeats do not matter."`
-	Subject    string     `json:"subject,omitempty" doc:"Required, except in a relay. Up to 1 KiB once trimmed and put in NFC."`
+	Kind       Kind       `json:"kind" enum:"observe,relay,derive,retract"`
+	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay or a retraction, 1 to 1,024 for a derive. Order and repeats do not matter."`
+	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join."`
+	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
+	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
 	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict."`
 	Evidence   []Evidence `json:"evidence,omitempty" maxItems:"64"`
 	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"Kept to four places."`
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N."`
-	// At is pinned to the present by the client if it is zero, so that a retry gives the same id.
-	At time.Time `json:"at,omitzero" doc:"When the agent observed, relayed or derived it. Default now."`
+	At         time.Time  `json:"at,omitzero" doc:"When the agent observed, relayed or derived it. Default now."`
+	// DefaultAt is set to the present by the client if both times are zero, so that a retry gives the same id.
+	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike at, it is moved on where the claim must follow the origin's own retraction, or what it retracts."`
 }
 
 // Claim is a claim with everything that it inherits resolved. A pending relay
@@ -59,7 +63,7 @@ type Request struct {
 type Claim struct {
 	ID          string      `json:"id"`
 	Status      ClaimStatus `json:"status" enum:"stored,local,pending,accepted"`
-	Kind        Kind        `json:"kind" enum:"observe,relay,derive"`
+	Kind        Kind        `json:"kind" enum:"observe,relay,derive,retract"`
 	Agent       string      `json:"agent"`
 	At          time.Time   `json:"at"`
 	Parents     []string    `json:"parents"`
@@ -74,6 +78,10 @@ type Claim struct {
 	Evidence    []Evidence  `json:"evidence"`
 	Confidence  *float64    `json:"confidence,omitempty"`
 	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
+	Run         string      `json:"run,omitempty" doc:"The source's."`
+	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn, by a retraction or a void."`
+	Withheld    bool        `json:"withheld,omitzero" doc:"The authority has withheld the source's body and evidence."`
+	Copies      int         `json:"copies,omitzero" doc:"In the reply to a publish: the disks on which it is known to be flushed, 1 or 2."`
 	Hops        int         `json:"hops,omitzero" doc:"The number of relays from the source to here."`
 	Revoked     bool        `json:"revoked,omitzero" doc:"It was signed under an enrolment that has been revoked."`
 	// Count is nil for a pending claim, and in the reply to a publish while the node catches up.
@@ -124,6 +132,7 @@ type Witness struct {
 // Roots describes the observations at or beneath a claim.
 type Roots struct {
 	Count     int       `json:"count"`
+	Standing  int       `json:"standing" doc:"The counted origins with a root that was not withdrawn."`
 	Roots     int       `json:"roots"`
 	Witnesses []Witness `json:"witnesses"`
 }

@@ -8,6 +8,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type Client struct {
 	retryFor      time.Duration
 	stale         bool
 	refuseMissing bool
+	onView        func(View)
 }
 
 // Option changes how a Client behaves.
@@ -46,16 +48,31 @@ type Option func(*Client)
 func RetryFor(d time.Duration) Option { return func(c *Client) { c.retryFor = d } }
 
 // HTTPClient replaces the HTTP client. Its Timeout, if set, also ends streams.
-func HTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
+// It follows no redirect, whatever its CheckRedirect says.
+func HTTPClient(h *http.Client) Option {
+	own := *h
+	own.CheckRedirect = refuseRedirect
+	return func(c *Client) { c.http = &own }
+}
 
-// Stale lets reads be answered by a node that is catching up. Counts may then be out of date.
+// refuseRedirect keeps tokens from an address that the caller did not name, and a POST from turning into a GET.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// Operator sends the content of operator.token in the node's folder, which a
+// withheld claim's block needs, and so does an export that holds one.
+func Operator(token string) Option { return func(c *Client) { c.operatorToken = token } }
+
+// OnView calls fn with what each reply covers, refusals included, before the call returns.
+func OnView(fn func(View)) Option { return func(c *Client) { c.onView = fn } }
+
+// Stale lets reads be answered by a node that is catching up. Counts may then be too high or too low.
 func Stale() Option { return func(c *Client) { c.stale = true } }
 
 // RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
 func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
 
 // defaultHTTP keeps enough idle connections for a busy agent, and gives up on a frozen node.
-var defaultHTTP = &http.Client{Transport: &http.Transport{
+var defaultHTTP = &http.Client{CheckRedirect: refuseRedirect, Transport: &http.Transport{
 	MaxIdleConnsPerHost:   256,
 	IdleConnTimeout:       time.Minute,
 	ResponseHeaderTimeout: time.Minute,
@@ -164,8 +181,15 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 // send makes one attempt. The caller closes the body unless there is an error.
 func (c *Client) send(req *http.Request) (*http.Response, error) {
 	resp, err := c.http.Do(req)
-	if err != nil {
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		return nil, fmt.Errorf("%w (SSL_CERT_FILE names the certificates to trust)", err)
+	} else if err != nil {
 		return nil, unreachable{err}
+	}
+	if c.onView != nil {
+		if view := viewOf(resp.Header); view != nil {
+			c.onView(*view)
+		}
 	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		defer discard(resp)

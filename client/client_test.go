@@ -63,7 +63,7 @@ func TestEveryAttemptSendsTheSameClaim(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	first := <-bodies
-	if !strings.Contains(first, `"at":`) {
+	if !strings.Contains(first, `"default_at":`) {
 		t.Errorf("the time is not pinned: %s", first)
 	}
 	for range 3 {
@@ -110,7 +110,7 @@ func TestRawBatchIsPinnedAndOtherwiseUntouched(t *testing.T) {
 			t.Error(err)
 			return
 		}
-		if s := string(sent.Claims[0]); !strings.Contains(s, `"at":"2`) || !strings.Contains(s, `"odd":"\ud800"`) {
+		if s := string(sent.Claims[0]); !strings.Contains(s, `"default_at":"2`) || !strings.Contains(s, `"odd":"\ud800"`) {
 			t.Errorf("sent %s", s)
 		}
 		if string(sent.Claims[1]) != `{"at":"then"}` || string(sent.Claims[2]) != "7" {

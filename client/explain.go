@@ -3,7 +3,77 @@ package client
 import (
 	"context"
 	"strings"
+	"time"
 )
+
+// Explanation says why a finding or a claim has the count that it has.
+type Explanation struct {
+	Finding Finding `json:"finding"`
+	// Claim is set when a claim was explained. The numbers and witnesses are then the claim's.
+	Claim          *Claim           `json:"claim,omitempty"`
+	Count          int              `json:"count"`
+	Standing       int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
+	OwnEvidence    int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
+	Witnesses      []Testimony      `json:"witnesses"`
+	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
+	Uncounted      []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
+	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict."`
+	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
+	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
+	Similar        []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`
+	More           bool             `json:"more,omitzero" doc:"A list was cut, for size. The counts are still exact."`
+	View
+}
+
+// Testimony is a witness with what it observed.
+type Testimony struct {
+	Witness
+	Kind       Kind       `json:"kind" enum:"observe,derive"`
+	Node       string     `json:"node" doc:"The node on which it was signed."`
+	At         time.Time  `json:"at"`
+	Subject    string     `json:"subject"`
+	Verdict    string     `json:"verdict"`
+	Body       string     `json:"body"`
+	Evidence   []Evidence `json:"evidence"`
+	Confidence *float64   `json:"confidence,omitempty"`
+	Run        string     `json:"run,omitempty"`
+	Retracted  bool       `json:"retracted,omitzero" doc:"Only beneath a claim, whose count keeps withdrawn roots."`
+	Withheld   bool       `json:"withheld,omitzero"`
+}
+
+// SharedEvidence is one URI or one hash, and the origins that all gave it.
+type SharedEvidence struct {
+	Evidence
+	Origins []string `json:"origins"`
+}
+
+// Reason says why an origin's claim does not stand.
+type Reason string
+
+// The reasons for which a claim does not stand.
+const (
+	Retracted Reason = "retracted"
+	Voided    Reason = "voided"
+	Revoked   Reason = "revoked"
+	Copied    Reason = "copied"
+)
+
+// Uncounted is an origin that adds nothing to a finding's count, with its latest claim there.
+type Uncounted struct {
+	Witness
+	Reason Reason `json:"reason" enum:"retracted,voided,revoked,copied"`
+	By     string `json:"by,omitempty" doc:"The id of the retraction, or of the claim whose run it copies."`
+	CopyOf string `json:"copy_of,omitempty" doc:"The origin whose run it copies."`
+	Body   string `json:"body,omitempty" doc:"What the retraction says."`
+}
+
+// ChangedVerdict is a witness's later claim in another finding on the same subject.
+type ChangedVerdict struct {
+	Witness
+	At      time.Time `json:"at"`
+	Finding string    `json:"finding"`
+	Verdict string    `json:"verdict"`
+}
 
 // ExplainFinding says why a finding has its count.
 func (c *Client) ExplainFinding(ctx context.Context, id string) (Explanation, error) {

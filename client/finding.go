@@ -5,25 +5,19 @@ import "time"
 // Finding is one statement: a subject and a verdict, or a subject and a body
 // where there is no verdict.
 type Finding struct {
-	ID      string `json:"id"`
-	Subject string `json:"subject"`
-	Verdict string `json:"verdict"`
-	Body    string `json:"body"`
-	Count   int    `json:"count" doc:"The distinct origins that observed this very statement. Escalate on this."`
-	Cited   int    `json:"cited" doc:"The distinct origins at or beneath any of its claims."`
-	Claims  int    `json:"claims" doc:"The naive number of messages."`
-	Relays  int    `json:"relays" doc:"How many of the messages are relays."`
+	ID       string    `json:"id"`
+	Subject  string    `json:"subject"`
+	Verdict  string    `json:"verdict"`
+	Body     string    `json:"body"`
+	Count    int       `json:"count" doc:"The distinct origins that have a standing claim in it. Escalate on this."`
+	Cited    int       `json:"cited" doc:"The distinct origins at or beneath any of its claims."`
+	Claims   int       `json:"claims" doc:"The naive number of messages."`
+	Relays   int       `json:"relays" doc:"How many of the messages are relays."`
+	Nodes    int       `json:"nodes" doc:"The distinct nodes on which its counted origins signed."`
+	FirstAt  time.Time `json:"first_at,omitzero" doc:"Its earliest standing claim. Absent if none stands."`
+	LastAt   time.Time `json:"last_at,omitzero" doc:"Its latest standing claim. Absent if none stands."`
+	Withheld bool      `json:"withheld,omitzero" doc:"The authority has withheld its body."`
 }
-
-// View says how much of the lab an answer reflects.
-type View struct {
-	Connected int        `json:"connected" doc:"The nodes in this node's tree."`
-	Roster    int        `json:"roster" doc:"The nodes in the lab."`
-	SyncedAt  *time.Time `json:"synced_at" doc:"When this node was last level with the connected nodes; null if never."`
-}
-
-// Partial reports whether the node sees only part of the lab, so that counts may be low.
-func (v View) Partial() bool { return v.Connected < v.Roster }
 
 // FindingPage is one page of findings. Next is empty on the last.
 type FindingPage struct {
@@ -42,36 +36,20 @@ type FindingDetail struct {
 // WatchEvent is a finding that stands at or has reached a threshold, or has fallen below it.
 type WatchEvent struct {
 	Finding
-	Fell bool `json:"fell,omitzero" doc:"A revocation took the finding below the threshold."`
-}
-
-// Explanation says why a finding or a claim has the count that it has.
-type Explanation struct {
-	Finding Finding `json:"finding"`
-	// Claim is set when a claim was explained. Count and Witnesses are then the claim's.
-	Claim          *Claim           `json:"claim,omitempty"`
-	Count          int              `json:"count"`
-	Witnesses      []Testimony      `json:"witnesses"`
-	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave."`
-	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
-	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
-	More           bool             `json:"more,omitzero" doc:"Witnesses or rivals were left out, for size. The numbers are still exact."`
+	Fell        bool `json:"fell,omitzero" doc:"A retraction, void, run or revocation took the finding below the threshold."`
+	OwnEvidence int  `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
 	View
 }
 
-// Testimony is a witness with what it observed.
-type Testimony struct {
-	Witness
-	At         time.Time  `json:"at"`
-	Subject    string     `json:"subject"`
-	Verdict    string     `json:"verdict"`
-	Body       string     `json:"body"`
-	Evidence   []Evidence `json:"evidence"`
-	Confidence *float64   `json:"confidence,omitempty"`
+// GivenEvidence is one piece of evidence, and the observation or derivation that gave it.
+type GivenEvidence struct {
+	Evidence
+	Claim  string `json:"claim"`
+	Origin string `json:"origin"`
 }
 
-// SharedEvidence is one URI or one hash, and the origins that all gave it.
-type SharedEvidence struct {
-	Evidence
-	Origins []string `json:"origins"`
+// EvidencePage is one page of a finding's evidence. Next is empty on the last.
+type EvidencePage struct {
+	Evidence []GivenEvidence `json:"evidence"`
+	Next     string          `json:"next,omitempty"`
 }

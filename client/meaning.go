@@ -1,7 +1,5 @@
 package client
 
-import "fmt"
-
 // Meaning says in a phrase what the status promises.
 func (s ClaimStatus) Meaning() string {
 	return map[ClaimStatus]string{
@@ -23,10 +21,12 @@ func (r Relation) Meaning() string {
 	}[r]
 }
 
-// Caveat says in a phrase what a partial view does to an answer. It is empty for a whole one.
-func (v View) Caveat() string {
-	if !v.Partial() {
-		return ""
-	}
-	return fmt.Sprintf("this node sees only part of the lab (%d of %d nodes), so counts may be too low and findings missing", v.Connected, v.Roster)
+// Meaning says in a phrase why an origin is not counted.
+func (r Reason) Meaning() string {
+	return map[Reason]string{
+		Retracted: "it retracted its claim",
+		Voided:    "the authority voided its claim",
+		Revoked:   "it was revoked",
+		Copied:    "it reported the same run as another origin",
+	}[r]
 }

@@ -10,7 +10,7 @@ import (
 // State says whether a node's answers are current.
 type State string
 
-// A node is catching up after each start and each long pause, until it is level with its peers.
+// A node is ready only while it covers about half of the lab.
 const (
 	Ready      State = "ready"
 	CatchingUp State = "catching_up"
@@ -18,14 +18,17 @@ const (
 
 // Status describes a node.
 type Status struct {
-	Node     string `json:"node"`
-	Version  string `json:"version"`
-	Agent    string `json:"agent" doc:"The agent whose token made the call."`
-	State    State  `json:"state" enum:"ready,catching_up"`
-	Claims   uint64 `json:"claims" doc:"Accepted claims alone."`
-	Pending  uint64 `json:"pending"`
-	Findings uint64 `json:"findings"`
-	Digest   string `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	Node     string     `json:"node"`
+	Version  string     `json:"version"`
+	Agent    string     `json:"agent" doc:"The agent whose token made the call."`
+	ReadOnly bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
+	State    State      `json:"state" enum:"ready,catching_up"`
+	Reason   string     `json:"reason,omitempty" doc:"Why it is catching up."`
+	Horizon  *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
+	Claims   uint64     `json:"claims" doc:"Accepted claims alone."`
+	Pending  uint64     `json:"pending"`
+	Findings uint64     `json:"findings"`
+	Digest   string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
 	// Digest is made of these two, which tell what it is that differs.
 	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
 	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
@@ -41,7 +44,8 @@ type Status struct {
 
 // Health says that a node's process is up and its store is sound.
 type Health struct {
-	State State `json:"state" enum:"ready,catching_up"`
+	State  State  `json:"state" enum:"ready,catching_up"`
+	Reason string `json:"reason,omitempty" doc:"Why it is catching up."`
 }
 
 // Roster lists the nodes of the lab.
@@ -52,11 +56,12 @@ type Roster struct {
 
 // Member is an enrolled node.
 type Member struct {
-	Name   string   `json:"name"`
-	Peer   string   `json:"peer" doc:"The address at which it listens for peers."`
-	Host   string   `json:"host"`
-	State  string   `json:"state" enum:"member,unannounced,retired,revoked"`
-	Agents []string `json:"agents" doc:"Its agents that are not revoked."`
+	Name    string   `json:"name"`
+	Peer    string   `json:"peer" doc:"The address at which it listens for peers."`
+	Host    string   `json:"host"`
+	State   string   `json:"state" enum:"member,unannounced,retired,revoked"`
+	Version string   `json:"version,omitempty" doc:"The release that it last announced."`
+	Agents  []string `json:"agents" doc:"Its agents that are not revoked."`
 }
 
 // Records are signed enrolments, revocations, retirements and addresses.
@@ -129,7 +134,6 @@ func (c *Client) AddAllRecords(ctx context.Context, records [][]byte) (all Recor
 // of operator.token in the node's folder.
 func (c *Client) PurgePending(ctx context.Context, operatorToken, agent string) (int, error) {
 	var p Purged
-	operator := c.With(func(c *Client) { c.operatorToken = operatorToken })
-	err := operator.call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
+	err := c.With(Operator(operatorToken)).call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
 	return p.Purged, err
 }

@@ -23,6 +23,14 @@ func (c *Client) AllClaims(ctx context.Context, q ClaimQuery) iter.Seq2[Claim, e
 	})
 }
 
+// AllEvidence yields a finding's evidence from every page. An error is the last thing it yields.
+func (c *Client) AllEvidence(ctx context.Context, finding string) iter.Seq2[GivenEvidence, error] {
+	return pages("", func(after string) ([]GivenEvidence, string, error) {
+		page, err := c.Evidence(ctx, finding, after)
+		return page.Evidence, page.Next, err
+	})
+}
+
 // AllIDs yields every accepted id above after, in order. An error is the last thing it yields.
 func (c *Client) AllIDs(ctx context.Context, after string) iter.Seq2[string, error] {
 	return pages(after, func(after string) ([]string, string, error) {

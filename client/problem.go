@@ -18,6 +18,9 @@ type Problem struct {
 	Detail  string   `json:"detail" doc:"The field, if one is at fault, and the cause."`
 	Field   string   `json:"field,omitempty"`
 	Missing []string `json:"missing,omitempty" doc:"With a 409, the ids that the node lacks."`
+	Reason  string   `json:"reason,omitempty" doc:"With a 503, why the node cannot answer."`
+	// View is what the refusal covers, which matters for a 404. It is nil if no node answered.
+	View *View `json:"-"`
 	// RetryAfter is how long the node asked the caller to wait, or zero.
 	RetryAfter time.Duration `json:"-"`
 }
@@ -26,10 +29,14 @@ func (p *Problem) Error() string {
 	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Title)
 }
 
-// Temporary reports a refusal for load, state or space, after which retrying is safe.
+// Temporary reports a refusal for load, state or space, or a proxy's failure to reach the node. Retrying is safe.
 func (p *Problem) Temporary() bool {
-	return p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable ||
-		p.Status == http.StatusInsufficientStorage
+	switch p.Status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusInsufficientStorage,
+		http.StatusBadGateway, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
 }
 
 // StatusCode returns the HTTP status of the Problem in err, or 0 if no node answered.
@@ -43,10 +50,12 @@ func StatusCode(err error) int {
 // problemOf reads a refusal, which may have come from a proxy and be no problem document.
 func problemOf(resp *http.Response) *Problem {
 	p := new(Problem)
-	if err := json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(p); err != nil {
+	if moved, err := resp.Location(); err == nil && resp.StatusCode < http.StatusBadRequest {
+		p.Detail = fmt.Sprintf("nothing was done: the address redirects to %s; if that is the node, use its address", moved.Redacted())
+	} else if err := json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(p); err != nil || p.Detail == "" {
 		p.Detail = "the reply is not from an echomem node"
 	}
-	p.Status, p.Title = resp.StatusCode, http.StatusText(resp.StatusCode)
+	p.Status, p.Title, p.View = resp.StatusCode, http.StatusText(resp.StatusCode), viewOf(resp.Header)
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
 		p.RetryAfter = time.Duration(seconds) * time.Second
 	}

@@ -12,13 +12,19 @@ import (
 
 // Publish signs and publishes one claim. The reply's Status says what is
 // promised: Stored, Local or Pending. After an error the claim may or may not
-// exist; to try again later without making a second one, set At yourself.
+// exist; to try again later without making a second one, set DefaultAt or At yourself.
 func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
 	r, err := r.pinned(time.Now())
 	if err != nil {
 		return Claim{}, err
 	}
 	return post[Claim](ctx, c, "/v1/claims", c.publishParams(), r)
+}
+
+// Retract withdraws the caller's own observation or derivation, and all of its
+// earlier claims in that finding. why may be empty.
+func (c *Client) Retract(ctx context.Context, id, why string) (Claim, error) {
+	return c.Publish(ctx, Request{Kind: Retract, Parents: []string{id}, Body: why})
 }
 
 // PublishBatch publishes up to MaxBatch claims, and answers for each in order.
@@ -47,13 +53,15 @@ func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessag
 			pinned[i] = r
 			continue
 		}
-		if at := fields["at"]; at == nil || string(at) == "null" {
-			fields["at"] = json.RawMessage(itemTime(now, i).Format(`"` + time.RFC3339Nano + `"`))
+		if isAbsent(fields["at"]) && isAbsent(fields["default_at"]) {
+			fields["default_at"] = json.RawMessage(itemTime(now, i).Format(`"` + time.RFC3339Nano + `"`))
 		}
 		pinned[i] = fields
 	}
 	return publishBatch(ctx, c, pinned)
 }
+
+func isAbsent(field json.RawMessage) bool { return field == nil || string(field) == "null" }
 
 // itemTime sets the items of a batch a microsecond apart, so that equal ones are distinct claims.
 func itemTime(now time.Time, position int) time.Time {
@@ -81,10 +89,10 @@ func (c *Client) publishParams() params {
 // pinned fixes the request's time. It refuses text that is not UTF-8, which
 // encoding/json would alter without a word.
 func (r Request) pinned(now time.Time) (Request, error) {
-	if r.At.IsZero() {
-		r.At = now.UTC().Truncate(time.Microsecond)
+	if r.At.IsZero() && r.DefaultAt.IsZero() {
+		r.DefaultAt = now.UTC().Truncate(time.Microsecond)
 	}
-	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}}
+	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"run", r.Run}}
 	for _, e := range r.Evidence {
 		texts = append(texts, [2]string{"evidence", e.URI})
 	}

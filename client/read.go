@@ -9,7 +9,13 @@ import (
 // FindingQuery selects findings. Zero fields select everything.
 type FindingQuery struct {
 	Subject, Prefix, Verdict string
-	MinCount, MinCited       int
+	// Search selects the subjects that hold each of its words, anywhere and in any letter case.
+	Search                       string
+	MinCount, MinCited, MinNodes int
+	// Since selects the findings whose latest standing claim is no older.
+	Since time.Time
+	// ByCount puts the highest count first.
+	ByCount bool
 	// Limit is the size of a page, and After the Next of the page before.
 	Limit int
 	After string
@@ -60,8 +66,18 @@ func (c *Client) Finding(ctx context.Context, id string) (FindingDetail, error) 
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
 		number("min_count", q.MinCount).number("min_cited", q.MinCited).
+		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).
 		number("limit", q.Limit).text("after", q.After)
+	if q.ByCount {
+		query.text("sort", "count")
+	}
 	return read[FindingPage](ctx, c, "/v1/findings", query)
+}
+
+// Evidence returns one page of the evidence that a finding's observations and derivations gave, withdrawn ones too.
+// A page may be short or empty and still have a Next.
+func (c *Client) Evidence(ctx context.Context, finding, after string) (EvidencePage, error) {
+	return read[EvidencePage](ctx, c, findingPath(finding)+"/evidence", params{}.text("after", after))
 }
 
 // Claims returns one page of claims, in id order or, by finding or agent, in the order in which the node accepted them.

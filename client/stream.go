@@ -18,8 +18,15 @@ const silenceLimit = 45 * time.Second
 // longestEvent bounds a line of a stream: a finding's body with every byte escaped fits.
 const longestEvent = 1 << 20
 
-// Threshold selects the findings to watch. A finding must meet both of the fields that are set.
-type Threshold struct{ MinCount, MinCited int }
+// Threshold selects the findings to watch. A finding must meet all of the fields that are set.
+type Threshold struct {
+	MinCount, MinCited, MinNodes int
+	Verdict, Prefix              string
+	// FromNow skips the findings that stand at the threshold already.
+	FromNow bool
+	// Changes adds an event for each change of count at or above the threshold.
+	Changes bool
+}
 
 // Stream is an open stream of events. When its connection breaks it resumes
 // without a gap. It is not safe for concurrent use: cancel its context to
@@ -43,7 +50,11 @@ func (c *Client) Feed(ctx context.Context, lastEventID string) (*Stream[FeedEven
 
 // Watch streams the findings that stand at or reach a threshold, and those that fall below it.
 func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*Stream[WatchEvent], error) {
-	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited)
+	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
+		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes)
+	if t.FromNow {
+		query.text("from", "now")
+	}
 	return openStream[WatchEvent](ctx, c, "/v1/watch", query, lastEventID)
 }
 

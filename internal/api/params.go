@@ -1,17 +1,16 @@
 package api
 
 import (
-	"strings"
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
 )
 
-// parseTime reads RFC 3339, whose T and Z may be in either case.
 func parseTime(field, text string) (time.Time, error) {
-	t, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	t, err := client.ParseTime(text)
 	if err != nil {
-		return t, invalid(field, "must be an RFC 3339 time, such as 2027-01-05T12:00:00Z, not %.60q", text)
+		return t, invalid(field, "%v", err)
 	}
 	return t, nil
 }

@@ -24,6 +24,7 @@ type request struct {
 	Confidence *float64          `json:"confidence"`
 	Drop       []string          `json:"drop"`
 	At         *string           `json:"at"`
+	DefaultAt  *string           `json:"default_at"`
 }
 
 // parseRequest turns JSON into an unsigned claim. It checks what only the
@@ -120,17 +121,21 @@ func (r *request) confidence() (*uint16, error) {
 }
 
 func (r *request) at(now time.Time) (uint64, error) {
-	if r.At == nil {
+	field, text := "at", r.At
+	if text == nil {
+		field, text = "default_at", r.DefaultAt
+	}
+	if text == nil {
 		return uint64(now.UnixMicro()), nil
 	}
-	at, err := parseTime("at", *r.At)
+	at, err := parseTime(field, *text)
 	switch {
 	case err != nil:
 		return 0, err
 	case at.Unix() < 0:
-		return 0, invalid("at", "must not lie before 1970")
+		return 0, invalid(field, "must not lie before 1970")
 	case at.After(now.Add(maxAhead)):
-		return 0, invalid("at", "is over 10 minutes ahead of this node's clock, which reads %s", now.UTC().Format(time.RFC3339))
+		return 0, invalid(field, "is over 10 minutes ahead of this node's clock, which reads %s", now.UTC().Format(time.RFC3339))
 	}
 	return uint64(at.UnixMicro()), nil
 }

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// Drained answers Drain.
+type Drained struct {
+	Drained bool   `json:"drained" doc:"All that the node held as the call began is flushed on two other hosts, or on every other in a smaller lab."`
+	Reason  string `json:"reason,omitempty" doc:"If not: what it waits for."`
+}
+
+// Drain waits a few seconds for the node's whole log and pool to be flushed on
+// other hosts. Call it again until the answer is Drained.
+func (c *Client) Drain(ctx context.Context) (d Drained, err error) {
+	err = c.call(ctx, http.MethodPost, "/v1/drain", nil, nil, &d)
+	return d, err
+}
+
+// Agents is what the lab's agents have published, busiest first.
+type Agents struct {
+	Agents        []AgentUsage `json:"agents"`
+	RecentSeconds int          `json:"recent_seconds" doc:"About how far back the recent figures reach."`
+	More          bool         `json:"more,omitzero" doc:"Less busy agents were left out."`
+}
+
+// AgentUsage is one agent's share of what a node holds.
+type AgentUsage struct {
+	Name         string `json:"name"`
+	Node         string `json:"node"`
+	Claims       uint64 `json:"claims"`
+	Bytes        uint64 `json:"bytes"`
+	RecentClaims uint64 `json:"recent_claims"`
+	RecentBytes  uint64 `json:"recent_bytes"`
+	Revoked      bool   `json:"revoked,omitzero"`
+	ReadOnly     bool   `json:"read_only,omitzero"`
+}
+
+// Agents lists the limit busiest agents of the whole lab, or all for 0. It answers while the node catches up.
+func (c *Client) Agents(ctx context.Context, limit int) (Agents, error) {
+	return get[Agents](ctx, c, "/v1/agents", params{}.number("limit", limit))
+}
+
+// Falls is what a void or a revocation would do, were it signed.
+type Falls struct {
+	Claims   int    `json:"claims" doc:"The observations and derivations that it would cover."`
+	Total    int    `json:"total" doc:"The findings whose count would fall."`
+	Findings []Fall `json:"findings" doc:"Up to 1,000 of them, highest count first."`
+	View
+}
+
+// Fall is a finding, and the lower count that it would have.
+type Fall struct {
+	Finding
+	CountAfter int `json:"count_after"`
+}
+
+// PreviewVoid says what voiding an agent's claims with at in [since, until) would do. It changes nothing.
+func (c *Client) PreviewVoid(ctx context.Context, agent string, since, until time.Time) (Falls, error) {
+	return read[Falls](ctx, c, "/v1/preview/void", params{}.text("agent", agent).time("since", since).time("until", until))
+}
+
+// PreviewRevokeAgent says what revoking an agent would do. It changes nothing.
+func (c *Client) PreviewRevokeAgent(ctx context.Context, agent string) (Falls, error) {
+	return read[Falls](ctx, c, "/v1/preview/revoke", params{}.text("agent", agent))
+}
+
+// PreviewRevokeNode says what revoking a node would do. It changes nothing.
+func (c *Client) PreviewRevokeNode(ctx context.Context, node string) (Falls, error) {
+	return read[Falls](ctx, c, "/v1/preview/revoke", params{}.text("node", node))
+}
+
+// Retention is a policy of what a lab keeps.
+type Retention struct {
+	Claims        int
+	AtLeast, Step time.Duration
+	KeepCount     int
+}
+
+// Expiry is what a policy would let go from one node.
+type Expiry struct {
+	Horizon *time.Time `json:"horizon" doc:"Null if nothing would go."`
+	Claims  uint64     `json:"claims" doc:"The claims that would go."`
+	Bytes   uint64     `json:"bytes" doc:"Their size."`
+	Kept    uint64     `json:"kept" doc:"The claims that would stay."`
+	KeptOld uint64     `json:"kept_old" doc:"Those of them from before the horizon."`
+	Holders []Holder   `json:"holders" doc:"The claims that keep the most old ones, most first."`
+	View
+}
+
+// Holder is a claim that keeps claims from before the horizon, because it rests on them.
+type Holder struct {
+	ID      string `json:"id"`
+	Agent   string `json:"agent"`
+	Subject string `json:"subject"`
+	Holds   uint64 `json:"holds"`
+}
+
+// PreviewRetain says what a policy would let go. It changes nothing.
+func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error) {
+	query := params{}.number("claims", r.Claims).number("keep_count", r.KeepCount).
+		text("at_least", r.AtLeast.String()).text("step", r.Step.String())
+	return read[Expiry](ctx, c, "/v1/preview/retain", query)
+}

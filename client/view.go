@@ -1,0 +1,43 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// The headers in which every reply under /v1 gives its View.
+const (
+	ConnectedHeader = "Echomem-Connected" // such as 3/5
+	SyncedAtHeader  = "Echomem-Synced-At" // RFC 3339, or "never"
+)
+
+// View says how much of the lab an answer reflects.
+type View struct {
+	Connected int        `json:"connected" doc:"The nodes whose acknowledged claims and records this node holds, as of at most 5 s ago. It counts itself."`
+	Roster    int        `json:"roster" doc:"The nodes in the lab."`
+	SyncedAt  *time.Time `json:"synced_at" doc:"The answer reflects all that the connected nodes acknowledged before this; null if never."`
+}
+
+// Partial reports whether the node covers only part of the lab, so that counts may be wrong either way.
+func (v View) Partial() bool { return v.Connected < v.Roster }
+
+// Caveat says in a phrase what a partial view does to an answer. It is empty for a whole one.
+func (v View) Caveat() string {
+	if !v.Partial() {
+		return ""
+	}
+	return fmt.Sprintf("this node sees only part of the lab (%d of %d nodes), so counts may be too high or too low and findings missing", v.Connected, v.Roster)
+}
+
+// viewOf returns nil for a reply that is not a node's.
+func viewOf(header http.Header) *View {
+	var v View
+	if _, err := fmt.Sscanf(header.Get(ConnectedHeader), "%d/%d", &v.Connected, &v.Roster); err != nil {
+		return nil
+	}
+	if at, err := time.Parse(time.RFC3339, header.Get(SyncedAtHeader)); err == nil {
+		v.SyncedAt = &at
+	}
+	return &v
+}
