@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/rand"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 )
 
@@ -53,7 +54,16 @@ func (a *Authority) EnrolNode(name string) (*NodeKey, error) {
 // EnrolAgent makes and enrols a key and a token for an agent on a node. They
 // supersede any earlier ones of that name, which stays one origin.
 func (a *Authority) EnrolAgent(name, node string) (*AgentKey, error) {
-	key, err := a.enrol(statement{Kind: agentEnrolment, Name: name, Node: node})
+	return a.enrolAgent(statement{Kind: agentEnrolment, Name: name, Node: node})
+}
+
+// EnrolReader is EnrolAgent for an agent that cannot publish.
+func (a *Authority) EnrolReader(name, node string) (*AgentKey, error) {
+	return a.enrolAgent(statement{Kind: agentEnrolment, Name: name, Node: node, ReadOnly: true})
+}
+
+func (a *Authority) enrolAgent(s statement) (*AgentKey, error) {
+	key, err := a.enrol(s)
 	if err != nil {
 		return nil, err
 	}
@@ -74,4 +84,20 @@ func (a *Authority) RevokeNode(name string) ([]byte, error) {
 // Retire returns a record that takes a node off the roster and changes no count.
 func (a *Authority) Retire(name string) ([]byte, error) {
 	return a.issue(statement{Kind: retirement, Name: name})
+}
+
+// Void returns a record that withdraws an agent's observations and derivations
+// whose at lies from since to until, both included, in microseconds since 1970.
+func (a *Authority) Void(name string, since, until uint64) ([]byte, error) {
+	return a.issue(statement{Kind: void, Name: name, Since: since, Until: until})
+}
+
+// Retain returns a record that replaces the lab's policy. The zero Retention keeps everything.
+func (a *Authority) Retain(policy Retention) ([]byte, error) {
+	return a.issue(statement{Kind: retention, Policy: policy})
+}
+
+// Withhold returns a record that hides a claim's body and evidence.
+func (a *Authority) Withhold(id claim.ID) ([]byte, error) {
+	return a.issue(statement{Kind: withholding, Claim: id})
 }

@@ -69,6 +69,22 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 	return key, nil
 }
 
+// tokenLength is the length of the tokens that an Authority makes, in letters and digits of base 32.
+const tokenLength = 26
+
+// HoldsToken reports whether text contains the token of an agent on this node.
+func (k *Keyring) HoldsToken(text string) bool {
+	byToken, run := *k.byToken.Load(), 0
+	for i := range len(text) {
+		if c := text[i]; c-'A' > 'Z'-'A' && c-'2' > '7'-'2' {
+			run = 0
+		} else if run++; run >= tokenLength && byToken[sha256.Sum256([]byte(text[i+1-tokenLength:i+1]))] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Reload makes the keyring match its folder, and adds new keys' enrolments to
 // the registry. It leaves out, and reports, each file that it cannot use.
 func (k *Keyring) Reload() error {

@@ -34,16 +34,19 @@ type AgentKey struct {
 	Token string
 }
 
-// Address returns a record that announces where the node listens. A running
+// ReadOnly reports whether the agent may only read.
+func (k *AgentKey) ReadOnly() bool { return k.enrolment.ReadOnly }
+
+// Address returns a record that announces where a founder listens. A running
 // node uses Registry.Announce, which also follows its earlier announcements.
 func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
-	return k.address(hostPort, host, issueAfter(0))
+	return k.address(statement{Address: hostPort, Host: host})
 }
 
-func (k *NodeKey) address(hostPort, host string, issued uint64) ([]byte, error) {
-	return seal(statement{
-		Lab: k.enrolment.Lab, Kind: address, Issued: issued, Enrolment: k.Enrolment(), Address: hostPort, Host: host,
-	}, k.Key)
+// address signs s as an address that is issued after s.Issued.
+func (k *NodeKey) address(s statement) ([]byte, error) {
+	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()
+	return seal(s, k.Key)
 }
 
 // keyFile is the JSON form of all three kinds of key.

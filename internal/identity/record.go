@@ -13,8 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -44,6 +46,9 @@ const (
 	agentRevocation
 	retirement
 	address
+	void
+	retention
+	withholding
 )
 
 // statement is the signed part of a record.
@@ -54,7 +59,7 @@ type statement struct {
 	// Issued orders the records about one name. It is close to the signer's
 	// clock, in microseconds, but is never compared with a clock.
 	Issued uint64 `cbor:"3,keyasint"`
-	// Name is the node or agent that any record but an address is about.
+	// Name is the node or agent that the record is about.
 	Name string `cbor:"4,keyasint,omitempty"`
 	// Key is an enrolment's public key.
 	Key sig.PublicKey `cbor:"5,keyasint,omitzero"`
@@ -64,6 +69,17 @@ type statement struct {
 	Enrolment claim.EnrolmentID `cbor:"7,keyasint,omitzero"`
 	Address   string            `cbor:"8,keyasint,omitempty"`
 	Host      string            `cbor:"9,keyasint,omitempty"`
+	// Joining marks the address of a node that has never been level with the lab.
+	Joining bool `cbor:"10,keyasint,omitempty"`
+	// ReadOnly marks the enrolment of an agent that may not publish.
+	ReadOnly bool `cbor:"11,keyasint,omitempty"`
+	// Since and Until bound a void.
+	Since uint64 `cbor:"12,keyasint,omitempty"`
+	Until uint64 `cbor:"13,keyasint,omitempty"`
+	// Policy is a retention's. The zero value keeps everything.
+	Policy Retention `cbor:"14,keyasint,omitzero"`
+	// Claim is the claim that a withholding hides.
+	Claim claim.ID `cbor:"15,keyasint,omitzero"`
 }
 
 // record is a decoded record. It never changes once made.
@@ -107,6 +123,18 @@ func checkHost(host string) error {
 		return fmt.Errorf("host %q must be the DNS name or IP address of one machine", host)
 	}
 	return nil
+}
+
+// NormalHost gives every spelling of one machine's name or address the same text.
+func NormalHost(host string) string {
+	host = strings.TrimSuffix(strings.ToLower(host), ".")
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().WithZone("").String()
+	}
+	if host == "localhost" || host == "::1" {
+		return "127.0.0.1"
+	}
+	return host
 }
 
 // labOf derives a lab's id from its authority's key.
@@ -180,16 +208,26 @@ func (s statement) validate() error {
 		allowed.Name, allowed.Key = s.Name, s.Key
 		err = CheckName(s.Name)
 	case agentEnrolment:
-		allowed.Name, allowed.Key, allowed.Node = s.Name, s.Key, s.Node
+		allowed.Name, allowed.Key, allowed.Node, allowed.ReadOnly = s.Name, s.Key, s.Node, s.ReadOnly
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
 		allowed.Name = s.Name
 		err = CheckName(s.Name)
 	case address:
-		allowed.Enrolment, allowed.Address, allowed.Host = s.Enrolment, s.Address, s.Host
+		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining
 		if err = CheckAddress(s.Address); err == nil {
 			err = checkHost(s.Host)
 		}
+	case void:
+		allowed.Name, allowed.Since, allowed.Until = s.Name, s.Since, s.Until
+		if err = CheckName(s.Name); err == nil && s.Since > s.Until {
+			err = errors.New("a void cannot end before it starts")
+		}
+	case retention:
+		allowed.Policy = s.Policy
+		err = s.Policy.Check()
+	case withholding:
+		allowed.Claim = s.Claim
 	default:
 		return fmt.Errorf("record kind %d is unknown", s.Kind)
 	}
@@ -199,11 +237,15 @@ func (s statement) validate() error {
 	return err
 }
 
-// supersedes reports whether r replaces other, an enrolment of the same name or
-// an address of the same node. Ids break ties, so that every node agrees.
+// supersedes reports whether r replaces other, an enrolment of the same name, a
+// retention, or an address of the same node. A node that has been level stays
+// so, even if a wiped disk makes it forget. Ids break ties, so that every node agrees.
 func (r *record) supersedes(other *record) bool {
 	if other == nil {
 		return true
+	}
+	if r.Joining != other.Joining {
+		return other.Joining
 	}
 	if r.Issued != other.Issued {
 		return r.Issued > other.Issued

@@ -46,7 +46,7 @@ func TestWellSignedButWrongRecordsAreRefusedByCause(t *testing.T) {
 	}{
 		{"later version", "version 2 is unknown", with(func(s *statement) { s.Version = 2 })},
 		{"no version", "do not fit", with(func(s *statement) { s.Version = 0 })},
-		{"unknown kind", "kind 9 is unknown", with(func(s *statement) { s.Kind = 9 })},
+		{"unknown kind", "kind 99 is unknown", with(func(s *statement) { s.Kind = 99 })},
 		{"another kind's field", "do not fit", with(func(s *statement) { s.Host = "h" })},
 		{"escape in a name", "lower-case letters", with(func(s *statement) { s.Name = "a\x1b[2J" })},
 		{"path in a name", "lower-case letters", with(func(s *statement) { s.Name = "../a" })},

@@ -56,8 +56,8 @@ func (r *Registry) Lab() claim.LabID { return r.lab }
 // Signer is View.Signer on the present state.
 func (r *Registry) Signer(id claim.EnrolmentID) (Signer, bool) { return r.View().Signer(id) }
 
-// Revocations counts the revocation records held.
-func (r *Registry) Revocations() uint64 { return r.View().revocations }
+// Revocations is View.Withdrawals on the present state.
+func (r *Registry) Revocations() uint64 { return r.View().Withdrawals() }
 
 // OnChange sets the one function, or nil, that runs after each change. No call
 // of Add returns while it runs, so it must not call Add.
@@ -126,7 +126,8 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 				refuse(errors.New("it is the address of a node whose enrolment is not held"))
 				continue
 			}
-			if !candidate.supersedes(view.addresses[node.id]) || time.Since(r.moved[node.id]) < movePace {
+			held := view.addresses[node.id]
+			if !candidate.supersedes(held) || time.Since(r.moved[node.id]) < movePace && held.Joining == candidate.Joining {
 				continue
 			}
 			signer = node.verifier
@@ -143,17 +144,34 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 }
 
 // Announce adds a node's own address and host, unless they are already its latest.
+// A node of which no address is known is Joining until it calls Join.
 func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var last uint64
-	if latest := r.View().addresses[self.Enrolment()]; latest != nil {
-		if latest.Address == hostPort && latest.Host == host {
-			return nil
-		}
-		last = latest.Issued
+	latest := r.View().addresses[self.Enrolment()]
+	switch {
+	case latest == nil:
+		return r.announce(self, statement{Address: hostPort, Host: host, Joining: true})
+	case latest.Address == hostPort && latest.Host == host:
+		return nil
 	}
-	announcement, err := self.address(hostPort, host, issueAfter(last))
+	return r.announce(self, statement{Issued: latest.Issued, Address: hostPort, Host: host, Joining: latest.Joining})
+}
+
+// Join records, for good, that a node has been level with the lab. It does
+// nothing unless the node is Joining.
+func (r *Registry) Join(self *NodeKey) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	latest := r.View().addresses[self.Enrolment()]
+	if latest == nil || !latest.Joining {
+		return nil
+	}
+	return r.announce(self, statement{Issued: latest.Issued, Address: latest.Address, Host: latest.Host})
+}
+
+func (r *Registry) announce(self *NodeKey, s statement) error {
+	announcement, err := self.address(s)
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func bucket(summary []byte, i byte) []byte { return summary[int(i)*bucketBytes:]
 // Digest is equal on two nodes exactly when all their records are.
 func (v *View) Digest() [sha256.Size]byte { return v.digests.all }
 
-// MembershipDigest is equal on two nodes exactly when their enrolments and revocations are.
+// MembershipDigest is equal on two nodes exactly when their records are, addresses and retirements aside.
 func (v *View) MembershipDigest() [sha256.Size]byte { return v.digests.membership }
 
 // Summary describes the records to a peer whose Digest differs.

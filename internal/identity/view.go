@@ -18,12 +18,14 @@ type Node struct {
 	Name      string
 	Enrolment claim.EnrolmentID
 	Key       sig.PublicKey
-	// Address is where peers dial it, and Host names its machine. Both are empty
-	// until the node has announced them.
+	// Address is where peers dial it, and Host names its machine. Host is spelt by
+	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
 	// Rank is a hash of Key. It orders the roster.
 	Rank             [sha256.Size]byte
 	Retired, Revoked bool
+	// Joining is set until a node that is no founder has first been level with the lab.
+	Joining bool
 }
 
 // Agent is an agent's latest enrolment.
@@ -32,32 +34,40 @@ type Agent struct {
 	Node      string
 	Enrolment claim.EnrolmentID
 	Revoked   bool
+	ReadOnly  bool
 }
 
 // Signer is what a store needs to know about one agent enrolment.
 type Signer struct {
 	// Origin is the enrolled name, which every enrolment of one agent shares.
 	Origin string
-	Key    *sig.Verifier
-	// RevokedAt is 0, or the position, from 1, of the first revocation that
-	// covers this enrolment among all revocations in the order they arrived here.
+	// Node names the node that holds the key.
+	Node string
+	Key  *sig.Verifier
+	// RevokedAt is 0, or the position of the first revocation that covers this
+	// enrolment. See View.Withdrawals.
 	RevokedAt uint64
+	// Voids are the origin's, by ascending position.
+	Voids []Void
 }
 
 // View is the lab as one set of records describes it. It never changes, and
 // callers must not modify the slices that it returns.
 type View struct {
-	records     []*record // in order of arrival, less replaced addresses
-	byID        map[claim.EnrolmentID]*record
-	nodes       map[string]*record // each name's latest enrolment
-	agents      map[string]*record
-	addresses   map[claim.EnrolmentID]*record // each node enrolment's latest
-	endings     map[endingKey][]ending
-	revocations uint64
-	lastIssued  uint64 // among the authority's records
-	roster      []Node
-	digests     digests
-	stale       chan struct{}
+	records    []*record // in order of arrival, less replaced addresses
+	byID       map[claim.EnrolmentID]*record
+	nodes      map[string]*record // each name's latest enrolment
+	agents     map[string]*record
+	addresses  map[claim.EnrolmentID]*record // each node enrolment's latest
+	endings    map[endingKey][]ending
+	voids      map[string][]Void
+	stamps     []uint64 // for each withdrawal, a hash of it and all before it
+	retention  *record  // the latest
+	withheld   map[claim.ID]bool
+	lastIssued uint64 // among the authority's records
+	roster     []Node
+	digests    digests
+	stale      chan struct{}
 }
 
 // An ending is a revocation or a retirement. It covers the enrolments of its
@@ -77,6 +87,8 @@ func newView(records []*record) *View {
 		agents:    map[string]*record{},
 		addresses: map[claim.EnrolmentID]*record{},
 		endings:   map[endingKey][]ending{},
+		voids:     map[string][]Void{},
+		withheld:  map[claim.ID]bool{},
 		stale:     make(chan struct{}),
 	}
 	for _, r := range records {
@@ -107,10 +119,19 @@ func (v *View) apply(r *record) {
 		keepLatest(v.agents, r.Name, r)
 	case nodeRevocation, agentRevocation, retirement:
 		if r.Kind != retirement {
-			v.revocations++
+			v.addWithdrawal(r)
 		}
 		key := endingKey{r.Kind, r.Name}
-		v.endings[key] = append(v.endings[key], ending{r.Issued, v.revocations})
+		v.endings[key] = append(v.endings[key], ending{r.Issued, v.Withdrawals()})
+	case void:
+		v.addWithdrawal(r)
+		v.voids[r.Name] = append(v.voids[r.Name], Void{r.Since, r.Until, v.Withdrawals()})
+	case retention:
+		if r.supersedes(v.retention) {
+			v.retention = r
+		}
+	case withholding:
+		v.withheld[r.Claim] = true
 	}
 	v.lastIssued = max(v.lastIssued, r.Issued)
 }
@@ -149,13 +170,16 @@ func (v *View) node(enrolment *record) Node {
 	_, n.Retired = v.ended(enrolment, retirement, n.Name)
 	_, n.Revoked = v.ended(enrolment, nodeRevocation, n.Name)
 	if announced := v.addresses[enrolment.id]; announced != nil {
-		n.Address, n.Host = announced.Address, announced.Host
+		n.Address, n.Host, n.Joining = announced.Address, NormalHost(announced.Host), announced.Joining
 	}
 	return n
 }
 
 func (v *View) agent(enrolment *record) Agent {
-	return Agent{Name: enrolment.Name, Node: enrolment.Node, Enrolment: enrolment.id, Revoked: v.revokedAt(enrolment) != 0}
+	return Agent{
+		Name: enrolment.Name, Node: enrolment.Node, Enrolment: enrolment.id,
+		Revoked: v.revokedAt(enrolment) != 0, ReadOnly: enrolment.ReadOnly,
+	}
 }
 
 // Stale is closed once the registry has a newer view.
@@ -213,7 +237,10 @@ func (v *View) Signer(id claim.EnrolmentID) (Signer, bool) {
 	if enrolment == nil || enrolment.Kind != agentEnrolment {
 		return Signer{}, false
 	}
-	return Signer{Origin: enrolment.Name, Key: enrolment.verifier, RevokedAt: v.revokedAt(enrolment)}, true
+	return Signer{
+		Origin: enrolment.Name, Node: enrolment.Node, Key: enrolment.verifier,
+		RevokedAt: v.revokedAt(enrolment), Voids: v.voids[enrolment.Name],
+	}, true
 }
 
 // Records returns every record. Each follows those that it depends on.

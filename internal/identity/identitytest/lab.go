@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 )
 
@@ -56,6 +57,17 @@ func (l *Lab) RevokeNode(name string) []byte { return l.keep(l.Authority.RevokeN
 
 // Retire returns the record, for registries that were made before it.
 func (l *Lab) Retire(name string) []byte { return l.keep(l.Authority.Retire(name)) }
+
+// Void returns the record, for registries that were made before it.
+func (l *Lab) Void(name string, since, until uint64) []byte {
+	return l.keep(l.Authority.Void(name, since, until))
+}
+
+// Retain returns the record, for registries that were made before it.
+func (l *Lab) Retain(policy identity.Retention) []byte { return l.keep(l.Authority.Retain(policy)) }
+
+// Withhold returns the record, for registries that were made before it.
+func (l *Lab) Withhold(id claim.ID) []byte { return l.keep(l.Authority.Withhold(id)) }
 
 // Records returns every record so far.
 func (l *Lab) Records() [][]byte { return l.records }

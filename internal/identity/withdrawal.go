@@ -1,0 +1,56 @@
+package identity
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// Void withdraws an origin's observations and derivations in a range of time.
+type Void struct {
+	Since, Until uint64 // microseconds since 1970, both included
+	Position     uint64 // see View.Withdrawals
+}
+
+// Covers reports whether the void withdraws a claim with this at.
+func (v Void) Covers(at uint64) bool { return v.Since <= at && at <= v.Until }
+
+// Withdrawals counts the revocations and voids, which are the records that can
+// lower a count. Each has a position, from 1, in the order that they arrived here.
+func (v *View) Withdrawals() uint64 { return uint64(len(v.stamps)) }
+
+// WithdrawalStamp identifies the set of the first n withdrawals, or reports that
+// there are fewer. Nodes get them in different orders, so a position that was
+// noted earlier means the same now only if its stamp is the same.
+func (v *View) WithdrawalStamp(n uint64) (stamp uint64, ok bool) {
+	if n == 0 || n > v.Withdrawals() {
+		return 0, n == 0
+	}
+	return v.stamps[n-1], true
+}
+
+func (v *View) addWithdrawal(r *record) {
+	before, _ := v.WithdrawalStamp(v.Withdrawals())
+	v.stamps = append(v.stamps, before+binary.BigEndian.Uint64(r.id[:]))
+}
+
+// IfAgentRevoked returns the view that revoking an agent would give, for a dry run.
+func (v *View) IfAgentRevoked(name string) *View {
+	return v.assuming(statement{Kind: agentRevocation, Name: name})
+}
+
+// IfNodeRevoked returns the view that revoking a node would give, for a dry run.
+func (v *View) IfNodeRevoked(name string) *View {
+	return v.assuming(statement{Kind: nodeRevocation, Name: name})
+}
+
+// IfVoided returns the view that a void would give, for a dry run.
+func (v *View) IfVoided(name string, since, until uint64) *View {
+	return v.assuming(statement{Kind: void, Name: name, Since: since, Until: until})
+}
+
+// assuming adds a record that nobody has signed, so the result must not reach a peer or a disk.
+func (v *View) assuming(s statement) *View {
+	s.Issued = math.MaxUint64
+	return newView(slices.Concat(v.records, []*record{{statement: s}}))
+}
