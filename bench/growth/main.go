@@ -64,13 +64,9 @@ func measureAll(binary, sizes string, opts load.Options) error {
 	return nil
 }
 
-func measure(ctx context.Context, binary string, nodes int, opts load.Options) (_ *load.Report, err error) {
-	lab := &load.Lab{Launch: cluster.Launch{Binary: binary}}
-	defer func() { err = errors.Join(err, lab.Close()) }()
-	if err := lab.Start(ctx, cluster.Plan{Nodes: nodes}); err != nil {
-		return nil, err
-	}
-	report, err := load.Run(ctx, lab.Nodes, opts)
+func measure(ctx context.Context, binary string, nodes int, opts load.Options) (*load.Report, error) {
+	lab := load.Lab{Launch: cluster.Launch{Binary: binary}}
+	report, err := lab.Measure(ctx, cluster.Plan{Nodes: nodes}, opts)
 	if err == nil && report.Wrong > 0 {
 		err = errors.New(report.String())
 	}

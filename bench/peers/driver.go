@@ -216,9 +216,7 @@ func (b *bench) send(ctx context.Context, all []*process, start time.Time) (sent
 	for agent := range nodeOf {
 		nodeOf[agent] = agent / agentsPerNode
 	}
-	generator, err := traffic.New(traffic.Options{
-		Seed: b.load.Seed, Shape: b.load.Shape, Rate: b.load.Rate, Ramp: b.load.Warmup, Batch: 1, NodeOf: nodeOf, Tag: "00000000",
-	})
+	generator, err := b.load.Traffic(nodeOf)
 	if err != nil {
 		return 0, 0, err
 	}

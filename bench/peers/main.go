@@ -1,13 +1,12 @@
 // Command peers runs echomem and the systems that one might use instead, in
 // turn, on the same number of processes with the same records at the same
-// rate, and prints them side by side. Everything stays on loopback. Linux only.
+// times, and prints them side by side. Everything stays on loopback. Linux only.
 //
-//	go -C bench/peers run . --nodes 100
+//	go -C bench/peers run . --nodes 100 --rounds 3 --before /path/to/an/older/echomem
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -20,11 +19,13 @@ import (
 	"strings"
 	"syscall"
 
+	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/load"
 )
 
 const (
 	echomem         = "echomem"
+	echomemBefore   = "echomem-before"
 	gossipLean      = "gossipsub-lean"
 	gossipDefault   = "gossipsub"
 	jetStream       = "jetstream"
@@ -32,15 +33,15 @@ const (
 	broker          = "broker"
 
 	childArgument = "child"
-	agentsPerNode = 5
+	agentsPerNode = cluster.DefaultAgentsPerNode
 )
 
-var systems = []string{echomem, gossipLean, jetStream, jetStreamPolled, gossipDefault}
+var systems = []string{echomem, echomemBefore, jetStreamPolled, gossipLean, jetStream, gossipDefault}
 
 type bench struct {
 	nodes              int
 	procs, brokerProcs int
-	binary             string
+	binary, before     string
 	load               load.Options
 }
 
@@ -65,18 +66,21 @@ func main() {
 	}
 }
 
-func runAll() error {
+func runAll() (err error) {
 	b := bench{load: load.Defaults()}
 	flag.IntVar(&b.nodes, "nodes", 100, "processes for each system")
 	flag.Float64Var(&b.load.Rate, "rate", b.load.Rate, "claims a second")
+	flag.Float64Var(&b.load.Burst, "burst", b.load.Burst, "the rate in a burst, as a multiple of --rate")
 	flag.DurationVar(&b.load.Duration, "duration", b.load.Duration, "timed traffic for each system")
-	flag.Uint64Var(&b.load.Seed, "seed", b.load.Seed, "seed of the traffic")
+	flag.Uint64Var(&b.load.Seed, "seed", b.load.Seed, "seed of the first round's traffic")
 	flag.IntVar(&b.procs, "procs", 1, "GOMAXPROCS of the other systems' nodes; 1 costs them least")
 	flag.IntVar(&b.brokerProcs, "broker-procs", 8, "GOMAXPROCS of the JetStream broker")
 	flag.StringVar(&b.binary, "echomem", "", "the echomem program (default: built from ../..)")
-	chosen := flag.String("systems", strings.Join(systems, ","), "the systems to run")
+	flag.StringVar(&b.before, "before", "", "an older echomem program, to run as "+echomemBefore)
+	rounds := flag.Int("rounds", 1, "how often to run the systems in turn, each time with the next seed")
+	chosen := flag.String("systems", strings.Join(systems[:4], ","), "the systems to run, among "+strings.Join(systems, ","))
 	flag.Parse()
-	names := strings.Split(*chosen, ",")
+	names := slices.DeleteFunc(strings.Split(*chosen, ","), func(name string) bool { return name == echomemBefore && b.before == "" })
 	if b.nodes < 2 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(systems, name) }) {
 		return fmt.Errorf("need at least 2 nodes, and systems among %v", systems)
 	}
@@ -85,59 +89,72 @@ func runAll() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-
-	fmt.Printf("%d nodes, %g claims a second for %v, seed %d\n", b.nodes, b.load.Rate, b.load.Duration, b.load.Seed)
-	fmt.Printf("%-17s %8s %7s %7s %10s %9s %8s\n", "system", "CPU µs", "p50 ms", "p99 ms", "worst p99", "received", "missing")
-	for _, name := range names {
-		r, err := b.run(ctx, name)
-		if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+	dir, err := os.MkdirTemp("", "echomem-peers-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	if b.binary == "" {
+		b.binary = filepath.Join(dir, "echomem")
+		if out, err := exec.CommandContext(ctx, "go", "-C", "../..", "build", "-o", b.binary, "./cmd/echomem").CombinedOutput(); err != nil {
+			return fmt.Errorf("building: %w\n%s", err, out)
 		}
-		fmt.Printf("%-17s %8.1f %7.0f %7.0f %10.0f %9.2f %8d  %s\n",
-			name, r.CPU, r.Latency.P50, r.Latency.P99, r.WorstP99, r.Received, r.Missing, r.Note)
+	}
+	for range *rounds {
+		if err := b.round(ctx, names, filepath.Join(dir, "stores")); err != nil {
+			return err
+		}
+		b.load.Seed++
 	}
 	return nil
 }
 
-func (b *bench) run(ctx context.Context, system string) (_ row, err error) {
-	dir, err := os.MkdirTemp("", "echomem-peers-")
-	if err != nil {
-		return row{}, err
+// round runs each system once. The ratio is the first system's CPU over each one's.
+func (b *bench) round(ctx context.Context, names []string, dir string) error {
+	fmt.Printf("%d nodes, %g claims a second (%g in bursts) for %v, seed %d\n", b.nodes, b.load.Rate, b.load.Rate*b.load.Burst, b.load.Duration, b.load.Seed)
+	fmt.Printf("%-17s %7s %6s %7s %7s %10s %9s %8s\n", "system", "CPU µs", "ratio", "p50 ms", "p99 ms", "worst p99", "received", "missing")
+	var first float64
+	for i, name := range names {
+		r, err := b.run(ctx, name, dir)
+		if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if i == 0 {
+			first = r.CPU
+		}
+		fmt.Printf("%-17s %7.1f %6.3f %7.0f %7.0f %10.0f %9.2f %8d  %s\n",
+			name, r.CPU, first/r.CPU, r.Latency.P50, r.Latency.P99, r.WorstP99, r.Received, r.Missing, r.Note)
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if system == echomem {
-		return b.runEchomem(ctx, dir)
+	return nil
+}
+
+func (b *bench) run(ctx context.Context, system, dir string) (row, error) {
+	opts := b.load
+	switch system {
+	case echomem:
+		return b.runEchomem(ctx, b.binary, opts)
+	case echomemBefore:
+		opts.Findings = 0 // it may count findings by other rules; each claim's count is still checked
+		return b.runEchomem(ctx, b.before, opts)
 	}
 	return b.runOther(ctx, system, dir)
 }
 
-// runEchomem runs `echomem load` at the product's default settings. It fails
-// unless every claim reached every node with the right count. The others serve
-// no reads, so it makes none, but each node does serve a feed.
-func (b *bench) runEchomem(ctx context.Context, dir string) (row, error) {
-	binary := b.binary
-	if binary == "" {
-		binary = filepath.Join(dir, "echomem")
-		if out, err := exec.CommandContext(ctx, "go", "-C", "../..", "build", "-o", binary, "./cmd/echomem").CombinedOutput(); err != nil {
-			return row{}, fmt.Errorf("building: %w\n%s", err, out)
-		}
-	}
-	cmd := exec.CommandContext(ctx, binary, "load", "--json", "--reads=0",
-		fmt.Sprint("--nodes=", b.nodes), fmt.Sprint("--watch=", b.nodes), fmt.Sprint("--rate=", b.load.Rate),
-		fmt.Sprint("--duration=", b.load.Duration), fmt.Sprint("--seed=", b.load.Seed))
-	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it stops its nodes
-	var complaints strings.Builder
-	cmd.Stderr = &complaints
-	out, err := cmd.Output()
+// runEchomem loads a lab at the product's default settings, as `echomem load`
+// does. It fails unless every claim reached every node with the right count.
+// The others serve no reads, so it makes none, but each node does serve a feed.
+func (b *bench) runEchomem(ctx context.Context, binary string, opts load.Options) (row, error) {
+	opts.Reads, opts.Watch = 0, b.nodes
+	lab := load.Lab{Launch: cluster.Launch{Binary: binary}}
+	report, err := lab.Measure(ctx, cluster.Plan{Nodes: b.nodes}, opts)
 	if err != nil {
-		return row{}, fmt.Errorf("%w\n%s%s", err, out, &complaints)
-	}
-	var report load.Report
-	if err := json.Unmarshal(out, &report); err != nil {
 		return row{}, err
+	}
+	if report.Wrong > 0 {
+		return row{}, errors.New(report.String())
 	}
 	return row{
 		CPU: report.CPU.Mean, Received: report.Received.Mean, Latency: report.Counted.Latency, WorstP99: report.Counted.NodeP99.Worst,
-		Note: fmt.Sprintf("%.0f stored a second, p99 %.1f ms", report.StoredRate, report.Stored().P99),
+		Note: fmt.Sprintf("201 for %.1f%%, p99 %.1f ms", 100*float64(report.Stored().N)/float64(report.Offered()), report.Stored().P99),
 	}, nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +21,7 @@ type loadFlags struct {
 	load.Options
 	dir        string
 	plan       cluster.Plan
+	program    string
 	profileDir string
 	json       bool
 }
@@ -41,7 +41,7 @@ are no failure; nor, with --dir, are nodes that die.
 
 Claims cannot be deleted: do not load a lab whose content matters.`,
 		Example: `  echomem load --nodes 32 --duration 2m
-  echomem load --nodes 16 --rate 13333 --batch 20
+  echomem load --nodes 16 --rate 13333 --burst 1 --batch 20
   echomem load --dir lab --faulty n0003,n0007 --window 1s --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
@@ -50,8 +50,10 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 	flags.SortFlags = false
 	flags.IntVar(&f.plan.Nodes, "nodes", 0, "start this many nodes in $TMPDIR, and delete them afterwards")
 	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "with --nodes, the agents on each")
+	flags.StringVar(&f.program, "echomem", "", "with --nodes, the program that they run (default this one)")
 	flags.StringVar(&f.dir, "dir", "", "load the running lab that this folder's cluster.json describes")
 	flags.Float64Var(&f.Rate, "rate", f.Rate, "claims a second, over the whole lab")
+	flags.Float64Var(&f.Burst, "burst", f.Burst, "the rate for 1 to 3 s in every 20, as a multiple of --rate; 1 is steady")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the timed traffic")
 	flags.Uint64Var(&f.Seed, "seed", f.Seed, "seed of the traffic")
 	flags.StringVar(&f.Shape, "shape", f.Shape, "one of "+strings.Join(traffic.Shapes(), ", "))
@@ -63,11 +65,12 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 	flags.DurationVar(&f.Idle, "idle", f.Idle, "afterwards, measure CPU at rest for this long")
 	flags.DurationVar(&f.Settle, "settle", f.Settle, "how long the nodes may take to agree at the end")
 	flags.IntVar(&f.Watch, "watch", f.Watch, "feeds to read (default: all of up to 128 nodes, else 64 spread evenly)")
+	flags.IntVar(&f.Findings, "findings", f.Findings, "findings to check at the end, half of them the busiest")
 	flags.StringSliceVar(&f.Faulty, "faulty", nil, "nodes that you will kill, freeze or cut off: loaded and checked, but not timed")
 	flags.StringVar(&f.profileDir, "profile", "", "with --nodes, write each node's CPU profile to this folder")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsOneRequired("nodes", "dir")
-	for _, name := range []string{"nodes", "agents-per-node", "profile"} {
+	for _, name := range []string{"nodes", "agents-per-node", "echomem", "profile"} {
 		cmd.MarkFlagsMutuallyExclusive(name, "dir")
 	}
 	return cmd
@@ -105,18 +108,12 @@ func (f *loadFlags) onRunningLab(ctx context.Context) (*load.Report, error) {
 	return load.Run(ctx, lab.Nodes, f.Options)
 }
 
-func (f *loadFlags) onNewLab(ctx context.Context) (_ *load.Report, err error) {
+func (f *loadFlags) onNewLab(ctx context.Context) (*load.Report, error) {
 	if f.profileDir != "" {
 		if err := os.MkdirAll(f.profileDir, 0o755); err != nil {
 			return nil, err
 		}
 	}
-	lab := load.Lab{ProfileDir: f.profileDir}
-	defer func() { err = errors.Join(err, lab.Close()) }()
-	began := time.Now()
-	if err := lab.Start(ctx, f.plan); err != nil {
-		return nil, err
-	}
-	_, _ = fmt.Fprintf(f.Progress, "%d nodes ready in %.1f s, in %s\n", len(lab.Nodes), time.Since(began).Seconds(), lab.Dir)
-	return load.Run(ctx, lab.Nodes, f.Options)
+	lab := load.Lab{Launch: cluster.Launch{Binary: f.program}, ProfileDir: f.profileDir}
+	return lab.Measure(ctx, f.plan, f.Options)
 }

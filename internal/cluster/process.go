@@ -39,6 +39,14 @@ type Launch struct {
 	Env []string
 }
 
+// Program returns the path of the program to run.
+func (l Launch) Program() (string, error) {
+	if l.Binary != "" {
+		return l.Binary, nil
+	}
+	return os.Executable()
+}
+
 // Process is one run of a node. If its starter dies first, it gets SIGTERM.
 type Process struct {
 	Node Node
@@ -51,11 +59,9 @@ type Process struct {
 
 // Start starts one node, and does not wait for it to serve.
 func (c *Cluster) Start(n Node, launch Launch) (*Process, error) {
-	if launch.Binary == "" {
-		var err error
-		if launch.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	binary, err := launch.Program()
+	if err != nil {
+		return nil, err
 	}
 	p := &Process{Node: n, log: filepath.Join(c.NodeDir(n), LogFile), done: make(chan struct{})}
 	log, err := os.OpenFile(p.log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
@@ -63,7 +69,7 @@ func (c *Cluster) Start(n Node, launch Launch) (*Process, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	p.cmd = exec.Command(launch.Binary, slices.Concat([]string{"serve", "--dir", c.NodeDir(n)}, launch.Args)...)
+	p.cmd = exec.Command(binary, slices.Concat([]string{"serve", "--dir", c.NodeDir(n)}, launch.Args)...)
 	p.cmd.Env = slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(c.coresPerNode(n))}, os.Environ(), launch.Env)
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = childAttributes()

@@ -94,12 +94,11 @@ func (r *run) judge(a Agreement, stored int, unseen map[*member]*traffic.Claim) 
 // checkFindings holds the busiest findings, and as many random ones, against
 // the generator's tallies, each on another node. It returns how many it checked.
 func (r *run) checkFindings(ctx context.Context, a Agreement) int {
-	const busiest = 250
 	if !a.Agreed {
 		return 0
 	}
 	var checked atomic.Int64
-	forEach(ctx, r.generator.SampleFindings(busiest), func(ctx context.Context, i int, f *traffic.Finding) {
+	forEach(ctx, r.generator.SampleFindings((r.Findings+1)/2), func(ctx context.Context, i int, f *traffic.Finding) {
 		node := a.up[i%len(a.up)]
 		patient := node.client.With(client.RetryFor(callTimeout))
 		reply, err := patient.Finding(ctx, claim.FindingOf(f.Subject, f.Verdict, f.Body).String())

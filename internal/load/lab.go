@@ -1,10 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -26,8 +28,8 @@ type Lab struct {
 	releasePorts func()
 }
 
-// Start founds the lab and returns once all its nodes are ready. Call Close
-// whether or not it fails.
+// Start founds a lab of the plan's nodes and agents, and returns once all are
+// ready. Call Close whether or not it fails.
 func (l *Lab) Start(ctx context.Context, plan cluster.Plan) (err error) {
 	if _, err := plan.Members(); err != nil {
 		return err
@@ -39,7 +41,7 @@ func (l *Lab) Start(ctx context.Context, plan cluster.Plan) (err error) {
 	if err != nil {
 		return err
 	}
-	if l.Cluster, err = cluster.Init(dir, plan); err != nil {
+	if l.Cluster, err = l.found(ctx, dir, plan); err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	for _, node := range l.Nodes {
@@ -50,6 +52,31 @@ func (l *Lab) Start(ctx context.Context, plan cluster.Plan) (err error) {
 		l.Processes = append(l.Processes, p)
 	}
 	return waitReady(ctx, l.Processes...)
+}
+
+// Measure starts the lab, loads it and closes it.
+func (l *Lab) Measure(ctx context.Context, plan cluster.Plan, opts Options) (_ *Report, err error) {
+	defer func() { err = errors.Join(err, l.Close()) }()
+	began := time.Now()
+	if err := l.Start(ctx, plan); err != nil {
+		return nil, err
+	}
+	_, _ = fmt.Fprintf(opts.Progress, "%d nodes ready in %.1f s, in %s\n", len(l.Nodes), time.Since(began).Seconds(), l.Dir)
+	return Run(ctx, l.Nodes, opts)
+}
+
+// found has the program that will run the nodes make their folders, since it may be another build.
+func (l *Lab) found(ctx context.Context, dir string, plan cluster.Plan) (*cluster.Cluster, error) {
+	binary, err := l.Launch.Program()
+	if err != nil {
+		return nil, err
+	}
+	output, err := exec.CommandContext(ctx, binary, "cluster", "init", "--dir", dir, fmt.Sprint("--nodes=", plan.Nodes), fmt.Sprint("--port=", plan.Port),
+		fmt.Sprint("--agents-per-node=", cmp.Or(plan.AgentsPerNode, cluster.DefaultAgentsPerNode))).CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("%s cluster init: %w\n%s", binary, err, output)
+	}
+	return cluster.Load(dir)
 }
 
 // Restart starts a node that has ended, and returns once it is ready.

@@ -1,6 +1,9 @@
 package load
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Report is the result of a run. Its JSON form is what `load --json` prints.
 // Costs and latencies cover the timed traffic, less the faulty nodes.
@@ -10,6 +13,7 @@ type Report struct {
 	Nodes   int       `json:"nodes"`
 	Agents  int       `json:"agents"`
 	Rate    float64   `json:"rate"`
+	Burst   float64   `json:"burst"`
 	Batch   int       `json:"batch"`
 	Start   time.Time `json:"start"` // of the timed traffic
 	Seconds float64   `json:"seconds"`
@@ -68,7 +72,7 @@ type Window struct {
 
 func (r *run) report(agreement Agreement, findings int) *Report {
 	report := &Report{
-		Seed: r.Seed, Shape: r.Shape, Nodes: len(r.nodes), Agents: len(r.agents), Rate: r.Rate, Batch: r.Batch,
+		Seed: r.Seed, Shape: r.Shape, Nodes: len(r.nodes), Agents: len(r.agents), Rate: r.Rate, Burst: r.Burst, Batch: r.Batch,
 		Start: r.start.Add(r.Warmup), Seconds: r.Duration.Seconds(),
 		BlockBytes: float64(r.ledger.blockBytes) / float64(max(1, r.ledger.blocks)),
 		Counted:    r.delivery(0, r.windows()),
@@ -92,6 +96,16 @@ func (r *run) report(agreement Agreement, findings int) *Report {
 
 // Stored returns the time from when a claim was due to its 201.
 func (r *Report) Stored() Latency { return r.Calls[publishing+"stored"] }
+
+// Offered returns the number of timed claims, whatever became of them.
+func (r *Report) Offered() (claims int) {
+	for outcome, took := range r.Calls {
+		if strings.HasPrefix(outcome, publishing) {
+			claims += took.N
+		}
+	}
+	return claims
+}
 
 func (r *Report) addCosts(node *member) {
 	m := &node.meter

@@ -38,6 +38,7 @@ type Options struct {
 	Seed     uint64
 	Shape    string
 	Rate     float64       // claims a second, over the whole lab
+	Burst    float64       // the rate in a burst, as a multiple of Rate; 1 is steady
 	Batch    int           // claims in a request
 	Preload  int           // claims to publish first, as fast as the lab takes them
 	Warmup   time.Duration // traffic that rises to Rate, checked but not timed
@@ -47,6 +48,7 @@ type Options struct {
 	Idle     time.Duration // how long to measure the lab at rest afterwards
 	Settle   time.Duration // how long the nodes may take to agree at the end
 	Watch    int           // how many nodes' feeds to read; 0 chooses by size
+	Findings int           // how many findings to check at the end
 	// Faulty names nodes that will be killed, frozen or cut off. They get their
 	// share of traffic and are checked, but are left out of costs and latencies.
 	Faulty []string
@@ -55,11 +57,11 @@ type Options struct {
 	Progress  io.Writer
 }
 
-// Defaults returns the lab's peak load, for half a minute.
+// Defaults returns the lab's peak load, for a minute.
 func Defaults() Options {
 	return Options{
-		Seed: 1, Shape: traffic.Mixed, Rate: 1333, Batch: 1, Reads: 50,
-		Warmup: 3 * time.Second, Duration: 30 * time.Second, Window: 10 * time.Second,
+		Seed: 1, Shape: traffic.Mixed, Rate: 1333, Burst: 4, Batch: 1, Reads: 50, Findings: 500,
+		Warmup: 3 * time.Second, Duration: time.Minute, Window: 10 * time.Second,
 		Settle: time.Minute, Progress: io.Discard,
 	}
 }
@@ -69,6 +71,8 @@ func (o *Options) Validate() error {
 	switch {
 	case !(o.Rate > 0 && o.Rate <= 1e6):
 		return errors.New("rate must be above 0 and at most 1,000,000")
+	case !(o.Burst >= 1 && o.Burst <= traffic.MaxBurst):
+		return fmt.Errorf("burst must be from 1 to %d", traffic.MaxBurst)
 	case !(o.Reads >= 0 && o.Reads <= 1e5):
 		return errors.New("reads must be from 0 to 100,000")
 	case o.Batch < 1 || o.Batch > client.MaxBatch:
@@ -77,12 +81,20 @@ func (o *Options) Validate() error {
 		return errors.New("duration must be above 0")
 	case o.Window < 100*time.Millisecond:
 		return errors.New("window must be at least 100ms")
-	case min(o.Warmup, o.Idle, o.Settle) < 0 || min(o.Preload, o.Watch) < 0:
-		return errors.New("warmup, idle, settle, preload and watch cannot be negative")
+	case min(o.Warmup, o.Idle, o.Settle) < 0 || min(o.Preload, o.Watch, o.Findings) < 0:
+		return errors.New("warmup, idle, settle, preload, watch and findings cannot be negative")
 	case !slices.Contains(traffic.Shapes(), o.Shape):
 		return fmt.Errorf("shape must be one of %v, not %q", traffic.Shapes(), o.Shape)
 	}
 	return nil
+}
+
+// Traffic returns the generator of a run whose agents are on the nodes that nodeOf gives.
+func (o *Options) Traffic(nodeOf []int) (*traffic.Generator, error) {
+	return traffic.New(traffic.Options{
+		Seed: o.Seed, Shape: o.Shape, Rate: o.Rate, Burst: o.Burst, Ramp: o.Warmup, Duration: o.Duration, Batch: o.Batch,
+		NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
+	})
 }
 
 // member is a node and what the run has learned about it.
@@ -175,10 +187,7 @@ func newRun(nodes []cluster.Node, opts Options) (*run, error) {
 		return nil, errors.New("there is no node to measure")
 	}
 	var err error
-	r.generator, err = traffic.New(traffic.Options{
-		Seed: opts.Seed, Shape: opts.Shape, Rate: opts.Rate, Ramp: opts.Warmup, Batch: opts.Batch, NodeOf: nodeOf,
-		Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
-	})
+	r.generator, err = opts.Traffic(nodeOf)
 	return r, err
 }
 

@@ -14,8 +14,8 @@ func (r *Report) String() string {
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
 	line := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
 
-	line("%d nodes, %d agents, shape %s, seed %d, %g claims a second in requests of %d, for %g s",
-		r.Nodes, r.Agents, r.Shape, r.Seed, r.Rate, r.Batch, r.Seconds)
+	line("%d nodes, %d agents, shape %s, seed %d, %g claims a second (%g in bursts) in requests of %d, for %g s",
+		r.Nodes, r.Agents, r.Shape, r.Seed, r.Rate, r.Rate*r.Burst, r.Batch, r.Seconds)
 	if len(r.Windows) > 1 {
 		line("\nCounted, ms\tp50\tp99\tmax\tworst node's p99")
 		for _, w := range r.Windows {

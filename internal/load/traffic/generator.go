@@ -17,45 +17,42 @@ const (
 	seenElsewhere = time.Second
 	seenHere      = 25 * time.Millisecond
 	overdue       = seenElsewhere * 9 / 10
-
-	// Each burstPeriod has one burst, at a random moment, in which claims
-	// arrive burstFactor times as fast as in the rest of it.
-	burstPeriod = 4 * time.Second
-	burstLength = 200 * time.Millisecond
-	burstFactor = 3.0
 )
 
 // Options describe the traffic.
 type Options struct {
-	Seed   uint64
-	Shape  string        // one of Shapes
-	Rate   float64       // claims a second, on average
-	Ramp   time.Duration // the rate rises from a tenth to the whole over this time
-	Batch  int           // claims in a request
-	NodeOf []int         // for each agent, its node
-	Tag    string        // in every subject, to keep the findings of two runs apart
+	Seed     uint64
+	Shape    string        // one of Shapes
+	Rate     float64       // claims a second, on average over Duration
+	Burst    float64       // the rate in a burst, as a multiple of Rate; 1 is steady
+	Ramp     time.Duration // the rate first rises from a tenth to the whole over this time
+	Duration time.Duration // of the traffic after the ramp
+	Batch    int           // claims in a request
+	NodeOf   []int         // for each agent, its node
+	Tag      string        // in every subject, to keep the findings of two runs apart
 }
 
 // Generator plans requests in order of time. It is not safe for concurrent use.
 type Generator struct {
-	opts  Options
-	shape func(*Generator) *Claim
-	rng   *rand.Rand
-	text  *writer
+	opts     Options
+	shape    func(*Generator) *Claim
+	rng      *rand.Rand
+	text     *writer
+	arrivals *arrivals
 
 	byActivity []int   // agents, busiest first
 	agentsOn   [][]int // by node
 	alone      []origins
 
 	history    []*Claim
-	spread     int // history[:spread] can have been seen everywhere
+	spread     int        // history[:spread] can have been seen everywhere
+	madeBy     [][]*Claim // each agent's observations and derivations
 	findings   []*Finding
 	statements map[Statement]*Finding
 	motifs     motifs
 
-	sent, now  time.Duration // when the last request was due, and the one being planned
-	burstStart time.Duration
-	agent      int // of the request being planned, or noAgent
+	sent, now time.Duration // when the last request was due, and the one being planned
+	agent     int           // of the request being planned, or noAgent
 }
 
 const noAgent = -1
@@ -75,7 +72,8 @@ func New(opts Options) (*Generator, error) {
 		byActivity: rng.Perm(len(opts.NodeOf)),
 		agentsOn:   make([][]int, slices.Max(opts.NodeOf)+1),
 		statements: map[Statement]*Finding{},
-		burstStart: time.Duration(rng.Int64N(int64(burstPeriod - burstLength))),
+		arrivals:   newArrivals(&opts),
+		madeBy:     make([][]*Claim, len(opts.NodeOf)),
 	}
 	for agent, node := range opts.NodeOf {
 		g.agentsOn[node] = append(g.agentsOn[node], agent)
@@ -87,18 +85,7 @@ func New(opts Options) (*Generator, error) {
 // Next plans the next request. Arrivals are Poisson, with bursts.
 func (g *Generator) Next() Request {
 	g.sent = g.now
-	if g.now >= g.burstStart+burstLength {
-		period := g.burstStart.Truncate(burstPeriod) + burstPeriod
-		g.burstStart = period + time.Duration(g.rng.Int64N(int64(burstPeriod-burstLength)))
-	}
-	rate := g.opts.Rate / (1 + (burstFactor-1)*burstLength.Seconds()/burstPeriod.Seconds())
-	if g.now >= g.burstStart {
-		rate *= burstFactor
-	}
-	if g.now < g.opts.Ramp {
-		rate *= 0.1 + 0.9*g.now.Seconds()/g.opts.Ramp.Seconds()
-	}
-	gap := g.rng.ExpFloat64() * float64(g.opts.Batch) / rate
+	gap := g.rng.ExpFloat64() * float64(g.opts.Batch) / g.arrivals.rate(g.now)
 	// Each claim gets a microsecond of its own, or two equal relays would be one.
 	g.now += max(time.Duration(gap*float64(time.Second)), time.Duration(g.opts.Batch)*time.Microsecond)
 	return g.request(g.opts.Batch, g.shape)
@@ -182,6 +169,17 @@ func (g *Generator) recent() *Claim {
 	return g.citable(g.spread - 1 - int(back))
 }
 
+// own draws one of the latest observations and derivations of the request's agent, or nil.
+func (g *Generator) own() *Claim {
+	const latest = 16
+	if made := g.madeBy[g.author()]; len(made) > 0 {
+		if c := pick(g.rng, made[max(0, len(made)-latest):]); g.seen(c) {
+			return c
+		}
+	}
+	return nil
+}
+
 // citable returns the claim at position i, or a stand-in just before it.
 func (g *Generator) citable(i int) *Claim {
 	const tries = 16
@@ -245,6 +243,9 @@ func (g *Generator) add(kind claim.Kind, parents []*Claim, f *Finding, content *
 		c.origins = c.origins.union(parent.origins)
 	}
 	c.Count = c.origins.len()
+	if kind == claim.Observe || kind == claim.Derive {
+		g.madeBy[c.Agent] = append(g.madeBy[c.Agent], c)
+	}
 	f.claims = append(f.claims, c)
 	g.history = append(g.history, c)
 	return c

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tallowreach.example/echomem/claim"
 )
 
 // Mixed is the shape of a usual day. The others each push one feature of it
@@ -46,6 +48,8 @@ func (g *Generator) mixed() *Claim {
 		return g.echo(60)
 	case p < 0.82:
 		return g.chain()
+	case p < 0.84:
+		return g.conclude()
 	case p < 0.998:
 		return g.derive(g.several(1+int(g.rng.ExpFloat64()*2), g.recent), g.rng.IntN(4) == 0)
 	default:
@@ -67,6 +71,21 @@ func (g *Generator) reproduce() *Claim {
 		return g.observe(c.Finding.Statement)
 	}
 	return g.observeNew()
+}
+
+// conclude draws a common verdict from the agent's own work, so that agents
+// who work on one subject often reach the same one.
+func (g *Generator) conclude() *Claim {
+	first := g.own()
+	if first == nil {
+		return g.observeNew()
+	}
+	parents := []*Claim{first}
+	if second := g.own(); second != nil && g.rng.IntN(3) == 0 {
+		parents = append(parents, second)
+	}
+	s := Statement{Subject: first.Finding.Subject, Verdict: pick(g.rng, commonVerdicts[:2])}
+	return g.add(claim.Derive, parents, g.finding(s), g.text.content(s))
 }
 
 // chain extends one of a few long lines of relays, each kept on one node.

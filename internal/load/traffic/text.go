@@ -11,11 +11,11 @@ import (
 )
 
 // Bodies have log-normal lengths, set so that mixed traffic averages about
-// 700 bytes a block.
+// 700 bytes a block. One in 150 is over 8 KiB.
 const (
-	medianBody  = 560
-	bodySpread  = 0.7
-	longestBody = 16 << 10
+	medianBody  = 315
+	bodySpread  = 1.3
+	longestBody = 32 << 10
 )
 
 var (

@@ -16,7 +16,7 @@ func plan(t *testing.T, seed uint64, shape string, batch int, until time.Duratio
 	for agent := range nodeOf {
 		nodeOf[agent] = agent / 5
 	}
-	g, err := New(Options{Seed: seed, Shape: shape, Rate: 1333, Batch: batch, NodeOf: nodeOf, Tag: "abcdefgh"})
+	g, err := New(Options{Seed: seed, Shape: shape, Rate: 1333, Burst: 4, Duration: until, Batch: batch, NodeOf: nodeOf, Tag: "abcdefgh"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,6 +108,27 @@ func TestMixedTrafficIsAsAdvertised(t *testing.T) {
 	within("deepest chain", float64(deepest), 150, 400)
 }
 
+func TestBurstsLastSecondsAndBodiesHaveALongTail(t *testing.T) {
+	const rate, seconds = 1000, 60
+	g, _ := New(Options{Seed: 5, Shape: Mixed, Rate: rate, Burst: 4, Duration: seconds * time.Second, Batch: 1, NodeOf: []int{0, 1}})
+	var quarters [4 * seconds]int
+	var longest, total int
+	for c := g.Next().Claims[0]; c.Due < seconds*time.Second; c = g.Next().Claims[0] {
+		quarters[c.Due*4/time.Second]++
+		longest, total = max(longest, len(c.Content.Body)), total+1
+		c.Settle(claim.ID{}, Stored)
+	}
+	bursting := 0
+	for _, n := range quarters {
+		if n > rate*85/100 {
+			bursting++
+		}
+	}
+	if bursting < 3*3 || bursting > 3*12 || longest != 32<<10 || total < rate*seconds*98/100 || total > rate*seconds*102/100 {
+		t.Errorf("%d claims, %.2f s at four times the rate, and a longest body of %d bytes", total, float64(bursting)/4, longest)
+	}
+}
+
 func TestASeedRepeats(t *testing.T) {
 	ids := func(seed uint64) (all []claim.ID) {
 		g, _ := plan(t, seed, Mixed, 1, 2*time.Second)
@@ -123,7 +144,7 @@ func TestASeedRepeats(t *testing.T) {
 
 func TestFailedClaimsAreNotCited(t *testing.T) {
 	for _, shape := range Shapes() {
-		g, _ := New(Options{Seed: 1, Shape: shape, Rate: 500, Batch: 1, NodeOf: []int{0, 1, 2, 3}})
+		g, _ := New(Options{Seed: 1, Shape: shape, Rate: 500, Burst: 1, Duration: 5 * time.Second, Batch: 1, NodeOf: []int{0, 1, 2, 3}})
 		for g.now < 5*time.Second {
 			c := g.Next().Claims[0]
 			for _, parent := range c.Parents {
