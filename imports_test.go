@@ -18,14 +18,14 @@ const module = "tallowreach.example/echomem/"
 // folder, imports only from earlier layers.
 var layers = [][]string{
 	{"claim", "internal/disk", "internal/terminal"},
-	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif", "internal/pasted"},
+	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif", "internal/sanitizer", "internal/pasted"},
 	{"internal/store"},
 	{"internal/mesh"},
 	{"internal/web"},
 	{"internal/api"},
 	{"internal/node"},
 	{"internal/cluster"},
-	{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/load"},
+	{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/pager", "internal/load"},
 	{"internal/demo"},
 	{"cmd", "test", "bench"},
 }
@@ -49,7 +49,7 @@ var bans = []struct {
 		reason: "validity, counts and reconciliation depend on their inputs alone",
 	},
 	{
-		packages: []string{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff"},
+		packages: []string{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/pager"},
 		imports:  []string{module + "internal/store", module + "internal/mesh", module + "internal/api", module + "internal/node"},
 		reason:   "tools go through the HTTP API, and hold no second copy of the logic",
 	},

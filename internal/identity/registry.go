@@ -59,6 +59,15 @@ func (r *Registry) Signer(id claim.EnrolmentID) (Signer, bool) { return r.View()
 // Revocations is View.Withdrawals on the present state.
 func (r *Registry) Revocations() uint64 { return r.View().Withdrawals() }
 
+// Withdrawals is View.Withdrawals on the present state.
+func (r *Registry) Withdrawals() uint64 { return r.View().Withdrawals() }
+
+// WithdrawalStamp is View.WithdrawalStamp on the present state.
+func (r *Registry) WithdrawalStamp(n uint64) (uint64, bool) { return r.View().WithdrawalStamp(n) }
+
+// Withheld is View.AllWithheld on the present state.
+func (r *Registry) Withheld() []claim.ID { return r.View().AllWithheld() }
+
 // OnChange sets the one function, or nil, that runs after each change. No call
 // of Add returns while it runs, so it must not call Add.
 func (r *Registry) OnChange(hook func()) {

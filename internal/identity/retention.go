@@ -45,5 +45,8 @@ func (v *View) Retention() (policy Retention, expires bool) {
 // Withheld reports whether a claim's body and evidence must not be shown.
 func (v *View) Withheld(id claim.ID) bool { return v.withheld[id] }
 
+// AllWithheld lists the ids of which Withheld is true, in order of arrival.
+func (v *View) AllWithheld() []claim.ID { return v.withheldIDs }
+
 // AnyWithheld reports whether Withheld is true of any id.
 func (v *View) AnyWithheld() bool { return len(v.withheld) > 0 }
