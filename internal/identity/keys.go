@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // enrolledKey is a private key with the record that enrols it.
@@ -46,6 +47,7 @@ func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
 // address signs s as an address that is issued after s.Issued.
 func (k *NodeKey) address(s statement) ([]byte, error) {
 	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()
+	s.Release = release.Version()
 	return seal(s, k.Key)
 }
 

@@ -80,6 +80,8 @@ type statement struct {
 	Policy Retention `cbor:"14,keyasint,omitzero"`
 	// Claim is the claim that a withholding hides.
 	Claim claim.ID `cbor:"15,keyasint,omitzero"`
+	// Release is the version of the program that signed an address.
+	Release string `cbor:"16,keyasint,omitempty"`
 }
 
 // record is a decoded record. It never changes once made.
@@ -215,6 +217,7 @@ func (s statement) validate() error {
 		err = CheckName(s.Name)
 	case address:
 		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining
+		allowed.Release = s.Release
 		if err = CheckAddress(s.Address); err == nil {
 			err = checkHost(s.Host)
 		}

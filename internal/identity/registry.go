@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // movePace is the least time between two changes of one node's address that Add
@@ -152,7 +153,7 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 	return fresh, bad
 }
 
-// Announce adds a node's own address and host, unless they are already its latest.
+// Announce adds a node's own address, host and release, unless they are already its latest.
 // A node of which no address is known is Joining until it calls Join.
 func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	r.mu.Lock()
@@ -161,7 +162,7 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	switch {
 	case latest == nil:
 		return r.announce(self, statement{Address: hostPort, Host: host, Joining: true})
-	case latest.Address == hostPort && latest.Host == host:
+	case latest.Address == hostPort && latest.Host == host && latest.Release == release.Version():
 		return nil
 	}
 	return r.announce(self, statement{Issued: latest.Issued, Address: hostPort, Host: host, Joining: latest.Joining})

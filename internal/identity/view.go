@@ -21,6 +21,8 @@ type Node struct {
 	// Address is where peers dial it, and Host names its machine. Host is spelt by
 	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
+	// Release is the version that it announced with its address, if any.
+	Release string
 	// Rank is a hash of Key. It orders the roster.
 	Rank             [sha256.Size]byte
 	Retired, Revoked bool
@@ -174,6 +176,7 @@ func (v *View) node(enrolment *record) Node {
 	_, n.Revoked = v.ended(enrolment, nodeRevocation, n.Name)
 	if announced := v.addresses[enrolment.id]; announced != nil {
 		n.Address, n.Host, n.Joining = announced.Address, NormalHost(announced.Host), announced.Joining
+		n.Release = announced.Release
 	}
 	return n
 }

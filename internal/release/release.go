@@ -1,0 +1,21 @@
+// Package release names this build.
+package release
+
+import (
+	"runtime/debug"
+	"sync"
+)
+
+// stamped is the version that the linker sets in a release build.
+var stamped string
+
+// Version returns this build's release, or else what the Go tool recorded.
+var Version = sync.OnceValue(func() string {
+	if stamped != "" {
+		return stamped
+	}
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+})
