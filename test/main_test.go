@@ -30,6 +30,13 @@ func sized[T any](short, full T) T {
 	return short
 }
 
+// parallelUnlessLong lets a test run beside others, unless it is to have 100 nodes.
+func parallelUnlessLong(t *testing.T) {
+	if !*long {
+		t.Parallel()
+	}
+}
+
 // recorded is a lab under load, with its history being written.
 type recorded struct {
 	*workload.Run
@@ -40,19 +47,28 @@ type recorded struct {
 
 func record(t *testing.T, l *lab.Lab) *recorded {
 	t.Helper()
-	return recordAt(t, l, sized(200.0, 1333))
+	return recordWith(t, l, func(*workload.Config) {})
 }
 
 // recordAt starts a load of rate claims a second.
 func recordAt(t *testing.T, l *lab.Lab, rate float64) *recorded {
 	t.Helper()
+	return recordWith(t, l, func(c *workload.Config) { c.Rate = rate })
+}
+
+// recordWith starts the usual load, as changed by adjust.
+func recordWith(t *testing.T, l *lab.Lab, adjust func(*workload.Config)) *recorded {
+	t.Helper()
 	path := filepath.Join(l.Dir, "history.jsonl.gz")
 	recorder, err := history.Create(path)
 	must(t, err)
 	l.Recorder = recorder
-	run := workload.Start(workload.Config{
-		Nodes: l.Nodes, Seed: *seed, Rate: rate, Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Timeout: 4 * time.Second,
-	}, recorder)
+	config := workload.Config{
+		Nodes: l.Nodes, Seed: *seed, Rate: sized(200.0, 1333), Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Watches: 3, Timeout: 4 * time.Second,
+		Withdrawals: checker.NewCounts,
+	}
+	adjust(&config)
+	run := workload.Start(config, recorder)
 	t.Cleanup(func() { run.Stop() })
 	return &recorded{run, t, l, path}
 }
@@ -73,7 +89,7 @@ func (r *recorded) report() *checker.Report {
 
 // check wants every promise kept, and every disk sound. The history must have
 // the given outcomes, or the faults did not bite and the run shows nothing.
-func (r *recorded) check(outcomes ...string) {
+func (r *recorded) check(outcomes ...string) *checker.Report {
 	r.t.Helper()
 	report := r.report()
 	if len(report.Violations) > 0 {
@@ -86,6 +102,7 @@ func (r *recorded) check(outcomes ...string) {
 	}
 	r.lab.Stop(r.lab.All()...)
 	r.lab.Verify(sized(r.lab.All(), r.lab.All()[:2])...)
+	return report
 }
 
 func must(t testing.TB, err error) {

@@ -17,7 +17,7 @@ import (
 
 // administer runs a command that needs the authority's key, through node 0.
 func administer(l *lab.Lab, args ...string) {
-	l.MustRun(l.Nodes[0].As(0), append(args, "--authority", filepath.Join(l.Dir, "authority.key"))...)
+	l.Administer(0, args...)
 }
 
 type keyFile struct {

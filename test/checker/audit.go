@@ -78,6 +78,8 @@ func (k *checker) judgeAbsent(c *claim) {
 		k.report.StillPending++
 	case k.owes(c, never, never, httpapi.Pending):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is neither held nor pending", c.id, c.node, c.acks[0].end)
+	case slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
+		k.fail(OrphansWait, nil, "%s got a 202 pending with two copies from %s at %v, and is lost with one disk", c.id, c.node, c.acks[0].end)
 	case len(c.acks) > 0:
 		k.report.LostWithDisk++
 	}

@@ -17,13 +17,12 @@ import (
 type Options struct {
 	// AgreeWithin is how long the nodes may take to agree once faults and load have ended.
 	AgreeWithin time.Duration
-	// DisksLost names nodes whose data was wiped or put back at times that the
-	// history does not have. They are excused their 202s, and never a 201.
-	DisksLost []string
+	// ClockError is how far a node's clock may be from the recorder's, apart from a recorded skew.
+	ClockError time.Duration
 	// Others allows claims that this history did not send.
 	Others bool
-	// Untimed names nodes whose feeds are checked but left out of the delays.
-	Untimed []string
+	// Untimed has the nodes whose feeds and claims are checked but left out of the delays.
+	Untimed map[string]bool
 	// Window is the grain of the timeline, 10 s by default. If WindowsFrom is
 	// set, one window starts exactly then.
 	Window      time.Duration
@@ -33,18 +32,19 @@ type Options struct {
 type checker struct {
 	*model
 	Options
-	findingByID sync.Map // finding id to *finding
+	findingByID sync.Map // the ShortID of a finding to *finding
 
 	mu      sync.Mutex // guards the rest
 	report  *Report
 	streams map[int]*stream
+	watches map[int][]*history.Event // by stream
 	timings timings
 }
 
 // Check reads the history twice: once to learn what was sent, and once to judge
 // every answer. An error means that it could not be read, and says nothing of the lab.
 func Check(events history.Source, options Options) (*Report, error) {
-	k := &checker{model: newModel(), Options: options, report: newReport(), streams: map[int]*stream{}}
+	k := &checker{model: newModel(), Options: options, report: newReport(), streams: map[int]*stream{}, watches: map[int][]*history.Event{}}
 	err := events(func(e *history.Event) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -54,9 +54,6 @@ func Check(events history.Source, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range options.DisksLost {
-		k.learn(&history.Event{Op: history.DiskLost, Node: node, End: never})
-	}
 	k.link()
 	k.walkAll()
 	if err := events(k.judge); err != nil {
@@ -64,19 +61,22 @@ func Check(events history.Source, options Options) (*Report, error) {
 	}
 	k.judgeAudit()
 	k.judgeStreams()
+	k.judgeWatches()
 	k.summarise()
 	return k.report, nil
 }
 
 func (k *checker) judge(e *history.Event) {
-	v := view{k.model, e}
+	v := k.viewOf(e)
 	switch e.Op {
 	case history.Publish:
 		k.judgePublish(v)
 	case history.Read:
 		k.judgeRead(v)
 	case history.Followed:
-		k.judgeFeed(v)
+		k.judgeFeed(e)
+	case history.Watched:
+		k.learnWatch(e)
 	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
 		history.AllClaims, history.AllFindings, history.AllPending, history.AllBlocks:
 		if k.judgeCode(v, http.StatusOK) {
@@ -133,6 +133,9 @@ func (k *checker) fail(p Promise, e *history.Event, format string, args ...any) 
 	example := fmt.Sprintf(format, args...)
 	if e != nil {
 		example = fmt.Sprintf("%s on %s at %v: %s", e.Op, e.Node, e.Start, example)
+		if e.Covers != nil {
+			example += fmt.Sprintf(" (connected %d/%d, synced at %v)", e.Covers.Connected, e.Covers.Roster, history.Time(e.Covers.SyncedAt))
+		}
 	}
 	k.report.Examples[p] = append(k.report.Examples[p], example)
 }

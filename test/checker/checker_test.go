@@ -98,6 +98,31 @@ func (h events) witness(clock int) {
 		{ID: "h", Subject: "u", Verdict: "v", Count: 1, Cited: 1, Claims: 1, Witnesses: []httpapi.Witness{{Origin: "eve", ID: id(clock)}}}}}
 }
 
+// late is well after every call of the sound history.
+const late = history.Time(50_000)
+
+// readLate moves the read that misses Ann's claim to after its acknowledgement, and takes away what else would forbid that.
+func (h events) readLate() {
+	h["early read"].Start, h["early read"].End = late, late
+	delete(h, "level")
+}
+
+func (h events) cover(call string, connected int, syncedAt history.Time) {
+	h[call].Covers = &httpapi.Coverage{Connected: connected, Roster: 2, SyncedAt: int64(syncedAt)}
+}
+
+func (h events) skew(by time.Duration) {
+	h["skew"] = &history.Event{Op: history.Skewed, Node: "n0", Skew: by, Start: -10e6, End: -10e6}
+}
+
+// watch adds a watch at a count of 2 that lasts to the end.
+func (h events) watch(items ...history.FeedItem) {
+	for i := range items {
+		items[i].Seen = late
+	}
+	h["watch"] = &history.Event{Op: history.Watched, Node: "n0", Feed: &history.Feed{Stream: 9, MinCount: 2, Items: items, Drained: true}}
+}
+
 func TestDoctoredHistories(t *testing.T) {
 	const kept = checker.Promise("")
 	audit := sound()["agreement"].Start
@@ -145,15 +170,48 @@ func TestDoctoredHistories(t *testing.T) {
 			h["pool"].Claims = append(h["pool"].Claims, pendingMerge(h))
 			h.loseMerge()
 		}},
-		"a refused claim held":    {checker.OrphansWait, func(h events) { h["merge"].Code, h["merge"].Claims = 409, nil }},
-		"digests differ":          {checker.Converges, func(h events) { h["agreement"].Statuses[1].Digest = "e" }},
-		"equal digests that lie":  {checker.Converges, func(h events) { h["n1"].Claims = h["n1"].Claims[:3] }},
-		"agreement comes late":    {checker.Converges, func(h events) { h["agreement"].End = audit.Add(61 * time.Second) }},
-		"no audit":                {checker.Converges, func(h events) { delete(h, "agreement") }},
-		"an answer from old data": {checker.CatchesUp, func(h events) { h["read"].Code, h["read"].Claims = 404, nil }},
-		"a count from old data":   {checker.CatchesUp, func(h events) { h["subject"].Findings[0].Claims = 1 }},
-		"a gap in the feed":       {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
-		"a server error":          {checker.Interface, func(h events) { h["roots"].Code = 500 }},
+		"a refused claim held":               {checker.OrphansWait, func(h events) { h["merge"].Code, h["merge"].Claims = 409, nil }},
+		"digests differ":                     {checker.Converges, func(h events) { h["agreement"].Statuses[1].Digest = "e" }},
+		"equal digests that lie":             {checker.Converges, func(h events) { h["n1"].Claims = h["n1"].Claims[:3] }},
+		"agreement comes late":               {checker.Converges, func(h events) { h["agreement"].End = audit.Add(61 * time.Second) }},
+		"no audit":                           {checker.Converges, func(h events) { delete(h, "agreement") }},
+		"an answer from old data":            {checker.CatchesUp, func(h events) { h["read"].Code, h["read"].Claims = 404, nil }},
+		"a count from old data":              {checker.CatchesUp, func(h events) { h["subject"].Findings[0].Claims = 1 }},
+		"a full answer from before an ack":   {kept, func(h events) { h.cover("early read", 2, h["ann"].Start) }},
+		"a full answer that lacks an ack":    {checker.Covers, func(h events) { h.readLate(); h.cover("early read", 2, h["early read"].Start) }},
+		"a partial answer that lacks an ack": {kept, func(h events) { h.readLate(); h.cover("early read", 1, h["early read"].Start) }},
+		"a full answer that lacks a wiped node's 201": {checker.Covers, func(h events) {
+			h.readLate()
+			h.cover("early read", 2, h["early read"].Start)
+			h.wipe("n0", h["ann"].End+1)
+		}},
+		"a full count that lacks an ack": {checker.Covers, func(h events) {
+			delete(h, "level")
+			h["subject"].Start, h["subject"].End = late, late
+			h["subject"].Findings[0].Claims = 2
+			h["subject"].Findings[0].Count, h["subject"].Findings[0].Cited = 1, 1
+			h["bob"].Code, h["bob"].Claims = 201, []httpapi.Claim{h["n0"].Claims[1]}
+			h["bob"].Claims[0].Status = "stored"
+			h.cover("subject", 2, late)
+		}},
+		"a synced_at 4 s old":              {kept, func(h events) { h.cover("read", 1, h["read"].Start.Add(-4*time.Second)) }},
+		"a synced_at 6 s old":              {checker.Covers, func(h events) { h.cover("read", 1, h["read"].Start.Add(-6*time.Second)) }},
+		"a synced_at yet to come":          {checker.Covers, func(h events) { h.cover("read", 1, h["read"].End.Add(time.Second)) }},
+		"a synced_at on a slow clock":      {kept, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour)) }},
+		"an old synced_at on a slow clock": {checker.Covers, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour-6*time.Second)) }},
+		"a pending claim with two copies, lost with one disk": {checker.OrphansWait, func(h events) {
+			h["orphan"].Claims[0].Copies = 2
+			delete(h, "pool")
+			h.wipe("n0", audit)
+		}},
+		"a watch":           {kept, func(h events) { h.watch(history.FeedItem{ID: "f", Count: 2}) }},
+		"a rise left out":   {checker.Falls, func(h events) { h.watch() }},
+		"a rise told twice": {checker.Falls, func(h events) { h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 2}) }},
+		"a fall with no cause": {checker.Falls, func(h events) {
+			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
+		}},
+		"a gap in the feed": {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
+		"a server error":    {checker.Interface, func(h events) { h["roots"].Code = 500 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := sound()

@@ -15,7 +15,8 @@ func (k *checker) judgePublish(v view) {
 	k.timePublish(c, v.Event)
 	switch {
 	case v.Code == http.StatusInsufficientStorage:
-	case v.Code == http.StatusUnprocessableEntity && k.skewed[v.Node]: // `at` was ahead of its clock
+	case v.Code == http.StatusUnprocessableEntity && len(k.skewed[v.Node]) > 0: // `at` was ahead of its clock
+	case v.Code == http.StatusUnprocessableEntity && c.request.Kind == httpapi.Retract && !c.withdraws():
 	case v.Code == http.StatusConflict:
 		if !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !v.ownAck(p) }) {
 			k.fail(Survives, v.Event, "refused for missing parents, though it acknowledged them all: %v", v.Request.Parents)
@@ -25,16 +26,15 @@ func (k *checker) judgePublish(v view) {
 		if (v.Code == http.StatusCreated) != (shown.Status == httpapi.Stored) || shown.Status == httpapi.Accepted {
 			k.fail(Interface, v.Event, "%d with status %q", v.Code, shown.Status)
 		}
-		if !v.mayCount(v.Agent) {
+		// The token is checked as the call begins, and its headers may be from when it ends.
+		if began := (view{model: v.model, Event: v.Event}); !began.mayCount(v.Agent) {
 			k.fail(Interface, v.Event, "%s published after its revocation", v.Agent)
+		}
+		if c.request.Kind == httpapi.Retract && !c.unfounded && !c.withdraws() && v.ownAck(c.parents[0]) {
+			k.fail(Interface, v.Event, "took a retraction of %s, which its signer may not retract", c.parents[0].id)
 		}
 		k.judgeClaim(v, c, shown)
 	}
-}
-
-// ownAck reports whether the node has c on its own disk, caught up or not.
-func (v view) ownAck(c *claim) bool {
-	return c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
 }
 
 func (k *checker) judgeRead(v view) {
@@ -62,8 +62,10 @@ func (k *checker) judgeRead(v view) {
 		k.fail(Converges, v.Event, "%d for %s, which %s holds", v.Code, c.id, c.listedBy[0])
 	case v.ownAck(c):
 		k.fail(Survives, v.Event, "%d for %s, which it acknowledged", v.Code, c.id)
-	case v.mustHold(c):
+	case c.everywhere <= v.Start:
 		k.fail(CatchesUp, v.Event, "%d for %s, which every node held at %v", v.Code, c.id, c.everywhere)
+	case v.covers(c):
+		k.fail(Covers, v.Event, "%d for %s, which %s acknowledged: %+v", v.Code, c.id, c.node, c.acks)
 	case v.Code == http.StatusNotFound && c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Pending):
 		k.fail(OrphansWait, v.Event, "404 for %s, which it took as pending", c.id)
 	}
@@ -86,12 +88,8 @@ func (k *checker) judgeClaim(v view, c *claim, shown httpapi.Claim) {
 	if c == nil {
 		return
 	}
-	clock := c.at
-	for _, parent := range c.request.Parents {
-		clock = max(clock, clockOf(parent)+1)
-	}
-	if shown.ID != c.id || clockOf(shown.ID) != clock {
-		k.fail(Survives, v.Event, "id %s for a claim that has id %s and clock %016x", shown.ID, c.id, int64(clock))
+	if shown.ID != c.id || clockOf(shown.ID) != c.clock {
+		k.fail(Survives, v.Event, "id %s for a claim that has id %s and clock %016x", shown.ID, c.id, int64(c.clock))
 	}
 	switch {
 	case shown.Status == httpapi.Pending:
@@ -131,8 +129,17 @@ func (k *checker) judgeAccepted(v view, c *claim, shown httpapi.Claim) {
 		k.fail(Counts, v.Event, "%s has no count", c.id)
 	}
 	k.judgeFindingID(v, c.finding, shown.Finding)
+	if c.request.Kind == httpapi.Retract {
+		if shown.Agent != c.agent || parseTime(shown.At) != c.at || shown.Body != c.request.Body {
+			k.fail(Survives, v.Event, "fields changed: got %s, sent %s", asJSON(shown), asJSON(c.request))
+		}
+		return
+	}
+	if shown.Count != nil {
+		k.judgeRetracted(v, c, shown.Retracted)
+	}
 
-	shown.Status, shown.Count, shown.Finding = "", nil, ""
+	shown.Status, shown.Count, shown.Finding, shown.Copies, shown.Retracted = "", nil, "", 0, false
 	shown.At, shown.ObservedAt = parseTime(shown.At).String(), parseTime(shown.ObservedAt).String()
 	shown.Parents, shown.DerivedFrom = distinct(shown.Parents), distinct(shown.DerivedFrom)
 	if want := resolve(c); !reflect.DeepEqual(shown, want) {
@@ -144,9 +151,20 @@ func (k *checker) judgeAccepted(v view, c *claim, shown httpapi.Claim) {
 	}
 }
 
+func (k *checker) judgeRetracted(v view, c *claim, retracted bool) {
+	source, _ := sourceOf(c)
+	fits := func(v view) bool {
+		return retracted && v.mayBeWithdrawn(source) || !retracted && !v.mustBeWithdrawn(source)
+	}
+	if !fits(v) {
+		k.fail(v.blame(Counts, fits), v.Event, "%s has retracted %v, and its source %s has %d retractions and %d voids",
+			c.id, retracted, source.id, len(source.retractions), len(source.voids))
+	}
+}
+
 func (k *checker) judgeCount(v view, c *claim, count int) {
-	if want := v.count(c); !want.has(count) {
-		k.fail(Counts, v.Event, "%s has count %d, and a walk gives %v", c.id, count, want)
+	if fits := func(v view) bool { return v.count(c).has(count) }; !fits(v) {
+		k.fail(v.blame(Counts, fits), v.Event, "%s has count %d, and a walk gives %v", c.id, count, v.count(c))
 	}
 }
 
@@ -157,6 +175,12 @@ func (k *checker) judgeRoots(v view) {
 	if v.Roots.Roots != len(roots) {
 		k.fail(Counts, v.Event, "%s has %d roots, and a walk gives %d", c.id, v.Roots.Roots, len(roots))
 	}
+	fits := func(v view) bool {
+		return !NewCounts || v.Roots.Standing == nil || v.standingRoots(roots).has(*v.Roots.Standing)
+	}
+	if !fits(v) {
+		k.fail(v.blame(Counts, fits), v.Event, "%s has standing %d, and a walk gives %v", c.id, *v.Roots.Standing, v.standingRoots(roots))
+	}
 	k.judgeWitnesses(v, v.Roots.Witnesses, v.Roots.Count, roots)
 }
 
@@ -165,10 +189,11 @@ func (k *checker) judgeWitnesses(v view, witnesses []httpapi.Witness, count int,
 	origins := map[string]bool{}
 	for _, w := range witnesses {
 		origins[w.Origin] = true
-		// An observation's clock is its `at`. That finds one whose id no client
-		// learnt: its reply never came, and it was then lost with its disk.
-		c := k.bySignature[signature{w.Origin, clockOf(w.ID)}]
-		if c == nil || c.id != w.ID && c.id != "" || !v.mayCount(w.Origin) || !slices.Contains(candidates, c) {
+		// The clock finds a claim whose id no client learnt: its reply never came, and it was then lost with its disk.
+		named := func(c *claim) bool {
+			return c.agent == w.Origin && (c.id == w.ID || c.id == "" && c.clock == clockOf(w.ID))
+		}
+		if !v.mayCount(w.Origin) || !slices.ContainsFunc(candidates, named) {
 			k.fail(Counts, v.Event, "%v is no witness of %s", w, v.ID)
 		}
 	}

@@ -19,8 +19,9 @@ func (k *checker) judgeSubject(v view) {
 		k.judgeFinding(v, f)
 	}
 	for _, f := range k.bySubject[v.Subject] {
-		if !shown[f.statement] && slices.ContainsFunc(f.claims, v.mustHold) {
-			k.fail(CatchesUp, v.Event, "finding %v is left out", f.statement)
+		mayLack := func(v view) bool { return !slices.ContainsFunc(f.claims, v.mustHold) }
+		if !shown[f.statement] && !mayLack(v) {
+			k.fail(v.blame(CatchesUp, mayLack), v.Event, "finding %v is left out", f.statement)
 		}
 	}
 }
@@ -34,21 +35,30 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 		return
 	}
 	k.judgeFindingID(v, f, shown.ID)
-	least, most := where(f.claims, v.mustHold), where(f.claims, v.mayHold)
-	k.judgeNumber(v, f, "count", shown.Count, v.origins(least, most))
-	k.judgeNumber(v, f, "cited", shown.Cited, v.origins(beneath(least...), beneath(most...)))
-	k.judgeNumber(v, f, "claims", shown.Claims, span{max(1, len(least)), len(most)})
+	k.judgeNumber(v, f, "count", shown.Count, view.countOf)
+	k.judgeNumber(v, f, "cited", shown.Cited, view.cited)
+	k.judgeNumber(v, f, "claims", shown.Claims, view.claimsIn)
+	_, standing := v.standing(f)
+	if v.Final && NewCounts && shown.Nodes != nil {
+		k.judgeSpread(v, f, shown, standing)
+	}
 	switch v.Op {
 	case history.Finding:
-		k.judgeWitnesses(v, shown.Witnesses, shown.Count, observations(most))
+		k.judgeWitnesses(v, shown.Witnesses, shown.Count, standing)
 	case history.AllFindings:
 		f.listed.Add(1)
 	}
 }
 
+func (v view) countOf(f *finding) span {
+	count, _ := v.standing(f)
+	return count
+}
+
 // judgeNumber blames a number that is too low, before the audit, on a node
 // that answered from less than it had to hold.
-func (k *checker) judgeNumber(v view, f *finding, name string, got int, want span) {
+func (k *checker) judgeNumber(v view, f *finding, name string, got int, right func(view, *finding) span) {
+	want := right(v, f)
 	if want.has(got) {
 		return
 	}
@@ -56,13 +66,28 @@ func (k *checker) judgeNumber(v view, f *finding, name string, got int, want spa
 	if got < want.least && !v.Final {
 		promise = CatchesUp
 	}
+	promise = v.blame(promise, func(v view) bool { return right(v, f).has(got) })
 	k.fail(promise, v.Event, "finding %v has %s %d, and a walk gives %v", f.statement, name, got, want)
+}
+
+// judgeSpread judges where and when a finding's standing claims were signed.
+func (k *checker) judgeSpread(v view, f *finding, shown httpapi.Finding, standing []*claim) {
+	var nodes []string
+	first, last := parseTime(""), parseTime("")
+	for i, c := range standing {
+		if nodes, last = append(nodes, c.node), max(last, c.at); i == 0 || c.at < first {
+			first = c.at
+		}
+	}
+	if want := len(distinct(nodes)); *shown.Nodes != want || parseTime(shown.FirstAt) != first || parseTime(shown.LastAt) != last {
+		k.fail(Counts, v.Event, "finding %v is %s, and a walk gives %d nodes from %v to %v", f.statement, asJSON(shown), want, first, last)
+	}
 }
 
 // judgeFindingID wants one id for each statement and one statement for each id, on all nodes.
 func (k *checker) judgeFindingID(v view, f *finding, id string) {
 	if f.id.CompareAndSwap(nil, &id) {
-		if other, taken := k.findingByID.LoadOrStore(id, f); taken || id == "" {
+		if other, taken := k.findingByID.LoadOrStore(history.ShortID(id), f); taken || id == "" {
 			k.fail(Counts, v.Event, "findings %v and %v share the id %q", f.statement, other.(*finding).statement, id)
 		}
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -30,6 +31,7 @@ type claim struct {
 	request *httpapi.Request
 	node    string       // where it was published
 	id      string       // empty if no node ever showed it
+	clock   history.Time // of its id
 	sent    history.Time // when the first attempt began
 	acks    []ack
 	unknown bool // some attempt has an outcome that promises nothing either way
@@ -41,8 +43,13 @@ type claim struct {
 	revoked    []string     // those of them that are revoked at some time
 	everywhere history.Time // from when every node is known to have held it
 
+	firstHand   bool             // see standing.go
+	run         string           // its own or its roots', if it is first-hand
+	retractions []*claim         // that withdraw it
+	voids       []*history.Event // that withdraw it
+
 	listedBy []string // nodes whose whole list at the audit has it
-	waiting  bool     // its node's pool has it at the audit
+	waiting  bool     // some node's pool has it at the audit
 	exported atomic.Bool
 }
 
@@ -52,7 +59,12 @@ func (c *claim) held() bool { return len(c.listedBy) > 0 }
 type ack struct {
 	start, end history.Time
 	status     string
+	copies     int // of a pending claim
 }
+
+func (a ack) String() string { return fmt.Sprint(a.status, " at ", a.end) }
+func (a ack) stored() bool   { return a.status == httpapi.Stored }
+func (a ack) local() bool    { return a.status == httpapi.Local }
 
 // statement is what makes two claims one finding.
 type statement struct{ subject, verdict, body string }
@@ -66,7 +78,7 @@ func statementOf(subject, verdict, body string) statement {
 
 type finding struct {
 	statement
-	claims []*claim
+	claims []*claim               // in the order of their ids
 	id     atomic.Pointer[string] // the first id that any node gave it
 	listed atomic.Int32           // times in the audit's list of all findings
 }
@@ -77,13 +89,15 @@ type model struct {
 	claims      []*claim
 	bySignature map[signature]*claim
 	byID        map[string]*claim
+	byShortID   map[string]*claim
 	findings    map[statement]*finding
 	bySubject   map[string][]*finding
 
 	levels    []*history.Event
 	diskLost  map[string][]*history.Event // by node
-	skewed    map[string]bool
-	revoked   map[string]*history.Event // by agent
+	skewed    map[string][]*history.Event // by node, in order
+	voided    map[string][]*history.Event // by agent
+	revoked   map[string]*history.Event   // by agent
 	agreement *history.Event
 	listed    map[string]int // by node, the length of its whole list
 }
@@ -92,10 +106,12 @@ func newModel() *model {
 	return &model{
 		bySignature: map[signature]*claim{},
 		byID:        map[string]*claim{},
+		byShortID:   map[string]*claim{},
 		findings:    map[statement]*finding{},
 		bySubject:   map[string][]*finding{},
 		diskLost:    map[string][]*history.Event{},
-		skewed:      map[string]bool{},
+		skewed:      map[string][]*history.Event{},
+		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
 		listed:      map[string]int{},
 	}
@@ -121,7 +137,10 @@ func (m *model) learn(e *history.Event) {
 	case history.DiskLost:
 		m.diskLost[e.Node] = append(m.diskLost[e.Node], e)
 	case history.Skewed:
-		m.skewed[e.Node] = true
+		m.skewed[e.Node] = append(m.skewed[e.Node], e)
+		slices.SortFunc(m.skewed[e.Node], byStart)
+	case history.Voided:
+		m.voided[e.Agent] = append(m.voided[e.Agent], e)
 	case history.Revoked:
 		m.revoked[e.Agent] = e
 	case history.Agreement:
@@ -135,7 +154,7 @@ func (m *model) learnPublish(e *history.Event) {
 	switch {
 	case len(e.Claims) == 1:
 		c.id = cmp.Or(c.id, e.Claims[0].ID)
-		c.acks = append(c.acks, ack{e.Start, e.End, e.Claims[0].Status})
+		c.acks = append(c.acks, ack{e.Start, e.End, e.Claims[0].Status, e.Claims[0].Copies})
 	case e.Code/100 != 4 || e.Code == http.StatusTooManyRequests:
 		c.unknown = true
 	}
@@ -161,15 +180,16 @@ func (m *model) link() {
 		}
 		m.claims = append(m.claims, c)
 		if c.id != "" {
-			m.byID[c.id] = c
+			m.byID[c.id], m.byShortID[history.ShortID(c.id)] = c, c
 		}
 	}
 	// A client learns an id before it cites it, so this order is parents first.
 	slices.SortFunc(m.claims, func(a, b *claim) int { return cmp.Compare(a.sent, b.sent) })
-	slices.SortFunc(m.levels, func(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(m.levels, byStart)
 	for i, c := range m.claims {
-		c.index = i
+		c.index, c.clock = i, c.at
 		for _, id := range distinct(c.request.Parents) {
+			c.clock = max(c.clock, clockOf(id)+1)
 			parent := m.byID[id]
 			if parent != nil {
 				c.parents = append(c.parents, parent)
@@ -181,11 +201,14 @@ func (m *model) link() {
 			c.everywhere = m.firstLevel(c)
 		}
 	}
+	m.linkWithdrawals()
 }
+
+func byStart(a, b *history.Event) int { return cmp.Compare(a.Start, b.Start) }
 
 // file puts c in its finding.
 func (m *model) file(c *claim) {
-	if c.request.Kind == httpapi.Relay {
+	if !c.states() {
 		c.finding = c.parents[0].finding
 	} else {
 		s := statementOf(c.request.Subject, c.request.Verdict, c.request.Body)
@@ -214,9 +237,24 @@ func (m *model) firstLevel(c *claim) history.Time {
 // kept its disk from then until end.
 func (m *model) owes(c *claim, start, end history.Time, statuses ...string) bool {
 	return slices.ContainsFunc(c.acks, func(a ack) bool {
-		lost := slices.ContainsFunc(m.diskLost[c.node], func(e *history.Event) bool { return e.End >= a.start && e.Start <= end })
-		return a.end <= start && !lost && slices.Contains(statuses, a.status)
+		return a.end <= start && slices.Contains(statuses, a.status) && !m.lostDisk(c.node, a.start, end)
 	})
+}
+
+// lostDisk reports whether the node can have lost its disk between two times.
+func (m *model) lostDisk(node string, from, to history.Time) bool {
+	return slices.ContainsFunc(m.diskLost[node], func(e *history.Event) bool { return e.End >= from && e.Start <= to })
+}
+
+// hostsLost returns how many hosts can have lost a disk since a time.
+func (m *model) hostsLost(since history.Time) int {
+	var hosts []string
+	for node, losses := range m.diskLost {
+		if m.lostDisk(node, since, never) {
+			hosts = append(hosts, cmp.Or(losses[0].Host, node))
+		}
+	}
+	return len(distinct(hosts))
 }
 
 func (c *claim) answered(status string) bool {

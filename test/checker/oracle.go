@@ -61,7 +61,9 @@ func (m *model) walkAll() {
 		walkers.Go(func() {
 			for i := first; i < len(m.claims); i += n {
 				c := m.claims[i]
-				origins := originsOf(beneath(c))
+				roots := observations(beneath(c))
+				c.learnRoots(roots)
+				origins := originsOf(roots)
 				c.origins = len(origins)
 				for _, name := range origins {
 					if m.revoked[name] != nil {
@@ -74,19 +76,22 @@ func (m *model) walkAll() {
 	walkers.Wait()
 }
 
-// resolve returns c as a node must show it, but for its status, count and finding.
-func resolve(c *claim) httpapi.Claim {
-	var relays []*httpapi.Request
-	source := c
-	for source.request.Kind == httpapi.Relay {
+// sourceOf returns the nearest claim at or beneath c that is no relay, and the relays above it, c first.
+func sourceOf(c *claim) (source *claim, relays []*httpapi.Request) {
+	for source = c; source.request.Kind == httpapi.Relay; source = source.parents[0] {
 		relays = append(relays, source.request)
-		source = source.parents[0]
 	}
+	return source, relays
+}
+
+// resolve returns the fields of c that never change, as a node must show them.
+func resolve(c *claim) httpapi.Claim {
+	source, relays := sourceOf(c)
 	said := source.request
 	want := httpapi.Claim{
 		ID: c.id, Kind: c.request.Kind, Agent: c.agent, At: c.at.String(), Parents: distinct(c.request.Parents),
 		Source: source.id, AssertedBy: source.agent, ObservedAt: source.at.String(), DerivedFrom: distinct(said.Parents),
-		Subject: said.Subject, Verdict: said.Verdict, Body: said.Body, Confidence: said.Confidence,
+		Subject: said.Subject, Verdict: said.Verdict, Body: said.Body, Confidence: said.Confidence, Run: said.Run,
 	}
 	var dropped []string
 	for _, relay := range slices.Backward(relays) {

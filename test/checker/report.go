@@ -3,12 +3,14 @@ package checker
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
 )
 
 // Promise is a rule that a history can break.
@@ -22,11 +24,13 @@ const (
 	OrphansWait    Promise = "4 orphans wait or are refused openly"
 	Converges      Promise = "5 all nodes agree after a heal"
 	CatchesUp      Promise = "a node catches up before it answers"
+	Covers         Promise = "an answer covers what it says"
+	Falls          Promise = "a watch reports each rise and fall once"
 	Interface      Promise = "answers follow the API's rules"
 )
 
 // Promises lists them all.
-var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Interface}
+var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Covers, Falls, Interface}
 
 const maxExamples = 5
 
@@ -39,6 +43,8 @@ type Report struct {
 	// Calls counts events by operation and outcome, such as "publish stored" or
 	// "read 503". It shows whether a run exercised what it was meant to.
 	Calls map[string]int
+	// Refusals are in order of time.
+	Refusals []Refusal `json:"-"`
 	// Sent is the distinct requests. At the end, each is held, still pending,
 	// lost with the one disk that a 202 had, or was never acknowledged.
 	Sent, Held, StillPending, LostWithDisk int
@@ -58,10 +64,22 @@ func (r *Report) tally(e *history.Event) {
 		key += " " + e.Claims[0].Status
 	case e.Code != 0:
 		key += " " + strconv.Itoa(e.Code)
-	case e.Note != "" && e.Op != history.Fault && e.Op != history.Skewed:
+	case e.Note != "" && e.Op != history.Fault:
 		key += " unknown"
 	}
 	r.Calls[key]++
+	if e.Op == history.Publish && len(e.Claims) == 1 {
+		r.Calls[e.Request.Kind+" acknowledged"]++
+		if e.Claims[0].Status == httpapi.Pending && e.Claims[0].Copies == 2 {
+			r.Calls["pending with two copies"]++
+		}
+	}
+	if e.Op != history.Publish && e.Covers != nil && e.Covers.Full() && e.Code != http.StatusServiceUnavailable {
+		r.Calls["answer for the whole lab"]++
+	}
+	if refusal, ok := refusalOf(e); ok {
+		r.Refusals = append(r.Refusals, refusal)
+	}
 }
 
 // String gives the verdict last, where the end of a log shows it.
@@ -88,11 +106,11 @@ func (r *Report) String() string {
 
 // TimelineTable gives one line for each window.
 func (r *Report) TimelineTable() string {
-	const row = "%-12v %7v %6v %7v %6v %10v %12v %12v %12v"
-	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "201 p99", "counted p50", "counted p99", "worst node")}
+	const row = "%-12v %7v %6v %7v %6v %5v %13v %10v %12v %12v %12v"
+	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "429", "reads refused", "201 p99", "counted p50", "counted p99", "worst node")}
 	for _, w := range r.Timeline {
 		clock := time.UnixMicro(int64(w.Start)).UTC().Format("15:04:05.000")
-		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99))
+		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.Overloaded, fmt.Sprint(w.ReadsRefused, " on ", w.NodesRefusing), w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -2,8 +2,12 @@ package checker
 
 import (
 	"cmp"
+	"net/http"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
@@ -15,26 +19,31 @@ type Window struct {
 	Start history.Time
 	// The outcomes of first attempts. Failed covers refusals and unknowns.
 	Stored, Local, Pending, Failed int
+	// Overloaded is the publishes that got 429.
+	Overloaded int
+	// ReadsRefused is the reads that got 429 or 503, from NodesRefusing different nodes.
+	ReadsRefused, NodesRefusing int
 	// StoredP99 is from sending to a 201.
 	StoredP99 time.Duration
 	// Counted is from sending to the claim's event on a followed feed, for
 	// claims that their node accepted at the first attempt.
 	CountedP50, CountedP99, WorstNodeP99 time.Duration
 
-	stored  []time.Duration
-	counted map[string][]time.Duration // by node
+	refusing []string
+	stored   []time.Duration
+	counted  map[string][]time.Duration // by node
 }
 
 type timings []*Window
 
-// windowOf needs k.mu.
-func (k *checker) windowOf(c *claim) *Window {
+// windowAt needs k.mu.
+func (k *checker) windowAt(t history.Time) *Window {
 	began, windowLength := k.claims[0].sent, cmp.Or(k.Window, 10*time.Second)
 	if !k.WindowsFrom.IsZero() {
 		offset := began.Sub(history.Time(k.WindowsFrom.UnixMicro())) % windowLength
 		began = began.Add(-(offset + windowLength) % windowLength)
 	}
-	i := int(c.sent.Sub(began) / windowLength)
+	i := max(0, int(t.Sub(began)/windowLength))
 	for n := len(k.timings); n <= i; n++ {
 		k.timings = append(k.timings, &Window{Start: began.Add(time.Duration(n) * windowLength), counted: map[string][]time.Duration{}})
 	}
@@ -47,7 +56,7 @@ func (k *checker) timePublish(c *claim, e *history.Event) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	switch w := k.windowOf(c); {
+	switch w := k.windowAt(c.sent); {
 	case len(e.Claims) == 0:
 		w.Failed++
 	case e.Claims[0].Status == httpapi.Stored:
@@ -60,12 +69,25 @@ func (k *checker) timePublish(c *claim, e *history.Event) {
 	}
 }
 
-// timeArrival needs k.mu.
-func (k *checker) timeArrival(c *claim, node string, seen history.Time) {
-	atOnce := slices.ContainsFunc(c.acks, func(a ack) bool { return a.start == c.sent && a.status != httpapi.Pending })
-	if atOnce && !slices.Contains(k.Untimed, node) {
-		w := k.windowOf(c)
-		w.counted[node] = append(w.counted[node], seen.Sub(c.sent))
+// arrival is a claim's event on a feed.
+type arrival struct {
+	*claim
+	seen history.Time
+}
+
+func (k *checker) timeArrivals(node string, arrivals []arrival) {
+	if k.Untimed[node] {
+		return
+	}
+	arrivals = slices.DeleteFunc(arrivals, func(c arrival) bool {
+		return !slices.ContainsFunc(c.acks, func(a ack) bool { return a.start == c.sent && a.status != httpapi.Pending }) ||
+			k.Untimed[c.node]
+	})
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, c := range arrivals {
+		w := k.windowAt(c.sent)
+		w.counted[node] = append(w.counted[node], c.seen.Sub(c.sent))
 	}
 }
 
@@ -74,16 +96,35 @@ func (k *checker) summarise() {
 	for _, c := range k.claims {
 		k.report.HighestCount = max(k.report.HighestCount, c.origins)
 	}
-	for _, w := range k.timings {
-		var all []time.Duration
-		for _, delays := range w.counted {
-			all = append(all, delays...)
-			w.WorstNodeP99 = max(w.WorstNodeP99, percentile(delays, 99))
+	slices.SortFunc(k.report.Refusals, func(a, b Refusal) int { return cmp.Compare(a.Start, b.Start) })
+	for _, r := range k.report.Refusals {
+		switch {
+		case len(k.claims) == 0:
+		case r.IsRead() && r.Code != 0:
+			w := k.windowAt(r.Start)
+			w.ReadsRefused, w.refusing = w.ReadsRefused+1, append(w.refusing, r.Node)
+		case r.Code == http.StatusTooManyRequests:
+			k.windowAt(r.Start).Overloaded++
 		}
-		w.StoredP99, w.CountedP50, w.CountedP99 = percentile(w.stored, 99), percentile(all, 50), percentile(all, 99)
-		w.stored, w.counted = nil, nil
 	}
+	var windows errgroup.Group
+	windows.SetLimit(runtime.GOMAXPROCS(0))
+	for _, w := range k.timings {
+		windows.Go(func() error { w.summarise(); return nil })
+	}
+	_ = windows.Wait() // none fails
 	k.report.Timeline = k.timings
+}
+
+func (w *Window) summarise() {
+	var all []time.Duration
+	for _, delays := range w.counted {
+		all = append(all, delays...)
+		w.WorstNodeP99 = max(w.WorstNodeP99, percentile(delays, 99))
+	}
+	w.StoredP99, w.CountedP50, w.CountedP99 = percentile(w.stored, 99), percentile(all, 50), percentile(all, 99)
+	w.NodesRefusing = len(distinct(w.refusing))
+	w.stored, w.counted, w.refusing = nil, nil, nil
 }
 
 func percentile(delays []time.Duration, p int) time.Duration {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
@@ -10,6 +12,8 @@ import (
 type view struct {
 	*model
 	*history.Event
+	// covered is the time before which the reply says that it reflects every acknowledgement, or 0.
+	covered history.Time
 }
 
 // mustHold reports whether the node, if it answers at all, has to show c as accepted.
@@ -17,7 +21,12 @@ func (v view) mustHold(c *claim) bool {
 	if v.Final {
 		return c.held()
 	}
-	return c.everywhere <= v.Start || c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
+	return c.everywhere <= v.Start || v.ownAck(c) || v.covers(c)
+}
+
+// ownAck reports whether the node has c on its own disk, caught up or not.
+func (v view) ownAck(c *claim) bool {
+	return c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
 }
 
 // mayHold reports whether the node can have accepted c.
@@ -28,16 +37,36 @@ func (v view) mayHold(c *claim) bool {
 	return c.sent <= v.End && !c.unfounded && (len(c.acks) > 0 || c.unknown)
 }
 
+// mustKnow reports whether the node has to hold a record of the authority's.
+func (v view) mustKnow(record *history.Event) bool {
+	return v.Final || record.Node == v.Node && record.End <= v.Start || record.End < v.covered
+}
+
+// mayKnow reports whether it can.
+func (v view) mayKnow(record *history.Event) bool { return record.Start <= v.End }
+
 // mustCount reports whether no revocation of origin had begun.
 func (v view) mustCount(origin string) bool {
 	r := v.revoked[origin]
-	return r == nil || r.Start > v.End
+	return r == nil || !v.mayKnow(r)
 }
 
 // mayCount reports whether the node can still be unaware that origin is revoked.
 func (v view) mayCount(origin string) bool {
 	r := v.revoked[origin]
-	return r == nil || !v.Final && (r.Node != v.Node || r.End > v.Start)
+	return r == nil || !v.mustKnow(r)
+}
+
+// mustBeWithdrawn reports whether the node has to know of a retraction or a void that withdraws c.
+func (v view) mustBeWithdrawn(c *claim) bool {
+	return slices.ContainsFunc(c.voids, v.mustKnow) ||
+		slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mustHold(r) && v.mustCount(r.agent) })
+}
+
+// mayBeWithdrawn reports whether it can.
+func (v view) mayBeWithdrawn(c *claim) bool {
+	return slices.ContainsFunc(c.voids, v.mayKnow) ||
+		slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mayHold(r) && v.mayCount(r.agent) })
 }
 
 // span is the right answers for one number, ends included.
@@ -51,8 +80,13 @@ func (v view) count(c *claim) span {
 	return span{sure + countOf(c.revoked, v.mustCount), sure + countOf(c.revoked, v.mayCount)}
 }
 
-// origins is the number of counted origins, where the node holds at least one
-// set of claims and at most another.
-func (v view) origins(least, most []*claim) span {
+// cited is the number of counted origins at or beneath f's claims.
+func (v view) cited(f *finding) span {
+	least, most := beneath(where(f.claims, v.mustHold)...), beneath(where(f.claims, v.mayHold)...)
 	return span{countOf(originsOf(least), v.mustCount), countOf(originsOf(most), v.mayCount)}
+}
+
+// claimsIn is the number of f's claims, given that the node shows f.
+func (v view) claimsIn(f *finding) span {
+	return span{max(1, len(where(f.claims, v.mustHold))), len(where(f.claims, v.mayHold))}
 }

@@ -17,14 +17,24 @@ type Op string
 
 // Calls.
 const (
-	Publish  Op = "publish"  // Agent, Request, and one of Claims after a 2xx
-	Read     Op = "read"     // ID, and one of Claims; Other is a child of ID that the node just showed accepted
-	Subject  Op = "subject"  // Subject, and all its Findings
-	Finding  Op = "finding"  // one of Findings, with its witnesses
-	Roots    Op = "roots"    // ID, Roots
-	Compare  Op = "compare"  // ID, Other, Comparison
-	Sample   Op = "sample"   // Claims: one page of a list
-	Followed Op = "followed" // Feed
+	Publish Op = "publish" // Agent, Request, and one of Claims after a 2xx
+	Read    Op = "read"    // ID, and one of Claims; Other is a child of ID that the node just showed accepted
+	Subject Op = "subject" // Subject, and all its Findings
+	Finding Op = "finding" // one of Findings, with its witnesses
+	Roots   Op = "roots"   // ID, Roots
+	Compare Op = "compare" // ID, Other, Comparison
+	Sample  Op = "sample"  // Claims: one page of a list
+)
+
+// IsCall reports whether an event of this kind is one request and its reply.
+func (op Op) IsCall() bool {
+	return slices.Contains([]Op{Publish, Read, Subject, Finding, Roots, Compare, Sample}, op)
+}
+
+// What was seen over time.
+const (
+	Followed Op = "followed" // Feed, of /v1/feed
+	Watched  Op = "watched"  // Feed, of /v1/watch
 	Level    Op = "level"    // every node gave the same digest for ids older than Before
 )
 
@@ -37,12 +47,13 @@ const (
 	AllBlocks   Op = "all-blocks"   // Blocks
 )
 
-// What was done to the lab. Only DiskLost, Skewed and Revoked excuse anything.
+// What was done to the lab. A Fault excuses nothing.
 const (
 	Fault    Op = "fault"     // Note
-	DiskLost Op = "disk-lost" // Node's data was wiped, or put back from an old copy
-	Skewed   Op = "skewed"    // Node's clock was set wrong
+	DiskLost Op = "disk-lost" // Node's data was wiped, or put back from an old copy; Host is where
+	Skewed   Op = "skewed"    // Node's clock was set wrong by Skew
 	Revoked  Op = "revoked"   // Agent was revoked through Node
+	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node
 )
 
 // Event is one call and its outcome, or one thing done to the lab.
@@ -58,12 +69,17 @@ type Event struct {
 	Note string `json:"note,omitempty"`
 	// Final marks a call made after the nodes agreed, which has one right answer.
 	Final bool `json:"final,omitempty"`
+	// Covers is what the headers of a reply said.
+	Covers *httpapi.Coverage `json:"covers,omitempty"`
 
 	Request *httpapi.Request `json:"request,omitempty"`
 	ID      string           `json:"id,omitempty"`
 	Other   string           `json:"other,omitempty"`
 	Subject string           `json:"subject,omitempty"`
+	Since   Time             `json:"since,omitempty"`
 	Before  Time             `json:"before,omitempty"`
+	Host    string           `json:"host,omitempty"`
+	Skew    time.Duration    `json:"skew,omitempty"`
 
 	Claims     []httpapi.Claim     `json:"claims,omitempty"`
 	Findings   []httpapi.Finding   `json:"findings,omitempty"`
@@ -79,25 +95,6 @@ type Block struct {
 	ID string `json:"id"`
 	// Hash is the SHA-256 of the payload, taken by the recorder.
 	Hash string `json:"hash"`
-}
-
-// Feed is a stretch of one stream of /v1/feed. A stream goes on across
-// reconnections, until the node refuses to resume it.
-type Feed struct {
-	Stream int  `json:"stream"`
-	Opened Time `json:"opened"`
-	// First is the position of Items[0] in the stream, from 0.
-	First int        `json:"first"`
-	Items []FeedItem `json:"items"`
-	// Drained says that the stream was still open, and silent, after the audit.
-	Drained bool `json:"drained,omitempty"`
-}
-
-// FeedItem is one event of the feed, and when it arrived.
-type FeedItem struct {
-	ID    string `json:"id"`
-	Count int    `json:"count"`
-	Seen  Time   `json:"seen"`
 }
 
 // Time is microseconds since 1970 on the recorder's clock.

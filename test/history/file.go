@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -14,7 +15,7 @@ import (
 )
 
 // format is the first line of a history.
-const format = `{"history":1}`
+const format = `{"history":2}`
 
 // Recorder writes a history. It is safe for concurrent use.
 type Recorder struct {
@@ -67,6 +68,24 @@ func File(path string) Source {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return nil
+	}
+}
+
+// With adds the events in a plain file of JSON lines, in which an operator has noted what was done to the lab.
+func (s Source) With(path string) Source {
+	return func(visit func(*Event)) error {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for notes := json.NewDecoder(bytes.NewReader(text)); notes.More(); {
+			var e Event
+			if err := notes.Decode(&e); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			visit(&e)
+		}
+		return s(visit)
 	}
 }
 

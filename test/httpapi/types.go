@@ -5,6 +5,7 @@ const (
 	Observe = "observe"
 	Relay   = "relay"
 	Derive  = "derive"
+	Retract = "retract"
 )
 
 // Values of a claim's status.
@@ -38,6 +39,7 @@ type Request struct {
 	Evidence   []Evidence `json:"evidence,omitempty"`
 	Confidence *float64   `json:"confidence,omitempty"`
 	Drop       []string   `json:"drop,omitempty"`
+	Run        string     `json:"run,omitempty"`
 	At         string     `json:"at,omitempty"`
 }
 
@@ -46,6 +48,7 @@ type Claim struct {
 	ID          string     `json:"id,omitempty"`
 	Status      string     `json:"status,omitempty"`
 	Missing     []string   `json:"missing,omitempty"`
+	Copies      int        `json:"copies,omitempty"`
 	Kind        string     `json:"kind,omitempty"`
 	Agent       string     `json:"agent,omitempty"`
 	At          string     `json:"at,omitempty"`
@@ -59,11 +62,14 @@ type Claim struct {
 	Body        string     `json:"body,omitempty"`
 	Evidence    []Evidence `json:"evidence,omitempty"`
 	Confidence  *float64   `json:"confidence,omitempty"`
+	Run         string     `json:"run,omitempty"`
+	Retracted   bool       `json:"retracted,omitempty"`
+	Withheld    bool       `json:"withheld,omitempty"`
 	Count       *int       `json:"count,omitempty"`
 	Finding     string     `json:"finding,omitempty"`
 }
 
-// Witness is one observation that stands for its origin.
+// Witness is one claim that stands for its origin.
 type Witness struct {
 	Origin string `json:"origin"`
 	ID     string `json:"id"`
@@ -78,6 +84,10 @@ type Finding struct {
 	Count     int       `json:"count"`
 	Cited     int       `json:"cited"`
 	Claims    int       `json:"claims"`
+	Nodes     *int      `json:"nodes,omitempty"`
+	FirstAt   string    `json:"first_at,omitempty"`
+	LastAt    string    `json:"last_at,omitempty"`
+	Fell      bool      `json:"fell,omitempty"`
 	Witnesses []Witness `json:"witnesses,omitempty"`
 }
 
@@ -92,6 +102,7 @@ type Page struct {
 type Roots struct {
 	Count     int       `json:"count"`
 	Roots     int       `json:"roots"`
+	Standing  *int      `json:"standing,omitempty"`
 	Witnesses []Witness `json:"witnesses"`
 }
 
@@ -115,11 +126,15 @@ type Block struct {
 type Status struct {
 	Node          string `json:"node"`
 	State         string `json:"state"`
+	Reason        string `json:"reason,omitempty"`
 	Claims        int    `json:"claims"`
 	Pending       int    `json:"pending"`
 	Digest        string `json:"digest"`
 	Connected     int    `json:"connected"`
 	Roster        int    `json:"roster"`
+	SyncedAt      string `json:"synced_at,omitempty"`
+	Horizon       string `json:"horizon,omitempty"`
+	Uplink        string `json:"uplink,omitempty"`
 	BytesSent     int64  `json:"peer_bytes_sent"`
 	BytesReceived int64  `json:"peer_bytes_received"`
 }

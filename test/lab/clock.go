@@ -54,7 +54,7 @@ func SkewableBinary(t testing.TB) string {
 
 // Skew makes a node's clock wrong by whole seconds, running or not. It needs a SkewableBinary.
 func (l *Lab) Skew(node int, by time.Duration) {
-	l.record(history.Event{Op: history.Skewed, Node: l.Nodes[node].Name, Note: by.String()}, history.Now())
+	defer l.record(history.Event{Op: history.Skewed, Node: l.Nodes[node].Name, Skew: by}, history.Now())
 	file, err := os.OpenFile(l.skewFile(node), os.O_WRONLY, 0)
 	l.must(err)
 	l.must(binary.Write(file, binary.LittleEndian, int64(by/time.Second)))

@@ -16,7 +16,7 @@ import (
 func (l *Lab) Wipe(node int) {
 	start := history.Now()
 	l.must(os.RemoveAll(l.DataDir(node)))
-	l.record(history.Event{Op: history.DiskLost, Node: l.Nodes[node].Name}, start)
+	l.record(history.Event{Op: history.DiskLost, Node: l.Nodes[node].Name, Host: l.host(node)}, start)
 }
 
 // Copy copies a stopped node's data, and returns how to put the copy back

@@ -5,7 +5,6 @@ package lab
 import (
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -231,12 +230,4 @@ func skewClock(l *Lab, rng *rand.Rand) {
 func skewAndRestart(l *Lab, rng *rand.Rand) {
 	skewClock(l, rng)
 	killAll(l, rng)
-}
-
-// Revoke revokes an agent through a node, which is called as its first agent.
-func (l *Lab) Revoke(agent string, through int) {
-	l.t.Helper()
-	start := history.Now()
-	l.MustRun(l.Nodes[through].As(0), "revoke", "agent", agent, "--authority", filepath.Join(l.Dir, "authority.key"))
-	l.record(history.Event{Op: history.Revoked, Node: l.Nodes[through].Name, Agent: agent}, start)
 }

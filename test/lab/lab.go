@@ -61,7 +61,7 @@ func New(t testing.TB, plan Plan) *Lab {
 	l := &Lab{Plan: plan, Dir: filepath.Join(Scratch(t), "lab"), t: t, processes: make([]*process, plan.Nodes)}
 	var hosts []string
 	for i := range plan.Hosts {
-		hosts = append(hosts, fmt.Sprintf("127.1.%d.%d", i/250, 1+i%250))
+		hosts = append(hosts, hostAddress(i))
 	}
 	args := []string{"cluster", "init", "--dir", l.Dir, "--nodes", strconv.Itoa(plan.Nodes),
 		"--hosts", strings.Join(hosts, ","), "--port", strconv.Itoa(FreePorts(t, 2*plan.Nodes))}
@@ -75,6 +75,8 @@ func New(t testing.TB, plan Plan) *Lab {
 	t.Cleanup(func() { l.Kill(l.All()...) })
 	return l
 }
+
+func hostAddress(i int) string { return fmt.Sprintf("127.1.%d.%d", i/250, 1+i%250) }
 
 // Up is New, with all nodes started at once and ready.
 func Up(t testing.TB, plan Plan) *Lab {

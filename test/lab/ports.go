@@ -10,17 +10,20 @@ import (
 	"testing"
 )
 
+// highestPort is where the blocks end.
+const highestPort = 7000
+
 // FreePorts returns the first of n ports that are the test's until it ends.
 // They lie below the kernel's own range, in a block whose first port is held as its lock.
 // More than a block needs Isolate.
 func FreePorts(t testing.TB, n int) int {
-	const block, lowest, highest = 100, 2000, 7000
+	const block, lowest = 100, 2000
 	if n >= block {
 		mustBeIsolated(t) // where the ports above the blocks are free too
-		return highest
+		return highestPort
 	}
 	for range 1000 {
-		first := lowest + block*rand.IntN((highest-lowest)/block)
+		first := lowest + block*rand.IntN((highestPort-lowest)/block)
 		if anyListener(t, first+1, n) {
 			continue
 		}

@@ -38,7 +38,7 @@ func (r *Run) Audit(audit Audit) {
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
-	whole := r.spread(max(1, audit.Whole))
+	whole := spread(r.Nodes, max(1, audit.Whole))
 	for _, node := range whole {
 		run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000&since=1970-01-01T00:00:00Z") })
 	}

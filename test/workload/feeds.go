@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,10 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// feeds follows /v1/feed on some nodes, resuming after every break.
+// watchedCount is the threshold of the watches. It is the one that most falls cross.
+const watchedCount = 2
+
+// feeds follows /v1/feed and /v1/watch on some nodes, resuming after every break.
 type feeds struct {
 	recorder  *history.Recorder
 	stop      context.CancelFunc
@@ -21,17 +25,24 @@ type feeds struct {
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
 }
 
-func followFeeds(nodes []httpapi.Node, recorder *history.Recorder) *feeds {
+func followFeeds(fed, watched []httpapi.Node, recorder *history.Recorder) *feeds {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feeds{recorder: recorder, stop: stop}
-	for _, node := range nodes {
-		f.followers.Go(func() {
-			for follower := (&follower{feeds: f, node: node}); ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
-				follower.connect(ctx)
-			}
-		})
+	for _, node := range fed {
+		f.follow(ctx, &follower{feeds: f, node: node, op: history.Followed, path: "/v1/feed"})
+	}
+	for _, node := range watched {
+		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: "/v1/watch?min_count=" + strconv.Itoa(watchedCount)})
 	}
 	return f
+}
+
+func (f *feeds) follow(ctx context.Context, follower *follower) {
+	f.followers.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
+			follower.connect(ctx)
+		}
+	})
 }
 
 // drain stops following once all feeds have been silent for a while.
@@ -45,10 +56,12 @@ func (f *feeds) drain() {
 	f.followers.Wait()
 }
 
-// follower is one node's feed.
+// follower is one stream of one node.
 type follower struct {
 	*feeds
 	node   httpapi.Node
+	op     history.Op
+	path   string
 	lastID string       // empty where there is nothing to resume
 	feed   history.Feed // the stretch not yet recorded
 }
@@ -56,7 +69,7 @@ type follower struct {
 // connect records events until the connection ends.
 func (f *follower) connect(ctx context.Context) {
 	agent, _ := unrevoked(ctx, f.node, "/v1/status")
-	stream, err := f.node.As(agent).Stream(ctx, "/v1/feed", f.lastID)
+	stream, err := f.node.As(agent).Stream(ctx, f.path, f.lastID)
 	if err != nil {
 		return
 	}
@@ -69,12 +82,15 @@ func (f *follower) connect(ctx context.Context) {
 	}
 	if f.lastID == "" {
 		f.feed = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now()}
+		if f.op == history.Watched {
+			f.feed.MinCount = watchedCount
+		}
 	}
-	for {
-		f.lastHeard.Store(int64(history.Now()))
+	for seen := history.Now(); ; {
+		f.lastHeard.Store(int64(seen))
 		data, err := stream.Next()
-		f.lastID = stream.LastID
-		item := history.FeedItem{Seen: history.Now()}
+		f.lastID, seen = stream.LastID, history.Now()
+		item := history.FeedItem{Seen: seen}
 		if err != nil || json.Unmarshal(data, &item) != nil {
 			f.feed.Drained = ctx.Err() != nil
 			f.flush()
@@ -88,6 +104,6 @@ func (f *follower) connect(ctx context.Context) {
 
 func (f *follower) flush() {
 	now := history.Now()
-	f.recorder.Record(history.Event{Op: history.Followed, Node: f.node.Name, Start: now, End: now, Feed: &f.feed})
+	f.recorder.Record(history.Event{Op: f.op, Node: f.node.Name, Start: now, End: now, Feed: &f.feed})
 	f.feed.First, f.feed.Items = f.feed.First+len(f.feed.Items), nil
 }

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 
@@ -15,10 +17,11 @@ const maxWeight = 1500
 
 // known is an acknowledged claim, as the agents remember it.
 type known struct {
-	id      string
-	subject string
-	node    int // where it was published
-	weight  int // at least the number of claims at or beneath it
+	id          string
+	subject     string
+	verdict     string // empty in a relay
+	node, agent int    // who published it
+	weight      int    // at least the number of claims at or beneath it
 }
 
 // memory is a ring of the latest claims.
@@ -47,20 +50,27 @@ func (m *memory) pick(rng *rand.Rand) known {
 
 // generator makes up requests. It is not safe for concurrent use.
 type generator struct {
-	rng     *rand.Rand
-	prefix  string  // of every subject, so that runs on one lab make separate findings
-	hearsay float64 // see Config.Hearsay
-	onTime  bool    // no more backdating
-	made    int
-	lastAt  history.Time
+	*Config
+	rng    *rand.Rand
+	prefix string // of every subject, so that runs on one lab make separate findings
+	onTime bool   // no more backdating
+	made   int
+	lastAt history.Time
 
-	recent memory   // from all nodes, pending claims too
-	held   []memory // by node: claims that it showed as accepted
-	old    []known  // an even sample of the whole run
+	recent memory     // from all nodes, pending claims too
+	held   []memory   // by node: claims that it showed as accepted
+	own    [][]memory // by node and agent: its own observations and derivations
+	old    []known    // an even sample of the whole run
 }
 
-func (g *generator) acknowledged(c known, status string) {
+func (g *generator) acknowledged(c known, kind, status string) {
 	const sampled = 20_000
+	switch kind {
+	case httpapi.Retract: // nothing may cite it
+		return
+	case httpapi.Observe, httpapi.Derive:
+		g.own[c.node][c.agent].add(c, 16)
+	}
 	g.recent.add(c, 2000)
 	if status != httpapi.Pending {
 		g.shown(c.node, c)
@@ -84,7 +94,7 @@ func (g *generator) any() known {
 
 // next makes a request for an agent of node. Its known has no id yet, and has
 // weight 0 if the claim can never be accepted.
-func (g *generator) next(node int) (httpapi.Request, known) {
+func (g *generator) next(node, agent int) (httpapi.Request, known) {
 	g.made++
 	g.lastAt = max(g.lastAt+1, history.Now())
 	request := httpapi.Request{Kind: httpapi.Observe, At: g.lastAt.String()}
@@ -93,31 +103,44 @@ func (g *generator) next(node int) (httpapi.Request, known) {
 	if !g.onTime && g.made%3000 < 300 && g.rng.IntN(10) == 0 {
 		request.At = (g.lastAt - history.Time(1+g.rng.IntN(5000))*86_400e6).String()
 	}
-	c := known{node: node, weight: 1}
+	c := known{node: node, agent: agent, weight: 1}
+	if g.Withdrawals && g.rng.IntN(8) == 0 {
+		g.revisit(&request, &c)
+	} else {
+		g.compose(&request, &c)
+	}
+	if g.Withdrawals {
+		g.nameRun(&request)
+	}
+	c.subject, c.verdict = cmp.Or(request.Subject, c.subject), request.Verdict
+	return request, c
+}
+
+// compose makes the request an observation, or a relay or derivation of anybody's claims.
+func (g *generator) compose(request *httpapi.Request, c *known) {
 	switch roll := g.rng.IntN(1000); {
 	case roll < 400 || len(g.old) == 0:
 	case roll < 402:
 		request.Kind, request.Parents = httpapi.Relay, []string{fmt.Sprintf("%016x-%s", int64(g.lastAt), g.hash())}
-		return request, known{node: node}
+		c.weight = 0
+		return
 	case roll < 780:
-		g.cite(&request, &c, httpapi.Relay, 1)
+		g.cite(request, c, httpapi.Relay, 1)
 	case roll < 995:
-		g.cite(&request, &c, httpapi.Derive, 1+g.rng.IntN(4))
+		g.cite(request, c, httpapi.Derive, 1+g.rng.IntN(4))
 	default:
-		g.cite(&request, &c, httpapi.Derive, 20+g.rng.IntN(200))
+		g.cite(request, c, httpapi.Derive, 20+g.rng.IntN(200))
 	}
 	if request.Kind == httpapi.Relay {
-		g.doubt(&request)
+		g.doubt(request)
 	} else {
-		g.state(&request)
-		c.subject = request.Subject
+		g.state(request)
 	}
-	return request, c
 }
 
 // cite gives the request up to n parents, repeats included. If none fits, it stays an observation.
 func (g *generator) cite(request *httpapi.Request, c *known, kind string, n int) {
-	hearsay := g.rng.Float64() < g.hearsay || len(g.held[c.node].claims) == 0
+	hearsay := g.rng.Float64() < g.Hearsay || len(g.held[c.node].claims) == 0
 	for range n {
 		parent := g.any()
 		if !hearsay {
@@ -138,7 +161,7 @@ func (g *generator) state(request *httpapi.Request) {
 		request.Subject = g.prefix + "hot/" + strconv.Itoa(g.made/200+int(g.rng.ExpFloat64()*6))
 	}
 	request.Verdict = []string{"exploitable", "exploitable", "exploitable", "benign", ""}[g.rng.IntN(5)]
-	request.Body = g.text(40 + int(g.rng.ExpFloat64()*500))
+	request.Body = g.text(g.bodyLength())
 	if request.Verdict == "" {
 		request.Body = "crash in parser, variant " + strconv.Itoa(g.rng.IntN(2))
 	}
@@ -152,6 +175,14 @@ func (g *generator) state(request *httpapi.Request) {
 	if g.rng.IntN(3) > 0 {
 		request.Confidence = g.confidence()
 	}
+}
+
+// bodyLength has a mean of about 500 bytes. One in 2,500 of the long-tailed is the longest, 32 KiB.
+func (g *generator) bodyLength() int {
+	if g.Bursts {
+		return int(min(180*math.Exp(g.rng.ExpFloat64()/1.5), 32<<10))
+	}
+	return 40 + int(g.rng.ExpFloat64()*500)
 }
 
 // doubt makes some relays change the confidence or drop a part.

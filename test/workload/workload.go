@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,8 +26,14 @@ type Config struct {
 	// Hearsay is the share of relays and derivations that cite claims of any
 	// node, which their own may lack. In a split, these cite the other side.
 	Hearsay float64
-	// Feeds is how many nodes have their /v1/feed followed.
-	Feeds int
+	// Withdrawals adds retractions, runs and agents' conclusions from their own claims.
+	Withdrawals bool
+	// Bursts makes publishes come at four times their mean rate for seconds at a time, and gives bodies a long tail.
+	Bursts bool
+	// Feeds and Watches are how many nodes have their /v1/feed and their /v1/watch followed.
+	Feeds, Watches int
+	// Unfollowed has the nodes that are not picked for either.
+	Unfollowed map[string]bool
 	// Timeout is how long a call waits before its outcome counts as unknown.
 	Timeout time.Duration
 }
@@ -53,20 +60,26 @@ type Run struct {
 func Start(config Config, recorder *history.Recorder) *Run {
 	began := history.Now()
 	r := &Run{Config: config, recorder: recorder, began: began, generator: generator{
-		lastAt:  began,
-		rng:     rand.New(rand.NewPCG(config.Seed, 1)),
-		prefix:  fmt.Sprintf("check-%x/", int64(began)),
-		hearsay: config.Hearsay,
-		held:    make([]memory, len(config.Nodes)),
+		lastAt: began,
+		rng:    rand.New(rand.NewPCG(config.Seed, 1)),
+		prefix: fmt.Sprintf("check-%x/", int64(began)),
+		Config: &config,
+		held:   make([]memory, len(config.Nodes)),
 	}}
-	for range config.Nodes {
+	for _, node := range config.Nodes {
 		r.inFlight = append(r.inFlight, make(chan struct{}, maxInFlight))
+		r.generator.own = append(r.generator.own, make([]memory, len(node.Agents)))
 	}
-	r.feeds = followFeeds(r.spread(config.Feeds), recorder)
+	followed := slices.DeleteFunc(slices.Clone(config.Nodes), func(n httpapi.Node) bool { return config.Unfollowed[n.Name] })
+	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), recorder)
+	var publishing bursts
+	if config.Bursts {
+		publishing.rng = rand.New(rand.NewPCG(config.Seed, 4))
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
-	r.calls.Go(func() { r.pace(ctx, config.Rate, 2, r.publish) })
-	r.calls.Go(func() { r.pace(ctx, config.Reads, 3, r.read) })
+	r.calls.Go(func() { r.pace(ctx, config.Rate, publishing, 2, r.publish) })
+	r.calls.Go(func() { r.pace(ctx, config.Reads, bursts{}, 3, r.read) })
 	r.calls.Go(func() { r.probeLevel(ctx) })
 	return r
 }
@@ -87,11 +100,11 @@ func (r *Run) StopBackdating() (since history.Time) {
 }
 
 // spread picks up to n nodes, evenly from the list.
-func (r *Run) spread(n int) []httpapi.Node {
-	n = min(n, len(r.Nodes))
+func spread(nodes []httpapi.Node, n int) []httpapi.Node {
+	n = min(n, len(nodes))
 	picked := make([]httpapi.Node, n)
 	for i := range picked {
-		picked[i] = r.Nodes[i*len(r.Nodes)/n]
+		picked[i] = nodes[i*len(nodes)/n]
 	}
 	return picked
 }
@@ -104,10 +117,10 @@ type turn struct {
 }
 
 // pace gives random agents turns at the given rate, as a Poisson process.
-func (r *Run) pace(ctx context.Context, rate float64, stream uint64, act func(context.Context, turn)) {
+func (r *Run) pace(ctx context.Context, rate float64, b bursts, stream uint64, act func(context.Context, turn)) {
 	rng := rand.New(rand.NewPCG(r.Seed, stream))
 	for due := time.Now(); rate > 0 && sleep(ctx, time.Until(due)); {
-		due = due.Add(time.Duration(rng.ExpFloat64() / rate * float64(time.Second)))
+		due = due.Add(time.Duration(rng.ExpFloat64() / rate / b.factor(due) * float64(time.Second)))
 		t := turn{node: rng.IntN(len(r.Nodes)), rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
 		t.agent = rng.IntN(len(r.Nodes[t.node].Agents))
 		select {
@@ -133,7 +146,7 @@ func (r *Run) locked(use func(*generator)) {
 func (r *Run) publish(ctx context.Context, t turn) {
 	var request httpapi.Request
 	var c known
-	r.locked(func(g *generator) { request, c = g.next(t.node) })
+	r.locked(func(g *generator) { request, c = g.next(t.node, t.agent) })
 	path := "/v1/claims"
 	if t.rng.IntN(100) == 0 {
 		path += "?missing=refuse"
@@ -145,7 +158,7 @@ func (r *Run) publish(ctx context.Context, t turn) {
 		if e.Code/100 == 2 {
 			e.Claims, again = []httpapi.Claim{shown}, t.rng.IntN(200) == 0
 			if c.id = shown.ID; c.weight > 0 {
-				r.locked(func(g *generator) { g.acknowledged(c, shown.Status) })
+				r.locked(func(g *generator) { g.acknowledged(c, request.Kind, shown.Status) })
 			}
 		}
 		r.recorder.Record(e)
@@ -172,6 +185,9 @@ func (r *Run) call(t turn, e history.Event, path string, out any) history.Event 
 	e.Start = history.Now()
 	reply, err := node.As(t.agent).Call(ctx, method, path, in, out)
 	e.End, e.Code = history.Now(), reply.Code
+	if covers := reply.Coverage(); covers.Roster > 0 {
+		e.Covers = &covers
+	}
 	switch {
 	case err != nil && reply.Code != 0:
 		e.Code, e.Note = -reply.Code, "malformed reply: "+err.Error()

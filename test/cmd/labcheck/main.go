@@ -34,12 +34,17 @@ var (
 	reads    = flag.Float64("reads", 200, "rounds of reads a second, over the whole lab")
 	hearsay  = flag.Float64("hearsay", 0.1, "share of relays and derivations that cite any node's claims, across a split too")
 	feeds    = flag.Int("feeds", 8, "nodes whose feed is followed, for order and delays")
+	watches  = flag.Int("watches", 4, "nodes whose watch is followed, for rises and falls")
+	steady   = flag.Bool("steady", false, "publish without bursts and long bodies")
+	plain    = flag.Bool("plain", false, "publish no retractions or runs")
 	timeout  = flag.Duration("timeout", 5*time.Second, "how long a call waits before its outcome is unknown")
 	whole    = flag.Int("whole", 2, "nodes that list all their claims in the audit; the rest are sampled")
 	patience = flag.Duration("patience", 5*time.Minute, "how long to wait for agreement before auditing all the same")
 	within   = flag.Duration("agree-within", time.Minute, "how soon after the load ends all nodes must agree")
-	lost     = flag.String("disks-lost", "", "nodes whose data was wiped or put back, separated by commas: their 202s are excused")
-	untimed  = flag.String("untimed", "", "nodes whose feeds are left out of the delays, separated by commas")
+	notes    = flag.String("notes", "", "a file of JSON lines that says which disks you wiped, and what you revoked or voided, and when")
+	clocks   = flag.Duration("clock-error", 100*time.Millisecond, "how far the nodes' clocks may be from this machine's")
+	untimed  = flag.String("untimed", "", "nodes that are not followed, and whose claims are left out of the delays, separated by commas")
+	refusals = flag.String("refusals", "", "also write every call that was refused or not answered to this file")
 	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; it should divide a day")
 	from     = flag.String("timeline-from", "", "a time of day in UTC, HH:MM:SS.mmm, at which one line of the timeline starts")
 	others   = flag.Bool("others", false, "allow claims from other writers and earlier runs")
@@ -62,7 +67,7 @@ func main() {
 
 func run() (*checker.Report, error) {
 	options := checker.Options{
-		AgreeWithin: *within, Others: *others, DisksLost: strings.Split(*lost, ","), Untimed: strings.Split(*untimed, ","), Window: *window,
+		AgreeWithin: *within, Others: *others, ClockError: *clocks, Untimed: untimedNodes(), Window: *window,
 	}
 	if *from != "" {
 		var err error
@@ -76,18 +81,39 @@ func run() (*checker.Report, error) {
 		}
 	}
 	log.Printf("checking %s", *path)
-	report, err := checker.Check(history.File(*path), options)
+	events := history.File(*path)
+	if *notes != "" {
+		events = events.With(*notes)
+	}
+	report, err := checker.Check(events, options)
 	if err != nil {
 		return nil, err
 	}
 	if report.Held == 0 && len(report.Violations) == 0 {
 		return nil, errors.New("the lab took no claim, so nothing was checked")
 	}
+	if *refusals != "" {
+		var lines strings.Builder
+		for _, refusal := range report.Refusals {
+			fmt.Fprintln(&lines, refusal)
+		}
+		if err := os.WriteFile(*refusals, []byte(lines.String()), 0o644); err != nil {
+			return nil, err
+		}
+	}
 	if *jsonPath == "" {
 		return report, nil
 	}
 	text, err := json.MarshalIndent(report, "", " ")
 	return report, errors.Join(err, os.WriteFile(*jsonPath, text, 0o644))
+}
+
+func untimedNodes() map[string]bool {
+	nodes := map[string]bool{}
+	for name := range strings.SplitSeq(*untimed, ",") {
+		nodes[name] = true
+	}
+	return nodes
 }
 
 func record() error {
@@ -101,7 +127,8 @@ func record() error {
 	}
 	log.Printf("publishing %v claims a second on %d nodes for %v", *rate, len(nodes), *duration)
 	load := workload.Start(workload.Config{
-		Nodes: nodes, Seed: *seed, Rate: *rate, Reads: *reads, Hearsay: *hearsay, Feeds: *feeds, Timeout: *timeout,
+		Nodes: nodes, Seed: *seed, Rate: *rate, Reads: *reads, Hearsay: *hearsay, Timeout: *timeout,
+		Withdrawals: !*plain, Bursts: !*steady, Feeds: *feeds, Watches: *watches, Unfollowed: untimedNodes(),
 	}, recorder)
 	watch(nodes)
 	ended := history.Now()

@@ -1,0 +1,30 @@
+package checker
+
+import (
+	"fmt"
+	"net/http"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// Refusal is a call before the audit that got 429, 503 or 507, or no answer. It breaks no
+// promise, and tests of availability say where and when they allow one.
+type Refusal struct {
+	Op         history.Op
+	Node       string
+	Start, End history.Time
+	Code       int // 0 if no answer came
+	Note       string
+}
+
+func (r Refusal) String() string {
+	return fmt.Sprintf("%s on %s at %v, after %v: %d %.300s", r.Op, r.Node, r.Start, r.End.Sub(r.Start), r.Code, r.Note)
+}
+
+// IsRead reports whether the call was anything but a publish.
+func (r Refusal) IsRead() bool { return r.Op != history.Publish }
+
+func refusalOf(e *history.Event) (Refusal, bool) {
+	refused := e.Code == 0 || e.Code == http.StatusTooManyRequests || e.Code == http.StatusServiceUnavailable || e.Code == http.StatusInsufficientStorage
+	return Refusal{e.Op, e.Node, e.Start, e.End, e.Code, e.Note}, refused && e.Op.IsCall() && !e.Final
+}

@@ -1,0 +1,65 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/test/history"
+)
+
+// learnWatch keeps a stretch of a watch, to be judged once every finding's id is known.
+func (k *checker) learnWatch(e *history.Event) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.watches[e.Feed.Stream] = append(k.watches[e.Feed.Stream], e)
+}
+
+func (k *checker) judgeWatches() {
+	for _, stretches := range k.watches {
+		slices.SortFunc(stretches, func(a, b *history.Event) int { return cmp.Compare(a.Feed.First, b.Feed.First) })
+		k.judgeWatch(stretches)
+	}
+}
+
+// judgeWatch wants each finding to rise and fall in turn, each fall to have a cause, and a
+// watch that lasted to the end to leave its reader with exactly the findings that stand.
+func (k *checker) judgeWatch(stretches []*history.Event) {
+	threshold, up, drained := stretches[0].Feed.MinCount, map[*finding]bool{}, false
+	for _, e := range stretches {
+		drained = drained || e.Feed.Drained
+		for _, item := range e.Feed.Items {
+			known, ok := k.findingByID.Load(item.ID)
+			if !ok { // no claim of it lasted, or it is another writer's
+				continue
+			}
+			// The event tells of some moment before it was seen.
+			f, v := known.(*finding), view{model: k.model, Event: &history.Event{Op: e.Op, Node: e.Node, End: item.Seen}}
+			switch {
+			case item.Fell != up[f] || item.Fell != (item.Count < threshold):
+				k.fail(Falls, e, "at %v, count %d and fell %v for %v, which it last reported as standing: %v", item.Seen, item.Count, item.Fell, f.statement, up[f])
+			case item.Fell && !slices.ContainsFunc(f.claims, v.mayHaveFallen):
+				k.fail(Falls, e, "at %v, a fall of %v, which nothing can have lowered", item.Seen, f.statement)
+			case item.Count > v.countOf(f).most:
+				k.fail(Counts, e, "at %v, count %d for %v, and a walk gives %v", item.Seen, item.Count, f.statement, v.countOf(f))
+			}
+			up[f] = !item.Fell
+			if item.Fell {
+				k.report.Calls["fell"]++
+			}
+		}
+	}
+	if !drained {
+		return
+	}
+	final := view{model: k.model, Event: &history.Event{Start: never, End: never, Final: true}}
+	for _, f := range k.findings {
+		if count := final.countOf(f); up[f] && count.most < threshold || !up[f] && count.least >= threshold {
+			k.fail(Falls, nil, "%v ends with count %v, and the watch on %s last reported it as standing: %v", f.statement, count, stretches[0].Node, up[f])
+		}
+	}
+}
+
+// mayHaveFallen reports whether c can have stood, and then not.
+func (v view) mayHaveFallen(c *claim) bool {
+	return c.firstHand && v.mayHold(c) && (c.run != "" || !v.mustCount(c.agent) || v.mayBeWithdrawn(c))
+}

@@ -1,0 +1,67 @@
+//go:build linux
+
+package lab
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// Administer runs a command that needs the authority's key, through a node, as its first agent.
+func (l *Lab) Administer(through int, args ...string) []byte {
+	l.t.Helper()
+	return l.MustRun(l.Nodes[through].As(0), append(args, "--authority", filepath.Join(l.Dir, "authority.key"))...)
+}
+
+// Revoke revokes an agent through a node.
+func (l *Lab) Revoke(agent string, through int) {
+	l.t.Helper()
+	start := history.Now()
+	l.Administer(through, "revoke", "agent", agent)
+	l.record(history.Event{Op: history.Revoked, Node: l.Nodes[through].Name, Agent: agent}, start)
+}
+
+// Void withdraws what an agent signed from since until before, through a node.
+func (l *Lab) Void(agent string, since, before history.Time, through int) {
+	l.t.Helper()
+	start := history.Now()
+	l.Administer(through, "void", "agent", agent, "--since", since.String(), "--until", before.String())
+	l.record(history.Event{Op: history.Voided, Node: l.Nodes[through].Name, Agent: agent, Since: since, Before: before}, start)
+}
+
+// Enrol enrols n more nodes through node 0, each with one agent and a host of its own, and
+// returns their numbers. It starts none. Fifty or more need Isolate.
+func (l *Lab) Enrol(n int) (nodes []int) {
+	l.t.Helper()
+	port, first := FreePorts(l.t, 2*n), len(l.Nodes)
+	if port == highestPort {
+		port += 2 * first // the founders may have these too
+	}
+	var members strings.Builder
+	var added []httpapi.Node
+	for i := range n {
+		name := fmt.Sprintf("later%04d", first+i)
+		node := httpapi.Node{Name: name, Dir: filepath.Join("nodes", name), API: fmt.Sprint("http://127.0.0.1:", port+2*i),
+			Peer: fmt.Sprint(hostAddress(first+i), ":", port+2*i+1), Agents: []httpapi.Agent{{Name: name + "-a0"}}}
+		fmt.Fprintln(&members, name, node.Peer, node.Agents[0].Name)
+		added = append(added, node)
+	}
+	path := filepath.Join(l.Dir, "members.txt")
+	l.must(os.WriteFile(path, []byte(members.String()), 0o600))
+	l.Administer(0, "enrol", "node", "--members", path)
+	for _, node := range added {
+		key, err := os.ReadFile(filepath.Join(l.Dir, node.Dir, "agents", node.Agents[0].Name+".key"))
+		l.must(err)
+		var file struct{ Token string }
+		l.must(json.Unmarshal(key, &file))
+		node.Agents[0].Token = file.Token
+		nodes = append(nodes, l.Add(node))
+	}
+	return nodes
+}
