@@ -5,6 +5,7 @@ package mesh
 import (
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/store"
@@ -45,6 +47,11 @@ type Config struct {
 	// NoTree leaves all spreading to repair.
 	NoTree bool
 	Log    *slog.Logger
+	// Version is the program's, which peers are told.
+	Version string
+	// Dir is the node's folder, and DataDir the store's. FS holds both.
+	Dir, DataDir string
+	FS           disk.FS
 }
 
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
@@ -188,3 +195,11 @@ func (m *Mesh) followRegistry(registry *identity.Registry) {
 		}
 	}
 }
+
+// Drain returns the peers that have flushed all that this node holds.
+func (m *Mesh) Drain(context.Context) (holders []string, err error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Versions returns the version of each node that this one has met.
+func (m *Mesh) Versions() map[string]string { return nil }

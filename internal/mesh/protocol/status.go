@@ -6,6 +6,10 @@ import "time"
 type Status struct {
 	// Ready is false while the node is catching up.
 	Ready bool
+	// Reason says why it is not, and is empty otherwise.
+	Reason string
+	// OneCopy is at least the number of acknowledged claims that only this disk holds.
+	OneCopy uint64
 	// Overloaded is set while live claims come faster than they can be taken, so publishers should hold back.
 	Overloaded bool
 	// Connected counts the nodes in this node's tree, itself included, out of the Roster.
@@ -34,6 +38,9 @@ func (m *Machine) Status(now time.Time) Status {
 		Ready: m.answers(), Connected: m.tree.members.size(), Roster: len(m.roster.nodes),
 		SyncedAt: m.readiness.syncedAt, Lag: m.lag(), Children: m.countLinks(isChild),
 		Overloaded: m.overloaded(), LinkChanges: m.tree.linkChanges, Repaired: m.repair.repaired,
+	}
+	if !s.Ready {
+		s.Reason = "it is not yet level with its peers"
 	}
 	if up := m.tree.up(); up != nil {
 		s.Uplink = up.peer.Name
