@@ -14,16 +14,25 @@ func (k *checker) judgeAudit() {
 		return
 	}
 	k.judgeAgreement()
+	horizon := k.judgeHorizons()
 	for _, c := range k.claims {
-		if c.held() {
+		switch {
+		case c.held():
 			k.judgeHeld(c)
-		} else {
+		case c.clock < horizon && !c.waiting && !c.unfounded && (c.request.Kind != httpapi.Retract || !c.accepted()):
+			if len(c.acks) > 0 {
+				k.report.Expired++
+			}
+		default:
 			k.judgeAbsent(c)
 		}
 	}
 	for _, f := range k.findings {
 		if n := f.listed.Load(); n != 1 && slices.ContainsFunc(f.claims, (*claim).held) {
 			k.fail(Counts, nil, "finding %v is %d times in the list of all findings", f.statement, n)
+		}
+		if horizon > 0 {
+			k.judgeKept(f)
 		}
 	}
 }

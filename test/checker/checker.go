@@ -23,10 +23,8 @@ type Options struct {
 	Others bool
 	// Untimed has the nodes whose feeds and claims are checked but left out of the delays.
 	Untimed map[string]bool
-	// Window is the grain of the timeline, 10 s by default. If WindowsFrom is
-	// set, one window starts exactly then.
-	Window      time.Duration
-	WindowsFrom time.Time
+	// Window is the grain of the timeline, 10 s by default. Each fault starts a new one.
+	Window time.Duration
 }
 
 type checker struct {
@@ -54,8 +52,10 @@ func Check(events history.Source, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	k.link()
+	k.link(k.ClockError)
 	k.walkAll()
+	k.learnWholes()
+	k.layWindows()
 	if err := events(k.judge); err != nil {
 		return nil, err
 	}
@@ -79,10 +79,23 @@ func (k *checker) judge(e *history.Event) {
 		k.learnWatch(e)
 	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
 		history.AllClaims, history.AllFindings, history.AllPending, history.AllBlocks:
-		if k.judgeCode(v, http.StatusOK) {
+		if !v.subjectMayHaveGone() && k.judgeCode(v, http.StatusOK) {
 			k.judgeAnswer(v)
 		}
 	}
+}
+
+// subjectMayHaveGone reports whether a call was refused for a claim or finding that the node had just shown, and can have collected since.
+func (v view) subjectMayHaveGone() bool {
+	switch {
+	case v.Final:
+		return false
+	case v.Op == history.Finding && v.Code == http.StatusNotFound:
+		return v.mayHaveExpired(v.byID[v.Other])
+	case (v.Op == history.Roots || v.Op == history.Compare) && v.Code == http.StatusGone:
+		return v.mayHaveExpired(v.byID[v.ID]) || v.Other != "" && v.mayHaveExpired(v.byID[v.Other])
+	}
+	return false
 }
 
 func (k *checker) judgeAnswer(v view) {

@@ -17,6 +17,11 @@ func (k *checker) judgePublish(v view) {
 	case v.Code == http.StatusInsufficientStorage:
 	case v.Code == http.StatusUnprocessableEntity && len(k.skewed[v.Node]) > 0: // `at` was ahead of its clock
 	case v.Code == http.StatusUnprocessableEntity && c.request.Kind == httpapi.Retract && !c.withdraws():
+	case v.Code == http.StatusGone:
+		citesOld := slices.ContainsFunc(v.Request.Parents, func(id string) bool { return v.mayBeBeforeHorizon(clockOf(id)) })
+		if !citesOld && !v.mayBeBeforeHorizon(c.at) {
+			k.fail(Keeps, v.Event, "410 for %s, though no horizon can have passed its time or its parents", asJSON(v.Request))
+		}
 	case v.Code == http.StatusConflict:
 		if !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !v.ownAck(p) }) {
 			k.fail(Survives, v.Event, "refused for missing parents, though it acknowledged them all: %v", v.Request.Parents)
@@ -38,7 +43,7 @@ func (k *checker) judgePublish(v view) {
 }
 
 func (k *checker) judgeRead(v view) {
-	if !k.judgeCode(v, http.StatusOK, http.StatusAccepted, http.StatusNotFound) {
+	if !k.judgeCode(v, http.StatusOK, http.StatusAccepted, http.StatusNotFound, http.StatusGone) {
 		return
 	}
 	c := k.byID[v.ID]
@@ -48,7 +53,7 @@ func (k *checker) judgeRead(v view) {
 		}
 		return
 	}
-	if v.Code != http.StatusNotFound {
+	if v.Code/100 == 2 {
 		if want := map[int]string{200: httpapi.Accepted, 202: httpapi.Pending}[v.Code]; v.Claims[0].Status != want {
 			k.fail(Interface, v.Event, "%d with status %q", v.Code, v.Claims[0].Status)
 		}
@@ -56,10 +61,13 @@ func (k *checker) judgeRead(v view) {
 	}
 	switch {
 	case v.Code == http.StatusOK:
-	case v.Other != "":
+	case v.Other != "" && (v.Final || !v.mayHaveExpired(v.byID[v.Other])):
 		k.fail(AncestorsFirst, v.Event, "%d for %s, just after showing its child %s as accepted", v.Code, c.id, v.Other)
 	case v.Final && c.held():
 		k.fail(Converges, v.Event, "%d for %s, which %s holds", v.Code, c.id, c.listedBy[0])
+	case v.mayHaveExpired(c):
+	case v.Code == http.StatusGone && c.expires > v.End:
+		k.fail(Keeps, v.Event, "410 for %s, which no horizon can have passed", c.id)
 	case v.ownAck(c):
 		k.fail(Survives, v.Event, "%d for %s, which it acknowledged", v.Code, c.id)
 	case c.everywhere <= v.Start:

@@ -34,7 +34,9 @@ func (k *checker) judgeFeed(e *history.Event) {
 			k.fail(AncestorsFirst, e, "announced %s, which has an ancestor that never existed", c.id)
 			continue
 		case s.position[c.index] != 0:
-			k.fail(Interface, e, "announced %s twice", c.id)
+			k.judgeRepeat(e, c, item.Seen)
+			s.position[c.index] = min(s.position[c.index], int32(e.Feed.First+i+1))
+			continue
 		}
 		// The count is from some moment after the claim was sent.
 		moment.Start, moment.End = c.sent, item.Seen
@@ -43,6 +45,20 @@ func (k *checker) judgeFeed(e *history.Event) {
 		arrivals = append(arrivals, arrival{c, item.Seen})
 	}
 	k.timeArrivals(e.Node, arrivals)
+}
+
+// judgeRepeat allows a second event only for a claim that has expired, and that something brought back.
+func (k *checker) judgeRepeat(e *history.Event, c *claim, seen history.Time) {
+	switch {
+	case c.expires == never:
+		k.fail(Interface, e, "announced %s twice", c.id)
+	case !c.mayComeBack():
+		k.fail(Keeps, e, "announced %s again, at %v, though nothing needs it", c.id, seen)
+	default:
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.report.Calls["fetched again"]++
+	}
 }
 
 func (k *checker) streamOf(e *history.Event) *stream {

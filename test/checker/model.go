@@ -48,6 +48,10 @@ type claim struct {
 	retractions []*claim         // that withdraw it
 	voids       []*history.Event // that withdraw it
 
+	expires history.Time // from when some node's horizon can have passed it
+	whole   bool         // see learnWholes
+	cited   bool
+
 	listedBy []string // nodes whose whole list at the audit has it
 	waiting  bool     // some node's pool has it at the audit
 	exported atomic.Bool
@@ -80,6 +84,7 @@ type finding struct {
 	statement
 	claims []*claim               // in the order of their ids
 	id     atomic.Pointer[string] // the first id that any node gave it
+	pinned bool                   // a policy of retention has to keep it
 	listed atomic.Int32           // times in the audit's list of all findings
 }
 
@@ -98,6 +103,9 @@ type model struct {
 	skewed    map[string][]*history.Event // by node, in order
 	voided    map[string][]*history.Event // by agent
 	revoked   map[string]*history.Event   // by agent
+	policies  []*history.Event
+	passed    func(clock history.Time) history.Time // from when some horizon can be past a clock
+	faults    []history.Time                        // when each began
 	agreement *history.Event
 	listed    map[string]int // by node, the length of its whole list
 }
@@ -143,6 +151,10 @@ func (m *model) learn(e *history.Event) {
 		m.voided[e.Agent] = append(m.voided[e.Agent], e)
 	case history.Revoked:
 		m.revoked[e.Agent] = e
+	case history.Retained:
+		m.policies = append(m.policies, e)
+	case history.Fault:
+		m.faults = append(m.faults, e.Start)
 	case history.Agreement:
 		m.agreement = e
 	}
@@ -172,7 +184,7 @@ func (m *model) sighted(agent, at, id string) *claim {
 }
 
 // link joins the claims into their graph, once all events are learnt.
-func (m *model) link() {
+func (m *model) link(clockError time.Duration) {
 	for s, c := range m.bySignature {
 		if c.request == nil { // shown but never sent: reported where it was shown
 			delete(m.bySignature, s)
@@ -192,12 +204,17 @@ func (m *model) link() {
 			c.clock = max(c.clock, clockOf(id)+1)
 			parent := m.byID[id]
 			if parent != nil {
-				c.parents = append(c.parents, parent)
+				c.parents, parent.cited = append(c.parents, parent), true
 			}
 			c.unfounded = c.unfounded || parent == nil || parent.unfounded
 		}
 		if !c.unfounded {
 			m.file(c)
+		}
+	}
+	m.learnExpiry(history.Time(clockError.Microseconds()))
+	for _, c := range m.claims {
+		if !c.unfounded {
 			c.everywhere = m.firstLevel(c)
 		}
 	}
@@ -226,6 +243,9 @@ func (m *model) file(c *claim) {
 func (m *model) firstLevel(c *claim) history.Time {
 	from, _ := slices.BinarySearchFunc(m.levels, c.sent, func(e *history.Event, t history.Time) int { return cmp.Compare(e.Start, t) })
 	for _, level := range m.levels[from:] {
+		if level.End >= c.expires {
+			break
+		}
 		if clockOf(c.id) < level.Before && m.owes(c, level.Start, level.End, httpapi.Stored, httpapi.Local) {
 			return level.End
 		}
@@ -256,6 +276,9 @@ func (m *model) hostsLost(since history.Time) int {
 	}
 	return len(distinct(hosts))
 }
+
+// accepted reports whether c was acknowledged as more than pending.
+func (c *claim) accepted() bool { return c.answered(httpapi.Stored) || c.answered(httpapi.Local) }
 
 func (c *claim) answered(status string) bool {
 	return slices.ContainsFunc(c.acks, func(a ack) bool { return a.status == status })

@@ -26,11 +26,12 @@ const (
 	CatchesUp      Promise = "a node catches up before it answers"
 	Covers         Promise = "an answer covers what it says"
 	Falls          Promise = "a watch reports each rise and fall once"
+	Keeps          Promise = "expiry takes only what the policy lets go"
 	Interface      Promise = "answers follow the API's rules"
 )
 
 // Promises lists them all.
-var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Covers, Falls, Interface}
+var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Covers, Falls, Keeps, Interface}
 
 const maxExamples = 5
 
@@ -45,12 +46,12 @@ type Report struct {
 	Calls map[string]int
 	// Refusals are in order of time.
 	Refusals []Refusal `json:"-"`
-	// Sent is the distinct requests. At the end, each is held, still pending,
+	// Sent is the distinct requests. At the end, each is held, expired, still pending,
 	// lost with the one disk that a 202 had, or was never acknowledged.
-	Sent, Held, StillPending, LostWithDisk int
-	HighestCount                           int
-	AgreedAfter                            time.Duration
-	Timeline                               []*Window
+	Sent, Held, Expired, StillPending, LostWithDisk int
+	HighestCount                                    int
+	AgreedAfter                                     time.Duration
+	Timeline                                        []*Window
 }
 
 func newReport() *Report {
@@ -89,8 +90,8 @@ func (r *Report) String() string {
 		calls = append(calls, fmt.Sprintf("%s: %d", key, r.Calls[key]))
 	}
 	lines = append(lines, strings.Join(calls, ", "),
-		fmt.Sprintf("%d claims sent, %d held, %d still pending, %d 202s lost with their disk; highest count %d; agreed after %v",
-			r.Sent, r.Held, r.StillPending, r.LostWithDisk, r.HighestCount, r.AgreedAfter.Round(time.Millisecond)))
+		fmt.Sprintf("%d claims sent, %d held, %d expired, %d still pending, %d 202s lost with their disk; highest count %d; agreed after %v",
+			r.Sent, r.Held, r.Expired, r.StillPending, r.LostWithDisk, r.HighestCount, r.AgreedAfter.Round(time.Millisecond)))
 	for _, p := range Promises {
 		if r.Violations[p] == 0 {
 			lines = append(lines, "kept    "+string(p))

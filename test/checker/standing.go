@@ -49,7 +49,7 @@ func (m *model) linkWithdrawals() {
 }
 
 func (v view) mustBeLive(c *claim) bool {
-	return c.firstHand && v.mustHold(c) && v.mustCount(c.agent) && !v.mayBeWithdrawn(c)
+	return c.firstHand && v.mustReflect(c) && v.mustCount(c.agent) && !v.mayBeWithdrawn(c)
 }
 
 func (v view) mayBeLive(c *claim) bool {

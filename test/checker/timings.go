@@ -36,18 +36,28 @@ type Window struct {
 
 type timings []*Window
 
-// windowAt needs k.mu.
+// layWindows divides the time from the first claim to the last.
+func (k *checker) layWindows() {
+	if len(k.claims) == 0 {
+		return
+	}
+	length := cmp.Or(k.Window, 10*time.Second)
+	for start, last := k.claims[0].sent, k.claims[len(k.claims)-1].sent; start <= last; {
+		k.timings = append(k.timings, &Window{Start: start, counted: map[string][]time.Duration{}})
+		next := start.Add(length)
+		for _, fault := range k.faults {
+			if fault > start {
+				next = min(next, fault)
+			}
+		}
+		start = next
+	}
+}
+
+// windowAt returns a window that only a holder of k.mu may change.
 func (k *checker) windowAt(t history.Time) *Window {
-	began, windowLength := k.claims[0].sent, cmp.Or(k.Window, 10*time.Second)
-	if !k.WindowsFrom.IsZero() {
-		offset := began.Sub(history.Time(k.WindowsFrom.UnixMicro())) % windowLength
-		began = began.Add(-(offset + windowLength) % windowLength)
-	}
-	i := max(0, int(t.Sub(began)/windowLength))
-	for n := len(k.timings); n <= i; n++ {
-		k.timings = append(k.timings, &Window{Start: began.Add(time.Duration(n) * windowLength), counted: map[string][]time.Duration{}})
-	}
-	return k.timings[i]
+	after, _ := slices.BinarySearchFunc(k.timings, t+1, func(w *Window, t history.Time) int { return cmp.Compare(w.Start, t) })
+	return k.timings[max(0, after-1)]
 }
 
 func (k *checker) timePublish(c *claim, e *history.Event) {

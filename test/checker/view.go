@@ -14,25 +14,27 @@ type view struct {
 	*history.Event
 	// covered is the time before which the reply says that it reflects every acknowledgement, or 0.
 	covered history.Time
+	// alsoHeld, if set, picks claims that a final view pretends to hold.
+	alsoHeld func(*claim) bool
 }
 
 // mustHold reports whether the node, if it answers at all, has to show c as accepted.
 func (v view) mustHold(c *claim) bool {
 	if v.Final {
-		return c.held()
+		return c.held() || v.alsoHeld != nil && v.alsoHeld(c)
 	}
-	return c.everywhere <= v.Start || v.ownAck(c) || v.covers(c)
+	return !v.mayHaveExpired(c) && (c.everywhere <= v.Start || v.covers(c)) || v.ownAck(c)
 }
 
 // ownAck reports whether the node has c on its own disk, caught up or not.
 func (v view) ownAck(c *claim) bool {
-	return c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
+	return c.node == v.Node && !v.mayHaveExpired(c) && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
 }
 
 // mayHold reports whether the node can have accepted c.
 func (v view) mayHold(c *claim) bool {
 	if v.Final {
-		return c.held()
+		return c.held() || v.alsoHeld != nil && v.alsoHeld(c)
 	}
 	return c.sent <= v.End && !c.unfounded && (len(c.acks) > 0 || c.unknown)
 }

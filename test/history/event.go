@@ -20,7 +20,7 @@ const (
 	Publish Op = "publish" // Agent, Request, and one of Claims after a 2xx
 	Read    Op = "read"    // ID, and one of Claims; Other is a child of ID that the node just showed accepted
 	Subject Op = "subject" // Subject, and all its Findings
-	Finding Op = "finding" // one of Findings, with its witnesses
+	Finding Op = "finding" // one of Findings, with its witnesses; Other is a claim of it that the node just showed
 	Roots   Op = "roots"   // ID, Roots
 	Compare Op = "compare" // ID, Other, Comparison
 	Sample  Op = "sample"  // Claims: one page of a list
@@ -54,6 +54,8 @@ const (
 	Skewed   Op = "skewed"    // Node's clock was set wrong by Skew
 	Revoked  Op = "revoked"   // Agent was revoked through Node
 	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node
+	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
+	Left     Op = "left"      // Node was drained and stopped for good
 )
 
 // Event is one call and its outcome, or one thing done to the lab.
@@ -85,9 +87,18 @@ type Event struct {
 	Findings   []httpapi.Finding   `json:"findings,omitempty"`
 	Roots      *httpapi.Roots      `json:"roots,omitempty"`
 	Comparison *httpapi.Comparison `json:"comparison,omitempty"`
+	Policy     *Policy             `json:"policy,omitempty"`
 	Statuses   []httpapi.Status    `json:"statuses,omitempty"`
 	Blocks     []Block             `json:"blocks,omitempty"`
 	Feed       *Feed               `json:"feed,omitempty"`
+}
+
+// Policy is what `echomem retain` was given.
+type Policy struct {
+	Claims    int           `json:"claims"`
+	AtLeast   time.Duration `json:"at_least"`
+	Step      time.Duration `json:"step"`
+	KeepCount int           `json:"keep_count"`
 }
 
 // Block stands for an exported block.

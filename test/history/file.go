@@ -71,9 +71,13 @@ func File(path string) Source {
 	}
 }
 
-// With adds the events in a plain file of JSON lines, in which an operator has noted what was done to the lab.
-func (s Source) With(path string) Source {
+// Notes is the Source for a plain file of JSON lines, in which an operator has noted what was done to the
+// lab. It visits them in order, on one goroutine. An empty path has none.
+func Notes(path string) Source {
 	return func(visit func(*Event)) error {
+		if path == "" {
+			return nil
+		}
 		text, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -85,7 +89,7 @@ func (s Source) With(path string) Source {
 			}
 			visit(&e)
 		}
-		return s(visit)
+		return nil
 	}
 }
 

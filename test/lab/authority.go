@@ -35,6 +35,15 @@ func (l *Lab) Void(agent string, since, before history.Time, through int) {
 	l.record(history.Event{Op: history.Voided, Node: l.Nodes[through].Name, Agent: agent, Since: since, Before: before}, start)
 }
 
+// Retain sets the lab's policy of retention through a node.
+func (l *Lab) Retain(policy history.Policy, through int) {
+	l.t.Helper()
+	start := history.Now()
+	l.Administer(through, "retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
+		"--step", policy.Step.String(), "--keep-count", fmt.Sprint(policy.KeepCount))
+	l.record(history.Event{Op: history.Retained, Node: l.Nodes[through].Name, Policy: &policy}, start)
+}
+
 // Enrol enrols n more nodes through node 0, each with one agent and a host of its own, and
 // returns their numbers. It starts none. Fifty or more need Isolate.
 func (l *Lab) Enrol(n int) (nodes []int) {

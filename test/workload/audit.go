@@ -29,22 +29,28 @@ type Audit struct {
 	// Whole is how many nodes list all their claims, at least one. Every node
 	// lists its pool and a page of claims, and answers some rounds of reads.
 	Whole int
+	// Gone has the nodes that were stopped for good.
+	Gone map[string]bool
 }
 
 // Audit waits for the nodes to agree, then records what they hold. It sends no
 // claim, so it cannot repair anything.
 func (r *Run) Audit(audit Audit) {
-	r.awaitAgreement(audit.Since, audit.Patience)
+	nodes := without(r.Nodes, audit.Gone)
+	r.awaitAgreement(nodes, audit.Since, audit.Patience)
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
-	whole := spread(r.Nodes, max(1, audit.Whole))
+	whole := spread(nodes, max(1, audit.Whole))
 	for _, node := range whole {
 		run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000&since=1970-01-01T00:00:00Z") })
 	}
 	run(func() { r.list(whole[0], history.AllFindings, "/v1/findings?limit=1000") })
 	run(func() { r.export(whole[len(whole)-1]) })
 	for i, node := range r.Nodes {
+		if audit.Gone[node.Name] {
+			continue
+		}
 		run(func() {
 			r.list(node, history.AllPending, "/v1/claims?limit=1000&status=pending")
 			r.sample(i)

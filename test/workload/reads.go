@@ -42,7 +42,7 @@ func (r *Run) read(_ context.Context, t turn) {
 			r.recorder.Record(r.call(t, e, "/v1/compare?a="+c.id+"&b="+other.id, e.Comparison))
 		}
 	case 2:
-		e := history.Event{Op: history.Finding, ID: shown.Finding, Findings: make([]httpapi.Finding, 1)}
+		e := history.Event{Op: history.Finding, ID: shown.Finding, Other: c.id, Findings: make([]httpapi.Finding, 1)}
 		r.recorder.Record(r.call(t, e, "/v1/findings/"+shown.Finding, &e.Findings[0]))
 	default:
 		if len(shown.Parents) > 0 {

@@ -75,10 +75,10 @@ func (r *Run) probeLevel(ctx context.Context) {
 // awaitAgreement records when the nodes came to agree for good, or how they
 // stood when patience ran out. Equal digests must last for a second, since a
 // node may still be releasing claims from its pool.
-func (r *Run) awaitAgreement(since history.Time, patience time.Duration) {
+func (r *Run) awaitAgreement(nodes []httpapi.Node, since history.Time, patience time.Duration) {
 	e := history.Event{Op: history.Agreement, Start: since}
 	for agreedOn := ""; ; time.Sleep(r.pollEvery()) {
-		e.Statuses = Statuses(context.Background(), r.Nodes, 0)
+		e.Statuses = Statuses(context.Background(), nodes, 0)
 		now := history.Now()
 		switch {
 		case !Agreed(e.Statuses):

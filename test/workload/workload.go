@@ -70,7 +70,7 @@ func Start(config Config, recorder *history.Recorder) *Run {
 		r.inFlight = append(r.inFlight, make(chan struct{}, maxInFlight))
 		r.generator.own = append(r.generator.own, make([]memory, len(node.Agents)))
 	}
-	followed := slices.DeleteFunc(slices.Clone(config.Nodes), func(n httpapi.Node) bool { return config.Unfollowed[n.Name] })
+	followed := without(config.Nodes, config.Unfollowed)
 	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), recorder)
 	var publishing bursts
 	if config.Bursts {
@@ -97,6 +97,10 @@ func (r *Run) Stop() (skipped int) {
 func (r *Run) StopBackdating() (since history.Time) {
 	r.locked(func(g *generator) { g.onTime, since = true, g.lastAt+1 })
 	return since
+}
+
+func without(nodes []httpapi.Node, names map[string]bool) []httpapi.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n httpapi.Node) bool { return names[n.Name] })
 }
 
 // spread picks up to n nodes, evenly from the list.

@@ -41,12 +41,11 @@ var (
 	whole    = flag.Int("whole", 2, "nodes that list all their claims in the audit; the rest are sampled")
 	patience = flag.Duration("patience", 5*time.Minute, "how long to wait for agreement before auditing all the same")
 	within   = flag.Duration("agree-within", time.Minute, "how soon after the load ends all nodes must agree")
-	notes    = flag.String("notes", "", "a file of JSON lines that says which disks you wiped, and what you revoked or voided, and when")
+	notes    = flag.String("notes", "", "a file of JSON lines that says what you did to the lab, and when")
 	clocks   = flag.Duration("clock-error", 100*time.Millisecond, "how far the nodes' clocks may be from this machine's")
 	untimed  = flag.String("untimed", "", "nodes that are not followed, and whose claims are left out of the delays, separated by commas")
 	refusals = flag.String("refusals", "", "also write every call that was refused or not answered to this file")
-	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; it should divide a day")
-	from     = flag.String("timeline-from", "", "a time of day in UTC, HH:MM:SS.mmm, at which one line of the timeline starts")
+	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; each noted fault starts a new one")
 	others   = flag.Bool("others", false, "allow claims from other writers and earlier runs")
 	jsonPath = flag.String("json", "", "also write the report to this file as JSON")
 )
@@ -69,23 +68,15 @@ func run() (*checker.Report, error) {
 	options := checker.Options{
 		AgreeWithin: *within, Others: *others, ClockError: *clocks, Untimed: untimedNodes(), Window: *window,
 	}
-	if *from != "" {
-		var err error
-		if options.WindowsFrom, err = time.Parse(time.DateTime, "1970-01-01 "+*from); err != nil {
-			return nil, fmt.Errorf("-timeline-from: %w", err)
-		}
-	}
 	if *cluster != "" {
 		if err := record(); err != nil {
 			return nil, err
 		}
 	}
 	log.Printf("checking %s", *path)
-	events := history.File(*path)
-	if *notes != "" {
-		events = events.With(*notes)
-	}
-	report, err := checker.Check(events, options)
+	report, err := checker.Check(func(visit func(*history.Event)) error {
+		return errors.Join(history.Notes(*notes)(visit), history.File(*path)(visit))
+	}, options)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +124,18 @@ func record() error {
 	watch(nodes)
 	ended := history.Now()
 	log.Printf("load ended; %d turns were skipped on nodes that did not answer; auditing", load.Stop())
-	load.Audit(workload.Audit{Since: ended, Patience: *patience, Whole: *whole})
-	return recorder.Close()
+	gone, err := nodesThatLeft()
+	load.Audit(workload.Audit{Since: ended, Patience: *patience, Whole: *whole, Gone: gone})
+	return errors.Join(err, recorder.Close())
+}
+
+func nodesThatLeft() (map[string]bool, error) {
+	gone := map[string]bool{}
+	return gone, history.Notes(*notes)(func(e *history.Event) {
+		if e.Op == history.Left {
+			gone[e.Node] = true
+		}
+	})
 }
 
 // watch logs how the lab stands, until the load is due to end.

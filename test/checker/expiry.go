@@ -1,0 +1,130 @@
+package checker
+
+import (
+	"slices"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// Under a policy of retention, each node works out its own horizon. The checker knows only how far
+// any node's can have come: it passes a claim once the policy's number of claims have been sent with
+// clocks in later steps, and the policy's least age has gone by since its step ended.
+
+// learnExpiry works out from when each claim may be gone.
+func (m *model) learnExpiry(clockError history.Time) {
+	var clocks []history.Time
+	for _, c := range m.claims {
+		if !c.unfounded && (len(c.acks) > 0 || c.unknown) {
+			clocks = append(clocks, c.clock)
+		}
+	}
+	slices.Sort(clocks)
+	agesHold := !m.clocksRunAhead()
+	m.passed = func(clock history.Time) history.Time {
+		passed := never
+		for _, e := range m.policies {
+			step := history.Time(e.Policy.Step.Microseconds())
+			stepEnd := (clock/step + 1) * step
+			later, _ := slices.BinarySearch(clocks, stepEnd)
+			if later+e.Policy.Claims > len(clocks) {
+				continue
+			}
+			at := max(e.Start, clocks[later+e.Policy.Claims-1])
+			if agesHold {
+				at = max(at, stepEnd.Add(e.Policy.AtLeast)-clockError)
+			}
+			if e.Before == 0 || at < e.Before {
+				passed = min(passed, at)
+			}
+		}
+		return passed
+	}
+	for _, c := range m.claims {
+		c.expires = m.passed(c.clock)
+	}
+}
+
+// clocksRunAhead reports whether several nodes' clocks were set ahead. One alone may not hasten expiry.
+func (m *model) clocksRunAhead() bool {
+	ahead := 0
+	for _, settings := range m.skewed {
+		if slices.ContainsFunc(settings, func(e *history.Event) bool { return e.Skew > 0 }) {
+			ahead++
+		}
+	}
+	return ahead > 1
+}
+
+// mayHaveExpired reports whether the node can have collected c.
+func (v view) mayHaveExpired(c *claim) bool {
+	return c.expires != never && c.expires <= v.End && c.request.Kind != httpapi.Retract
+}
+
+// mayBeBeforeHorizon reports whether the node's horizon can have passed a clock.
+func (v view) mayBeBeforeHorizon(clock history.Time) bool { return v.passed(clock) <= v.End }
+
+// learnWholes marks the claims that every node held before anything of their finding could go. A node
+// then keeps what they add to its count, or drops the whole finding. It may not if that count is high enough.
+func (m *model) learnWholes() {
+	keepCount := 0
+	for _, e := range m.policies {
+		if keepCount = max(keepCount, e.Policy.KeepCount); e.Policy.KeepCount == 0 {
+			keepCount = len(m.claims) + 1
+		}
+	}
+	ever := view{model: m, Event: &history.Event{Start: never - 1, End: never - 1}}
+	for _, f := range m.findings {
+		var origins []string
+		for _, c := range f.claims {
+			c.whole = c.everywhere < f.claims[0].expires
+			if c.whole && c.firstHand && c.run == "" && ever.mustCount(c.agent) && !ever.mayBeWithdrawn(c) {
+				origins = append(origins, c.agent)
+			}
+		}
+		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= keepCount
+	}
+}
+
+// mustReflect reports whether the count of c's finding has to be at least as if the node held c. A claim
+// with a run is left out once it can have gone: it may have been dropped as a copy, and be none now.
+func (v view) mustReflect(c *claim) bool {
+	return v.mustHold(c) || c.whole && c.run == "" && c.finding.pinned && c.everywhere <= v.Start && !v.Final
+}
+
+// judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
+func (k *checker) judgeKept(f *finding) {
+	if !f.pinned && !slices.ContainsFunc(f.claims, func(c *claim) bool { return c.whole && c.held() }) {
+		return
+	}
+	final := view{model: k.model, Event: &history.Event{Start: never, End: never, Final: true}}
+	count := final.countOf(f).most
+	countWith := func(gone func(*claim) bool) int {
+		final.alsoHeld = gone
+		return final.countOf(f).most
+	}
+	least := countWith(func(c *claim) bool { return c.whole && c.run == "" })
+	if count < least {
+		k.fail(Keeps, nil, "finding %v ends with count %d, and had %d before its claims expired", f.statement, count, least)
+	}
+	// An original that went leaves its copies standing.
+	if most := countWith(func(c *claim) bool { return c.whole }); count > most {
+		k.fail(Keeps, nil, "finding %v ends with count %d, and would have %d with its expired claims", f.statement, count, most)
+	}
+}
+
+// judgeHorizons wants one horizon on all nodes, and returns it, or 0 if there is none.
+func (k *checker) judgeHorizons() history.Time {
+	statuses := k.agreement.Statuses
+	if slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.Horizon != statuses[0].Horizon }) {
+		k.fail(Converges, nil, "the nodes end with different horizons")
+	}
+	horizon := max(0, parseTime(statuses[0].Horizon))
+	if horizon > 0 && k.passed(horizon-1) > k.agreement.End {
+		k.fail(Keeps, nil, "the horizon is %v, which no policy allows", horizon)
+	}
+	return horizon
+}
+
+// mayComeBack reports whether a node that has collected c can have a reason to fetch it again.
+func (c *claim) mayComeBack() bool { return c.cited || len(c.finding.claims) > 1 }
