@@ -21,6 +21,25 @@ func TestCrashes(t *testing.T) {
 	run.check("publish unknown", "level")
 }
 
+// A kill keeps what was written and not flushed, and a power cut does not.
+func TestPowerCuts(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := upOnRealDisks(t, lab.Plan{Nodes: 3})
+		run := record(t, l)
+		l.Inflict(*seed, 3**rounds, lab.PowerCuts)
+		run.check("publish unknown")
+	})
+}
+
+func upOnRealDisks(t *testing.T, plan lab.Plan) *lab.Lab {
+	l := lab.New(t, plan)
+	l.RealDisks(sized("256M", "2G"))
+	l.Start(l.All()...)
+	l.AwaitReady(l.All()...)
+	return l
+}
+
 func TestSplits(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
@@ -51,8 +70,7 @@ func TestAllFaultsTogether(t *testing.T) {
 		run := record(t, l)
 		faults := slices.Concat(lab.Crashes, lab.Splits, lab.Skews)
 		l.Inflict(*seed, *rounds, faults)
-		l.AwaitReady(0)
-		l.Revoke(l.Nodes[1].Agents[1].Name, 0)
+		run.withdrawTwoAgents()
 		l.Inflict(*seed+1, *rounds, faults)
 		run.check("publish local", "publish pending", "publish unknown", "publish 403")
 	})
@@ -69,8 +87,7 @@ func TestAHundredNodes(t *testing.T) {
 		run := recordAt(t, l, 400)
 		faults := slices.Concat(lab.Crashes, lab.Splits)
 		l.Inflict(*seed, *rounds, faults)
-		l.AwaitReady(0)
-		l.Revoke(l.Nodes[1].Agents[1].Name, 0)
+		run.withdrawTwoAgents()
 		l.Inflict(*seed+1, *rounds, faults)
 		run.check("publish local", "publish pending", "publish unknown", "publish 403", "read 503", "level")
 		l.Verify(l.All()[2:20]...) // with the two that check took, one node of each host

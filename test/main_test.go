@@ -73,6 +73,14 @@ func recordWith(t *testing.T, l *lab.Lab, adjust func(*workload.Config)) *record
 	return &recorded{run, t, l, path}
 }
 
+// withdrawTwoAgents revokes one agent, and voids the last ten seconds of another's work and the next two.
+func (r *recorded) withdrawTwoAgents() {
+	r.t.Helper()
+	r.lab.AwaitReady(0)
+	r.lab.Revoke(r.lab.Nodes[1].Agents[1].Name, 0)
+	r.lab.Void(r.lab.Nodes[2].Agents[1].Name, history.Now().Add(-10*time.Second), history.Now().Add(2*time.Second), 0)
+}
+
 // report ends the load, audits the lab and checks the history.
 func (r *recorded) report() *checker.Report {
 	r.t.Helper()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 )
@@ -75,7 +76,7 @@ func TestRevocationLowersCountsOnEveryNode(t *testing.T) {
 	same(t, "count on a refilled node", agentOf(t, l, 1, 0).count(merge.ID), 1)
 }
 
-// The revoked agent goes on publishing on its side of the split.
+// The revoked agent goes on publishing on its side of the split, and so does one whose work is voided.
 func TestRevocationDuringASplit(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
@@ -84,6 +85,7 @@ func TestRevocationDuringASplit(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		l.Split(0, 1)
 		l.Revoke(l.Nodes[3].Agents[1].Name, 0)
+		l.Void(l.Nodes[2].Agents[1].Name, history.Now().Add(-time.Second), history.Now().Add(2*time.Second), 0)
 		time.Sleep(4 * time.Second)
 		l.Kill(0)
 		l.Start(0)

@@ -98,6 +98,17 @@ func (h events) witness(clock int) {
 		{ID: "h", Subject: "u", Verdict: "v", Count: 1, Cited: 1, Claims: 1, Witnesses: []httpapi.Witness{{Origin: "eve", ID: id(clock)}}}}}
 }
 
+// expireMerge sets a policy that keeps the newest claims, and ends the lab without the merge, whose clock is 4.
+// The newest is one at time 6 that got no answer.
+func (h events) expireMerge(keep int, horizon history.Time) {
+	h.witness(6)
+	h.loseMerge()
+	h["policy"] = &history.Event{Op: history.Retained, Policy: &history.Policy{Claims: keep, Step: time.Microsecond, KeepCount: 2}}
+	for i := range h["agreement"].Statuses {
+		h["agreement"].Statuses[i].Horizon = horizon.String()
+	}
+}
+
 // late is well after every call of the sound history.
 const late = history.Time(50_000)
 
@@ -210,8 +221,12 @@ func TestDoctoredHistories(t *testing.T) {
 		"a fall with no cause": {checker.Falls, func(h events) {
 			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
 		}},
-		"a gap in the feed": {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
-		"a server error":    {checker.Interface, func(h events) { h["roots"].Code = 500 }},
+		"a claim that the policy lets go": {kept, func(h events) { h.expireMerge(1, 5) }},
+		"a claim lost after the horizon":  {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
+		"a horizon that keeps too few":    {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
+		"a 410 with no policy":            {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
+		"a gap in the feed":               {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
+		"a server error":                  {checker.Interface, func(h events) { h["roots"].Code = 500 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := sound()

@@ -27,7 +27,7 @@ func (l *Lab) Copy(node int) (putBack func()) {
 	l.must(os.CopyFS(old, os.DirFS(l.DataDir(node))))
 	return func() {
 		l.Wipe(node)
-		l.must(os.Rename(old, l.DataDir(node)))
+		run(l.t, "", "mv", old, l.DataDir(node)) // which can cross file systems
 	}
 }
 
