@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,26 +14,53 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 )
 
-func TestPythonPackage(t *testing.T) {
-	probe := exec.Command("python3", "-c", "import pip, sys; sys.exit(sys.version_info < (3, 11))")
-	if out, err := probe.CombinedOutput(); err != nil {
-		t.Skipf("needs python3 3.11 or later, with pip: %v %s", err, out)
-	}
-	source, site := t.TempDir(), t.TempDir()
+// install puts a copy of the package into a new virtual environment, and returns its interpreter and the copy.
+func install(t *testing.T, flags ...string) (interpreter, source string) {
+	venv, source := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(source, os.DirFS(".")))
-	run(t, exec.Command("python3", "-m", "pip", "install", "--no-index", "--no-cache-dir", "--target", site, source))
+	run(t, exec.Command(findPython(t), "-m", "venv", "--without-pip", "--system-site-packages", venv))
+	interpreter = filepath.Join(venv, "bin", "python")
+	run(t, exec.Command(interpreter, slices.Concat([]string{"-m", "pip", "install", "--no-index", "--no-cache-dir", "--no-build-isolation"},
+		flags, []string{source})...))
+	return interpreter, source
+}
+
+// findPython returns an interpreter that can build the package with no network.
+func findPython(t *testing.T) string {
+	const probe = "import setuptools, pip, sys; setuptools.Distribution().get_command_class('bdist_wheel'); sys.exit(sys.version_info < (3, 11))"
+	for _, name := range []string{"python3", "/usr/bin/python3"} {
+		if exec.Command(name, "-c", probe).Run() == nil {
+			return name
+		}
+	}
+	t.Skip("needs python3 3.11 or later, with pip, setuptools and wheel")
+	return ""
+}
+
+func TestAnEditableInstallFollowsItsSource(t *testing.T) {
+	t.Parallel()
+	interpreter, source := install(t, "--editable")
+	check(t, os.WriteFile(filepath.Join(source, "echomem", "added.py"), []byte("print('edited')"), 0o644))
+	cmd := exec.Command(interpreter, "-c", "import echomem.added")
+	cmd.Dir = t.TempDir()
+	if out := run(t, cmd); out != "edited\n" {
+		t.Errorf("the installed package printed %q", out)
+	}
+}
+
+func TestPythonPackage(t *testing.T) {
+	t.Parallel()
+	interpreter, source := install(t)
 	check(t, os.RemoveAll(filepath.Join(source, "echomem"))) // so that only the installed copy can be imported
-	_, err := os.Stat(filepath.Join(site, "echomem", "py.typed"))
-	check(t, err)
 
 	nodes := startNodes(t)
 	python := func(t *testing.T, node cluster.Node, args ...string) string {
-		cmd := exec.Command("python3", args...)
+		cmd := exec.Command(interpreter, args...)
 		cmd.Dir = source
-		cmd.Env = append(os.Environ(), "PYTHONPATH="+site, "ECHOMEM_API="+node.API,
-			"ECHOMEM_TOKEN="+node.Agents[0].Token, "OTHER_TOKEN="+node.Agents[1].Token)
+		cmd.Env = append(os.Environ(), "ECHOMEM_API="+node.API, "ECHOMEM_TOKEN="+node.Agents[0].Token, "OTHER_TOKEN="+node.Agents[1].Token)
 		return run(t, cmd)
 	}
+	python(t, nodes[0], "-c", "import importlib.resources as r; r.files('echomem').joinpath('py.typed').read_bytes()")
 
 	t.Run("example", func(t *testing.T) {
 		for i, step := range []struct{ argument, want string }{

@@ -3,6 +3,8 @@
 from .client import Client
 from .errors import EchomemError, Problem, Unreachable
 from .models import (
+    AgentUsage,
+    ChangedVerdict,
     Claim,
     Comparison,
     Evidence,
@@ -17,12 +19,16 @@ from .models import (
     SharedEvidence,
     Status,
     Testimony,
+    Uncounted,
     View,
     Witness,
 )
+from .pages import Pages
 from .stream import Stream
 
 __all__ = [
+    "AgentUsage",
+    "ChangedVerdict",
     "Claim",
     "Client",
     "Comparison",
@@ -33,6 +39,7 @@ __all__ = [
     "Finding",
     "Kind",
     "NodeStatus",
+    "Pages",
     "Problem",
     "Relation",
     "Request",
@@ -41,6 +48,7 @@ __all__ = [
     "Status",
     "Stream",
     "Testimony",
+    "Uncounted",
     "Unreachable",
     "View",
     "Witness",

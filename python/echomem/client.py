@@ -1,13 +1,14 @@
 """The calls that an agent makes."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
 from .errors import Problem
 from .models import (
+    AgentUsage,
     Claim,
     Comparison,
     Evidence,
@@ -20,22 +21,21 @@ from .models import (
     format_time,
     parse,
 )
+from .pages import Pages
 from .stream import Stream
 from .transport import Query, Transport, problem_of
 
 T = TypeVar("T")
 
-# Pages grow, so that the first items come quickly and a long list takes few calls.
-FIRST_PAGE, LARGEST_PAGE = 32, 1000
-
 
 class Client:
-    """Talks to one node as one agent. Threads may share it.
+    """Talks to one node as one agent. Threads may share it, and it works after a fork.
 
     `api` and `token` default to ECHOMEM_API and ECHOMEM_TOKEN. A call is retried for `retry_for`
     seconds (0: never) while the node cannot be reached, or refuses for load, state or space.
-    With `stale`, a node that is catching up answers reads. With `refuse_missing`, a claim whose
-    parents the node lacks is a Problem with status 409 instead of pending.
+    With `stale`, a node that is catching up answers reads, with counts that may be too high or too
+    low. With `refuse_missing`, a claim whose parents the node lacks is a Problem with status 409
+    instead of pending.
     """
 
     def __init__(
@@ -65,16 +65,25 @@ class Client:
 
     def observe(
         self,
-        subject: str,
+        subject: str | None = None,
         verdict: str | None = None,
         *,
+        finding: str | None = None,
+        run: str | None = None,
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
         confidence: float | None = None,
         at: datetime | None = None,
     ) -> Claim:
-        """Say "I saw this myself". Never for something read in the memory: relay that."""
-        return self.publish(Request("observe", subject, verdict, body, (), evidence, confidence, at=at))
+        """Say "I saw this myself". Never for something read in the memory: relay that.
+
+        Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
+        """
+        return self.publish(
+            Request(
+                "observe", subject, verdict, body, (), evidence, confidence, at=at, finding=finding, run=run
+            )
+        )
 
     def relay(
         self,
@@ -90,16 +99,23 @@ class Client:
     def derive(
         self,
         parents: Sequence[str],
-        subject: str,
+        subject: str | None = None,
         verdict: str | None = None,
         *,
+        finding: str | None = None,
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
         confidence: float | None = None,
         at: datetime | None = None,
     ) -> Claim:
         """Say "I conclude this from those"."""
-        return self.publish(Request("derive", subject, verdict, body, parents, evidence, confidence, at=at))
+        return self.publish(
+            Request("derive", subject, verdict, body, parents, evidence, confidence, at=at, finding=finding)
+        )
+
+    def retract(self, claim_id: str, body: str | None = None, *, at: datetime | None = None) -> Claim:
+        """Say "I was wrong", and why. It withdraws all of this agent's earlier claims in that finding."""
+        return self.publish(Request("retract", body=body, parents=[claim_id], at=at))
 
     def publish(self, request: Request) -> Claim:
         """Publish a claim. The reply's status is STORED, LOCAL or PENDING.
@@ -114,11 +130,14 @@ class Client:
         now = datetime.now(UTC)
         # A microsecond apart, so that equal requests are distinct claims.
         sent = [request.to_json(now + timedelta(microseconds=i)) for i, request in enumerate(requests)]
-        results = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})["results"]
-        return [problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, r) for r in results]
+        reply = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})
+        return [
+            problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, reply | r)
+            for r in reply["results"]
+        ]
 
     def claim(self, claim_id: str) -> Claim:
-        """Read a claim, ACCEPTED or PENDING. An unknown id is a Problem with status 404."""
+        """Read a claim, ACCEPTED or PENDING. An unknown id is a Problem: 404, or 410 if expired."""
         return parse(Claim, self._read(f"/v1/claims/{quote(claim_id, safe='')}"))
 
     def roots(self, claim_id: str) -> Roots:
@@ -146,10 +165,27 @@ class Client:
         verdict: str | None = None,
         min_count: int | None = None,
         min_cited: int | None = None,
-    ) -> Iterator[Finding]:
-        """Iterate over findings, newest first or, with a prefix, by subject."""
-        texts = {"subject": subject, "prefix": prefix, "verdict": verdict}
-        return self._pages(Finding, "findings", {**texts, "min_count": min_count, "min_cited": min_cited})
+        search: str | None = None,
+        min_nodes: int | None = None,
+        since: datetime | None = None,
+        sort: Literal["count"] | None = None,
+    ) -> Pages[Finding]:
+        """Iterate over findings: newest first, by subject with a prefix, or as `sort` says.
+
+        `search` selects the subjects that hold each of its words, anywhere and in any letter case.
+        """
+        query = {
+            "subject": subject,
+            "prefix": prefix,
+            "verdict": verdict,
+            "q": search,
+            "min_count": min_count,
+            "min_cited": min_cited,
+            "min_nodes": min_nodes,
+            "since": format_time(since) if since else None,
+            "sort": sort,
+        }
+        return self._pages(Finding, "findings", query)
 
     def claims(
         self,
@@ -159,7 +195,7 @@ class Client:
         since: datetime | None = None,
         until: datetime | None = None,
         pending: bool = False,
-    ) -> Iterator[Claim]:
+    ) -> Pages[Claim]:
         """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims."""
         query = {
             "finding": finding,
@@ -175,27 +211,46 @@ class Client:
         return Stream(self._transport, FeedEvent, "/v1/feed", self._reading, last_event_id)
 
     def watch(
-        self, min_count: int | None = None, *, min_cited: int | None = None, last_event_id: str | None = None
+        self,
+        min_count: int | None = None,
+        *,
+        min_cited: int | None = None,
+        min_nodes: int | None = None,
+        verdict: str | None = None,
+        prefix: str | None = None,
+        from_now: bool = False,
+        changes: bool = False,
+        last_event_id: str | None = None,
     ) -> Stream[Finding]:
-        """Stream the findings that stand at or reach a threshold, and those that fall below it."""
-        query = {**self._reading, "min_count": min_count, "min_cited": min_cited}
+        """Stream the findings that stand at or reach a threshold, and those that fall below it.
+
+        `from_now` skips those that stand already. `changes` adds each change of count above the threshold.
+        """
+        query = {
+            **self._reading,
+            "min_count": min_count,
+            "min_cited": min_cited,
+            "min_nodes": min_nodes,
+            "verdict": verdict,
+            "prefix": prefix,
+            "from": "now" if from_now else None,
+            "changes": "true" if changes else None,
+        }
         return Stream(self._transport, Finding, "/v1/watch", query, last_event_id)
 
     def status(self) -> NodeStatus:
         """Describe the node. It answers while the node catches up."""
         return parse(NodeStatus, self._transport.call("/v1/status", {}))
 
+    def agents(self) -> list[AgentUsage]:
+        """List what each of the lab's agents has published, busiest first."""
+        return [parse(AgentUsage, agent) for agent in self._transport.call("/v1/agents", {})["agents"]]
+
     def _read(self, path: str, **query: str | int | None) -> Any:
         return self._transport.call(path, {**self._reading, **query})
 
-    def _pages(self, model: type[T], name: str, query: Query) -> Iterator[T]:
-        limit, after = FIRST_PAGE, None
-        while True:
-            page = self._read(f"/v1/{name}", **query, limit=limit, after=after)
-            yield from (parse(model, page | item) for item in page[name])  # each with the page's View
-            limit = min(4 * limit, LARGEST_PAGE)
-            if not (after := page.get("next")):
-                return
+    def _pages(self, model: type[T], name: str, query: Query) -> Pages[T]:
+        return Pages(model, name, lambda n, after: self._read(f"/v1/{name}", **query, limit=n, after=after))
 
 
 def _setting(name: str) -> str:

@@ -1,6 +1,8 @@
-"""The two ways in which a call fails."""
+"""The ways in which a call fails."""
 
 from collections.abc import Sequence
+
+from .models import View
 
 
 class EchomemError(Exception):
@@ -12,10 +14,22 @@ class Unreachable(EchomemError):
 
 
 class Problem(EchomemError):
-    """The node refused. `field` names the part of the request at fault, if one is."""
+    """The node refused, or a proxy answered in its place.
+
+    `field` names the part of the request at fault, if one is. `reason` says why a node that answers 503
+    cannot answer. `view` is what the refusal covers: a 404 from part of the lab proves little.
+    """
 
     def __init__(
-        self, status: int, detail: str, field: str = "", missing: Sequence[str] = (), retry_after: float = 0
+        self,
+        status: int,
+        detail: str,
+        field: str = "",
+        missing: Sequence[str] = (),
+        retry_after: float = 0,
+        *,
+        reason: str = "",
+        view: View | None = None,
     ) -> None:
         super().__init__(status, detail)
         self.status = status
@@ -23,11 +37,13 @@ class Problem(EchomemError):
         self.field = field
         self.missing = tuple(missing)
         self.retry_after = retry_after
+        self.reason = reason
+        self.view = view
 
     def __str__(self) -> str:
         return f"{self.detail} ({self.status})"
 
     @property
     def temporary(self) -> bool:
-        """Whether the refusal was for load, state or space, after which retrying is safe."""
-        return self.status in (429, 503, 507)
+        """Whether retrying is safe: a refusal for load, state or space, or a proxy that lost the node."""
+        return self.status in (429, 502, 503, 504, 507)

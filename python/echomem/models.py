@@ -4,13 +4,13 @@ import functools
 import types
 import typing
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, is_dataclass
+from dataclasses import dataclass, field, is_dataclass
 from datetime import UTC, datetime
 from enum import StrEnum
 from typing import Any, Literal, TypeVar
 
 T = TypeVar("T")
-Kind = Literal["observe", "relay", "derive"]
+Kind = Literal["observe", "relay", "derive", "retract"]
 Relation = Literal["echo", "same_origin", "independent", "overlapping"]
 
 
@@ -37,7 +37,11 @@ class Evidence:
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    """A claim to publish. Set `at` yourself to repeat it later without making a second claim."""
+    """A claim to publish. Set `at` yourself to repeat it later without making a second claim.
+
+    `finding` is the id of a finding to join, in place of a subject and a verdict. `run` names the act of
+    observing, such as a job's id: all who report the same one count once.
+    """
 
     kind: Kind
     subject: str | None = None
@@ -48,6 +52,8 @@ class Request:
     confidence: float | None = None
     drop: Sequence[str] = ()
     at: datetime | None = None
+    finding: str | None = None
+    run: str | None = None
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -59,7 +65,7 @@ class Request:
 
     def to_json(self, now: datetime) -> dict[str, object]:
         """Return the request as it is sent, with its time pinned to `now` if it has none."""
-        return {
+        fields: dict[str, object] = {
             "kind": self.kind,
             "subject": self.subject,
             "verdict": self.verdict,
@@ -68,12 +74,29 @@ class Request:
             "evidence": [{"uri": e.uri, "sha256": e.sha256} for e in self.evidence] or None,
             "confidence": self.confidence,
             "drop": list(self.drop),
-            "at": format_time(self.at or now),
+            "finding": self.finding,
+            "run": self.run,
+            "at" if self.at else "default_at": format_time(self.at or now),
         }
+        return {name: value for name, value in fields.items() if value is not None}
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class View:
+    """How much of the lab an answer reflects: all that `connected` nodes acknowledged before `synced_at`."""
+
+    connected: int = 0
+    roster: int = 0
+    synced_at: datetime | None = field(default=None, compare=False)
+
+    @property
+    def partial(self) -> bool:
+        """Whether the node covers only part of the lab, so that counts may be too high or too low."""
+        return self.connected < self.roster
 
 
 @dataclass(frozen=True, slots=True)
-class Claim:
+class Claim(View):
     """A claim with what it inherits. `count` is None while it is pending or the node is catching up."""
 
     id: str
@@ -95,6 +118,10 @@ class Claim:
     finding: str | None = None
     missing: tuple[str, ...] = ()
     revoked: bool = False
+    run: str | None = None
+    retracted: bool = False
+    withheld: bool = False
+    copies: int | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,26 +132,12 @@ class Witness:
     id: str
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
-class View:
-    """How much of the lab an answer reflects."""
-
-    connected: int = 0
-    roster: int = 0
-    synced_at: datetime | None = None
-
-    @property
-    def partial(self) -> bool:
-        """Whether the node sees only part of the lab, so that counts may be low."""
-        return self.connected < self.roster
-
-
 @dataclass(frozen=True, slots=True)
 class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
-    Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell`.
-    `connected` and `roster` are the answering node's, and are 0 in a watch or an explanation.
+    Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
+    `own_evidence`. Within an explanation, `connected` and `roster` are 0: see the explanation's own.
     """
 
     id: str
@@ -136,6 +149,12 @@ class Finding(View):
     claims: int
     witnesses: tuple[Witness, ...] = ()
     fell: bool = False
+    relays: int = 0
+    nodes: int = 0
+    first_at: datetime | None = None
+    last_at: datetime | None = None
+    own_evidence: int | None = None
+    withheld: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -150,6 +169,37 @@ class Testimony:
     body: str
     evidence: tuple[Evidence, ...]
     confidence: float | None = None
+    kind: Kind = "observe"
+    node: str = ""
+    run: str | None = None
+    retracted: bool = False
+    withheld: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Uncounted:
+    """An origin that made a finding's statement, and adds nothing to its count.
+
+    `by` is the id of the retraction, with its `body`, or of the claim by `copy_of` that has the same run.
+    """
+
+    origin: str
+    id: str
+    reason: Literal["retracted", "voided", "revoked", "copied"]
+    by: str | None = None
+    copy_of: str | None = None
+    body: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class ChangedVerdict:
+    """A witness's later claim in another finding on the same subject."""
+
+    origin: str
+    id: str
+    at: datetime
+    finding: str
+    verdict: str
 
 
 @dataclass(frozen=True, slots=True)
@@ -173,19 +223,25 @@ class Explanation(View):
     rivals: tuple[Finding, ...]
     claim: Claim | None = None
     more: bool = False
+    standing: int = 0
+    own_evidence: int = 0
+    uncounted: tuple[Uncounted, ...] = ()
+    changed: tuple[ChangedVerdict, ...] = ()
+    similar: tuple[Finding, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
-class Roots:
-    """The observations at or beneath a claim."""
+class Roots(View):
+    """The observations at or beneath a claim. `standing` leaves out the origins that withdrew theirs."""
 
     count: int
     roots: int
     witnesses: tuple[Witness, ...]
+    standing: int = 0
 
 
 @dataclass(frozen=True, slots=True)
-class Comparison:
+class Comparison(View):
     """What claim b adds to claim a."""
 
     shared: int
@@ -205,7 +261,7 @@ class FeedEvent:
 
 @dataclass(frozen=True, slots=True)
 class NodeStatus(View):
-    """A node, and the agent whose token asked."""
+    """A node, and the agent whose token asked. Claims from before `horizon` may be gone."""
 
     node: str
     version: str
@@ -214,6 +270,23 @@ class NodeStatus(View):
     claims: int
     pending: int
     digest: str
+    reason: str = ""
+    read_only: bool = False
+    horizon: datetime | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class AgentUsage:
+    """One agent's share of what a node holds."""
+
+    name: str
+    node: str
+    claims: int
+    bytes: int
+    recent_claims: int
+    recent_bytes: int
+    revoked: bool = False
+    read_only: bool = False
 
 
 def format_time(time: datetime) -> str:
@@ -236,7 +309,7 @@ def _parser(hint: Any) -> Callable[[Any], Any]:
         item = _parser(arguments[0])
         return lambda values: tuple(map(item, values))
     if isinstance(hint, type) and is_dataclass(hint):
-        fields = {name: _parser(field) for name, field in typing.get_type_hints(hint).items()}
+        fields = {name: _parser(member) for name, member in typing.get_type_hints(hint).items()}
         return lambda given: hint(**{n: p(given[n]) for n, p in fields.items() if given.get(n) is not None})
     if hint is datetime:
         return datetime.fromisoformat

@@ -1,6 +1,7 @@
 """Server-sent events that resume without a gap."""
 
 import json
+import os
 import time
 from http.client import HTTPException, HTTPResponse
 from typing import Generic, Self, TypeVar
@@ -17,7 +18,7 @@ class Stream(Generic[T]):
 
     When the connection breaks it resumes after `last_event_id`; save that to resume in another
     process. A Problem with status 410 means that the node no longer has the stream's history.
-    After any other error, iteration may go on.
+    After any other error, iteration may go on. After a fork, each process gets every later event.
     """
 
     def __init__(
@@ -26,6 +27,7 @@ class Stream(Generic[T]):
         self.last_event_id = last_event_id
         self._transport, self._model, self._path, self._query = transport, model, path, query
         self._connection = transport.connection()
+        self._process = os.getpid()
         self._response: HTTPResponse | None = transport.retry(self._connect)
 
     def __enter__(self) -> Self:
@@ -38,6 +40,9 @@ class Stream(Generic[T]):
         return self
 
     def __next__(self) -> T:
+        if self._process != os.getpid():
+            self._process = os.getpid()
+            self.close()  # the connection is the parent's
         while True:
             if self._response is None:
                 self._response = self._transport.retry(self._connect)

@@ -1,7 +1,9 @@
 """HTTP to one node: connections, refusals and retries."""
 
 import json
+import os
 import random
+import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -9,7 +11,8 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
-from .errors import Problem, Unreachable
+from .errors import EchomemError, Problem, Unreachable
+from .models import View, parse
 
 T = TypeVar("T")
 Query = Mapping[str, str | int | None]
@@ -18,26 +21,37 @@ FIRST_BACKOFF = 0.05
 LONGEST_BACKOFF = 2.0
 # A node answers within seconds, and a stream has a heartbeat every 15.
 SILENCE_LIMIT = 45.0
+NOT_A_NODE = "the reply is not from an echomem node"
 
 
 class Transport:
-    """Safe for use from several threads: each call has a connection to itself."""
+    """Safe for use from several threads, and after a fork: each call has a connection to itself."""
 
     def __init__(self, api: str, token: str, retry_for: float) -> None:
         self._url = urlsplit(api.strip())
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
             raise ValueError(f"a node's address looks like http://127.0.0.1:7400, not {api!r}")
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._idle: deque[HTTPConnection] = deque()
+        self._tls = ssl.create_default_context() if self._url.scheme == "https" else None
+        self._idle: deque[tuple[int, HTTPConnection]] = deque()  # each with the process that opened it
         self.retry_for = retry_for
 
     def close(self) -> None:
         while self._idle:
-            self._idle.pop().close()
+            self._idle.pop()[1].close()
 
     def connection(self) -> HTTPConnection:
-        kind = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
-        return kind(self._url.netloc, timeout=SILENCE_LIMIT)
+        if self._tls:
+            return HTTPSConnection(self._url.netloc, timeout=SILENCE_LIMIT, context=self._tls)
+        return HTTPConnection(self._url.netloc, timeout=SILENCE_LIMIT)
+
+    def _idle_connection(self) -> HTTPConnection:
+        """Raise IndexError if there is none. One that came through a fork is still the parent's."""
+        while True:
+            process, connection = self._idle.pop()
+            if process == os.getpid():
+                return connection
+            connection.close()
 
     def send(
         self,
@@ -61,25 +75,29 @@ class Transport:
         return response
 
     def call(self, path: str, query: Query, value: object = None) -> Any:
-        """Make a JSON call. Every attempt sends the same bytes."""
+        """Make a JSON call, and return the reply with what it covers. Every attempt sends the same bytes."""
         body = None if value is None else json.dumps(value, allow_nan=False).encode()
 
         def attempt() -> Any:
             try:
-                return self._exchange(self._idle.pop(), path, query, body)
-            except (IndexError, ConnectionError):  # none was idle, or the node had closed it
+                return self._exchange(self._idle_connection(), path, query, body)
+            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the node had closed it
                 return self._exchange(self.connection(), path, query, body)
 
         return self.retry(attempt)
 
     def _exchange(self, connection: HTTPConnection, path: str, query: Query, body: bytes | None) -> Any:
         try:
-            reply = self.send(connection, path, query, body).read()
+            response = self.send(connection, path, query, body)
+            reply = response.read()
         except BaseException:
             connection.close()
             raise
-        self._idle.append(connection)
-        return json.loads(reply)
+        self._idle.append((os.getpid(), connection))
+        try:
+            return _coverage(response) | json.loads(reply)
+        except ValueError as error:
+            raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 
     def retry(self, attempt: Callable[[], T]) -> T:
         """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent."""
@@ -93,6 +111,8 @@ class Transport:
                 if not problem.temporary:
                     raise
                 failure, wait = problem, max(backoff, problem.retry_after)
+            except ssl.SSLCertVerificationError as error:
+                raise Unreachable(f"{error} (SSL_CERT_FILE names the certificates to trust)") from error
             except (OSError, HTTPException) as error:
                 failure, wait = Unreachable(f"no answer from {self._url.netloc}: {error}"), backoff
             wait *= random.uniform(1, 1.25)  # so that clients refused together do not return together
@@ -104,16 +124,39 @@ class Transport:
 
 
 def problem_of(document: Mapping[str, Any], retry_after: float = 0) -> Problem:
-    field, missing = document.get("field", ""), document.get("missing", ())
-    return Problem(document["status"], document.get("detail", ""), field, missing, retry_after)
+    return Problem(
+        document["status"],
+        document.get("detail", ""),
+        document.get("field", ""),
+        document.get("missing", ()),
+        retry_after,
+        reason=document.get("reason", ""),
+        view=parse(View, document) if "roster" in document else None,
+    )
 
 
 def _problem_in(response: HTTPResponse) -> Problem:
     """Read a refusal, which may have come from a proxy and be no problem document."""
-    document = {"detail": "the reply is not from an echomem node"}
-    if response.headers.get_content_type() == "application/problem+json":
+    document = {"detail": NOT_A_NODE}
+    if response.status < 400 and (moved := response.getheader("Location")):
+        document = {"detail": f"nothing was done: the address redirects to {moved}"}
+    elif response.headers.get_content_type() == "application/problem+json":
         document = json.load(response)
     retry_after = response.getheader("Retry-After", "")
     return problem_of(
-        {**document, "status": response.status}, int(retry_after) if retry_after.isdecimal() else 0
+        {**_coverage(response), **document, "status": response.status},
+        int(retry_after) if retry_after.isdecimal() else 0,
     )
+
+
+def _coverage(response: HTTPResponse) -> dict[str, object]:
+    """Return the fields of a View that a node gives in the headers of every reply."""
+    connected, slash, roster = response.getheader("Echomem-Connected", "").partition("/")
+    if not slash:
+        return {}
+    synced_at = response.getheader("Echomem-Synced-At")
+    return {
+        "connected": int(connected),
+        "roster": int(roster),
+        "synced_at": None if synced_at == "never" else synced_at,
+    }

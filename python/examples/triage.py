@@ -51,7 +51,7 @@ def report(memory: Client) -> None:
         action = "ESCALATE" if finding.count >= ESCALATE_AT else "wait"
         print(f"{action} {finding.subject!r}: count {finding.count}, messages {finding.claims}")
         if finding.partial:
-            print(f"  this node sees {finding.connected} of {finding.roster} nodes, so that may be low")
+            print(f"  this node sees {finding.connected} of {finding.roster} nodes, so that may be wrong")
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 """Every call, against the running node in ECHOMEM_API, as the agents in ECHOMEM_TOKEN and OTHER_TOKEN."""
 
+import multiprocessing
 import os
 import unittest
 import uuid
@@ -65,6 +66,22 @@ class RealNode(unittest.TestCase):
         with self.bob.feed(positions[0]) as feed, self.bob.watch(2, last_event_id=positions[1]) as watch:
             self.assertEqual([next(feed), next(feed)], [FeedEvent(claim.id, 1) for claim in claims])
             self.assertEqual(next(f for f in watch if f.subject == self.subject).count, 2)
+
+    def test_a_forked_child_gets_its_own_replies(self):
+        def work(name):
+            for n in range(25):
+                assert self.ann.observe(self.subject, body=f"{name} {n}").body == f"{name} {n}"
+            assert next(feed).id == first.id
+
+        with self.ann.feed() as feed:
+            first = self.ann.observe(self.subject, "v")  # leaves an idle connection to inherit
+            children = [multiprocessing.get_context("fork").Process(target=work, args=[n]) for n in range(4)]
+            for child in children:
+                child.start()
+            work("parent")
+        for child in children:
+            child.join()
+        self.assertEqual([child.exitcode for child in children], [0] * 4)
 
     def test_threads_share_a_client(self):
         with ThreadPoolExecutor(8) as pool:

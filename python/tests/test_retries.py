@@ -6,7 +6,7 @@ import unittest
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from echomem import Client, Evidence, Problem, Status, Unreachable
+from echomem import Client, EchomemError, Evidence, Problem, Status, Unreachable
 
 LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
 "parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
@@ -46,7 +46,7 @@ class Scripted(unittest.TestCase):
         self.assertIs(claim.status, Status.LOCAL)
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
-        self.assertIn(b'"at": "2', self.seen[0][2])
+        self.assertIn(b'"default_at": "2', self.seen[0][2])
 
     def test_retries_can_be_turned_off(self):
         client = self.client((503, b"<html>"), HANG_UP, retry_for=0)
@@ -54,6 +54,46 @@ class Scripted(unittest.TestCase):
             client.observe("s", "v")
         self.assertTrue(refused.exception.temporary)
         self.assertRaises(Unreachable, client.observe, "s", "v")
+
+    def test_a_redirect_is_an_error_that_names_the_new_address(self):
+        for code in (301, 302, 307, 308):
+            client = self.client((code, b"", ("Location", "https://moved.example/v1/claims")))
+            self.assertRaisesRegex(Problem, "redirects to https://moved.example/", client.observe, "s", "v")
+            self.assertEqual(len(self.seen), 1)
+
+    def test_another_server_is_not_taken_for_a_node(self):
+        client = self.client((200, b"<html>"))
+        self.assertRaisesRegex(EchomemError, "not from an echomem node", client.status)
+
+    def test_a_proxy_that_has_lost_the_node_is_tried_again(self):
+        event = b'id: 1\ndata: {"id":"a","count":1}\n\n'
+        client = self.client(
+            (502, b""), (200, b"id: 0\n\n"), (502, b""), (504, b""), (200, b"id: 0\n\n" + event)
+        )
+        with client.feed() as feed:
+            self.assertEqual(next(feed).id, "a")
+
+    def test_every_answer_says_what_it_covers(self):
+        covers = ("Echomem-Connected", "3/5"), ("Echomem-Synced-At", "2027-01-05T12:00:00.5Z")
+        refusal = b'{"detail":"catching up","reason":"it covers 1 of 5 nodes"}'
+        client = self.client(
+            (201, LOCAL, *covers),
+            (200, b'{"findings":[]}', *covers),
+            (404, b"", *covers),
+            (503, refusal, ("Content-Type", "application/problem+json")),
+            retry_for=0,
+        )
+        claim, nothing = client.observe("s", "v"), client.findings(search="absent")
+        self.assertEqual(list(nothing), [])
+        with self.assertRaises(Problem) as absent:
+            client.claim("i")
+        for view in (claim, nothing.view, absent.exception.view):
+            self.assertEqual(
+                (view.connected, view.roster, view.synced_at.second, view.partial), (3, 5, 0, True)
+            )
+        with self.assertRaises(Problem) as behind:
+            client.claim("i")
+        self.assertEqual(behind.exception.reason, "it covers 1 of 5 nodes")
 
     def test_one_item_in_place_of_a_list_is_named(self):
         client = self.client()
