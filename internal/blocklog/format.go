@@ -32,7 +32,7 @@ var ErrDamaged = errors.New("damaged record")
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Position is a segment's number and an offset in it. Later records have higher
-// positions, and none has position 0. It fits in 48 bits up to 256 TiB.
+// positions, and none has position 0.
 type Position uint64
 
 const offsetBits = 28

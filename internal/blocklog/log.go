@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -26,16 +27,29 @@ const (
 // every later Sync fails too: open the log again.
 var ErrSync = errors.New("flush failed")
 
-// Log is an open log. Sync may be called at any time. The caller keeps Append,
-// Seal, RemoveBefore and Close apart from each other and from reads.
+// syncError does not wrap its cause: a full disk passes, but this does not.
+type syncError struct {
+	path  string
+	cause error
+}
+
+func (e *syncError) Error() string {
+	return fmt.Sprintf("%v: %s: %v", ErrSync, e.path, disk.Cause(e.cause))
+}
+func (e *syncError) Unwrap() error { return ErrSync }
+
+// Log is an open log. It is safe for concurrent use, and reads take no lock.
 type Log struct {
 	fs          disk.FS
 	dir         string
 	segmentSize int64
-	segments    []*segment // ascending
-	sealed      bool       // the next record starts a new segment
-	lastNumber  uint32
-	buffer      []byte
+	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
+
+	mu         sync.Mutex // held for an Append; guards the next few
+	sealed     bool       // the next record starts a new segment
+	torn       bool       // a failed write may have left bytes beyond the end
+	lastNumber uint32
+	buffer     []byte
 
 	tailMu sync.Mutex // guards tail and end, for Sync
 	tail   *segment
@@ -50,7 +64,7 @@ type Log struct {
 type segment struct {
 	number uint32
 	file   disk.File
-	size   int64
+	size   atomic.Int64
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
 }
@@ -67,6 +81,7 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	l.list.Store(new([]*segment))
 	for _, name := range names {
 		var number uint32
 		if _, err := fmt.Sscanf(name, "%d.log", &number); err != nil || segmentName(number) != name {
@@ -90,8 +105,9 @@ func (l *Log) openSegment(number uint32) error {
 		return err
 	}
 	s := &segment{number: number, file: file}
-	l.segments, l.lastNumber = append(l.segments, s), number
-	if s.size, err = file.Size(); err != nil || s.size < int64(segmentHeaderSize) {
+	l.add(s)
+	size, err := file.Size()
+	if s.size.Store(size); err != nil || size < int64(segmentHeaderSize) {
 		return err
 	}
 	header := make([]byte, segmentHeaderSize)
@@ -102,10 +118,17 @@ func (l *Log) openSegment(number uint32) error {
 	return checkVersion(header)
 }
 
+func (l *Log) segments() []*segment { return *l.list.Load() }
+
+func (l *Log) add(s *segment) {
+	l.list.Store(new(append(slices.Clip(l.segments()), s)))
+	l.lastNumber = s.number
+}
+
 func (l *Log) setTail(s *segment) {
 	l.tailMu.Lock()
 	defer l.tailMu.Unlock()
-	l.tail, l.end = s, positionOf(s.number, s.size)
+	l.tail, l.end = s, positionOf(s.number, s.size.Load())
 }
 
 func (l *Log) tailAndEnd() (*segment, Position) {
@@ -115,21 +138,27 @@ func (l *Log) tailAndEnd() (*segment, Position) {
 }
 
 // Append writes the records' blocks, and sets their positions and stamps. They
-// then survive the process, but a power cut only after Sync. After an error
-// that disk.IsFull reports, the log is as it was.
+// then survive the process, but a power cut only after Sync. After an error the
+// log is as it was, though a crash may yet bring some of the records back.
 func (l *Log) Append(records []Record) error {
-	if l.tail == nil || l.sealed || l.tail.size >= l.segmentSize {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.cutTorn(); err != nil {
+		return err
+	}
+	if l.tail == nil || l.sealed || l.tail.size.Load() >= l.segmentSize {
 		if err := l.roll(); err != nil {
 			return err
 		}
 	}
 	s, b := l.tail, l.buffer[:0]
-	if s.size == 0 {
+	size := s.size.Load()
+	if size == 0 {
 		b = append(b, segmentHeader()...)
 	}
 	for i := range records {
 		r := &records[i]
-		r.Position, r.Stamp = positionOf(s.number, s.size+int64(len(b))), rand.Uint32()
+		r.Position, r.Stamp = positionOf(s.number, size+int64(len(b))), rand.Uint32()
 		b = appendRecord(b, r)
 	}
 	if len(b) > maxAppend {
@@ -138,12 +167,22 @@ func (l *Log) Append(records []Record) error {
 	if cap(b) <= 1<<20 {
 		l.buffer = b
 	}
-	if _, err := s.file.WriteAt(b, s.size); err != nil {
-		return errors.Join(err, s.file.Truncate(s.size))
+	if _, err := s.file.WriteAt(b, size); err != nil {
+		l.torn = true
+		return errors.Join(err, l.cutTorn())
 	}
-	s.size += int64(len(b))
+	s.size.Add(int64(len(b)))
 	l.setTail(s)
 	return nil
+}
+
+func (l *Log) cutTorn() error {
+	if !l.torn {
+		return nil
+	}
+	err := l.tail.file.Truncate(l.tail.size.Load())
+	l.torn = err != nil
+	return err
 }
 
 func (l *Log) roll() error {
@@ -157,9 +196,9 @@ func (l *Log) roll() error {
 	if err := l.fs.SyncDir(l.dir); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.lastNumber++
-	s := &segment{number: l.lastNumber, file: file}
-	l.segments, l.sealed = append(l.segments, s), false
+	s := &segment{number: l.lastNumber + 1, file: file}
+	l.add(s)
+	l.sealed = false
 	l.setTail(s)
 	return nil
 }
@@ -178,8 +217,7 @@ func (l *Log) Sync() error {
 	}
 	tail, end := l.tailAndEnd()
 	if err := tail.file.Sync(); err != nil {
-		// The cause is not wrapped: a full disk passes, but this does not.
-		l.syncErr = fmt.Errorf("%w: %s: %v", ErrSync, l.path(tail.number), err)
+		l.syncErr = &syncError{l.path(tail.number), err}
 		return l.syncErr
 	}
 	l.synced = end
@@ -188,6 +226,8 @@ func (l *Log) Sync() error {
 
 // Seal returns a position above every record so far and below every later one.
 func (l *Log) Seal() Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.sealed = true
 	return positionOf(l.lastNumber+1, 0)
 }
@@ -197,12 +237,17 @@ func (l *Log) RemoveBefore(seal Position) error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
-	for len(l.segments) > 0 && l.segments[0].number < seal.segment() {
-		s := l.segments[0]
+	for _, s := range l.segments() {
+		if s.number >= seal.segment() {
+			break
+		}
 		if err := l.fs.Remove(l.path(s.number)); err != nil {
 			return err
 		}
-		l.segments = l.segments[1:]
+		l.mu.Lock()
+		l.list.Store(new(l.segments()[1:]))
+		l.torn = l.torn && s != l.tail
+		l.mu.Unlock()
 		if err := s.file.Close(); err != nil {
 			return err
 		}
@@ -212,25 +257,26 @@ func (l *Log) RemoveBefore(seal Position) error {
 
 // Bytes returns the log's size on disk.
 func (l *Log) Bytes() (n int64) {
-	for _, s := range l.segments {
-		n += s.size
+	for _, s := range l.segments() {
+		n += s.size.Load()
 	}
 	return n
 }
 
 func (l *Log) segmentAt(p Position) *segment {
-	i, found := slices.BinarySearchFunc(l.segments, p.segment(), func(s *segment, number uint32) int {
+	segments := l.segments()
+	i, found := slices.BinarySearchFunc(segments, p.segment(), func(s *segment, number uint32) int {
 		return int(s.number) - int(number)
 	})
 	if !found {
 		return nil
 	}
-	return l.segments[i]
+	return segments[i]
 }
 
 // Close closes the files. It flushes nothing.
 func (l *Log) Close() (err error) {
-	for _, s := range l.segments {
+	for _, s := range l.segments() {
 		err = errors.Join(err, s.file.Close())
 	}
 	return err

@@ -64,8 +64,8 @@ func TestRecordsOfAnySizeComeBackAcrossSegments(t *testing.T) {
 			t.Fatalf("%v: %v", want.Position, err)
 		}
 	}
-	if len(scan(t, l)) != len(all) || len(l.segments) != 2 {
-		t.Fatalf("%d records in %d segments", len(scan(t, l)), len(l.segments))
+	if len(scan(t, l)) != len(all) || len(l.segments()) != 2 {
+		t.Fatalf("%d records in %d segments", len(scan(t, l)), len(l.segments()))
 	}
 }
 

@@ -49,10 +49,10 @@ func (r *Reader) Read(at Position) (Record, error) {
 func (r *Reader) fill(at Position, size int) error {
 	r.start, r.window = at, nil
 	s := r.log.segmentAt(at)
-	if s == nil || at.offset() >= s.size {
+	if s == nil || at.offset() >= s.size.Load() {
 		return nil
 	}
-	window := make([]byte, min(int64(size), s.size-at.offset()))
+	window := make([]byte, min(int64(size), s.size.Load()-at.offset()))
 	n, err := s.file.ReadAt(window, at.offset())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err

@@ -22,10 +22,10 @@ type suspect struct {
 // synced is known to be durable and whole. On a full disk the flush is left to
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
-	if len(l.segments) == 0 {
+	if len(l.segments()) == 0 {
 		return nil
 	}
-	s := l.segments[len(l.segments)-1]
+	s := l.segments()[len(l.segments())-1]
 	var from int64
 	if synced.segment() == s.number {
 		from = synced.offset()
@@ -38,11 +38,11 @@ func (l *Log) Recover(synced Position) error {
 	if err != nil {
 		return err
 	}
-	if end < s.size {
+	if end < s.size.Load() {
 		if err := s.file.Truncate(end); err != nil {
 			return err
 		}
-		s.size = end
+		s.size.Store(end)
 	}
 	l.setTail(s)
 	l.suspect = &suspect{from: from, to: end}
@@ -58,8 +58,8 @@ func (l *Log) Recover(synced Position) error {
 // MendHeaders reports each segment whose header is damaged, and writes it again
 // if the disk has room. Call it after Recover, which empties a torn new segment.
 func (l *Log) MendHeaders(report func(problem string)) error {
-	for _, s := range l.segments {
-		if !s.badHeader || s.size == 0 {
+	for _, s := range l.segments() {
+		if !s.badHeader || s.size.Load() == 0 {
 			continue
 		}
 		report(fmt.Sprintf("the header of %s is damaged", l.path(s.number)))
@@ -106,7 +106,7 @@ func (s *segment) copyTo(w io.Writer, from, to int64) (checksum uint32, err erro
 // damage to the end of its segment: such a record could be part of another's
 // body, so its signature is not to be taken on trust.
 func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) error {
-	for _, s := range l.segments {
+	for _, s := range l.segments() {
 		var offset int64
 		if s.number < from.segment() {
 			continue
@@ -122,15 +122,15 @@ func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) err
 
 func (s *segment) scan(offset int64, fn func(r Record, afterDamage bool) error) error {
 	offset = max(offset, int64(segmentHeaderSize))
-	if offset >= s.size {
+	if offset >= s.size.Load() {
 		return nil
 	}
-	left := s.size - offset
+	left := s.size.Load() - offset
 	in := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, left), int(min(left, int64(2*maxRecordSize))))
 	afterDamage := false
-	for offset+int64(recordHeaderSize) < s.size {
+	for offset+int64(recordHeaderSize) < s.size.Load() {
 		b, err := in.Peek(recordHeaderSize)
-		if size, ok := recordSize(b); ok && offset+int64(size) <= s.size {
+		if size, ok := recordSize(b); ok && offset+int64(size) <= s.size.Load() {
 			b, err = in.Peek(size)
 		}
 		if err != nil && !errors.Is(err, io.EOF) {

@@ -53,6 +53,29 @@ func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// IsUnwritable reports whether the error of a write means that the disk takes
+// none for now: it is full, read-only or failing, or the folder is closed to us.
+func IsUnwritable(err error) bool {
+	return IsFull(err) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrPermission)
+}
+
+// Cause returns the system's error within err, which names no path, or else err.
+func Cause(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	return err
+}
+
+// Probe writes and flushes a file of so many bytes, and removes it.
+func Probe(fsys FS, path string, size int) error {
+	file, err := fsys.OpenFile(path, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(overwrite(file, make([]byte, size)), file.Close(), fsys.Remove(path))
+}
+
 // WriteAtomic durably replaces the file at path. A crash leaves the old content
 // or the new one, and perhaps a stray path+".tmp" that the next call reuses.
 func WriteAtomic(fsys FS, path string, data []byte) error {

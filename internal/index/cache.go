@@ -10,14 +10,16 @@ const (
 
 // cache keeps verified units for Get and ReadAt. It is small because the
 // kernel's page cache, which is not private memory, stands behind it. Each unit
-// has one possible slot, and a miss allocates nothing.
+// has one possible slot, and nobody holds a slot while reading the disk.
 type cache [1 << cacheBits]struct {
 	sync.Mutex
 	file    *file // nil while the slot is empty
 	offset  int64
-	buf     []byte
+	buf     *[slotSize]byte
 	content []byte
 }
+
+var slotBuffers = sync.Pool{New: func() any { return new([slotSize]byte) }}
 
 // with calls use with a unit's content, which is valid during the call. use must
 // not call the cache.
@@ -31,16 +33,19 @@ func (c *cache) with(f *file, e extent, use func(content []byte) error) error {
 	}
 	slot := &c[f.place(e.Offset)>>(64-cacheBits)]
 	slot.Lock()
-	defer slot.Unlock()
 	if slot.file != f || slot.offset != e.Offset {
-		if slot.file = nil; slot.buf == nil {
-			slot.buf = make([]byte, slotSize)
-		}
-		content, err := f.readUnit(slot.buf[:e.Size], e.Offset)
+		slot.Unlock()
+		buf := slotBuffers.Get().(*[slotSize]byte)
+		content, err := f.readUnit(buf[:e.Size], e.Offset)
 		if err != nil {
 			return err
 		}
-		slot.file, slot.offset, slot.content = f, e.Offset, content
+		slot.Lock()
+		if slot.buf != nil {
+			slotBuffers.Put(slot.buf)
+		}
+		slot.file, slot.offset, slot.buf, slot.content = f, e.Offset, buf, content
 	}
+	defer slot.Unlock()
 	return use(slot.content)
 }

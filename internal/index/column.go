@@ -1,168 +1,114 @@
 package index
 
 import (
-	"context"
 	"fmt"
-	"sync/atomic"
+	"sort"
+	"unsafe"
 )
 
 const (
 	pageSize    = 1024
 	pageContent = pageSize - sumSize
+	chunkPages  = 16
+	chunkSize   = chunkPages * pageContent
 )
 
-// Column is an append-only sequence of bytes. Its file holds full pages, each a
-// unit. The rest is in the manifest, so no commit rewrites what an earlier one
-// made durable.
+// Column is an append-only sequence of bytes. A DB's column is the writer's. A
+// Snapshot's never changes, and must not be written to.
 type Column struct {
-	db     *DB
-	name   string
-	number uint64
-	file   atomic.Pointer[file] // nil until there is a full page
+	db      *DB
+	number  int
+	spec    *ColumnSpec
+	version *version // nil in the writer's column, which uses the DB's
 
-	// recent is the column from the start of page firstRecent on. All earlier
-	// pages are in the file. Bytes in it never change, so a commit may read them
-	// while Append adds more.
-	recent      []byte
-	firstRecent uint64
-	// frozen is the column as the last Freeze left it. It is changed under both
-	// the caller's lock and DB.mu.
-	frozen frozenColumn
-
-	// committed is what the next manifest says. Only a commit changes it, and
-	// does so under DB.mu.
-	committed columnRecord
+	first, length uint64
+	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
+	chunks     []*[chunkSize]byte
+	firstChunk uint64
 }
 
-func (c *Column) fileName() string { return c.name + ".column" }
+// First returns the offset of the first byte that the column holds.
+func (c *Column) First() uint64 { return c.first }
 
-// open cuts off whatever an unfinished commit left beyond the record.
-func (c *Column) open(record columnRecord) error {
-	c.committed, c.firstRecent = record, record.Pages
-	c.recent = append([]byte(nil), record.Tail...)
-	c.frozen = frozenColumn{c.firstRecent, c.recent}
-	if record.Pages == 0 {
-		return nil
-	}
-	f, err := c.db.openFile(c.fileName(), c.number, false)
-	if err != nil {
-		return err
-	}
-	c.file.Store(f)
-	size, err := f.Size()
-	switch {
-	case err != nil:
-		return err
-	case uint64(size)/pageSize < record.Pages:
-		return fmt.Errorf("%w: %s has fewer than %d pages", ErrCorrupt, f.path, record.Pages)
-	case uint64(size) > record.Pages*pageSize:
-		return f.Truncate(int64(record.Pages * pageSize))
-	}
-	return nil
+// Len returns the offset after the column's last byte.
+func (c *Column) Len() uint64 { return c.length }
+
+// StartAt makes an empty column start at an offset, as if so much had been dropped from it.
+func (c *Column) StartAt(offset uint64) {
+	c.first, c.length, c.firstChunk, c.chunks = offset, offset, offset/chunkSize, []*[chunkSize]byte{new([chunkSize]byte)}
+	c.db.mu.Lock()
+	defer c.db.mu.Unlock()
+	c.db.committed[c.number] = columnState{First: offset, Pages: offset / pageContent, Tail: make([]byte, offset%pageContent)}
 }
-
-// Len returns the column's length in bytes.
-func (c *Column) Len() uint64 { return c.firstRecent*pageContent + uint64(len(c.recent)) }
 
 // Append copies b to the end of the column, and returns where it starts.
 func (c *Column) Append(b []byte) (offset uint64) {
-	offset = c.Len()
-	c.recent = append(c.recent, b...)
+	offset = c.length
+	c.db.unflushed += len(b)
+	for len(b) > 0 {
+		i := c.length/chunkSize - c.firstChunk
+		if i == uint64(len(c.chunks)) {
+			c.chunks = append(c.chunks, new([chunkSize]byte))
+		}
+		n := copy(c.chunks[i][c.length%chunkSize:], b)
+		b, c.length = b[n:], c.length+uint64(n)
+	}
 	return offset
 }
 
-// ReadAt fills p from offset. Offsets come from the index itself, so a range
-// beyond Len is ErrCorrupt.
-func (c *Column) ReadAt(p []byte, offset uint64) error {
-	if length := c.Len(); offset > length || uint64(len(p)) > length-offset {
-		return fmt.Errorf("%w: %d bytes at %d lie outside column %s", ErrCorrupt, len(p), offset, c.name)
+// Prefetch starts to load the bytes at an offset, if they are in memory.
+func (c *Column) Prefetch(offset uint64) {
+	if i := offset/chunkSize - c.firstChunk; i < uint64(len(c.chunks)) {
+		prefetch(unsafe.Pointer(&c.chunks[i][offset%chunkSize]))
 	}
-	recentStart := c.firstRecent * pageContent
-	for len(p) > 0 && offset < recentStart {
-		page := extent{Offset: int64(offset / pageContent * pageSize), Size: pageSize}
-		err := c.db.cache.with(c.file.Load(), page, func(content []byte) error {
-			n := copy(p, content[offset%pageContent:])
-			p, offset = p[n:], offset+uint64(n)
-			return nil
-		})
-		if err != nil {
+}
+
+// ReadAt fills p from offset. Offsets come from the index itself, so a range
+// outside the column is ErrCorrupt.
+func (c *Column) ReadAt(p []byte, offset uint64) error {
+	if offset < c.first || offset > c.length || uint64(len(p)) > c.length-offset {
+		return fmt.Errorf("%w: %d bytes at %d lie outside column %s", ErrCorrupt, len(p), offset, c.spec.Name)
+	}
+	for len(p) > 0 {
+		var n int
+		var err error
+		if chunk := offset / chunkSize; chunk >= c.firstChunk {
+			n = copy(p, c.chunks[chunk-c.firstChunk][offset%chunkSize:])
+		} else if n, err = c.readPage(p, offset); err != nil {
 			return err
 		}
-	}
-	if len(p) > 0 {
-		copy(p, c.recent[offset-recentStart:])
+		p, offset = p[n:], offset+uint64(n)
 	}
 	return nil
 }
 
-// frozenColumn is the end of a column, from the start of a page that is no
-// later than its first uncommitted one.
-type frozenColumn struct {
-	firstPage uint64
-	bytes     []byte
+// readPage copies from offset to the end of its page, at most.
+func (c *Column) readPage(p []byte, offset uint64) (n int, err error) {
+	v, page := c.version, offset/pageContent
+	if v == nil {
+		v = c.db.writerVersion()
+	}
+	files := v.columns[c.number]
+	f := files[sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })-1]
+	err = c.db.cache.with(f.file, extent{Offset: int64(page-f.firstPage) * pageSize, Size: pageSize}, func(content []byte) error {
+		n = copy(p, content[offset%pageContent:])
+		return nil
+	})
+	return n, err
 }
 
-func (f *frozenColumn) end() uint64 { return f.firstPage*pageContent + uint64(len(f.bytes)) }
-
-// freeze also forgets all but the last of the pages that earlier commits wrote. It needs DB.mu.
-func (c *Column) freeze() frozenColumn {
-	written := c.committed.Pages - c.firstRecent
-	forgotten := written - min(written, c.db.geometry.keptPages)
-	c.recent, c.firstRecent = c.recent[forgotten*pageContent:], c.firstRecent+forgotten
-	c.frozen = frozenColumn{c.firstRecent, c.recent}
-	return c.frozen
-}
-
-// write makes the new full pages durable, and returns the record that would
-// commit them. It writes again all that a failed commit wrote, because a failed
-// fsync may have dropped any of it.
-func (c *Column) write(frozen frozenColumn) (columnRecord, error) {
-	record := c.committed
-	record.Tail = frozen.bytes[(record.Pages-frozen.firstPage)*pageContent:]
-	if len(record.Tail) < pageContent {
-		return record, nil
-	}
-	f, err := c.ensureFile()
-	if err != nil {
-		return record, err
-	}
-	buf := make([]byte, 0, min(bufferSize, len(record.Tail)/pageContent*pageSize))
-	for len(record.Tail) >= pageContent {
-		start := int64(record.Pages * pageSize)
-		for buf = buf[:0]; len(buf) < bufferSize && len(record.Tail) >= pageContent; record.Pages++ {
-			buf = f.appendUnit(buf, record.Tail[:pageContent], start+int64(len(buf)))
-			record.Tail = record.Tail[pageContent:]
-		}
-		if _, err := f.WriteAt(buf, start); err != nil {
-			return record, err
-		}
-	}
-	return record, f.Sync()
-}
-
-func (c *Column) ensureFile() (*file, error) {
-	if f := c.file.Load(); f != nil {
-		return f, nil
-	}
-	f, err := c.db.openFile(c.fileName(), c.number, true)
-	c.file.Store(f)
-	return f, err
-}
-
-func (c *Column) check(ctx context.Context) error {
-	c.db.mu.Lock()
-	size := int64(c.committed.Pages * pageSize)
-	c.db.mu.Unlock()
+// page returns the content of a page that is in memory, as far as the column goes.
+func (c *Column) page(number uint64) []byte {
+	size := min(c.length-number*pageContent, pageContent)
 	if size == 0 {
 		return nil
 	}
-	f := c.file.Load()
-	return f.stream(ctx, size, func(b []byte, offset int64) error {
-		for at := 0; at < len(b); at += pageSize {
-			if _, err := f.verify(b[at:at+pageSize], offset+int64(at)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return c.chunks[number/chunkPages-c.firstChunk][number%chunkPages*pageContent:][:size]
+}
+
+// forget drops from memory all but the last of the pages that are in files.
+func (c *Column) forget(written uint64) {
+	if keep := (written - min(written, c.db.geometry.keptPages)) / chunkPages; keep > c.firstChunk {
+		c.chunks, c.firstChunk = append([]*[chunkSize]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
+	}
 }

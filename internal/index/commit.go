@@ -5,60 +5,66 @@ import (
 	"slices"
 )
 
+// Freeze marks the writes so far, and publishes them with the last Publish's
+// value. The returned function makes them durable, atomically with meta; none of
+// them reaches the disk before it is called. It may run beside the writer, but
+// must end before any later Freeze's starts. If it fails or is never called, all
+// stays readable and the next commit covers those writes too. A commit that
+// failed may still take effect.
+func (db *DB) Freeze(meta []byte) (commit func() error) {
+	db.mu.Lock()
+	v := db.edit()
+	for i := range db.tables {
+		if t, settled := &db.tables[i], &v.tables[i]; !t.active.empty() {
+			frozen := t.active
+			settled.memtables = append([]*memtable{&frozen}, settled.memtables[:settled.frozen]...)
+			settled.frozen++
+			t.active = frozen.successor()
+		}
+	}
+	for i := range db.columns {
+		db.columns[i].forget(db.committed[i].Pages)
+	}
+	db.replace(v, &Snapshot{Value: db.current.Load().Value, tables: db.tables, columns: db.columns})
+	s := &frozenWrites{slices.Clone(meta), make([][]*memtable, len(db.tables)), db.current.Load().columns}
+	for i, t := range v.tables {
+		s.tables[i] = t.memtables[:t.frozen]
+	}
+	db.mu.Unlock()
+	db.unflushed = 0
+	db.endTurn()
+	return func() error { return db.commit(s) }
+}
+
 // frozenWrites is what one commit makes durable, by table and by column.
 type frozenWrites struct {
 	meta    []byte
 	tables  [][]*memtable
-	columns []frozenColumn
-}
-
-// Freeze marks the writes so far. The returned function makes them durable,
-// atomically with meta; none of them reaches the disk before it is called. Call
-// it outside the lock, and before any later Freeze's. If it fails or is never
-// called, all stays readable and the next commit covers those writes too. A
-// commit that failed may still take effect.
-func (db *DB) Freeze(meta []byte) (commit func() error) {
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	db.epoch++
-	s := &frozenWrites{meta: slices.Clone(meta)}
-	for _, t := range db.tables {
-		t.lastPuts = t.active.hashed
-		if v := t.view.Load(); t.active.bytes > 0 {
-			t.setView(append([]*memtable{t.active}, v.frozen...), v.runs)
-			t.active = &memtable{}
-		}
-		s.tables = append(s.tables, t.view.Load().frozen)
-	}
-	for _, c := range db.columns {
-		s.columns = append(s.columns, c.freeze())
-	}
-	return func() error { return db.commit(s) }
+	columns []Column
 }
 
 func (db *DB) commit(s *frozenWrites) error {
 	db.mu.Lock()
 	err, first := db.mergeErr, len(db.files) == 0
 	db.mergeErr = nil
+	before, files := slices.Clone(db.committed), db.version().columns
 	db.mu.Unlock()
 	if err == nil && first {
 		err = db.fs.MkdirAll(db.dir)
 	}
-	if err != nil {
-		return err
+	columns := make([]columnWrite, len(s.columns))
+	for i := 0; i < len(columns) && err == nil; i++ {
+		columns[i], err = s.columns[i].write(before[i], files[i])
 	}
-	columns := make([]columnRecord, len(db.columns))
-	for i, c := range db.columns {
-		if columns[i], err = c.write(s.columns[i]); err != nil {
-			return err
-		}
+	var runs []*run
+	if err == nil {
+		runs, err = db.flush(s.tables)
 	}
-	runs, err := db.flush(s.tables)
 	if err != nil {
-		return err
+		return errors.Join(err, db.abandon(columns))
 	}
 	db.install(s, runs, columns)
-	if err := db.publish(); err != nil {
+	if err := db.writeManifest(); err != nil {
 		return err
 	}
 	db.startMerges()
@@ -71,24 +77,24 @@ func (db *DB) flush(frozen [][]*memtable) ([]*run, error) {
 	sources := make([][]cursor, len(frozen))
 	for i, memtables := range frozen {
 		for _, m := range memtables {
-			sources[i] = append(sources[i], m.seek(nil))
+			sources[i] = m.appendCursors(sources[i], nil)
 		}
 	}
-	return db.writeRuns(db.tables, sources)
+	return db.writeRuns(sources)
 }
 
 // writeRuns merges each table's sources into a run, all in one new file. A table
 // without sources gets a nil run.
-func (db *DB) writeRuns(tables []*Table, sources [][]cursor) ([]*run, error) {
-	runs := make([]*run, len(tables))
+func (db *DB) writeRuns(sources [][]cursor) ([]*run, error) {
+	runs := make([]*run, len(sources))
 	if len(slices.Concat(sources...)) == 0 {
 		return runs, nil
 	}
-	records := make([]runRecord, len(tables))
+	records := make([]runRecord, len(sources))
 	f, err := db.writeRunFile(func(out *fileWriter) (err error) {
-		for i, t := range tables {
+		for i := range sources {
 			if err == nil && len(sources[i]) > 0 {
-				records[i], err = t.writeRun(out, sources[i])
+				records[i], err = db.writeRun(out, db.specs[i], sources[i])
 			}
 		}
 		return err
@@ -109,24 +115,34 @@ func (db *DB) writeRuns(tables []*Table, sources [][]cursor) ([]*run, error) {
 
 // install replaces the frozen memtables by their runs. From here on any
 // manifest includes this commit, whole.
-func (db *DB) install(s *frozenWrites, runs []*run, columns []columnRecord) {
+func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.meta = s.meta
-	for i, t := range db.tables {
-		if runs[i] == nil {
+	v := db.edit()
+	for i, r := range runs {
+		if r == nil {
 			continue
 		}
-		v := t.view.Load()
-		newer := slices.DeleteFunc(slices.Clone(v.frozen), func(m *memtable) bool {
-			return slices.Contains(s.tables[i], m)
-		})
-		db.files[runs[i].File] = runs[i].file
-		t.setView(newer, append([]*run{runs[i]}, v.runs...))
+		t := &v.tables[i]
+		t.frozen = slices.Index(t.memtables, s.tables[i][0])
+		t.memtables = slices.Clone(t.memtables[:t.frozen])
+		if db.specs[i].Lookups {
+			newest := *s.tables[i][0]
+			newest.order = nil
+			t.memtables = append(t.memtables, &newest)
+		}
+		db.files[r.File], t.runs = r.file, append([]*run{r}, t.runs...)
 	}
-	for i, c := range db.columns {
-		c.committed = columns[i]
+	for i, w := range columns {
+		if db.committed[i] = w.state; w.last.file != nil {
+			w.last.file.size = int64(w.state.Pages-w.last.firstPage) * pageSize
+		}
+		if w.fresh {
+			db.files[w.last.file.number], v.columns[i] = w.last.file, append(slices.Clip(v.columns[i]), w.last)
+		}
 	}
+	db.replace(v, db.current.Load())
 	// The caller may keep the commit function, and with it s, for long.
-	s.tables = nil
+	s.tables, s.columns = nil, nil
 }

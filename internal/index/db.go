@@ -4,20 +4,17 @@
 // There is no write-ahead log, because the store's log is one. Writes wait in
 // memory until a commit makes them durable, atomically with the caller's record
 // of what they cover. On disk a table is a list of immutable sorted runs, which
-// are merged in the background, and a column is a file of pages. One manifest
+// are merged in the background, and a column is files of pages. One manifest
 // names them all. Every byte read is covered by a checksum, so damage gives
 // ErrCorrupt and never a wrong answer.
 //
-// The caller holds one read-write lock. Put, Append and Freeze need it for
-// writing; their readers, and Unflushed and Epoch, need it in either mode. A
-// Snapshot is read without it.
+// There is one writer at a time, which alone uses the DB's tables and columns,
+// Publish, Freeze and Unflushed. Everyone else reads a Snapshot.
 package index
 
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -36,20 +33,30 @@ type TableSpec struct {
 	Lookups bool
 }
 
+// ColumnSpec describes a column.
+type ColumnSpec struct {
+	Name string
+	// Row is the bytes that the column has for each claim, or 0 if it has no such rows.
+	Row int
+	// Whole says that nothing is ever dropped from it.
+	Whole bool
+}
+
 // geometry holds the sizes that shape the files. Reading depends on none of
 // them, and tests shrink them.
 type geometry struct {
-	blockBytes    int    // a block ends once it is this long
-	lookupEntries int    // or, in a table with Lookups, has this many entries
-	partBlocks    int    // blocks that share one list of fences and one filter
-	smallRun      int64  // runs under this size count as equal when merging
-	largeMerge    int64  // merges over this size have a goroutine of their own
-	keptPages     uint64 // a column's newest pages, which are read most, stay in memory
+	blockBytes     int    // a block ends once it is this long
+	lookupEntries  int    // or, in a table with Lookups, has this many entries
+	partBlocks     int    // blocks that share one list of fences and one filter
+	smallRun       int64  // runs under this size count as equal when merging
+	largeMerge     int64  // merges over this size have a goroutine of their own
+	keptPages      uint64 // a column's newest pages, which are read most, stay in memory
+	leastFilePages uint64 // before a column starts a new file
 }
 
 var defaultGeometry = geometry{
 	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
-	keptPages: 1024,
+	keptPages: 1024, leastFilePages: 256,
 }
 
 // DB is a set of tables and columns that are committed together.
@@ -57,10 +64,17 @@ type DB struct {
 	fs       disk.FS
 	dir      string
 	geometry geometry
-	tables   []*Table
-	columns  []*Column
 	cache    *cache
-	epoch    Epoch // changed under both the caller's lock and mu
+	specs    []TableSpec
+
+	// These are the writer's.
+	tables    []Table
+	columns   []Column
+	unflushed int
+	held      *version
+
+	// current is replaced under mu.
+	current atomic.Pointer[Snapshot]
 
 	closing atomic.Bool
 	merges  sync.WaitGroup
@@ -69,13 +83,13 @@ type DB struct {
 	// describes it is durable, so that manifests are written in order.
 	publishing sync.Mutex
 
-	// mu guards what follows, the replacement of tables' views and columns'
-	// committed states. It is never held during I/O.
-	mu       sync.Mutex
-	meta     []byte
-	nextFile uint64
-	// files holds every finished run file not yet removed, by number. Each has
-	// one reference from here.
+	// mu guards what follows. It is never held during I/O.
+	mu        sync.Mutex
+	meta      []byte
+	committed []columnState // what the next manifest says of each column
+	nextFile  uint64
+	// files holds every committed file not yet removed, by number. Each has one
+	// reference from here.
 	files    map[uint64]*file
 	busy     [lanes]bool
 	mergeErr error // for the next commit to report
@@ -83,35 +97,31 @@ type DB struct {
 
 // Open returns the index in dir as of its last commit, or an empty one. It reads
 // little, and needs no free space.
-func Open(fs disk.FS, dir string, tables []TableSpec, columns []string) (*DB, error) {
+func Open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec) (*DB, error) {
 	return open(fs, dir, tables, columns, defaultGeometry)
 }
 
-func open(fs disk.FS, dir string, tables []TableSpec, columns []string, g geometry) (*DB, error) {
-	db := &DB{fs: fs, dir: dir, geometry: g, cache: new(cache), epoch: 1, files: map[uint64]*file{}}
-	for _, spec := range tables {
-		db.tables = append(db.tables, newTable(db, spec))
+func open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec, g geometry) (*DB, error) {
+	db := &DB{fs: fs, dir: dir, geometry: g, specs: tables, cache: new(cache), files: map[uint64]*file{}, committed: make([]columnState, len(columns))}
+	for i, spec := range tables {
+		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: memtable{order: new(order)}})
 	}
-	for _, name := range columns {
-		db.columns = append(db.columns, &Column{db: db, name: name, number: uint64(len(db.columns))})
+	for i, spec := range columns {
+		db.columns = append(db.columns, Column{db: db, number: i, spec: &spec})
 	}
-	// Columns take the first file numbers.
-	db.nextFile = uint64(len(columns))
+	empty := &version{tables: make([]settledTable, len(tables)), columns: make([][]columnFile, len(columns))}
+	db.replace(empty, &Snapshot{tables: db.tables, columns: db.columns})
 	if err := db.recover(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
 }
 
-// Table returns a table that was named to Open.
-func (db *DB) Table(name string) *Table {
-	return db.tables[slices.IndexFunc(db.tables, func(t *Table) bool { return t.spec.Name == name })]
-}
+// Table returns the writer's side of a table that was named to Open.
+func (db *DB) Table(name string) *Table { return tableNamed(db.tables, name) }
 
-// Column returns a column that was named to Open.
-func (db *DB) Column(name string) *Column {
-	return db.columns[slices.IndexFunc(db.columns, func(c *Column) bool { return c.name == name })]
-}
+// Column returns the writer's side of a column that was named to Open.
+func (db *DB) Column(name string) *Column { return columnNamed(db.columns, name) }
 
 // Meta returns the meta of the last commit. It is empty in a new index.
 func (db *DB) Meta() []byte {
@@ -120,23 +130,8 @@ func (db *DB) Meta() []byte {
 	return db.meta
 }
 
-// Epoch names the time from one Freeze to the next. The zero Epoch is before all.
-type Epoch uint64
-
-// Epoch returns the present epoch, for Table.Changed.
-func (db *DB) Epoch() Epoch { return db.epoch }
-
-// Unflushed returns the memory taken by writes since the last Freeze.
-func (db *DB) Unflushed() int {
-	total := 0
-	for _, t := range db.tables {
-		total += t.active.bytes
-	}
-	for _, c := range db.columns {
-		total += int(c.Len() - c.frozen.end())
-	}
-	return total
-}
+// Unflushed returns about the memory taken by writes since the last Freeze.
+func (db *DB) Unflushed() int { return db.unflushed }
 
 // DiskBytes returns the size of the index's runs and columns. It needs no lock.
 func (db *DB) DiskBytes() int64 {
@@ -150,9 +145,6 @@ func (db *DB) diskBytes() int64 {
 	for _, f := range db.files {
 		total += f.size
 	}
-	for _, c := range db.columns {
-		total += int64(c.committed.Pages * pageSize)
-	}
 	return total
 }
 
@@ -160,23 +152,19 @@ func (db *DB) diskBytes() int64 {
 // needs no lock, and is safe beside reads, writes and commits.
 func (db *DB) Check(ctx context.Context) error {
 	db.mu.Lock()
-	files := slices.Collect(maps.Values(db.files))
-	for _, f := range files {
+	sizes := make(map[*file]int64, len(db.files))
+	for _, f := range db.files {
 		f.retain()
+		sizes[f] = f.size
 	}
 	db.mu.Unlock()
 
 	_, err := readManifest(db.fs, db.dir)
-	for _, f := range files {
+	for f, size := range sizes {
 		if err == nil {
-			err = f.check(ctx)
+			err = f.check(ctx, size)
 		}
 		f.release()
-	}
-	for _, c := range db.columns {
-		if err == nil {
-			err = c.check(ctx)
-		}
 	}
 	return err
 }
@@ -189,11 +177,6 @@ func (db *DB) Close() error {
 	var errs []error
 	for _, f := range db.files {
 		errs = append(errs, f.Close())
-	}
-	for _, c := range db.columns {
-		if f := c.file.Load(); f != nil {
-			errs = append(errs, f.Close())
-		}
 	}
 	return errors.Join(errs...)
 }

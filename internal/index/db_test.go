@@ -42,6 +42,7 @@ func TestIndexEqualsMaps(t *testing.T) {
 			}
 			if rng.IntN(3) == 0 {
 				must(t, live.compare(rng, db))
+				must(t, live.compareContent(rng, db))
 			}
 		}
 		must(t, db.Close())
@@ -136,20 +137,4 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			c.recover(t, rng, 1-min(i%7, 1))
 		}
 	})
-}
-
-func TestChangedMissesNoPut(t *testing.T) {
-	db := openTest(t, disktest.New())
-	for _, table := range db.tables {
-		key, read := []byte("key"), db.Epoch()
-		if table.Put([]byte("other"), nil); table.Changed(key, read) || !table.Changed(key, 0) {
-			t.Error("Changed is wrong before the Put")
-		}
-		table.Put(key, nil)
-		before := table.Changed(key, read)
-		if db.Freeze(nil); !before || !table.Changed(key, read) || table.Changed(key, db.Epoch()) {
-			t.Error("Changed is wrong after the Put")
-		}
-	}
-	must(t, db.Close())
 }

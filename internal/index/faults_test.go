@@ -72,7 +72,7 @@ func TestMergeDoesNotLaunderDamage(t *testing.T) {
 	fs, live, rng := disktest.New(), newModel(), rand.New(rand.NewPCG(1, 1))
 	db := openTest(t, fs)
 	live.commitRounds(t, rng, db, 1, 30)
-	must(t, fs.FlipBit(testDir+"/"+runFileName(2), 80))
+	must(t, fs.FlipBit(db.version().tables[0].runs[0].file.path, 80))
 	var err error
 	for i := 0; i < 20 && err == nil; i++ {
 		live.write(rng, db, 30)

@@ -32,8 +32,10 @@ type file struct {
 	path   string
 	number uint64
 
-	// A run file is immutable once finished. It also has a checksum of the
-	// whole, and is closed with its last reference.
+	pages bool // it is a column's, and may grow
+
+	// A run file is immutable once finished, and has a checksum of the whole. A
+	// column's size is what is committed. Either is closed with its last reference.
 	size int64
 	sum  uint32
 	refs atomic.Int32
@@ -45,10 +47,23 @@ type extent struct {
 	Offset, Size int64
 }
 
-func runFileName(number uint64) string { return fmt.Sprintf("%08d.run", number) }
+func fileName(number uint64, pages bool) string {
+	if pages {
+		return fmt.Sprintf("%08d.column", number)
+	}
+	return fmt.Sprintf("%08d.run", number)
+}
 
-func (db *DB) openFile(name string, number uint64, create bool) (*file, error) {
-	path := filepath.Join(db.dir, name)
+func (db *DB) createFile(pages bool) (*file, error) {
+	db.mu.Lock()
+	number := db.nextFile
+	db.nextFile++
+	db.mu.Unlock()
+	return db.openFile(number, pages, true)
+}
+
+func (db *DB) openFile(number uint64, pages, create bool) (*file, error) {
+	path := filepath.Join(db.dir, fileName(number, pages))
 	opened, err := db.fs.OpenFile(path, create)
 	if errors.Is(err, fs.ErrNotExist) && !create {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -56,7 +71,7 @@ func (db *DB) openFile(name string, number uint64, create bool) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: opened, path: path, number: number}
+	f := &file{File: opened, path: path, number: number, pages: pages}
 	f.retain()
 	return f, nil
 }
@@ -66,7 +81,7 @@ func (f *file) retain() { f.refs.Add(1) }
 func (f *file) release() {
 	if f.refs.Add(-1) == 0 {
 		// Closing a removed file frees its blocks, which is too slow for a
-		// reader to do under the caller's lock. No write depends on it.
+		// reader or the writer. No write depends on it.
 		go func() { _ = f.Close() }()
 	}
 }
@@ -151,10 +166,18 @@ func (f *file) stream(ctx context.Context, size int64, fn func(b []byte, offset 
 	return nil
 }
 
-// check tests a run file against the checksum of the whole.
-func (f *file) check(ctx context.Context) error {
+// check tests a column's pages up to a size, or a run file against the checksum of the whole.
+func (f *file) check(ctx context.Context, size int64) error {
+	if f.pages {
+		return f.stream(ctx, size, func(b []byte, offset int64) (err error) {
+			for at := 0; at+pageSize <= len(b) && err == nil; at += pageSize {
+				_, err = f.verify(b[at:at+pageSize], offset+int64(at))
+			}
+			return err
+		})
+	}
 	var sum uint32
-	err := f.stream(ctx, f.size, func(b []byte, _ int64) error {
+	err := f.stream(ctx, size, func(b []byte, _ int64) error {
 		sum = crc32.Update(sum, castagnoli, b)
 		return nil
 	})
@@ -175,11 +198,7 @@ type fileWriter struct {
 // writeRunFile makes a run file, lets write fill it, and syncs it. It leaves
 // nothing behind if that fails.
 func (db *DB) writeRunFile(write func(*fileWriter) error) (*file, error) {
-	db.mu.Lock()
-	number := db.nextFile
-	db.nextFile++
-	db.mu.Unlock()
-	f, err := db.openFile(runFileName(number), number, true)
+	f, err := db.createFile(false)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +213,7 @@ func (db *DB) writeRunFile(write func(*fileWriter) error) (*file, error) {
 	return f, nil
 }
 
-// discard deletes a run file that no durable manifest names. Readers that still
+// discard deletes a file that no durable manifest names. Readers that still
 // hold it are not disturbed.
 func (db *DB) discard(f *file) error {
 	defer f.release()

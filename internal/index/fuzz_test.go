@@ -95,7 +95,9 @@ func FuzzRun(f *testing.F) {
 		must(t, err)
 		r, err := openRun(file, record)
 		if onlyCorrupt(t, err); err == nil {
-			db.tables[0].setView(nil, []*run{r})
+			v := db.edit()
+			v.tables[0].runs = []*run{r}
+			db.replace(v, db.current.Load())
 		}
 		readEverything(t, db, key)
 	})

@@ -19,7 +19,7 @@ import (
 // manifest in CBOR, and a CRC-32C of both.
 const (
 	manifestName = "manifest"
-	formatName   = "echomem index 1"
+	formatName   = "echomem index 2"
 )
 
 // manifest names everything in an index. Tables and columns are in the order
@@ -33,8 +33,9 @@ type manifest struct {
 }
 
 type fileRecord struct {
-	Size int64
-	Sum  uint32
+	Size  int64
+	Sum   uint32
+	Pages bool
 }
 
 type tableRecord struct {
@@ -51,8 +52,8 @@ type runRecord struct {
 
 type columnRecord struct {
 	Name  string
-	Pages uint64
-	Tail  []byte
+	State columnState
+	Files []uint64 // in order
 }
 
 func (m *manifest) encode() ([]byte, error) {
@@ -93,24 +94,29 @@ func readManifest(fsys disk.FS, dir string) (*manifest, error) {
 // states. It needs db.mu.
 func (db *DB) describe() *manifest {
 	m := &manifest{Meta: db.meta, NextFile: db.nextFile, Files: map[uint64]fileRecord{}}
-	for _, t := range db.tables {
-		table := tableRecord{Name: t.spec.Name}
-		for _, r := range t.view.Load().runs {
+	v := db.version()
+	v.eachFile(func(f *file) { m.Files[f.number] = fileRecord{f.size, f.sum, f.pages} })
+	for i, t := range v.tables {
+		table := tableRecord{Name: db.specs[i].Name}
+		for _, r := range t.runs {
 			table.Runs = append(table.Runs, r.runRecord)
-			m.Files[r.File] = fileRecord{r.file.size, r.file.sum}
 		}
 		m.Tables = append(m.Tables, table)
 	}
-	for _, c := range db.columns {
-		m.Columns = append(m.Columns, columnRecord{c.name, c.committed.Pages, c.committed.Tail})
+	for i, files := range v.columns {
+		column := columnRecord{Name: db.current.Load().columns[i].spec.Name, State: db.committed[i]}
+		for _, f := range files {
+			column.Files = append(column.Files, f.file.number)
+		}
+		m.Columns = append(m.Columns, column)
 	}
 	return m
 }
 
-// publish makes the present state durable, then deletes the files that it no
+// writeManifest makes the present state durable, then deletes the files that it no
 // longer needs. If it fails, the disk has either the old manifest or the new one,
 // and the files of both.
-func (db *DB) publish() error {
+func (db *DB) writeManifest() error {
 	db.publishing.Lock()
 	defer db.publishing.Unlock()
 	db.mu.Lock()
@@ -169,9 +175,9 @@ func (db *DB) recover() error {
 	return db.removeStrays(names)
 }
 
-func (db *DB) load(m *manifest) error {
-	sameTable := func(r tableRecord, t *Table) bool { return r.Name == t.spec.Name }
-	sameColumn := func(r columnRecord, c *Column) bool { return r.Name == c.name }
+func (db *DB) load(m *manifest) (err error) {
+	sameTable := func(r tableRecord, t Table) bool { return r.Name == t.spec.Name }
+	sameColumn := func(r columnRecord, c Column) bool { return r.Name == c.spec.Name }
 	if !slices.EqualFunc(m.Tables, db.tables, sameTable) || !slices.EqualFunc(m.Columns, db.columns, sameColumn) {
 		return fmt.Errorf("%w: it has other tables or columns", ErrCorrupt)
 	}
@@ -181,29 +187,31 @@ func (db *DB) load(m *manifest) error {
 			return err
 		}
 	}
-	for i, t := range db.tables {
-		runs, err := db.loadRuns(m.Tables[i].Runs)
-		if err != nil {
-			return err
-		}
-		t.setView(nil, runs)
-	}
-	for i, c := range db.columns {
-		if err := c.open(m.Columns[i]); err != nil {
+	v := db.edit()
+	for i := range v.tables {
+		if v.tables[i].runs, err = db.loadRuns(m.Tables[i].Runs); err != nil {
 			return err
 		}
 	}
+	for i := range v.columns {
+		if v.columns[i], err = db.columns[i].load(m.Columns[i]); err != nil {
+			return err
+		}
+	}
+	db.replace(v, &Snapshot{tables: db.tables, columns: db.columns})
 	return nil
 }
 
 func (db *DB) loadFile(number uint64, record fileRecord) error {
-	f, err := db.openFile(runFileName(number), number, false)
+	f, err := db.openFile(number, record.Pages, false)
 	if err != nil {
 		return err
 	}
-	db.files[number], f.sum = f, record.Sum
-	if f.size, err = f.Size(); err == nil && f.size != record.Size {
-		return fmt.Errorf("%w: %s has %d bytes, not %d", ErrCorrupt, f.path, f.size, record.Size)
+	db.files[number], f.size, f.sum = f, record.Size, record.Sum
+	// An unfinished commit may have left more in a column's file.
+	size, err := f.Size()
+	if err == nil && (f.size < 0 || size < f.size || size > f.size && !f.pages) {
+		return fmt.Errorf("%w: %s has %d bytes, not %d", ErrCorrupt, f.path, size, f.size)
 	}
 	return err
 }
@@ -212,7 +220,7 @@ func (db *DB) loadRuns(records []runRecord) (runs []*run, err error) {
 	runs = make([]*run, len(records))
 	for i, record := range records {
 		f := db.files[record.File]
-		if f == nil {
+		if f == nil || f.pages {
 			return nil, fmt.Errorf("%w: the manifest does not list file %d", ErrCorrupt, record.File)
 		}
 		if runs[i], err = openRun(f, record); err != nil {
@@ -224,11 +232,8 @@ func (db *DB) loadRuns(records []runRecord) (runs []*run, err error) {
 
 func (db *DB) removeStrays(names []string) error {
 	needed := map[string]bool{manifestName: true}
-	for number := range db.files {
-		needed[runFileName(number)] = true
-	}
-	for _, c := range db.columns {
-		needed[c.fileName()] = c.committed.Pages > 0
+	for number, f := range db.files {
+		needed[fileName(number, f.pages)] = true
 	}
 	for _, name := range names {
 		if !needed[name] {

@@ -3,197 +3,158 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
-	"sort"
-	"sync"
+	"hash/maphash"
 	"sync/atomic"
+	"unsafe"
 )
 
-const (
-	chunkBits = 14
-	chunkSize = 1 << chunkBits
-	// entryHeader is a key's length (2 bytes) and a value's (4).
-	entryHeader = 6
-	// entryOverhead is about what an entry costs outside the chunks.
-	entryOverhead = 24
-	// maxUnsorted bounds the work that a reader may be left, to a few milliseconds.
-	maxUnsorted = 1 << 15
-)
+// An entry of a memtable is a header, its key and its value. The header has the
+// key's length (2 bytes), the value's (4), and where the key's previous entry
+// lies (4), or 0.
+const entryHeader = 10
 
-// memtable holds a table's newest writes. They lie in chunks of bytes, where the
-// collector has nothing to trace. The zero value is empty.
-//
-// Keeping keys in order one by one misses the processor's caches at every step, so
-// a write only appends. Entries are sorted in batches, when somebody needs the order.
-type memtable struct {
-	chunks [][]byte
-	bytes  int
-	// top is the greatest head. Most lookups of a new id end at it.
-	top uint64
-	// hashed has each key's newest entry, if they come through putHashed.
-	hashed hashIndex
+// entryOverhead is about what an entry costs outside the arena.
+const entryOverhead = 16
 
-	// Each entry is in sorted, where equal keys lie oldest first, or in unsorted.
-	// Readers share the caller's lock, so the first to need the order does the
-	// sorting, and the others wait.
-	sorted, unsorted []entryRef
-	hasUnsorted      atomic.Bool
-	sorting          sync.Mutex
-}
+// arena is entries end to end, from firstEntry on. The collector has nothing to trace in it.
+type arena []byte
 
-// entryRef locates an entry. Most comparisons end at the heads.
-type entryRef struct {
-	head uint64
-	at   uint32 // chunk number, then offset in chunkBits bits
-}
+// firstEntry keeps 0 free to mean no entry.
+const firstEntry = 1
 
-func (m *memtable) entry(at uint32) (key, value []byte) {
-	b := m.chunks[at>>chunkBits][at%chunkSize:]
+func (a arena) entry(at uint32) (key, value []byte) {
+	b := a[at:]
 	keyEnd := entryHeader + int(binary.LittleEndian.Uint16(b))
 	valueEnd := keyEnd + int(binary.LittleEndian.Uint32(b[2:]))
 	return b[entryHeader:keyEnd:keyEnd], b[keyEnd:valueEnd:valueEnd]
 }
 
-// store copies an entry into the chunks. A large one gets a chunk to itself.
-func (m *memtable) store(key, value []byte) uint32 {
-	size := entryHeader + len(key) + len(value)
-	if len(m.chunks) == 0 || len(m.chunks[len(m.chunks)-1])+size > chunkSize {
-		m.chunks = append(m.chunks, make([]byte, 0, max(size, chunkSize)))
-	}
-	last := len(m.chunks) - 1
-	chunk := m.chunks[last]
-	at := uint32(last<<chunkBits | len(chunk))
-	chunk = binary.LittleEndian.AppendUint16(chunk, uint16(len(key)))
-	chunk = binary.LittleEndian.AppendUint32(chunk, uint32(len(value)))
-	m.chunks[last] = append(append(chunk, key...), value...)
-	m.bytes += size + entryOverhead
-	return at
+func (a arena) key(at uint32) []byte {
+	b := a[at:]
+	return b[entryHeader : entryHeader+int(binary.LittleEndian.Uint16(b))]
 }
 
-func (m *memtable) key(at uint32) []byte {
-	key, _ := m.entry(at)
-	return key
+func (a arena) previous(at uint32) uint32 { return binary.LittleEndian.Uint32(a[at+6:]) }
+
+// tagSeed is secret, so that nobody can choose keys that crowd one cell.
+var tagSeed = maphash.MakeSeed()
+
+func tagOf(key []byte) uint32 { return uint32(maphash.Bytes(tagSeed, key)) }
+
+// memtable is a table's writes since a Freeze. A write only appends, so a copy of
+// this struct is an unchanging view, which may be read while the writer goes on:
+// it passes over whatever lies beyond its own arena's length.
+type memtable struct {
+	arena arena
+	// cells is a hash table, in a table with Lookups. A cell holds a key's tag and
+	// the place of its newest entry, or 0. Cells lead only within arena's capacity:
+	// when the arena moves, so do they.
+	cells []atomic.Uint64
+	keys  int // in cells
+	// top is the greatest head. Most lookups of a new id end at it.
+	top   uint64
+	order *order
+}
+
+// find returns the key's cell and its newest entry or, with 0, the empty cell where it would go.
+func (m *memtable) find(key []byte, tag uint32) (cell *atomic.Uint64, at uint32) {
+	all, mask := m.arena[:cap(m.arena)], uint32(len(m.cells)-1)
+	for i := tag & mask; ; i = (i + 1) & mask {
+		c := m.cells[i].Load()
+		if c == 0 || uint32(c>>32) == tag && bytes.Equal(all.key(uint32(c)), key) {
+			return &m.cells[i], uint32(c)
+		}
+	}
+}
+
+// get needs cells, unless the memtable is empty.
+func (m *memtable) get(key []byte, head uint64, tag uint32) (value []byte, ok bool) {
+	if m.keys == 0 || head > m.top {
+		return nil, false
+	}
+	_, at := m.find(key, tag)
+	for int(at) >= len(m.arena) {
+		at = m.arena[:cap(m.arena)].previous(at)
+	}
+	if at == 0 {
+		return nil, false
+	}
+	_, value = m.arena.entry(at)
+	return value, true
+}
+
+func (m *memtable) prefetch(tag uint32) {
+	if len(m.cells) > 0 {
+		prefetch(unsafe.Pointer(&m.cells[tag&uint32(len(m.cells)-1)]))
+	}
 }
 
 // put appends an entry, and returns where it lies.
-func (m *memtable) put(key, value []byte) uint32 {
-	ref := entryRef{headOf(key), m.store(key, value)}
-	m.top = max(m.top, ref.head)
-	switch m.unsorted = append(m.unsorted, ref); len(m.unsorted) {
-	case 1:
-		m.hasUnsorted.Store(true)
-	case maxUnsorted:
-		m.sortIn()
-	}
-	return ref.at
+func (m *memtable) put(key, value []byte, previous uint32) uint32 {
+	at := len(m.arena)
+	m.arena = m.arena[:at+entryHeader+len(key)+len(value)]
+	b := m.arena[at:]
+	binary.LittleEndian.PutUint16(b, uint16(len(key)))
+	binary.LittleEndian.PutUint32(b[2:], uint32(len(value)))
+	binary.LittleEndian.PutUint32(b[6:], previous)
+	copy(b[entryHeader+copy(b[entryHeader:], key):], value)
+	m.top = max(m.top, headOf(key))
+	return uint32(at)
 }
 
-// putHashed is put for a table whose gets must not wait for a sort. A memtable
-// takes all its writes through the one or the other.
-func (m *memtable) putHashed(key, value []byte) {
-	cell, found := m.hashed.claim(tagOf(key), func(at uint32) bool { return bytes.Equal(m.key(at), key) })
-	if found {
-		if _, old := m.entry(cell.at); len(old) == len(value) {
+// putHashed is put for a table with Lookups. Entries from unseen on are in no view yet, and may be overwritten.
+func (m *memtable) putHashed(key, value []byte, unseen int) {
+	if 2*m.keys >= len(m.cells) {
+		m.rehash(max(2*len(m.cells), leastCells))
+	}
+	tag := tagOf(key)
+	cell, at := m.find(key, tag)
+	if at == 0 {
+		m.keys++
+	} else if int(at) >= unseen {
+		if _, old := m.arena.entry(at); len(old) == len(value) {
 			copy(old, value)
 			return
 		}
 	}
-	cell.at = m.put(key, value)
+	cell.Store(uint64(tag)<<32 | uint64(m.put(key, value, at)))
 }
 
-// get returns a value that is valid until the next put.
-func (m *memtable) get(key []byte) (value []byte, ok bool) {
-	if m.bytes == 0 || headOf(key) > m.top {
-		return nil, false
-	}
-	if m.hashed.used == 0 {
-		next, value, ok, _ := m.seek(key).next()
-		return value, ok && bytes.Equal(next, key)
-	}
-	cell := m.hashed.find(tagOf(key), func(at uint32) bool { return bytes.Equal(m.key(at), key) })
-	if ok = cell.tag != 0; ok {
-		_, value = m.entry(cell.at)
-	}
-	return value, ok
-}
+const leastArena, leastCells = 4 << 10, 64
 
-// compare orders an entry and a key, whose head is given.
-func (m *memtable) compare(ref entryRef, head uint64, key []byte) int {
-	switch {
-	case ref.head < head:
-		return -1
-	case ref.head > head:
-		return 1
-	}
-	return bytes.Compare(m.key(ref.at), key)
-}
-
-// sortIn moves the unsorted entries among the sorted.
-func (m *memtable) sortIn() {
-	if !m.hasUnsorted.Load() {
+// reserve makes room for an entry.
+func (m *memtable) reserve(size int) {
+	if len(m.arena)+size <= cap(m.arena) {
 		return
 	}
-	m.sorting.Lock()
-	defer m.sorting.Unlock()
-	if !m.hasUnsorted.Load() {
-		return
-	}
-	defer m.hasUnsorted.Store(false)
-	m.sortRefs(m.unsorted, make([]entryRef, len(m.unsorted)), 0)
-	if len(m.sorted) == 0 {
-		m.sorted, m.unsorted = m.unsorted, nil
-		return
-	}
-	// Merge from the back, so that each older entry moves once at most.
-	older := len(m.sorted)
-	m.sorted = append(m.sorted, m.unsorted...)
-	for i, ref := range slices.Backward(m.unsorted) {
-		below := m.countNotAbove(m.sorted[:older], ref)
-		copy(m.sorted[below+i+1:], m.sorted[below:older])
-		m.sorted[below+i], older = ref, below
-	}
-	m.unsorted = m.unsorted[:0]
+	used := max(len(m.arena), firstEntry)
+	grown := make(arena, used, max(2*used+size, leastArena))
+	copy(grown, m.arena)
+	m.arena = grown
+	m.rehash(len(m.cells))
 }
 
-// countNotAbove returns how many of the sorted refs are not above ref. It is
-// quickest when that is nearly all of them.
-func (m *memtable) countNotAbove(refs []entryRef, ref entryRef) int {
-	above := func(i int) bool {
-		return refs[i].head > ref.head || refs[i].head == ref.head && bytes.Compare(m.key(refs[i].at), m.key(ref.at)) > 0
-	}
-	high, step := len(refs), 1
-	for ; high >= step && above(high-step); step *= 2 {
-		high -= step
-	}
-	low := max(high-step+1, 0)
-	return low + sort.Search(high-low, func(i int) bool { return above(low + i) })
-}
-
-// memCursor is a cursor over a memtable.
-type memCursor struct {
-	m    *memtable
-	rest []entryRef
-}
-
-// seek returns a cursor that starts at the first key not below from.
-func (m *memtable) seek(from []byte) *memCursor {
-	m.sortIn()
-	head := headOf(from)
-	below := sort.Search(len(m.sorted), func(i int) bool { return m.compare(m.sorted[i], head, from) >= 0 })
-	return &memCursor{m, m.sorted[below:]}
-}
-
-func (c *memCursor) next() (key, value []byte, ok bool, err error) {
-	for len(c.rest) > 0 {
-		ref := c.rest[0]
-		key, value = c.m.entry(ref.at)
-		if c.rest = c.rest[1:]; len(c.rest) == 0 || c.m.compare(c.rest[0], ref.head, key) != 0 {
-			return key, value, true, nil
+// rehash moves the cells to new memory, so that views keep the old.
+func (m *memtable) rehash(size int) {
+	old, mask := m.cells, uint32(size-1)
+	m.cells = make([]atomic.Uint64, size)
+	for i := range old {
+		if c := old[i].Load(); c != 0 {
+			j := uint32(c>>32) & mask
+			for m.cells[j].Load() != 0 {
+				j = (j + 1) & mask
+			}
+			m.cells[j].Store(c)
 		}
 	}
-	return nil, nil, false, nil
 }
 
-func (*memCursor) floor() []byte { return nil }
+// successor returns an empty memtable with room for a little more than this one holds.
+func (m *memtable) successor() memtable {
+	return memtable{
+		arena: make(arena, firstEntry, len(m.arena)+len(m.arena)/8+leastArena),
+		cells: make([]atomic.Uint64, len(m.cells)), order: new(order),
+	}
+}
 
-func (*memCursor) close() {}
+func (m *memtable) empty() bool { return len(m.arena) <= firstEntry }

@@ -34,7 +34,7 @@ var errClosing = errors.New("index is closing")
 
 // merge is a plan to replace adjacent runs of a table by one.
 type merge struct {
-	table *Table
+	table int
 	runs  []*run
 }
 
@@ -66,7 +66,7 @@ func (db *DB) runLane(l lane, m *merge) {
 			db.mu.Unlock()
 		}
 	}
-	publishErr := db.publish()
+	publishErr := db.writeManifest()
 	db.mu.Lock()
 	db.busy[l] = false
 	db.mergeErr = errors.Join(db.mergeErr, ignoreFull(err), ignoreFull(publishErr))
@@ -94,10 +94,10 @@ func (db *DB) plan(l lane) *merge {
 		above, upTo = upTo, db.diskBytes()/maxMergeShare
 	}
 	var best *merge
-	for _, t := range db.tables {
-		runs := chooseRuns(t.view.Load().runs, db.geometry.smallRun, above, upTo)
+	for i, t := range db.version().tables {
+		runs := chooseRuns(t.runs, db.geometry.smallRun, above, upTo)
 		if runs != nil && (best == nil || totalSize(runs) < totalSize(best.runs)) {
-			best = &merge{t, runs}
+			best = &merge{i, runs}
 		}
 	}
 	if best != nil {
@@ -139,7 +139,7 @@ func chooseRuns(runs []*run, smallRun, above, upTo int64) (best []*run) {
 }
 
 // merge carries out a plan in memory and on disk, but writes no manifest. The
-// inputs' files stay open because the table's views hold them until it ends.
+// inputs' files stay open because the versions hold them until it ends.
 func (db *DB) merge(m *merge) error {
 	merged, err := db.writeMerged(m)
 	db.mu.Lock()
@@ -148,10 +148,12 @@ func (db *DB) merge(m *merge) error {
 	if err != nil {
 		return err
 	}
-	v := m.table.view.Load()
-	first := slices.Index(v.runs, m.runs[0])
+	v := db.edit()
+	t := &v.tables[m.table]
+	first := slices.Index(t.runs, m.runs[0])
 	db.files[merged.File] = merged.file
-	m.table.setView(v.frozen, slices.Concat(v.runs[:first], []*run{merged}, v.runs[first+len(m.runs):]))
+	t.runs = slices.Concat(t.runs[:first], []*run{merged}, t.runs[first+len(m.runs):])
+	db.replace(v, db.current.Load())
 	return nil
 }
 
@@ -168,9 +170,11 @@ func (db *DB) writeMerged(m *merge) (*run, error) {
 	for i, r := range m.runs {
 		cursors[i] = r.seek(db.cache, nil)
 	}
-	runs, err := db.writeRuns([]*Table{m.table}, [][]cursor{cursors})
+	sources := make([][]cursor, len(db.specs))
+	sources[m.table] = cursors
+	runs, err := db.writeRuns(sources)
 	if err != nil {
 		return nil, err
 	}
-	return runs[0], nil
+	return runs[m.table], nil
 }

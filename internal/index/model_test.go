@@ -16,10 +16,10 @@ import (
 const testDir = "data/index"
 
 var (
-	testTables  = []TableSpec{{"rising", true}, {"rewritten", true}, {"text", false}}
-	testColumns = []string{"rows", "notes"}
+	testTables  = []TableSpec{{Name: "rising", Lookups: true}, {Name: "rewritten", Lookups: true}, {Name: "text"}}
+	testColumns = []ColumnSpec{{Name: "rows"}, {Name: "notes"}}
 	// tinyGeometry gives a few thousand entries many blocks, parts and merges.
-	tinyGeometry = geometry{blockBytes: 200, lookupEntries: 5, partBlocks: 4, smallRun: 2000, largeMerge: 20_000}
+	tinyGeometry = geometry{blockBytes: 200, lookupEntries: 5, partBlocks: 4, smallRun: 2000, largeMerge: 20_000, leastFilePages: 8}
 )
 
 // model is what an index must hold, in plain maps.
@@ -88,7 +88,7 @@ func (m *model) write(rng *rand.Rand, db *DB, n int) {
 	for range n {
 		value := randomValue(rng)
 		if rng.IntN(4) == 0 {
-			name := testColumns[rng.IntN(len(testColumns))]
+			name := testColumns[rng.IntN(len(testColumns))].Name
 			if offset := db.Column(name).Append(value); offset != uint64(len(m.columns[name])) {
 				panic(fmt.Sprintf("Append to %s returned %d, want %d", name, offset, len(m.columns[name])))
 			}
@@ -100,6 +100,7 @@ func (m *model) write(rng *rand.Rand, db *DB, n int) {
 		db.Table(name).Put(key, value)
 		m.tables[name][string(key)] = string(value)
 	}
+	db.Publish(nil)
 }
 
 // freeze freezes db under a new meta, and returns the state to be committed.
@@ -111,7 +112,9 @@ func (m *model) freeze(rng *rand.Rand, db *DB) (frozen *model, commit func() err
 // compare reads all of db in every way. It returns db's first error, or
 // describes the first wrong answer.
 func (m *model) compare(rng *rand.Rand, db *DB) error {
-	if err := m.compareContent(rng, db); err != nil {
+	snapshot := db.Snapshot()
+	defer snapshot.Release()
+	if err := m.compareContent(rng, snapshot); err != nil {
 		return err
 	}
 	return db.Check(context.Background())
@@ -129,7 +132,8 @@ func (m *model) compareContent(rng *rand.Rand, db content) error {
 			return fmt.Errorf("table %s: %w", spec.Name, err)
 		}
 	}
-	for _, name := range testColumns {
+	for _, spec := range testColumns {
+		name := spec.Name
 		if err := compareColumn(rng, db.Column(name), m.columns[name]); err != nil {
 			return fmt.Errorf("column %s: %w", name, err)
 		}

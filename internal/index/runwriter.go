@@ -28,11 +28,11 @@ type runWriter struct {
 
 // writeRun writes the merged entries of cursors, which are ordered newest first
 // and not all empty, and describes the result.
-func (t *Table) writeRun(out *fileWriter, cursors []cursor) (runRecord, error) {
-	w := &runWriter{out: out, geometry: t.db.geometry, lookups: t.spec.Lookups}
+func (db *DB) writeRun(out *fileWriter, spec TableSpec, cursors []cursor) (runRecord, error) {
+	w := &runWriter{out: out, geometry: db.geometry, lookups: spec.Lookups}
 	w.runStart, w.partStart = out.offset(), out.offset()
 	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
-		if w.add(key, value) && t.db.closing.Load() {
+		if w.add(key, value) && db.closing.Load() {
 			out.err = errClosing
 		}
 		return out.err == nil

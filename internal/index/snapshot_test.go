@@ -11,7 +11,7 @@ import (
 )
 
 // A snapshot is read with no lock, while writes, commits and merges go on.
-func TestASnapshotHoldsWhatWasFrozen(t *testing.T) {
+func TestASnapshotHoldsWhatWasPublished(t *testing.T) {
 	g := tinyGeometry
 	g.keptPages = 2
 	db, err := open(disktest.New(), testDir, testTables, testColumns, g)
@@ -20,13 +20,15 @@ func TestASnapshotHoldsWhatWasFrozen(t *testing.T) {
 	var readers errgroup.Group
 	for round := range uint64(12) {
 		m.write(rng, db, 300)
-		frozen, commit := m.freeze(rng, db)
-		m.write(rng, db, 50)
-		snapshot := db.Snapshot()
-		readers.Go(func() error {
-			defer snapshot.Release()
-			return frozen.compareContent(rand.New(rand.NewPCG(round, 5)), snapshot)
-		})
+		_, commit := m.freeze(rng, db)
+		for range 4 {
+			m.write(rng, db, 150)
+			published, snapshot := m.clone(), db.Snapshot()
+			readers.Go(func() error {
+				defer snapshot.Release()
+				return published.compareContent(rand.New(rand.NewPCG(round, 5)), snapshot)
+			})
+		}
 		must(t, commit())
 	}
 	must(t, readers.Wait())
@@ -34,24 +36,22 @@ func TestASnapshotHoldsWhatWasFrozen(t *testing.T) {
 	must(t, db.Close())
 }
 
-func TestChangedCoversEveryPutSinceASnapshot(t *testing.T) {
-	for putAfter := range 4 { // so many freezes
-		db := openTest(t, disktest.New())
-		table, key := db.Table("rewritten"), []byte("key")
-		snapshot := db.Snapshot()
-		for freezes := range 5 {
-			if freezes == putAfter {
-				table.Put(key, nil)
-			}
-			// It may err towards "changed", but not within one freeze, or surveys would be in vain.
-			if changed, put := table.Changed(key, snapshot.Epoch()), freezes >= putAfter; changed != put && (put || freezes <= 1) {
-				t.Errorf("put after %d freezes: Changed is %v after %d", putAfter, changed, freezes)
-			}
-			db.Freeze(nil)
-		}
-		snapshot.Release()
+func TestAColumnHasNoLastOffset(t *testing.T) {
+	const start = 1<<41 - 5000
+	fs, want := disktest.New(), randomBytes(rand.New(rand.NewPCG(1, 1)), 40_000)
+	db := openTest(t, fs)
+	db.Column("rows").StartAt(start)
+	for i := 0; i < len(want); i += 400 {
+		db.Column("rows").Append(want[i : i+400])
+		must(t, db.Freeze(nil)())
 		must(t, db.Close())
+		db = openTest(t, fs)
+		got := make([]byte, i+400)
+		if must(t, db.Column("rows").ReadAt(got, start)); !bytes.Equal(got, want[:len(got)]) {
+			t.Fatalf("the first %d bytes differ", len(got))
+		}
 	}
+	must(t, db.Close())
 }
 
 func TestAShortScanReadsNoLaterRun(t *testing.T) {

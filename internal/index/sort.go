@@ -12,9 +12,9 @@ const leastRadixSort = 48
 // sortRefs sorts entries by key, and keeps the order of equal keys. The keys
 // agree in their first depth bytes, and each head is the 8 bytes after those.
 // spare is as long as refs.
-func (m *memtable) sortRefs(refs, spare []entryRef, depth int) {
+func (a arena) sortRefs(refs, spare []entryRef, depth int) {
 	if len(refs) < leastRadixSort {
-		m.sortByComparing(refs)
+		a.sortByComparing(refs)
 		return
 	}
 	sortByHead(refs, spare)
@@ -24,35 +24,35 @@ func (m *memtable) sortRefs(refs, spare []entryRef, depth int) {
 			n++
 		}
 		if n > 1 {
-			m.sortTies(refs[:n], spare[:n], depth+headSize)
+			a.sortTies(refs[:n], spare[:n], depth+headSize)
 		}
 		refs = refs[n:]
 	}
 }
 
 // sortTies sorts entries with one head by what their keys have from depth on.
-func (m *memtable) sortTies(refs, spare []entryRef, depth int) {
+func (a arena) sortTies(refs, spare []entryRef, depth int) {
 	head, anyLonger := refs[0].head, false
 	for i := range refs {
-		key := m.key(refs[i].at)
+		key := a.key(refs[i].at)
 		refs[i].head, anyLonger = headOf(key[min(depth, len(key)):]), anyLonger || len(key) > depth
 	}
 	if anyLonger {
-		m.sortRefs(refs, spare, depth)
+		a.sortRefs(refs, spare, depth)
 	} else {
-		m.sortByComparing(refs)
+		a.sortByComparing(refs)
 	}
 	for i := range refs {
 		refs[i].head = head
 	}
 }
 
-func (m *memtable) sortByComparing(refs []entryRef) {
-	slices.SortFunc(refs, func(a, b entryRef) int {
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
+func (a arena) sortByComparing(refs []entryRef) {
+	slices.SortFunc(refs, func(x, y entryRef) int {
+		if x.head != y.head {
+			return cmp.Compare(x.head, y.head)
 		}
-		return cmp.Or(bytes.Compare(m.key(a.at), m.key(b.at)), cmp.Compare(a.at, b.at))
+		return cmp.Or(bytes.Compare(a.key(x.at), a.key(y.at)), cmp.Compare(x.at, y.at))
 	})
 }
 

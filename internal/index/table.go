@@ -1,68 +1,31 @@
 package index
 
 import (
+	"bytes"
 	"fmt"
-	"sync/atomic"
 )
 
 // MaxKey is the greatest length of a key.
 const MaxKey = 4096
 
-// Table is a sorted map of byte strings, from which nothing is ever deleted.
+// Table is a sorted map of byte strings. A DB's table is the writer's, and shows
+// each write at once. A Snapshot's never changes, and must not be written to.
 type Table struct {
 	db     *DB
-	spec   TableSpec
-	active *memtable
-	// lastPuts is the keys of the epoch before this one.
-	lastPuts hashIndex
-	view     atomic.Pointer[view]
+	number int
+	spec   *TableSpec
+	active memtable
+	// version is nil in the writer's table, which uses the DB's.
+	version *version
+	// published is the length of the active arena that snapshots may see.
+	published int
 }
 
-// view is all of a table but its active memtable. It never changes: Freeze,
-// commits and merges replace it. Both lists are newest first, and every frozen
-// memtable is newer than every run.
-type view struct {
-	frozen []*memtable
-	runs   []*run
-	// refs counts readers, and the table itself while this is its view. Until
-	// it falls to 0, the view holds a reference to each run's file.
-	refs atomic.Int32
-}
-
-func newTable(db *DB, spec TableSpec) *Table {
-	t := &Table{db: db, spec: spec, active: &memtable{}}
-	t.setView(nil, nil)
-	return t
-}
-
-// setView needs DB.mu, unless the table is still being opened.
-func (t *Table) setView(frozen []*memtable, runs []*run) {
-	v := &view{frozen: frozen, runs: runs}
-	v.refs.Store(1)
-	for _, r := range runs {
-		r.file.retain()
+func (t *Table) settled() *settledTable {
+	if t.version != nil {
+		return &t.version.tables[t.number]
 	}
-	if old := t.view.Swap(v); old != nil {
-		old.release()
-	}
-}
-
-// acquire returns the current view, whose files stay open until its release.
-func (t *Table) acquire() *view {
-	for {
-		v := t.view.Load()
-		if refs := v.refs.Load(); refs > 0 && v.refs.CompareAndSwap(refs, refs+1) {
-			return v
-		}
-	}
-}
-
-func (v *view) release() {
-	if v.refs.Add(-1) == 0 {
-		for _, r := range v.runs {
-			r.file.release()
-		}
-	}
+	return &t.db.writerVersion().tables[t.number]
 }
 
 // Put copies an entry into the table. The last write to a key wins. It panics if
@@ -71,40 +34,43 @@ func (t *Table) Put(key, value []byte) {
 	if len(key) > MaxKey {
 		panic(fmt.Sprintf("index: a key of %d bytes for table %s", len(key), t.spec.Name))
 	}
+	size := entryHeader + len(key) + len(value)
+	t.active.reserve(size)
+	t.db.unflushed += size + entryOverhead
 	if t.spec.Lookups {
-		t.active.putHashed(key, value)
+		t.active.putHashed(key, value, t.published)
 	} else {
-		t.active.put(key, value)
+		t.active.put(key, value, 0)
 	}
 }
 
-// Changed reports whether key may have been put since it was read in an epoch.
-// It looks at memory alone, and so costs less than reading the key again.
-func (t *Table) Changed(key []byte, since Epoch) bool {
-	if since == 0 || since+1 < t.db.epoch {
-		return true
+// Prefetch starts to load the memory that a Get or Put of key will look at first.
+// Called for each key of a batch beforehand, it lets their cache misses overlap.
+func (t *Table) Prefetch(key []byte) {
+	tag := tagOf(key)
+	t.active.prefetch(tag)
+	for _, m := range t.settled().memtables {
+		m.prefetch(tag)
 	}
-	if since < t.db.epoch && (!t.spec.Lookups || t.lastPuts.mayHold(tagOf(key))) {
-		return true
-	}
-	_, put := t.active.get(key)
-	return put
 }
 
 // Get appends the key's value to buf[:0].
 func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
-	if value, ok := t.active.get(key); ok {
+	if !t.spec.Lookups {
+		return t.getByScan(key, buf)
+	}
+	head, tag := headOf(key), tagOf(key)
+	if value, ok := t.active.get(key, head, tag); ok {
 		return append(buf[:0], value...), true, nil
 	}
-	v := t.acquire()
-	defer v.release()
-	for _, m := range v.frozen {
-		if value, ok := m.get(key); ok {
+	settled := t.settled()
+	for _, m := range settled.memtables {
+		if value, ok := m.get(key, head, tag); ok {
 			return append(buf[:0], value...), true, nil
 		}
 	}
-	head, hash := headOf(key), hashKey(key)
-	for _, r := range v.runs {
+	hash := hashKey(key)
+	for _, r := range settled.runs {
 		if head < r.firstHead || head > r.lastHead {
 			continue
 		}
@@ -115,17 +81,27 @@ func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 	return nil, false, nil
 }
 
+// getByScan copies its arguments, so that Get's can stay on the caller's stack.
+func (t *Table) getByScan(key, buf []byte) (value []byte, ok bool, err error) {
+	var found []byte
+	above := append(bytes.Clone(key), 0)
+	err = t.Scan(above[:len(key)], above, func(_, value []byte) bool {
+		found, ok = bytes.Clone(value), true
+		return false
+	})
+	return append(buf[:0], found...), ok, err
+}
+
 // Scan calls fn for each entry in [from, to), in order, until it returns false.
 // A nil to means no end. The slices are valid only during the call to fn, which
 // may read the index but not write to it.
 func (t *Table) Scan(from, to []byte, fn func(key, value []byte) bool) error {
-	v := t.acquire()
-	defer v.release()
-	cursors := append(make([]cursor, 0, 8), t.active.seek(from))
-	for _, m := range v.frozen {
-		cursors = append(cursors, m.seek(from))
+	settled := t.settled()
+	cursors := t.active.appendCursors(make([]cursor, 0, 8), from)
+	for _, m := range settled.memtables[:settled.frozen] {
+		cursors = m.appendCursors(cursors, from)
 	}
-	for _, r := range v.runs {
+	for _, r := range settled.runs {
 		if r.overlaps(from, to) {
 			cursors = append(cursors, r.seek(t.db.cache, from))
 		}

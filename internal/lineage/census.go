@@ -1,6 +1,10 @@
 package lineage
 
-import "math/bits"
+import (
+	"maps"
+	"math/bits"
+	"slices"
+)
 
 // Census turns sets of enrolments into counts of origins. Sets never change;
 // a revocation changes only the Census.
@@ -59,4 +63,9 @@ func (c *Census) Count(members Set, asOf uint64) int {
 		}
 	}
 	return count + len(origins)
+}
+
+// Clone returns a copy that later calls of Add leave alone.
+func (c *Census) Clone() *Census {
+	return &Census{slices.Clip(c.enrolments), maps.Clone(c.byOrigin), slices.Clone(c.irregular)}
 }

@@ -52,12 +52,12 @@ type Summary struct {
 type Anchor uint64
 
 // Root returns the summary of an observation.
-func Root(root, enrolment uint32) Summary {
-	return Summary{SetRef(inline(enrolment)), Anchor(inline(root))}
+func Root(root uint64, enrolment uint32) Summary {
+	return Summary{SetRef(inline(uint64(enrolment))), Anchor(inline(root))}
 }
 
 // Is reports whether the anchor is that very root.
-func (a Anchor) Is(root uint32) bool { return uint64(a) == inline(root) }
+func (a Anchor) Is(root uint64) bool { return uint64(a) == inline(root) }
 
 // Merge returns the summary of a claim with these parents, in time linear in their number.
 func (g *Graph) Merge(parents []Summary) (Summary, error) {
@@ -80,7 +80,7 @@ func (g *Graph) Merge(parents []Summary) (Summary, error) {
 	return Summary{origins, Anchor(g.write(g.in))}, nil
 }
 
-func inline(n uint32) uint64 { return uint64(n)<<1 | 1 }
+func inline(n uint64) uint64 { return n<<1 | 1 }
 
 func isInline(ref uint64) bool { return ref&1 == 1 }
 

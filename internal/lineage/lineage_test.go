@@ -64,7 +64,7 @@ func build(t testing.TB, shape string, size int) *dag {
 	d.graph = NewGraph(&d.column)
 	var of []Summary
 	for n := range size {
-		parents, summary := shapes[shape](rng, n), Root(uint32(n), signerOf(n))
+		parents, summary := shapes[shape](rng, n), Root(uint64(n), signerOf(n))
 		if of = of[:0]; len(parents) > 0 {
 			for _, p := range parents {
 				of = append(of, d.summaries[p])
@@ -80,16 +80,16 @@ func build(t testing.TB, shape string, size int) *dag {
 }
 
 // walk finds a claim's roots and their signers the plain way.
-func (d *dag) walk(n int) (roots, signers map[uint32]bool) {
+func (d *dag) walk(n int) (roots map[uint64]bool, signers map[uint32]bool) {
 	seen := map[int]bool{}
-	roots, signers = map[uint32]bool{}, map[uint32]bool{}
+	roots, signers = map[uint64]bool{}, map[uint32]bool{}
 	for stack := []int{n}; len(stack) > 0; {
 		n, stack = stack[len(stack)-1], stack[:len(stack)-1]
 		if seen[n] {
 			continue
 		}
 		if seen[n], stack = true, append(stack, d.parents[n]...); len(d.parents[n]) == 0 {
-			roots[uint32(n)], signers[signerOf(n)] = true, true
+			roots[uint64(n)], signers[signerOf(n)] = true, true
 		}
 	}
 	return roots, signers

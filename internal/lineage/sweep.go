@@ -33,7 +33,7 @@ func (c Comparison) Relation() string {
 type Sweep struct {
 	graph    *Graph
 	frontier frontier
-	roots    map[uint32]*rootPage
+	roots    map[uint64]*rootPage
 	buffer   []byte
 }
 
@@ -50,7 +50,7 @@ type rootPage struct{ a, b [rootsInPage / 64]uint64 }
 
 // Sweep starts a sweep. For one claim's roots, pass its anchor twice.
 func (g *Graph) Sweep(a, b Anchor) *Sweep {
-	s := &Sweep{graph: g, roots: make(map[uint32]*rootPage)}
+	s := &Sweep{graph: g, roots: make(map[uint64]*rootPage)}
 	s.reach(uint64(a), sideA)
 	s.reach(uint64(b), sideB)
 	return s
@@ -62,7 +62,7 @@ func (s *Sweep) reach(anchor, sides uint64) {
 		heap.Fix(&s.frontier, len(s.frontier)-1)
 		return
 	}
-	root := uint32(anchor >> 1)
+	root := anchor >> 1
 	page := s.roots[root/rootsInPage]
 	if page == nil {
 		page = new(rootPage)
@@ -113,11 +113,11 @@ func (s *Sweep) Compare() (c Comparison) {
 }
 
 // Roots yields, in ascending order, the roots that a complete sweep found beneath a.
-func (s *Sweep) Roots() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
+func (s *Sweep) Roots() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
 		for _, n := range slices.Sorted(maps.Keys(s.roots)) {
 			for root := range Set(s.roots[n].a[:]).All() {
-				if !yield(n*rootsInPage + root) {
+				if !yield(n*rootsInPage + uint64(root)) {
 					return
 				}
 			}

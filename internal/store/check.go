@@ -1,139 +1,174 @@
 package store
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Checked is blocks on their way through the stages that need no write lock.
-type Checked struct {
-	running sync.WaitGroup // the rest is set once it is done
+// candidate is a block on its way in. Its Status is 0 until it has an outcome.
+type candidate struct {
+	result *Result
+	block  claim.Block
+	origin string
+	key    *sig.Verifier
+	tally.Entry
+}
+
+func (c *candidate) refuse(err error) { c.result.Status, c.result.Err = Refused, err }
+
+// batch is the blocks of one Ingest. All but its results is used again.
+type batch struct {
 	results []Result
-	sound   []*candidate // those with no outcome yet, in id order
-	err     error
+	all     []candidate
+	sound   []*candidate // those that the checks gave no outcome, in id order
 }
 
-// Check starts to decode, verify and survey blocks for a later Ingest, and
-// returns at once. It changes nothing. A caller with a stream of batches reads
-// and checks the next ones while the last is being accepted.
-//
-// It is for blocks that this node was found to lack. So it takes no lock to look
-// for duplicates, which merely have their signatures checked before Ingest finds them.
-func (s *Store) Check(blocks []claim.Block) *Checked {
-	c := new(Checked)
-	c.running.Go(func() {
-		c.err = s.prepare(c, blocks, func(piece []candidate) error {
-			s.decodeAll(piece)
-			checkSignatures(piece)
-			return nil
-		})
-	})
-	return c
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) recycle() {
+	clear(b.all) // they point into the caller's memory
+	b.results = nil
+	batches.Put(b)
 }
 
-// prepare checks, sorts and surveys blocks.
-func (s *Store) prepare(c *Checked, blocks []claim.Block, check func(piece []candidate) error) error {
-	c.results, c.sound = make([]Result, len(blocks)), make([]*candidate, 0, len(blocks))
-	all := make([]candidate, len(blocks))
-	for i := range all {
-		all[i].Result, all[i].block = &c.results[i], blocks[i]
+// checker decodes and verifies blocks. It changes nothing, and is safe for concurrent use.
+type checker struct {
+	signers Signers
+	prepare func(*tally.Entry)
+	read    func(func(ledger.Reader) error) error
+	// cores holds a token for each piece of a large batch that is being checked.
+	cores chan struct{}
+}
+
+// sharedCores returns how many cores large batches may be checked on. Accepting
+// is serial and sets the pace, so where there are many it is left its own.
+func sharedCores() int {
+	cores := runtime.GOMAXPROCS(0)
+	if cores > 4 {
+		return cores - 1
 	}
-	if err := s.checkAll(all, check); err != nil {
-		return err
-	}
-	for i := range all {
-		if all[i].Status == 0 {
-			c.sound = append(c.sound, &all[i])
-		}
-	}
-	slices.SortFunc(c.sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
-	return s.surveyAhead(c.sound)
+	return cores
 }
 
 // A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
 const leastCheckBatch, mostCheckBatch = 256, 4096
 
-// checkAll checks blocks on as many cores as it can use.
-func (s *Store) checkAll(all []candidate, check func(piece []candidate) error) error {
-	if len(all) < 2*leastCheckBatch {
-		return check(all)
+// check refuses the blocks that are malformed, foreign or forged. It judges no parent.
+func (k *checker) check(blocks []claim.Block, signedHere bool) (*batch, error) {
+	b := batches.Get().(*batch)
+	b.results, b.all, b.sound = make([]Result, len(blocks)), slices.Grow(b.all[:0], len(blocks))[:len(blocks)], b.sound[:0]
+	for i := range b.all {
+		b.all[i].result, b.all[i].block = &b.results[i], blocks[i]
 	}
-	pieces := max(min(cap(s.cores), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
-	return sideBySide(all, pieces, s.cores, check)
+	if err := k.checkAll(b.all, signedHere); err != nil {
+		return b, err
+	}
+	for i := range b.all {
+		if b.results[i].Status == 0 {
+			b.sound = append(b.sound, &b.all[i])
+		}
+	}
+	slices.SortFunc(b.sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
+	return b, nil
+}
+
+// checkAll checks blocks on as many cores as it can use.
+func (k *checker) checkAll(all []candidate, signedHere bool) error {
+	if len(all) < 2*leastCheckBatch {
+		return k.checkPiece(all, signedHere)
+	}
+	pieces := max(min(cap(k.cores), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
+	var group errgroup.Group
+	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
+		k.cores <- struct{}{}
+		group.Go(func() error {
+			defer func() { <-k.cores }()
+			return k.checkPiece(piece, signedHere)
+		})
+	}
+	return group.Wait()
+}
+
+func (k *checker) checkPiece(piece []candidate, signedHere bool) error {
+	for i := range piece {
+		if err := k.decode(&piece[i]); err != nil {
+			piece[i].refuse(err)
+		}
+	}
+	if signedHere {
+		return nil
+	}
+	err := k.read(func(r ledger.Reader) error { return markDuplicates(r, piece) })
+	if err == nil {
+		checkSignatures(piece)
+	}
+	return err
+}
+
+// decode reads a candidate's block, and finds its signer.
+func (k *checker) decode(c *candidate) (err error) {
+	if c.Claim, c.ID, err = claim.DecodeInPlace(c.block.Payload); err != nil {
+		return err
+	}
+	c.result.ID, c.Size = c.ID, c.block.Size()
+	k.prepare(&c.Entry)
+	if c.Claim.Lab != k.signers.Lab() {
+		return ErrOtherLab
+	}
+	signer, known := k.signers.Signer(c.Claim.Enrolment)
+	if c.origin, c.key = signer.Origin, signer.Key; !known {
+		return ErrUnknownEnrolment
+	}
+	return nil
+}
+
+// markDuplicates spares a signature check for each block that is held with that very signature.
+func markDuplicates(r ledger.Reader, piece []candidate) error {
+	for i := range piece {
+		c := &piece[i]
+		if c.result.Status != 0 {
+			continue
+		}
+		seq, held, err := r.SeqOf(&c.ID)
+		if err != nil {
+			return err
+		} else if !held {
+			continue
+		}
+		if record, err := r.Record(seq); err != nil {
+			return err
+		} else if record.Signature == c.block.Signature {
+			c.result.Status, c.result.Seq = Duplicate, seq
+		}
+	}
+	return nil
 }
 
 var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 
-// checkPiece refuses the blocks that are malformed, foreign or forged. It judges no parent.
-func (s *Store) checkPiece(piece []candidate, signedHere bool) error {
-	if s.decodeAll(piece); signedHere {
-		return s.Err()
-	}
-	if err := s.read(func() error { return s.view().markDuplicates(piece) }); err != nil {
-		return err
-	}
-	checkSignatures(piece)
-	return nil
-}
-
 func checkSignatures(piece []candidate) {
 	batch := signatureBatches.Get().(*sig.Batch)
 	defer signatureBatches.Put(batch)
-	unchecked := make([]*candidate, 0, len(piece))
 	for i := range piece {
-		if c := &piece[i]; c.Status == 0 {
-			batch.Add(c.signer.Key, c.ID.SignedMessage(), c.block.Signature)
-			unchecked = append(unchecked, c)
+		if c := &piece[i]; c.result.Status == 0 {
+			batch.Add(c.key, c.ID.SignedMessage(), c.block.Signature)
 		}
 	}
-	for i, valid := range batch.Verify() {
-		if !valid {
-			unchecked[i].refuse(ErrBadSignature)
-		}
-	}
-}
-
-func (s *Store) decodeAll(piece []candidate) {
+	valid := batch.Verify()
 	for i := range piece {
-		s.decode(&piece[i])
-	}
-}
-
-func (s *Store) decode(c *candidate) {
-	signers := s.options.Signers
-	var err error
-	if c.claim, c.ID, err = claim.DecodeInPlace(c.block.Payload); err != nil {
-		c.refuse(err)
-		return
-	}
-	if c.claim.Kind != claim.Relay {
-		c.finding = s.ix.salt.keyOf(c.claim.Finding())
-	}
-	var known bool
-	if c.claim.Lab != signers.Lab() {
-		c.refuse(ErrOtherLab)
-	} else if c.signer, known = signers.Signer(c.claim.Enrolment); !known {
-		c.refuse(ErrUnknownEnrolment)
-	}
-}
-
-// markDuplicates spares a signature check for each block that is held with that very signature.
-func (v view) markDuplicates(piece []candidate) error {
-	for i := range piece {
-		c := &piece[i]
-		if c.Status != 0 {
-			continue
-		}
-		block, held, err := v.block(&c.ID)
-		if err != nil {
-			return err
-		}
-		if held && block.Signature == c.block.Signature {
-			c.Status = Duplicate
+		if c := &piece[i]; c.result.Status == 0 {
+			if !valid[0] {
+				c.refuse(ErrBadSignature)
+			}
+			valid = valid[1:]
 		}
 	}
-	return nil
 }

@@ -4,50 +4,45 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// head is where the index stands. It is committed with the index.
+// indexVersion changes with the layout of the ledger, the range tree or the head. Another version is rebuilt.
+const indexVersion = 3
+
+// head is where the index stands. It is committed with the index, before the tally's own meta.
 type head struct {
-	claims, findings uint32
-	stamp            uint32            // of the last claim's record
-	end              blocklog.Position // of the last claim's record
+	Version, TallyVersion uint8
+	Mark                  Mark
+	End                   blocklog.Position // of the last claim's record
+	Folded                uint64            // the claims in the stored range tree
 }
 
-// indexVersion changes with the layout of any table or column. Another version is rebuilt.
-const indexVersion = 2
-
-// meta returns what is committed with the index: its version, the head and the salt.
-func (s *Store) meta() []byte {
-	h := &s.head
-	b := appendUvarints(nil, indexVersion, uint64(h.claims), uint64(h.findings), uint64(h.stamp), uint64(h.end))
-	return append(b, s.ix.salt[:]...)
+func parseHead(meta []byte) (h head, rest []byte, err error) {
+	n, err := binary.Decode(meta, binary.BigEndian, &h)
+	if err != nil || h.Version != indexVersion || h.TallyVersion != tally.Version {
+		return h, nil, fmt.Errorf("%w: it is of another version", ledger.ErrInconsistent)
+	}
+	return h, meta[n:], nil
 }
 
-// loadHead reads the head, and checks that the index was made from this log.
-func (s *Store) loadHead() error {
-	meta := s.ix.db.Meta()
-	if len(meta) == 0 {
-		return nil
+// freeze starts a commit of all that is indexed, with a range tree that may lag behind.
+func (w *writer) freeze(tree folded) (commit func() error, err error) {
+	table, tip := w.db.Table(rangesTable.Name), w.ledger.Tip()
+	for key, node := range tree.nodes {
+		table.Put([]byte(key), node)
 	}
-	if version, _ := binary.Uvarint(meta); version != indexVersion {
-		return fmt.Errorf("%w: its version is %d, not %d", errInconsistent, version, indexVersion)
-	}
-	var version, claims, findings, stamp, end uint64
-	saltAt := max(len(meta)-len(s.ix.salt), 0)
-	if err := readUvarints(meta[:saltAt], &version, &claims, &findings, &stamp, &end); err != nil {
-		return err
-	}
-	s.ix.salt = findingSalt(meta[saltAt:])
-	s.head = head{uint32(claims), uint32(findings), uint32(stamp), blocklog.Position(end)}
-	s.recent.first = s.head.claims
-	s.claimsAtCheckpoint.Store(s.head.claims)
-	found, err := s.view().stampBefore(s.head.claims)
-	if err == nil && found != s.head.stamp {
-		err = fmt.Errorf("%w: it was made from another log", errInconsistent)
-	}
-	return err
+	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Head, tip.End, tree.claims})
+	w.ledger.KeepBriefs(tree.claims)
+	w.unflushed.Store(0)
+	w.uncovered.Store(0)
+	return w.db.Freeze(append(meta, w.tally.Meta()...)), err
 }
 
 // The index is committed when its writes take so much memory, or when so much log
@@ -63,56 +58,70 @@ const (
 	overdue = 3
 )
 
-// checkpointDue reports whether that many checkpoints' worth has gathered. The caller holds the lock.
-func (s *Store) checkpointDue(times int) bool {
-	limit := s.options.checkpointBytes
+// checkpoints commits the index, each time after the log that it covers.
+type checkpoints struct {
+	writer *writer
+	ranges *ranges
+	pool   *pool.Pool
+	health *health
+	sync   func() error
+	bytes  int // of memory between checkpoints, or 0 for the default
+
+	mu      sync.Mutex // held for a checkpoint
+	wanted  chan struct{}
+	refused atomic.Pointer[error] // why the last one could not be written
+}
+
+// due reports whether that many checkpoints' worth has gathered.
+func (c *checkpoints) due(times int64) bool {
+	limit := int64(c.bytes)
 	if limit == 0 {
-		limit = checkpointBytesPerClaim*int(s.head.claims) - poolSlotBytes*int(s.pool.slots)
+		limit = checkpointBytesPerClaim*int64(c.writer.published.Load().ledger.Head.Claims) - c.pool.Size().Memory
 		limit = min(max(limit, leastCheckpointBytes), mostCheckpointBytes)
 	}
-	return s.ix.db.Unflushed() >= times*limit || s.uncovered >= times*mostUncoveredLog
+	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
 }
 
-// checkpoint commits the index, after the log that it covers.
-func (s *Store) checkpoint() error {
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	var commit func() error
-	err := s.write(func() error {
-		if err := s.refreshRanges(); err != nil {
-			return err
-		}
-		commit, s.uncovered = s.ix.db.Freeze(s.meta()), 0
-		s.claimsAtCheckpoint.Store(s.head.claims)
+// takeIfDue takes a checkpoint if that many are due, or the last one failed.
+func (c *checkpoints) takeIfDue(times int64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.due(times) && c.refused.Load() == nil {
 		return nil
-	})
+	}
+	var commit func() error
+	tree, err := c.ranges.refresh()
 	if err == nil {
-		err = s.Sync()
+		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(tree); return err })
 	}
 	if err == nil {
-		err = s.judge(commit())
+		c.ranges.stored(tree)
+		err = c.sync()
 	}
-	s.uncommitted.Store(err != nil)
-	if err != nil && !errors.Is(err, ErrFull) {
-		return s.fail(err)
+	if err == nil {
+		err = c.health.judgeWrite(commit())
+	}
+	switch {
+	case err == nil:
+		c.refused.Store(nil)
+	case errors.Is(err, ErrUnwritable):
+		c.refused.Store(&err)
+		signal(c.wanted)
+	default:
+		return c.health.fail(err)
 	}
 	return err
 }
+
+func (c *checkpoints) take() error { return c.takeIfDue(0) }
 
 // makeRoom keeps the index's memory bounded when checkpoints lag or fail.
-func (s *Store) makeRoom() error {
-	s.mu.RLock()
-	late := s.Err() == nil && s.checkpointDue(overdue)
-	s.mu.RUnlock()
-	if s.uncommitted.Load() {
-		return ErrFull // until the worker's next try succeeds
+func (c *checkpoints) makeRoom() error {
+	if refused := c.refused.Load(); refused != nil {
+		return *refused // until the worker's next try succeeds
 	}
-	if !late {
+	if !c.due(overdue) {
 		return nil
 	}
-	err := s.checkpoint()
-	if err != nil {
-		signal(s.wantCheckpoint)
-	}
-	return err
+	return c.takeIfDue(overdue)
 }

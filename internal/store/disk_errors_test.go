@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 // failing makes one kind of operation fail on the files whose path holds part.
@@ -99,7 +100,7 @@ func TestClaimsBehindDamageThatOverflowThePoolAreReportedAndCanBeRecovered(t *te
 
 	var warnings strings.Builder
 	o := w.options(fs)
-	o.PendingBytes, o.Log = 4*leastCharge, slog.New(slog.NewTextHandler(&warnings, nil))
+	o.PendingBytes, o.Log = 4*pool.LeastCharge, slog.New(slog.NewTextHandler(&warnings, nil))
 	must(t, removeIndex(o))
 	s = open(t, o)
 	w.equal("the log says so", strings.Contains(warnings.String(), "6 claims"), true)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 // Status is what became of a block.
@@ -23,13 +24,15 @@ var (
 	ErrOtherLab         = errors.New("the block belongs to another lab")
 	ErrUnknownEnrolment = errors.New("the block names an enrolment that this node does not know")
 	ErrMissingParents   = errors.New("a parent is not accepted here")
-	ErrPoolFull         = errors.New("the pool of claims that wait for a parent is at its budget")
+	ErrPoolFull         = pool.ErrFull
 )
 
 // Result is the outcome for one block.
 type Result struct {
-	ID      claim.ID // zero if the payload cannot be read
-	Status  Status
+	ID     claim.ID // zero if the payload cannot be read
+	Status Status
+	// Seq is the place in the order of acceptance of an Accepted or Duplicate block.
+	Seq     uint64
 	Missing []claim.ID // the parents that are not accepted here
 	Err     error      // why it is Refused
 }
@@ -60,47 +63,76 @@ type Released struct{}
 // acceptance. It runs under the write lock: it must be quick and must not call
 // the store. It may keep its argument.
 func (s *Store) OnAccept(fn func(Acceptance)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.onAccept = fn
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	s.writer.onAccept = fn
 }
 
-// candidate is a block on its way in. Its Status is 0 until it has an outcome.
-type candidate struct {
-	*Result
-	block   claim.Block
-	claim   claim.Claim
-	finding findingKey // unless it is a relay
-	signer  Signer
-	survey
+// Checked is blocks on their way through the checks, which need no writer.
+type Checked struct {
+	done  chan struct{} // the rest is set once it is closed
+	batch *batch
+	err   error
 }
 
-func (c *candidate) refuse(err error) { c.Status, c.Err = Refused, err }
+// Check starts to decode and verify blocks for a later Ingest, and returns at
+// once. It changes nothing. A caller with a stream of batches reads and checks
+// the next ones while the last is being accepted.
+func (s *Store) Check(blocks []claim.Block) *Checked {
+	c := &Checked{done: make(chan struct{})}
+	go func() {
+		defer close(c.done)
+		c.batch, c.err = s.checker.check(blocks, false)
+	}()
+	return c
+}
 
 // Ingest checks blocks, in any order, and accepts each whose parents are all
 // accepted. The rest wait in the pool or are refused. What it takes survives the
 // process at once, and a power cut after the next Sync returns nil.
 //
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
-// them again is safe. The caller must not change the payloads afterwards.
-func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
-	checked := o.Checked
-	if checked == nil {
-		checked = new(Checked)
-		checked.err = s.prepare(checked, blocks, func(piece []candidate) error { return s.checkPiece(piece, o.SignedHere) })
+// them again is safe.
+func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
+	var b *batch
+	if o.Checked == nil {
+		b, err = s.checker.check(blocks, o.SignedHere)
+	} else {
+		<-o.Checked.done
+		b, err = o.Checked.batch, o.Checked.err
 	}
-	if checked.running.Wait(); checked.err != nil {
-		return nil, checked.err
+	defer b.recycle()
+	for sound := b.sound; len(sound) > 0 && err == nil; {
+		n, bytes := 0, 0
+		for ; n < min(len(sound), admitBlocks) && bytes < admitBytes; n++ {
+			bytes += sound[n].block.Size()
+		}
+		err = s.write(func(w *writer) error { return w.admit(sound[:n], o) })
+		sound = sound[n:]
 	}
-	results := checked.results
-	if err := s.admitAll(checked.sound, o); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	var outcomes [Refused + 1]uint64
-	for i := range results {
-		outcomes[results[i].Status]++
+	for i := range b.results {
+		outcomes[b.results[i].Status]++
 	}
 	s.duplicates.Add(outcomes[Duplicate])
 	s.refused.Add(outcomes[Refused])
-	return results, nil
+	return b.results, nil
+}
+
+// write takes a turn as the writer, once the index has room, and wakes the workers that it leaves work for.
+func (s *Store) write(fn func(*writer) error) error {
+	if err := s.checkpoints.makeRoom(); err != nil {
+		return err
+	}
+	err := s.writer.turn(fn)
+	if s.pool.HasReady() || s.pool.Wasteful(s.leastPoolGarbage()) {
+		signal(s.wantRelease)
+	}
+	if s.checkpoints.due(1) {
+		signal(s.checkpoints.wanted)
+	}
+	return err
 }

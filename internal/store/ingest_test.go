@@ -6,11 +6,11 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 func TestBadBlocksAreRefusedAndChangeNothing(t *testing.T) {
@@ -51,24 +51,6 @@ func TestBadBlocksAreRefusedAndChangeNothing(t *testing.T) {
 	w.check(s, []*made{held, good})
 }
 
-func TestAnEchoAlongFiveHundredPathsCountsOne(t *testing.T) {
-	w := newWorld(t, 1, 500)
-	s := w.open(disktest.New())
-	root := w.observe(0, "rumour")
-	var tips []*made
-	for i := range 500 {
-		tips = append(tips, w.relay((i+7)%500, w.relay(i, root)))
-	}
-	merged := w.derive(1, "summary", tips...)
-	ingest(t, s, w.claims...)
-	roots, err := s.Roots(t.Context(), merged.id)
-	must(t, err)
-	w.equal("roots", roots, Roots{1, 1, []Witness{{"agent-000", root.id}}})
-	f, _, err := s.Finding(root.Finding())
-	must(t, err)
-	w.equal("count, cited and claims", []int{f.Count, f.Cited, f.Claims}, []int{1, 1, 1001})
-}
-
 func (w *world) chain(depth int) (root, tip *made) {
 	root = w.observe(0, "root")
 	tip = root
@@ -76,55 +58,6 @@ func (w *world) chain(depth int) (root, tip *made) {
 		tip = w.relay(i%len(w.enrolments), tip)
 	}
 	return root, tip
-}
-
-func TestTheTipOfADeepChainTakesNoWalk(t *testing.T) {
-	w := newWorld(t, 1, 10)
-	fs := disktest.New()
-	o := Options{FS: fs, Dir: "data", Signers: w}
-	s := open(t, o)
-	root, tip := w.chain(100_000)
-	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
-	must(t, err)
-	must(t, s.Close())
-
-	s, err = recoverStore(o, func(problem string) { t.Error(problem) }) // no scrubber, so every read is ours
-	must(t, err)
-	defer func() { must(t, s.Close()) }()
-	var reads atomic.Int64
-	fs.SetHook(func(op disktest.Op) error {
-		if op.Kind == disktest.Read {
-			reads.Add(1)
-		}
-		return nil
-	})
-	r, err := s.Claim(tip.id)
-	must(t, err)
-	roots, err := s.Roots(t.Context(), tip.id)
-	must(t, err)
-	w.equal("the tip", []any{r.Count, r.Source, r.Hops, roots.Roots}, []any{1, root.id, 100_000, 1})
-	if reads.Load() > 30 {
-		t.Fatalf("it took %d reads", reads.Load())
-	}
-}
-
-func BenchmarkReadChain(b *testing.B) {
-	w := newWorld(b, 1, 10)
-	s := open(b, Options{Dir: b.TempDir(), Signers: w})
-	root, tip := w.chain(100_000)
-	ingest(b, s, w.claims...)
-	for _, at := range []struct {
-		name string
-		*made
-	}{{"root", root}, {"first relay", w.claims[1]}, {"tip", tip}} {
-		b.Run(at.name, func(b *testing.B) {
-			for b.Loop() {
-				if r, err := s.Claim(at.id); err != nil || r.Count != 1 {
-					b.Fatal(r.Count, err)
-				}
-			}
-		})
-	}
 }
 
 func TestOnAcceptSeesEachClaimOnceParentsFirst(t *testing.T) {
@@ -148,7 +81,7 @@ func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
 	o := w.options(fs)
-	o.PendingBytes, o.PendingBytesPerAgent = 150*leastCharge, 100*leastCharge
+	o.PendingBytes, o.PendingBytesPerAgent = 150*pool.LeastCharge, 100*pool.LeastCharge
 	s := open(t, o)
 	root := w.observe(0, "late")
 	orphans := func(by int) (held []*made) {
@@ -213,29 +146,6 @@ func TestThePoolGivesItsSpaceBack(t *testing.T) {
 	w.check(w.open(fs.Crash(nil)), append(chain, root, stays))
 }
 
-func TestFindingKeysDependOnTheWholeIDAndTheIndex(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	fs := disktest.New()
-	s := w.open(fs)
-	first, second := w.observe(1, "two"), w.observe(2, "two")
-	ingest(t, s, first)
-	id := first.Finding()
-	for i := range id {
-		other := id
-		other[i] ^= 1
-		if _, _, err := s.Finding(other); !errors.Is(err, ErrNotFound) {
-			t.Errorf("an id that differs in byte %d gives %v", i, err)
-		}
-	}
-	if s.ix.salt.keyOf(id) == w.open(disktest.New()).ix.salt.keyOf(id) {
-		t.Error("two indexes give a finding the same key")
-	}
-	must(t, s.Close())
-	s = w.open(fs)
-	ingest(t, s, second)
-	w.check(s, w.claims)
-}
-
 func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
 	for problem, spoil := range map[string]func(*world, *Store){
 		"signature": func(w *world, s *Store) {
@@ -244,8 +154,12 @@ func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
 			_, err := s.Ingest([]claim.Block{forged}, IngestOptions{SignedHere: true})
 			must(w.t, err)
 		},
-		"finding's numbers": func(_ *world, s *Store) { s.ix.putTally(0, tally{claims: 999}) },
-		"range tree":        func(_ *world, s *Store) { s.ix.ids.Put(slices.Repeat([]byte{9}, claim.IDSize), make([]byte, 4)) },
+		"range tree": func(w *world, s *Store) {
+			must(w.t, s.writer.turn(func(*writer) error {
+				s.db.Table("ids").Put(slices.Repeat([]byte{9}, claim.IDSize), []byte{0})
+				return nil
+			}))
+		},
 	} {
 		t.Run(problem, func(t *testing.T) {
 			w := newWorld(t, 1, 4)
@@ -285,30 +199,6 @@ func BenchmarkRelease(b *testing.B) {
 			}
 		})
 	}
-}
-
-func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
-	for i := range 3000 {
-		w.observe(0, fmt.Sprint("pkg:", i))
-	}
-	for _, subject := range []string{"pkg:998", "other", "pkg:999"} {
-		w.observe(1, subject)
-		w.observe(2, subject)
-	}
-	ingest(t, s, w.claims...)
-	q, examined := FindingQuery{Prefix: "pkg:", MinCount: 2, Limit: 1}, 0
-	var subjects []string
-	for more := true; more; more = q.After != "" {
-		found, next, err := page(t.Context(), s, q.After, q.Limit, q.source, func(v view, seq uint32) (Finding, bool, error) {
-			examined++
-			return q.pick(v, seq)
-		})
-		must(t, err)
-		subjects, q.After = append(subjects, found[0].Subject), next
-	}
-	w.equal("subjects, and findings examined", []any{subjects, examined}, []any{[]string{"pkg:999", "pkg:998"}, 4})
 }
 
 // A peer chooses which blocks go in a frame, and the log is read ahead of each.

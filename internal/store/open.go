@@ -7,23 +7,28 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 const (
 	logDir     = "log"
 	pendingDir = "pending"
 	indexDir   = "index"
+	probeName  = "probe.tmp"
 )
 
 // Open opens the store in a folder, or makes it. It recovers from any crash,
 // rebuilds an index that is missing or damaged, and passes over damaged
 // records, whose descendants then wait in the pool. It works on a full disk.
 func Open(o Options) (*Store, error) {
-	s, err := recoverStore(o, func(problem string) {
+	s, poolHasGap, err := recoverStore(o, func(problem string) {
 		if o.Log != nil {
 			o.Log.Warn("repairing the store", "problem", problem)
 		}
@@ -32,88 +37,133 @@ func Open(o Options) (*Store, error) {
 		return nil, err
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
-	if s.pool.hadGap {
-		if err := s.compactPool(context.Background()); err != nil && !errors.Is(err, ErrFull) {
-			return nil, errors.Join(err, s.closeFiles())
-		}
+	if err = s.Sync(); err == nil && poolHasGap {
+		err = s.compactPool(context.Background())
+	}
+	if err != nil && !errors.Is(err, ErrUnwritable) {
+		return nil, errors.Join(err, s.closeFiles())
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.workers.Go(func() { s.work(ctx, s.wantCheckpoint, s.checkpoint) })
+	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
+	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.health.probe) })
 	s.workers.Go(func() { s.scrub(ctx) })
 	signal(s.wantRelease)
-	if s.uncommitted.Load() {
-		signal(s.wantCheckpoint)
-	}
 	return s, nil
 }
 
 // recoverStore opens a store without its workers, and reports the damage that it gets past.
-func recoverStore(o Options, report func(problem string)) (*Store, error) {
+func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap bool, err error) {
 	o.FS = cmp.Or(o.FS, disk.OS)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.segmentSize = cmp.Or(o.segmentSize, blocklog.DefaultSegmentSize)
 	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
-	s, err := load(o, report)
-	if needsRebuild(err) {
+	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
 		report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
 		if err := removeIndex(o); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		s, err = load(o, report)
+		return load(o, report)
 	}
-	return s, err
+	return s, poolHasGap, err
 }
 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
-func load(o Options, report func(problem string)) (_ *Store, err error) {
-	s := &Store{
-		options: o, changed: make(chan struct{}), failed: make(chan struct{}), stop: func() {},
-		wantCheckpoint: make(chan struct{}, 1), wantRelease: make(chan struct{}, 1),
-		cores: newTurns(sharedCores()),
-	}
+func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
+	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.closeFiles())
 		}
 	}()
+	if err := s.openFiles(); err != nil {
+		return nil, false, err
+	}
+	if err := s.assemble(); err != nil {
+		return nil, false, err
+	}
+	if err := s.log.Recover(s.now().ledger.End); err != nil {
+		return nil, false, err
+	}
+	if poolHasGap, err = s.loadPool(report); err != nil {
+		return nil, false, err
+	}
+	if err := errors.Join(s.log.MendHeaders(report), s.poolLog.MendHeaders(report)); err != nil {
+		return nil, false, err
+	}
+	return s, poolHasGap, s.replay(report)
+}
+
+var indexColumns = slices.Concat(ledger.Columns, tally.Columns)
+
+func (s *Store) openFiles() (err error) {
+	o := &s.options
 	// A folder that a killed process or an operator made may not be durable yet.
 	if err := o.FS.MkdirAll(o.Dir); err != nil {
-		return nil, err
+		return err
 	}
 	if s.log, err = blocklog.Open(o.FS, filepath.Join(o.Dir, logDir), o.segmentSize); err != nil {
-		return nil, err
+		return err
 	}
-	if s.pool, err = openPool(o); err != nil {
-		return nil, err
+	if s.poolLog, err = blocklog.Open(o.FS, filepath.Join(o.Dir, pendingDir), o.segmentSize); err != nil {
+		return err
 	}
-	if s.ix, err = openIndexes(o.FS, filepath.Join(o.Dir, indexDir)); err != nil {
-		return nil, err
+	tables := slices.Concat(ledger.Tables, []index.TableSpec{rangesTable}, tally.Tables)
+	s.db, err = index.Open(o.FS, filepath.Join(o.Dir, indexDir), tables, indexColumns)
+	return err
+}
+
+// assemble makes the parts as the index's last commit left them, and checks that it was made from this log.
+func (s *Store) assemble() error {
+	o := &s.options
+	h, tallyMeta, err := s.loadHead()
+	if err != nil {
+		return err
 	}
-	s.ranges = reconcile.NewTree(s.ix)
-	if err := s.loadHead(); err != nil {
-		return nil, err
+	s.health = newHealth(*o, s.changes.signal)
+	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
+	s.writer = &writer{
+		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db,
+		ledger: ledger.NewWriter(s.db, s.log, h.Mark, h.End),
 	}
-	if err := s.signers.load(s.ix.signers, o.Signers); err != nil {
-		return nil, err
+	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers); err != nil {
+		return err
 	}
-	if err := s.log.Recover(s.head.end); err != nil {
-		return nil, err
+	s.checker = &checker{o.Signers, s.writer.tally.Prepare, s.readLedger, make(chan struct{}, sharedCores())}
+	s.ranges = &ranges{read: s.Read, folded: folded{claims: h.Folded}}
+	s.checkpoints = &checkpoints{
+		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
+		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}
-	if err := s.loadPool(report); err != nil {
-		return nil, err
+	s.Queries = tally.NewQueries(s, s.pool, o.Signers)
+	s.flushed.Store(&h.Mark)
+	s.writer.publish()
+	return s.readLedger(func(r ledger.Reader) error {
+		ours, err := r.Knows(h.Mark)
+		if err == nil && !ours {
+			err = fmt.Errorf("%w: it was made from another log", ledger.ErrInconsistent)
+		}
+		return err
+	})
+}
+
+func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
+	if meta := s.db.Meta(); len(meta) > 0 {
+		return parseHead(meta)
 	}
-	if err := errors.Join(s.log.MendHeaders(report), s.pool.log.MendHeaders(report)); err != nil {
-		return nil, err
+	first := s.options.firstSeq
+	for _, spec := range indexColumns {
+		if spec.Row > 0 {
+			s.db.Column(spec.Name).StartAt(first * uint64(spec.Row))
+		} else if !spec.Whole {
+			s.db.Column(spec.Name).StartAt(s.options.firstOffset)
+		}
 	}
-	if err := s.replay(report); err != nil {
-		return nil, err
-	}
-	return s, nil
+	return head{Mark: Mark{Claims: first}, Folded: first}, nil, nil
 }
 
 // Close stops the store. A sound one is flushed, so that it opens at once. A
@@ -128,15 +178,15 @@ func (s *Store) close() error {
 	s.workers.Wait()
 	var err error
 	if s.Err() == nil {
-		if err = s.checkpoint(); errors.Is(err, ErrFull) {
+		if err = s.checkpoints.take(); errors.Is(err, ErrUnwritable) {
 			err = nil // the log holds everything
 		}
 	}
-	s.checkpointMu.Lock()
-	defer s.checkpointMu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	failure := s.fail(errClosed)
+	s.checkpoints.mu.Lock()
+	defer s.checkpoints.mu.Unlock()
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	failure := s.health.fail(errClosed)
 	err = errors.Join(err, s.closeFiles())
 	if needsRebuild(failure) {
 		err = errors.Join(err, removeIndex(s.options))
@@ -145,14 +195,13 @@ func (s *Store) close() error {
 }
 
 func (s *Store) closeFiles() (err error) {
-	if s.ix != nil {
-		err = s.ix.db.Close()
+	if s.db != nil {
+		err = s.db.Close()
 	}
-	if s.pool != nil {
-		err = errors.Join(err, s.pool.log.Close())
-	}
-	if s.log != nil {
-		err = errors.Join(err, s.log.Close())
+	for _, log := range []*blocklog.Log{s.poolLog, s.log} {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
 	}
 	return err
 }

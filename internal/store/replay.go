@@ -9,16 +9,45 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store/ledger"
 )
+
+// ErrUnknownRecord means that a log holds a sound record which this program cannot read.
+var ErrUnknownRecord = errors.New("a record that this program cannot read, perhaps written by a later one")
+
+var errAborted = errors.New("told to stop while replaying the log")
+
+// loadPool reads the pool's log back, and reports whether it has a gap.
+func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
+	if err := s.poolLog.Recover(0); err != nil {
+		return false, err
+	}
+	reportGap := func(problem string) {
+		hasGap = true
+		report(problem)
+	}
+	err = s.readLedger(func(accepted ledger.Reader) error {
+		return s.scanRecords(s.poolLog, 0, reportGap, func(c *candidate, r blocklog.Record) error {
+			_, held, err := accepted.SeqOf(&c.ID)
+			if held || err != nil {
+				return err
+			}
+			c.result.Missing, err = accepted.Missing(c.Claim.Parents)
+			s.pool.Restore(new(c.orphan()), r.Position)
+			return err
+		})
+	})
+	return hasGap, err
+}
 
 // replay indexes the log from where the index ends. A record that cannot be
 // indexed in its place, because damage took an ancestor, goes to the pool. It
 // is appended again once the ancestor is back, so the log is never rewritten.
 func (s *Store) replay(report func(problem string)) error {
 	var batch replayBatch
-	err := s.scanRecords(s.log, s.head.end, report, func(c *candidate, r blocklog.Record) error {
+	err := s.scanRecords(s.log, s.now().ledger.End, report, func(c *candidate, r blocklog.Record) error {
 		batch.candidates, batch.records = append(batch.candidates, c), append(batch.records, r)
-		if batch.bytes += r.Size(); batch.bytes < admitBytes {
+		if batch.bytes += r.Size(); batch.bytes < admitBytes && len(batch.records) < admitBlocks {
 			return nil
 		}
 		select {
@@ -38,8 +67,6 @@ func (s *Store) replay(report func(problem string)) error {
 	return err
 }
 
-// replayBatch is records that are surveyed together, so that a restart with a
-// cold cache does not wait for one read at a time.
 type replayBatch struct {
 	candidates []*candidate
 	records    []blocklog.Record
@@ -49,40 +76,36 @@ type replayBatch struct {
 
 // replayAll indexes a batch and empties it.
 func (s *Store) replayAll(batch *replayBatch) error {
-	if err := s.surveyAhead(batch.candidates); err != nil {
+	leftOut, err := s.writer.replay(batch.candidates, batch.records)
+	if *batch = (replayBatch{leftOut: batch.leftOut + leftOut}); err != nil || !s.checkpoints.due(1) {
 		return err
 	}
-	for i, c := range batch.candidates {
-		if err := s.replayOne(c, batch.records[i]); err != nil {
-			return err
-		} else if c.Status == Refused {
-			batch.leftOut++
-		}
-	}
-	*batch = replayBatch{leftOut: batch.leftOut}
-	if !s.checkpointDue(1) {
-		return nil
-	}
-	if err := s.checkpoint(); !errors.Is(err, ErrFull) {
+	if err := s.checkpoints.take(); !errors.Is(err, ErrUnwritable) {
 		return err
 	}
 	return nil
 }
 
-func (s *Store) replayOne(c *candidate, r blocklog.Record) error {
-	missing, err := s.placeAlone(c)
-	switch {
-	case err != nil || c.Status == Duplicate:
-		return err
-	case len(missing) == 0:
-		return s.apply(c, r)
+// replay indexes records that are in the log, and returns how many found no place.
+func (w *writer) replay(candidates []*candidate, records []blocklog.Record) (leftOut int, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.plan.start(w.ledger.Claims())
+	for i, c := range candidates {
+		orphan, err := w.enter(c)
+		if orphan {
+			// The record stays in the log whatever the pool says, and repair brings it again.
+			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) || c.result.Status == Refused {
+				leftOut, err = leftOut+1, nil
+			}
+		} else if c.result.Status == Accepted {
+			w.plan.records[len(w.plan.records)-1] = records[i]
+		}
+		if err != nil {
+			return leftOut, err
+		}
 	}
-	// The record stays in the log whatever the pool says, and repair brings it again.
-	if err := s.hold([]*candidate{c}); !disk.IsFull(err) {
-		return err
-	}
-	c.refuse(ErrFull)
-	return nil
+	return leftOut, w.index()
 }
 
 // scanRecords calls fn for each sound record of a log from a position on, and reports each gap.
@@ -95,23 +118,15 @@ func (s *Store) scanRecords(
 		}
 		from = r.End()
 		r.Payload = slices.Clone(r.Payload) // the scan reuses its buffer
-		if c := s.decodeRecord(r, afterDamage); c != nil {
-			return fn(c, r)
+		c := &candidate{result: new(Result), block: r.Block}
+		// The record was checked before it was written. An enrolment that is unknown for now is merely uncounted.
+		switch err := s.checker.decode(c); {
+		case afterDamage && (err != nil || !c.key.Verify(c.ID.SignedMessage(), r.Signature)):
+			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position))
+			return nil
+		case c.ID == (claim.ID{}):
+			return fmt.Errorf("%s: %v is %w: %w", log.Dir(), r.Position, ErrUnknownRecord, err)
 		}
-		return nil
+		return fn(c, r)
 	})
-}
-
-// decodeRecord reads a record that was checked before it was written. It
-// returns nil for one that damage has put in doubt and that fails a new check.
-func (s *Store) decodeRecord(r blocklog.Record, inDoubt bool) *candidate {
-	c := &candidate{Result: new(Result), block: r.Block}
-	if s.decode(c); c.ID == (claim.ID{}) {
-		return nil
-	}
-	if inDoubt && (c.Status == Refused || !c.signer.Key.Verify(c.ID.SignedMessage(), r.Signature)) {
-		return nil
-	}
-	*c.Result = Result{ID: c.ID} // an enrolment that is unknown for now is merely uncounted
-	return c
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // The scrubber reads this much of the log each tick, and rests between passes.
@@ -23,28 +25,25 @@ func (s *Store) scrub(ctx context.Context) {
 // scrubPass reads every record, then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
-	s.mu.RLock()
-	v, claims := s.view(), uint64(s.head.claims)
-	s.mu.RUnlock()
+	claims := s.Head().Claims - s.options.firstSeq
 	start := rand.Uint64N(claims + 1)
 	for done := uint64(0); done < claims; {
 		if err := sleep(ctx, tick); err != nil {
 			return err
 		}
-		bytes := 0
-		err := s.readInSteps(ctx, func() (bool, error) {
-			for n := 0; n < readStep && done < claims; n, done = n+1, done+1 {
-				record, _, err := v.record(uint32((start + done) % claims))
+		err := s.readLedger(func(r ledger.Reader) error {
+			for bytes := 0; bytes < scrubBytes && done < claims; done++ {
+				record, err := r.Record(r.First() + (start+done)%claims)
 				if err != nil {
-					return false, err
+					return err
 				}
 				bytes += record.Size()
 			}
-			return done == claims || bytes >= scrubBytes, nil
+			return nil
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return s.judge(s.ix.db.Check(ctx))
+	return s.health.judgeRead(s.db.Check(ctx))
 }

@@ -1,60 +1,35 @@
 // Package store keeps a node's claims. Ingest is the one door by which a block
-// is accepted. It has four stages, each in a file of its name: check (decode and
-// verify) and survey (read what indexing will need), both outside the lock, then
-// admit (append to the log or the pool) and apply (index and count).
+// is accepted: it is checked on the caller's goroutine, and then admitted by the
+// one writer, which appends it to the log or the pool and indexes it. Readers pin
+// what the writer last published, and never hold it up.
 //
 // Two things on disk are the truth: the log of accepted blocks, in order of
 // acceptance, and the pool of blocks that wait for an ancestor. The index is
 // derived from the log. It records how much of the log it covers, is committed
 // only after that much is flushed, and is replayed or rebuilt from there.
 //
-// A claim's seq is its place in this node's order of acceptance, from 0.
+// The parts own their state. Package ledger numbers the accepted claims, pool
+// keeps the orphans, and tally counts and answers queries.
 package store
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/reconcile"
-)
-
-// Errors of the store as a whole.
-var (
-	ErrFull   = errors.New("the disk is full")
-	ErrFailed = errors.New("the store is out of service")
-)
-
-// Errors of a read.
-var (
-	ErrNotFound  = errors.New("not held here")
-	ErrPending   = errors.New("still waiting for an ancestor")
-	ErrBadCursor = errors.New("not a position that this store gave out")
-	ErrGone      = errors.New("from a history that this store no longer has")
-)
-
-var (
-	errAborted      = errors.New("told to stop while replaying the log")
-	errClosed       = errors.New("closed")
-	errInconsistent = errors.New("the index disagrees with the log")
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Signer is what the store needs to know of an enrolment.
 type Signer = identity.Signer
-
-// Signers knows the lab's enrolments and revocations. *identity.Registry is one.
-type Signers interface {
-	Lab() claim.LabID
-	Signer(claim.EnrolmentID) (Signer, bool)
-	// Revocations returns how many revocations are known.
-	Revocations() uint64
-}
 
 // Options says where a store is and whom it trusts.
 type Options struct {
@@ -72,125 +47,67 @@ type Options struct {
 	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
 	segmentSize     int64
 	checkpointBytes int
+	// Tests start a new index at this seq, and its other columns at this offset, to reach great sizes.
+	firstSeq, firstOffset uint64
 }
 
 // Store is a node's claims. It is safe for concurrent use.
 type Store struct {
-	options Options
+	*tally.Queries
 
-	// writing is taken before mu by whoever may accept a claim, so its holder can
-	// trade mu's write lock for the read lock with no claim accepted in between.
-	writing sync.Mutex
+	options      Options
+	health       *health
+	log, poolLog *blocklog.Log
+	db           *index.DB
+	pool         *pool.Pool
+	writer       *writer
+	checker      *checker
+	ranges       *ranges
+	checkpoints  *checkpoints
 
-	// mu guards everything down to the blank line. Accepting holds it for
-	// writing. No holder does more than a bounded amount of work.
-	mu          sync.RWMutex
-	log         *blocklog.Log
-	pool        *pool
-	ix          *indexes
-	ranges      *reconcile.Tree
-	rangesStale bool
-	signers     signerTable
-	head        head
-	recent      recentClaims
-	uncovered   int           // log bytes since the last checkpoint began
-	changed     chan struct{} // closed and replaced when a claim is accepted or a revocation arrives
-	onAccept    func(Acceptance)
+	changes beacon
+	flushes beacon
+	flushed atomic.Pointer[Mark]
 
-	cores turns // shared by all large batches
-
-	checkpointMu   sync.Mutex
-	wantCheckpoint chan struct{}
-	wantRelease    chan struct{}
-	compactMu      sync.Mutex
-	stop           context.CancelFunc
-	workers        sync.WaitGroup
+	wantRelease chan struct{}
+	stop        context.CancelFunc
+	workers     sync.WaitGroup
 
 	closeOnce sync.Once
 	closeErr  error
 
-	failOnce sync.Once
-	failed   chan struct{}
-	failure  error // set before failed is closed
-
-	full                atomic.Bool
-	uncommitted         atomic.Bool // the last checkpoint found no room
-	claimsAtCheckpoint  atomic.Uint32
 	duplicates, refused atomic.Uint64
 }
 
-// read runs fn under the read lock, if the store is in service.
-func (s *Store) read(fn func() error) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.run(fn)
+// moment is what the writer publishes with the index.
+type moment struct {
+	ledger ledger.Tip
+	tally  tally.State
 }
 
-// write runs fn under the write lock, if the store is in service.
-func (s *Store) write(fn func() error) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.run(fn)
-}
-
-func (s *Store) run(fn func() error) error {
+// Read calls fn with the store as the writer last published it.
+func (s *Store) Read(fn func(tally.Pinned) error) error {
+	stale := s.changes.next()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.judge(fn())
-}
-
-// readInSteps calls step under the read lock until it is done, letting writers in between.
-func (s *Store) readInSteps(ctx context.Context, step func() (done bool, err error)) error {
-	for done := false; !done; {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := s.read(func() (err error) { done, err = step(); return err }); err != nil {
-			return err
-		}
+	snapshot := s.db.Snapshot()
+	defer snapshot.Release()
+	m := snapshot.Value.(*moment)
+	if err := fn(tally.Pinned{Ledger: m.ledger.On(snapshot), Index: snapshot, State: &m.tally, Stale: stale}); err != nil {
+		return cmp.Or(s.Err(), s.health.judgeRead(err)) // Close may have taken the files away
 	}
 	return nil
 }
 
-// Sync returns once everything ingested before the call, accepted or pending,
-// is durable. Callers that wait together share one flush.
-func (s *Store) Sync() error {
-	return s.run(func() error { return errors.Join(s.log.Sync(), s.pool.log.Sync()) })
+func (s *Store) readLedger(fn func(ledger.Reader) error) error {
+	return s.Read(func(p tally.Pinned) error { return fn(p.Ledger.Reader()) })
 }
 
-// WithRanges calls fn with the range tree of the accepted ids, which holds still meanwhile.
-func (s *Store) WithRanges(fn func(*reconcile.Tree) error) error {
-	stale := false
-	err := s.read(func() error {
-		if stale = s.rangesStale; stale {
-			return nil
-		}
-		return fn(s.ranges)
-	})
-	if !stale {
-		return err
-	}
-	s.writing.Lock()
-	s.mu.Lock()
-	err = s.run(s.refreshRanges)
-	s.mu.Unlock()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	s.writing.Unlock()
-	if err != nil {
-		return err
-	}
-	return s.run(func() error { return fn(s.ranges) })
-}
+func (s *Store) now() *moment { return s.writer.published.Load() }
 
-func (s *Store) refreshRanges() error {
-	err := s.ranges.Refresh()
-	s.rangesStale = err != nil
-	return err
-}
+// SignersChanged makes counts show the records that have arrived.
+func (s *Store) SignersChanged() { s.writer.signersChanged() }
 
 // Stats is a store's size and tallies. Duplicates and Refused count from Open.
 type Stats struct {
@@ -203,15 +120,11 @@ type Stats struct {
 // Stats returns the store's present figures.
 func (s *Store) Stats() Stats {
 	free, _ := s.options.FS.Free(s.options.Dir) // 0 if the system cannot tell
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	stats := Stats{
-		Claims: uint64(s.head.claims), Findings: uint64(s.head.findings), Pending: uint64(s.pool.len()),
+	m, waiting := s.now(), s.pool.Size()
+	return Stats{
+		Claims: m.ledger.Head.Claims, Findings: m.tally.Findings, Pending: uint64(waiting.Blocks),
 		Duplicates: s.duplicates.Load(), Refused: s.refused.Load(),
-		PendingBytes: s.pool.charged, LogBytes: s.log.Bytes(), DiskFree: free, Full: s.full.Load(),
+		PendingBytes: waiting.Charged, LogBytes: s.log.Bytes(), IndexBytes: s.db.DiskBytes(),
+		DiskFree: free, Full: s.Unwritable() == ErrFull,
 	}
-	if s.Err() == nil {
-		stats.IndexBytes = s.ix.db.DiskBytes()
-	}
-	return stats
 }

@@ -6,25 +6,20 @@ import (
 	"time"
 )
 
-// work runs job whenever it is woken, and once a second while it lacks room.
+// work runs job whenever it is woken, and once a second while the disk takes no writes.
 func (s *Store) work(ctx context.Context, wake <-chan struct{}, job func() error) {
-	var retry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-wake:
-		case <-retry:
 		}
-		switch err := job(); {
-		case err == nil:
-			retry = nil
-		case errors.Is(err, ErrFull):
-			retry = time.After(time.Second)
-		case ctx.Err() != nil:
-			return
-		default:
-			_ = s.fail(err)
+		err := job()
+		for errors.Is(err, ErrUnwritable) && sleep(ctx, time.Second) == nil {
+			err = job()
+		}
+		if err != nil && ctx.Err() == nil {
+			_ = s.health.fail(err)
 			return
 		}
 	}

@@ -195,9 +195,9 @@ func ingest(t testing.TB, s *Store, claims ...*made) []Result {
 func settle(t testing.TB, s *Store) {
 	t.Helper()
 	eventually(t, func() bool {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-		return !s.pool.hasReady() || s.Err() != nil
+		s.writer.mu.Lock()
+		defer s.writer.mu.Unlock()
+		return !s.pool.HasReady() || s.Err() != nil
 	})
 }
 

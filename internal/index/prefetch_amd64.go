@@ -1,0 +1,8 @@
+package index
+
+import "unsafe"
+
+// prefetch starts to load the cache line at p, and does not wait for it.
+//
+//go:noescape
+func prefetch(p unsafe.Pointer)

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+)
+
+// Errors of the store as a whole.
+var (
+	// ErrUnwritable matches every reason why the disk takes no writes, ErrFull too. Reads go on.
+	ErrUnwritable = errors.New("the disk cannot be written")
+	ErrFull       = error(fullError{})
+	ErrFailed     = errors.New("the store is out of service")
+)
+
+var errClosed = errors.New("closed")
+
+type fullError struct{}
+
+func (fullError) Error() string        { return "the disk is full" }
+func (fullError) Is(target error) bool { return target == ErrUnwritable }
+
+// Failed is closed when the store finds damage, has failed to flush a disk that
+// takes writes again, or is closed. Every call then gives ErrFailed. Close the
+// store and open it again, which rebuilds what it can, and catch up from peers.
+func (s *Store) Failed() <-chan struct{} { return s.health.failed }
+
+// Err returns nil, or ErrFailed with its cause.
+func (s *Store) Err() error { return s.health.err() }
+
+// Unwritable returns nil, or why the disk takes no writes. The store tries it
+// each second, so this ends by itself when the cause does.
+func (s *Store) Unwritable() error {
+	if reason := s.health.unwritable.Load(); reason != nil {
+		return *reason
+	}
+	return nil
+}
+
+// health is whether a store can be trusted, and whether it can write.
+type health struct {
+	fs      disk.FS
+	dir     string
+	log     *slog.Logger
+	changed func()
+
+	failOnce sync.Once
+	failed   chan struct{}
+	failure  error // set before failed is closed
+
+	unwritable atomic.Pointer[error]
+	// lostFlush is set once a flush has failed. What the disk holds is then
+	// unknown, so the store writes no more until it has been opened again.
+	lostFlush atomic.Pointer[error]
+	wantProbe chan struct{}
+	probing   sync.Mutex
+}
+
+func newHealth(o Options, changed func()) *health {
+	return &health{fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, failed: make(chan struct{}), wantProbe: make(chan struct{}, 1)}
+}
+
+func (h *health) err() error {
+	select {
+	case <-h.failed:
+		return h.failure
+	default:
+		return nil
+	}
+}
+
+// writeErr returns why no write may be tried, or nil.
+func (h *health) writeErr() error {
+	if err := h.err(); err != nil || h.lostFlush.Load() == nil {
+		return err
+	}
+	return *h.unwritable.Load()
+}
+
+func (h *health) fail(cause error) error {
+	h.failOnce.Do(func() {
+		h.failure = fmt.Errorf("%w: %w", ErrFailed, cause)
+		close(h.failed)
+		h.changed()
+	})
+	return h.failure
+}
+
+// needsRebuild reports whether the index can no longer be trusted to match the log.
+func needsRebuild(err error) bool {
+	return errors.Is(err, index.ErrCorrupt) || errors.Is(err, blocklog.ErrDamaged) ||
+		errors.Is(err, lineage.ErrMalformed) || errors.Is(err, ledger.ErrInconsistent)
+}
+
+// judgeRead takes the store out of service if err shows that it cannot be trusted.
+func (h *health) judgeRead(err error) error {
+	if needsRebuild(err) || errors.Is(err, pool.ErrDamaged) {
+		return h.fail(err)
+	}
+	return err
+}
+
+// judgeWrite also notes an error that shows that the disk takes no writes.
+func (h *health) judgeWrite(err error) error {
+	if err = h.judgeRead(err); err == nil || errors.Is(err, ErrFailed) {
+		return err
+	}
+	if errors.Is(err, blocklog.ErrSync) {
+		h.block(err)
+		if h.lostFlush.CompareAndSwap(nil, &err) {
+			_ = h.probe() // writeErr has the outcome
+		}
+		return h.writeErr()
+	}
+	if disk.IsUnwritable(err) {
+		return h.block(err)
+	}
+	return err
+}
+
+func (h *health) block(cause error) error {
+	reason := ErrFull
+	if !disk.IsFull(cause) {
+		reason = fmt.Errorf("%w: %v", ErrUnwritable, disk.Cause(cause))
+	}
+	if h.unwritable.Swap(&reason) == nil {
+		h.log.Error("the store cannot write, and will keep trying", "cause", cause)
+		h.changed()
+		signal(h.wantProbe)
+	}
+	return reason
+}
+
+// probeBytes is more than the writer appends at once.
+const probeBytes = 2 << 20
+
+// probe tries the disk, and ends the time without writes if it takes them again.
+func (h *health) probe() error {
+	h.probing.Lock()
+	defer h.probing.Unlock()
+	if h.unwritable.Load() == nil {
+		return nil
+	}
+	if err := disk.Probe(h.fs, filepath.Join(h.dir, probeName), probeBytes); err != nil {
+		return h.block(err)
+	}
+	if lost := h.lostFlush.Load(); lost != nil {
+		return h.fail(*lost)
+	}
+	h.unwritable.Store(nil)
+	if h.lostFlush.Load() != nil { // meanwhile
+		return h.block(*h.lostFlush.Load())
+	}
+	h.log.Info("the store can write again")
+	h.changed()
+	return nil
+}

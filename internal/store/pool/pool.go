@@ -1,0 +1,189 @@
+// Package pool keeps the verified blocks that wait for a parent. They are in a
+// log of their own; memory holds a slot for each, and nothing that the collector
+// must trace.
+//
+// A block leaves that log only by compaction, after the main log is flushed. One
+// that is found there on opening but is already accepted is simply ignored.
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"sync"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+const (
+	// LeastCharge is what the smallest block costs, which bounds the pool's memory too.
+	LeastCharge = 400
+	// slotBytes is about the memory that a slot takes, with its share of the tables.
+	slotBytes = 50
+)
+
+// Errors of the pool.
+var (
+	ErrDamaged = errors.New("the pool is damaged")
+	ErrFull    = errors.New("the pool of claims that wait for a parent is at its budget")
+)
+
+// Budget limits the bytes that may wait, overall and for each origin.
+type Budget struct{ Bytes, BytesPerOrigin int64 }
+
+// Pool is safe for concurrent use, but only the store's writer may add blocks,
+// take them or drop them. No reader holds it up while reading the disk.
+type Pool struct {
+	log    *blocklog.Log
+	budget Budget
+
+	compacting sync.Mutex
+	// appending is held from choosing what to append until the slots say where it is.
+	appending sync.Mutex
+	mu        sync.Mutex // guards the lists, and is never held during I/O
+	lists
+}
+
+// New returns an empty pool. Restore enters what its log holds.
+func New(log *blocklog.Log, budget Budget) *Pool {
+	p := &Pool{log: log, budget: budget, lists: lists{seed: maphash.MakeSeed(), byOrigin: make(map[string]uint32)}}
+	p.reset()
+	return p
+}
+
+// Orphan is a block on its way into the pool.
+type Orphan struct {
+	ID      claim.ID
+	Block   claim.Block
+	Origin  string
+	Missing []claim.ID // ascending
+	// Err is set to ErrFull if Hold refuses it.
+	Err error
+}
+
+// Restore enters a block that is in the pool's log, unless an unfinished compaction left an earlier copy.
+func (p *Pool) Restore(o *Orphan, at blocklog.Position) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.find(&o.ID) == 0 {
+		p.park(p.add(o, at), o.Missing)
+	}
+}
+
+// Hold takes orphans, but for those that would pass a budget. After an error it has taken none.
+func (p *Pool) Hold(orphans []Orphan) error {
+	p.appending.Lock()
+	defer p.appending.Unlock()
+	fresh, err := p.choose(orphans)
+	if len(fresh) == 0 || err != nil {
+		return err
+	}
+	records := make([]blocklog.Record, len(fresh))
+	for i, o := range fresh {
+		records[i].Block = o.Block
+	}
+	if err := p.log.Append(records); err != nil {
+		return err
+	}
+	for i, o := range fresh {
+		p.Restore(o, records[i].Position)
+	}
+	return nil
+}
+
+// choose returns the orphans that are new and within the budgets.
+func (p *Pool) choose(orphans []Orphan) (fresh []*Orphan, err error) {
+	var adding int64
+	addingFor, seen := make(map[string]int64), make(map[claim.ID]bool)
+	for i := range orphans {
+		o := &orphans[i]
+		if seen[o.ID] {
+			continue
+		}
+		cost := charge(uint32(o.Block.Size()))
+		p.mu.Lock()
+		slot := p.find(&o.ID)
+		fits := p.charged+adding+cost <= p.budget.Bytes && p.chargedTo(o.Origin)+addingFor[o.Origin]+cost <= p.budget.BytesPerOrigin
+		p.mu.Unlock()
+		switch {
+		case slot != 0:
+			if other, err := p.At(slot); err != nil {
+				return nil, err
+			} else if other.ID != o.ID {
+				o.Err = ErrFull // another block has its key
+			}
+		case !fits:
+			o.Err = ErrFull
+		default:
+			adding += cost
+			addingFor[o.Origin] += cost
+			fresh, seen[o.ID] = append(fresh, o), true
+		}
+	}
+	return fresh, nil
+}
+
+// Arrived readies all that wait for id, in constant time.
+func (p *Pool) Arrived(id *claim.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.arrived(id)
+}
+
+// HasReady reports whether a parent has come for some block.
+func (p *Pool) HasReady() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.ready) > 0
+}
+
+// TakeReady returns a block whose parent has come, or 0. Readers still find it. The
+// caller must go on to Park or Remove it.
+func (p *Pool) TakeReady() Slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.takeReady()
+}
+
+// Park makes a taken block wait for its missing parents or, with none, ready again.
+func (p *Pool) Park(slot Slot, missing []claim.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.park(slot, missing)
+}
+
+// Remove forgets taken blocks, and gives back the memory of a pool that is then empty.
+func (p *Pool) Remove(slots []Slot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, slot := range slots {
+		p.remove(slot)
+	}
+	p.shrink()
+}
+
+// Drop forgets one origin's blocks or, for "", all, and returns how many. They are gone for good after Compact.
+func (p *Pool) Drop(origin string) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.shrink()
+	return p.drop(func(e *entry) bool { return origin == "" || p.accounts[e.account].origin == origin })
+}
+
+// Size is how much waits.
+type Size struct {
+	Blocks          int
+	Charged, Memory int64
+}
+
+// Size returns the pool's present figures.
+func (p *Pool) Size() Size {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return Size{p.byID.used, p.charged, int64(p.slots) * slotBytes}
+}
+
+func damaged(cause error) error {
+	return fmt.Errorf("%w: %v", ErrDamaged, cause) // not wrapped: the index needs no rebuilding
+}

@@ -1,0 +1,108 @@
+package pool
+
+import (
+	"math/rand/v2"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+// Waiting is a block that was in the pool when it was read.
+type Waiting struct {
+	ID    claim.ID
+	Block claim.Block
+	Claim claim.Claim
+}
+
+// Find returns the block with an id, or nil.
+func (p *Pool) Find(id *claim.ID) (*Waiting, error) {
+	p.mu.Lock()
+	slot := p.find(id)
+	p.mu.Unlock()
+	w, err := p.At(slot)
+	if w == nil || w.ID != *id {
+		return nil, err
+	}
+	return w, nil
+}
+
+// At returns the block in a slot, or nil.
+func (p *Pool) At(slot Slot) (*Waiting, error) { return p.Read(p.Reader(), slot) }
+
+// Reader returns a reader for a series of calls to Read.
+func (p *Pool) Reader() *blocklog.Reader { return p.log.Reader() }
+
+// Read is At with reading ahead.
+func (p *Pool) Read(reader *blocklog.Reader, slot Slot) (*Waiting, error) {
+	record, ok, err := p.record(reader, slot)
+	if !ok {
+		return nil, err
+	}
+	w := &Waiting{Block: record.Block}
+	if w.Claim, w.ID, err = claim.DecodeInPlace(record.Payload); err != nil {
+		return nil, damaged(err)
+	}
+	return w, nil
+}
+
+// record follows a block that a compaction moves while it is being read.
+func (p *Pool) record(reader *blocklog.Reader, slot Slot) (record blocklog.Record, ok bool, err error) {
+	for tried := blocklog.Position(0); ; {
+		at := p.position(slot)
+		if at == 0 {
+			return record, false, nil
+		} else if at == tried {
+			return record, false, damaged(err)
+		}
+		if record, err = reader.Read(at); err == nil {
+			return record, true, nil
+		}
+		tried = at
+	}
+}
+
+func (p *Pool) position(slot Slot) blocklog.Position {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slot == 0 || slot >= p.slots {
+		return 0
+	}
+	return p.entry(slot).position
+}
+
+// Next returns the first slot from one on that holds a block of an origin or, for "", of any. It returns 0 at the end.
+func (p *Pool) Next(slot Slot, origin string) Slot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for slot = max(slot, 1); slot < p.slots; slot++ {
+		if e := p.entry(slot); e.position != 0 && (origin == "" || p.accounts[e.account].origin == origin) {
+			return slot
+		}
+		if slot%chunkSlots == 0 { // let the writer in
+			p.mu.Unlock()
+			p.mu.Lock()
+		}
+	}
+	return 0
+}
+
+// Holds reports whether the pool very probably holds an id.
+func (p *Pool) Holds(id *claim.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.find(id) != 0
+}
+
+// Sample returns up to so many slots that wait for different parents, from another part of the pool each time.
+func (p *Pool) Sample(most int) (slots []Slot) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cells := p.waiting.cells
+	start := rand.IntN(len(cells))
+	for i := 0; i < len(cells) && len(slots) < min(most, p.waiting.used); i++ {
+		if slot := cells[(start+i)%len(cells)]; slot != 0 {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
