@@ -22,7 +22,7 @@ func TestAnEchoAlongFiveHundredPathsCountsOne(t *testing.T) {
 	ingest(t, s, w.claims...)
 	roots, err := s.Roots(t.Context(), merged.id)
 	must(t, err)
-	w.equal("roots", roots, Roots{1, 1, []Witness{{"agent-000", root.id}}})
+	w.equal("roots", roots, Roots{Count: 1, Roots: 1, Witnesses: []Witness{{Origin: "agent-000", ID: root.id}}})
 	f, _, err := s.Finding(root.Finding())
 	must(t, err)
 	w.equal("count, cited and claims", []int{f.Count, f.Cited, f.Claims}, []int{1, 1, 1001})

@@ -85,7 +85,7 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, 8)
 			s := w.open(disktest.New())
-			threshold := pick(w.rng, Threshold{}, Threshold{1, 0}, Threshold{2, 0}, Threshold{0, 3}, Threshold{5, 6})
+			threshold := pick(w.rng, Threshold{}, Threshold{MinCount: 1, MinCited: 0}, Threshold{MinCount: 2, MinCited: 0}, Threshold{MinCount: 0, MinCited: 3}, Threshold{MinCount: 5, MinCited: 6})
 			standing, last := map[claim.FindingID]bool{}, ""
 			readSome := func() bool {
 				watch, err := s.Watch(threshold, last)
@@ -97,7 +97,7 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 				}
 				for _, e := range events[:1+w.rng.IntN(len(events))] {
 					w.equal("the event is news", standing[e.Finding.ID], e.Fell)
-					w.equal("its numbers agree with it", e.Finding.meets(threshold), !e.Fell)
+					w.equal("its numbers agree with it", (e.Finding.Count >= threshold.MinCount && e.Finding.Cited >= threshold.MinCited), !e.Fell)
 					standing[e.Finding.ID], last = !e.Fell, e.EventID
 				}
 				return true
@@ -113,7 +113,7 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 			for readSome() {
 			}
 			for id, f := range findingsOf(w.claims) {
-				w.equal("what the reader was told", standing[id], f.meets(threshold))
+				w.equal("what the reader was told", standing[id], (f.Count >= threshold.MinCount && f.Cited >= threshold.MinCited))
 			}
 		})
 	})
