@@ -7,8 +7,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"strings"
 
@@ -30,13 +32,13 @@ type Mesh interface {
 	Status() mesh.Status
 }
 
-// Config is what the API serves. Reopens, Scratch, Log and Page are optional.
+// Config is what the API serves. The fields from Reopens on are optional.
 type Config struct {
 	Store    *store.Store
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
-	// OperatorToken must come with a call that deletes claims. If it is empty, none can.
+	// OperatorToken must come with a call that deletes claims or reads withheld ones. If it is empty, none can.
 	OperatorToken string
 	// Node and Version are reported in the status.
 	Node, Version string
@@ -44,7 +46,11 @@ type Config struct {
 	Reopens uint64
 	// Scratch is the folder in which an import keeps its answers until its request ends.
 	Scratch string
-	Log     *slog.Logger
+	// Allowances outlives a reopening of the store. Nil means the default limits.
+	Allowances *Allowances
+	// Connections is how many the server takes, if that is limited.
+	Connections int
+	Log         *slog.Logger
 	// Page answers every path outside the API.
 	Page http.Handler
 }
@@ -67,7 +73,10 @@ func newServer(config Config) *server {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(), metrics: newMetrics(config)}
+	if config.Allowances == nil {
+		config.Allowances = NewAllowances(0, 0)
+	}
+	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt)), metrics: newMetrics(config)}
 	s.huma = humago.New(s.mux, humaConfig(config.Version))
 	s.routePublishing()
 	s.routeClaims()
@@ -87,17 +96,18 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mux.ServeHTTP(w, r)
 }
 
-// Unavailable answers every request with 503 and the cause, for a node that has no store open.
-func Unavailable(cause string) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		newCall(w, r).refuse(refuse(http.StatusServiceUnavailable, "%s", cause))
-	})
+// newCall starts a call with the mesh's present status.
+func (s *server) newCall(w http.ResponseWriter, r *http.Request) *call {
+	c := newCall(w, r)
+	c.cover(s.Mesh.Status())
+	return c
 }
 
 const anyPath = "/"
 
 // unrouted answers a request that matches no route.
 func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
+	c := s.newCall(w, r)
 	var allowed []string
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodDelete} {
 		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != anyPath {
@@ -108,10 +118,10 @@ func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
 	case len(allowed) > 0:
 		allow := strings.Join(allowed, ", ")
 		w.Header().Set("Allow", allow)
-		newCall(w, r).refuse(refuse(http.StatusMethodNotAllowed, "this path takes %s", allow))
+		c.refuse(refuse(http.StatusMethodNotAllowed, "this path takes %s", allow))
 	case s.Page != nil && !strings.HasPrefix(r.URL.Path, "/v1/"):
 		s.Page.ServeHTTP(w, r)
 	default:
-		newCall(w, r).refuse(refuse(http.StatusNotFound, "there is no such path; /openapi.json lists them"))
+		c.refuse(refuse(http.StatusNotFound, "there is no such path; /openapi.json lists them"))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
 )
 
 const (
@@ -31,7 +32,8 @@ type call struct {
 	writer  http.ResponseWriter
 	control *http.ResponseController
 	agent   *identity.AgentKey
-	replies *budget // pays for a large reply until it is sent; nil if none may be refused
+	peers   mesh.Status // as of before the store was read
+	replies *budget     // pays for a large reply until it is sent; nil if none may be refused
 	stale   bool
 	drained bool // the request's body has been read to its end
 	started bool // the status code has been written
@@ -113,11 +115,11 @@ func (c *call) send(status int, mediaType string, value any) error {
 	if err := writeLine(body, value); err != nil {
 		return err
 	}
-	if size := int64(body.Cap()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
-		if err := c.replies.take(size); err != nil {
+	if size := int64(body.Len()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
+		if err := c.replies.take(c.agent.Name(), size); err != nil {
 			return err
 		}
-		defer c.replies.release(size)
+		defer c.replies.release(c.agent.Name(), size)
 	}
 	c.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	c.start(status, mediaType)
@@ -134,7 +136,10 @@ func (c *call) refuse(r *refusal) {
 		header.Set("WWW-Authenticate", "Bearer")
 	}
 	if r.problem().Temporary() {
-		header.Set("Retry-After", "1")
+		header.Set("Retry-After", strconv.Itoa(int(r.RetryAfter/time.Second)+1))
+	}
+	if r.Status == http.StatusServiceUnavailable && r.Reason == "" {
+		r.Reason = withoutReady(r.Detail)
 	}
 	unread := c.request.ContentLength != 0 && !c.drained && c.control.EnableFullDuplex() == nil
 	if c.send(r.Status, problemType, r) != nil || !unread || c.control.Flush() != nil {

@@ -41,8 +41,8 @@ func (s *server) routeClaims() {
 		gives: map[int]content{http.StatusOK: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
 	}, s.getClaim)
 	read(s, "get-block", "/v1/claims/{id}/block", "Read a claim as it was signed", s.getBlock)
-	read(s, "get-roots", "/v1/claims/{id}/roots", "Count the observations at or beneath a claim", s.getRoots)
-	read(s, "compare", "/v1/compare", "Say what claim b adds to claim a", s.compare)
+	read(s, "get-roots", "/v1/claims/{id}/roots", "Count the observations at or beneath a claim", inTurn(s, s.getRoots))
+	read(s, "compare", "/v1/compare", "Say what claim b adds to claim a", inTurn(s, s.compare))
 	read(s, "list-claims", "/v1/claims", "List claims", inTurn(s, s.listClaims))
 	read(s, "list-ids", "/v1/ids", "List the ids of accepted claims, in order", s.listIDs)
 }

@@ -6,7 +6,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -53,21 +52,6 @@ func findingOf(f store.Finding) client.Finding {
 
 func witnessOf(w store.Witness) client.Witness {
 	return client.Witness{Origin: w.Origin, ID: w.ID.String()}
-}
-
-func viewOf(status mesh.Status) client.View {
-	view := client.View{Connected: status.Connected, Roster: status.Roster}
-	if !status.SyncedAt.IsZero() {
-		view.SyncedAt = new(status.SyncedAt.UTC().Truncate(time.Microsecond))
-	}
-	return view
-}
-
-func stateOf(status mesh.Status) client.State {
-	if status.Ready {
-		return client.Ready
-	}
-	return client.CatchingUp
 }
 
 func timeOf(microseconds uint64) time.Time { return time.UnixMicro(int64(microseconds)).UTC() }

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"errors"
-	"io"
 	"net/http"
 	"reflect"
 	"strings"
@@ -35,42 +34,40 @@ func decode(data []byte, target any) error {
 	return explainJSON(err)
 }
 
-// maxTokens is more than the parents that fit in a request, repeats and all.
-const maxTokens = 1 << 16
+const (
+	// maxTokens is more than the parents that fit in a request, repeats and all.
+	maxTokens = 1 << 16
+	// maxNameBytes is more than any field's name, even with each letter escaped.
+	maxNameBytes = 128
 
-// checkTokens refuses a long list before it is built: an item of three bytes takes 30 to 100 times that once decoded.
+	unknownField = "is not a field that may be sent"
+)
+
+// checkTokens refuses a long list before it is built: an item of three bytes takes 30 to 100
+// times that once decoded. It also refuses a long name, which an error would copy a dozen times.
 func checkTokens(data []byte) error {
 	if len(data) <= maxTokens {
 		return nil
 	}
 	tokens := jsontext.NewDecoder(bytes.NewBuffer(data), lenient, jsontext.AllowDuplicateNames(true))
 	for range maxTokens {
+		start := tokens.InputOffset()
 		if _, err := tokens.ReadToken(); err != nil {
 			return nil // the end, or a fault that decoding will name
+		}
+		if within, read := tokens.StackIndex(tokens.StackDepth()); within == '{' && read%2 == 1 {
+			if name := bytes.TrimLeft(data[start:tokens.InputOffset()], jsonSpace+","); len(name) > maxNameBytes {
+				return invalid(string(name[1:maxNameBytes]), unknownField)
+			}
 		}
 	}
 	field, _, _ := strings.Cut(fieldAt(tokens.StackPointer()), "[")
 	return invalid(field, "has too many items: a request may hold %d JSON tokens", maxTokens)
 }
 
-// decodeStream reads a long JSON value as it arrives. It judges only the
-// outline: the parts that target keeps raw are left for decode.
-func decodeStream(r io.Reader, target any) error {
-	head := make([]byte, len(byteOrderMark))
-	n, err := io.ReadFull(r, head)
-	if _, refused := errors.AsType[*refusal](err); refused {
-		return err
-	}
-	r = io.MultiReader(bytes.NewReader(bytes.TrimPrefix(head[:n], byteOrderMark)), r)
-	return explainJSON(json.UnmarshalRead(r, target, strict, lenient, jsontext.AllowDuplicateNames(true)))
-}
-
 func explainJSON(err error) error {
 	if err == nil {
 		return nil
-	}
-	if r, ok := errors.AsType[*refusal](err); ok {
-		return r
 	}
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return refuseField(http.StatusBadRequest, fieldAt(e.JSONPointer), "is not JSON at byte %d: %v", e.ByteOffset, e.Err)
@@ -80,7 +77,7 @@ func explainJSON(err error) error {
 	case !ok:
 		return refuseField(http.StatusBadRequest, "request", "is not JSON: %v", err)
 	case errors.Is(err, json.ErrUnknownName):
-		return invalid(fieldAt(e.JSONPointer), "is not a field that may be sent")
+		return invalid(fieldAt(e.JSONPointer), unknownField)
 	}
 	return invalid(fieldAt(e.JSONPointer), "must be %s", describe(e.GoType))
 }

@@ -56,16 +56,16 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 }
 
 // explain describes a count from its witnesses, of which there is one for each counted origin.
-func (s *server) explain(ctx context.Context, finding store.Finding, witnesses []store.Witness, limit int) (e client.Explanation, err error) {
+func (s *server) explain(c *call, finding store.Finding, witnesses []store.Witness, limit int) (e client.Explanation, err error) {
 	e = client.Explanation{
 		Finding: findingOf(finding), Count: len(witnesses), Echoes: finding.Claims - finding.Count,
-		View: viewOf(s.Mesh.Status()),
+		View: c.view(),
 	}
 	if e.Witnesses, err = s.testimonies(witnesses[:min(len(witnesses), limit)]); err != nil {
 		return e, err
 	}
 	e.SharedEvidence = sharedEvidence(e.Witnesses)
-	e.Rivals, e.More, err = s.rivals(ctx, finding, min(limit, maxRivals))
+	e.Rivals, e.More, err = s.rivals(c, finding, min(limit, maxRivals))
 	e.More = e.More || len(e.Witnesses) < len(witnesses)
 	return e, err
 }

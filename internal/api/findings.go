@@ -49,17 +49,15 @@ func (s *server) listFindings(c *call, params *findingsParams) (client.FindingPa
 	if err != nil {
 		return client.FindingPage{}, err
 	}
-	view := viewOf(s.Mesh.Status()) // taken first, so that the findings are at least as new as it says
 	findings, next, err := s.Store.Findings(c, query)
-	return client.FindingPage{Findings: mapped(findings, findingOf), Next: next, View: view}, err
+	return client.FindingPage{Findings: mapped(findings, findingOf), Next: next, View: c.view()}, err
 }
 
-func (s *server) getFinding(_ *call, params *idParams) (client.FindingDetail, error) {
+func (s *server) getFinding(c *call, params *idParams) (client.FindingDetail, error) {
 	id, err := parseFindingID("id", params.ID)
 	if err != nil {
 		return client.FindingDetail{}, err
 	}
-	view := viewOf(s.Mesh.Status())
 	finding, witnesses, err := s.Store.Finding(id)
-	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), View: view}, err
+	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), View: c.view()}, err
 }

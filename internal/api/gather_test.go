@@ -68,7 +68,7 @@ func TestACallerThatLeavesDoesNotEndItsGroupsConfirmation(t *testing.T) {
 	n := newTestNode(t)
 	ctx, leave := context.WithCancel(t.Context())
 	n.mesh.onConfirm.Store(new(func(context.Context) { leave() }))
-	p := n.server.seal(&call{agent: n.keys["ann"]}, []byte(plainObservation), time.Now())
-	equal(t, "the error", n.server.publishWithOthers(ctx, new(publishParams), &p), nil)
+	p := (&sealer{server: n.server, call: &call{agent: n.keys["ann"]}}).seal([]byte(plainObservation), time.Now())
+	equal(t, "the error", n.server.publishWithOthers(ctx, new(publishParams), p), nil)
 	equal(t, "the status", p.status, "stored")
 }

@@ -1,10 +1,10 @@
 package api
 
 import (
-	"io"
+	"context"
 	"net/http"
 	"runtime"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -19,36 +19,28 @@ const (
 	maxRecordsBytes = 16 << 20
 )
 
-// limits bound what is in flight, and so the API's memory. Each kind of work
-// has its own, so that a flood of one kind starves no other.
+// limits bound what is in flight, and so the API's memory. Each kind of work has
+// its own budget and each agent its own share of it, so that a flood starves
+// neither another kind nor another agent.
 type limits struct {
 	bodies    *budget // in the bytes of bodyCost
 	reads     *budget
 	replies   *budget // in bytes, of the reads' large replies
 	streams   *budget
-	transfers *budget             // exports and imports
-	lists     *semaphore.Weighted // being put together, before their size is known
+	transfers *budget // exports and imports
+	turns     *turns
 }
 
-func newLimits() limits {
+// newLimits keeps one agent within about half of the connections that the node takes.
+func newLimits(connections int) limits {
+	calls := int64(min(1024, connections/8))
 	return limits{
-		bodies:    &budget{of: "publishes", size: bodyCost(maxBatchBytes) + 28<<20},
-		reads:     &budget{of: "reads", size: 1024},
-		replies:   &budget{of: "large replies", size: 64 << 20},
-		streams:   &budget{of: "streams", size: 1024},
-		transfers: &budget{of: "exports and imports", size: 16},
-		lists:     semaphore.NewWeighted(int64(max(8, runtime.GOMAXPROCS(0)))),
-	}
-}
-
-// inTurn makes a read whose answer may take megabytes wait until few others are being put together.
-func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
-	return func(c *call, in *I) (out O, err error) {
-		if err := s.limits.lists.Acquire(c, 1); err != nil {
-			return out, err
-		}
-		defer s.limits.lists.Release(1)
-		return handler(c, in)
+		bodies:    &budget{of: "publishes", assured: bodyCost(maxClaimBytes), most: bodyCost(maxBatchBytes)},
+		reads:     &budget{of: "reads", assured: calls / 16, most: calls},
+		replies:   &budget{of: "large replies", assured: 8 << 20, most: 64 << 20},
+		streams:   &budget{of: "streams", assured: calls / 16, most: calls},
+		transfers: &budget{of: "exports and imports", assured: 1, most: 16},
+		turns:     newTurns(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -56,30 +48,87 @@ func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call,
 // connection, its bytes, and the bookkeeping for as many claims as it may hold.
 func bodyCost(n int64) int64 { return 32<<10 + n + min(16*n, 4<<20) }
 
-// budget is a semaphore that refuses instead of queueing.
+// A budget refuses instead of queueing. An agent can always have what is assured.
+// It can have up to most while all agents together hold no more than twice that.
 type budget struct {
-	of   string
-	size int64
-	used atomic.Int64
+	of            string
+	assured, most int64
+
+	mu    sync.Mutex
+	total int64
+	held  map[string]int64 // by agent
 }
 
-func (b *budget) take(n int64) error {
-	for {
-		used := b.used.Load()
-		if used+n > b.size {
-			return refuse(http.StatusTooManyRequests, "this node has too many %s in flight", b.of)
-		}
-		if b.used.CompareAndSwap(used, used+n) {
-			return nil
-		}
+func (b *budget) take(agent string, n int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := b.held[agent] + n
+	switch {
+	case held > b.most:
+		return refuse(http.StatusTooManyRequests, "this agent has too many %s in flight", b.of)
+	case held > b.assured && b.total+n > 2*b.most:
+		return refuse(http.StatusTooManyRequests, "this node has too many %s in flight, and this agent has its share", b.of)
+	case b.held == nil:
+		b.held = map[string]int64{}
+	}
+	b.held[agent], b.total = held, b.total+n
+	return nil
+}
+
+func (b *budget) release(agent string, n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if n > 0 {
+		b.held[agent], b.total = b.held[agent]-n, b.total-n
 	}
 }
 
-func (b *budget) release(n int64) { b.used.Add(-n) }
+// turns queues the work that may take a core for long, or megabytes. One agent
+// has at most half of the turns, and so of the cores. It has as few places in
+// the common queue, so another agent never waits behind its backlog.
+type turns struct {
+	each    int64
+	common  *semaphore.Weighted
+	byAgent sync.Map // of *semaphore.Weighted
+}
 
-// meteredBody reads a request's body within a limit, and pays for it from a budget.
+func newTurns(cores int) *turns {
+	each := int64(min(max(cores/2, 1), 8))
+	return &turns{each: each, common: semaphore.NewWeighted(2 * each)}
+}
+
+// run calls work in the agent's turn, unless ctx ends first.
+func (t *turns) run(ctx context.Context, agent string, work func() error) error {
+	own, known := t.byAgent.Load(agent)
+	if !known {
+		own, _ = t.byAgent.LoadOrStore(agent, semaphore.NewWeighted(t.each))
+	}
+	for _, queue := range []*semaphore.Weighted{own.(*semaphore.Weighted), t.common} {
+		if err := queue.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer queue.Release(1)
+	}
+	return work()
+}
+
+// inTurn makes a dear read wait for its agent's turn.
+func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
+	return func(c *call, in *I) (out O, err error) {
+		err = s.limits.turns.run(c, c.agent.Name(), func() (err error) {
+			c.cover(s.Mesh.Status()) // the wait may have been long
+			if err = c.mayRead(); err == nil {
+				out, err = handler(c, in)
+			}
+			return err
+		})
+		return out, err
+	}
+}
+
+// meteredBody reads a request's body within a limit, and pays for it from its agent's budget.
 type meteredBody struct {
-	source            io.Reader
+	call              *call
 	budget            *budget
 	limit, read, paid int64
 }
@@ -87,7 +136,7 @@ type meteredBody struct {
 // openBody pays for a declared length before reading any of it; a chunked body
 // pays as it comes. The caller releases it once the reply is sent.
 func (s *server) openBody(c *call, limit int64) (*meteredBody, error) {
-	body := &meteredBody{source: c, budget: s.limits.bodies, limit: limit}
+	body := &meteredBody{call: c, budget: s.limits.bodies, limit: limit}
 	return body, body.payFor(max(c.request.ContentLength, 0))
 }
 
@@ -96,7 +145,7 @@ func (b *meteredBody) payFor(n int64) error {
 		return tooLarge(b.limit)
 	}
 	if owed := bodyCost(n) - b.paid; owed > 0 {
-		if err := b.budget.take(owed); err != nil {
+		if err := b.budget.take(b.call.agent.Name(), owed); err != nil {
 			return err
 		}
 		b.paid += owed
@@ -105,7 +154,7 @@ func (b *meteredBody) payFor(n int64) error {
 }
 
 func (b *meteredBody) Read(p []byte) (int, error) {
-	n, err := b.source.Read(p)
+	n, err := b.call.Read(p)
 	b.read += int64(n)
 	if refused := b.payFor(b.read); refused != nil {
 		return 0, refused
@@ -113,4 +162,4 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *meteredBody) release() { b.budget.release(b.paid) }
+func (b *meteredBody) release() { b.budget.release(b.call.agent.Name(), b.paid) }

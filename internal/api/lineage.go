@@ -17,11 +17,10 @@ const (
 )
 
 func (s *server) routeLineage() {
-	read(s, "get-lineage", "/v1/claims/{id}/lineage", "Read a claim's ancestry, folded small enough to draw", s.getLineage)
+	read(s, "get-lineage", "/v1/claims/{id}/lineage", "Read a claim's ancestry, folded small enough to draw", inTurn(s, s.getLineage))
 }
 
 func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
-	view := viewOf(s.Mesh.Status())
 	tip, err := s.lookUpAccepted("id", params.ID)
 	if err != nil {
 		return client.Lineage{}, err
@@ -30,7 +29,7 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 	if err == nil && lineage.Cut {
 		lineage.Beyond, err = s.witnessesBeyond(c, tip.ID, lineage.Nodes)
 	}
-	lineage.View = view
+	lineage.View = c.view()
 	return lineage, err
 }
 

@@ -80,10 +80,27 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))
 	counter("peer_received_bytes_total", "Bytes received from peers.", float64(peers.BytesReceived))
 
+	n.collectAgents(out)
 	gauge("one_copy_claims", "Claims answered as local that no peer is yet known to hold.", float64(n.oneCopy.recheck(n.Mesh)))
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			gauge("private_memory_bytes", "Resident memory that no file backs.", float64(status.RssAnon))
+		}
+	}
+}
+
+var (
+	agentBytes     = prometheus.NewDesc("echomem_agent_published_bytes_total", "Bytes that each of this node's agents has published.", []string{"agent"}, nil)
+	agentThrottled = prometheus.NewDesc("echomem_agent_throttled_total", "Publishes refused because the agent was past its bytes a second.", []string{"agent"}, nil)
+)
+
+// collectAgents reports idle agents too, so that an alert sees a first refusal as an increase.
+func (n *nodeCollector) collectAgents(out chan<- prometheus.Metric) {
+	for _, agent := range n.Registry.View().Agents() {
+		if agent.Node == n.Node {
+			spent, turnedAway := n.Allowances.usage(agent.Name)
+			out <- prometheus.MustNewConstMetric(agentBytes, prometheus.CounterValue, float64(spent), agent.Name)
+			out <- prometheus.MustNewConstMetric(agentThrottled, prometheus.CounterValue, float64(turnedAway), agent.Name)
 		}
 	}
 }

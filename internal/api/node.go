@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/hex"
 	"net/http"
 
@@ -35,8 +34,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	if err != nil {
 		return client.Status{}, err
 	}
-	// The mesh is asked first: a node that says it is ready must show what it held by then.
-	peers := s.Mesh.Status()
+	peers := c.peers
 	membership := s.Registry.View().MembershipDigest()
 	ids, digested, err := s.digestClaims(before)
 	digest := sha256.Sum256(append(ids[:], membership[:]...))
@@ -45,7 +43,8 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		stats.Claims = digested // of the same instant as the digest
 	}
 	return client.Status{
-		Node: s.Node, Version: s.Version, Agent: c.agent.Name(), State: stateOf(peers), View: viewOf(peers),
+		Node: s.Node, Version: s.Version, Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
+		State: stateOf(peers), Reason: reasonOf(peers), View: c.view(),
 		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings,
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
@@ -65,8 +64,8 @@ func (s *server) digestClaims(before uint64) (ids [sha256.Size]byte, claims uint
 
 // purgePending deletes claims that were acknowledged, so an agent's token is not enough.
 func (s *server) purgePending(c *call, params *purgeParams) (client.Purged, error) {
-	if s.OperatorToken == "" || subtle.ConstantTimeCompare([]byte(params.OperatorToken), []byte(s.OperatorToken)) != 1 {
-		return client.Purged{}, refuseField(http.StatusForbidden, "Operator-Token", "must be the content of operator.token in this node's folder")
+	if err := s.requireOperator(params.OperatorToken, "to delete claims"); err != nil {
+		return client.Purged{}, err
 	}
 	if params.Agent == "" && c.request.URL.Query().Has("agent") {
 		return client.Purged{}, invalid("agent", "is empty; leave it out to purge every agent's claims")

@@ -119,7 +119,7 @@ func TestUnroutedRequests(t *testing.T) {
 	wantProblem(t, n.get("/v1/nothing"), 404, "")
 
 	down := httptest.NewRecorder()
-	Unavailable("the store is being reopened").ServeHTTP(down, httptest.NewRequest(http.MethodGet, "/v1/status", nil))
+	Unavailable("the store is being reopened", 3).ServeHTTP(down, httptest.NewRequest(http.MethodGet, "/v1/status", nil))
 	wantProblem(t, replyOf(down.Result()), 503, "")
 }
 

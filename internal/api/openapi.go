@@ -50,6 +50,17 @@ func humaConfig(version string) huma.Config {
 	}
 }
 
+// document returns the OpenAPI document. Only what a caller sends is closed to
+// other fields, since a later version may add some to any reply.
+func (s *server) document() ([]byte, error) {
+	for name, schema := range s.huma.OpenAPI().Components.Schemas.Map() {
+		if name != "Request" && name != "BatchRequest" {
+			schema.AdditionalProperties = nil
+		}
+	}
+	return s.huma.OpenAPI().MarshalJSON()
+}
+
 // content documents a body.
 type content = map[string]*huma.MediaType
 

@@ -20,7 +20,7 @@ func (s *server) routePublic() {
 		if err := s.Store.Err(); err != nil {
 			return err
 		}
-		return c.reply(http.StatusOK, client.Health{State: stateOf(s.Mesh.Status())})
+		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: reasonOf(c.peers)})
 	})
 
 	// A compressor would cost each node more memory than all the metrics do.
@@ -30,7 +30,7 @@ func (s *server) routePublic() {
 		return nil
 	})
 
-	document := sync.OnceValues(s.huma.OpenAPI().MarshalJSON)
+	document := sync.OnceValues(s.document)
 	public("get-openapi", "/openapi.json", "Read this document", jsonOf[map[string]any](s), func(c *call) error {
 		text, err := document()
 		if err == nil {

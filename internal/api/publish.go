@@ -25,15 +25,15 @@ func (p *publishParams) refusesMissing() bool { return p.Missing == "refuse" }
 func (s *server) routePublishing() {
 	handle(s, route{
 		id: "publish", method: http.MethodPost, path: "/v1/claims",
-		summary: "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
-		takes:   jsonOf[client.Request](s),
-		gives:   map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
+		summary:   "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
+		publishes: true, takes: jsonOf[client.Request](s),
+		gives: map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
 	}, s.publishOne)
 	handle(s, route{
 		id: "publish-batch", method: http.MethodPost, path: "/v1/claims/batch",
-		summary: "Publish up to 1,000 claims, with a result for each in order",
-		takes:   jsonOf[batchRequest](s),
-		gives:   map[int]content{http.StatusOK: jsonOf[batchReply](s)},
+		summary:   "Publish up to 1,000 claims, with a result for each in order",
+		publishes: true, takes: jsonOf[batchRequest](s),
+		gives: map[int]content{http.StatusOK: jsonOf[batchReply](s)},
 	}, s.publishBatch)
 }
 
@@ -41,28 +41,32 @@ func (s *server) routePublishing() {
 type publication struct {
 	block   claim.Block
 	id      claim.ID
+	kind    claim.Kind
 	status  client.ClaimStatus
 	waiting *store.Resolved // if pending: the claim as it stood before the flush
 	err     error           // if refused: why
 }
 
-// seal makes a request into a block signed by the calling agent.
-func (s *server) seal(c *call, request []byte, now time.Time) (p publication) {
-	unsigned, err := parseRequest(request, now)
-	if err != nil {
-		return publication{err: err}
-	}
-	unsigned.Lab, unsigned.Enrolment = s.Registry.Lab(), c.agent.Enrolment()
-	p.block, p.id, p.err = claim.Seal(unsigned, c.agent.Key)
-	return p
-}
-
 // openClaims opens the body of a publish, unless more claims would only put the lab further behind.
 func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
-	if s.Mesh.Status().Overloaded {
+	if c.peers.Overloaded {
 		return nil, refuse(http.StatusTooManyRequests, "claims are being published faster than the lab can take them")
 	}
+	if err := s.charge(c); err != nil {
+		return nil, err
+	}
 	return s.openBody(c, limit)
+}
+
+// charge takes sealed claims from their agent's allowance, or refuses them all.
+func (s *server) charge(c *call, batch ...*publication) error {
+	bytes := 0
+	for _, p := range batch {
+		if p.err == nil {
+			bytes += p.block.Size()
+		}
+	}
+	return s.Allowances.spend(c.agent.Name(), bytes)
 }
 
 func (s *server) publishOne(c *call, params *publishParams) error {
@@ -76,11 +80,15 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if _, err := request.ReadFrom(body); err != nil {
 		return err
 	}
-	p := s.seal(c, request.Bytes(), time.Now())
-	if err := s.publishWithOthers(c, params, &p); err != nil {
+	p := (&sealer{server: s, call: c}).seal(request.Bytes(), time.Now())
+	if err := s.charge(c, p); err != nil {
 		return err
 	}
-	reply, err := s.replyTo(&p, s.Mesh.Status().Ready)
+	if err := s.publishWithOthers(c, params, p); err != nil {
+		return err
+	}
+	c.cover(s.Mesh.Status())
+	reply, err := s.replyTo(p, c.peers.Ready)
 	if err != nil {
 		return err
 	}

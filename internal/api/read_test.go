@@ -91,7 +91,7 @@ func TestFindings(t *testing.T) {
 	n.publish(n.cat, derive("summary", "bad", first.ID))
 
 	page := n.get("/v1/findings?verdict=+Bad&subject=" + url.QueryEscape(" cafe\u0301 & 100%;"))
-	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"cited":2,"claims":3,"relays":1`, first.Finding, subject)
+	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"cited":2,"claims":3,"relays":1,"nodes":0`, first.Finding, subject)
 	wantFields(t, page, 200, `{"findings":[{`+finding+`}],"next":null,"connected":2,"roster":3}`)
 	must(time.Parse(time.RFC3339, page.json["synced_at"].(string)))
 	wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{`+finding+`}`)

@@ -17,6 +17,8 @@ const maxAhead = 10 * time.Minute
 type request struct {
 	Kind       string            `json:"kind"`
 	Parents    []string          `json:"parents"`
+	Finding    *string           `json:"finding"`
+	Run        *string           `json:"run"`
 	Subject    *string           `json:"subject"`
 	Verdict    *string           `json:"verdict"`
 	Body       *string           `json:"body"`
@@ -27,14 +29,13 @@ type request struct {
 	DefaultAt  *string           `json:"default_at"`
 }
 
-// parseRequest turns JSON into an unsigned claim. It checks what only the
-// request shows; claim.Seal checks the rest.
-func parseRequest(data []byte, now time.Time) (c claim.Claim, err error) {
+// parse reads JSON into r, and turns it into an unsigned claim. It checks what
+// only the request shows; claim.Seal checks the rest.
+func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	if len(data) > maxClaimBytes {
 		return c, tooLarge(maxClaimBytes)
 	}
-	var r request
-	if err = decode(data, &r); err != nil {
+	if err = decode(data, r); err != nil {
 		return c, err
 	}
 	if c.Kind, err = claim.ParseKind(r.Kind); err != nil {
@@ -43,7 +44,7 @@ func parseRequest(data []byte, now time.Time) (c claim.Claim, err error) {
 	if err = r.checkFieldsOf(c.Kind); err != nil {
 		return c, err
 	}
-	c.Subject, c.Verdict, c.Body = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body)
+	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
 	if c.Parents, err = r.parents(); err != nil {
 		return c, err
 	}
@@ -73,6 +74,10 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 	switch {
 	case kind != claim.Relay && len(r.Drop) > 0:
 		return invalid("drop", "only a relay can drop parts")
+	case r.Finding != nil && (kind == claim.Relay || kind == claim.Retract):
+		return invalid("finding", "is its parent's; only an observation or a derivation can name one")
+	case r.Finding != nil && (r.Subject != nil || r.Verdict != nil):
+		return invalid("finding", "stands in place of subject and verdict, so leave them out")
 	case kind != claim.Relay:
 		return nil
 	case r.Subject != nil:

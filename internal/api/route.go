@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/subtle"
 	"errors"
 	"net/http"
 	"net/url"
@@ -26,6 +27,8 @@ type route struct {
 	public bool
 	// current routes are refused while the node catches up, unless the caller passes stale=true.
 	current bool
+	// publishes is set on the routes that a read-only token may not call.
+	publishes bool
 	// slots, if set, bounds how many such calls run at once.
 	slots *budget
 	// takes and gives document the request's body, and the replies that are no refusal.
@@ -41,13 +44,13 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 	var documented *huma.Operation // with the parameters that huma finds in I
 	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 		request, w := humago.Unwrap(ctx)
-		c := newCall(w, request)
+		c := s.newCall(w, request)
 		if err := s.admit(c, r, documented.Parameters); err != nil {
 			s.fail(c, err)
 			return
 		}
 		if r.slots != nil {
-			defer r.slots.release(1)
+			defer r.slots.release(c.agent.Name(), 1)
 			c.replies = s.limits.replies
 		}
 		next(huma.WithValue(ctx, callKey{}, c))
@@ -99,17 +102,30 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	if c.stale, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
 		return err
 	}
-	if r.current && !s.mayRead(c) {
-		return refuse(http.StatusServiceUnavailable,
-			"this node is catching up, so what it holds may be old; try again, or pass stale=true")
+	if r.publishes && c.agent.ReadOnly() {
+		return refuseField(http.StatusForbidden, "Authorization", "this token is read-only")
+	}
+	if r.current {
+		if err := c.mayRead(); err != nil {
+			return err
+		}
 	}
 	if r.slots != nil {
-		return r.slots.take(1)
+		return r.slots.take(c.agent.Name(), 1)
 	}
 	return nil
 }
 
-func (s *server) mayRead(c *call) bool { return c.stale || s.Mesh.Status().Ready }
+// operatorHeader carries the secret that an agent's token cannot stand in for.
+const operatorHeader = "Operator-Token"
+
+// requireOperator refuses a call that lacks the operator's token. why ends the message.
+func (s *server) requireOperator(given, why string) error {
+	if s.OperatorToken == "" || subtle.ConstantTimeCompare([]byte(given), []byte(s.OperatorToken)) != 1 {
+		return refuseField(http.StatusForbidden, operatorHeader, "must be the content of operator.token in this node's folder, %s", why)
+	}
+	return nil
+}
 
 func (s *server) authenticate(r *http.Request) (*identity.AgentKey, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")

@@ -101,6 +101,7 @@ func (s *stream[E]) run(position string) (err error) {
 	}
 	s.sent = s.cursor.Position()
 	s.call.writer.Header().Set("Cache-Control", "no-store")
+	s.call.writer.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until it has a buffer full
 	s.call.start(http.StatusOK, eventsType)
 	s.out.WriteString("id: " + s.sent + "\n\n")
 	for err == nil {
@@ -138,7 +139,7 @@ func (s *stream[E]) sendNext(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if !s.server.mayRead(s.call) {
+	if !s.mayRead() {
 		s.cursor = nil // the node was paused, so these counts may be old
 		return nil
 	}
@@ -150,9 +151,11 @@ func (s *stream[E]) sendNext(ctx context.Context) (err error) {
 	return s.flush()
 }
 
+func (s *stream[E]) mayRead() bool { return s.call.stale || s.server.Mesh.Status().Ready }
+
 // resumeOnceReady waits for the node to catch up, then reads again from the last event sent.
 func (s *stream[E]) resumeOnceReady(ctx context.Context) (err error) {
-	for !s.server.mayRead(s.call) {
+	for !s.mayRead() {
 		select {
 		case <-time.After(readyPoll):
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ package node
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,7 @@ const (
 	RecordsDir   = "records"
 	DataDir      = "data"
 	// OperatorTokenFile holds the secret that an agent's token cannot stand in
-	// for: the one that allows a purge of the pending pool.
+	// for: the one that allows a purge of the pending pool, or a read of a withheld block.
 	OperatorTokenFile = "operator.token"
 	// lockFile is locked by the process that uses the folder, and holds its pid.
 	lockFile = "lock"
@@ -39,6 +40,7 @@ type folder struct {
 	dir      string
 	lock     *os.File
 	settings Settings
+	tls      *tls.Config // nil for plain HTTP
 	key      *identity.NodeKey
 	registry *identity.Registry
 }
@@ -51,6 +53,13 @@ func openFolder(dir string) (*folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if f.tls, err = f.settings.loadTLS(dir); err != nil {
+		return nil, err
+	}
+	if f.dir, err = becomeOwner(dir); err != nil {
+		return nil, err
+	}
+	dir = f.dir
 	if f.key, err = identity.ReadNodeKey(filepath.Join(dir, KeyFile)); err != nil {
 		return nil, err
 	}

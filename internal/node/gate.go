@@ -6,27 +6,39 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 // gatePatience lets a request wait for a store that is about to open.
 const gatePatience = time.Second
 
 // A gate passes requests to the API while the store is open, and refuses them otherwise.
-type gate struct{ state atomic.Pointer[gateState] }
-
-type gateState struct {
-	api    http.Handler  // nil while shut
-	opened chan struct{} // closed when this shut state ends
+// Only one goroutine may shut and open it.
+type gate struct {
+	registry *identity.Registry
+	state    atomic.Pointer[gateState]
 }
 
-func newGate() *gate {
-	g := new(gate)
-	g.shut()
+type gateState struct {
+	api    http.Handler // nil while shut
+	reason string
+	opened chan struct{} // closed when the gate next opens
+}
+
+func newGate(registry *identity.Registry) *gate {
+	g := &gate{registry: registry}
+	g.shut("the node is opening its store, which takes long only when it must rebuild the indexes")
 	return g
 }
 
-// shut and open must alternate.
-func (g *gate) shut() { g.state.Store(&gateState{opened: make(chan struct{})}) }
+// shut may be called again, to give another reason.
+func (g *gate) shut(reason string) {
+	opened := make(chan struct{})
+	if state := g.state.Load(); state != nil && state.api == nil {
+		opened = state.opened
+	}
+	g.state.Store(&gateState{reason: reason, opened: opened})
+}
 
 func (g *gate) open(handler http.Handler) { close(g.state.Swap(&gateState{api: handler}).opened) }
 
@@ -35,14 +47,14 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if state.api == nil {
 		select {
 		case <-state.opened:
-			state = g.state.Load()
 		case <-time.After(gatePatience):
 		case <-r.Context().Done():
 		}
+		state = g.state.Load()
 	}
 	if state.api != nil {
 		state.api.ServeHTTP(w, r)
 		return
 	}
-	api.Unavailable("the node is opening its store, which takes long only when it must rebuild the indexes").ServeHTTP(w, r)
+	api.Unavailable(state.reason, len(g.registry.View().Roster())).ServeHTTP(w, r)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,7 +21,7 @@ const (
 
 // startHTTP serves the API and, if the settings ask for it, the metrics alone on a second address.
 func (n *node) startHTTP() (stop func(), err error) {
-	stopAPI, err := serveHTTP(n.settings.API, n.gate, n.Log)
+	stopAPI, err := serveHTTP(n.settings.API, n.tls, n.gate, n.Log)
 	if err != nil {
 		return nil, fmt.Errorf("serving the API: %w", err)
 	}
@@ -30,7 +31,7 @@ func (n *node) startHTTP() (stop func(), err error) {
 	public := http.NewServeMux()
 	public.Handle("GET /metrics", n.gate)
 	public.Handle("GET /healthz", n.gate)
-	stopMetrics, err := serveHTTP(n.settings.Metrics, public, n.Log)
+	stopMetrics, err := serveHTTP(n.settings.Metrics, nil, public, n.Log)
 	if err != nil {
 		stopAPI()
 		return nil, fmt.Errorf("serving metrics: %w", err)
@@ -41,10 +42,13 @@ func (n *node) startHTTP() (stop func(), err error) {
 // serveHTTP serves until stop, which may be called more than once. There is no
 // overall read or write timeout, because streams and exports have no length:
 // the API sets deadlines for each request.
-func serveHTTP(address string, handler http.Handler, log *slog.Logger) (stop func(), err error) {
+func serveHTTP(address string, secure *tls.Config, handler http.Handler, log *slog.Logger) (stop func(), err error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
 	}
 	requests, endRequests := context.WithCancel(context.Background())
 	server := &http.Server{

@@ -44,6 +44,7 @@ type node struct {
 	keyring       *identity.Keyring
 	operatorToken string
 	gate          *gate
+	allowances    *api.Allowances
 
 	reopens     uint64
 	reopenDelay time.Duration
@@ -57,13 +58,15 @@ type node struct {
 func Run(ctx context.Context, options Options) (err error) {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	options.FS = cmp.Or(options.FS, disk.OS)
-	n := &node{Options: options, gate: newGate()}
+	n := &node{Options: options}
 	if n.folder, err = openFolder(options.Dir); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
-	n.keyring = identity.OpenKeyring(filepath.Join(n.Dir, AgentsDir), n.registry, n.key.Name())
-	if n.operatorToken, err = ReadOperatorToken(n.Dir); err != nil {
+	n.gate = newGate(n.registry)
+	n.allowances = api.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
+	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())
+	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}
 	// Until this is done, a newcomer would not count itself in the roster.
@@ -89,7 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		case <-ctx.Done():
 			n.Log.Info("stopping")
 			stopHTTP()
-			return n.shut(current)
+			return n.shut(current, "the node is stopping")
 		case <-current.store.Failed():
 			current = n.reopen(ctx, current)
 		}
@@ -125,15 +128,15 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	n.gate.open(api.New(api.Config{
 		Store: s, Registry: n.registry, Keyring: n.keyring, Mesh: m,
 		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
-		Scratch: n.Dir, Log: n.Log, Page: web.Handler(),
+		Scratch: n.dir, Allowances: n.allowances, Connections: connectionLimit(), Log: n.Log, Page: web.Handler(),
 	}))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
 	return &parts{s, m, time.Now()}, nil
 }
 
-func (n *node) shut(p *parts) error {
-	n.gate.shut()
+func (n *node) shut(p *parts, reason string) error {
+	n.gate.shut(reason)
 	err := p.mesh.Close()
 	n.registry.OnChange(nil)
 	return errors.Join(err, p.store.Close())
@@ -142,7 +145,7 @@ func (n *node) shut(p *parts) error {
 // reopen replaces a failed store. It keeps trying until ctx ends, when it returns nil.
 func (n *node) reopen(ctx context.Context, failed *parts) *parts {
 	n.Log.Error("the store has failed, and will be reopened", "cause", failed.store.Err())
-	if err := n.shut(failed); err != nil {
+	if err := n.shut(failed, fmt.Sprintf("the node is reopening its store: %v", failed.store.Err())); err != nil {
 		n.Log.Warn("closing the failed store", "cause", err)
 	}
 	n.reopens++
@@ -161,5 +164,6 @@ func (n *node) reopen(ctx context.Context, failed *parts) *parts {
 			return p
 		}
 		n.Log.Error("reopening failed, and will be tried again", "cause", err)
+		n.gate.shut(fmt.Sprintf("the node cannot reopen its store: %v", err))
 	}
 }

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -25,7 +29,7 @@ const (
 // Settings are what an operator may change about a node. They are read at each start.
 type Settings struct {
 	Version int    `toml:"version"`
-	API     string `toml:"api" comment:"Where agents reach this node. Tokens travel as plain HTTP, so keep it on loopback."`
+	API     string `toml:"api" comment:"Where agents reach this node. Keep it on loopback, unless tls_cert and tls_key are set."`
 	Peer    string `toml:"peer" comment:"Where other nodes dial this one. After a change, restart: the node announces it."`
 	// Listen is the socket behind Peer, where that differs, as behind NAT.
 	Listen string `toml:"listen,omitempty"`
@@ -36,6 +40,12 @@ type Settings struct {
 	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
 	PendingBytes         int64 `toml:"pending_bytes,omitempty"`
 	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty"`
+	// AgentBytesPerSecond and AgentBurstBytes bound what each agent publishes. Zero is the API's default.
+	AgentBytesPerSecond int64 `toml:"agent_bytes_per_second,omitempty"`
+	AgentBurstBytes     int64 `toml:"agent_burst_bytes,omitempty"`
+	// TLSCert and TLSKey are PEM files, whose paths start from the node's folder. With them the API is served over TLS.
+	TLSCert string `toml:"tls_cert,omitempty"`
+	TLSKey  string `toml:"tls_key,omitempty"`
 }
 
 // readSettings reads a settings file, and fills in the defaults.
@@ -52,10 +62,13 @@ func readSettings(path string) (Settings, error) {
 	return settings, nil
 }
 
-func parseSettings(text io.Reader) (Settings, error) {
+func parseSettings(file io.Reader) (Settings, error) {
 	s := Settings{API: defaultAPI}
-	text = transform.NewReader(text, unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&s)
+	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	if err != nil {
+		return s, err
+	}
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&s)
 	if s.Version != settingsVersion && s.Version != 0 {
 		return s, fmt.Errorf("settings version %d is unknown", s.Version)
 	}
@@ -65,7 +78,7 @@ func parseSettings(text io.Reader) (Settings, error) {
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return s, fmt.Errorf("line %d: an address goes in quotes, and a size is a plain number of bytes: %w", line, err)
+		return s, fmt.Errorf("line %d: %w%s", line, err, adviceOn(strings.Split(string(text), "\n")[line-1]))
 	}
 	if err != nil {
 		return s, err
@@ -77,6 +90,23 @@ func parseSettings(text io.Reader) (Settings, error) {
 		return s, err
 	}
 	return s.withDefaults(), nil
+}
+
+// adviceOn says how to mend a line that gives a setting the wrong form of value. It is empty for any other fault.
+func adviceOn(line string) string {
+	name, value, _ := strings.Cut(line, "=")
+	value, _, _ = strings.Cut(value, "#")
+	name, value = strings.TrimSpace(name), strings.TrimSpace(value)
+	for field := range reflect.TypeFor[Settings]().Fields() {
+		switch setting, _, _ := strings.Cut(field.Tag.Get("toml"), ","); {
+		case setting != name || value == "":
+		case field.Type.Kind() == reflect.String && value[0] != '"' && value[0] != '\'':
+			return fmt.Sprintf("; the value of %s goes in straight quotes", name)
+		case field.Type.Kind() != reflect.String && strings.Trim(value, "0123456789_") != "":
+			return fmt.Sprintf("; the value of %s is a plain number, without quotes or a unit", name)
+		}
+	}
+	return ""
 }
 
 func (s Settings) check() error {
@@ -92,7 +122,31 @@ func (s Settings) check() error {
 	if s.PendingBytes < 0 || s.PendingBytesPerAgent < 0 {
 		return errors.New("pending_bytes and pending_bytes_per_agent cannot be negative")
 	}
+	if s.AgentBytesPerSecond < 0 || s.AgentBurstBytes < 0 {
+		return errors.New("agent_bytes_per_second and agent_burst_bytes cannot be negative")
+	}
+	if (s.TLSCert == "") != (s.TLSKey == "") {
+		return errors.New("tls_cert and tls_key must be set together")
+	}
 	return nil
+}
+
+// loadTLS returns nil if the settings of the node in dir name no certificate.
+func (s Settings) loadTLS(dir string) (*tls.Config, error) {
+	if s.TLSCert == "" {
+		return nil, nil
+	}
+	within := func(path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(dir, path)
+	}
+	pair, err := tls.LoadX509KeyPair(within(s.TLSCert), within(s.TLSKey))
+	if err != nil {
+		return nil, fmt.Errorf("tls_cert and tls_key: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"http/1.1"}}, nil
 }
 
 // withDefaults derives Host and Listen from a checked Peer. A node known by a

@@ -34,16 +34,25 @@ func TestBadSettingsAreRefusedByCause(t *testing.T) {
 		"":                                  "`version = 1` is missing",
 		"version = 2\nnew = true":           "version 2 is unknown",
 		"version = 1\npeer = 'h:1'\nap = 1": `line 3: there is no setting "ap"`,
-		"version = 1\npeer = h:1":           "line 2",
-		"version = 1":                       "peer: address",
-		"version = 1\npeer = '0.0.0.0:1'":   "one machine",
+		"version = 1\npeer = h:1":           "peer goes in straight quotes",
+		"version = 1\npeer = 'h:1'\ntls_cert = 'c'": "must be set together",
+		"version = 1":                     "peer: address",
+		"version = 1\npeer = '0.0.0.0:1'": "one machine",
 		"version = 1\npeer = 'h:1'\napi = 'http://127.0.0.1:7400'": "api must be HOST:PORT",
 		"version = 1\npeer = 'h:1'\npending_bytes = -1":            "cannot be negative",
-		"version = 1\npeer = 'h:1'\npending_bytes = '2GiB'":        "line 3: an address goes in quotes, and a size is a plain number",
+		"version = 1\npeer = 'h:1'\npending_bytes = '2GiB'":        "pending_bytes is a plain number",
 		"version = 1\npeer = 'h:1'\nmetrics = '7402'":              "metrics must be HOST:PORT",
 	} {
 		if _, err := parseSettings(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gave %v, want %q", text, err, cause)
+		}
+	}
+}
+
+func TestAdviceOnQuotesIsGivenOnlyWhereItHelps(t *testing.T) {
+	for _, text := range []string{"peer = 'h:1'\npeer = 'h:2'", "version = 1\n[api", "version = 1\npeer 'h:1'", "version = 1\npeer = \"C:\\x\""} {
+		if _, err := parseSettings(strings.NewReader(text)); err == nil || !strings.HasPrefix(err.Error(), "line 2") || strings.Contains(err.Error(), "quotes") {
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
+)
+
+// cover says how much of the lab the reply reflects. The status must be taken
+// before the store is read, so that the answer is at least as new as it says.
+func (c *call) cover(peers mesh.Status) {
+	c.peers = peers
+	syncedAt := "never"
+	if at := viewOf(peers).SyncedAt; at != nil {
+		syncedAt = at.Format(time.RFC3339Nano)
+	}
+	header := c.writer.Header()
+	header[client.ConnectedHeader] = []string{strconv.Itoa(peers.Connected) + "/" + strconv.Itoa(peers.Roster)}
+	header[client.SyncedAtHeader] = []string{syncedAt}
+}
+
+func (c *call) view() client.View { return viewOf(c.peers) }
+
+// mayRead refuses a call for claims or findings on a node that is catching up, unless it passed stale=true.
+func (c *call) mayRead() error {
+	if c.stale || c.peers.Ready {
+		return nil
+	}
+	reason := reasonOf(c.peers)
+	r := refuse(http.StatusServiceUnavailable,
+		"this node is catching up (%s), so its counts may be too high or too low; try again, or pass stale=true", reason)
+	r.Reason = reason
+	return r
+}
+
+func viewOf(status mesh.Status) client.View {
+	view := client.View{Connected: status.Connected, Roster: status.Roster}
+	if !status.SyncedAt.IsZero() {
+		view.SyncedAt = new(status.SyncedAt.UTC().Truncate(time.Microsecond))
+	}
+	return view
+}
+
+func stateOf(status mesh.Status) client.State {
+	if status.Ready {
+		return client.Ready
+	}
+	return client.CatchingUp
+}
+
+func reasonOf(status mesh.Status) string {
+	if status.Ready {
+		return ""
+	}
+	return withoutReady("it is not level with its peers")
+}
+
+// withoutReady keeps a word out of a reason, since scripts grep /healthz for it. It can come in a node's name or a path.
+func withoutReady(reason string) string { return strings.ReplaceAll(reason, "ready", "r*ady") }
+
+// Unavailable answers every request with 503 and the reason, for a node that has no store open.
+func Unavailable(reason string, roster int) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := newCall(w, r)
+		c.cover(mesh.Status{Roster: roster})
+		c.refuse(refuse(http.StatusServiceUnavailable, "%s", withoutReady(reason)))
+	})
+}
