@@ -82,8 +82,13 @@ type Purged struct {
 
 // Health returns the node's state. It needs no valid token.
 func (c *Client) Health(ctx context.Context) (State, error) {
-	health, err := get[Health](ctx, c, "/healthz", nil)
+	health, err := c.HealthDetail(ctx)
 	return health.State, err
+}
+
+// HealthDetail is Health with the reason for which the node is catching up.
+func (c *Client) HealthDetail(ctx context.Context) (Health, error) {
+	return get[Health](ctx, c, "/healthz", nil)
 }
 
 // Status describes the node. It answers while the node catches up.

@@ -49,7 +49,7 @@ func TestARedirectIsAnErrorThatNamesTheNewAddress(t *testing.T) {
 			http.Redirect(w, r, moved.Base+r.RequestURI, code)
 		}))
 		for _, args := range [][]string{
-			{"observe", "libfoo", "--verdict", "exploitable"},
+			{"observe", "libfoo", "exploitable"},
 			{"revoke", "agent", l.Nodes[0].Agents[1].Name, "--authority", filepath.Join(l.NodeDir(0), "..", "..", "authority.key")},
 		} {
 			if out, err := l.Command(old, args...).CombinedOutput(); err == nil || !strings.Contains(string(out), moved.Base) {
@@ -123,7 +123,7 @@ func TestTheAPIOverTLS(t *testing.T) {
 	if out, err := l.Command(secure, "status").CombinedOutput(); err == nil || !strings.Contains(string(out), "SSL_CERT_FILE") {
 		t.Errorf("without trust in the certificate: %v, %s", err, out)
 	}
-	observe := l.Command(secure, "observe", "libfoo", "--verdict", "exploitable")
+	observe := l.Command(secure, "observe", "libfoo", "exploitable")
 	observe.Env = append(observe.Env, "SSL_CERT_FILE="+cert)
 	if out, err := observe.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)

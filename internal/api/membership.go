@@ -16,7 +16,7 @@ func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {
 		}
 	}
 	for _, node := range view.Nodes() {
-		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Agents: agents[node.Name]}
+		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Version: node.Release, Agents: agents[node.Name]}
 		list := &roster.OffRoster
 		switch {
 		case node.Revoked:
