@@ -8,8 +8,9 @@ import (
 
 // Drained answers Drain.
 type Drained struct {
-	Drained bool   `json:"drained" doc:"All that the node held as the call began is flushed on two other hosts, or on every other in a smaller lab."`
-	Reason  string `json:"reason,omitempty" doc:"If not: what it waits for."`
+	Drained bool     `json:"drained" doc:"All that the node held as the call began is flushed on two other hosts, or on every other in a smaller lab."`
+	Holders []string `json:"holders,omitempty" doc:"If so: the nodes that have it."`
+	Reason  string   `json:"reason,omitempty" doc:"If not: what it waits for."`
 }
 
 // Drain waits a few seconds for the node's whole log and pool to be flushed on

@@ -25,10 +25,13 @@ import (
 
 // Mesh is what the API needs of a node's peers. *mesh.Mesh is one.
 type Mesh interface {
-	// Confirm reports, for each accepted id, whether a second node has flushed it.
+	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
+	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	Confirm(ctx context.Context, ids []claim.ID) []bool
 	// ConfirmRecords reports whether a peer holds all of this node's records.
 	ConfirmRecords(ctx context.Context) bool
+	// Drain returns the peers that have flushed all that this node holds or, once ctx ends, what is missing.
+	Drain(ctx context.Context) (holders []string, err error)
 	Status() mesh.Status
 }
 

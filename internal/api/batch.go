@@ -70,7 +70,7 @@ func (s *server) writeResults(c *call, batch []*publication) error {
 		if i > 0 {
 			_ = out.WriteByte(',')
 		}
-		reply, err := s.replyTo(p, c.peers.Ready)
+		reply, err := s.replyTo(p, &c.peers)
 		var result any = &reply
 		if err != nil {
 			r := refusalOf(err)

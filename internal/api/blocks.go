@@ -24,13 +24,28 @@ func (s *server) routeBlocks() {
 	}, s.importBlocks)
 }
 
-func (s *server) exportBlocks(c *call, _ *struct{}) error {
+func (s *server) exportBlocks(c *call, params *OperatorParams) error {
+	// It is asked for each block, since a claim may be withheld while the export runs.
+	allowed := func() error {
+		if !s.Registry.View().AnyWithheld() {
+			return nil
+		}
+		return s.requireOperator(params.OperatorToken, "to export a lab in which a claim is withheld")
+	}
+	if err := allowed(); err != nil {
+		return err
+	}
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
 	c.start(http.StatusOK, linesType)
 	out := bufio.NewWriterSize(c, chunkBytes)
-	err := s.Store.Export(c, func(id claim.ID, b claim.Block) error { return writeLine(out, new(blockOf(id, &b))) })
+	err := s.Store.Export(c, func(id claim.ID, b claim.Block) error {
+		if err := allowed(); err != nil {
+			return err
+		}
+		return writeLine(out, new(blockOf(id, &b)))
+	})
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,9 @@ type call struct {
 	request *http.Request
 	writer  http.ResponseWriter
 	control *http.ResponseController
-	agent   *identity.AgentKey
-	peers   mesh.Status // as of before the store was read
-	replies *budget     // pays for a large reply until it is sent; nil if none may be refused
+	agent   *identity.AgentKey // nil for a public call, or the operator's
+	peers   mesh.Status        // as of before the store was read
+	replies *budget            // pays for a large reply until it is sent; nil if none may be refused
 	stale   bool
 	drained bool // the request's body has been read to its end
 	started bool // the status code has been written
@@ -41,6 +41,14 @@ type call struct {
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {
 	return &call{Context: r.Context(), request: r, writer: w, control: http.NewResponseController(w)}
+}
+
+// caller is the name under which the call's limits are kept. The operator's is empty.
+func (c *call) caller() string {
+	if c.agent == nil {
+		return ""
+	}
+	return c.agent.Name()
 }
 
 // setDeadlines covers the reads and writes that go round a call: those of the page
@@ -83,6 +91,16 @@ func (c *call) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// sleep waits for d, unless ctx ends first.
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func recycle(b *bytes.Buffer) {
@@ -116,10 +134,10 @@ func (c *call) send(status int, mediaType string, value any) error {
 		return err
 	}
 	if size := int64(body.Len()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
-		if err := c.replies.take(c.agent.Name(), size); err != nil {
+		if err := c.replies.take(c.caller(), size); err != nil {
 			return err
 		}
-		defer c.replies.release(c.agent.Name(), size)
+		defer c.replies.release(c.caller(), size)
 	}
 	c.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	c.start(status, mediaType)

@@ -13,6 +13,11 @@ type idParams struct {
 	ID string `path:"id"`
 }
 
+type blockParams struct {
+	ID string `path:"id"`
+	OperatorParams
+}
+
 type compareParams struct {
 	A string `query:"a" required:"true" doc:"The claim already in hand."`
 	B string `query:"b" required:"true" doc:"The claim that may add to it."`
@@ -82,8 +87,11 @@ func (s *server) getClaim(c *call, params *idParams) error {
 	return c.reply(http.StatusOK, new(claimOf(&held)))
 }
 
-func (s *server) getBlock(_ *call, params *idParams) (client.Block, error) {
+func (s *server) getBlock(_ *call, params *blockParams) (client.Block, error) {
 	held, err := s.lookUp("id", params.ID)
+	if err == nil && s.Registry.View().Withheld(held.ID) {
+		err = s.requireOperator(params.OperatorToken, "to read the block of a claim that is withheld")
+	}
 	return blockOf(held.ID, &held.Block), err
 }
 

@@ -52,12 +52,7 @@ func stateOf(status mesh.Status) client.State {
 	return client.CatchingUp
 }
 
-func reasonOf(status mesh.Status) string {
-	if status.Ready {
-		return ""
-	}
-	return withoutReady("it is not level with its peers")
-}
+func reasonOf(status mesh.Status) string { return withoutReady(status.Reason) }
 
 // withoutReady keeps a word out of a reason, since scripts grep /healthz for it. It can come in a node's name or a path.
 func withoutReady(reason string) string { return strings.ReplaceAll(reason, "ready", "r*ady") }

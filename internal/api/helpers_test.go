@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -36,8 +37,20 @@ func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
 
 func (m *fakeMesh) ConfirmRecords(context.Context) bool { return !m.alone.Load() }
 
+func (m *fakeMesh) Drain(context.Context) ([]string, error) {
+	if m.alone.Load() {
+		return nil, errors.New("no peer answers")
+	}
+	return []string{"n1", "n2"}, nil
+}
+
 func (m *fakeMesh) Status() mesh.Status {
+	reason := ""
+	if m.catchingUp.Load() {
+		reason = "it waits for already-1"
+	}
 	return mesh.Status{
+		Reason: reason, OneCopy: 7,
 		Ready: !m.catchingUp.Load(), Overloaded: m.overloaded.Load(),
 		Connected: 2, Roster: 3, SyncedAt: time.Now(), BytesSent: 11, BytesReceived: 22,
 	}

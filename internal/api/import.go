@@ -3,11 +3,13 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -24,6 +26,8 @@ const (
 	// An import is ingested, and later answered, in windows of this many lines or bytes.
 	windowLines = 1024
 	windowBytes = 2 << 20
+	// overloadPoll is how long an import waits before it asks again whether the lab can take more.
+	overloadPoll = 50 * time.Millisecond
 )
 
 // importBlocks reads the whole request before it answers any line, because many
@@ -38,8 +42,8 @@ func (s *server) importBlocks(c *call, _ *struct{}) error {
 	if err := os.Remove(spool.Name()); err != nil { // at once, so that a crash leaves nothing behind
 		return err
 	}
-	in := blockImport{store: s.Store, answers: bufio.NewWriterSize(spool, chunkBytes)}
-	if err := in.ingestAll(c); err != nil {
+	in := blockImport{server: s, call: c, answers: bufio.NewWriterSize(spool, chunkBytes)}
+	if err := in.ingestAll(); err != nil {
 		return err
 	}
 	if err := s.Store.Sync(); err != nil {
@@ -54,7 +58,8 @@ func (s *server) importBlocks(c *call, _ *struct{}) error {
 
 // blockImport ingests the lines of an import, and writes an answer for each in order.
 type blockImport struct {
-	store   *store.Store
+	*server
+	call    *call
 	answers *bufio.Writer
 
 	window []client.ImportResult // those with no status yet belong to blocks, in order
@@ -62,8 +67,8 @@ type blockImport struct {
 	bytes  int
 }
 
-func (in *blockImport) ingestAll(body io.Reader) error {
-	lines := bufio.NewReaderSize(body, maxLineBytes)
+func (in *blockImport) ingestAll() error {
+	lines := bufio.NewReaderSize(in.call, maxLineBytes)
 	for number := 1; ; number++ {
 		line, err := lines.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -128,10 +133,16 @@ func parseBlock(line []byte) (block claim.Block, id string, err error) {
 }
 
 func (in *blockImport) ingestWindow() error {
-	results, err := in.store.Ingest(in.blocks, store.IngestOptions{})
+	for in.Mesh.Status().Overloaded {
+		if err := sleep(in.call, overloadPoll); err != nil {
+			return err
+		}
+	}
+	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{})
 	if err != nil {
 		return err
 	}
+	in.spread(results)
 	for _, answer := range in.window {
 		if answer.Status == "" {
 			switch results[0].Status {
@@ -150,6 +161,19 @@ func (in *blockImport) ingestWindow() error {
 	}
 	in.window, in.blocks, in.bytes = in.window[:0], nil, 0
 	return nil
+}
+
+// spread asks for second copies, and does not wait for them: an import promises only this node's disk.
+func (in *blockImport) spread(results []store.Result) {
+	var taken []claim.ID
+	for _, result := range results {
+		if result.Status != store.Refused {
+			taken = append(taken, result.ID)
+		}
+	}
+	ended, cancel := context.WithCancel(in.call)
+	cancel()
+	in.Mesh.Confirm(ended, taken)
 }
 
 // answerImport sends the answers, a window at a time. A block that was pending

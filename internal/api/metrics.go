@@ -15,7 +15,6 @@ type metrics struct {
 	registry  *prometheus.Registry
 	published map[client.ClaimStatus]prometheus.Counter
 	refusals  *prometheus.CounterVec
-	oneCopy   oneCopy
 }
 
 func newMetrics(config Config) *metrics {
@@ -32,7 +31,7 @@ func newMetrics(config Config) *metrics {
 	for _, code := range []string{"429", "503", "507"} { // so that an alert sees the first one as an increase
 		m.refusals.WithLabelValues(code)
 	}
-	m.registry.MustRegister(published, m.refusals, &nodeCollector{config, &m.oneCopy},
+	m.registry.MustRegister(published, m.refusals, &nodeCollector{config},
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	return m
 }
@@ -40,10 +39,7 @@ func newMetrics(config Config) *metrics {
 func (m *metrics) refused(r *refusal) { m.refusals.WithLabelValues(strconv.Itoa(r.Status)).Inc() }
 
 // nodeCollector reads the store and the mesh once for each scrape.
-type nodeCollector struct {
-	Config
-	oneCopy *oneCopy
-}
+type nodeCollector struct{ Config }
 
 // Describe sends nothing, which spares a node's start from a collection.
 func (*nodeCollector) Describe(chan<- *prometheus.Desc) {}
@@ -71,7 +67,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 
 	peers := n.Mesh.Status()
 	gauge("ready", "1 when ready, 0 while catching up.", oneIf(peers.Ready))
-	gauge("connected_nodes", "Nodes in this node's tree.", float64(peers.Connected))
+	gauge("connected_nodes", "Nodes that this node covers, itself included.", float64(peers.Connected))
 	gauge("roster_nodes", "Nodes in the lab.", float64(peers.Roster))
 	gauge("children", "Nodes whose uplink is this node.", float64(peers.Children))
 	gauge("lag_seconds", "Time since this node was last level with its tree.", peers.Lag.Seconds())
@@ -81,7 +77,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	counter("peer_received_bytes_total", "Bytes received from peers.", float64(peers.BytesReceived))
 
 	n.collectAgents(out)
-	gauge("one_copy_claims", "Claims answered as local that no peer is yet known to hold.", float64(n.oneCopy.recheck(n.Mesh)))
+	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold.", float64(peers.OneCopy))
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			gauge("private_memory_bytes", "Resident memory that no file backs.", float64(status.RssAnon))

@@ -56,7 +56,7 @@ func TestRecordsAndRoster(t *testing.T) {
 	n.lab.AddNode("n1", "")
 	must(n.ann.AddRecords(t.Context(), n.lab.Records()...))
 	wantFields(t, n.get("/v1/roster"), 200, `{
-		"nodes":[{"name":"n0","peer":"127.0.0.1:1","host":"127.0.0.1","state":"member","agents":["ann","cat"]}],
+		"nodes":[{"name":"n0","peer":"127.0.0.1:1","host":"127.0.0.1","state":"member","version":"(devel)","agents":["ann","cat"]}],
 		"off_roster":[{"name":"n1","peer":"","host":"","state":"unannounced","agents":[]}]}`)
 }
 
@@ -104,7 +104,29 @@ func TestOpenAPIReferencesResolve(t *testing.T) {
 	}
 	equal(t, "there are references", len(references) > 0, true)
 	equal(t, "a $schema link", strings.Contains(document.text, "$schema"), false)
+	equal(t, "schemas that forbid new fields", strings.Count(document.text, `"additionalProperties":false`), 2)
 	equal(t, "required to publish", toJSON(schemas["Request"].(map[string]any)["required"]), `["kind"]`)
+}
+
+func TestDrainTakesAnAgentsTokenOrTheOperators(t *testing.T) {
+	n := newTestNode(t)
+	wantFields(t, n.post("/v1/drain", ""), 200, `{"drained":true,"holders":["n1","n2"],"reason":null}`)
+	n.mesh.alone.Store(true)
+	n.mesh.catchingUp.Store(true)
+	wantFields(t, n.do(http.MethodPost, "/v1/drain", nil, "Authorization", "", operatorHeader, "operator"), 200, `{"drained":false,"reason":"no peer answers"}`)
+	wantProblem(t, n.do(http.MethodPost, "/v1/drain", nil, "Authorization", "", operatorHeader, "guess"), 401, "Authorization")
+	wantProblem(t, n.get("/v1/status", "Authorization", "", operatorHeader, "operator"), 401, "Authorization")
+}
+
+func TestANodeThatCatchesUpSaysWhyWithoutTheWordReady(t *testing.T) {
+	n := newTestNode(t)
+	wantFields(t, n.get("/healthz"), 200, `{"state":"ready","reason":null}`)
+	n.mesh.catchingUp.Store(true)
+	for path, status := range map[string]int{"/healthz": 200, "/v1/status": 200, "/v1/findings": 503, "/v1/feed": 503} {
+		reply := n.get(path)
+		wantFields(t, reply, status, `{"reason":"it waits for alr*ady-1"}`)
+		equal(t, path+" says ready", strings.Contains(reply.text, "ready"), false)
+	}
 }
 
 func TestUnroutedRequests(t *testing.T) {
@@ -138,8 +160,6 @@ func TestMetrics(t *testing.T) {
 	n.post("/v1/claims", `{"secret":1}`)
 	n.mesh.alone.Store(true)
 	n.publish(n.ann, observe("secret", "secret"))
-	has("echomem_claims 2", "echomem_pending_claims 1", "echomem_one_copy_claims 1", `echomem_refusals_total{code="422"} 1`,
+	has("echomem_claims 2", "echomem_pending_claims 1", "echomem_one_copy_claims 7", `echomem_refusals_total{code="422"} 1`,
 		`echomem_published_total{status="stored"} 1`, "echomem_peer_sent_bytes_total 11", "echomem_lag_seconds", "echomem_disk_free_bytes")
-	n.mesh.alone.Store(false)
-	has("echomem_one_copy_claims 0")
 }

@@ -39,12 +39,13 @@ func (s *server) routePublishing() {
 
 // publication is one claim on its way from a request to a reply.
 type publication struct {
-	block   claim.Block
-	id      claim.ID
-	kind    claim.Kind
-	status  client.ClaimStatus
-	waiting *store.Resolved // if pending: the claim as it stood before the flush
-	err     error           // if refused: why
+	block     claim.Block
+	id        claim.ID
+	kind      claim.Kind
+	status    client.ClaimStatus
+	confirmed bool            // a second node has flushed it, if the lab has one
+	waiting   *store.Resolved // if pending: the claim as it stood before the flush
+	err       error           // if refused: why
 }
 
 // openClaims opens the body of a publish, unless more claims would only put the lab further behind.
@@ -88,7 +89,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	c.cover(s.Mesh.Status())
-	reply, err := s.replyTo(p, c.peers.Ready)
+	reply, err := s.replyTo(p, &c.peers)
 	if err != nil {
 		return err
 	}
@@ -126,17 +127,16 @@ func (s *server) publish(ctx context.Context, params *publishParams, batch []*pu
 	if err != nil {
 		return err
 	}
-	var accepted []*publication
+	var taken []*publication
 	for i, p := range sealed {
-		s.classify(p, results[i])
-		if p.status == client.Local {
-			accepted = append(accepted, p)
+		if s.classify(p, results[i]); p.err == nil {
+			taken = append(taken, p)
 		}
 	}
-	if len(accepted) == 0 {
-		return s.Store.Sync()
+	if len(taken) == 0 {
+		return nil
 	}
-	return s.flushAndConfirm(ctx, accepted)
+	return s.flushAndConfirm(ctx, taken)
 }
 
 // classify records what ingesting did. It runs before the flush, so the flush covers the state that the reply reports.
@@ -164,9 +164,9 @@ func (s *server) classify(p *publication, result store.Result) {
 }
 
 // flushAndConfirm waits for this node's disk and a second node's side by side.
-func (s *server) flushAndConfirm(ctx context.Context, accepted []*publication) error {
-	ids := make([]claim.ID, len(accepted))
-	for i, p := range accepted {
+func (s *server) flushAndConfirm(ctx context.Context, taken []*publication) error {
+	ids := make([]claim.ID, len(taken))
+	for i, p := range taken {
 		ids[i] = p.id
 	}
 	flushed := make(chan error, 1)
@@ -177,18 +177,16 @@ func (s *server) flushAndConfirm(ctx context.Context, accepted []*publication) e
 	if err := <-flushed; err != nil {
 		return err
 	}
-	for i, p := range accepted {
-		if confirmed[i] {
+	for i, p := range taken {
+		if p.confirmed = confirmed[i]; p.confirmed && p.status == client.Local {
 			p.status = client.Stored
-		} else {
-			s.metrics.oneCopy.add(p.id)
 		}
 	}
 	return nil
 }
 
 // replyTo gives the reply for a publication. A node that is not ready leaves the count out.
-func (s *server) replyTo(p *publication, ready bool) (client.Claim, error) {
+func (s *server) replyTo(p *publication, peers *mesh.Status) (client.Claim, error) {
 	if p.err != nil {
 		return client.Claim{}, p.err
 	}
@@ -201,8 +199,11 @@ func (s *server) replyTo(p *publication, ready bool) (client.Claim, error) {
 		held = &accepted
 	}
 	reply := claimOf(held)
-	reply.Status = p.status
-	if !ready {
+	reply.Status, reply.Copies = p.status, 1
+	if p.confirmed && peers.Roster > 1 {
+		reply.Copies = 2
+	}
+	if !peers.Ready {
 		reply.Count = nil
 	}
 	s.metrics.published[p.status].Inc()

@@ -25,6 +25,8 @@ type route struct {
 	id, method, path, summary string
 	// public routes need no token.
 	public bool
+	// operator routes take the operator's token in place of an agent's.
+	operator bool
 	// current routes are refused while the node catches up, unless the caller passes stale=true.
 	current bool
 	// publishes is set on the routes that a read-only token may not call.
@@ -50,7 +52,7 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 			return
 		}
 		if r.slots != nil {
-			defer r.slots.release(c.agent.Name(), 1)
+			defer r.slots.release(c.caller(), 1)
 			c.replies = s.limits.replies
 		}
 		next(huma.WithValue(ctx, callKey{}, c))
@@ -96,8 +98,10 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	if r.public {
 		return nil
 	}
-	if c.agent, err = s.authenticate(c.request); err != nil {
-		return err
+	if !r.operator || !s.isOperator(c.request.Header.Get(operatorHeader)) {
+		if c.agent, err = s.authenticate(c.request); err != nil {
+			return err
+		}
 	}
 	if c.stale, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
 		return err
@@ -111,7 +115,7 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		}
 	}
 	if r.slots != nil {
-		return r.slots.take(c.agent.Name(), 1)
+		return r.slots.take(c.caller(), 1)
 	}
 	return nil
 }
@@ -119,9 +123,13 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 // operatorHeader carries the secret that an agent's token cannot stand in for.
 const operatorHeader = "Operator-Token"
 
+func (s *server) isOperator(token string) bool {
+	return s.OperatorToken != "" && subtle.ConstantTimeCompare([]byte(token), []byte(s.OperatorToken)) == 1
+}
+
 // requireOperator refuses a call that lacks the operator's token. why ends the message.
 func (s *server) requireOperator(given, why string) error {
-	if s.OperatorToken == "" || subtle.ConstantTimeCompare([]byte(given), []byte(s.OperatorToken)) != 1 {
+	if !s.isOperator(given) {
 		return refuseField(http.StatusForbidden, operatorHeader, "must be the content of operator.token in this node's folder, %s", why)
 	}
 	return nil

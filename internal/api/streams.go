@@ -156,10 +156,8 @@ func (s *stream[E]) mayRead() bool { return s.call.stale || s.server.Mesh.Status
 // resumeOnceReady waits for the node to catch up, then reads again from the last event sent.
 func (s *stream[E]) resumeOnceReady(ctx context.Context) (err error) {
 	for !s.mayRead() {
-		select {
-		case <-time.After(readyPoll):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := sleep(ctx, readyPoll); err != nil {
+			return err
 		}
 	}
 	s.cursor, err = s.open(s.sent)
