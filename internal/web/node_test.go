@@ -26,6 +26,8 @@ type peers struct{ status atomic.Pointer[mesh.Status] }
 func (p *peers) Status() mesh.Status               { return *p.status.Load() }
 func (*peers) ConfirmRecords(context.Context) bool { return true }
 
+func (*peers) Drain(context.Context) ([]string, error) { return nil, nil }
+
 func (*peers) Confirm(_ context.Context, ids []claim.ID) []bool {
 	return slices.Repeat([]bool{true}, len(ids))
 }
