@@ -3,11 +3,15 @@ package deploy_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,11 +54,33 @@ func guideScript(t *testing.T, guide, checks string) string {
 	return script.String()
 }
 
-// TestTheOperationsGuide runs the guide's commands on real nodes from a release
-// archive. Its hosts become ports of loopback, and testdata/machines.sh stands
-// in for SSH, systemd and user accounts.
 func TestTheOperationsGuide(t *testing.T) {
 	t.Parallel()
+	followGuide(t, archive(t), read(t, "../docs/operations.md"), read(t, "testdata/checks.sh"))
+}
+
+// startWebhook returns the address of a receiver that refuses its first post, and the file that gets the others.
+func startWebhook(t *testing.T) (address, posts string) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "posts"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var warm atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !warm.Swap(true) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else if _, err := io.Copy(file, r.Body); err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Cleanup(func() { server.Close(); _ = file.Close() })
+	return server.URL, file.Name()
+}
+
+// followGuide runs a guide's commands on real nodes from a release archive. Its
+// hosts become ports of loopback, and testdata/machines.sh stands in for SSH,
+// systemd and user accounts.
+func followGuide(t *testing.T, archive, guide, checks string) {
 	need(t, "curl", "jq", "flock")
 	const machines = 5
 	first, release, err := cluster.ReservePorts(3 * (machines + 1))
@@ -64,18 +90,19 @@ func TestTheOperationsGuide(t *testing.T) {
 	defer release()
 	address := func(offset int) string { return fmt.Sprint("127.0.0.1:", first+offset) }
 	annex, metrics := address(0), address(1)
+	webhook, posts := startWebhook(t)
 	places := []string{
+		"https://hooks.lab.example", webhook,
 		"127.0.0.1:7400", address(3),
 		"rack3.annex.example", annex,
 		"rack2.lab.example:7402", metrics,
 		":7402", metrics,
-		"echomem-v0.1.0-linux-amd64.tar.gz", archive(t),
+		"echomem-v0.1.0-linux-amd64.tar.gz", archive,
 	}
 	for n := 1; n <= machines; n++ {
 		places = append(places, fmt.Sprintf("rack%d.lab.example", n), address(3*n+1))
 	}
-	guide := strings.NewReplacer(places...).Replace(read(t, "../docs/operations.md"))
-	checks := read(t, "testdata/checks.sh")
+	guide = strings.NewReplacer(places...).Replace(guide)
 	script := read(t, "testdata/machines.sh") + checks + guideScript(t, guide, checks)
 
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
@@ -83,7 +110,8 @@ func TestTheOperationsGuide(t *testing.T) {
 	machinesDir := t.TempDir()
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir = t.TempDir()
-	cmd.Env = append(os.Environ(), "MACHINES="+machinesDir, fmt.Sprint("FIRST_PORT=", first), "ANNEX="+annex, "METRICS="+metrics)
+	cmd.Env = append(os.Environ(), "MACHINES="+machinesDir, fmt.Sprint("FIRST_PORT=", first), "ANNEX="+annex, "METRICS="+metrics,
+		"WEBHOOK="+webhook, "POSTS="+posts)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.WaitDelay = time.Second
 	output, err := cmd.CombinedOutput()

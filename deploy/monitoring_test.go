@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	metricName = regexp.MustCompile(`\b(?:echomem|process|go)_[a-z_]+`)
-	alertName  = regexp.MustCompile(`alert: (\w+)`)
+	metricName    = regexp.MustCompile(`\b(?:echomem|process|go)_[a-z_]+`)
+	foreignMetric = regexp.MustCompile(`\b(?:process|go)_[a-z_]+`) // every Go program has these
+	alertName     = regexp.MustCompile(`alert: (\w+)`)
 )
 
 // servedMetrics is what a real node serves before anything has happened to it.
@@ -88,6 +89,9 @@ func TestPrometheusAcceptsTheRulesAndTheDashboardsQueries(t *testing.T) {
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
+			if foreign := foreignMetric.FindString(target.Expr); foreign != "" && !strings.Contains(target.Expr, `{job="echomem"`) {
+				t.Errorf("%s would take in other jobs", foreign)
+			}
 			rules += "  - alert: Query\n    expr: |\n      " + strings.ReplaceAll(target.Expr, "$__rate_interval", "1m") + "\n"
 		}
 	}

@@ -27,11 +27,11 @@ for architecture in "${architectures[@]}"; do
 	name=echomem-$version-linux-$architecture
 	mkdir -p "$stage/$name"/{claim/testdata,deploy,python/{echomem,examples}}
 	CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go -C "$source" build -trimpath -buildvcs=false \
-		-ldflags "-s -w -X main.release=$version" -o "$stage/$name/echomem" ./cmd/echomem
+		-ldflags "-s -w -X tallowreach.example/echomem/internal/release.stamped=$version" -o "$stage/$name/echomem" ./cmd/echomem
 	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,journal} "$stage/$name/"
 	cp "$source"/claim/testdata/vectors.json "$stage/$name/claim/testdata/"
 	cp "$source"/deploy/{echomem.service,alerts.yml,dashboard.json} "$stage/$name/deploy/"
-	cp "$source"/python/{pyproject.toml,backend.py} "$stage/$name/python/"
+	cp "$source"/python/pyproject.toml "$stage/$name/python/"
 	cp "$source"/python/echomem/{*.py,py.typed} "$stage/$name/python/echomem/"
 	cp "$source"/python/examples/*.py "$stage/$name/python/examples/"
 	tar -C "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX --mtime=2027-01-01T00:00Z -cf - "$name" |

@@ -132,11 +132,12 @@ func TestTheDemoPassesFromAnArchive(t *testing.T) {
 	runDemo(t, program)
 }
 
-func TestThePythonPackageBuildsFromAnArchive(t *testing.T) {
+func TestAnArchiveHoldsThePythonPackage(t *testing.T) {
 	t.Parallel()
 	need(t, "python3")
 	python := filepath.Join(filepath.Dir(unpack(t, archive(t))), "python")
-	run(t, python, nil, "python3", "-c", "import backend, echomem; backend.build_wheel('.')")
+	run(t, python, nil, "python3", "-c", "import echomem")
+	read(t, filepath.Join(python, "pyproject.toml"))
 	read(t, filepath.Join(python, "examples", "triage.py"))
 }
 

@@ -67,3 +67,23 @@ no counter in the guest shows.
 
 The ratio moves too, because gossipsub is slowed less: it nearly fills the machine, so we infer that it already shares every core
 with itself. No single figure is true, and the manual gives both. A change is judged only against runs alternated on one host.
+
+## Harder traffic
+
+Bursts of 200 ms at three times the rate were over before a queue could build, and so flattered every p99: on other traffic, whose
+bursts lasted seconds, the same build showed 257 to 703 ms where `load` showed about 200. Bodies never neared their limit either.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A burst is four times the *mean* rate, for 1 to 3 s in every 20 | Four times the calm rate | It is the harder reading: 5,332 a second at the lab's peak, against 4,100. Bursts carry 20 to 60% of the claims. |
+| A run is cut into whole periods, and the calm rate makes up each one's mean | A fixed period | Any length of run then offers exactly the rate that it names, so short tests and long benchmarks are one generator. |
+| Bursts have their own random numbers | The generator's | A refusal changes what later claims cite. It must not move a burst, or two builds would get different traffic. |
+| Log-normal bodies with σ = 1.3, cut at 32 KiB | σ = 0.7 | The mean block stays at about 700 bytes, so figures compare; one body in 150 is over 8 KiB. |
+| The nodes' own program founds the lab (`--echomem`) | Founding it in the load's process | An older build refuses settings and records that it does not know. |
+| `--findings 0` for a build with older counting rules | Keeping both rules in the oracle | No code is kept for old programs. Each claim's count, whose rule is unchanged, is still checked. |
+
+With retractions and runs a finding's count no longer grows with the claims held, so "stored claims give the least, and all claims the
+most" became wrong. The bounds now ask of each claim whether it *surely* or *possibly* stands, and the two swap at each negation: a claim
+surely stands if it is not possibly retracted. A test holds them against the definition, for random choices of which unanswered claims were kept.
+
+The other systems verify with the library alone, which is what their users can get. `--lend-verifier` gives them ours.

@@ -41,13 +41,16 @@ type process struct {
 	address string
 }
 
-func spawn(ctx context.Context, procs int, s settings) (*process, error) {
+func (b *bench) spawn(ctx context.Context, procs int, s settings) (*process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, self, childArgument)
 	cmd.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS="+strconv.Itoa(procs))
+	if !b.lend {
+		cmd.Env = append(cmd.Env, libraryOnly)
+	}
 	cmd.Stderr = os.Stderr
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
@@ -134,7 +137,7 @@ func (b *bench) runOther(ctx context.Context, system, dir string) (row, error) {
 			procs = b.brokerProcs
 		}
 		group.Go(func() (err error) {
-			all[i], err = spawn(ctx, procs, settings{role, filepath.Join(dir, strconv.Itoa(i)), b.nodes * agentsPerNode})
+			all[i], err = b.spawn(ctx, procs, settings{role, filepath.Join(dir, strconv.Itoa(i)), b.nodes * agentsPerNode})
 			return err
 		})
 	}

@@ -1,6 +1,6 @@
 module tallowreach.example/echomem/bench/peers
 
-go 1.26.6
+go 1.26.8
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7

@@ -25,6 +25,7 @@ import (
 
 const (
 	echomem         = "echomem"
+	echomemLibrary  = "echomem-library" // without the vector verifier
 	echomemBefore   = "echomem-before"
 	gossipLean      = "gossipsub-lean"
 	gossipDefault   = "gossipsub"
@@ -32,15 +33,19 @@ const (
 	jetStreamPolled = "jetstream-polled"
 	broker          = "broker"
 
+	// libraryOnly hides from a process the instructions that the vector verifier needs.
+	libraryOnly = "GODEBUG=cpu.avx512ifma=off"
+
 	childArgument = "child"
 	agentsPerNode = cluster.DefaultAgentsPerNode
 )
 
-var systems = []string{echomem, echomemBefore, jetStreamPolled, gossipLean, jetStream, gossipDefault}
+var systems = []string{echomem, echomemBefore, jetStreamPolled, gossipLean, echomemLibrary, jetStream, gossipDefault}
 
 type bench struct {
 	nodes              int
 	procs, brokerProcs int
+	lend               bool
 	binary, before     string
 	load               load.Options
 }
@@ -75,6 +80,7 @@ func runAll() (err error) {
 	flag.Uint64Var(&b.load.Seed, "seed", b.load.Seed, "seed of the first round's traffic")
 	flag.IntVar(&b.procs, "procs", 1, "GOMAXPROCS of the other systems' nodes; 1 costs them least")
 	flag.IntVar(&b.brokerProcs, "broker-procs", 8, "GOMAXPROCS of the JetStream broker")
+	flag.BoolVar(&b.lend, "lend-verifier", false, "let the other systems use echomem's vector verifier, and not the library alone")
 	flag.StringVar(&b.binary, "echomem", "", "the echomem program (default: built from ../..)")
 	flag.StringVar(&b.before, "before", "", "an older echomem program, to run as "+echomemBefore)
 	rounds := flag.Int("rounds", 1, "how often to run the systems in turn, each time with the next seed")
@@ -132,10 +138,12 @@ func (b *bench) run(ctx context.Context, system, dir string) (row, error) {
 	opts := b.load
 	switch system {
 	case echomem:
-		return b.runEchomem(ctx, b.binary, opts)
+		return b.runEchomem(ctx, cluster.Launch{Binary: b.binary}, opts)
+	case echomemLibrary:
+		return b.runEchomem(ctx, cluster.Launch{Binary: b.binary, Env: []string{libraryOnly}}, opts)
 	case echomemBefore:
 		opts.Findings = 0 // it may count findings by other rules; each claim's count is still checked
-		return b.runEchomem(ctx, b.before, opts)
+		return b.runEchomem(ctx, cluster.Launch{Binary: b.before}, opts)
 	}
 	return b.runOther(ctx, system, dir)
 }
@@ -143,9 +151,9 @@ func (b *bench) run(ctx context.Context, system, dir string) (row, error) {
 // runEchomem loads a lab at the product's default settings, as `echomem load`
 // does. It fails unless every claim reached every node with the right count.
 // The others serve no reads, so it makes none, but each node does serve a feed.
-func (b *bench) runEchomem(ctx context.Context, binary string, opts load.Options) (row, error) {
+func (b *bench) runEchomem(ctx context.Context, launch cluster.Launch, opts load.Options) (row, error) {
 	opts.Reads, opts.Watch = 0, b.nodes
-	lab := load.Lab{Launch: cluster.Launch{Binary: binary}}
+	lab := load.Lab{Launch: launch}
 	report, err := lab.Measure(ctx, cluster.Plan{Nodes: b.nodes}, opts)
 	if err != nil {
 		return row{}, err

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -9,57 +9,54 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/terminal"
 )
 
-// adminFlags are shared by the commands that change a lab's membership.
-type adminFlags struct {
+// An adminCommand signs records with the authority's key, and hands them to a node.
+type adminCommand struct {
 	authority string
-	json      bool
+	// change makes the change, and returns it with a function that describes it.
+	change func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error)
+	// preview, if set, is what --dry-run does instead.
+	preview func(s *session, args []string) error
 }
 
-func (f *adminFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.authority, "authority", "", "the lab's authority.key; it is used here and sent nowhere")
-	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("authority"))
+// addTo makes a the body of cmd.
+func (a *adminCommand) addTo(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringVar(&a.authority, "authority", "", "the lab's authority.key; it is used here and sent nowhere")
+	if a.preview == nil {
+		return withSession(cmd, a.run)
+	}
+	dryRun := cmd.Flags().Bool("dry-run", false, "say what would happen, and change nothing; needs no key")
+	return withReadSession(cmd, func(s *session, args []string) error {
+		if *dryRun {
+			return a.preview(s, args)
+		}
+		return a.run(s, args)
+	})
 }
 
-// run makes one change through the node that the environment names, and reports it.
-func (f *adminFlags) run(cmd *cobra.Command, change func(*cluster.Admin) (cluster.Change, error), describe func(cluster.Change)) error {
-	node, err := client.FromEnv()
+func (a *adminCommand) run(s *session, args []string) error {
+	if a.authority == "" {
+		return errors.New("--authority must name the lab's authority.key")
+	}
+	s.node = s.node.With(client.RetryFor(client.DefaultRetryFor))
+	admin, err := cluster.NewAdmin(a.authority, s.node)
 	if err != nil {
 		return err
 	}
-	admin, err := cluster.NewAdmin(f.authority, node)
+	done, describe, err := a.change(s, admin, args)
 	if err != nil {
 		return err
 	}
-	done, err := change(admin)
-	if err != nil {
-		return err
-	}
-	if f.json {
-		return terminal.JSON(cmd.OutOrStdout(), done)
-	}
-	describe(done)
 	if done.Status != client.Stored {
-		terminal.Printf(cmd.ErrOrStderr(), "No peer has confirmed this yet. It is safe on the disk of %s, and spreads when that node reaches one.", node.API())
+		defer s.note("No peer has confirmed this yet. It is safe on the disk of %s, and spreads when that node reaches one.", s.node.API())
 	}
-	return nil
+	return s.answer(done, client.View{}, describe)
 }
 
-// endingCommand makes cmd sign one record about the name that it is given. done
-// is its message, with a %s for the name.
-func endingCommand(cmd *cobra.Command, end func(*cluster.Admin, context.Context, string) (cluster.Change, error), done string) *cobra.Command {
-	var flags adminFlags
-	flags.addTo(cmd)
-	cmd.Args = arguments(1, 1)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return flags.run(cmd,
-			func(admin *cluster.Admin) (cluster.Change, error) { return end(admin, cmd.Context(), args[0]) },
-			func(cluster.Change) { terminal.Printf(cmd.OutOrStdout(), done, args[0]) })
-	}
-	return cmd
+// saying returns a function that prints one line.
+func (s *session) saying(format string, args ...any) func() {
+	return func() { s.print(format, args...) }
 }
 
 const membersHelp = "a file with one line for each node: NAME HOST[:PORT] AGENT..."

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,19 +23,22 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
-// commandGroup returns a command that only holds two others. Cobra's own would
+// commandGroup returns a command that only holds others. Cobra's own would
 // answer a mistyped subcommand with help and exit code 0.
-func commandGroup(use, short string, first, second *cobra.Command) *cobra.Command {
+func commandGroup(use, short string, members ...*cobra.Command) *cobra.Command {
+	var names []string
+	for _, member := range members {
+		names = append(names, member.Name())
+	}
 	group := &cobra.Command{
 		Use:                use,
 		Short:              short,
 		FParseErrWhitelist: cobra.FParseErrWhitelist{UnknownFlags: true},
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return fmt.Errorf("%s must be followed by %s or %s (see `%s --help`)",
-				use, first.Name(), second.Name(), cmd.CommandPath())
+			return fmt.Errorf("%s must be followed by %s (see `%s --help`)", use, strings.Join(names, " or "), cmd.CommandPath())
 		},
 	}
-	group.AddCommand(first, second)
+	group.AddCommand(members...)
 	return group
 }
 
@@ -59,24 +63,16 @@ func pageFlags(cmd *cobra.Command, limit *int, after *string) {
 	cmd.Flags().StringVar(after, "after", "", "go on from where an earlier list stopped")
 }
 
-// beforeFlag adds --before, which takes a time or an age.
-func beforeFlag(cmd *cobra.Command, before *time.Time, usage string) {
-	cmd.Flags().Func("before", usage+": a `time` in RFC 3339, or an age such as 10s", func(text string) (err error) {
-		if age, err := time.ParseDuration(text); err == nil {
-			*before = time.Now().Add(-age)
+// timeFlag adds a flag that takes a time or an age.
+func timeFlag(cmd *cobra.Command, name string, moment *time.Time, usage string) {
+	cmd.Flags().Func(name, usage+": a `time` in RFC 3339, an age such as 10s, or now", func(text string) (err error) {
+		if age, err := time.ParseDuration(text); err == nil || text == "now" {
+			*moment = time.Now().Add(-age)
 			return nil
 		}
-		*before, err = parseTime(text)
+		*moment, err = client.ParseTime(text)
 		return err
 	})
-}
-
-func parseTime(text string) (time.Time, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		return parsed, errors.New("a time needs its date, hour and zone, such as 2031-03-04T10:00:00Z")
-	}
-	return parsed, nil
 }
 
 // openInput opens a file for reading, or standard input for "-".

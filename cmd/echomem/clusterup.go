@@ -89,7 +89,9 @@ func supervise(ctx context.Context, w io.Writer, processes []*cluster.Process, s
 		case <-ctx.Done():
 			return nil
 		case <-notices.C:
-			terminal.Printf(w, "Still waiting. A lab that starts cold is ready once a majority of its nodes are running.")
+			if err := cluster.CheckReady(ctx, processes...); err != nil {
+				terminal.Printf(w, "Still waiting: %v", err)
+			}
 		case <-ready:
 			ready = nil
 			notices.Stop()

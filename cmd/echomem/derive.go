@@ -10,19 +10,18 @@ func init() { commands = append(commands, newDeriveCommand) }
 
 func newDeriveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "derive SUBJECT [VERDICT] --from CLAIM[,CLAIM...]",
+		Use:   "derive (SUBJECT [VERDICT] | --finding ID) --from CLAIM[,CLAIM...]",
 		Short: "Publish a conclusion drawn from other claims",
-		Long: "Publish a conclusion drawn from other claims. It is no observation: it raises\n" +
-			"its finding's cited number, never its count.",
+		Long: "Publish a conclusion drawn from other claims. It raises its finding's count only\n" +
+			"if every observation beneath it is your own. Otherwise it raises the cited number.",
 		Example:           "  echomem derive libfoo-2.4 do-not-ship --from $a,$b --body 'two exploitable crashes'",
-		Args:              arguments(1, 2),
+		Args:              arguments(0, 2),
 		ValidArgsFunction: completeStatement,
 	}
 	flags := newPublishFlags(cmd, client.Derive)
 	cmd.Flags().StringSliceVar(&flags.request.Parents, "from", nil, "the ids of the claims that it rests on; may be repeated")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	return withSession(cmd, func(s *session, args []string) error {
-		flags.statement(args)
-		return flags.publish(s)
+		return flags.publishStatement(s, args)
 	})
 }

@@ -25,9 +25,9 @@ func newDiffCommand() *cobra.Command {
 		Args:    arguments(1, 1),
 	}
 	var options nodediff.Options
-	beforeFlag(cmd, &options.Before, "compare only older claims")
+	timeFlag(cmd, "before", &options.Before, "compare only older claims")
 	cmd.Flags().IntVar(&options.Limit, "limit", 1000, "list at most this many ids")
-	return withSession(cmd, func(s *session, args []string) error {
+	return withReadSession(cmd, func(s *session, args []string) error {
 		token := strings.TrimSpace(os.Getenv("ECHOMEM_OTHER_TOKEN"))
 		if token == "" {
 			return errors.New("ECHOMEM_OTHER_TOKEN must be the token of an agent on the other node, and is not set")
@@ -58,7 +58,7 @@ func (s *session) printDifference(d nodediff.Difference) {
 		s.print("> %s", id)
 	}
 	if d.Equal {
-		s.print("%s and %s hold the same claims, enrolments and revocations.", d.A.Node, d.B.Node)
+		s.print("%s and %s hold the same claims and records.", d.A.Node, d.B.Node)
 	} else {
 		s.print("%s only on %s (<), %d only on %s (>).", terminal.Plural(len(d.OnlyA), "claim"), d.A.Node, len(d.OnlyB), d.B.Node)
 	}
@@ -66,11 +66,14 @@ func (s *session) printDifference(d nodediff.Difference) {
 		s.print("More ids differ: raise --limit.")
 	}
 	if d.RecordsDiffer {
-		s.print("Their enrolments or revocations differ.")
+		s.print("Their records differ: enrolments or revocations, voids or policies.")
 	}
 	for _, status := range []client.Status{d.A, d.B} {
 		if status.State != client.Ready || status.Partial() {
-			s.print("%s is %s, and sees %d of %d nodes.", status.Node, status.State, status.Connected, status.Roster)
+			s.print("%s is %s%s, and sees %d of %d nodes.", status.Node, status.State, marks(status.Reason), status.Connected, status.Roster)
 		}
+	}
+	if d.Horizon != nil {
+		s.print("Claims from before %s may have expired, and were not compared.", timeText(*d.Horizon))
 	}
 }

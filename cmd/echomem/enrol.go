@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"errors"
-	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -23,7 +22,7 @@ func newEnrolCommand() *cobra.Command {
 
 // enrolFlags are shared by both kinds of enrolment.
 type enrolFlags struct {
-	adminFlags
+	adminCommand
 	out     string
 	replace bool
 }
@@ -46,15 +45,14 @@ func newEnrolNodeCommand() *cobra.Command {
 			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
 			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.",
 		Args: arguments(0, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			members, err := membersToEnrol(args, peer, agents, membersFile)
-			if err != nil {
-				return err
-			}
-			return flags.run(cmd, func(admin *cluster.Admin) (cluster.Change, error) {
-				return admin.EnrolNodes(cmd.Context(), members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace)
-			}, func(change cluster.Change) { printBundles(cmd.OutOrStdout(), change.Nodes) })
-		},
+	}
+	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
+		members, err := membersToEnrol(args, peer, agents, membersFile)
+		if err != nil {
+			return cluster.Change{}, nil, err
+		}
+		done, err := admin.EnrolNodes(s.ctx, members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace)
+		return done, func() { s.printBundles(done.Nodes) }, err
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&peer, "peer", "", "where other nodes will dial it (default port 7401); its API is on loopback, one port below")
@@ -76,14 +74,14 @@ func membersToEnrol(args []string, peer string, agents []string, membersFile str
 	return nil, errors.New("give either a NAME with --peer and --agents, or --members alone")
 }
 
-func printBundles(w io.Writer, nodes []cluster.Node) {
+func (s *session) printBundles(nodes []cluster.Node) {
 	var table terminal.Table
 	table.Row("NODE", "PEER", "AGENTS", "BUNDLE")
 	for _, n := range nodes {
 		table.Row(n.Name, n.Peer, len(n.Agents), n.Dir)
 	}
-	table.Print(w)
-	terminal.Printf(w, "\nCopy each bundle to its machine, and run `echomem serve --dir BUNDLE` there.\n"+
+	table.Print(s.out)
+	s.print("\nCopy each bundle to its machine, and run `echomem serve --dir BUNDLE` there.\n"+
 		"An agent's token is in BUNDLE/%s/NAME.key.", node.AgentsDir)
 }
 
@@ -91,6 +89,7 @@ func newEnrolAgentCommand() *cobra.Command {
 	var (
 		flags    enrolFlags
 		nodeName string
+		readOnly bool
 	)
 	cmd := &cobra.Command{
 		Use:   "agent NAME --node NODE",
@@ -99,18 +98,21 @@ func newEnrolAgentCommand() *cobra.Command {
 			"This writes NAME.key. Copy that into the agents/ folder of the node, which needs no\n" +
 			"restart. With --replace the old token ends, and the agent stays one origin.",
 		Args: arguments(1, 1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			dir := cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir))
-			return flags.run(cmd, func(admin *cluster.Admin) (cluster.Change, error) {
-				return admin.EnrolAgent(cmd.Context(), args[0], nodeName, dir, flags.replace)
-			}, func(change cluster.Change) {
-				terminal.Printf(cmd.OutOrStdout(), "Enrolled agent %s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
-					args[0], change.KeyFile, node.AgentsDir, nodeName, change.Agent.Token)
-			})
-		},
+	}
+	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
+		enrol := admin.EnrolAgent
+		if readOnly {
+			enrol = admin.EnrolReader
+		}
+		done, err := enrol(s.ctx, args[0], nodeName, cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir)), flags.replace)
+		return done, func() {
+			s.print("Enrolled agent %s%s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
+				args[0], marks(mark(readOnly, "read-only")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)
+		}, err
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&nodeName, "node", "", "the node that will hold the agent's key")
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give a token that cannot publish, for the page or a pager")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write NAME.key (default nodes/NODE/agents beside the authority's key)")
 	cmd.Flags().BoolVar(&flags.replace, "replace", false, "move an agent that is enrolled already, or change its key")
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))

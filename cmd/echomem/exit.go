@@ -32,29 +32,51 @@ func reportError(err error) int {
 		terminal.Printf(os.Stderr, "%s%s", prefix, strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
 		prefix = "  "
 	}
+	if hint := hintFor(err); hint != "" {
+		terminal.Printf(os.Stderr, "  %s", hint)
+	}
+	return exitCode(err)
+}
+
+func exitCode(err error) int {
 	if coded, ok := errors.AsType[codedError](err); ok {
 		return coded.code
 	}
-	if wrong, ok := errors.AsType[*pasted.SortError](err); ok {
-		if wrong.Is == pasted.Finding {
-			terminal.Printf(os.Stderr, "  `echomem show FINDING` lists a finding's claims.")
-		} else {
-			terminal.Printf(os.Stderr, "  `echomem explain SUBJECT` gives the ids of a finding and of its witnesses.")
-		}
-	}
-	problem, _ := errors.AsType[*client.Problem](err)
 	switch status := client.StatusCode(err); {
-	case status == http.StatusNotFound && problem.Field == "": // the path is unknown, not an id
-		terminal.Printf(os.Stderr, "  ECHOMEM_API is a node's address alone, with no /v1 after it.")
-	case status == http.StatusNotFound || status == http.StatusConflict:
+	case isUnknownPath(err):
+	case status == http.StatusNotFound || status == http.StatusConflict || status == http.StatusGone:
 		return exitNotHeld
-	case status == http.StatusUnauthorized:
-		terminal.Printf(os.Stderr, "  A token works only on its agent's own node, until the agent is moved or rekeyed: check ECHOMEM_TOKEN and ECHOMEM_API.")
 	case client.Temporary(err):
-		if status == 0 {
-			terminal.Printf(os.Stderr, "  Check that the node is running, and that ECHOMEM_API is its address.")
-		}
 		return exitTemporary
 	}
 	return exitFailed
+}
+
+func hintFor(err error) string {
+	wrongID, _ := errors.AsType[*pasted.SortError](err)
+	switch status := client.StatusCode(err); {
+	case wrongID != nil && wrongID.Is == pasted.Finding:
+		return "`echomem show FINDING` lists a finding's claims."
+	case wrongID != nil:
+		return "`echomem explain SUBJECT` gives the ids of a finding and of its witnesses."
+	case isUnknownPath(err):
+		return "ECHOMEM_API is a node's address alone, with no /v1 after it."
+	case status == http.StatusUnauthorized:
+		return "A token works only on its agent's own node, until the agent is moved or rekeyed: check ECHOMEM_TOKEN and ECHOMEM_API."
+	case status == 0 && client.Temporary(err):
+		return "Check that the node is running, and that ECHOMEM_API is its address."
+	}
+	return ""
+}
+
+// isUnknownPath tells a 404 for a path from one for an id.
+func isUnknownPath(err error) bool {
+	problem, ok := errors.AsType[*client.Problem](err)
+	return ok && problem.Status == http.StatusNotFound && problem.Field == ""
+}
+
+// isCatchingUp reports a refusal that --stale would get past.
+func isCatchingUp(err error) bool {
+	problem, ok := errors.AsType[*client.Problem](err)
+	return ok && problem.Status == http.StatusServiceUnavailable && strings.Contains(problem.Detail, "stale=true")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -20,7 +21,7 @@ func newExplainCommand() *cobra.Command {
 		Use:   "explain CLAIM | FINDING | SUBJECT [VERDICT]",
 		Short: "Say why a count is what it is",
 		Long: "Say why a count is what it is: the witnesses, their evidence, any evidence that\n" +
-			"they share, how many messages were echoes, and the subject's other verdicts.\n" +
+			"they share, who no longer counts and why, and the subject's other verdicts.\n" +
 			"A subject alone stands for its finding with the highest count.",
 		Example:           "  echomem explain CVE-2031-0042 exploitable",
 		Args:              arguments(1, 2),
@@ -65,76 +66,106 @@ func idToExplain(s *session, args []string) (string, error) {
 	if sort == pasted.Finding && len(args) == 1 {
 		return id, nil
 	}
-	return "", codedError{fmt.Errorf("no finding matches %q; `echomem findings --prefix` finds a subject from its beginning", strings.Join(args, " ")), exitNotHeld}
+	return "", codedError{fmt.Errorf("no finding matches %q; `echomem findings --search` finds a subject by any words in it", strings.Join(args, " ")), exitNotHeld}
 }
 
 func (s *session) printExplanation(e client.Explanation) {
 	f := e.Finding
 	s.printStatement(f)
-	s.print("\nThe finding's count is %d: %s observed it first-hand.", f.Count, terminal.Plural(f.Count, "agent"))
-	s.print("Of %s, %d added nothing to the count%s.", terminal.Plural(f.Claims, "message"), e.Echoes, echoKinds(e))
+	s.print("\nThe finding's count is %d: %s observed it, or concluded it from their own observations.", f.Count, terminal.Plural(f.Count, "agent"))
+	if f.Nodes < f.Count {
+		s.print("They signed on only %s.", terminal.Plural(f.Nodes, "node"))
+	}
+	others := e.Echoes - f.Relays
+	s.print("Of %s, %d added nothing to the count%s.", terminal.Plural(f.Claims, "message"), e.Echoes,
+		marks(mark(f.Relays > 0, terminal.Plural(f.Relays, "relay")), mark(others > 0, fmt.Sprint(others, " repeated, derived, copied or withdrawn"))))
 	if f.Cited > f.Count {
-		s.print("Through derivations from other statements it rests on %s in all (cited).", terminal.Plural(f.Cited, "observer"))
+		s.print("Beneath its claims, withdrawn ones and derivations included, lie %s in all (cited).", terminal.Plural(f.Cited, "observer"))
 	}
 	if e.Claim != nil {
-		s.print("This claim (%s by %s) has count %d; the witnesses below are the claim's.", e.Claim.Kind, e.Claim.Agent, e.Count)
+		s.print("This claim (%s by %s) has count %d, of which %d still stand; the witnesses below are the claim's.", e.Claim.Kind, e.Claim.Agent, e.Count, e.Standing)
 	}
 	for i, w := range e.Witnesses {
 		s.printWitness(i+1, w, f)
 	}
 	if left := e.Count - len(e.Witnesses); left > 0 {
-		s.print("\n%d more witnesses are counted, but not listed or checked for shared evidence.", left)
+		s.print("\n%d more witnesses are counted, but not listed.", left)
 	}
 	s.printSharedEvidence(e)
-	if len(e.Rivals) > 0 {
-		s.print("\nOther findings on this subject:")
-		table := findingsTable(e.Rivals, false)
+	s.printUncounted(e.Uncounted)
+	if len(e.Changed) > 0 {
+		s.print("\nStill counted, but have since given another verdict:")
+		for _, c := range e.Changed {
+			s.print("  %s: %s at %s", c.Origin, cmp.Or(c.Verdict, "finding "+c.Finding), timeText(c.At))
+		}
+	}
+	s.printOthers("Other findings on this subject:", e.Rivals)
+	s.printOthers("Counted apart, because the subject is spelt differently:", e.Similar)
+	if e.More {
+		s.print("\nA list above was cut, for size. The counts are exact.")
+	}
+}
+
+func (s *session) printOthers(heading string, findings []client.Finding) {
+	if len(findings) > 0 {
+		s.print("\n%s", heading)
+		table := findingsTable(findings, findingColumns{})
 		table.Indent = "  "
 		table.Print(s.out)
 	}
 }
 
-// echoKinds says what the echoes were, in brackets, if there were any.
-func echoKinds(e client.Explanation) string {
-	var kinds []string
-	if e.Finding.Relays > 0 {
-		kinds = append(kinds, terminal.Plural(e.Finding.Relays, "relay"))
+func (s *session) printUncounted(uncounted []client.Uncounted) {
+	if len(uncounted) > 0 {
+		s.print("\nNot counted:")
 	}
-	if others := e.Echoes - e.Finding.Relays; others > 0 {
-		kinds = append(kinds, fmt.Sprintf("%d repeated, derived or revoked", others))
+	for _, u := range uncounted {
+		s.print("  %s %s", u.Origin, map[client.Reason]string{
+			client.Retracted: "retracted it",
+			client.Voided:    "said it in a span that was voided",
+			client.Revoked:   "was revoked",
+			client.Copied:    "reported the same run as " + u.CopyOf,
+		}[u.Reason])
+		terminal.Quote(s.out, "    ", terminal.Cut(u.Body, quoteLength))
 	}
-	if kinds == nil {
-		return ""
-	}
-	return " (" + strings.Join(kinds, "; ") + ")"
 }
 
+// quoteLength is the most characters of a body that an explanation shows.
+const quoteLength = 400
+
 func (s *session) printWitness(number int, w client.Testimony, f client.Finding) {
-	s.print("\nWitness %d: %s at %s", number, w.Origin, timeText(w.At))
+	s.print("\nWitness %d: %s at %s%s", number, w.Origin, timeText(w.At),
+		marks(mark(w.Kind == client.Derive, "its own conclusion"), mark(w.Retracted, "withdrawn")))
 	table := terminal.Table{Indent: "  "}
 	table.Field("claim", w.ID)
 	if w.Subject != f.Subject || w.Verdict != f.Verdict {
 		table.Field("observed", strings.TrimSpace(w.Subject+" "+w.Verdict))
 	}
+	table.Field("node", w.Node)
+	table.Field("run", w.Run)
 	table.Field("confidence", confidenceText(w.Confidence))
 	table.Field("evidence", evidenceText(w.Evidence...)...)
-	if len(w.Evidence) == 0 {
+	if w.Withheld {
+		table.Field("evidence", withheldText)
+	} else if len(w.Evidence) == 0 {
 		table.Field("evidence", "(none)")
 	}
 	table.Print(s.out)
 	if w.Body != f.Body {
-		terminal.Quote(s.out, "  ", terminal.Cut(w.Body, 400))
+		terminal.Quote(s.out, "  ", terminal.Cut(w.Body, quoteLength))
 	}
 }
 
 func (s *session) printSharedEvidence(e client.Explanation) {
-	if len(e.SharedEvidence) == 0 {
-		if len(e.Witnesses) > 1 {
-			s.print("\nNo two witnesses gave the same evidence.")
-		}
+	if e.Count < 2 {
 		return
 	}
-	s.print("\nShared evidence, so these witnesses may not be independent:")
+	s.print("\n%d of the %d witnesses gave evidence that no earlier one gave.", e.OwnEvidence, e.Count)
+	if len(e.SharedEvidence) == 0 {
+		s.print("No two witnesses%s gave the same evidence.", mark(e.More, " of those that were checked"))
+		return
+	}
+	s.print("Shared evidence, which is a rerun on one input or else hearsay:")
 	for _, shared := range e.SharedEvidence {
 		s.print("  %s\n    given by %s", evidenceText(shared.Evidence)[0], strings.Join(shared.Origins, ", "))
 	}

@@ -2,10 +2,13 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/terminal"
 )
@@ -13,7 +16,7 @@ import (
 func init() { commands = append(commands, newExportCommand) }
 
 func newExportCommand() *cobra.Command {
-	return withReadSession(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the node's records and accepted claims to a file",
 		Long: "Write the node's signed records and accepted claims to a file that `echomem restore`\n" +
@@ -22,7 +25,14 @@ func newExportCommand() *cobra.Command {
 		Example:           "  echomem export lab.jsonl\n  echomem export - | gzip > lab.jsonl.gz",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
-	}, func(s *session, args []string) (err error) {
+	}
+	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token is needed once any claim is withheld")
+	return withReadSession(cmd, func(s *session, args []string) (err error) {
+		if *dir != "" {
+			if err := s.asOperator(*dir); err != nil {
+				return err
+			}
+		}
 		progress := terminal.NewProgress(s.notes, "blocks exported")
 		var exported backup.Exported
 		if args[0] == "-" {
@@ -34,11 +44,16 @@ func newExportCommand() *cobra.Command {
 			exported, err = backup.ExportFile(s.ctx, s.node, args[0], progress.Set)
 		}
 		progress.Clear()
-		if err != nil {
+		if client.StatusCode(err) == http.StatusForbidden && *dir == "" {
+			return fmt.Errorf("%w\n--dir names the folder that holds the node's operator.token", err)
+		} else if err != nil {
 			return err
 		}
 		return s.answer(exported, exported.View, func() {
 			s.print("Exported %s and %s from %s.", terminal.Plural(exported.Blocks, "block"), terminal.Plural(exported.Records, "record"), exported.Node)
+			if exported.Horizon != nil {
+				s.print("Of the claims from before %s, it holds only those that the policy keeps.", timeText(*exported.Horizon))
+			}
 		})
 	})
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
@@ -12,23 +14,35 @@ func newFindingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "findings [SUBJECT [VERDICT]]",
 		Short: "List findings with their counts",
-		Long: "List findings, newest first, or by subject with --prefix alone.\n\n" +
-			"COUNT is the different agents that observed this very statement: escalate on it.\n" +
+		Long: "List findings, newest first, by subject with --prefix alone, or by --sort count.\n\n" +
+			"COUNT is the different agents that stand by this very statement: escalate on it.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
-			"MESSAGES is every claim that makes the statement, echoes included.",
-		Example:           "  echomem findings --min-count 2\n  echomem findings --prefix libfoo/ --verdict exploitable",
+			"MESSAGES is every claim that makes the statement, echoes included.\n" +
+			"NODES, with --wide, is the different machines on which the counted agents signed.",
+		Example:           "  echomem findings --min-count 2 --since 24h --sort count\n  echomem findings --search 'webp huffman' --verdict exploitable",
 		SuggestFor:        []string{"search", "list", "query"},
 		Args:              arguments(0, 2),
 		ValidArgsFunction: completeStatement,
 	}
 	var query client.FindingQuery
 	flags := cmd.Flags()
+	flags.StringVarP(&query.Search, "search", "q", "", "only subjects that hold each of these words, anywhere and in any letter case")
 	flags.StringVar(&query.Subject, "subject", "", "only this subject")
 	flags.StringVar(&query.Prefix, "prefix", "", "only subjects that start with this")
 	flags.StringVar(&query.Verdict, "verdict", "", "only this verdict")
 	flags.IntVar(&query.MinCount, "min-count", 0, "only findings with at least this count")
 	flags.IntVar(&query.MinCited, "min-cited", 0, "only findings with at least this cited number")
-	ids := flags.Bool("ids", false, "add a column of finding ids")
+	flags.IntVar(&query.MinNodes, "min-nodes", 0, "only findings whose counted agents are on at least this many nodes")
+	timeFlag(cmd, "since", &query.Since, "only findings with a standing claim from this moment on")
+	flags.Func("sort", "`count` puts the highest first", func(order string) error {
+		if query.ByCount = order == "count"; !query.ByCount {
+			return errors.New("the one order to choose is count")
+		}
+		return nil
+	})
+	var columns findingColumns
+	flags.BoolVar(&columns.ids, "ids", false, "add a column of finding ids")
+	flags.BoolVar(&columns.wide, "wide", false, "add the nodes, and the first and last standing claims' times")
 	pageFlags(cmd, &query.Limit, &query.After)
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("subject", completeSubjects))
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("prefix", completeSubjects))
@@ -42,11 +56,11 @@ func newFindingsCommand() *cobra.Command {
 			if len(page.Findings) == 0 {
 				s.print("No finding matches.")
 				if query.Subject != "" {
-					s.note("A subject must match whole, and case matters. --prefix finds one from its beginning.")
+					s.note("A subject must match whole, and case matters. --search finds one by any words in it, and --prefix by its beginning.")
 				}
 				return
 			}
-			findingsTable(page.Findings, *ids).Print(s.out)
+			findingsTable(page.Findings, columns).Print(s.out)
 			s.noteMore(page.Next)
 		})
 	})

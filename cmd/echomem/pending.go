@@ -51,9 +51,9 @@ func newPendingPurgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "purge --dir NODE_DIR (--agent NAME | --all)",
 		Short: "Delete pending claims from this node",
-		Long: "Delete pending claims from this node. A pending claim is never passed to peers,\n" +
-			"so one that was published here is gone for good. During a split, its parents may\n" +
-			"only be on the other side: wait for the heal.",
+		Long: "Delete pending claims from this node. A peer that holds a second copy keeps it, until\n" +
+			"that is purged too. During a split, a claim's parents may only be on the other side:\n" +
+			"wait for the heal.",
 		Args: arguments(0, 0),
 	}
 	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token proves that you are its operator")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/pasted"
 )
 
-// publishFlags builds the request of observe, relay or derive.
+// publishFlags builds the request of observe, relay, derive or retract.
 type publishFlags struct {
 	cmd          *cobra.Command
 	request      client.Request
@@ -27,29 +28,47 @@ type publishFlags struct {
 func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 	p := &publishFlags{cmd: cmd, request: client.Request{Kind: kind}}
 	flags := cmd.Flags()
-	flags.Float64Var(&p.confidence, "confidence", 0, "how sure you are, from 0 to 1")
+	states := kind == client.Observe || kind == client.Derive
 	flags.Func("at", "when: a `time` in RFC 3339 (default now); the same time gives the same id", func(text string) (err error) {
-		p.request.At, err = parseTime(text)
+		p.request.At, err = client.ParseTime(text)
 		return err
 	})
-	if kind != client.Observe {
+	if kind != client.Retract {
+		flags.Float64Var(&p.confidence, "confidence", 0, "how sure you are, from 0 to 1")
+	}
+	if kind == client.Observe {
+		flags.StringVar(&p.request.Run, "run", "", "the act of observing that this reports, such as a job's id; copies of one run count once")
+	} else {
 		flags.BoolVar(&p.allowPending, "allow-pending", false, "if the node lacks a parent, let the claim wait there for it")
 	}
 	if kind != client.Relay {
-		flags.StringVar(&p.request.Body, "body", "", "the details; required if there is no verdict")
+		flags.StringVar(&p.request.Body, "body", "", map[bool]string{true: "the details; required if there is no verdict", false: "why"}[states])
 		flags.StringVar(&p.bodyFile, "body-file", "", "read the body from this file, or - for standard input")
-		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
 		cmd.MarkFlagsMutuallyExclusive("body", "body-file")
+	}
+	if states {
+		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
+		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
 	}
 	return p
 }
 
-// statement takes the arguments SUBJECT [VERDICT].
-func (p *publishFlags) statement(args []string) {
-	p.request.Subject = args[0]
-	if len(args) > 1 {
-		p.request.Verdict = args[1]
+// publishStatement publishes with the arguments SUBJECT [VERDICT], or with --finding.
+func (p *publishFlags) publishStatement(s *session, args []string) (err error) {
+	switch joins := p.cmd.Flags().Changed("finding"); {
+	case joins == (len(args) > 0):
+		err = fmt.Errorf("give either a subject or --finding; usage: %s", p.cmd.UseLine())
+	case joins:
+		p.request.Finding, err = pasted.FindingID(p.request.Finding)
+	case len(args) > 1:
+		p.request.Subject, p.request.Verdict = args[0], args[1]
+	default:
+		p.request.Subject = args[0]
 	}
+	if err != nil {
+		return err
+	}
+	return p.publish(s)
 }
 
 func (p *publishFlags) build() (client.Request, error) {
@@ -58,7 +77,7 @@ func (p *publishFlags) build() (client.Request, error) {
 		request.Confidence = &p.confidence
 	}
 	if request.At.IsZero() {
-		request.At = time.Now().UTC().Truncate(time.Microsecond)
+		request.DefaultAt = time.Now().UTC().Truncate(time.Microsecond)
 	}
 	for _, text := range p.evidence {
 		request.Evidence = append(request.Evidence, parseEvidence(text))
@@ -86,7 +105,7 @@ func (p *publishFlags) publish(s *session) error {
 	problem, refused := errors.AsType[*client.Problem](err)
 	switch {
 	case client.Temporary(err):
-		return fmt.Errorf("the claim may or may not be kept; add --at %s to try again without making a second: %w", request.At.Format(time.RFC3339Nano), err)
+		return fmt.Errorf("the claim may or may not be kept; add --at %s to try again without making a second: %w", cmp.Or(request.At, request.DefaultAt).Format(time.RFC3339Nano), err)
 	case refused && len(problem.Missing) > 0:
 		return codedError{fmt.Errorf("nothing was published; check these ids, which the node has not accepted, or pass --allow-pending to wait for them:\n%s",
 			strings.Join(problem.Missing, "\n")), exitNotHeld}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 func init() { commands = append(commands, newRosterCommand) }
 
 func newRosterCommand() *cobra.Command {
-	return withSession(&cobra.Command{
+	return withReadSession(&cobra.Command{
 		Use:   "roster",
 		Short: "List the lab's nodes and their agents",
 		Long: "List the lab's nodes and their unrevoked agents.\n\n" +
@@ -28,9 +29,9 @@ func newRosterCommand() *cobra.Command {
 		return s.answer(roster, s.view(), func() {
 			slices.SortFunc(roster.Nodes, func(a, b client.Member) int { return strings.Compare(a.Name, b.Name) })
 			var table terminal.Table
-			table.Row("NODE", "STATE", "PEER", "AGENTS")
+			table.Row("NODE", "STATE", "PEER", "VERSION", "AGENTS")
 			for _, member := range slices.Concat(roster.Nodes, roster.OffRoster) {
-				table.Row(member.Name, member.State, member.Peer, strings.Join(member.Agents, " "))
+				table.Row(member.Name, member.State, member.Peer, cmp.Or(member.Version, "-"), strings.Join(member.Agents, " "))
 			}
 			table.Print(s.out)
 		})

@@ -29,7 +29,7 @@ func TestMain(m *testing.M) {
 
 // TestScripts runs testdata/script. Beside testscript's own commands there are:
 //
-//	lab DIR NODES [INIT FLAGS]  make a lab, start it, and act as n0000-a0
+//	lab DIR NODES [INIT FLAGS]  make a lab, start it unless -stopped comes first, and act as n0000-a0
 //	as AGENT                    set ECHOMEM_API and ECHOMEM_TOKEN
 //	other AGENT                 set OTHER_API and ECHOMEM_OTHER_TOKEN
 //	down NODE...                stop nodes
@@ -68,6 +68,10 @@ func labCommand(do func(*scriptLab, *testscript.TestScript, []string)) func(*tes
 }
 
 func (l *scriptLab) found(ts *testscript.TestScript, args []string) {
+	start := args[0] != "-stopped"
+	if !start {
+		args = args[1:]
+	}
 	nodes, err := strconv.Atoi(args[1])
 	ts.Check(err)
 	port, release, err := cluster.ReservePorts(2 * nodes)
@@ -81,6 +85,9 @@ func (l *scriptLab) found(ts *testscript.TestScript, args []string) {
 	ts.Check(ts.Exec("echomem", append([]string{"cluster", "init", "--dir", args[0], "--nodes", args[1], "--port", strconv.Itoa(port)}, args[2:]...)...))
 	l.cluster, err = cluster.Load(ts.MkAbs(args[0]))
 	ts.Check(err)
+	if l.actAs(ts, []string{"n0000-a0"}); !start {
+		return
+	}
 	var names []string
 	for _, node := range l.cluster.Nodes {
 		names = append(names, node.Name)

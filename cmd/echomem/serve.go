@@ -21,8 +21,8 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
 		Long: "Run one node in the foreground. SIGTERM or Ctrl-C stops it cleanly.\n\n" +
-			"It logs to standard error. " + node.SettingsFile + " in its folder holds its addresses (api, peer,\n" +
-			"listen) and the pending pool's budgets (pending_bytes, pending_bytes_per_agent).",
+			"It logs to standard error. " + node.SettingsFile + " in its folder holds its addresses, its\n" +
+			"certificate for TLS and its budgets.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			level := slog.LevelInfo
@@ -40,7 +40,7 @@ func newServeCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
-	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "answer without catching up, when no majority can come back; answers may be old")
+	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "leave the nodes that it cannot reach out of the lab's size until they return; answers may be old")
 	flags.BoolVar(&options.NoTree, "no-tree", false, "spread claims by repair alone, which takes seconds; for measuring")
 	flags.BoolVar(&verbose, "verbose", false, "log each link and exchange")
 	profiles.addTo(cmd)

@@ -4,12 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -23,6 +24,7 @@ type session struct {
 	node       *client.Client
 	out, notes io.Writer
 	json       bool
+	covered    atomic.Pointer[client.View] // by the latest reply
 }
 
 // withSession makes run the body of cmd, and adds --json.
@@ -31,30 +33,41 @@ func withSession(cmd *cobra.Command, run func(s *session, args []string) error) 
 	if cmd.ValidArgsFunction == nil {
 		cmd.ValidArgsFunction = cobra.NoFileCompletions
 	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		node, err := client.FromEnv(client.RetryFor(patience))
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		s := &session{ctx: cmd.Context(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), json: *asJSON}
+		s.node, err = client.FromEnv(client.RetryFor(patience), client.OnView(func(view client.View) { s.covered.Store(&view) }))
 		if err != nil {
 			return err
 		}
-		return run(&session{cmd.Context(), node, cmd.OutOrStdout(), cmd.ErrOrStderr(), *asJSON}, args)
+		if err = run(s, args); err != nil && exitCode(err) == exitNotHeld {
+			s.warnIfPartial(s.view())
+		}
+		return err
 	}
 	return cmd
 }
 
-// withReadSession is withSession for commands that a node refuses while it catches up.
+// withReadSession is withSession for commands that read, and adds --stale.
 func withReadSession(cmd *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
-	stale := cmd.Flags().Bool("stale", false, "answer even while the node catches up, when counts may be out of date")
+	stale := cmd.Flags().Bool("stale", false, "answer even while the node catches up, when counts may be too high or too low")
 	return withSession(cmd, func(s *session, args []string) error {
 		if *stale {
 			s.node = s.node.With(client.Stale())
-			s.note("warning: with --stale, the answer may be out of date")
+			s.warnOfStale()
 		}
 		err := run(s, args)
-		if !cmd.Flags().Changed("stale") && client.StatusCode(err) == http.StatusServiceUnavailable {
+		if !*stale && isCatchingUp(err) {
 			return fmt.Errorf("%w\nwhile a node catches up, --stale reads what it holds so far", err)
 		}
 		return err
 	})
+}
+
+// asOperator adds the token in a node's folder to the session's calls.
+func (s *session) asOperator(dir string) error {
+	token, err := node.ReadOperatorToken(dir)
+	s.node = s.node.With(client.Operator(token))
+	return err
 }
 
 // answer prints value as JSON if that was asked for, and otherwise calls text.
@@ -71,19 +84,24 @@ func (s *session) answer(value any, view client.View, text func()) error {
 func (s *session) print(format string, args ...any) { terminal.Printf(s.out, format, args...) }
 func (s *session) note(format string, args ...any)  { terminal.Printf(s.notes, format, args...) }
 
-// view asks how much of the lab the node sees, for replies that do not say. The
-// command's work is done by then, so a failure is only a warning.
+// view returns how much of the lab the latest reply covered.
 func (s *session) view() client.View {
-	status, err := s.node.With(client.RetryFor(0)).Status(s.ctx)
-	if err != nil {
-		s.note("warning: cannot tell how much of the lab this node sees: %v", err)
+	if view := s.covered.Load(); view != nil {
+		return *view
 	}
-	return status.View
+	return client.View{}
 }
 
 func (s *session) warnIfPartial(view client.View) {
 	if view.Partial() {
 		s.note("warning: %s", view.Caveat())
+	}
+}
+
+func (s *session) warnOfStale() {
+	s.note("warning: with --stale, the answer may be out of date, and counts too high or too low")
+	if status, err := s.node.With(client.RetryFor(0)).Status(s.ctx); err == nil && status.State != client.Ready {
+		s.note("warning: %s is catching up: %s", status.Node, status.Reason)
 	}
 }
 

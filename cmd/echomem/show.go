@@ -50,23 +50,9 @@ func showFinding(s *session, query client.ClaimQuery) error {
 	return s.answer(claimList{page, finding.View}, finding.View, func() {
 		s.printStatement(finding.Finding)
 		s.print("")
-		var table terminal.Table
-		table.Row("AT", "KIND", "AGENT", "CLAIM")
-		for _, c := range page.Claims {
-			agent := c.Agent
-			if c.Revoked {
-				agent += " (revoked)"
-			}
-			table.Row(timeText(c.At), c.Kind, agent, c.ID)
-		}
-		table.Print(s.out)
+		claimsTable(page.Claims, false).Print(s.out)
 		s.noteMore(page.Next)
 	})
-}
-
-type claimList struct {
-	client.ClaimPage
-	client.View
 }
 
 // answerClaim prints a claim, in full or just as a receipt for publishing it.
@@ -79,6 +65,9 @@ func (s *session) answerClaim(c client.Claim, full bool) error {
 		var table terminal.Table
 		table.Field("claim", c.ID)
 		table.Field("status", fmt.Sprintf("%s: %s", c.Status, c.Status.Meaning()))
+		if c.Status == client.Pending && c.Copies > 0 {
+			table.Row("copies", c.Copies)
+		}
 		table.Field("missing", c.Missing...)
 		table.Field("subject", c.Subject)
 		table.Field("verdict", c.Verdict)
@@ -112,9 +101,10 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 
 func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("kind", fmt.Sprintf("%s by %s at %s", c.Kind, c.Agent, timeText(c.At)))
-	if c.Revoked {
-		table.Field("revoked", "its enrolment has been revoked")
-	}
+	table.Field("revoked", mark(c.Revoked, "its enrolment has been revoked"))
+	table.Field("retracted", mark(c.Retracted, "its source was withdrawn, and counts in no finding"))
+	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))
+	table.Field("run", c.Run)
 	table.Field("parents", c.Parents...)
 	if c.Kind == client.Relay && c.Source != "" {
 		table.Field("source", c.Source, fmt.Sprintf("by %s at %s, %s back", c.AssertedBy, timeText(c.ObservedAt), terminal.Plural(c.Hops, "hop")))

@@ -19,8 +19,8 @@ func newStatusCommand() *cobra.Command {
 		Args:  arguments(0, 0),
 	}
 	var before time.Time
-	beforeFlag(cmd, &before, "limit the digest to older claims")
-	return withSession(cmd, func(s *session, _ []string) error {
+	timeFlag(cmd, "before", &before, "limit the digest to older claims")
+	return withReadSession(cmd, func(s *session, _ []string) error {
 		status, err := s.node.StatusBefore(s.ctx, before)
 		if err != nil {
 			return err
@@ -32,20 +32,24 @@ func newStatusCommand() *cobra.Command {
 func statusTable(status client.Status) *terminal.Table {
 	table := new(terminal.Table)
 	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version))
-	table.Field("you are", status.Agent)
+	table.Field("you are", status.Agent+marks(mark(status.ReadOnly, "read-only")))
 	if status.State == client.CatchingUp {
-		table.Field("state", "catching_up: it takes publishes, and answers reads only with --stale")
+		table.Field("state", "catching_up: it answers reads only with --stale")
+		table.Field("reason", status.Reason)
 	} else {
 		table.Field("state", string(status.State))
 	}
 	table.Field("connected", fmt.Sprintf("%d of %s", status.Connected, terminal.Plural(status.Roster, "node")))
 	if status.SyncedAt != nil {
-		table.Field("last level", timeText(*status.SyncedAt))
+		table.Field("synced at", timeText(*status.SyncedAt))
 	}
 	table.Field("uplink", status.Uplink)
 	table.Row("claims", status.Claims)
 	table.Row("findings", status.Findings)
 	table.Row("pending", status.Pending)
+	if status.Horizon != nil {
+		table.Field("horizon", timeText(*status.Horizon)+": older claims may have expired")
+	}
 	table.Field("digest", status.Digest)
 	table.Field("peer traffic", fmt.Sprintf("%s sent, %s received", terminal.Bytes(status.PeerBytesSent), terminal.Bytes(status.PeerBytesReceived)))
 	table.Field("disk free", terminal.Bytes(status.DiskFree))

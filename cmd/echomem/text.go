@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -9,7 +10,12 @@ import (
 	"tallowreach.example/echomem/internal/terminal"
 )
 
-func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+func timeText(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.UTC().Format(time.RFC3339)
+}
 
 func confidenceText(confidence *float64) string {
 	if confidence == nil {
@@ -48,22 +54,52 @@ func parseEvidence(text string) client.Evidence {
 const cellWidth = 48
 
 // verdictCell is the verdict or, in quotes, the start of the body that stands for one.
-func verdictCell(verdict, body string) string {
-	if verdict != "" {
-		return terminal.Cut(verdict, cellWidth)
+func verdictCell(f client.Finding) string {
+	switch {
+	case f.Verdict != "":
+		return terminal.Cut(f.Verdict, cellWidth)
+	case f.Withheld:
+		return withheldText
 	}
-	return `"` + terminal.Cut(strings.Join(strings.Fields(body), " "), cellWidth-2) + `"`
+	return `"` + terminal.Cut(strings.Join(strings.Fields(f.Body), " "), cellWidth-2) + `"`
 }
 
-func findingsTable(findings []client.Finding, ids bool) *terminal.Table {
-	columns := []any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}
-	if ids {
-		columns = append(columns, "FINDING")
+const withheldText = "(withheld)"
+
+// mark returns text if it applies, for marks or for a table's field.
+func mark(applies bool, text string) string {
+	if applies {
+		return text
 	}
+	return ""
+}
+
+// marks returns the texts that are not empty, in brackets after a space.
+func marks(texts ...string) string {
+	if texts = slices.DeleteFunc(texts, func(text string) bool { return text == "" }); len(texts) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(texts, "; ") + ")"
+}
+
+// findingColumns chooses the columns that a table of findings has beyond the usual.
+type findingColumns struct{ wide, ids bool }
+
+func (c findingColumns) row(usual, wide []any, id any) []any {
+	if c.wide {
+		usual = slices.Insert(usual, 3, wide...)
+	}
+	if c.ids {
+		usual = append(usual, id)
+	}
+	return usual
+}
+
+func findingsTable(findings []client.Finding, columns findingColumns) *terminal.Table {
 	table := new(terminal.Table)
-	table.Row(columns...)
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "FINDING")...)
 	for _, f := range findings {
-		table.Row([]any{f.Count, f.Cited, f.Claims, verdictCell(f.Verdict, f.Body), f.Subject, f.ID}[:len(columns)]...)
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, f.ID)...)
 	}
 	return table
 }
@@ -73,6 +109,7 @@ func (s *session) printStatement(f client.Finding) {
 	table.Field("subject", f.Subject)
 	table.Field("verdict", f.Verdict)
 	table.Field("finding", f.ID)
+	table.Field("body", mark(f.Withheld, withheldText))
 	table.Print(s.out)
 	if f.Verdict == "" {
 		terminal.Quote(s.out, "  ", f.Body)

@@ -1,17 +1,13 @@
 package main
 
 import (
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
+	"tallowreach.example/echomem/internal/release"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
 func init() { commands = append(commands, newVersionCommand) }
-
-// release is the version that the linker stamps on a release build.
-var release string
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -24,13 +20,4 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// version names this build: its release, or else what the Go tool recorded.
-func version() string {
-	if release != "" {
-		return release
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+func version() string { return release.Version() }

@@ -1,15 +1,20 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pager"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -18,56 +23,103 @@ func init() { commands = append(commands, newWatchCommand) }
 // viewInterval is how often watch asks how much of the lab the node sees.
 const viewInterval = 2 * time.Second
 
+type watchFlags struct {
+	threshold             client.Threshold
+	after, state, command string
+	limit                 int
+}
+
 func newWatchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch",
 		Short: "Follow the findings that reach a count",
-		Long: "Print the findings that stand at a threshold, then each that reaches it, or that a\n" +
-			"revocation takes below it. It outlasts restarts of the node, and misses nothing.",
-		Example: "  echomem watch --min-count 3",
-		Args:    arguments(0, 0),
+		Long: "Print the findings that stand at a threshold, then each that reaches it or falls below\n" +
+			"it. It outlasts restarts of the node, and misses nothing.\n\n" +
+			"With --state it remembers what it has reported. Started again, on any node, it reports\n" +
+			"only what rose or fell meanwhile.",
+		Example: "  echomem watch --min-count 3 --verdict exploitable\n" +
+			"  echomem watch --state pager.state --exec 'curl -fsS --json @- https://hooks.example/page'",
+		Args: arguments(0, 0),
 	}
-	var threshold client.Threshold
+	var f watchFlags
 	flags := cmd.Flags()
-	flags.IntVar(&threshold.MinCount, "min-count", 0, "the count to reach (default 2, unless --min-cited is given)")
-	flags.IntVar(&threshold.MinCited, "min-cited", 0, "the cited number to reach")
-	after := flags.String("after", "", "resume after this event_id of an earlier watch --json")
-	limit := flags.Int("limit", 0, "stop after this many events (default never)")
+	flags.IntVar(&f.threshold.MinCount, "min-count", 0, "the count to reach (default 2, unless --min-cited or --min-nodes is given)")
+	flags.IntVar(&f.threshold.MinCited, "min-cited", 0, "the cited number to reach")
+	flags.IntVar(&f.threshold.MinNodes, "min-nodes", 0, "the number of nodes on which the counted agents must be")
+	flags.StringVar(&f.threshold.Verdict, "verdict", "", "only this verdict")
+	flags.StringVar(&f.threshold.Prefix, "prefix", "", "only subjects that start with this")
+	flags.BoolVar(&f.threshold.Changes, "changes", false, "also report each change of count at or above the threshold")
+	flags.Func("from", "`now` skips the findings that stand already", func(text string) error {
+		if f.threshold.FromNow = text == "now"; !f.threshold.FromNow {
+			return errors.New("the one value is now")
+		}
+		return nil
+	})
+	flags.StringVar(&f.after, "after", "", "resume after this event_id of an earlier watch --json")
+	flags.StringVar(&f.state, "state", "", "remember in this `file` what has been reported")
+	flags.StringVar(&f.command, "exec", "", "with --state, run this shell `command` for each event, with its JSON on standard input, until it exits with 0")
+	flags.IntVar(&f.limit, "limit", 0, "stop after this many events (default never)")
+	cmd.MarkFlagsMutuallyExclusive("after", "state")
 	return withReadSession(cmd, func(s *session, _ []string) error {
-		if threshold == (client.Threshold{}) {
-			threshold.MinCount = 2
+		if t := &f.threshold; t.MinCount == 0 && t.MinCited == 0 && t.MinNodes == 0 {
+			t.MinCount = 2
 		}
-		err := watchFindings(s, threshold, *after, *limit)
-		if client.StatusCode(err) == http.StatusGone {
-			return fmt.Errorf("the node cannot resume there; watch again without --after to list what stands now: %w", err)
+		if f.command != "" && f.state == "" {
+			return errors.New("--exec needs --state, or every restart would run it again for all that stands")
 		}
-		if s.ctx.Err() != nil {
-			return nil
+		defer followView(s)()
+		if err := f.watch(s); s.ctx.Err() == nil {
+			return err
 		}
-		return err
+		return nil
 	})
 }
 
-func watchFindings(s *session, threshold client.Threshold, after string, limit int) error {
-	stream, err := s.node.Watch(s.ctx, threshold, after)
+func (f *watchFlags) watch(s *session) error {
+	heading := sync.OnceFunc(func() {
+		if !s.json {
+			s.print(watchRow, "SEEN", "", "COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT")
+		}
+	})
+	p := pager.Pager{
+		Node: s.node, Threshold: f.threshold, Limit: f.limit, Careful: f.command != "",
+		Waiting: func(err error) { s.note("warning: waiting for the node: %v", err) },
+		Deliver: func(report pager.Report) error {
+			if err := s.runFor(report, f.command); err != nil {
+				return err
+			}
+			return s.printReport(report)
+		},
+	}
+	if f.state != "" {
+		heading()
+		return p.Run(s.ctx, f.state)
+	}
+	err := watchOnce(s.ctx, p, f.after, heading)
+	if client.StatusCode(err) == http.StatusGone {
+		return codedError{fmt.Errorf("the node cannot resume there; watch again without --after to list what stands now, or use --state: %w", err), exitFailed}
+	}
+	return err
+}
+
+// watchOnce passes on the node's events as they are, and remembers nothing.
+func watchOnce(ctx context.Context, p pager.Pager, after string, opened func()) error {
+	stream, err := p.Node.Watch(ctx, p.Threshold, after)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	defer followView(s)()
-	if !s.json {
-		s.print(watchRow, "SEEN", "", "COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT")
-	}
-	for seen := 0; limit == 0 || seen < limit; {
+	opened()
+	for seen := 0; p.Limit == 0 || seen < p.Limit; {
 		event, err := stream.Next()
 		switch {
-		case s.ctx.Err() == nil && client.Temporary(err):
-			s.note("warning: waiting for the node: %v", err)
+		case ctx.Err() == nil && client.Temporary(err):
+			p.Waiting(err)
 			continue
 		case err != nil:
 			return err
 		}
-		if err := s.printEvent(event, stream.LastEventID()); err != nil {
+		if err := p.Deliver(pager.Report{WatchEvent: event, EventID: stream.LastEventID()}); err != nil {
 			return err
 		}
 		seen++
@@ -77,26 +129,59 @@ func watchFindings(s *session, threshold client.Threshold, after string, limit i
 
 const watchRow = "%-8s  %-4s  %-5v  %-5v  %-8v  %-16s  %s"
 
-func (s *session) printEvent(event client.WatchEvent, eventID string) error {
+// printReport fails if the report could not be written, so that it is not remembered as delivered.
+func (s *session) printReport(r pager.Report) error {
 	if s.json {
-		return terminal.JSON(s.out, struct {
-			client.WatchEvent
-			EventID string `json:"event_id"`
-		}{event, eventID})
+		return terminal.JSON(s.out, r)
 	}
-	change := ""
-	if event.Fell {
-		change = "fell"
+	_, err := fmt.Fprintf(s.out, watchRow+"\n", time.Now().UTC().Format(time.TimeOnly), mark(r.Fell, "fell"),
+		r.Count, r.Cited, r.Claims, terminal.Line(verdictCell(r.Finding)), terminal.Line(r.Subject))
+	return err
+}
+
+// runFor runs a shell command, if there is one, until it has taken the report.
+// No text of a claim reaches the command but through its standard input.
+func (s *session) runFor(report pager.Report, command string) error {
+	const longestWait = 30 * time.Second
+	if command == "" {
+		return nil
 	}
-	s.print(watchRow, time.Now().UTC().Format(time.TimeOnly), change, event.Count, event.Cited, event.Claims, verdictCell(event.Verdict, event.Body), event.Subject)
-	return nil
+	var line bytes.Buffer
+	if err := terminal.JSON(&line, report); err != nil {
+		return err
+	}
+	for wait := time.Second; ; wait = min(2*wait, longestWait) {
+		cmd := exec.Command("sh", "-c", command)
+		cmd.Env = append(os.Environ(), fmt.Sprintf("ECHOMEM_REPORT=%s-%d", report.ID, report.Number))
+		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(line.Bytes()), s.notes, s.notes
+		err := cmd.Run()
+		if err == nil {
+			return nil
+		}
+		s.note("warning: --exec failed, and runs again in %v: %v", wait, err)
+		select {
+		case <-time.After(wait):
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
 }
 
 // followView reports each time that the node loses or regains sight of the lab, until stop is called.
 func followView(s *session) (stop func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
-	last := s.view()
-	s.warnIfPartial(last)
+	partial := false
+	look := func() {
+		status, err := s.node.With(client.RetryFor(0)).Status(ctx)
+		if err != nil || status.Partial() == partial {
+			return
+		}
+		partial = status.Partial()
+		if s.warnIfPartial(status.View); !partial {
+			s.note("this node sees the whole lab again")
+		}
+	}
+	look()
 	var running sync.WaitGroup
 	running.Go(func() {
 		for ticks := time.Tick(viewInterval); ; {
@@ -104,14 +189,7 @@ func followView(s *session) (stop func()) {
 			case <-ctx.Done():
 				return
 			case <-ticks:
-			}
-			status, err := s.node.Status(ctx)
-			if err != nil || status.Partial() == last.Partial() {
-				continue
-			}
-			last = status.View
-			if s.warnIfPartial(last); !last.Partial() {
-				s.note("this node sees the whole lab again")
+				look()
 			}
 		}
 	})

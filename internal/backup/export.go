@@ -48,6 +48,8 @@ type Exported struct {
 	Node    string `json:"node"`
 	Records int    `json:"records"`
 	Blocks  int64  `json:"blocks"`
+	// Horizon is set if older claims may have expired.
+	Horizon *time.Time `json:"horizon,omitempty"`
 	client.View
 }
 
@@ -57,7 +59,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 	if err != nil {
 		return Exported{}, err
 	}
-	exported := Exported{Node: status.Node, View: status.View}
+	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
 	// The records are read only once the node has begun to send, and so has fixed
 	// the blocks: they then include the enrolment of every block's signer.
 	begun := false

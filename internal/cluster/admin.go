@@ -13,14 +13,14 @@ import (
 // readyPatience is how long an enrolment waits for a node that is catching up.
 const readyPatience = 15 * time.Second
 
-// Admin changes the membership of a running lab. It signs where it runs and
+// Admin changes the membership and policies of a running lab. It signs where it runs and
 // sends only signed records to a node, so no node sees the authority's key.
 type Admin struct {
 	authority *identity.Authority
 	node      *client.Client
 }
 
-// Change describes a finished change of membership.
+// Change describes a finished change.
 type Change struct {
 	// Status is "stored" once a peer has the change too, and otherwise "local".
 	Status client.ClaimStatus `json:"status"`
@@ -29,6 +29,8 @@ type Change struct {
 	// Agent and KeyFile are what EnrolAgent made.
 	Agent   *Agent `json:"agent,omitempty"`
 	KeyFile string `json:"key_file,omitempty"`
+	// Withheld is the claim that Withhold hid.
+	Withheld string `json:"withheld,omitempty"`
 }
 
 // NewAdmin returns an Admin that signs with the key in authorityFile and talks to node.
@@ -77,6 +79,15 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 // name in use is refused unless replace is set, which moves the agent or
 // changes its key: the old token ends, and the name stays one origin.
 func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
+	return a.enrolAgent(ctx, a.authority.EnrolAgent, name, nodeName, dir, replace)
+}
+
+// EnrolReader is EnrolAgent for an agent that cannot publish.
+func (a *Admin) EnrolReader(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
+	return a.enrolAgent(ctx, a.authority.EnrolReader, name, nodeName, dir, replace)
+}
+
+func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*identity.AgentKey, error), name, nodeName, dir string, replace bool) (Change, error) {
 	registry, err := a.currentRecords(ctx)
 	if err != nil {
 		return Change{}, err
@@ -90,7 +101,7 @@ func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, repl
 			return Change{}, err
 		}
 	}
-	key, err := a.authority.EnrolAgent(name, nodeName)
+	key, err := sign(name, nodeName)
 	if err != nil {
 		return Change{}, err
 	}
@@ -113,6 +124,10 @@ func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, repl
 
 // RevokeAgent takes every observation so far of an agent out of every count, and ends its token.
 func (a *Admin) RevokeAgent(ctx context.Context, name string) (Change, error) {
+	return a.onAgent(ctx, a.authority.RevokeAgent, name)
+}
+
+func (a *Admin) onAgent(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
 	registry, err := a.records(ctx)
 	if err != nil {
 		return Change{}, err
@@ -120,7 +135,7 @@ func (a *Admin) RevokeAgent(ctx context.Context, name string) (Change, error) {
 	if _, ok := registry.View().Agent(name); !ok {
 		return Change{}, fmt.Errorf("the node knows no agent named %q; `echomem roster` lists them", name)
 	}
-	return a.issue(ctx, a.authority.RevokeAgent, name)
+	return a.issue(ctx, sign, name)
 }
 
 // RevokeNode shuts a node out, and revokes the enrolments of the agents that it has held.
@@ -184,7 +199,7 @@ func (a *Admin) currentRecords(ctx context.Context) (*identity.Registry, error) 
 		case status.State == client.Ready:
 			return a.records(ctx)
 		case time.Now().After(deadline):
-			return nil, fmt.Errorf("%s is still catching up, so it may not know which names are in use; wait, or ask another node", status.Node)
+			return nil, fmt.Errorf("%s is still catching up (%s), so it may not know which names are in use; wait, or ask another node", status.Node, status.Reason)
 		}
 	}
 }
@@ -200,13 +215,13 @@ func (a *Admin) send(ctx context.Context, records ...[]byte) (Change, error) {
 func checkUnused(view *identity.View, members []Member) error {
 	holders := map[string]string{}
 	for _, n := range view.Roster() {
-		holders[n.Address] = n.Name
+		holders[normalAddress(n.Address)] = n.Name
 	}
 	for _, m := range members {
 		if n, ok := view.Node(m.Name); ok && !n.Revoked && !n.Retired {
 			return fmt.Errorf("node %s is enrolled already; --replace gives it a new key and ends the old one", m.Name)
 		}
-		if holder, ok := holders[m.Peer]; ok {
+		if holder, ok := holders[normalAddress(m.Peer)]; ok {
 			return fmt.Errorf("node %s is at %s; retire it first, or choose another address", holder, m.Peer)
 		}
 		for _, name := range m.Agents {

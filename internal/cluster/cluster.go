@@ -8,8 +8,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 // The content of a cluster's folder, beside one folder for each node under NodesDir.
@@ -89,7 +91,7 @@ func (c *Cluster) Local() []Node {
 
 // OnHost returns the nodes that were dealt to a host.
 func (c *Cluster) OnHost(host string) []Node {
-	return c.where(func(h string) bool { return h == host })
+	return c.where(func(h string) bool { return identity.NormalHost(h) == identity.NormalHost(host) })
 }
 
 func (c *Cluster) where(keep func(host string) bool) []Node {
@@ -102,4 +104,10 @@ func (c *Cluster) where(keep func(host string) bool) []Node {
 	return nodes
 }
 
-func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+func isLoopback(host string) bool { return net.ParseIP(identity.NormalHost(host)).IsLoopback() }
+
+// normalAddress gives the spellings of one HOST:PORT the same text.
+func normalAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	return net.JoinHostPort(identity.NormalHost(host), strings.TrimLeft(port, "0"))
+}

@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -112,7 +115,8 @@ func (p Plan) Members() ([]Member, error) {
 func ParseMembers(text io.Reader) ([]Member, error) {
 	var members []Member
 	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
-	number := 1
+	var hosts []string // as written
+	number, firstLine := 1, 0
 	for ; lines.Scan(); number++ {
 		if strings.Contains(strings.TrimSpace(lines.Text()), "\r") {
 			return nil, fmt.Errorf("line %d: lines must end with LF or CRLF, not CR alone", number)
@@ -125,11 +129,14 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 		if len(fields) < 3 {
 			return nil, fmt.Errorf("line %d: want a node's name, its HOST[:PORT] and at least one agent, with spaces between", number)
 		}
+		if hostHeading.MatchString(fields[1]) {
+			return nil, headerError(number, fields[1])
+		}
 		member, err := NewMember(fields[0], fields[1], fields[2:])
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
-		members = append(members, member)
+		members, hosts, firstLine = append(members, member), append(hosts, fields[1]), cmp.Or(firstLine, number)
 	}
 	if err := lines.Err(); err != nil {
 		return nil, fmt.Errorf("line %d: %w", number, err)
@@ -137,14 +144,30 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 	if len(members) == 0 {
 		return nil, errors.New("it lists no node")
 	}
+	if len(hosts) > 1 && isPlainWord(hosts[0]) && !slices.ContainsFunc(hosts[1:], isPlainWord) {
+		return nil, headerError(firstLine, hosts[0])
+	}
 	return members, nil
+}
+
+// A header row would pass for a node. It shows by its second word, which is a
+// usual heading, or the file's only host that has no dot, port or digit.
+var (
+	hostHeading = regexp.MustCompile(`(?i)^\W*(host|name|addr|address|ip|peer|machine|server|dns|fqdn|endpoint)([-_]?(name|addr|address))?(\W+port)?\W*$`)
+	plainWord   = regexp.MustCompile(`^[\pL_-]+$`)
+)
+
+func isPlainWord(host string) bool { return plainWord.MatchString(host) && !isLoopback(host) }
+
+func headerError(line int, host string) error {
+	return fmt.Errorf("line %d looks like a header row: delete it, or put # before it (if %q is a host, add its port, such as :%d)", line, host, DefaultPort+1)
 }
 
 // checkDistinct refuses a list in which a later entry would supersede an earlier one.
 func checkDistinct(members []Member) error {
 	seen := map[string]bool{}
 	for _, m := range members {
-		uses := []string{"node " + m.Name, "address " + m.Peer}
+		uses := []string{"node " + m.Name, "address " + normalAddress(m.Peer)}
 		for _, agent := range m.Agents {
 			uses = append(uses, "agent "+agent)
 		}

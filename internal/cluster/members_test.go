@@ -26,16 +26,21 @@ func TestMembersFileAsPeopleSaveIt(t *testing.T) {
 
 func TestBadMembersAreRefusedByCause(t *testing.T) {
 	for text, cause := range map[string]string{
-		"# nothing":                       "lists no node",
-		"a h x\nb,h2,y":                   "line 2: want a node's name",
-		"a h x\rb i y":                    "not CR alone",
-		"a h x,y":                         `line 1: name "x,y"`,
-		"../a h x":                        `line 1: name "../a"`,
-		"a h:99999 x":                     "line 1: address",
-		"a h x\nb h y":                    "address h:7401 is listed twice",
-		"a h x\na i y":                    "node a is listed twice",
-		"a h x\nb i x":                    "agent x is listed twice",
-		"\n" + strings.Repeat("a", 1<<20): "line 2: bufio.Scanner: token too long",
+		"# nothing":                     "lists no node",
+		"a h x\nb,h2,y":                 "line 2: want a node's name",
+		"a h x\rb i y":                  "not CR alone",
+		"a h x,y":                       `line 1: name "x,y"`,
+		"../a h x":                      `line 1: name "../a"`,
+		"a h:99999 x":                   "line 1: address",
+		"NAME HOST AGENTS\na h x":       "line 1 looks like a header row",
+		"a h x\nnode Host[:Port] agent": "line 2 looks like a header row",
+		"\nknoten rechner agenten\na h.example x": "line 2 looks like a header row",
+		"a LOCALHOST x\nb localhost y":            "address 127.0.0.1:7401 is listed twice",
+		"a fd00::1 x\nb fd00:0::01 y":             "address [fd00::1]:7401 is listed twice",
+		"a h x\nb h y":                            "address h:7401 is listed twice",
+		"a h x\na i y":                            "node a is listed twice",
+		"a h x\nb i x":                            "agent x is listed twice",
+		"\n" + strings.Repeat("a", 1<<20):         "line 2: bufio.Scanner: token too long",
 	} {
 		members, err := ParseMembers(strings.NewReader(text))
 		if err == nil {

@@ -132,15 +132,33 @@ func WaitReady(ctx context.Context, processes ...*Process) error {
 	return nil
 }
 
-func (p *Process) waitReady(ctx context.Context) error {
-	api := client.New(p.Node.API, "", client.RetryFor(0)) // any token may have been revoked
-	for {
-		state, err := api.Health(ctx)
-		if err == nil && state == client.Ready {
-			return nil
+// CheckReady says why the first of processes that is running and not ready is not.
+func CheckReady(ctx context.Context, processes ...*Process) error {
+	for _, p := range processes {
+		select {
+		case <-p.done:
+		default:
+			if err := p.checkReady(ctx); err != nil {
+				return fmt.Errorf("%s: %w", p.Node.Name, err)
+			}
 		}
+	}
+	return nil
+}
+
+func (p *Process) checkReady(ctx context.Context) error {
+	health, err := client.New(p.Node.API, "", client.RetryFor(0)).HealthDetail(ctx) // any token may have been revoked
+	if err == nil && health.State != client.Ready {
+		return fmt.Errorf("it is %s: %s", health.State, health.Reason)
+	}
+	return err
+}
+
+func (p *Process) waitReady(ctx context.Context) error {
+	for {
+		err := p.checkReady(ctx)
 		if err == nil {
-			err = fmt.Errorf("it is %s", state)
+			return nil
 		}
 		select {
 		case <-time.After(pollEvery):

@@ -4,6 +4,7 @@ package nodediff
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,10 +28,12 @@ type Difference struct {
 	Equal bool          `json:"equal"`
 	A     client.Status `json:"a"`
 	B     client.Status `json:"b"`
-	// RecordsDiffer is set if the enrolments or revocations do.
+	// RecordsDiffer is set if the authority's records do.
 	RecordsDiffer bool     `json:"records_differ"`
 	OnlyA         []string `json:"only_a"`
 	OnlyB         []string `json:"only_b"`
+	// Horizon is the later of the nodes' horizons, if either has one. Older ids are not compared.
+	Horizon *time.Time `json:"horizon,omitempty"`
 	// More is set if ids past the limit differ too.
 	More bool `json:"more"`
 }
@@ -56,10 +59,28 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 	if err != nil {
 		return d, err
 	}
-	err = nodes.list(ctx, level, o, &d)
+	if d.noteHorizons(status); d.Horizon != nil {
+		level = max(level, d.Horizon.UnixMicro())
+	}
+	if err = nodes.list(ctx, level, o, &d); err == nil {
+		// A node may have collected while it was listed.
+		status, err = nodes.status(ctx, o.Before)
+		d.noteHorizons(status)
+	}
 	// Busy nodes may have come level while they were compared.
 	d.Equal = err == nil && !d.RecordsDiffer && len(d.OnlyA)+len(d.OnlyB) == 0 && !d.More
 	return d, err
+}
+
+// noteHorizons leaves out the ids that either node may have let expire.
+func (d *Difference) noteHorizons(statuses [2]client.Status) {
+	for _, status := range statuses {
+		if status.Horizon != nil && (d.Horizon == nil || status.Horizon.After(*d.Horizon)) {
+			d.Horizon = status.Horizon
+			expired := func(id string) bool { return id < lowestID(d.Horizon.UnixMicro()) }
+			d.OnlyA, d.OnlyB = slices.DeleteFunc(d.OnlyA, expired), slices.DeleteFunc(d.OnlyB, expired)
+		}
+	}
 }
 
 // both runs call for the two nodes at once.

@@ -25,12 +25,15 @@ const (
 // A SortError says that text is not the sort of id that was needed.
 type SortError struct {
 	Text string
-	// Is is Finding where a claim's id was needed, and otherwise Neither.
+	// Is is the other sort, or Neither.
 	Is Sort
 }
 
 func (e *SortError) Error() string {
-	if e.Is == Finding {
+	switch e.Is {
+	case Claim:
+		return fmt.Sprintf("a finding's id is needed, and %s is a claim's", e.Text)
+	case Finding:
 		return fmt.Sprintf("a claim's id is needed, and %s is a finding's, or the half of a claim's after the dash", e.Text)
 	}
 	return fmt.Sprintf("%q is not a whole id: a claim's is 16 hex digits, a dash and 64 more, and a finding's is 64", terminal.Cut(e.Text, 100))
@@ -46,6 +49,15 @@ func ID(text string) (string, Sort, error) {
 		return id, Finding, nil
 	}
 	return "", Neither, &SortError{text, Neither}
+}
+
+// FindingID returns the canonical form of text, which must be a finding's id.
+func FindingID(text string) (string, error) {
+	id, sort, err := ID(text)
+	if sort == Claim {
+		return "", &SortError{id, sort}
+	}
+	return id, err
 }
 
 // ClaimIDs returns the canonical forms of texts, which must all be claims' ids.

@@ -69,7 +69,7 @@ func Cut(text string, limit int) string {
 }
 
 // Plural returns "1 claim" or "2 claims".
-func Plural[N int | int64](n N, noun string) string {
+func Plural[N int | int64 | uint64](n N, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}

@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// Void withdraws an agent's observations and derivations whose at is in [since, until).
+func (a *Admin) Void(ctx context.Context, name string, since, until time.Time) (Change, error) {
+	first, last := max(since.UnixMicro(), 0), until.UnixMicro()-1
+	if last < first {
+		return Change{}, errors.New("no claim can lie in that span of time")
+	}
+	return a.onAgent(ctx, func(name string) ([]byte, error) { return a.authority.Void(name, uint64(first), uint64(last)) }, name)
+}
+
+// Retain replaces the lab's policy. The zero policy keeps everything.
+func (a *Admin) Retain(ctx context.Context, policy client.Retention) (Change, error) {
+	if _, err := a.records(ctx); err != nil {
+		return Change{}, err
+	}
+	record, err := a.authority.Retain(identity.Retention{
+		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
+	})
+	if err != nil {
+		return Change{}, err
+	}
+	return a.send(ctx, record)
+}
+
+// Withhold hides a claim's body and evidence or, for a relay, its source's.
+func (a *Admin) Withhold(ctx context.Context, id string) (Change, error) {
+	if _, err := a.records(ctx); err != nil {
+		return Change{}, err
+	}
+	c, err := a.node.With(client.Stale()).Claim(ctx, id)
+	if err != nil {
+		return Change{}, err
+	}
+	if c.Kind == client.Relay {
+		if c.Source == "" {
+			return Change{}, fmt.Errorf("%s is a pending relay, with no text of its own; withhold the claim that it came from", id)
+		}
+		id = c.Source
+	}
+	source, err := claim.ParseID(id)
+	if err != nil {
+		return Change{}, err
+	}
+	record, err := a.authority.Withhold(source)
+	if err != nil {
+		return Change{}, err
+	}
+	change, err := a.send(ctx, record)
+	change.Withheld = id
+	return change, err
+}

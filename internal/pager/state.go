@@ -1,0 +1,185 @@
+package pager
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk"
+)
+
+const (
+	formatName    = "echomem-watch"
+	formatVersion = 1
+	// slack is how many bytes of entries may follow a small snapshot before the file is rewritten.
+	slack = 1 << 20
+)
+
+// A snapshot is all that a pager remembers, and the first line of its file.
+type snapshot struct {
+	Format    string    `json:"format"`
+	Version   int       `json:"version"`
+	Selection selection `json:"selection"`
+	// Standing holds the findings that were reported, and not since as fallen, by id.
+	Standing map[string]known `json:"standing"`
+	// Cursor is the event id at which the node's watch agrees with Standing, if there is one.
+	Cursor string `json:"cursor,omitempty"`
+	// Reports counts the reports that were begun, and ReportedAt is when the last was.
+	Reports    uint64    `json:"reports"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+	// Unsure is a report that was begun, and may not have been delivered.
+	Unsure *Report `json:"unsure,omitempty"`
+}
+
+// selection is the part of a threshold that decides which findings stand.
+type selection struct {
+	MinCount int    `json:"min_count,omitzero"`
+	MinCited int    `json:"min_cited,omitzero"`
+	MinNodes int    `json:"min_nodes,omitzero"`
+	Verdict  string `json:"verdict,omitempty"`
+	Prefix   string `json:"prefix,omitempty"`
+}
+
+func (s selection) reachedBy(f client.Finding) bool {
+	return f.Count >= s.MinCount && f.Cited >= s.MinCited && f.Nodes >= s.MinNodes
+}
+
+// known is enough of a finding to report its fall, even if the node no longer has it.
+type known struct {
+	Subject string `json:"subject"`
+	Verdict string `json:"verdict,omitempty"`
+	Count   int    `json:"count"`
+}
+
+// An entry is a later line of the file: it begins a report, or else says that
+// none is under way. Either way it replaces the cursor.
+type entry struct {
+	Begin  *Report   `json:"begin,omitempty"`
+	At     time.Time `json:"at,omitzero"`
+	Cursor string    `json:"cursor,omitempty"`
+}
+
+func (s *snapshot) apply(e entry) {
+	s.Cursor, s.Unsure = e.Cursor, e.Begin
+	if e.Begin == nil {
+		return
+	}
+	s.Reports, s.ReportedAt = e.Begin.Number, e.At
+	if e.Begin.Fell {
+		delete(s.Standing, e.Begin.ID)
+	} else {
+		s.remember(e.Begin.Finding)
+	}
+}
+
+func (s *snapshot) remember(f client.Finding) {
+	s.Standing[f.ID] = known{f.Subject, f.Verdict, f.Count}
+}
+
+// state keeps a snapshot in a file. An entry survives the process at once, and a power cut after sync.
+type state struct {
+	snapshot
+	path     string
+	lock     *os.File
+	file     *os.File // nil until the first rewrite
+	room     int      // bytes of entries until the next rewrite
+	unsynced bool
+}
+
+// openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
+func openState(path string, selected selection) (s *state, existed bool, err error) {
+	s = &state{path: path, snapshot: snapshot{Format: formatName, Version: formatVersion, Selection: selected, Standing: map[string]known{}}}
+	if s.lock, err = os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, false, err
+	}
+	if err = unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another watch is using it")
+	} else if err == nil {
+		existed, err = s.read(selected)
+	}
+	if err != nil {
+		return nil, false, errors.Join(fmt.Errorf("%s: %w", path, err), s.lock.Close())
+	}
+	return s, existed, nil
+}
+
+func (s *state) read(selected selection) (existed bool, err error) {
+	content, err := os.ReadFile(s.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	first, entries, _ := bytes.Cut(content, []byte("\n"))
+	var saved snapshot
+	switch err := json.Unmarshal(first, &saved); {
+	case err != nil || saved.Format != formatName || saved.Standing == nil:
+		return false, errors.New("it is not a file that `echomem watch --state` wrote")
+	case saved.Version != formatVersion:
+		return false, fmt.Errorf("its version %d is unknown", saved.Version)
+	case saved.Selection != selected:
+		was, _ := json.Marshal(saved.Selection)
+		return false, fmt.Errorf("it belongs to a watch of %s; give those flags, or another file", was)
+	}
+	s.snapshot = saved
+	for line := range bytes.Lines(entries) {
+		var e entry
+		if json.Unmarshal(line, &e) != nil {
+			break // a crash cut it short; the snapshot and the entries before it are a state that once held
+		}
+		s.apply(e)
+	}
+	return true, nil
+}
+
+// rewrite replaces the file by the snapshot alone.
+func (s *state) rewrite() error {
+	line, err := json.Marshal(s.snapshot)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteAtomic(disk.OS, s.path, append(line, '\n')); err != nil {
+		return err
+	}
+	_ = s.file.Close() // it is nil, or has just been replaced
+	s.room, s.unsynced = len(line)+slack, false
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+func (s *state) add(e entry) error {
+	line, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	if _, err := s.file.Write(append(line, '\n')); err != nil {
+		return err
+	}
+	s.apply(e)
+	s.room, s.unsynced = s.room-len(line), true
+	if s.room < 0 {
+		return s.rewrite()
+	}
+	return nil
+}
+
+func (s *state) sync() error {
+	if !s.unsynced {
+		return nil
+	}
+	s.unsynced = false
+	return s.file.Sync()
+}
+
+func (s *state) close() error {
+	err := s.sync()
+	_ = s.file.Close() // it is nil, or flushed
+	return errors.Join(err, s.lock.Close())
+}
