@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ func (b *bench) spawn(ctx context.Context, procs int, s settings) (*process, err
 	if !b.lend {
 		cmd.Env = append(cmd.Env, libraryOnly)
 	}
-	cmd.Stderr = os.Stderr
+	cmd.Stderr = new(strings.Builder) // shown if it dies
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -88,7 +89,8 @@ func startWithSlack(cmd *exec.Cmd) error {
 func (p *process) ask(o order) (a answer, err error) {
 	p.orders <- o
 	if err := p.answers.Decode(&a); err != nil {
-		return a, fmt.Errorf("process %d died: %w", p.cmd.Process.Pid, err)
+		_ = p.cmd.Process.Kill() // if it only lost its output
+		return a, fmt.Errorf("process %d died: %w\n%s", p.cmd.Process.Pid, errors.Join(err, p.cmd.Wait()), p.cmd.Stderr)
 	}
 	return a, nil
 }
