@@ -17,12 +17,14 @@ import (
 // format is the first line of a history.
 const format = `{"history":2}`
 
-// Recorder writes a history. It is safe for concurrent use.
+// Recorder writes a history. It is safe for concurrent use. It compresses in the
+// background, a megabyte to each member of the gzip file, so that no call waits for it.
 type Recorder struct {
-	mu   sync.Mutex
-	file *os.File
-	zip  *gzip.Writer
-	err  error
+	file    *os.File
+	writers errgroup.Group
+
+	mu    sync.Mutex // guards lines
+	lines []byte
 }
 
 // Create starts a history at path.
@@ -32,9 +34,8 @@ func Create(path string) (*Recorder, error) {
 		return nil, err
 	}
 	r := &Recorder{file: file}
-	r.zip, _ = gzip.NewWriterLevel(file, gzip.BestSpeed) // the level is valid
-	_, r.err = fmt.Fprintln(r.zip, format)
-	return r, nil
+	r.writers.SetLimit(64)
+	return r, r.write([]byte(format + "\n"))
 }
 
 // Record adds an event. Close reports any failure to write it.
@@ -42,19 +43,30 @@ func (r *Recorder) Record(e Event) {
 	line, err := json.Marshal(e.abridged())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err == nil {
-		_, err = r.zip.Write(append(line, '\n'))
+	if err != nil {
+		r.writers.Go(func() error { return err })
+	} else if r.lines = append(append(r.lines, line...), '\n'); len(r.lines) > 1<<20 {
+		full := r.lines
+		r.lines = nil
+		r.writers.Go(func() error { return r.write(full) })
 	}
-	if r.err == nil {
-		r.err = err
-	}
+}
+
+// write appends one member. A File writes one caller's bytes at a time.
+func (r *Recorder) write(lines []byte) error {
+	var member bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&member, gzip.BestSpeed) // the level is valid
+	_, _ = zip.Write(lines)                                // to memory
+	_ = zip.Close()
+	_, err := r.file.Write(member.Bytes())
+	return err
 }
 
 // Close completes the history.
 func (r *Recorder) Close() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return errors.Join(r.err, r.zip.Close(), r.file.Close())
+	return errors.Join(r.write(r.lines), r.writers.Wait(), r.file.Close())
 }
 
 // Source calls visit with every event of a history, in any order and from many

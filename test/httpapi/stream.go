@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
-	"strings"
+	"slices"
 )
 
 // Stream is an open stream of server-sent events.
@@ -16,7 +18,7 @@ type Stream struct {
 	LastID string
 
 	body  io.ReadCloser
-	lines *bufio.Reader
+	lines *bufio.Scanner
 }
 
 // Stream opens path, resuming after lastID unless that is empty. The caller
@@ -30,31 +32,30 @@ func (c Client) Stream(ctx context.Context, path, lastID string) (*Stream, error
 	if err != nil {
 		return nil, err
 	}
-	return &Stream{Code: resp.StatusCode, Header: resp.Header, LastID: lastID, body: resp.Body, lines: bufio.NewReader(resp.Body)}, nil
+	lines := bufio.NewScanner(resp.Body)
+	lines.Buffer(make([]byte, 64<<10), 16<<20)
+	return &Stream{Code: resp.StatusCode, Header: resp.Header, LastID: lastID, body: resp.Body, lines: lines}, nil
 }
 
 // Next returns the data of the next whole event.
 func (s *Stream) Next() ([]byte, error) {
-	var data []string
-	for id := s.LastID; ; {
-		line, err := s.lines.ReadString('\n')
-		if err != nil {
-			return nil, err
-		}
-		line = strings.TrimRight(line, "\r\n")
-		if line == "" {
+	var data []byte
+	for id := s.LastID; s.lines.Scan(); {
+		line := s.lines.Bytes()
+		if len(line) == 0 {
 			if s.LastID = id; data != nil {
-				return []byte(strings.Join(data, "\n")), nil
+				return data[:len(data)-1], nil
 			}
 		}
-		field, value, _ := strings.Cut(line, ":")
-		switch value = strings.TrimPrefix(value, " "); field {
+		field, value, _ := bytes.Cut(line, []byte(":"))
+		switch value = bytes.TrimPrefix(value, []byte(" ")); string(field) {
 		case "id":
-			id = value
+			id = string(value)
 		case "data":
-			data = append(data, value)
+			data = append(append(slices.Grow(data, len(value)+1), value...), '\n')
 		}
 	}
+	return nil, cmp.Or(s.lines.Err(), io.EOF)
 }
 
 // Close ends the stream.

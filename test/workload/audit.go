@@ -43,7 +43,9 @@ func (r *Run) Audit(audit Audit) {
 	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
 	whole := spread(nodes, max(1, audit.Whole))
 	for _, node := range whole {
-		run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000&since=1970-01-01T00:00:00Z") })
+		for _, part := range r.partsOfTheRun() {
+			run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000"+part) })
+		}
 	}
 	run(func() { r.list(whole[0], history.AllFindings, "/v1/findings?limit=1000") })
 	run(func() { r.export(whole[len(whole)-1]) })
@@ -58,6 +60,17 @@ func (r *Run) Audit(audit Audit) {
 	}
 	_ = calls.Wait() // failures are in the history
 	r.feeds.drain()
+}
+
+// partsOfTheRun divides all clocks among a few queries, whose pages can be read side by side.
+func (r *Run) partsOfTheRun() (queries []string) {
+	const parts = 6
+	var since history.Time
+	for i := range history.Time(parts - 1) {
+		until := r.began + (r.generator.lastAt-r.began)*(i+1)/parts
+		queries, since = append(queries, "&since="+since.String()+"&until="+until.String()), until
+	}
+	return append(queries, "&since="+since.String())
 }
 
 // whole records the outcome of a list that takes many events. fetch is given

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -91,7 +92,7 @@ func (f *follower) connect(ctx context.Context) {
 		data, err := stream.Next()
 		f.lastID, seen = stream.LastID, history.Now()
 		item := history.FeedItem{Seen: seen}
-		if err != nil || json.Unmarshal(data, &item) != nil {
+		if err != nil || decodeItem(data, &item) != nil {
 			f.feed.Drained = ctx.Err() != nil
 			f.flush()
 			return
@@ -100,6 +101,17 @@ func (f *follower) connect(ctx context.Context) {
 			f.flush()
 		}
 	}
+}
+
+// decodeItem reads a feed's usual event without the JSON decoder, which cannot keep up with 64 feeds in a burst.
+func decodeItem(data []byte, item *history.FeedItem) (err error) {
+	rest, starts := bytes.CutPrefix(data, []byte(`{"id":"`))
+	id, rest, _ := bytes.Cut(rest, []byte(`","count":`))
+	if item.Count, err = strconv.Atoi(string(bytes.TrimSuffix(rest, []byte("}")))); !starts || err != nil {
+		return json.Unmarshal(data, item)
+	}
+	item.ID = string(id)
+	return nil
 }
 
 func (f *follower) flush() {

@@ -15,6 +15,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -52,6 +53,7 @@ var (
 
 func main() {
 	flag.Parse()
+	debug.SetGCPercent(300) // collections would count as the nodes' delays
 	log.SetFlags(log.Ltime | log.LUTC)
 	report, err := run()
 	if err != nil {
