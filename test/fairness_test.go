@@ -41,14 +41,14 @@ func crowd(t *testing.T, a agent, n int, path string) (answered *atomic.Int64, s
 }
 
 // publishBeside has an agent publish and read while another's crowd calls the same node. Each publish must get 201.
-// The bound on their time holds only with -long, which is for a quiet machine.
+// The bound on their time is tight only with -long, which is for a quiet machine.
 func publishBeside(t *testing.T, l *lab.Lab, callers int, path string) {
 	peak := l.WatchMemory(0)
 	answered, stop := crowd(t, agentOf(t, l, 0, 0), callers, path)
 	defer stop()
 	other := agentOf(t, l, 0, 1)
 	var took []time.Duration
-	for i := 0; i < 300 || answered.Load() == 0; i++ {
+	for i, start := 0, time.Now(); i < 300 && time.Since(start) < 10*time.Second; i++ {
 		began := time.Now()
 		published := other.publish(observation(fmt.Sprint("beside ", i)))
 		took = append(took, time.Since(began))
@@ -58,7 +58,7 @@ func publishBeside(t *testing.T, l *lab.Lab, callers int, path string) {
 	slices.Sort(took)
 	p99, memory := took[len(took)*99/100], peak()
 	t.Logf("beside %d callers (%d answers): p50 %v, p99 %v, %d MiB", callers, answered.Load(), took[len(took)/2], p99, memory>>20)
-	if memory > 1<<30 || *long && p99 > 100*time.Millisecond {
+	if answered.Load() == 0 || memory > 1<<30 || p99 > sized(time.Second, 100*time.Millisecond) {
 		t.Errorf("a p99 of %v in %d MiB", p99, memory>>20)
 	}
 }

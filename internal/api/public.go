@@ -1,12 +1,14 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // routePublic registers the calls that need no token. None shows any claim's content.
@@ -18,6 +20,9 @@ func (s *server) routePublic() {
 
 	public("get-health", "/healthz", "Say whether the node is up", jsonOf[client.Health](s), func(c *call) error {
 		if err := s.Store.Err(); err != nil {
+			return err
+		}
+		if err := s.Store.Unwritable(); err != nil && !errors.Is(err, store.ErrFull) {
 			return err
 		}
 		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: reasonOf(c.peers)})

@@ -83,6 +83,9 @@ func refusalOf(err error) *refusal {
 			return refuseField(c.status, c.field, "%s", c.cause)
 		}
 	}
+	if errors.Is(err, store.ErrUnwritable) || disk.IsUnwritable(err) {
+		return refuse(http.StatusServiceUnavailable, "this node takes nothing for now: %v", err)
+	}
 	return refuse(http.StatusInternalServerError, "%v", err)
 }
 
