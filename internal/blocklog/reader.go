@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 )
 
 const (
@@ -18,6 +20,7 @@ type Reader struct {
 	log    *Log
 	start  Position
 	window []byte
+	reused *[]byte // the memory of every window, or nil to give each its own
 }
 
 // Reader returns a new Reader.
@@ -25,14 +28,25 @@ func (l *Log) Reader() *Reader { return &Reader{log: l} }
 
 // Read returns the record at a position, or ErrDamaged.
 func (r *Reader) Read(at Position) (Record, error) {
-	ahead := leastReadAhead
-	if at >= r.start && at < r.start+Position(2*len(r.window)) {
-		if record, ok := parseRecord(r.window[min(int(at-r.start), len(r.window)):], at); ok {
-			return record, nil
-		}
-		ahead = min(2*len(r.window), mostReadAhead)
+	if record, ok := r.inWindow(at); ok {
+		return record, nil
 	}
-	err := r.fill(at, max(ahead, leastReadAhead))
+	if at >= r.start && at < r.start+Position(2*len(r.window)) {
+		return r.readAhead(at, min(max(2*len(r.window), leastReadAhead), mostReadAhead))
+	}
+	return r.readAhead(at, leastReadAhead)
+}
+
+func (r *Reader) inWindow(at Position) (Record, bool) {
+	if at < r.start || at >= r.start+Position(len(r.window)) {
+		return Record{}, false
+	}
+	return parseRecord(r.window[at-r.start:], at)
+}
+
+// readAhead reads a record with a new window, of so many bytes or as many as it needs.
+func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
+	err := r.fill(at, bytes)
 	if size, ok := recordSize(r.window); err == nil && ok && size > len(r.window) {
 		err = r.fill(at, size)
 	}
@@ -52,11 +66,44 @@ func (r *Reader) fill(at Position, size int) error {
 	if s == nil || at.offset() >= s.size.Load() {
 		return nil
 	}
-	window := make([]byte, min(int64(size), s.size.Load()-at.offset()))
+	size = int(min(int64(size), s.size.Load()-at.offset()))
+	var window []byte
+	if r.reused == nil {
+		window = make([]byte, size)
+	} else {
+		*r.reused = slices.Grow((*r.reused)[:0], size)
+		window = (*r.reused)[:size]
+	}
 	n, err := s.file.ReadAt(window, at.offset())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	r.window = window[:n]
+	return nil
+}
+
+// eachWindow is the most that Each reads at once, unless a record is larger.
+const eachWindow = 256 << 10
+
+var eachBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Each calls fn with the records at some rising positions, all of which end at
+// or before end. It reads in large pieces, and a payload is valid during the call only.
+func (l *Log) Each(positions []Position, end Position, fn func(Record) error) error {
+	buffer := eachBuffers.Get().(*[]byte)
+	defer eachBuffers.Put(buffer)
+	r := Reader{log: l, reused: buffer}
+	for _, at := range positions {
+		record, ok := r.inWindow(at)
+		if !ok {
+			var err error
+			if record, err = r.readAhead(at, int(min(end-at, eachWindow))); err != nil {
+				return err
+			}
+		}
+		if err := fn(record); err != nil {
+			return err
+		}
+	}
 	return nil
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"sort"
+	"sync"
 	"unsafe"
 )
 
@@ -74,7 +75,7 @@ func (c *Column) ReadAt(p []byte, offset uint64) error {
 		var err error
 		if chunk := offset / chunkSize; chunk >= c.firstChunk {
 			n = copy(p, c.chunks[chunk-c.firstChunk][offset%chunkSize:])
-		} else if n, err = c.readPage(p, offset); err != nil {
+		} else if n, err = c.readPages(p, offset); err != nil {
 			return err
 		}
 		p, offset = p[n:], offset+uint64(n)
@@ -82,14 +83,45 @@ func (c *Column) ReadAt(p []byte, offset uint64) error {
 	return nil
 }
 
-// readPage copies from offset to the end of its page, at most.
-func (c *Column) readPage(p []byte, offset uint64) (n int, err error) {
+// leastBulkRead is the size from which a read goes round the cache.
+const leastBulkRead = 4 * pageSize
+
+var bulkBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// readPages copies from offset on, out of one file.
+func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
 	v, page := c.version, offset/pageContent
 	if v == nil {
 		v = c.db.writerVersion()
 	}
-	files := v.columns[c.number]
-	f := files[sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })-1]
+	files, end := v.columns[c.number], c.firstChunk*chunkPages
+	next := sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })
+	if next < len(files) {
+		end = min(end, files[next].firstPage)
+	}
+	if len(p) < leastBulkRead {
+		return c.readPage(files[next-1], p, offset)
+	}
+	buf := bulkBuffers.Get().(*[bufferSize]byte)
+	defer bulkBuffers.Put(buf)
+	f, at := files[next-1].file, int64(page-files[next-1].firstPage)*pageSize
+	pages := buf[:min(end-page, (offset%pageContent+uint64(len(p))-1)/pageContent+1, bufferSize/pageSize)*pageSize]
+	if err := f.readFull(pages, at); err != nil {
+		return 0, err
+	}
+	for skip := offset % pageContent; len(pages) > 0; pages, at, skip = pages[pageSize:], at+pageSize, 0 {
+		content, err := f.verify(pages[:pageSize], at)
+		if err != nil {
+			return 0, err
+		}
+		n += copy(p[n:], content[skip:])
+	}
+	return n, nil
+}
+
+// readPage copies from offset to the end of its page, at most.
+func (c *Column) readPage(f columnFile, p []byte, offset uint64) (n int, err error) {
+	page := offset / pageContent
 	err = c.db.cache.with(f.file, extent{Offset: int64(page-f.firstPage) * pageSize, Size: pageSize}, func(content []byte) error {
 		n = copy(p, content[offset%pageContent:])
 		return nil

@@ -96,7 +96,7 @@ func (c *Column) load(record columnRecord) (files []columnFile, err error) {
 	onDisk.version, onDisk.firstChunk = &version{columns: make([][]columnFile, c.number+1)}, start/chunkSize+1
 	onDisk.version.columns[c.number] = files
 	for offset := max(start, next*pageContent); offset < state.Pages*pageContent; offset += pageContent {
-		if _, err := onDisk.readPage(chunk[offset-start:], offset); err != nil {
+		if _, err := onDisk.readPages(chunk[offset-start:][:pageContent], offset); err != nil {
 			return nil, err
 		}
 	}

@@ -47,6 +47,9 @@ func (db *DB) Rest() {
 	}
 }
 
+// Value returns what was given to the last Publish. Anyone may call it.
+func (db *DB) Value() any { return db.current.Load().Value }
+
 // Snapshot returns the newest snapshot. Release it soon: it keeps merged runs on disk.
 func (db *DB) Snapshot() *Snapshot {
 	for {

@@ -17,6 +17,7 @@ import (
 type candidate struct {
 	result *Result
 	block  claim.Block
+	source uint64
 	origin string
 	key    *sig.Verifier
 	tally.Entry

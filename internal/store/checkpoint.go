@@ -5,23 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
-	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // indexVersion changes with the layout of the ledger, the range tree or the head. Another version is rebuilt.
-const indexVersion = 3
+const indexVersion = 4
 
 // head is where the index stands. It is committed with the index, before the tally's own meta.
 type head struct {
 	Version, TallyVersion uint8
-	Mark                  Mark
-	End                   blocklog.Position // of the last claim's record
-	Folded                uint64            // the claims in the stored range tree
+	ledger.Extent
+	Folded uint64 // the claims in the stored range tree
 }
 
 func parseHead(meta []byte) (h head, rest []byte, err error) {
@@ -38,7 +35,7 @@ func (w *writer) freeze(tree folded) (commit func() error, err error) {
 	for key, node := range tree.nodes {
 		table.Put([]byte(key), node)
 	}
-	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Head, tip.End, tree.claims})
+	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims})
 	w.ledger.KeepBriefs(tree.claims)
 	w.unflushed.Store(0)
 	w.uncovered.Store(0)
@@ -67,16 +64,15 @@ type checkpoints struct {
 	sync   func() error
 	bytes  int // of memory between checkpoints, or 0 for the default
 
-	mu      sync.Mutex // held for a checkpoint
-	wanted  chan struct{}
-	refused atomic.Pointer[error] // why the last one could not be written
+	mu     sync.Mutex // held for a checkpoint
+	wanted chan struct{}
 }
 
 // due reports whether that many checkpoints' worth has gathered.
 func (c *checkpoints) due(times int64) bool {
 	limit := int64(c.bytes)
 	if limit == 0 {
-		limit = checkpointBytesPerClaim*int64(c.writer.published.Load().ledger.Head.Claims) - c.pool.Size().Memory
+		limit = checkpointBytesPerClaim*int64(c.writer.published().ledger.Held()) - c.pool.Size().Memory
 		limit = min(max(limit, leastCheckpointBytes), mostCheckpointBytes)
 	}
 	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
@@ -86,7 +82,7 @@ func (c *checkpoints) due(times int64) bool {
 func (c *checkpoints) takeIfDue(times int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.due(times) && c.refused.Load() == nil {
+	if !c.due(times) && !c.health.uncommitted.Load() {
 		return nil
 	}
 	var commit func() error
@@ -103,9 +99,9 @@ func (c *checkpoints) takeIfDue(times int64) error {
 	}
 	switch {
 	case err == nil:
-		c.refused.Store(nil)
+		c.health.committed()
 	case errors.Is(err, ErrUnwritable):
-		c.refused.Store(&err)
+		c.health.uncommitted.Store(true)
 		signal(c.wanted)
 	default:
 		return c.health.fail(err)
@@ -117,8 +113,8 @@ func (c *checkpoints) take() error { return c.takeIfDue(0) }
 
 // makeRoom keeps the index's memory bounded when checkpoints lag or fail.
 func (c *checkpoints) makeRoom() error {
-	if refused := c.refused.Load(); refused != nil {
-		return *refused // until the worker's next try succeeds
+	if reason := c.health.unwritable.Load(); reason != nil && c.health.uncommitted.Load() {
+		return *reason // until the worker's next try succeeds
 	}
 	if !c.due(overdue) {
 		return nil

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
@@ -31,8 +33,8 @@ type fullError struct{}
 func (fullError) Error() string        { return "the disk is full" }
 func (fullError) Is(target error) bool { return target == ErrUnwritable }
 
-// Failed is closed when the store finds damage, has failed to flush a disk that
-// takes writes again, or is closed. Every call then gives ErrFailed. Close the
+// Failed is closed when the store finds damage, fails to flush a disk that is
+// neither full nor read-only, or is closed. Every call then gives ErrFailed. Close the
 // store and open it again, which rebuilds what it can, and catch up from peers.
 func (s *Store) Failed() <-chan struct{} { return s.health.failed }
 
@@ -47,6 +49,9 @@ func (s *Store) Unwritable() error {
 	}
 	return nil
 }
+
+// Writable returns nil if the store is in service and its disk takes writes, or else the reason.
+func (s *Store) Writable() error { return cmp.Or(s.Err(), s.Unwritable()) }
 
 // health is whether a store can be trusted, and whether it can write.
 type health struct {
@@ -63,8 +68,10 @@ type health struct {
 	// lostFlush is set once a flush has failed. What the disk holds is then
 	// unknown, so the store writes no more until it has been opened again.
 	lostFlush atomic.Pointer[error]
-	wantProbe chan struct{}
-	probing   sync.Mutex
+	// uncommitted is set while the last checkpoint could not be written.
+	uncommitted atomic.Bool
+	wantProbe   chan struct{}
+	probing     sync.Mutex
 }
 
 func newHealth(o Options, changed func()) *health {
@@ -134,12 +141,19 @@ func (h *health) block(cause error) error {
 	if !disk.IsFull(cause) {
 		reason = fmt.Errorf("%w: %v", ErrUnwritable, disk.Cause(cause))
 	}
-	if h.unwritable.Swap(&reason) == nil {
+	if old := h.unwritable.Swap(&reason); old == nil || (*old).Error() != reason.Error() {
 		h.log.Error("the store cannot write, and will keep trying", "cause", cause)
 		h.changed()
 		signal(h.wantProbe)
 	}
 	return reason
+}
+
+// committed notes a checkpoint that has been written.
+func (h *health) committed() {
+	if h.uncommitted.Swap(false) {
+		_ = h.probe() // the worker goes on if this fails
+	}
 }
 
 // probeBytes is more than the writer appends at once.
@@ -152,11 +166,16 @@ func (h *health) probe() error {
 	if h.unwritable.Load() == nil {
 		return nil
 	}
-	if err := disk.Probe(h.fs, filepath.Join(h.dir, probeName), probeBytes); err != nil {
+	err := disk.Probe(h.fs, filepath.Join(h.dir, probeName), probeBytes)
+	// After a lost flush, reads go on only while the disk is one that opening again could not help.
+	if lost := h.lostFlush.Load(); lost != nil && !disk.IsFull(err) && !errors.Is(err, syscall.EROFS) {
+		return h.fail(*lost)
+	}
+	if err != nil {
 		return h.block(err)
 	}
-	if lost := h.lostFlush.Load(); lost != nil {
-		return h.fail(*lost)
+	if h.uncommitted.Load() {
+		return *h.unwritable.Load()
 	}
 	h.unwritable.Store(nil)
 	if h.lostFlush.Load() != nil { // meanwhile

@@ -39,6 +39,8 @@ type Result struct {
 
 // IngestOptions qualifies one call of Ingest.
 type IngestOptions struct {
+	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
+	Source uint64
 	// Tag is passed to the OnAccept function.
 	Tag any
 	// RefuseMissing refuses a block that would have to wait.
@@ -92,7 +94,7 @@ func (s *Store) Check(blocks []claim.Block) *Checked {
 // process at once, and a power cut after the next Sync returns nil.
 //
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
-// them again is safe.
+// them again is safe. It keeps no reference to the blocks.
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
 	var b *batch
 	if o.Checked == nil {

@@ -2,27 +2,61 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Mark is a position in the order of acceptance, with a stamp that tells this history from any other.
 type Mark = ledger.Mark
 
-// Head returns the mark after the last accepted claim.
-func (s *Store) Head() Mark { return s.now().ledger.Head }
+// ErrNoSuchPosition means that a position lies beyond Head, or among claims that have expired.
+var ErrNoSuchPosition = errors.New("the log has no such position")
 
-// Flushed returns the mark up to which the accepted claims survive a power cut.
-func (s *Store) Flushed() Mark { return *s.flushed.Load() }
+// Head returns the position after the last accepted claim. A position is the number of claims accepted before it.
+func (s *Store) Head() uint64 { return s.Mark().Claims }
 
-// Changed returns a channel that is closed once Head, Unwritable, Err or a count may have changed.
-func (s *Store) Changed() <-chan struct{} { return s.changes.next() }
+// Mark returns Head with its stamp.
+func (s *Store) Mark() Mark { return s.now().ledger.Head }
 
-// FlushedMore returns a channel that is closed once Flushed has moved.
-func (s *Store) FlushedMore() <-chan struct{} { return s.flushes.next() }
+// Flushed returns the position up to which the accepted claims survive a power cut.
+func (s *Store) Flushed() uint64 { return s.flushed.Load() }
+
+// Released gets a value when claims from the pool have been accepted outside any call of Ingest.
+func (s *Store) Released() <-chan struct{} { return s.released }
+
+// Stamp stands for the history before a position. Another disk, or this one after it has lost claims, gives another.
+func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
+	err = s.readLedger(func(r ledger.Reader) error {
+		if position > r.Head.Claims || position < r.First() {
+			return ErrNoSuchPosition
+		}
+		m, err := r.MarkAt(position)
+		stamp = uint64(m.Stamp)
+		return err
+	})
+	return stamp, err
+}
+
+// ReadLog appends the blocks between two positions, each as its payload's length
+// in a varint, its payload and its signature.
+func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
+	err := s.Read(func(p tally.Pinned) error {
+		if to > p.Ledger.Head.Claims || from < p.Ledger.First() {
+			return ErrNoSuchPosition
+		}
+		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
+			dst = append(append(binary.AppendUvarint(dst, uint64(len(r.Payload))), r.Payload...), r.Signature[:]...)
+			return nil
+		})
+	})
+	return dst, err
+}
 
 // Sync returns once everything ingested before the call, accepted or pending,
 // is durable. Callers that wait together share one flush.
@@ -30,22 +64,34 @@ func (s *Store) Sync() error {
 	if err := s.health.writeErr(); err != nil {
 		return err
 	}
-	head := &s.now().ledger.Head
+	head := s.Head()
 	if err := s.health.judgeWrite(errors.Join(s.log.Sync(), s.poolLog.Sync())); err != nil {
 		return err
 	}
-	for old := s.flushed.Load(); old.Claims < head.Claims; old = s.flushed.Load() {
-		if s.flushed.CompareAndSwap(old, head) {
-			s.flushes.signal()
-		}
+	for old := s.flushed.Load(); old < head && !s.flushed.CompareAndSwap(old, head); {
+		old = s.flushed.Load()
 	}
 	return nil
 }
 
-// Knows reports whether this store's history passes through a mark.
-func (s *Store) Knows(m Mark) (known bool, err error) {
-	err = s.readLedger(func(r ledger.Reader) (err error) { known, err = r.Knows(m); return err })
-	return known, err
+// Held returns Accepted, Pending or 0 for each id.
+func (s *Store) Held(ids []claim.ID) ([]Status, error) {
+	statuses := make([]Status, len(ids))
+	for i := range ids { // first, since a block leaves the pool only once it is accepted
+		if s.pool.Holds(&ids[i]) {
+			statuses[i] = Pending
+		}
+	}
+	return statuses, s.readLedger(func(r ledger.Reader) error {
+		for i := range ids {
+			if _, held, err := r.SeqOf(&ids[i]); err != nil {
+				return err
+			} else if held {
+				statuses[i] = Accepted
+			}
+		}
+		return nil
+	})
 }
 
 // Has reports whether a claim is accepted.
@@ -57,20 +103,38 @@ func (s *Store) Has(id claim.ID) (held bool, err error) {
 // Blocks returns the blocks of those ids that are accepted, in that order. It
 // stops once it has maxBytes, and says how many of the ids it has been through.
 func (s *Store) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
+	return s.blocks(ids, maxBytes, func(*claim.ID) (block claim.Block, held bool, err error) { return block, false, nil })
+}
+
+// AnyBlocks is Blocks, with those in the pool too.
+func (s *Store) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
+	return s.blocks(ids, maxBytes, func(id *claim.ID) (block claim.Block, held bool, err error) {
+		if waiting, err := s.pool.Find(id); err != nil {
+			return block, false, err
+		} else if waiting != nil {
+			return waiting.Block, true, nil
+		}
+		// It may have just left the pool.
+		err = s.readLedger(func(later ledger.Reader) (err error) { block, held, err = later.Block(id); return err })
+		return block, held, err
+	})
+}
+
+func (s *Store) blocks(
+	ids []claim.ID, maxBytes int, otherwise func(*claim.ID) (claim.Block, bool, error),
+) (blocks []claim.Block, consumed int, err error) {
 	err = s.readLedger(func(r ledger.Reader) error {
 		for bytes := 0; consumed < len(ids) && bytes < maxBytes; consumed++ {
-			seq, held, err := r.SeqOf(&ids[consumed])
+			block, held, err := r.Block(&ids[consumed])
+			if !held && err == nil {
+				block, held, err = otherwise(&ids[consumed])
+			}
 			if err != nil {
 				return err
-			} else if !held {
-				continue
+			} else if held {
+				block.Payload = slices.Clone(block.Payload) // or it would keep all that was read ahead in memory
+				blocks, bytes = append(blocks, block), bytes+block.Size()
 			}
-			record, err := r.Record(seq)
-			if err != nil {
-				return err
-			}
-			record.Payload = slices.Clone(record.Payload) // or it would keep all that was read ahead in memory
-			blocks, bytes = append(blocks, record.Block), bytes+record.Block.Size()
 		}
 		return nil
 	})
@@ -93,7 +157,7 @@ func (s *Store) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 // Export calls fn for each claim accepted before the call, parents first.
 func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error) error {
 	var batch []ledger.Held
-	for seq, end := uint64(0), s.Head().Claims; seq < end; {
+	for seq, end := uint64(0), s.Head(); seq < end; {
 		// fn may be slow, so it runs with nothing pinned.
 		err := s.readLedger(func(r ledger.Reader) error {
 			batch, seq = batch[:0], max(seq, r.First())

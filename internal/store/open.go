@@ -74,7 +74,7 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
 func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
-	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1)}
+	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.closeFiles())
@@ -128,7 +128,7 @@ func (s *Store) assemble() error {
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db,
-		ledger: ledger.NewWriter(s.db, s.log, h.Mark, h.End),
+		ledger: ledger.NewWriter(s.db, s.log, h.Extent),
 	}
 	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers); err != nil {
 		return err
@@ -140,10 +140,10 @@ func (s *Store) assemble() error {
 		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}
 	s.Queries = tally.NewQueries(s, s.pool, o.Signers)
-	s.flushed.Store(&h.Mark)
+	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
 	return s.readLedger(func(r ledger.Reader) error {
-		ours, err := r.Knows(h.Mark)
+		ours, err := r.Knows(h.Head)
 		if err == nil && !ours {
 			err = fmt.Errorf("%w: it was made from another log", ledger.ErrInconsistent)
 		}
@@ -163,7 +163,7 @@ func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
 			s.db.Column(spec.Name).StartAt(s.options.firstOffset)
 		}
 	}
-	return head{Mark: Mark{Claims: first}, Folded: first}, nil, nil
+	return head{Extent: ledger.Extent{Head: Mark{Claims: first}, Dropped: first}, Folded: first}, nil, nil
 }
 
 // Close stops the store. A sound one is flushed, so that it opens at once. A

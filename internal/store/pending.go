@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -26,6 +27,7 @@ func (s *Store) tendPool(ctx context.Context) error {
 		if err := s.write((*writer).release); err != nil {
 			return err
 		}
+		signal(s.released)
 	}
 	if !s.pool.Wasteful(s.leastPoolGarbage()) {
 		return nil
@@ -47,6 +49,19 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 	}
 	s.changes.signal()
 	return purged, s.compactPool(context.Background())
+}
+
+// PendingIDs returns the ids in the pool. Any that it misses were accepted or purged before it returned.
+func (s *Store) PendingIDs() (ids []claim.ID, err error) {
+	reader := s.pool.Reader()
+	for slot := s.pool.Next(0, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
+		if waiting, err := s.pool.Read(reader, slot); err != nil {
+			return nil, cmp.Or(s.Err(), s.health.judgeRead(err))
+		} else if waiting != nil {
+			ids = append(ids, waiting.ID)
+		}
+	}
+	return ids, s.Err()
 }
 
 // Wanted returns up to limit ids that blocks wait for and that the pool does not

@@ -14,6 +14,7 @@ type plan struct {
 	first   uint64 // the seq that the first block will get
 	entries []*tally.Entry
 	records []blocklog.Record
+	sources []uint64
 	parents []uint64 // the memory of the entries' Parents
 	// cells is a hash table of positions in entries, counted from 1. Ids end in
 	// a hash, and a plan is too short for crowding the table to be worth anything.
@@ -28,6 +29,7 @@ func (p *plan) start(first uint64) {
 	}
 	clear(p.entries)
 	clear(p.records)
+	p.sources = p.sources[:0]
 	p.first, p.entries, p.records, p.parents, p.used = first, p.entries[:0], p.records[:0], p.parents[:0], p.used[:0]
 }
 
@@ -54,6 +56,7 @@ func (p *plan) add(c *candidate) {
 	c.Seq = p.first + uint64(len(p.entries))
 	c.result.Status, c.result.Seq = Accepted, c.Seq
 	cell := p.cell(&c.ID)
+	p.sources = append(p.sources, c.source)
 	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: c.block})
 	*cell, p.used = uint16(len(p.entries)), append(p.used, cell)
 }

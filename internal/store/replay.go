@@ -105,6 +105,7 @@ func (w *writer) replay(candidates []*candidate, records []blocklog.Record) (lef
 			return leftOut, err
 		}
 	}
+	w.plan.sources = w.plan.sources[:0] // not known, so there are no runs
 	return leftOut, w.index()
 }
 

@@ -25,7 +25,7 @@ func (s *Store) scrub(ctx context.Context) {
 // scrubPass reads every record, then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
-	claims := s.Head().Claims - s.options.firstSeq
+	claims := s.Head() - s.options.firstSeq
 	start := rand.Uint64N(claims + 1)
 	for done := uint64(0); done < claims; {
 		if err := sleep(ctx, tick); err != nil {

@@ -65,9 +65,9 @@ type Store struct {
 	ranges       *ranges
 	checkpoints  *checkpoints
 
-	changes beacon
-	flushes beacon
-	flushed atomic.Pointer[Mark]
+	changes  beacon
+	flushed  atomic.Uint64
+	released chan struct{}
 
 	wantRelease chan struct{}
 	stop        context.CancelFunc
@@ -104,7 +104,7 @@ func (s *Store) readLedger(fn func(ledger.Reader) error) error {
 	return s.Read(func(p tally.Pinned) error { return fn(p.Ledger.Reader()) })
 }
 
-func (s *Store) now() *moment { return s.writer.published.Load() }
+func (s *Store) now() *moment { return s.writer.published() }
 
 // SignersChanged makes counts show the records that have arrived.
 func (s *Store) SignersChanged() { s.writer.signersChanged() }
@@ -122,7 +122,7 @@ func (s *Store) Stats() Stats {
 	free, _ := s.options.FS.Free(s.options.Dir) // 0 if the system cannot tell
 	m, waiting := s.now(), s.pool.Size()
 	return Stats{
-		Claims: m.ledger.Head.Claims, Findings: m.tally.Findings, Pending: uint64(waiting.Blocks),
+		Claims: m.ledger.Held(), Findings: m.tally.Findings, Pending: uint64(waiting.Blocks),
 		Duplicates: s.duplicates.Load(), Refused: s.refused.Load(),
 		PendingBytes: waiting.Charged, LogBytes: s.log.Bytes(), IndexBytes: s.db.DiskBytes(),
 		DiskFree: free, Full: s.Unwritable() == ErrFull,

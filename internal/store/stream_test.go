@@ -130,7 +130,7 @@ func FuzzPositions(f *testing.F) {
 	f.Add(slices.Repeat([]byte{0xff}, 13))
 	f.Add([]byte{2, 0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 7})
 	f.Fuzz(func(t *testing.T, rest []byte) {
-		for _, token := range []string{string(rest), base64.RawURLEncoding.EncodeToString(append(s.Head().Append(nil), rest...))} {
+		for _, token := range []string{string(rest), base64.RawURLEncoding.EncodeToString(append(s.Mark().Append(nil), rest...))} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			for _, q := range []FindingQuery{{}, {Prefix: "a"}, {MinCount: 2}} {
 				q.After = token

@@ -30,7 +30,7 @@ type writer struct {
 	plan     plan
 	onAccept func(Acceptance)
 
-	published atomic.Pointer[moment]
+	runs runs
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
 	unflushed, uncovered atomic.Int64
 }
@@ -48,12 +48,12 @@ func (w *writer) turn(fn func(*writer) error) error {
 
 // publish shows readers all that has been written.
 func (w *writer) publish() {
-	m := &moment{w.ledger.Tip(), w.tally.State()}
-	w.db.Publish(m)
-	w.published.Store(m)
+	w.db.Publish(&moment{w.ledger.Tip(), w.tally.State()})
 	w.unflushed.Store(int64(w.db.Unflushed()))
 	w.changed()
 }
+
+func (w *writer) published() *moment { return w.db.Value().(*moment) }
 
 // signersChanged writes nothing to the disk, so it works while the store cannot.
 func (w *writer) signersChanged() {
@@ -69,6 +69,7 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	w.plan.start(w.ledger.Claims())
 	var orphans []*candidate
 	for _, c := range candidates {
+		c.source = o.Source
 		switch orphan, err := w.enter(c); {
 		case err != nil:
 			return err
@@ -155,7 +156,7 @@ func (w *writer) index() error {
 		return w.health.fail(err)
 	}
 	w.uncovered.Add(int64(bytes))
-	w.publish()
+	w.runs.add(p, w.publish)
 	if w.pool.Size().Blocks > 0 {
 		for _, e := range p.entries {
 			w.pool.Arrived(&e.ID)
@@ -185,7 +186,7 @@ func (w *writer) hold(candidates []*candidate) error {
 }
 
 func (c *candidate) orphan() pool.Orphan {
-	return pool.Orphan{ID: c.ID, Block: c.block, Origin: c.origin, Missing: c.result.Missing}
+	return pool.Orphan{ID: c.ID, Block: c.block, Origin: c.origin, Source: c.source, Missing: c.result.Missing}
 }
 
 // release accepts one bounded batch of the blocks whose parent has come. It
@@ -213,7 +214,7 @@ func (w *writer) release() (err error) {
 		if err != nil {
 			return err
 		}
-		c := &candidate{result: new(Result), block: waiting.Block}
+		c := &candidate{result: new(Result), block: waiting.Block, source: w.pool.Source(slot)}
 		c.ID, c.Claim, c.Size = waiting.ID, waiting.Claim, waiting.Block.Size()
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size

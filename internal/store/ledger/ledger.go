@@ -25,11 +25,21 @@ var (
 	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize}} // each seq's position in the log
 )
 
-// Tip is what a Writer has entered. It never changes.
-type Tip struct {
+// Extent is how far a ledger goes. It is committed with the index.
+type Extent struct {
 	Head Mark
 	// End is the position in the log after the last claim.
-	End    blocklog.Position
+	End blocklog.Position
+	// Dropped is how many of the claims before Head are no longer held.
+	Dropped uint64
+}
+
+// Held returns the number of claims that are held.
+func (e *Extent) Held() uint64 { return e.Head.Claims - e.Dropped }
+
+// Tip is what a Writer has entered. It never changes.
+type Tip struct {
+	Extent
 	log    *blocklog.Log
 	recent recent
 }
@@ -41,9 +51,9 @@ type Writer struct {
 	places *index.Column
 }
 
-// NewWriter returns the writer of an index that was committed at head and end.
-func NewWriter(db *index.DB, log *blocklog.Log, head Mark, end blocklog.Position) *Writer {
-	return &Writer{Tip{head, end, log, recent{first: head.Claims}}, db.Table("ids"), db.Column("places")}
+// NewWriter returns the writer of an index that was committed with an extent.
+func NewWriter(db *index.DB, log *blocklog.Log, e Extent) *Writer {
+	return &Writer{Tip{e, log, recent{first: e.Head.Claims}}, db.Table("ids"), db.Column("places")}
 }
 
 // Tip returns what has been entered, for publishing together with the index.
@@ -141,6 +151,38 @@ func (r Reader) Record(seq uint64) (blocklog.Record, error) {
 		return blocklog.Record{}, err
 	}
 	return r.records.Read(blocklog.Position(binary.LittleEndian.Uint64(b[:])))
+}
+
+// Block reads the block with an id, if it is accepted.
+func (r Reader) Block(id *claim.ID) (block claim.Block, held bool, err error) {
+	seq, held, err := r.SeqOf(id)
+	if !held || err != nil {
+		return block, false, err
+	}
+	record, err := r.Record(seq)
+	return record.Block, err == nil, err
+}
+
+// Each calls fn with the records from one seq up to another. A payload is valid during the call only.
+func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
+	const most = 512
+	var places [(most + 1) * placeSize]byte
+	var positions [most + 1]blocklog.Position
+	for n := uint64(0); from < to; from += n {
+		n = min(to-from, most)
+		positions[n] = s.End // unless there is a later claim
+		b := places[:min(n+1, s.Head.Claims-from)*placeSize]
+		if err := s.places.ReadAt(b, from*placeSize); err != nil {
+			return err
+		}
+		for i := range len(b) / placeSize {
+			positions[i] = blocklog.Position(binary.LittleEndian.Uint64(b[i*placeSize:]))
+		}
+		if err := s.log.Each(positions[:n], positions[n], fn); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Held is an accepted claim as it was signed.

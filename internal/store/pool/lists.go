@@ -35,6 +35,7 @@ type Slot uint32
 type entry struct {
 	position blocklog.Position // 0 in a free slot
 	key      poolKey
+	source   uint64
 	parent   uint32 // of the missing parent's key. Parents that share it share a list, and wake it early.
 	next     Slot
 	size     uint32
@@ -91,7 +92,7 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	}
 	e := p.entry(slot)
 	p.free = e.next
-	*e = entry{position: position, key: p.key(&o.ID), size: uint32(o.Block.Size()), account: n}
+	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, size: uint32(o.Block.Size()), account: n}
 	p.byID.put(slot)
 	p.book(e, 1)
 	return slot

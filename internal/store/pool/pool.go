@@ -20,7 +20,7 @@ const (
 	// LeastCharge is what the smallest block costs, which bounds the pool's memory too.
 	LeastCharge = 400
 	// slotBytes is about the memory that a slot takes, with its share of the tables.
-	slotBytes = 50
+	slotBytes = 58
 )
 
 // Errors of the pool.
@@ -57,6 +57,7 @@ type Orphan struct {
 	ID      claim.ID
 	Block   claim.Block
 	Origin  string
+	Source  uint64     // the caller's, kept in memory alone
 	Missing []claim.ID // ascending
 	// Err is set to ErrFull if Hold refuses it.
 	Err error
@@ -144,6 +145,13 @@ func (p *Pool) TakeReady() Slot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.takeReady()
+}
+
+// Source returns the Source of a taken block.
+func (p *Pool) Source(slot Slot) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.entry(slot).source
 }
 
 // Park makes a taken block wait for its missing parents or, with none, ready again.
