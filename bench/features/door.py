@@ -41,6 +41,7 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
                 subject or None,
                 prefix=given["prefix"] or None,
                 min_count=min_count or None,
+                search=given["search"] or None,
             )
             return [{"id": finding.id, "cited": finding.cited} for finding in islice(found, PAGE_SIZE)]
         case "explain":

@@ -20,31 +20,59 @@ import (
 func httpDoor() door {
 	return door{name: "HTTP", call: func(ctx context.Context, feature string, in input) (string, error) {
 		method, path, body := httpCall(feature, in)
-		req, err := http.NewRequestWithContext(ctx, method, os.Getenv("ECHOMEM_API")+path, bytes.NewReader(body))
-		if err != nil {
-			return "", err
+		if in.Search != "" {
+			return searchPages(func(after string) (string, error) {
+				return exchange(ctx, feature, method, path+"&after="+url.QueryEscape(after), nil)
+			})
 		}
-		req.Header.Set("Authorization", "Bearer "+os.Getenv("ECHOMEM_TOKEN"))
-		req.Header.Set("Content-Type", "application/json")
-		resp, err := http.DefaultClient.Do(req)
-		if err != nil {
-			return "", err
-		}
-		defer func() { _ = resp.Body.Close() }()
-		for lines := bufio.NewReader(resp.Body); feature == "watch"; {
-			if line, err := lines.ReadString('\n'); err != nil || strings.HasPrefix(line, "data: ") {
-				return line, err
-			}
-		}
-		reply, err := io.ReadAll(resp.Body)
-		switch {
-		case resp.StatusCode >= http.StatusMultipleChoices:
-			return "", fmt.Errorf("%s: %s", resp.Status, reply)
-		case feature == "batch":
-			return storedAnswer(string(reply)), err
-		}
-		return string(reply), err
+		return exchange(ctx, feature, method, path, body)
 	}}
+}
+
+// searchPages follows short pages, so that a search is timed to its end.
+func searchPages(fetch func(after string) (string, error)) (string, error) {
+	found := []json.RawMessage{}
+	for after := ""; ; {
+		var page struct {
+			Findings []json.RawMessage
+			Next     string
+		}
+		reply, err := fetch(after)
+		if err == nil {
+			err = json.Unmarshal([]byte(reply), &page)
+		}
+		found, after = append(found, page.Findings...), page.Next
+		if err != nil || after == "" || len(found) >= pageSize {
+			return encode(found), err
+		}
+	}
+}
+
+func exchange(ctx context.Context, feature, method, path string, body []byte) (string, error) {
+	req, err := http.NewRequestWithContext(ctx, method, os.Getenv("ECHOMEM_API")+path, bytes.NewReader(body))
+	if err != nil {
+		return "", err
+	}
+	req.Header.Set("Authorization", "Bearer "+os.Getenv("ECHOMEM_TOKEN"))
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = resp.Body.Close() }()
+	for lines := bufio.NewReader(resp.Body); feature == "watch"; {
+		if line, err := lines.ReadString('\n'); err != nil || strings.HasPrefix(line, "data: ") {
+			return line, err
+		}
+	}
+	reply, err := io.ReadAll(resp.Body)
+	switch {
+	case resp.StatusCode >= http.StatusMultipleChoices:
+		return "", fmt.Errorf("%s: %s", resp.Status, reply)
+	case feature == "batch":
+		return storedAnswer(string(reply)), err
+	}
+	return string(reply), err
 }
 
 func httpCall(feature string, in input) (method, path string, body []byte) {
@@ -78,6 +106,8 @@ func findingFilters(in input) map[string]any {
 	switch {
 	case in.Subject != "":
 		return map[string]any{"limit": pageSize, "subject": in.Subject}
+	case in.Search != "":
+		return map[string]any{"limit": pageSize, "q": in.Search}
 	case in.Prefix != "":
 		return map[string]any{"limit": pageSize, "prefix": in.Prefix}
 	}
@@ -96,7 +126,7 @@ func goDoor(node *client.Client) door {
 		case "show":
 			return encoded(node.Claim(ctx, in.A))
 		case "findings":
-			return encoded(node.Findings(ctx, client.FindingQuery{Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Limit: pageSize}))
+			return encoded(node.FirstFindings(ctx, client.FindingQuery{Search: in.Search, Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Limit: pageSize}))
 		case "explain":
 			return encoded(node.ExplainFinding(ctx, in.Finding))
 		case "compare":

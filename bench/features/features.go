@@ -24,6 +24,7 @@ type input struct {
 	B        string `json:"b"`
 	Subject  string `json:"subject"`
 	Prefix   string `json:"prefix"`
+	Search   string `json:"search"`
 	MinCount int    `json:"min_count"`
 	Finding  string `json:"finding"`
 	// want is text that a right answer contains.
@@ -52,6 +53,13 @@ var features = []feature{
 	{"findings by prefix", "findings", func(_ *sampler, a, _ client.Claim) input {
 		subject := []rune(a.Subject)
 		return input{Prefix: string(subject[:(len(subject)+1)/2]), want: `"cited"`}
+	}},
+	{"search, rare words", "findings", func(_ *sampler, a, _ client.Claim) input {
+		subject := []rune(a.Subject)
+		return input{Search: strings.ToUpper(string(subject[max(0, len(subject)-12):])), want: `"cited"`}
+	}},
+	{"search, an absent word", "findings", func(*sampler, client.Claim, client.Claim) input {
+		return input{Search: fmt.Sprintf("%010x", rand.Uint64()>>24), want: "[]"}
 	}},
 	{"findings by count", "findings", func(*sampler, client.Claim, client.Claim) input { return input{MinCount: 2, want: `"cited"`} }},
 	{"the highest count", "findings", func(s *sampler, _, _ client.Claim) input { return input{MinCount: s.hot.Count, want: s.hot.ID} }},

@@ -42,7 +42,7 @@ func commandArgs(feature string, in input) []string {
 		return append(args, in.A)
 	case "findings":
 		for name, value := range findingFilters(in) {
-			args = append(args, fmt.Sprintf("--%s=%v", strings.ReplaceAll(name, "_", "-"), value))
+			args = append(args, fmt.Sprintf("--%s=%v", strings.NewReplacer("_", "-", "q", "search").Replace(name), value))
 		}
 	case "explain":
 		return append(args, in.Finding)
@@ -67,16 +67,26 @@ func mcpDoor(ctx context.Context, binary string) (door, error) {
 		if params == nil {
 			return "", errNotOffered
 		}
-		result, err := session.CallTool(ctx, params)
-		if err != nil {
-			return "", err
+		if in.Search == "" {
+			return callTool(ctx, session, params)
 		}
-		text := result.Content[len(result.Content)-1].(*mcp.TextContent).Text
-		if result.IsError {
-			return "", errors.New(text)
-		}
-		return text, nil
+		return searchPages(func(after string) (string, error) {
+			params.Arguments.(map[string]any)["after"] = after
+			return callTool(ctx, session, params)
+		})
 	}}, nil
+}
+
+func callTool(ctx context.Context, session *mcp.ClientSession, params *mcp.CallToolParams) (string, error) {
+	result, err := session.CallTool(ctx, params)
+	if err != nil {
+		return "", err
+	}
+	text := result.Content[len(result.Content)-1].(*mcp.TextContent).Text
+	if result.IsError {
+		return "", errors.New(text)
+	}
+	return text, nil
 }
 
 func toolCall(feature string, in input) *mcp.CallToolParams {

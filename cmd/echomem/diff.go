@@ -74,6 +74,6 @@ func (s *session) printDifference(d nodediff.Difference) {
 		}
 	}
 	if d.Horizon != nil {
-		s.print("Claims from before %s may have expired, and were not compared.", timeText(*d.Horizon))
+		s.print("One has let more expire than the other so far, so claims from before %s were not compared.", timeText(*d.Horizon))
 	}
 }

@@ -96,7 +96,7 @@ func (c *Cluster) coresPerNode(n Node) int {
 func (c *Cluster) StartAll(nodes []Node, launch Launch) ([]*Process, error) {
 	for _, n := range nodes {
 		// Whatever holds the port would otherwise answer in the node's place.
-		if api := strings.TrimPrefix(n.API, "http://"); !canListen(api) {
+		if _, api, _ := strings.Cut(n.API, "://"); !canListen(api) {
 			return nil, fmt.Errorf("%s cannot listen on %s; is this lab, or another on the same ports, running already?", n.Name, api)
 		}
 	}

@@ -32,7 +32,7 @@ type Difference struct {
 	RecordsDiffer bool     `json:"records_differ"`
 	OnlyA         []string `json:"only_a"`
 	OnlyB         []string `json:"only_b"`
-	// Horizon is the later of the nodes' horizons, if either has one. Older ids are not compared.
+	// Horizon is the later of the nodes' horizons, if they differ. Older ids are then not compared.
 	Horizon *time.Time `json:"horizon,omitempty"`
 	// More is set if ids past the limit differ too.
 	More bool `json:"more"`
@@ -72,15 +72,22 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 	return d, err
 }
 
-// noteHorizons leaves out the ids that either node may have let expire.
+// noteHorizons leaves out the ids that one node may have let expire before the other.
 func (d *Difference) noteHorizons(statuses [2]client.Status) {
-	for _, status := range statuses {
-		if status.Horizon != nil && (d.Horizon == nil || status.Horizon.After(*d.Horizon)) {
-			d.Horizon = status.Horizon
-			expired := func(id string) bool { return id < lowestID(d.Horizon.UnixMicro()) }
-			d.OnlyA, d.OnlyB = slices.DeleteFunc(d.OnlyA, expired), slices.DeleteFunc(d.OnlyB, expired)
-		}
+	a, b := horizonOf(statuses[0]), horizonOf(statuses[1])
+	if a == b {
+		return
 	}
+	d.Horizon = new(time.UnixMicro(max(a, b)).UTC())
+	expired := func(id string) bool { return id < lowestID(max(a, b)) }
+	d.OnlyA, d.OnlyB = slices.DeleteFunc(d.OnlyA, expired), slices.DeleteFunc(d.OnlyB, expired)
+}
+
+func horizonOf(status client.Status) (clock int64) {
+	if status.Horizon == nil {
+		return 0
+	}
+	return status.Horizon.UnixMicro()
 }
 
 // both runs call for the two nodes at once.

@@ -23,6 +23,7 @@ import (
 type fakeNode struct {
 	ids     []string
 	records string
+	horizon *time.Time
 	listed  atomic.Int64
 }
 
@@ -32,7 +33,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if before, err := time.Parse(time.RFC3339, r.FormValue("before")); err == nil {
 			older = below(older, before)
 		}
-		_ = json.NewEncoder(w).Encode(client.Status{ClaimsDigest: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, older))), MembershipDigest: n.records})
+		_ = json.NewEncoder(w).Encode(client.Status{ClaimsDigest: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, older))), MembershipDigest: n.records, Horizon: n.horizon})
 		return
 	}
 	start, _ := slices.BinarySearch(n.ids, r.FormValue("after")+" ")
@@ -101,6 +102,24 @@ func TestRecentDifferenceListsLittle(t *testing.T) {
 		d := compare(t, a, &fakeNode{ids: a.ids[:1997], records: records}, Options{Limit: 2})
 		if !slices.Equal(d.OnlyA, a.ids[1997:1999]) || !d.More || a.listed.Load() != 3 {
 			t.Errorf("with records %q, got %+v after listing %d ids", records, d, a.listed.Load())
+		}
+	}
+}
+
+func TestIDsThatOneNodeHasLetExpireAreNoDifference(t *testing.T) {
+	kept, expired, recent, lost := idAt(10), idAt(20), idAt(100), idAt(110)
+	horizon := new(time.Unix(100, 0))
+	collected := &fakeNode{ids: []string{kept, recent}, horizon: horizon}
+	for _, c := range []struct {
+		other *fakeNode
+		onlyB []string
+	}{
+		{&fakeNode{ids: []string{kept, expired, recent}}, nil},
+		{&fakeNode{ids: []string{kept, expired, recent, lost}, horizon: new(time.Unix(15, 0))}, []string{lost}},
+		{&fakeNode{ids: []string{kept, expired, recent}, horizon: horizon}, []string{expired}},
+	} {
+		if d := compare(t, collected, c.other, Options{Limit: 1}); !slices.Equal(d.OnlyB, c.onlyB) || d.Equal != (c.onlyB == nil) || d.More {
+			t.Errorf("against %v, got %+v", c.other.ids, d)
 		}
 	}
 }

@@ -1,0 +1,137 @@
+package pager
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+// A fakeNode has a fixed history, which it can be made to lack or to tell in part, as no real node can.
+type fakeNode struct {
+	name   string
+	events []client.WatchEvent // of a watch from the start
+	counts map[string]int      // of the findings that it holds
+}
+
+func stands(id string, count int) client.WatchEvent {
+	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: "about " + id, Count: count}}
+}
+
+func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if id, ok := strings.CutPrefix(r.URL.Path, "/v1/findings/"); ok {
+		if _, held := n.counts[id]; !held {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_ = json.NewEncoder(w).Encode(stands(id, n.counts[id]).Finding)
+		return
+	}
+	next := 0
+	if cursor := r.Header.Get("Last-Event-ID"); cursor != "" {
+		if _, err := fmt.Sscanf(cursor, n.name+"%d", &next); err != nil {
+			w.WriteHeader(http.StatusGone)
+			return
+		}
+	}
+	_, _ = fmt.Fprintf(w, "id: %s%d\n\n", n.name, next)
+	for ; next < len(n.events); next++ {
+		data, _ := json.Marshal(n.events[next])
+		_, _ = fmt.Fprintf(w, "id: %s%d\ndata: %s\n\n", n.name, next+1, data)
+	}
+	_ = http.NewResponseController(w).Flush()
+	<-r.Context().Done()
+}
+
+var errRefused = errors.New("the receiver refused it")
+
+// page runs a pager until it has made as many reports as are wanted. The receiver refuses one that is wanted with a "!".
+func page(t *testing.T, node *fakeNode, path string, want ...string) {
+	t.Helper()
+	server := httptest.NewServer(node)
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var got []string
+	err := Pager{
+		Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2}, Limit: len(want),
+		Waiting: func(err error) { t.Error(err) },
+		Deliver: func(r Report) error {
+			text := fmt.Sprintf("%d %s%s", r.Number, map[bool]string{false: "+", true: "-"}[r.Fell], strings.TrimPrefix(r.Subject, "about "))
+			if want[len(got)] == text+"!" {
+				got = append(got, text+"!")
+				return errRefused
+			}
+			got = append(got, text)
+			return nil
+		},
+	}.Run(ctx, path)
+	if err != nil && !errors.Is(err, errRefused) || !slices.Equal(got, want) {
+		t.Fatalf("reported %q, and not %q: %v", got, want, err)
+	}
+}
+
+func TestAMoveReportsOnlyWhatRoseOrFellMeanwhile(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "state")
+	first := &fakeNode{name: "A", events: []client.WatchEvent{stands("kept", 2), stands("fallen", 2)}}
+	page(t, first, path, "1 +kept", "2 +fallen")
+	reported := time.Now()
+	page(t, &fakeNode{name: "B", events: []client.WatchEvent{stands("kept", 3), stands("new", 2)}, counts: map[string]int{"kept": 3, "fallen": 1}},
+		path, "3 +new", "4 -fallen")
+	if waited := time.Since(reported); waited < spreadTime*9/10 {
+		t.Errorf("it trusted another node only %v after its last report", waited)
+	}
+	// Back on the first node, its old cursor would pass over the expiry of "new".
+	first.events, first.counts = first.events[:1], map[string]int{"kept": 2}
+	page(t, first, path, "5 -new")
+}
+
+func TestAnUnfinishedReportComesAgainWithItsNumber(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "state")
+	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("a", 2), stands("b", 2), stands("c", 2)}}
+	page(t, node, path, "1 +a", "2 +b!")
+	page(t, node, path, "2 +b!")
+	page(t, node, path, "2 +b", "3 +c")
+}
+
+func TestAFileThatWasCutAnywhereLosesNoReport(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "state")
+	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("a", 2), stands("b", 2), stands("c", 2)}}
+	all := []string{"1 +a", "2 +b", "3 +c"}
+	page(t, node, path, all[:2]...)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for size := strings.Index(string(content), "\n"); size <= len(content); size += 7 {
+		if err := os.WriteFile(path, content[:size], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		done := strings.Count(string(content[:size]), "}\n{\"cursor\":\"A1\"}") + strings.Count(string(content[:size]), "}\n{\"cursor\":\"A2\"}")
+		page(t, node, path, all[done:]...)
+	}
+}
+
+func TestTwoPagersCannotShareAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	first, _, err := openState(path, selection{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = first.close() }()
+	if _, _, err := openState(path, selection{}); err == nil || !strings.Contains(err.Error(), "another watch") {
+		t.Errorf("the second got %v", err)
+	}
+}
