@@ -1,0 +1,142 @@
+package node_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/backup"
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/node"
+)
+
+// release is a copy of what testdata/record-release.sh recorded of one release.
+type release struct {
+	*testing.T
+	dir string
+	lab *cluster.Cluster
+}
+
+func eachRelease(t *testing.T, test func(r release)) {
+	recorded, err := filepath.Glob("testdata/released/*")
+	if err != nil || len(recorded) == 0 {
+		t.Fatal("no release is recorded", err)
+	}
+	for _, source := range recorded {
+		t.Run(filepath.Base(source), func(t *testing.T) {
+			t.Parallel()
+			r := release{T: t, dir: t.TempDir()}
+			r.must(os.CopyFS(r.dir, os.DirFS(source)))
+			port, free, err := cluster.ReservePorts(2)
+			r.must(err)
+			t.Cleanup(free)
+			ports := strings.NewReplacer(":27400", fmt.Sprint(":", port), ":27401", fmt.Sprint(":", port+1))
+			for _, name := range []string{"lab/cluster.json", "lab/nodes/n0000/" + node.SettingsFile} {
+				r.must(os.WriteFile(filepath.Join(r.dir, name), []byte(ports.Replace(string(r.file(name)))), 0o600))
+			}
+			r.lab, err = cluster.Load(filepath.Join(r.dir, "lab"))
+			r.must(err)
+			test(r)
+		})
+	}
+}
+
+func (r release) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r release) file(name string) []byte {
+	content, err := os.ReadFile(filepath.Join(r.dir, name))
+	r.must(err)
+	return content
+}
+
+func (r release) nodeDir() string { return r.lab.NodeDir(r.lab.Nodes[0]) }
+
+func (r release) serve() (api *client.Client, stop func()) {
+	stop, api = run(r.T, node.Options{Dir: r.nodeDir()}), r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
+	if _, err := api.Claim(r.Context(), strings.Repeat("0", 16)+"-"+strings.Repeat("0", 64)); client.StatusCode(err) != http.StatusNotFound {
+		r.Fatal("the node is not ready: ", err)
+	}
+	return api, stop
+}
+
+// call bypasses the client, whose types would hide a field that has gone.
+func (r release) call(method, path string, body []byte) (reply map[string]any) {
+	request, err := http.NewRequestWithContext(r.Context(), method, r.lab.Nodes[0].API+path, bytes.NewReader(body))
+	r.must(err)
+	request.Header = http.Header{"Authorization": {"Bearer " + r.lab.Nodes[0].Agents[0].Token}, "Content-Type": {"application/json"}}
+	response, err := http.DefaultClient.Do(request)
+	r.must(err)
+	content, err := io.ReadAll(response.Body)
+	r.must(err)
+	r.must(response.Body.Close())
+	r.must(json.Unmarshal(content, &reply))
+	return reply
+}
+
+// sameClaims requires each field that the release gave, with the same value. It returns how many claims there are.
+func (r release) sameClaims(name, query string) int {
+	var want []map[string]any
+	r.must(json.Unmarshal(r.file(name), &want))
+	got, _ := r.call(http.MethodGet, "/v1/claims?limit=1000"+query, nil)["claims"].([]any)
+	if len(got) != len(want) || len(want) == 0 {
+		r.Fatalf("%d claims, where %s has %d", len(got), name, len(want))
+	}
+	for i := range want {
+		for field, value := range want[i] {
+			now := got[i].(map[string]any)[field]
+			if !slices.Contains([]string{"connected", "roster", "synced_at"}, field) && !reflect.DeepEqual(now, value) {
+				r.Errorf("%s of %v is %v, and was %v", field, want[i]["id"], now, value)
+			}
+		}
+	}
+	return len(want)
+}
+
+func (r release) verify(claims int) {
+	report, err := node.Verify(r.Context(), r.nodeDir(), slog.New(slog.DiscardHandler), nil)
+	if err != nil || len(report.Problems) > 0 || report.Claims != uint64(claims) || report.Pending != 0 {
+		r.Errorf("verify gave %+v and %v, for %d claims", report, err, claims)
+	}
+}
+
+func TestAReleasedNodeOpensWithTheSameClaims(t *testing.T) {
+	eachRelease(t, func(r release) {
+		_, stop := r.serve()
+		claims := r.sameClaims("claims.json", "") + r.sameClaims("pending.json", "&status=pending")
+		// The same request still has the id that the pending claims wait for.
+		r.call(http.MethodPost, "/v1/claims", r.file("late.json"))
+		stop()
+		r.verify(claims + 1)
+	})
+}
+
+func TestAReleasedExportRestoresTheSameClaims(t *testing.T) {
+	eachRelease(t, func(r release) {
+		r.must(os.RemoveAll(filepath.Join(r.nodeDir(), node.DataDir)))
+		r.must(os.Remove(filepath.Join(r.nodeDir(), node.RecordsDir, "learned"))) // so the revocation too comes from the export
+		api, stop := r.serve()
+		_, err := backup.Restore(r.Context(), api, bytes.NewReader(r.file("export")), func(int64, int64) {}, func(line int, cause string) {
+			r.Errorf("line %d: %s", line, cause)
+		})
+		r.must(err)
+		claims := r.sameClaims("claims.json", "")
+		stop()
+		r.verify(claims)
+	})
+}
