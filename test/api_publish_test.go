@@ -234,8 +234,9 @@ func TestRelaysInherit(t *testing.T) {
 		tip = a.publish(request)
 		step.change()
 		want.ID, want.At, want.Kind, want.Agent, want.Parents, want.Status = tip.ID, tip.At, httpapi.Relay, a.name, request.Parents, httpapi.Stored
+		want.Copies = 1
 		same(t, fmt.Sprint("after dropping ", step.drop), tip, want)
-		want.Status = httpapi.Accepted
+		want.Status, want.Copies = httpapi.Accepted, 0
 		same(t, "read back", a.claim(tip.ID), want)
 	}
 	same(t, "the root's body", a.claim(root.ID).Body, said.Body)

@@ -67,12 +67,19 @@ func TestAColdStartNeedsAMajority(t *testing.T) {
 		return s.Connected == 3 && s.Roster == 4 && s.BytesSent > 0 && s.BytesReceived > 0
 	}, 0, 1, 2)
 
-	l.Stop(1, 2) // a ready node stays ready, and says how little it sees
-	l.Await("alone", func(s httpapi.Status) bool { return s.Connected == 1 && s.State == httpapi.Ready }, 0)
+	l.Stop(2) // a ready node stays ready with half of the lab, and says how little it sees
+	l.Await("half", func(s httpapi.Status) bool { return s.Connected == 2 && s.State == httpapi.Ready }, 0, 1)
 	page := get[object](a, "/v1/findings?subject=s")
-	same(t, "connected and roster", []any{page["connected"], page["roster"]}, []any{1.0, 4.0})
-	l.Start(3) // and one ready peer is enough for another
+	same(t, "connected and roster", []any{page["connected"], page["roster"]}, []any{2.0, 4.0})
+	l.Stop(1) // and one ready peer is enough for another
+	l.Start(3)
 	l.AwaitAgreed(0, 3)
+
+	l.Stop(3) // but a quarter is too little
+	l.Await("alone", func(s httpapi.Status) bool { return s.Connected == 1 }, 0)
+	a.wantCatchingUp(held)
+	page = get[object](a, "/v1/findings?subject=s&stale=true")
+	same(t, "connected and roster when alone", []any{page["connected"], page["roster"]}, []any{1.0, 4.0})
 }
 
 func TestAssumeReady(t *testing.T) {

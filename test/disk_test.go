@@ -57,11 +57,13 @@ func TestFullDisk(t *testing.T) {
 
 		fill()
 		wantFull()
-		wantReads()
+		wantReads() // it lacks nothing yet
 		l.AwaitAgreed(1, 2)
 		agentOf(t, l, 1, 0).observeMany("elsewhere", 2000)
+		time.Sleep(coverageExpires) // it has now been left behind, and has to say so
 		wantFull()
-		wantReads()
+		wantProblem(t, a.try(http.MethodGet, "/v1/claims/"+acknowledged[0], nil, nil), http.StatusServiceUnavailable, "full")
+		wantReads("stale", "true")
 
 		l.Kill(0) // it must also start on a full disk
 		l.Start(0)

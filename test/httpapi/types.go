@@ -132,7 +132,6 @@ type Status struct {
 	Digest        string `json:"digest"`
 	Connected     int    `json:"connected"`
 	Roster        int    `json:"roster"`
-	SyncedAt      string `json:"synced_at,omitempty"`
 	Horizon       string `json:"horizon,omitempty"`
 	Uplink        string `json:"uplink,omitempty"`
 	BytesSent     int64  `json:"peer_bytes_sent"`
