@@ -62,7 +62,7 @@ func (s *server) watch(c *call, params *watchParams) error {
 		return invalid("min_count", "is required, unless min_cited is given")
 	}
 	threshold := store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited}
-	open := func(position string) (cursor[store.WatchEvent], error) { return s.Store.Watch(threshold, position) }
+	open := func(position string) (cursor[store.WatchEvent], error) { return s.Store.Watch(store.WatchQuery{Threshold: threshold}, position) }
 	return (&stream[store.WatchEvent]{server: s, call: c, open: open, encode: encodeWatchEvent}).run(params.LastEventID)
 }
 

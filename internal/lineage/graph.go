@@ -10,6 +10,7 @@
 package lineage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -26,14 +27,14 @@ type Column interface {
 }
 
 // Graph keeps sets and anchors in a Column. Records never change, so a
-// reference is good for ever. Merge, Union and Size need exclusive access; the
+// reference is good for ever. Merge and Union need exclusive access; the
 // other methods may run side by side.
 type Graph struct {
 	column Column
 
 	// Scratch space of the writer.
 	union   Set
-	sets    []SetRef
+	sets    []Origins
 	anchors []Anchor
 	in, out []byte
 }
@@ -43,7 +44,7 @@ func NewGraph(column Column) *Graph { return &Graph{column: column} }
 
 // Summary is all that is kept of a claim's ancestry.
 type Summary struct {
-	Origins SetRef
+	Origins Origins
 	Anchor  Anchor
 }
 
@@ -53,11 +54,8 @@ type Anchor uint64
 
 // Root returns the summary of an observation.
 func Root(root uint64, enrolment uint32) Summary {
-	return Summary{SetRef(inline(uint64(enrolment))), Anchor(inline(root))}
+	return Summary{One(enrolment), Anchor(inline(root))}
 }
-
-// Is reports whether the anchor is that very root.
-func (a Anchor) Is(root uint64) bool { return uint64(a) == inline(root) }
 
 // Merge returns the summary of a claim with these parents, in time linear in their number.
 func (g *Graph) Merge(parents []Summary) (Summary, error) {
@@ -71,7 +69,7 @@ func (g *Graph) Merge(parents []Summary) (Summary, error) {
 	if len(anchors) == 1 {
 		return parents[0], nil
 	}
-	slices.Sort(g.sets)
+	slices.SortFunc(g.sets, func(a, b Origins) int { return cmp.Compare(a.Ref, b.Ref) })
 	origins, err := g.Union(slices.Compact(g.sets)...)
 	if err != nil {
 		return Summary{}, err
@@ -120,7 +118,7 @@ func (g *Graph) read(ref uint64, buffer *[]byte) ([]byte, error) {
 
 // IsMerge reports whether s is a right summary for a claim with these parents. It writes nothing.
 func (g *Graph) IsMerge(s Summary, parents []Summary) (bool, error) {
-	var sets []SetRef
+	var sets []Origins
 	var want, got []Anchor
 	for _, p := range parents {
 		sets, want = append(sets, p.Origins), append(want, p.Anchor)
@@ -130,7 +128,7 @@ func (g *Graph) IsMerge(s Summary, parents []Summary) (bool, error) {
 		return false, err
 	}
 	own, err := g.Members(s.Origins)
-	if err != nil || !slices.Equal(own, union) {
+	if err != nil || !slices.Equal(own, union) || own.Len() != int(s.Origins.Size) {
 		return false, err
 	}
 	slices.Sort(want)

@@ -96,12 +96,9 @@ func (d *dag) walk(n int) (roots map[uint64]bool, signers map[uint32]bool) {
 }
 
 func (d *dag) sweep(t testing.TB, a, b int) *Sweep {
-	s := d.graph.Sweep(d.summaries[a].Anchor, d.summaries[b].Anchor)
-	for done := false; !done; {
-		var err error
-		if done, err = s.Step(100); err != nil {
-			t.Fatal(err)
-		}
+	s, err := d.graph.Sweep(t.Context(), d.summaries[a].Anchor, d.summaries[b].Anchor)
+	if err != nil {
+		t.Fatal(err)
 	}
 	return s
 }
@@ -163,14 +160,10 @@ func BenchmarkCount(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/claim")
 			b.ReportMetric(float64(len(d.column))/size, "B/claim")
 		})
-		var census Census
-		for n := range origins {
-			census.Add(fmt.Sprint(n), 0)
-		}
 		for name, count := range map[string]func(n int){
 			"set": func(n int) {
 				members, _ := d.graph.Members(d.summaries[n].Origins)
-				census.Count(members, 0)
+				members.Len()
 			},
 			"sweep": func(n int) { d.sweep(b, n, n).Compare() },
 			"walk":  func(n int) { d.walk(n) },

@@ -42,12 +42,21 @@ func (s Set) All() iter.Seq[uint32] {
 	}
 }
 
-// SetRef refers to a set of enrolments. 0 is the empty set, an odd SetRef is the
-// one enrolment SetRef/2, and any other is a record.
-type SetRef uint64
+// Has reports whether n is in the set.
+func (s Set) Has(n uint32) bool { return int(n/64) < len(s) && s[n/64]&(1<<(n%64)) != 0 }
+
+// Origins is a set of enrolments that a Graph holds. The zero value is the empty set.
+type Origins struct {
+	// Ref is odd for the one enrolment Ref/2. Any other but 0 refers to a record.
+	Ref  uint64
+	Size uint32
+}
+
+// One returns the set of one enrolment.
+func One(enrolment uint32) Origins { return Origins{inline(uint64(enrolment)), 1} }
 
 // Only returns the set's enrolment, if it has exactly one.
-func (r SetRef) Only() (enrolment uint32, ok bool) { return uint32(r >> 1), isInline(uint64(r)) }
+func (o Origins) Only() (enrolment uint32, ok bool) { return uint32(o.Ref >> 1), isInline(o.Ref) }
 
 // A set's record is one of these bytes, then the members in that form.
 const (
@@ -56,21 +65,20 @@ const (
 )
 
 // Union returns the union of sets. Where one of them holds the rest, it is returned and nothing is written.
-func (g *Graph) Union(refs ...SetRef) (SetRef, error) {
+func (g *Graph) Union(sets ...Origins) (Origins, error) {
 	g.union = g.union[:0]
-	largest, largestSize := SetRef(0), 0
-	for _, ref := range refs {
-		size, err := g.addTo(&g.union, ref, &g.in)
-		if err != nil {
-			return 0, err
+	var largest Origins
+	for _, set := range sets {
+		if err := g.addTo(&g.union, set, &g.in); err != nil {
+			return Origins{}, err
 		}
-		if size > largestSize {
-			largest, largestSize = ref, size
+		if set.Size > largest.Size {
+			largest = set
 		}
 	}
 	size := g.union.Len()
 	switch {
-	case size == largestSize:
+	case size == int(largest.Size):
 		return largest, nil
 	case size < 8*len(g.union):
 		g.in = appendAscending(append(g.in[:0], formList), g.union.All())
@@ -80,53 +88,39 @@ func (g *Graph) Union(refs ...SetRef) (SetRef, error) {
 			g.in = binary.LittleEndian.AppendUint64(g.in, word)
 		}
 	}
-	return SetRef(g.write(g.in)), nil
-}
-
-// Size returns the number of enrolments in a set.
-func (g *Graph) Size(ref SetRef) (int, error) {
-	g.union = g.union[:0]
-	return g.addTo(&g.union, ref, &g.in)
+	return Origins{g.write(g.in), uint32(size)}, nil
 }
 
 // Members returns the enrolments in any of the sets.
-func (g *Graph) Members(refs ...SetRef) (Set, error) {
-	var set Set
+func (g *Graph) Members(sets ...Origins) (Set, error) {
+	var members Set
 	var buffer []byte
-	for _, ref := range refs {
-		if _, err := g.addTo(&set, ref, &buffer); err != nil {
+	for _, set := range sets {
+		if err := g.addTo(&members, set, &buffer); err != nil {
 			return nil, err
 		}
 	}
-	return set, nil
+	return members, nil
 }
 
-// addTo adds ref's members to set, and returns how many ref has.
-func (g *Graph) addTo(set *Set, ref SetRef, buffer *[]byte) (size int, err error) {
-	if ref == 0 {
-		return 0, nil
+func (g *Graph) addTo(members *Set, set Origins, buffer *[]byte) error {
+	if enrolment, ok := set.Only(); ok {
+		members.Add(enrolment)
 	}
-	if enrolment, ok := ref.Only(); ok {
-		set.Add(enrolment)
-		return 1, nil
+	if set.Size <= 1 {
+		return nil
 	}
-	record, err := g.read(uint64(ref), buffer)
+	record, err := g.read(set.Ref, buffer)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	form, members := record[0], record[1:]
+	form, body := record[0], record[1:]
 	if form == formList {
-		err = eachAscending(members, func(n uint64) {
-			set.Add(uint32(n))
-			size++
-		})
-		return size, err
+		return eachAscending(body, func(n uint64) { members.Add(uint32(n)) })
 	}
-	set.grow(len(members) / 8)
-	for i := range len(members) / 8 {
-		word := binary.LittleEndian.Uint64(members[8*i:])
-		(*set)[i] |= word
-		size += bits.OnesCount64(word)
+	members.grow(len(body) / 8)
+	for i := range len(body) / 8 {
+		(*members)[i] |= binary.LittleEndian.Uint64(body[8*i:])
 	}
-	return size, nil
+	return nil
 }

@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"container/heap"
+	"context"
 	"iter"
 	"maps"
 	"math/bits"
@@ -27,20 +28,20 @@ func (c Comparison) Relation() string {
 	return "overlapping"
 }
 
-// Sweep finds the roots beneath two anchors. It opens anchors newest first, so
-// each is opened once, when it is known which sides reach it. It runs in steps,
-// so that the caller can give up or let writers in.
+// Sweep is the roots beneath two anchors.
 type Sweep struct {
-	graph    *Graph
+	pages map[uint64]*rootPage
+	// The page that was last marked. A record lists its roots in order.
+	last       *rootPage
+	lastNumber uint64
+
 	frontier frontier
-	roots    map[uint64]*rootPage
-	buffer   []byte
+	sides    map[uint64]uint8 // that have reached each anchor of the frontier
 }
 
 const (
-	sideA    = 1
-	sideB    = 2
-	sideBits = 2
+	sideA = 1
+	sideB = 2
 
 	rootsInPage = 512
 )
@@ -48,61 +49,69 @@ const (
 // rootPage marks, for a run of root numbers, which each side has reached.
 type rootPage struct{ a, b [rootsInPage / 64]uint64 }
 
-// Sweep starts a sweep. For one claim's roots, pass its anchor twice.
-func (g *Graph) Sweep(a, b Anchor) *Sweep {
-	s := &Sweep{graph: g, roots: make(map[uint64]*rootPage)}
+// Sweep finds the roots beneath two anchors. For one claim's roots, pass its
+// anchor twice. It opens anchors newest first, so each is opened once, when it is
+// known which sides reach it. Its memory grows with the roots and the anchors
+// that wait, and not with the edges.
+func (g *Graph) Sweep(ctx context.Context, a, b Anchor) (*Sweep, error) {
+	const anchorsBetweenChecks = 64
+	s := &Sweep{pages: map[uint64]*rootPage{}, sides: map[uint64]uint8{}}
 	s.reach(uint64(a), sideA)
 	s.reach(uint64(b), sideB)
-	return s
+	var buffer []byte
+	for opened := 0; len(s.frontier) > 0; opened++ {
+		if opened%anchorsBetweenChecks == 0 && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		anchor := s.frontier[0]
+		sides := s.sides[anchor]
+		heap.Pop(&s.frontier)
+		delete(s.sides, anchor)
+		record, err := g.read(anchor, &buffer)
+		if err == nil {
+			err = eachAscending(record, func(parent uint64) { s.reach(parent, sides) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
 }
 
-func (s *Sweep) reach(anchor, sides uint64) {
-	if !isInline(anchor) {
-		s.frontier = append(s.frontier, anchor<<sideBits|sides)
-		heap.Fix(&s.frontier, len(s.frontier)-1)
+func (s *Sweep) reach(anchor uint64, sides uint8) {
+	if isInline(anchor) {
+		s.mark(anchor>>1, sides)
 		return
 	}
-	root := anchor >> 1
-	page := s.roots[root/rootsInPage]
-	if page == nil {
-		page = new(rootPage)
-		s.roots[root/rootsInPage] = page
+	before := s.sides[anchor]
+	if before|sides != before {
+		s.sides[anchor] = before | sides
+	}
+	if before == 0 {
+		s.frontier = append(s.frontier, anchor)
+		heap.Fix(&s.frontier, len(s.frontier)-1)
+	}
+}
+
+func (s *Sweep) mark(root uint64, sides uint8) {
+	if number := root / rootsInPage; s.last == nil || s.lastNumber != number {
+		if s.last, s.lastNumber = s.pages[number], number; s.last == nil {
+			s.last = new(rootPage)
+			s.pages[number] = s.last
+		}
 	}
 	word, bit := root%rootsInPage/64, uint64(1)<<(root%64)
 	if sides&sideA != 0 {
-		page.a[word] |= bit
+		s.last.a[word] |= bit
 	}
 	if sides&sideB != 0 {
-		page.b[word] |= bit
+		s.last.b[word] |= bit
 	}
 }
 
-// Step follows about that many edges, and reports whether the sweep is complete.
-func (s *Sweep) Step(edges int) (done bool, err error) {
-	for edges > 0 && len(s.frontier) > 0 {
-		anchor, sides := s.frontier[0]>>sideBits, uint64(0)
-		for len(s.frontier) > 0 && s.frontier[0]>>sideBits == anchor {
-			sides |= s.frontier[0] & (sideA | sideB)
-			heap.Pop(&s.frontier)
-		}
-		record, err := s.graph.read(anchor, &s.buffer)
-		if err != nil {
-			return false, err
-		}
-		err = eachAscending(record, func(parent uint64) {
-			s.reach(parent, sides)
-			edges--
-		})
-		if err != nil {
-			return false, err
-		}
-	}
-	return len(s.frontier) == 0, nil
-}
-
-// Compare counts the roots of a complete sweep. It leaves NewOrigins 0.
+// Compare counts the roots. It leaves NewOrigins 0.
 func (s *Sweep) Compare() (c Comparison) {
-	for _, page := range s.roots {
+	for _, page := range s.pages {
 		for i := range page.a {
 			c.Shared += bits.OnesCount64(page.a[i] & page.b[i])
 			c.OnlyA += bits.OnesCount64(page.a[i] &^ page.b[i])
@@ -112,11 +121,11 @@ func (s *Sweep) Compare() (c Comparison) {
 	return c
 }
 
-// Roots yields, in ascending order, the roots that a complete sweep found beneath a.
+// Roots yields the roots beneath a, in ascending order.
 func (s *Sweep) Roots() iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for _, n := range slices.Sorted(maps.Keys(s.roots)) {
-			for root := range Set(s.roots[n].a[:]).All() {
+		for _, n := range slices.Sorted(maps.Keys(s.pages)) {
+			for root := range Set(s.pages[n].a[:]).All() {
 				if !yield(n*rootsInPage + uint64(root)) {
 					return
 				}
@@ -125,7 +134,7 @@ func (s *Sweep) Roots() iter.Seq[uint64] {
 	}
 }
 
-// frontier is a max-heap of anchors, each with the sides that reached it in its low bits.
+// frontier is a max-heap of anchors.
 type frontier []uint64
 
 func (f frontier) Len() int           { return len(f) }

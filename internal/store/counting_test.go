@@ -22,7 +22,7 @@ func TestAnEchoAlongFiveHundredPathsCountsOne(t *testing.T) {
 	ingest(t, s, w.claims...)
 	roots, err := s.Roots(t.Context(), merged.id)
 	must(t, err)
-	w.equal("roots", roots, Roots{Count: 1, Roots: 1, Witnesses: []Witness{{Origin: "agent-000", ID: root.id}}})
+	w.equal("roots", roots, Roots{Count: 1, Standing: 1, Roots: 1, Witnesses: []Witness{{Origin: "agent-000", ID: root.id}}})
 	f, _, err := s.Finding(root.Finding())
 	must(t, err)
 	w.equal("count, cited and claims", []int{f.Count, f.Cited, f.Claims}, []int{1, 1, 1001})
@@ -77,7 +77,7 @@ func BenchmarkReadChain(b *testing.B) {
 	}
 }
 
-func TestFindingKeysDependOnTheWholeIDAndTheIndex(t *testing.T) {
+func TestAFindingIsFoundOnlyByItsWholeID(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
 	s := w.open(fs)
@@ -123,7 +123,7 @@ func TestVerifyFindsAWrongTally(t *testing.T) {
 	s := w.open(disktest.New())
 	ingest(t, s, w.grow(400)...)
 	must(t, s.writer.turn(func(*writer) error {
-		s.db.Table("tallies").Put(make([]byte, 8), []byte{99, 0, 0})
+		s.db.Table("heads").Put(make([]byte, 8), []byte{99, 0, 0, 0})
 		return nil
 	}))
 	must(t, s.Close())

@@ -30,10 +30,11 @@ func TestAFullDiskRefusesServesAndRecovers(t *testing.T) {
 		}
 		w.equal("some are refused", refusals > 0, true)
 		for range 2 { // a restart on the full disk changes nothing
+			o := w.oracle(w.acceptedBy(s))
 			for m := range acknowledged {
 				r, err := s.Claim(m.id)
 				if must(t, err); !r.Pending {
-					w.equal("a claim on a full disk", r, expected(m))
+					w.equal("a claim on a full disk", r, o.resolve(m))
 				}
 			}
 			must(t, s.Close())
@@ -78,9 +79,10 @@ func TestAFlippedBitIsFoundNeverServedAndRepaired(t *testing.T) {
 		w.equal("Verify finds the flip in "+path, len(report.Problems) > 0, true)
 
 		s = w.open(fs)
+		served := map[*made]Resolved{}
 		for _, m := range claims {
 			if r, err := s.Claim(m.id); err == nil && !r.Pending {
-				w.equal("a claim beside damage", r, expected(m))
+				served[m] = r
 			}
 		}
 		if err := s.scrubPass(t.Context(), 0); err != nil {
@@ -91,6 +93,15 @@ func TestAFlippedBitIsFoundNeverServedAndRepaired(t *testing.T) {
 		held := w.survivors(s, nil)
 		w.equal("only the damaged claim is lost", len(held), len(claims)-map[string]int{logDir: 1}[dir])
 		w.check(s, held)
+		// The damaged claim may be a retraction, which the index knew of until it was rebuilt.
+		before, after := w.oracle(claims), w.oracle(w.acceptedBy(s))
+		for m, r := range served {
+			if want := before.resolve(m); r.Retracted == want.Retracted {
+				w.equal("a claim beside damage", r, want)
+			} else {
+				w.equal("a claim beside a lost retraction", r, after.resolve(m))
+			}
+		}
 		for _, m := range claims {
 			if !slices.Contains(held, m) {
 				ingest(t, s, m)

@@ -14,6 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -95,6 +96,7 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	if err := errors.Join(s.log.MendHeaders(report), s.poolLog.MendHeaders(report)); err != nil {
 		return nil, false, err
 	}
+	defer s.writer.tally.Meter.Restart()
 	return s, poolHasGap, s.replay(report)
 }
 
@@ -139,7 +141,7 @@ func (s *Store) assemble() error {
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
 		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}
-	s.Queries = tally.NewQueries(s, s.pool, o.Signers)
+	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
 	return s.readLedger(func(r ledger.Reader) error {

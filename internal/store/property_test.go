@@ -62,8 +62,10 @@ func TestAnswersEqualAPlainWalk(t *testing.T) {
 				must(t, disk.RemoveAll(fs, "data/index"))
 				s = w.open(fs)
 			case 3:
-				w.revoke(pick(w.rng, w.enrolments...))
+				w.withdraw()
 				s.SignersChanged()
+			case 5:
+				w.withhold(pick(w.rng, w.claims...))
 			case 4:
 				w.check(s, order[:sent])
 			}

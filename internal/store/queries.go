@@ -1,27 +1,43 @@
 package store
 
-import "tallowreach.example/echomem/internal/store/tally"
+import (
+	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/tally"
+)
 
 // The types of the queries that a Store embeds.
 type (
-	Signers      = tally.Signers
-	Resolved     = tally.Resolved
-	ClaimQuery   = tally.ClaimQuery
-	Finding      = tally.Finding
-	FindingQuery = tally.FindingQuery
-	Threshold    = tally.Threshold
-	Witness      = tally.Witness
-	Roots        = tally.Roots
-	Feed         = tally.Feed
-	FeedEvent    = tally.FeedEvent
-	Watch        = tally.Watch
-	WatchEvent   = tally.WatchEvent
+	Signers        = query.Signers
+	Resolved       = query.Resolved
+	ClaimQuery     = query.ClaimQuery
+	Finding        = query.Finding
+	FindingQuery   = query.FindingQuery
+	Threshold      = query.Threshold
+	Witness        = query.Witness
+	Roots          = query.Roots
+	Explanation    = query.Explanation
+	SharedEvidence = query.SharedEvidence
+	GivenEvidence  = query.GivenEvidence
+	Reason         = query.Reason
+	Uncounted      = query.Uncounted
+	Changed        = query.Changed
+	Preview        = query.Preview
+	Fall           = query.Fall
+	AgentStats     = query.AgentStats
+	Feed           = query.Feed
+	FeedEvent      = query.FeedEvent
+	Watch          = query.Watch
+	WatchQuery     = query.WatchQuery
+	WatchEvent     = query.WatchEvent
 )
+
+// RecentWindow is how far back the recent figures of AgentStats go.
+const RecentWindow = tally.RecentWindow
 
 // Errors of a read.
 var (
-	ErrNotFound  = tally.ErrNotFound
-	ErrPending   = tally.ErrPending
-	ErrBadCursor = tally.ErrBadCursor
-	ErrGone      = tally.ErrGone
+	ErrNotFound  = query.ErrNotFound
+	ErrPending   = query.ErrPending
+	ErrBadCursor = query.ErrBadCursor
+	ErrGone      = query.ErrGone
 )

@@ -25,6 +25,7 @@ import (
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -53,7 +54,7 @@ type Options struct {
 
 // Store is a node's claims. It is safe for concurrent use.
 type Store struct {
-	*tally.Queries
+	*query.Queries
 
 	options      Options
 	health       *health

@@ -53,7 +53,7 @@ func TestTheFeedResumesWithoutAGap(t *testing.T) {
 					break
 				}
 				for _, e := range events[:1+w.rng.IntN(len(events))] {
-					w.equal("count", e.Count, expected(w.byID[e.ID]).Count)
+					w.equal("count", e.Count, len(originsOf(rootsOf(w.byID[e.ID]))))
 					fed, last = append(fed, e.ID), e.EventID
 				}
 			}
@@ -68,54 +68,131 @@ func TestPositionsFromAnotherHistoryAreRefused(t *testing.T) {
 	before, after := w.open(disktest.New()), w.open(disktest.New())
 	ingest(t, before, claims...)
 	feed, _ := before.Feed("")
-	watch, _ := before.Watch(Threshold{}, "")
+	watch, _ := before.Watch(WatchQuery{}, "")
 	_, cursor, _ := before.Claims(t.Context(), ClaimQuery{Limit: 1})
 	for range 2 { // empty, then refilled with the same claims
 		_, feedErr := after.Feed(feed.Position())
-		_, watchErr := after.Watch(Threshold{}, watch.Position())
+		_, watchErr := after.Watch(WatchQuery{}, watch.Position())
 		_, _, listErr := after.Claims(t.Context(), ClaimQuery{After: cursor})
 		w.equal("errors", []error{feedErr, watchErr, listErr}, []error{ErrGone, ErrGone, ErrBadCursor})
 		ingest(t, after, claims...)
 	}
 }
 
-// The reader drops its connection at random events while claims and revocations keep coming.
+// The reader drops its connection at random events while claims, revocations and voids keep coming.
 func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, 8)
 			s := w.open(disktest.New())
-			threshold := pick(w.rng, Threshold{}, Threshold{MinCount: 1, MinCited: 0}, Threshold{MinCount: 2, MinCited: 0}, Threshold{MinCount: 0, MinCited: 3}, Threshold{MinCount: 5, MinCited: 6})
-			standing, last := map[claim.FindingID]bool{}, ""
+			q := WatchQuery{
+				Threshold: pick(w.rng, Threshold{}, Threshold{MinCount: 1}, Threshold{MinCount: 2}, Threshold{MinCited: 3},
+					Threshold{MinCount: 5, MinCited: 6}, Threshold{MinNodes: 3}),
+				Verdict: pick(w.rng, "", "", "Benign"), Prefix: pick(w.rng, "", "", "a"), FromNow: seed%3 == 0, Changes: seed%2 == 0,
+			}
+			// told is the count of each finding that the reader takes to meet the threshold.
+			due := func() map[claim.FindingID]int {
+				counts := map[claim.FindingID]int{}
+				for id, f := range w.oracle(w.claims).findings {
+					if f.Meets(q.Threshold) && f.matches(FindingQuery{Verdict: q.Verdict, Prefix: q.Prefix}) {
+						counts[id] = f.Count
+					}
+				}
+				return counts
+			}
+			told, last := map[claim.FindingID]int{}, ""
 			readSome := func() bool {
-				watch, err := s.Watch(threshold, last)
+				watch, err := s.Watch(q, last)
 				must(t, err)
 				events := soon(t, watch.Next)
 				if len(events) == 0 {
 					last = watch.Position()
 					return false
 				}
+				o := w.oracle(w.claims)
 				for _, e := range events[:1+w.rng.IntN(len(events))] {
-					w.equal("the event is news", standing[e.Finding.ID], e.Fell)
-					w.equal("its numbers agree with it", (e.Finding.Count >= threshold.MinCount && e.Finding.Cited >= threshold.MinCited), !e.Fell)
-					standing[e.Finding.ID], last = !e.Fell, e.EventID
+					count, stood := told[e.Finding.ID]
+					w.equal("the event is news", stood == e.Fell || q.Changes && stood && count != e.Finding.Count, true)
+					w.equal("its numbers agree with it", e.Finding.Meets(q.Threshold), !e.Fell)
+					if now := o.findings[e.Finding.ID]; !e.Outdated {
+						w.equal("its numbers", []any{e.Finding, e.OwnEvidence}, []any{now.Finding, o.ownEvidence(now.statements, now.standing)})
+					}
+					if told[e.Finding.ID], last = e.Finding.Count, e.EventID; e.Fell {
+						delete(told, e.Finding.ID)
+					}
 				}
 				return true
 			}
-			ingest(t, s, w.grow(400)...)
+			if ingest(t, s, w.grow(400)...); q.FromNow {
+				told = due()
+			}
 			for round := range 15 {
 				if readSome(); round%3 == 0 {
-					w.revoke(pick(w.rng, w.enrolments...))
+					w.withdraw()
 					s.SignersChanged()
 				}
 				ingest(t, s, w.grow(20)...)
 			}
 			for readSome() {
 			}
-			for id, f := range findingsOf(w.claims) {
-				w.equal("what the reader was told", standing[id], (f.Count >= threshold.MinCount && f.Cited >= threshold.MinCited))
+			want := due()
+			if w.equal("what the reader was told", len(told), len(want)); q.Changes {
+				w.equal("the counts that it was told", told, want)
+			}
+			for id := range want {
+				_, stands := told[id]
+				w.equal("the reader knows of it", stands, true)
 			}
 		})
+	})
+}
+
+func TestAWatchGivesEachChangeInOneBatchItsOwnEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		s := w.open(disktest.New())
+		watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 2}, Changes: true}, "")
+		must(t, err)
+		seen := []*made{w.observe(0, "x"), w.observe(1, "x"), w.observe(1, "x"), w.observe(2, "x")}
+		ingest(t, s, append(seen, w.retract(2, seen[3]), w.retract(1, seen[1]), w.retract(0, seen[0]))...)
+		var got []string
+		for _, e := range soon(t, watch.Next) {
+			got = append(got, fmt.Sprint(e.Finding.Count, " ", e.Fell))
+		}
+		w.equal("events", got, []string{"2 false", "3 false", "2 false", "0 true"})
+	})
+}
+
+// Two revocations arrive in one order, and records/ is then copied from a node that had them in the other.
+func TestAWatchIsGoneIfTheRecordsThatItHeededAreNoLongerTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		fs := disktest.New()
+		s := w.open(fs)
+		ingest(t, s, w.observe(1, "x"), w.observe(2, "y"))
+		q := WatchQuery{Threshold: Threshold{MinCount: 1}}
+		watch, err := s.Watch(q, "")
+		must(t, err)
+		w.equal("standing", len(soon(t, watch.Next)), 2)
+		positions := []string{watch.Position()}
+		for _, e := range w.enrolments[1:3] {
+			w.revoke(e)
+			s.SignersChanged()
+			w.equal("falls", len(soon(t, watch.Next)), 1)
+			soon(t, watch.Next)
+			positions = append(positions, watch.Position())
+		}
+		must(t, s.Close())
+		w.enrolments[1].RevokedAt, w.enrolments[2].RevokedAt, w.stamps[0] = 2, 1, w.stamps[1]-w.stamps[0]
+		s = w.open(fs)
+		for i, falls := range []int{2, -1, 0} {
+			if watch, err = s.Watch(q, positions[i]); falls < 0 {
+				w.equal("between the two", err, ErrGone)
+				continue
+			}
+			must(t, err)
+			w.equal("falls", len(soon(t, watch.Next)), falls)
+		}
 	})
 }
 
@@ -132,7 +209,7 @@ func FuzzPositions(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rest []byte) {
 		for _, token := range []string{string(rest), base64.RawURLEncoding.EncodeToString(append(s.Mark().Append(nil), rest...))} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			for _, q := range []FindingQuery{{}, {Prefix: "a"}, {MinCount: 2}} {
+			for _, q := range []FindingQuery{{}, {Prefix: "a"}, {MinCount: 2}, {ByCount: true}, {Search: "a"}, {Since: 1}, {Verdict: "benign"}, {Subject: "a"}} {
 				q.After = token
 				_, _, _ = s.Findings(t.Context(), q)
 			}
@@ -140,7 +217,7 @@ func FuzzPositions(f *testing.F) {
 				q.After = token
 				_, _, _ = s.Claims(t.Context(), q)
 			}
-			if watch, err := s.Watch(Threshold{}, token); err == nil {
+			if watch, err := s.Watch(WatchQuery{}, token); err == nil {
 				_, _ = watch.Next(ctx)
 			}
 			cancel()
@@ -153,13 +230,13 @@ func FuzzPositions(f *testing.F) {
 func TestAWatchGivesLargeFindingsAFewAtATime(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	s := w.open(disktest.New())
-	following, err := s.Watch(Threshold{MinCount: 1}, "")
+	following, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1}}, "")
 	must(t, err)
 	const findings = 20
 	for i := range findings {
 		ingest(t, s, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(i), Body: strings.Repeat("b", claim.MaxBody)}))
 	}
-	standing, err := s.Watch(Threshold{MinCount: 1}, "")
+	standing, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1}}, "")
 	must(t, err)
 	for _, watch := range []*Watch{following, standing} {
 		for seen := map[string]bool{}; len(seen) < findings; {

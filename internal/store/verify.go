@@ -35,7 +35,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	}
 	a.Pending = uint64(s.pool.Size().Blocks)
 	err = s.Read(func(p tally.Pinned) error {
-		a.reader, a.tally = p.Ledger.Reader(), s.Audit(p, s.writer.tally, a.problem)
+		a.reader, a.tally = p.Ledger.Reader(), s.writer.tally.Audit(a.problem)
 		return a.checkClaims(ctx, progress)
 	})
 	if err == nil {

@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 // world is a lab and every claim made in it. It is the stores' Signers and the tests' oracle.
@@ -18,9 +19,10 @@ type world struct {
 	t   testing.TB
 	rng *rand.Rand
 
-	mu          sync.Mutex
-	enrolments  []*enrolment
-	revocations uint64
+	mu         sync.Mutex
+	enrolments []*enrolment
+	stamps     []uint64 // one for each withdrawal
+	withheld   []claim.ID
 
 	claims []*made
 	byID   map[claim.ID]*made
@@ -38,6 +40,9 @@ type made struct {
 	block   claim.Block
 	by      *enrolment
 	parents []*made
+
+	once   sync.Once
+	walked walked
 }
 
 // newWorld enrols some origins, every fourth of them twice.
@@ -55,7 +60,7 @@ func newWorld(t testing.TB, seed uint64, origins int) *world {
 func (w *world) enrol(origin string) *enrolment {
 	n := len(w.enrolments)
 	e := &enrolment{id: claim.EnrolmentID{byte(n), byte(n >> 8)}, key: sig.NewPrivateKey([32]byte{byte(n), byte(n >> 8)})}
-	e.Signer = Signer{Origin: origin, Key: sig.NewVerifier(e.key.Public())}
+	e.Signer = Signer{Origin: origin, Node: fmt.Sprint("node-", n%7), Key: sig.NewVerifier(e.key.Public())}
 	w.enrolments = append(w.enrolments, e)
 	return e
 }
@@ -71,17 +76,58 @@ func (w *world) Signer(id claim.EnrolmentID) (Signer, bool) {
 	return Signer{}, false
 }
 
-func (w *world) Revocations() uint64 {
+func (w *world) Withdrawals() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.revocations
+	return uint64(len(w.stamps))
+}
+
+func (w *world) WithdrawalStamp(n uint64) (uint64, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if n == 0 || n > uint64(len(w.stamps)) {
+		return 0, n == 0
+	}
+	return w.stamps[n-1], true
+}
+
+func (w *world) Withheld() []claim.ID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.withheld
+}
+
+func (w *world) withhold(m *made) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.withheld = append(w.withheld, m.id)
 }
 
 func (w *world) revoke(e *enrolment) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.revocations++; e.RevokedAt == 0 {
-		e.RevokedAt = w.revocations
+	if w.stamps = append(w.stamps, rand.Uint64()); e.RevokedAt == 0 {
+		e.RevokedAt = uint64(len(w.stamps))
+	}
+}
+
+func (w *world) void(origin string, since, until uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stamps = append(w.stamps, rand.Uint64())
+	for _, e := range w.enrolments {
+		if e.Origin == origin {
+			e.Voids = append(slices.Clip(e.Voids), identity.Void{Since: since, Until: until, Position: uint64(len(w.stamps))})
+		}
+	}
+}
+
+// withdraw revokes an enrolment, or voids some of an origin's time.
+func (w *world) withdraw() {
+	if m := pick(w.rng, w.claims...); w.rng.IntN(3) == 0 {
+		w.revoke(pick(w.rng, w.enrolments...))
+	} else {
+		w.void(m.by.Origin, m.At, m.At+pick[uint64](w.rng, 0, 20_000, 100_000))
 	}
 }
 
@@ -93,14 +139,14 @@ func (w *world) make(by *enrolment, c claim.Claim, parents ...*made) *made {
 	for _, p := range parents {
 		c.Parents = append(c.Parents, p.id)
 	}
-	block, id, err := claim.Seal(c, by.key)
+	block, id, err := claim.SealAsSpelt(c, by.key)
 	must(w.t, err)
 	if m := w.byID[id]; m != nil {
 		return m
 	}
 	c, _, err = claim.Decode(block.Payload)
 	must(w.t, err)
-	m := &made{c, id, block, by, parents}
+	m := &made{Claim: c, id: id, block: block, by: by, parents: parents}
 	w.claims, w.byID[id] = append(w.claims, m), m
 	return m
 }
@@ -119,7 +165,12 @@ func (w *world) derive(by int, subject string, parents ...*made) *made {
 
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
-// grow adds n random claims: chains, diamonds, wide merges, rival verdicts, drops and odd clocks.
+func (w *world) retract(by int, parent *made) *made {
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Retract, Body: "mistaken"}, parent)
+}
+
+// grow adds n random claims: chains, diamonds, wide merges, rival verdicts, drops,
+// runs, own conclusions, retractions of anything by anyone, old spellings and odd or equal clocks.
 func (w *world) grow(n int) []*made {
 	rng, start := w.rng, len(w.claims)
 	earlier := func() *made {
@@ -132,34 +183,73 @@ func (w *world) grow(n int) []*made {
 		c := claim.Claim{Kind: pick(rng, claim.Observe, claim.Relay, claim.Derive)}
 		if len(w.claims) == 0 {
 			c.Kind = claim.Observe
+		} else if rng.IntN(10) == 0 {
+			c.Kind = claim.Retract
 		}
 		if rng.IntN(5) == 0 {
-			c.At = pick(rng, 1, 1_700_000_000_000_000, 1+rng.Uint64N(claim.MaxAt))
+			c.At = pick(rng, 1, 1_700_000_000_000_000, 1_700_000_000_000_001, 1+rng.Uint64N(claim.MaxAt))
 		}
-		if rng.IntN(3) == 0 {
+		if rng.IntN(3) == 0 && c.Kind != claim.Retract {
 			c.Confidence = new(uint16(rng.IntN(3) * 5000))
 		}
+		by := pick(rng, w.enrolments...)
 		var parents []*made
-		if c.Kind == claim.Relay {
+		switch c.Kind {
+		case claim.Relay:
 			parents = append(parents, earlier())
 			if rng.IntN(2) == 0 {
 				c.Drop = claim.Drop{Confidence: rng.IntN(3) == 0, Body: rng.IntN(4) == 0, AllEvidence: rng.IntN(8) == 0, Evidence: 1 << rng.IntN(6)}
 			}
-		} else {
-			c.Subject = pick(rng, "a", "a\x00", "ab", "ab/c", "é", fmt.Sprint("s", rng.IntN(n)))
-			c.Verdict, c.Body = pick(rng, "", "exploitable", "benign"), pick(rng, "one", "two")
-			for i := range rng.IntN(5) {
-				c.Evidence = append(c.Evidence, claim.Evidence{URI: fmt.Sprint("file:", i)})
-			}
-		}
-		if c.Kind == claim.Derive {
+		case claim.Retract:
+			parents, c.Body = append(parents, earlier()), pick(rng, "", "why")
+			by = w.mostlyBy(parents[0].by.Origin)
+		case claim.Derive:
 			for range pick(rng, 1, 2, 2, 3, 40) {
 				parents = append(parents, earlier())
 			}
+			if rng.IntN(3) == 0 {
+				parents, by = w.ownParents(parents[0]), w.mostlyBy(parents[0].by.Origin)
+			}
+			w.phrase(&c, n)
+		default:
+			if w.phrase(&c, n); c.Subject != "ab/c" { // which leaves some large findings without runs
+				c.Run = pick(rng, "", "", "run-1", "run-2", "run-10", fmt.Sprint(rng.Uint64()))
+			}
 		}
-		w.make(pick(rng, w.enrolments...), c, parents...)
+		w.make(by, c, parents...)
 	}
 	return slices.Clone(w.claims[start:])
+}
+
+func (w *world) phrase(c *claim.Claim, n int) {
+	rng := w.rng
+	c.Subject = pick(rng, "a", "a", "a\x00", "ab", "ab/c", "é", fmt.Sprint("s", rng.IntN(n)), fmt.Sprint("s", rng.IntN(n)),
+		pick(rng, "CVE-1 x", "cve-1 x", "CVE\u20111 x", "CVE-1 X", "cve-list", "É", "Ab"))
+	c.Verdict, c.Body = pick(rng, "", "exploitable", "benign", pick(rng, "exploitable", "be\u00adnign")), pick(rng, "one", "two")
+	for range rng.IntN(4) {
+		e := claim.Evidence{URI: pick(rng, "", "file:0", "file:1", fmt.Sprint("file:", rng.IntN(n)))}
+		if e.URI == "" || rng.IntN(2) == 0 {
+			e.SHA256 = slices.Repeat([]byte{byte(rng.IntN(pick(rng, 3, 256)))}, 32)
+		}
+		c.Evidence = append(c.Evidence, e)
+	}
+}
+
+// mostlyBy picks one of an origin's enrolments, or now and then any.
+func (w *world) mostlyBy(origin string) *enrolment {
+	stranger := w.rng.IntN(8) == 0
+	return pick(w.rng, slices.DeleteFunc(slices.Clone(w.enrolments), func(e *enrolment) bool { return !stranger && e.Origin != origin })...)
+}
+
+// ownParents adds to a claim up to two observations by its signer.
+func (w *world) ownParents(first *made) []*made {
+	parents := []*made{first}
+	for _, m := range slices.Backward(w.claims[max(0, len(w.claims)-200):]) {
+		if len(parents) < 3 && m.by == first.by && m.Kind == claim.Observe && w.rng.IntN(2) == 0 {
+			parents = append(parents, m)
+		}
+	}
+	return parents
 }
 
 // options makes segments and checkpoints tiny, so that small tests cross many.

@@ -1,179 +1,221 @@
-// Package tally derives counts, findings and lists from the accepted claims, and
-// answers queries about them. One Writer applies claims, parents first. Queries
-// read what it has published, and never hold it up.
-//
-// A finding is known here by the seq of its first claim.
 package tally
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
+	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// Version changes with the layout of any table or column. An index of another version is rebuilt.
-const Version = 3
-
-// Entry is an accepted claim. It and all that it points to are good only until Apply returns.
-type Entry struct {
-	Seq     uint64
-	ID      claim.ID
-	Claim   claim.Claim
-	Size    int      // of its block
-	Parents []uint64 // their seqs, in the order of Claim.Parents
-
-	finding findingKey // set by Prepare, unless it is a relay
-}
-
-// Writer applies claims to the index. Only Prepare may run beside its other methods.
-type Writer struct {
-	ix       *indexes
-	source   Signers
-	signers  signerTable
-	findings uint64
-	parents  []row
-}
-
-// State is what a Writer knows beyond the index, at one moment. It never changes.
-type State struct {
-	Findings    uint64
-	salt        findingSalt
-	census      *lineage.Census
-	revocations uint64 // how many the census is sure to reflect
-}
-
-// Open returns the writer of an index that was committed with meta, which is empty in a new one.
-func Open(db *index.DB, meta []byte, signers Signers) (*Writer, error) {
-	w, salt := &Writer{source: signers}, newFindingSalt()
-	if len(meta) > 0 {
-		if len(meta) != len(salt)+8 {
-			return nil, fmt.Errorf("%w: its head has %d bytes", ledger.ErrInconsistent, len(meta))
-		}
-		salt, w.findings = findingSalt(meta), binary.BigEndian.Uint64(meta[len(salt):])
-	}
-	w.ix = indexesOf(db, salt)
-	return w, w.signers.load(w.ix.signers, signers)
-}
-
-// Meta returns what must be committed with the index.
-func (w *Writer) Meta() []byte {
-	return binary.BigEndian.AppendUint64(append([]byte(nil), w.ix.salt[:]...), w.findings)
-}
-
-// State returns what is to be published with the index.
-func (w *Writer) State() State {
-	return State{w.findings, w.ix.salt, w.signers.publish(), w.signers.revocations}
-}
-
-// Prepare does the work on an entry that needs only its Claim and ID.
-func (w *Writer) Prepare(e *Entry) {
-	if e.Claim.Kind != claim.Relay {
-		e.finding = w.ix.salt.keyOf(e.Claim.Finding())
-	}
-}
-
-// Apply indexes prepared entries, whose seqs follow on from the last. It does work
-// linear in the number of parents, and reads no further ancestor. After an error
-// the index is half-written, and the store must not go on.
-func (w *Writer) Apply(entries []*Entry) error {
-	for _, e := range entries {
-		if err := w.apply(e); err != nil {
+// apply indexes one claim, in time linear in the number of its parents.
+func (w *Writer) apply(e *Entry) (err error) {
+	w.parents = slices.Grow(w.parents[:0], len(e.Parents))[:len(e.Parents)]
+	for i, seq := range e.Parents {
+		if err := w.readRow(seq, &w.parents[i]); err != nil {
 			return err
 		}
+	}
+	e.signer = w.signers.number(e.Claim.Enrolment)
+	r := Row{Seq: e.Seq, At: e.Claim.At, Signer: e.signer, Kind: e.Claim.Kind}
+	switch r.Kind {
+	case claim.Observe:
+		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), standing.Own
+		err = w.state(e, &r, w.storeRun(r.Signer, e.Claim.Run))
+	case claim.Derive:
+		err = w.derive(e, &r)
+	case claim.Relay:
+		err = w.relay(e, &r, &w.parents[0])
+	case claim.Retract:
+		err = w.retract(e, &r, &w.parents[0])
+	}
+	if err != nil {
+		return err
+	}
+	var b rawRow
+	b.encode(&r)
+	w.rows.Append(b[:])
+	if end := r.Seq + 1; pageOf(end) == end {
+		return w.postPage(end)
 	}
 	return nil
 }
 
-func (w *Writer) apply(e *Entry) (err error) {
-	w.parents = w.parents[:0]
-	for _, seq := range e.Parents {
-		parent, err := w.ix.row(seq)
-		if err != nil {
-			return err
-		}
-		w.parents = append(w.parents, parent)
-	}
-	signer := w.signers.number(e.Claim.Enrolment, w.ix.signers, w.source)
-	var r row
-	switch e.Claim.Kind {
-	case claim.Observe:
-		r.Summary = lineage.Root(e.Seq, signer)
-		err = w.applyStatement(e, &r)
-	case claim.Derive:
-		if r.Summary, err = w.merge(); err == nil {
-			err = w.applyStatement(e, &r)
-		}
-	default:
-		err = w.applyRelay(e, &r)
-	}
-	w.ix.appendRow(&r)
-	w.ix.post(listOfSigner, uint64(signer), e.Seq)
-	return err
+type storedRun struct {
+	text string
+	ref  RunRef
 }
 
-func (w *Writer) merge() (lineage.Summary, error) {
-	summaries := make([]lineage.Summary, 0, 8)
+func (w *Writer) storeRun(signer uint32, text string) RunRef {
+	if text == "" {
+		return 0
+	}
+	last := w.lastRuns[signer]
+	if last.text != text || uint64(last.ref) <= w.notes.First() {
+		last = storedRun{strings.Clone(text), w.appendRun(text)}
+		w.lastRuns[signer] = last
+	}
+	return last.ref
+}
+
+func (w *Writer) derive(e *Entry, r *Row) (err error) {
+	w.summaries = w.summaries[:0]
 	for i := range w.parents {
-		summaries = append(summaries, w.parents[i].Summary)
+		w.summaries = append(w.summaries, w.parents[i].Summary)
 	}
-	return w.ix.graph.Merge(summaries)
-}
-
-// applyRelay adds a message to the parent's finding, and never an origin.
-func (w *Writer) applyRelay(e *Entry, r *row) error {
-	parent := &w.parents[0]
-	inherited, err := w.ix.inheritance(e.Parents[0], parent)
+	if r.Summary, err = w.Graph.Merge(w.summaries); err != nil {
+		return err
+	}
+	r.Role = roleOf(r, w.parents)
+	run, err := w.leastRun(r, w.parents)
 	if err != nil {
 		return err
 	}
-	r.Summary, r.finding, r.relay = parent.Summary, parent.finding, true
-	r.note = w.ix.appendInheritance(e.Seq, inherited.relayedBy(&e.Claim))
-	t, err := w.ix.tally(r.finding)
-	t.relays++
-	w.join(r.finding, t, e.Seq)
+	return w.state(e, r, run)
+}
+
+// roleOf needs the row's Summary.
+func roleOf(r *Row, parents []Row) standing.Role {
+	switch {
+	case r.States() && r.Origins == lineage.One(r.Signer):
+		return standing.Own
+	case r.States():
+		return standing.Borrowed
+	case r.Kind == claim.Retract && parents[0].States():
+		return standing.Retraction
+	}
+	return standing.Bystander
+}
+
+// leastRun returns the least run among a derivation's roots. Over the roots of
+// several enrolments it returns none, since nothing that cites them can stand.
+func (ix *Index) leastRun(r *Row, parents []Row) (least RunRef, err error) {
+	if r.Origins.Size > 1 {
+		return 0, nil
+	}
+	for i := range parents {
+		run, err := ix.runOf(&parents[i])
+		if err == nil && run != 0 && run != least {
+			least, err = ix.lesserRun(least, run)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return least, nil
+}
+
+func (ix *Index) lesserRun(a, b RunRef) (RunRef, error) {
+	if a == 0 {
+		return b, nil
+	}
+	var roomA, roomB RunText
+	textA, err := ix.Run(a, &roomA)
+	if err != nil {
+		return 0, err
+	}
+	textB, err := ix.Run(b, &roomB)
+	if bytes.Compare(textB, textA) < 0 {
+		return b, err
+	}
+	return a, err
+}
+
+// relay adds a message to the parent's finding, and never an origin.
+func (w *Writer) relay(e *Entry, r, parent *Row) error {
+	inherited, err := w.Inheritance(parent)
+	if err != nil {
+		return err
+	}
+	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
+	r.note = w.appendInheritance(r.Seq, inherited.relayedBy(&e.Claim))
+	return w.standBy(r)
+}
+
+// standBy adds a Bystander to its finding.
+func (w *Writer) standBy(r *Row) error {
+	h, err := w.Head(r.Finding)
+	w.join(r, h)
 	return err
 }
 
-// applyStatement puts an observation or derivation in its finding, which it may start.
-func (w *Writer) applyStatement(e *Entry, r *row) error {
-	finding, joins, err := getSeq(w.ix.findings, e.finding[:])
+// retract adds a retraction to its parent's finding. Whether its signer may
+// withdraw the parent depends on the records, so that is left to readers.
+func (w *Writer) retract(e *Entry, r, parent *Row) error {
+	run, err := w.runOf(parent)
 	if err != nil {
 		return err
 	}
-	if !joins {
-		r.finding = e.Seq
-		return w.startFinding(e, contribution(e.Seq, r))
+	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
+	w.signers.retracts(r.Signer)
+	if r.Role = roleOf(r, w.parents); r.Role == standing.Bystander {
+		r.note = w.appendNote(uint64(run))
+		return w.standBy(r)
 	}
-	r.finding = finding
-	t, err := w.ix.tally(finding)
+	s := Step{Claim: r.claim(), Text: run}
+	s.Clock, s.Target = e.ID.Clock(), parent.Signer
+	w.fileRetraction(e.ID, r.Finding, &s.Claim)
+	return w.addStep(r, &s)
+}
+
+// state puts an observation or derivation in its finding, which it may start.
+func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
+	s := Step{Claim: r.claim(), Text: run}
+	s.Clock, r.hasRun = e.ID.Clock(), run != 0
+	var joins bool
+	if r.Finding, joins, err = w.Find(&e.finding); err != nil {
+		return err
+	} else if joins {
+		return w.addStep(r, &s)
+	}
+	s.start(r.Origins)
+	r.Finding, r.link, r.note = r.Seq, w.verdictNumber(e.Claim.Verdict), w.appendStep(&s)
+	w.scratch = appendNumbers(w.scratch[:0], r.Seq)
+	w.findings.Put(e.finding[:], w.scratch)
+	w.fileSubject(e.Claim.Subject, r.Seq)
+	if s.Cited.Size > 1 {
+		w.postLevels(r.Seq, &Sum{}, &s.Sum)
+	}
+	w.signers.Findings++
+	return nil
+}
+
+func (w *Writer) addStep(r *Row, s *Step) error {
+	h, err := w.Head(r.Finding)
 	if err != nil {
 		return err
 	}
-	if r.note, err = w.ix.addTo(finding, t, e.Seq, contribution(e.Seq, r)); r.note != 0 {
-		t.lastChange = r.note
+	before, err := w.Step(h.LastStep)
+	if err == nil {
+		err = s.follow(&before, r.Origins, w.union)
 	}
-	w.join(finding, t, e.Seq)
-	return err
+	if err != nil {
+		return err
+	}
+	r.note, h.LastStep = w.appendStep(s), r.Seq
+	w.postLevels(r.Finding, &before.Sum, &s.Sum)
+	w.join(r, h)
+	return nil
 }
 
-func (w *Writer) join(finding uint64, t tally, seq uint64) {
-	t.claims++
-	w.ix.putTally(finding, t)
-	w.ix.post(listOfFinding, finding, seq)
+func (w *Writer) union(a, b lineage.Origins) (lineage.Origins, error) {
+	if a == b {
+		return a, nil
+	}
+	return w.Graph.Union(a, b)
 }
 
-func (w *Writer) startFinding(e *Entry, first standing) error {
-	var buffer [256]byte
-	value := seqBytes(e.Seq)
-	w.ix.findings.Put(e.finding[:], value[:])
-	w.ix.subjects.Put(subjectKey(buffer[:], e.Claim.Subject, e.Seq), nil)
-	if e.Claim.Verdict != "" {
-		w.ix.post(listOfVerdict, verdictNumber(e.Claim.Verdict), e.Seq)
+func (w *Writer) verdictNumber(verdict string) uint64 {
+	const mostRemembered = 256
+	number, known := w.verdicts[verdict]
+	if !known {
+		if len(w.verdicts) == mostRemembered {
+			clear(w.verdicts)
+		}
+		number = verdictNumber(verdict)
+		w.verdicts[strings.Clone(verdict)] = number
 	}
-	w.findings++
-	return w.ix.postLevels(e.Seq, standing{}, first)
+	return number
 }

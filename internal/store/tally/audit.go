@@ -1,131 +1,173 @@
 package tally
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// Audit checks what is derived from each claim against its parents. By induction
-// from the roots, that checks each against all its ancestors.
+// Audit checks what is noted of each claim against its parents, and against the
+// step before it in its finding. By induction, that checks it against all of them.
 type Audit struct {
-	view    view
-	writer  *Writer
+	w       *Writer
 	problem func(id *claim.ID, problem string)
+	id      claim.ID // of the claim in hand
 
 	claims, findings, inFindings uint64
 }
 
-// Audit starts an audit of a store that does not change. It tells problem of each
+// Audit starts an audit of an index that does not change. It tells problem of each
 // that it finds, with the claim concerned or nil.
-func (q *Queries) Audit(p Pinned, w *Writer, problem func(id *claim.ID, problem string)) *Audit {
-	return &Audit{view: q.viewOf(p), writer: w, problem: problem}
+func (w *Writer) Audit(problem func(id *claim.ID, problem string)) *Audit {
+	return &Audit{w: w, problem: problem}
 }
 
-func (a *Audit) expect(ok bool, id claim.ID, problem string) {
+func (a *Audit) expect(ok bool, problem string) {
 	if !ok {
-		a.problem(&id, problem)
+		a.problem(&a.id, problem)
 	}
 }
 
 // Claim checks the next claim, given its parents' seqs.
-func (a *Audit) Claim(seq uint64, signed *ledger.Held, parents []uint64) (err error) {
-	v, h, rows := a.view, &held{Held: *signed}, make([]row, len(parents))
-	a.claims++
-	if h.row, err = v.ix.row(seq); err != nil {
+func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
+	a.id, a.claims = h.ID, a.claims+1
+	r, err := a.w.Row(seq)
+	parents := make([]Row, len(parentSeqs))
+	for i := 0; i < len(parents) && err == nil; i++ {
+		parents[i], err = a.w.Row(parentSeqs[i])
+	}
+	if err != nil {
 		return err
 	}
-	for i := range parents {
-		if rows[i], err = v.ix.row(parents[i]); err != nil {
+	signer, numbered := a.w.signers.numbers[h.Enrolment]
+	a.expect(numbered && r.Signer == signer && r.At == h.At && r.Kind == h.Kind && r.Role == roleOf(&r, parents), "its row is not its own")
+	for _, check := range []func(*Row, *ledger.Held, []Row) error{a.checkSummary, a.checkRun, a.checkPlace, a.checkStep} {
+		if err := check(&r, h, parents); err != nil {
 			return err
 		}
 	}
-	if err := a.checkSummary(seq, h, rows); err != nil {
-		return err
+	if r.Starts() {
+		return a.checkFinding(seq)
 	}
-	if h.Kind == claim.Relay {
-		return a.checkRelay(seq, h, parents[0], &rows[0])
-	}
-	finding, found, err := v.ix.findFinding(h.Finding())
-	a.expect(err != nil || found && finding == h.row.finding && !h.row.relay, h.ID, "it is in the wrong finding")
-	if err != nil || h.row.finding != seq {
-		return err
-	}
-	return a.checkFinding(seq, h.ID)
+	return nil
 }
 
-func (a *Audit) checkSummary(seq uint64, h *held, parents []row) error {
-	if h.Kind == claim.Observe {
-		number, numbered := a.writer.signers.numbers[h.Enrolment]
-		a.expect(numbered && h.row.Summary == lineage.Root(seq, number), h.ID, "it is not its own root")
+func (a *Audit) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
+	if len(parents) == 0 {
+		a.expect(r.Summary == lineage.Root(r.Seq, r.Signer), "it is not its own root")
 		return nil
 	}
 	summaries := make([]lineage.Summary, len(parents))
 	for i := range parents {
 		summaries[i] = parents[i].Summary
 	}
-	ok, err := a.view.ix.graph.IsMerge(h.row.Summary, summaries)
-	a.expect(ok || err != nil, h.ID, "its origins or roots are not those of its parents")
+	ok, err := a.w.Graph.IsMerge(r.Summary, summaries)
+	a.expect(ok || err != nil, "its origins or roots are not those of its parents")
 	return err
 }
 
-func (a *Audit) checkRelay(seq uint64, h *held, parentSeq uint64, parent *row) error {
-	inherited, err := a.view.ix.inheritance(parentSeq, parent)
+func (a *Audit) checkRun(r *Row, h *ledger.Held, parents []Row) error {
+	ref, err := a.w.runOf(r)
 	if err != nil {
 		return err
 	}
-	kept, err := a.view.ix.inheritance(seq, &h.row)
-	ok := kept == inherited.relayedBy(&h.Claim) && h.row.finding == parent.finding
-	a.expect(ok || err != nil, h.ID, "it does not inherit what its parent says")
+	if len(parents) > 0 {
+		least, err := a.w.leastRun(r, parents)
+		a.expect(least == ref || err != nil, "its run is not the least of its roots'")
+		return err
+	}
+	var text []byte
+	if ref != 0 {
+		text, err = a.w.Run(ref, new(RunText))
+	}
+	a.expect(bytes.Equal(text, []byte(h.Run)) || err != nil, "its run is not the one that it signed")
 	return err
 }
 
-// checkFinding works a finding's numbers out again from its claims.
-func (a *Audit) checkFinding(finding uint64, id claim.ID) error {
-	v := a.view
-	var want tally
-	var count, cited lineage.Set
-	members := v.ix.findingList(listOfFinding, finding)
-	add := func(seq uint64) (bool, error) {
-		r, err := v.ix.row(seq)
+func (a *Audit) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
+	if r.States() {
+		finding, found, err := a.w.Find(new(h.Finding()))
+		a.expect(err != nil || found && finding == r.Finding, "it is in the wrong finding")
+		return err
+	}
+	if a.expect(r.Finding == parents[0].Finding, "it is not in its parent's finding"); r.Kind != claim.Relay {
+		return nil
+	}
+	inherited, err := a.w.Inheritance(&parents[0])
+	if err != nil {
+		return err
+	}
+	kept, err := a.w.Inheritance(r)
+	a.expect(kept == inherited.relayedBy(&h.Claim) || err != nil, "it does not inherit what its parent says")
+	return err
+}
+
+func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
+	if r.Role == standing.Bystander {
+		return nil
+	}
+	kept, err := a.w.StepOf(r)
+	if a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's"); err != nil || r.Starts() {
+		return err
+	}
+	want := Step{Claim: kept.Claim, Text: kept.Text}
+	if want.Target = 0; r.Role == standing.Retraction {
+		want.Target = parents[0].Signer
+	}
+	before, err := a.w.Step(kept.Previous)
+	if err != nil {
+		return err
+	}
+	// An audit writes nothing, so a union is whichever of the step's sets has the right members.
+	sets := []lineage.Origins{kept.Cited, kept.Own}
+	err = want.follow(&before, r.Origins, func(x, y lineage.Origins) (lineage.Origins, error) {
+		set := sets[0]
+		sets = sets[1:]
+		union, err := a.w.Graph.Members(x, y)
 		if err != nil {
-			return false, err
+			return set, err
 		}
-		a.expect(r.finding == finding, id, "its finding lists a stranger")
-		want.claims++
-		if r.relay {
-			want.relays++
-			return true, nil
+		members, err := a.w.Graph.Members(set)
+		if !slices.Equal(union, members) || members.Len() != int(set.Size) {
+			set = lineage.Origins{}
 		}
-		if enrolment, _ := r.Origins.Only(); r.Anchor.Is(seq) {
-			count.Add(enrolment)
+		return set, err
+	})
+	a.expect(want == kept || err != nil, "its finding's sum does not follow from the claim before")
+	return err
+}
+
+// checkFinding works a finding's head out again from its claims.
+func (a *Audit) checkFinding(finding uint64) (err error) {
+	want := Head{LastStep: finding}
+	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
+		a.expect(r.Finding == finding, "its finding lists a stranger")
+		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq
+		if r.Role != standing.Bystander && !r.Starts() {
+			var s Step
+			s, err = a.w.StepOf(r)
+			a.expect(s.Previous == want.LastStep || err != nil, "its finding's steps leave one out")
+			want.LastStep = r.Seq
 		}
-		origins, err := v.ix.graph.Members(r.Origins)
-		for enrolment := range origins.All() {
-			cited.Add(enrolment)
-		}
-		return true, err
+		return err == nil
+	})
+	if err != nil || listErr != nil {
+		return cmp.Or(err, listErr)
 	}
-	for key, first := []byte(nil), true; first || key != nil; first = false {
-		var err error
-		if key, err = members.visit(key, add); err != nil {
-			return err
-		}
-	}
-	a.findings, a.inFindings = a.findings+1, a.inFindings+want.claims
-	f, _, err := v.numbers(finding, v.Head.Claims)
-	got := []int{f.Count, f.Cited, f.Claims, f.Relays}
-	census := v.census
-	wanted := []int{census.Count(count, v.asOf), census.Count(cited, v.asOf), int(want.claims), int(want.relays)}
-	a.expect(slices.Equal(got, wanted) || err != nil, id, "its finding's numbers are not those of its claims")
+	a.findings, a.inFindings = a.findings+1, a.inFindings+want.Claims
+	kept, err := a.w.Head(finding)
+	a.expect(kept == want || err != nil, "its finding's numbers are not those of its claims")
 	return err
 }
 
 // Finish checks that the index holds nothing beyond the claims.
 func (a *Audit) Finish() error {
-	if a.inFindings != a.claims || a.findings != a.writer.findings {
+	if a.inFindings != a.claims || a.findings != a.w.signers.Findings {
 		a.problem(nil, "the findings do not hold each claim once")
 	}
 	return nil

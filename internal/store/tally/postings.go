@@ -3,76 +3,107 @@ package tally
 import (
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
 )
 
-// listKind is a family of lists of seqs in the postings table.
+// listKind is a family of lists in the postings table.
 type listKind byte
 
 const (
-	// These lists hold claims, in the order of acceptance.
-	listOfFinding listKind = iota // a finding's claims after its first
-	listOfWitness                 // those of them that added an enrolment to its count
-	listOfSigner                  // an enrolment's claims
+	// These lists rise.
+	listOfMarks  listKind = iota // every markEvery-th of a finding's claims
+	listOfSigner                 // the pages in which an enrolment has claims
 
-	// These hold findings, newest first.
-	listOfVerdict    // by verdictNumber
-	listOfCountLevel // whose count has reached a level
-	listOfCitedLevel // whose cited has reached a level
+	// These fall.
+	listOfVerdict    // the pages in which findings with a verdictNumber start
+	listOfOwnLevel   // the findings whose Own has reached a level
+	listOfCitedLevel // the findings whose Cited has
 )
 
-// A posting's key is its list's kind and number, and then the seq.
-const listPrefixSize = 9
+// A posting's key is its list's kind and number, and then a seq.
+const listPrefixSize = 1 + 8
 
-func postingKey(kind listKind, number, seq uint64) (key [listPrefixSize + 8]byte) {
-	if kind >= listOfVerdict {
-		seq = ^seq
-	}
-	key[0] = byte(kind)
-	binary.BigEndian.PutUint64(key[1:], number)
-	binary.BigEndian.PutUint64(key[listPrefixSize:], seq)
-	return key
+func appendPostingKey(key []byte, kind listKind, number, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, byte(kind)), number), kind.flip(seq))
 }
 
-func postedSeq(key []byte) uint64 {
-	seq := binary.BigEndian.Uint64(key[listPrefixSize:])
-	if listKind(key[0]) >= listOfVerdict {
+func (k listKind) flip(seq uint64) uint64 {
+	if k >= listOfVerdict {
 		return ^seq
 	}
 	return seq
 }
 
-func (ix *indexes) post(kind listKind, number, seq uint64) {
-	key := postingKey(kind, number, seq)
-	ix.postings.Put(key[:], nil)
+func (w *Writer) post(kind listKind, number, seq uint64, value []byte) {
+	w.scratch = appendPostingKey(w.scratch[:0], kind, number, seq)
+	w.postings.Put(w.scratch, value)
 }
 
-// verdictNumber names a verdict's list. Verdicts may share one, so readers check.
-func verdictNumber(verdict string) uint64 { return xxhash.Sum64String(verdict) }
+// eachPosting calls fn for the entries of a list from a seq on, until it returns false.
+func (ix *Index) eachPosting(kind listKind, number, from uint64, fn func(seq uint64, value []byte) bool) error {
+	low, high := appendPostingKey(nil, kind, number, from), appendPostingKey(nil, kind, number+1, 0)[:listPrefixSize]
+	return ix.postings.Scan(low, high, func(key, value []byte) bool {
+		return fn(kind.flip(binary.BigEndian.Uint64(key[listPrefixSize:])), value)
+	})
+}
 
-// level ranks a number of enrolments: 2, 3, 4, 8, 16 and so on each start a
+// Level ranks a number of enrolments: 2, 3, 4, 8, 16 and so on each start a
 // level. A count is at most the number of enrolments behind it, so a level's
-// list holds every finding with such a count, whatever has been revoked.
-func level(n int) uint64 {
+// list holds every finding with such a count, whatever has been withdrawn.
+func Level(n int) int {
 	if n < 4 {
-		return uint64(max(n-1, 0))
+		return max(n-1, 0)
 	}
-	return uint64(bits.Len(uint(n)))
+	return bits.Len(uint(n))
 }
 
-// appendSubjectKey appends a subject or a prefix of one. UTF-8 has no byte 255,
-// so adding one to each byte keeps the order and frees 0 to end a subject.
-func appendSubjectKey(key []byte, subject string) []byte {
-	for i := range len(subject) {
-		key = append(key, subject[i]+1)
+// LevelTop returns the greatest number of a level.
+func LevelTop(level int) int {
+	if level < 3 {
+		return level + 1
 	}
-	return key
+	return 1<<level - 1
 }
 
-// subjectKey sorts findings by subject, and then newest first.
-func subjectKey(buffer []byte, subject string, finding uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(appendSubjectKey(buffer[:0], subject), 0), ^finding)
+// postLevels enters a finding in the list of each level that it has newly reached.
+func (w *Writer) postLevels(finding uint64, before, after *Sum) {
+	for l := Level(int(before.Own.Size)) + 1; l <= Level(int(after.Own.Size)); l++ {
+		w.post(listOfOwnLevel, uint64(l), finding, nil)
+	}
+	for l := Level(int(before.Cited.Size)) + 1; l <= Level(int(after.Cited.Size)); l++ {
+		w.post(listOfCitedLevel, uint64(l), finding, nil)
+	}
 }
 
-func subjectKeyFinding(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) }
+// Falling calls fn for the findings of a list that are not above from, newest first, until it returns false.
+type Falling func(from uint64, fn func(finding uint64) bool) error
+
+// All lists every finding.
+func (ix *Index) All() Falling {
+	return func(from uint64, fn func(uint64) bool) error {
+		return ix.scanRows(0, ix.above(from), false, func(seq uint64, b *rawRow) bool {
+			return b.field(atFinding) != seq || fn(seq)
+		})
+	}
+}
+
+// Reaching lists every finding that could have such a count and cited.
+func (ix *Index) Reaching(count, cited int) Falling {
+	kind, level := listOfOwnLevel, Level(count)
+	if level == 0 {
+		kind, level = listOfCitedLevel, Level(cited)
+	}
+	if level == 0 {
+		return ix.All()
+	}
+	return func(from uint64, fn func(uint64) bool) error {
+		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, _ []byte) bool { return fn(finding) })
+	}
+}
+
+// above returns the end of the claims that are not above a seq.
+func (ix *Index) above(seq uint64) uint64 {
+	if seq < ix.Claims() {
+		return seq + 1
+	}
+	return ix.Claims()
+}

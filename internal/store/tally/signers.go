@@ -1,26 +1,62 @@
 package tally
 
 import (
+	"maps"
+	"slices"
+
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
-	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/standing"
 )
+
+// Records is what the lab's records say of enrolments. See identity.View.
+type Records interface {
+	Signer(claim.EnrolmentID) (identity.Signer, bool)
+	Withdrawals() uint64
+}
+
+// State is the part of the tally that is kept in memory. It never changes.
+type State struct {
+	Findings uint64
+	Census   standing.Census
+	// Edition changes whenever the Census comes to say something else of an enrolment that it had.
+	Edition uint64
+	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
+	Unknown uint64
+
+	ids        []claim.EnrolmentID
+	retractors map[string][]uint32 // each origin's enrolments that have signed a retraction
+}
+
+// HasRetracted reports whether an origin has signed any retraction.
+func (s *State) HasRetracted(origin string) bool { return s.retractors[origin] != nil }
+
+// AnyRetracted reports whether any retraction is held.
+func (s *State) AnyRetracted() bool { return len(s.retractors) > 0 }
+
+// CensusOf returns what other records would say of the same enrolments.
+func (s *State) CensusOf(records Records) standing.Census {
+	t := signerTable{State: State{ids: s.ids}, records: records}
+	t.refresh()
+	return t.Census
+}
 
 // signerTable numbers enrolments in the order in which their first claims were
 // accepted. The numbers belong to the index; names and revocations do not.
 type signerTable struct {
-	ids         []claim.EnrolmentID
-	numbers     map[claim.EnrolmentID]uint32
-	census      lineage.Census
-	published   *lineage.Census // a copy of census, or nil
-	revocations uint64          // how many the census is sure to reflect
-	unknown     bool            // some enrolment's record has yet to arrive
+	State
+	records   Records
+	column    *index.Column
+	numbers   map[claim.EnrolmentID]uint32
+	enroller  *standing.Enroller
+	retracted []uint32
 }
 
-func (t *signerTable) load(column *index.Column, signers Signers) error {
+func (t *signerTable) load() error {
 	const size = len(claim.EnrolmentID{})
-	b := make([]byte, column.Len())
-	if err := column.ReadAt(b, 0); err != nil {
+	b := make([]byte, t.column.Len())
+	if err := t.column.ReadAt(b, 0); err != nil {
 		return err
 	}
 	t.numbers = make(map[claim.EnrolmentID]uint32, len(b)/size)
@@ -28,47 +64,56 @@ func (t *signerTable) load(column *index.Column, signers Signers) error {
 		t.numbers[claim.EnrolmentID(b)] = uint32(len(t.ids))
 		t.ids = append(t.ids, claim.EnrolmentID(b))
 	}
-	t.refresh(signers)
 	return nil
 }
 
-func (t *signerTable) refresh(signers Signers) {
-	t.census, t.revocations, t.unknown = lineage.Census{}, signers.Revocations(), false
+// refresh reads the records again.
+func (t *signerTable) refresh() {
+	t.enroller, t.Unknown = standing.NewEnroller(t.records.Withdrawals()), 0
 	for _, id := range t.ids {
-		t.enter(id, signers)
+		t.enter(id)
 	}
+	t.Census, t.retractors = t.enroller.Census(), map[string][]uint32{}
+	for _, n := range t.retracted {
+		t.retractors[t.Census.Name(n)] = append(t.retractors[t.Census.Name(n)], n)
+	}
+	t.Edition++
 }
 
-func (t *signerTable) enter(id claim.EnrolmentID, signers Signers) {
-	signer, known := signers.Signer(id)
-	t.census.Add(signer.Origin, signer.RevokedAt)
-	t.unknown, t.published = t.unknown || !known, nil
+func (t *signerTable) enter(id claim.EnrolmentID) {
+	signer, known := t.records.Signer(id)
+	t.enroller.Add(signer)
+	t.Unknown += bit(!known)
 }
 
-func (t *signerTable) publish() *lineage.Census {
-	if t.published == nil {
-		t.published = t.census.Clone()
+// stale reports whether records have arrived that the Census should heed.
+func (t *signerTable) stale() bool {
+	if t.Census.Heeded() != t.records.Withdrawals() {
+		return true
 	}
-	return t.published
+	return t.Unknown > 0 && slices.ContainsFunc(t.Census.Enrolments(""), func(n uint32) bool {
+		_, known := t.records.Signer(t.ids[n])
+		return known
+	})
 }
 
 // number returns an enrolment's number, giving it the next if it has none.
-func (t *signerTable) number(id claim.EnrolmentID, column *index.Column, signers Signers) uint32 {
+func (t *signerTable) number(id claim.EnrolmentID) uint32 {
 	n, ok := t.numbers[id]
 	if !ok {
 		n = uint32(len(t.ids))
 		t.numbers[id], t.ids = n, append(t.ids, id)
-		column.Append(id[:])
-		t.enter(id, signers)
+		t.column.Append(t.ids[n][:])
+		t.enter(id)
+		t.Census = t.enroller.Census()
 	}
 	return n
 }
 
-// SignersChanged makes counts show the records that have arrived, and reports whether State has changed.
-func (w *Writer) SignersChanged() bool {
-	changed := w.signers.unknown || w.signers.revocations != w.source.Revocations()
-	if changed {
-		w.signers.refresh(w.source)
+// retracts notes that an enrolment has signed a retraction.
+func (t *signerTable) retracts(n uint32) {
+	if name := t.Census.Name(n); !slices.Contains(t.retractors[name], n) {
+		t.retracted, t.retractors = append(t.retracted, n), maps.Clone(t.retractors)
+		t.retractors[name] = append(slices.Clip(t.retractors[name]), n)
 	}
-	return changed
 }

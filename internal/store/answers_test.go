@@ -1,0 +1,321 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/reconcile"
+)
+
+func (w *world) equal(what string, got, want any) {
+	w.t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		w.t.Fatalf("%s:\n got %+v\nwant %+v", what, got, want)
+	}
+}
+
+// check holds every answer of a store against the oracle, given what was delivered to it.
+func (w *world) check(s *Store, delivered []*made) {
+	w.t.Helper()
+	settle(w.t, s)
+	given, held := claimSet{}, claimSet{}
+	for _, m := range delivered {
+		given[m] = true
+	}
+	var accepted, pending []*made
+	for _, m := range w.claims {
+		if held[m] = given[m] && !slices.ContainsFunc(m.parents, func(p *made) bool { return !held[p] }); held[m] {
+			accepted = append(accepted, m)
+		}
+	}
+	o := w.oracle(accepted)
+	for _, m := range w.claims {
+		got, err := s.Claim(m.id)
+		var missing []claim.ID
+		for _, id := range m.Parents {
+			if !held[w.byID[id]] {
+				missing = append(missing, id)
+			}
+		}
+		switch {
+		case !given[m]:
+			w.equal("a claim never delivered", errors.Is(err, ErrNotFound), true)
+		case missing != nil:
+			must(w.t, err)
+			w.equal("a pending claim", []any{got.Pending, got.Missing, got.Count}, []any{true, missing, 0})
+			pending = append(pending, m)
+		default:
+			must(w.t, err)
+			w.equal("an accepted claim", got, o.resolve(m))
+		}
+	}
+	stats := s.Stats()
+	w.equal("claims and pending", []int{int(stats.Claims), int(stats.Pending)}, []int{len(accepted), len(pending)})
+	w.checkList(s, ClaimQuery{Pending: true}, pending)
+	w.checkDigest(s, accepted)
+	if len(accepted) > 0 {
+		w.checkRoots(s, o)
+		w.checkFindings(s, o)
+		w.checkQueries(s, o)
+		w.checkLists(s, o)
+		w.checkAgents(s, accepted)
+	}
+}
+
+// acceptedBy returns the claims that a store has accepted.
+func (w *world) acceptedBy(s *Store) []*made {
+	return slices.DeleteFunc(slices.Clone(w.claims), func(m *made) bool {
+		r, err := s.Claim(m.id)
+		return err != nil || r.Pending
+	})
+}
+
+func (w *world) checkDigest(s *Store, accepted []*made) {
+	plain := reconcile.NewMemory()
+	for _, m := range accepted {
+		plain.Insert(m.id)
+	}
+	want, _, err := plain.Tree().Digest(0)
+	must(w.t, err)
+	must(w.t, s.WithRanges(func(tree *reconcile.Tree) error {
+		got, _, err := tree.Digest(0)
+		w.equal("digest", got, want)
+		return err
+	}))
+}
+
+func (w *world) checkWitnesses(got []Witness, roots claimSet) {
+	var origins []string
+	for _, witness := range got {
+		root := w.byID[witness.ID]
+		w.equal("a witness is a counted root", roots[root] && root.by.Origin == witness.Origin && root.by.RevokedAt == 0, true)
+		origins = append(origins, witness.Origin)
+	}
+	w.equal("witnesses", origins, slices.Sorted(maps.Keys(originsOf(roots))))
+}
+
+func (w *world) checkRoots(s *Store, o *oracle) {
+	for range 30 {
+		a, b := pick(w.rng, o.claims...), pick(w.rng, o.claims...)
+		rootsA, rootsB := rootsOf(a), rootsOf(b)
+		roots, err := s.Roots(w.t.Context(), a.id)
+		must(w.t, err)
+		w.equal("roots", []int{roots.Count, roots.Roots}, []int{len(originsOf(rootsA)), len(rootsA)})
+		w.checkWitnesses(roots.Witnesses, rootsA)
+		unwithdrawn := only(rootsA, func(m *made) bool { return !o.withdrawn(m) })
+		w.equal("standing", roots.Standing, len(originsOf(unwithdrawn)))
+		e, err := s.ExplainClaim(w.t.Context(), a.id, 1000)
+		must(w.t, err)
+		all := slices.Collect(maps.Keys(rootsA))
+		w.equal("a claim's explanation", []any{e.Witnesses, e.Standing, e.OwnEvidence},
+			[]any{roots.Witnesses, roots.Standing, o.ownEvidence(all, only(rootsA, func(m *made) bool { return m.by.RevokedAt == 0 }))})
+		w.checkUncounted(o, e.Uncounted, all, unwithdrawn)
+
+		both := len(rootsOf(a, b))
+		want := lineage.Comparison{Shared: len(rootsA) + len(rootsB) - both, OnlyA: both - len(rootsB), OnlyB: both - len(rootsA)}
+		for origin := range originsOf(rootsB) {
+			if !originsOf(rootsA)[origin] {
+				want.NewOrigins++
+			}
+		}
+		got, err := s.Compare(w.t.Context(), a.id, b.id)
+		must(w.t, err)
+		w.equal("comparison", got, want)
+	}
+}
+
+func (w *world) checkFindings(s *Store, o *oracle) {
+	for id, want := range o.findings {
+		got, witnesses, err := s.Finding(id)
+		must(w.t, err)
+		w.equal("finding", got, want.Finding)
+		w.checkWitnesses(witnesses, want.standing)
+	}
+	for range 10 {
+		like := pick(w.rng, o.claims...)
+		f := o.findings[findingOf(like)]
+		w.checkExplanation(s, o, f)
+		w.checkEvidence(s, o, f)
+		var stated, retracted uint64
+		for _, m := range f.members {
+			if m.by.Origin == like.by.Origin && states(m) {
+				stated = max(stated, m.id.Clock())
+			} else if m.by.Origin == like.by.Origin && honoured(m) {
+				retracted = max(retracted, m.id.Clock())
+			}
+		}
+		gotStated, errStated := s.StatedUntil(like.by.Origin, f.ID)
+		gotRetracted, errRetracted := s.RetractedUntil(like.by.Origin, f.ID)
+		at, err := s.AnyRetraction([]claim.ID{{}, like.id})
+		must(w.t, errors.Join(errStated, errRetracted, err))
+		w.equal("what a publisher is told", []any{gotStated, gotRetracted, at == 1}, []any{stated, retracted, like.Kind == claim.Retract})
+	}
+}
+
+func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
+	e, err := s.ExplainFinding(w.t.Context(), f.ID, 1000)
+	must(w.t, err)
+	w.equal("an explanation", []any{e.Finding, e.Standing, e.OwnEvidence}, []any{f.Finding, f.Count, o.ownEvidence(f.statements, f.standing)})
+	w.checkWitnesses(e.Witnesses, f.standing)
+	w.checkUncounted(o, e.Uncounted, slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return !canStand(m) }), f.standing)
+
+	sharers := map[string]bool{}
+	for _, shared := range e.Shared {
+		w.equal("evidence is shared by several", len(shared.Origins) > 1, true)
+		for _, origin := range shared.Origins {
+			sharers[fmt.Sprint(origin, " ", shared.URI, shared.SHA256)] = true
+		}
+	}
+	w.equal("who shares what", sharers, o.sharers(f))
+
+	var changed []Changed
+	rivals, similar := o.kin(f)
+	for _, witness := range e.Witnesses {
+		if m := o.lastWord(witness.Origin, f, rivals); findingOf(m) != f.ID {
+			changed = append(changed, Changed{Witness: Witness{Origin: witness.Origin, ID: m.id}, At: m.At, Finding: m.Finding(), Verdict: m.Verdict})
+		}
+	}
+	w.equal("changed", e.Changed, changed)
+	w.equal("rivals", byID(e.Rivals), rivals)
+	w.equal("similar", byID(e.Similar), similar)
+}
+
+func byID(findings []Finding) map[claim.FindingID]Finding {
+	m := map[claim.FindingID]Finding{}
+	for _, f := range findings {
+		m[f.ID] = f
+	}
+	return m
+}
+
+func (w *world) checkUncounted(o *oracle, got []Uncounted, claims []*made, standing claimSet) {
+	latest := map[string]*made{}
+	for _, m := range slices.SortedFunc(slices.Values(claims), byClaimID) {
+		latest[m.by.Origin] = m
+	}
+	var want []Uncounted
+	for _, origin := range slices.Sorted(maps.Keys(latest)) {
+		if !originsOf(standing)[origin] {
+			want = append(want, o.whyNot(latest[origin]))
+		}
+	}
+	w.equal("uncounted", got, want)
+}
+
+func (w *world) checkEvidence(s *Store, o *oracle, f *expectedFinding) {
+	got, want := map[string]int{}, map[string]int{}
+	for _, m := range f.statements {
+		for _, e := range o.resolve(m).Evidence {
+			want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin})]++
+		}
+	}
+	for after, more := "", true; more; more = after != "" {
+		page, next, err := s.Evidence(w.t.Context(), f.ID, after, 5)
+		must(w.t, err)
+		for _, e := range page {
+			got[fmt.Sprint(e)]++
+		}
+		after = next
+	}
+	w.equal("evidence", got, want)
+}
+
+func (w *world) checkQueries(s *Store, o *oracle) {
+	for range 30 {
+		rng, like := w.rng, pick(w.rng, o.claims...)
+		q := FindingQuery{Limit: pick(rng, 1, 7, 1000), ByCount: rng.IntN(3) == 0}
+		for range rng.IntN(4) {
+			pick(rng,
+				func() { q.Subject = pick(rng, "a", "ab", "none", "cve-1 x") },
+				func() { q.Prefix = pick(rng, "a", "s1", "é", "c", "cve-", "CVE-1 ", "cve\u20111", "CV") },
+				func() { q.Verdict = pick(rng, "benign", "Exploitable") },
+				func() { q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", findingOf(like).String()[:9]) },
+				func() { q.MinCount = pick(rng, 1, 2, 3, 5) },
+				func() { q.MinCited = pick(rng, 1, 2, 6, 9) },
+				func() { q.MinNodes = pick(rng, 1, 2, 4) },
+				func() { q.Since = like.At },
+			)()
+		}
+		var got []Finding
+		want := map[claim.FindingID]Finding{}
+		for id, f := range o.findings {
+			if f.matches(q) {
+				want[id] = f.Finding
+			}
+		}
+		for more := true; more; more = q.After != "" {
+			page, next, err := s.Findings(w.t.Context(), q)
+			must(w.t, err)
+			w.equal("a page before the last is full", len(page) == q.Limit || next == "", true)
+			got, q.After = append(got, page...), next
+		}
+		w.equal(fmt.Sprintf("findings for %+v", q), byID(got), want)
+		w.equal("no finding is listed twice", len(got), len(want))
+		w.equal("they come by count", !q.ByCount || slices.IsSortedFunc(got, func(a, b Finding) int { return b.Count - a.Count }), true)
+	}
+}
+
+func (w *world) checkAgents(s *Store, accepted []*made) {
+	got, want := map[string][2]uint64{}, map[string][2]uint64{}
+	for _, m := range accepted {
+		want[m.by.Origin] = [2]uint64{want[m.by.Origin][0] + 1, want[m.by.Origin][1] + uint64(m.block.Size())}
+	}
+	agents, err := s.Agents()
+	must(w.t, err)
+	for _, a := range agents {
+		got[a.Origin] = [2]uint64{a.Claims, a.Bytes}
+	}
+	w.equal("agents", got, want)
+}
+
+func (w *world) checkLists(s *Store, o *oracle) {
+	accepted := o.claims
+	for range 10 {
+		var q ClaimQuery
+		want, like := slices.Clone(accepted), pick(w.rng, accepted...)
+		if w.rng.IntN(2) == 0 {
+			q.Finding = new(findingOf(like))
+			want = slices.Clone(o.findings[*q.Finding].members)
+		}
+		q.Agent, q.Since = pick(w.rng, "", like.by.Origin), pick(w.rng, 0, like.id.Clock())
+		q.Until = pick(w.rng, 0, pick(w.rng, accepted...).id.Clock())
+		w.checkList(s, q, slices.DeleteFunc(want, func(m *made) bool {
+			return cmp.Or(q.Agent, m.by.Origin) != m.by.Origin || m.id.Clock() < q.Since || q.Until != 0 && m.id.Clock() >= q.Until
+		}))
+	}
+}
+
+func (w *world) checkList(s *Store, q ClaimQuery, claims []*made) {
+	var got, want []claim.ID
+	for _, m := range claims {
+		want = append(want, m.id)
+	}
+	for q.Limit = pick(w.rng, 3, 1000); ; {
+		page, next, err := s.Claims(w.t.Context(), q)
+		must(w.t, err)
+		for _, r := range page {
+			got = append(got, r.ID)
+		}
+		if q.After = next; next == "" {
+			break
+		}
+	}
+	slices.SortFunc(got, claim.ID.Compare)
+	slices.SortFunc(want, claim.ID.Compare)
+	w.equal("listed claims", got, want)
+}
+
+// verify closes a store, and requires that Verify finds it sound.
+func (w *world) verify(s *Store) {
+	w.t.Helper()
+	must(w.t, s.Close())
+	report, err := Verify(w.t.Context(), s.options, nil)
+	must(w.t, err)
+	w.equal("problems", report.Problems, []string(nil))
+}

@@ -1,0 +1,202 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Resolved is a claim with what it inherits and its count. A pending one has
+// only what it says itself: no count, no finding and, if it is a relay, no source.
+// A retraction is its own source, and has the subject and verdict of its finding.
+type Resolved struct {
+	ID      claim.ID
+	Block   claim.Block // whole, even if Withheld
+	Pending bool
+	Missing []claim.ID
+
+	Kind        claim.Kind
+	Enrolment   claim.EnrolmentID
+	Agent, Node string
+	Revoked     bool // it was signed under a revoked enrolment
+	At          uint64
+	Parents     []claim.ID
+	Drop        claim.Drop // its own, not the chain's
+
+	Source      claim.ID
+	Hops        int // relays from Source to this claim, itself included
+	AssertedBy  string
+	ObservedAt  uint64
+	DerivedFrom []claim.ID
+	Retracted   bool // a retraction or a void has withdrawn Source
+
+	Subject, Verdict, Body, Run string
+	Evidence                    []claim.Evidence
+	Confidence                  *uint16
+	Withheld                    bool // Body or Evidence is left out
+
+	Count   int
+	Finding claim.FindingID
+}
+
+// Claim returns a claim that is accepted or pending, or ErrNotFound. It reads at
+// most three records, however deep the claim is.
+//
+// A pending claim has a missing parent, unless the store cannot write: one that
+// only waits for its turn to be released is waited for.
+func (q *Queries) Claim(id claim.ID) (r Resolved, err error) {
+	for {
+		var stale <-chan struct{}
+		err = q.read(context.Background(), func(v *view) (err error) {
+			stale = v.stale
+			r, err = v.lookUp(&id)
+			return err
+		})
+		if err != nil || !r.Pending || len(r.Missing) > 0 || q.source.Unwritable() != nil {
+			return r, err
+		}
+		<-stale
+	}
+}
+
+func (v *view) lookUp(id *claim.ID) (Resolved, error) {
+	seq, held, err := v.SeqOf(id)
+	if err != nil {
+		return Resolved{}, err
+	}
+	if !held {
+		return v.pending(id)
+	}
+	r, err := v.resolve(seq)
+	if err == nil && r.ID != *id {
+		err = fmt.Errorf("%w: %v leads to %v", ledger.ErrInconsistent, id, r.ID)
+	}
+	return r, err
+}
+
+// own returns what a claim says of itself.
+func (v *view) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
+	signer, _ := v.signers.Signer(c.Enrolment)
+	return Resolved{
+		ID: id, Block: block, Kind: c.Kind, Enrolment: c.Enrolment, Agent: signer.Origin, Node: signer.Node,
+		At: c.At, Parents: c.Parents, Drop: c.Drop, Revoked: signer.RevokedAt != 0 && signer.RevokedAt <= v.census.Heeded(),
+	}
+}
+
+// inherit fills in the fields that come from the source.
+func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
+	r.Hops, r.ObservedAt, r.DerivedFrom = int(h.Hops), source.At, source.Parents
+	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
+	if !h.BodyDropped {
+		r.Body = source.Body
+	}
+	for i, evidence := range source.Evidence {
+		if h.EvidenceDropped&(1<<i) == 0 {
+			r.Evidence = append(r.Evidence, evidence)
+		}
+	}
+}
+
+func (v *view) resolve(seq uint64) (Resolved, error) {
+	h, err := v.Load(seq)
+	if err != nil {
+		return Resolved{}, err
+	}
+	return v.resolveHeld(seq, h)
+}
+
+func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
+	r := v.own(h.ID, h.Record.Block, &h.Claim)
+	row, inherited, err := v.sourceOf(seq)
+	if err == nil && row.Seq != seq {
+		h, err = v.Load(row.Seq)
+	}
+	if err != nil {
+		return Resolved{}, err
+	}
+	r.Source, r.AssertedBy = h.ID, v.census.Name(row.Signer)
+	r.inherit(inherited, &h.Claim)
+	if row.States() {
+		var fate standing.Fate
+		fate, _, err = v.withdrawal(&row, func() (claim.ID, error) { return r.Source, nil })
+		r.Retracted = fate != standing.Stands
+	} else {
+		h, err = v.Load(row.Finding)
+		r.Subject, r.Verdict = h.Subject, h.Verdict
+	}
+	if r.Finding = h.Finding(); err != nil {
+		return Resolved{}, err
+	}
+	if r.Count, err = v.count(row.Origins, v.census); err != nil {
+		return Resolved{}, err
+	}
+	return r, v.hide(&r, row.States())
+}
+
+// sourceOf returns the row of a claim's source, and what the relays since have done to it.
+func (v *view) sourceOf(seq uint64) (source tally.Row, h tally.Inheritance, err error) {
+	if source, err = v.ix.Row(seq); err != nil || source.Kind != claim.Relay {
+		return source, h, err
+	}
+	if h, err = v.ix.Inheritance(&source); err == nil {
+		source, err = v.ix.Row(h.Source)
+	}
+	return source, h, err
+}
+
+// withdrawal says whether an observation or derivation is Voided, is Retracted
+// and by what, or else Stands. It asks for the claim's id only if it must.
+func (v *view) withdrawal(r *tally.Row, id func() (claim.ID, error)) (fate standing.Fate, by claim.ID, err error) {
+	if v.census.Voided(r.Signer, r.At, r.At) {
+		return standing.Voided, by, nil
+	}
+	if by, err = v.ix.LatestRetraction(v.state, v.census.Name(r.Signer), r.Finding); err != nil || by.Clock() < r.At || by == (claim.ID{}) {
+		return standing.Stands, claim.ID{}, err
+	}
+	if r.Kind == claim.Observe && r.At < by.Clock() {
+		return standing.Retracted, by, nil
+	}
+	own, err := id()
+	if own.Compare(by) > 0 {
+		return standing.Stands, claim.ID{}, err
+	}
+	return standing.Retracted, by, err
+}
+
+// pending finds a claim that this moment lacks: in the pool or, since it may just have left that, in a later moment.
+func (v *view) pending(id *claim.ID) (r Resolved, err error) {
+	waiting, err := v.pool.Find(id)
+	if err != nil {
+		return r, err
+	}
+	if waiting != nil {
+		return v.resolveWaiting(waiting)
+	}
+	return answer(v.ctx, v.Queries, func(later *view) (Resolved, error) {
+		seq, held, err := later.SeqOf(id)
+		if err != nil || !held {
+			return Resolved{}, cmp.Or(err, ErrNotFound)
+		}
+		return later.resolve(seq)
+	})
+}
+
+func (v *view) resolveWaiting(w *pool.Waiting) (r Resolved, err error) {
+	r = v.own(w.ID, w.Block, &w.Claim)
+	r.Pending, r.Confidence = true, w.Claim.Confidence
+	if r.Kind != claim.Relay {
+		r.Source, r.AssertedBy, r.Finding = r.ID, r.Agent, w.Claim.Finding()
+		r.inherit(tally.Inheritance{}, &w.Claim)
+	}
+	if r.Missing, err = v.Missing(w.Claim.Parents); err == nil {
+		err = v.hide(&r, r.Kind == claim.Derive)
+	}
+	r.Finding = claim.FindingID{}
+	return r, err
+}

@@ -1,0 +1,130 @@
+// Package query answers questions about a store. Each is answered from one
+// unchanging moment of it, and none holds up the writer.
+package query
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Errors of a read.
+var (
+	ErrNotFound  = errors.New("not held here")
+	ErrPending   = errors.New("still waiting for an ancestor")
+	ErrBadCursor = errors.New("not a position that this store gave out")
+	ErrGone      = errors.New("from a history that this store no longer has")
+)
+
+// Signers knows the lab's records. *identity.Registry is one.
+type Signers interface {
+	tally.Records
+	Lab() claim.LabID
+	WithdrawalStamp(n uint64) (stamp uint64, ok bool)
+	// Withheld returns every withheld id, in order of arrival.
+	Withheld() []claim.ID
+}
+
+// Source is the store, as queries see it.
+type Source interface {
+	// Read calls fn with the newest moment. An error that shows damage takes the store out of service.
+	Read(fn func(tally.Pinned) error) error
+	// Unwritable returns why the store cannot write, or nil.
+	Unwritable() error
+}
+
+// Queries reads a store. It is safe for concurrent use.
+type Queries struct {
+	source  Source
+	pool    *pool.Pool
+	signers Signers
+	meter   *tally.Meter
+
+	// What readers work out for each other. The writer knows nothing of these.
+	dossiers    dossiers
+	filters     filters
+	withholding withholding
+}
+
+// New returns the queries of a store. A block leaves the pool only after a moment that holds it is published.
+func New(source Source, waiting *pool.Pool, signers Signers, meter *tally.Meter) *Queries {
+	return &Queries{source: source, pool: waiting, signers: signers, meter: meter}
+}
+
+// view reads one moment for one request.
+type view struct {
+	ledger.Reader
+	*Queries
+	ctx    context.Context
+	ix     tally.Index
+	state  *tally.State
+	census *standing.Census // the state's
+	stale  <-chan struct{}
+}
+
+func (q *Queries) read(ctx context.Context, fn func(*view) error) error {
+	return q.source.Read(func(p tally.Pinned) error {
+		return fn(&view{p.Ledger.Reader(), q, ctx, tally.Read(p.Index), p.State, &p.State.Census, p.Stale})
+	})
+}
+
+// answer is read for a function that gives a value.
+func answer[T any](ctx context.Context, q *Queries, fn func(*view) (T, error)) (value T, err error) {
+	err = q.read(ctx, func(v *view) (err error) { value, err = fn(v); return err })
+	return value, err
+}
+
+// readStep is how many claims a long read takes between looks at its context.
+const readStep = 256
+
+// pace returns the context's error, if any, at every readStep-th call of a loop.
+func (v *view) pace(i int) error {
+	if i%readStep != readStep-1 {
+		return nil
+	}
+	return v.ctx.Err()
+}
+
+// count returns the distinct, unrevoked origins in a set.
+func (v *view) count(set lineage.Origins, census *standing.Census) (int, error) {
+	if census.Plain() {
+		return int(set.Size), nil
+	}
+	if enrolment, ok := set.Only(); ok && census.Revoked(enrolment) {
+		return 0, nil
+	} else if ok {
+		return 1, nil
+	}
+	members, err := v.ix.Graph.Members(set)
+	return census.Count(members), err
+}
+
+func (v *view) idOf(seq uint64) (claim.ID, error) {
+	brief, err := v.Brief(seq)
+	return brief.ID, err
+}
+
+// token spells a cursor or an event id: a mark and what follows it.
+func token(m ledger.Mark, rest []byte) string {
+	return base64.RawURLEncoding.EncodeToString(append(m.Append(make([]byte, 0, 64)), rest...))
+}
+
+// parseToken undoes token. A mark that this store's history does not pass through is ErrGone.
+func (v *view) parseToken(token string) (m ledger.Mark, rest []byte, err error) {
+	b, err := base64.RawURLEncoding.DecodeString(token)
+	m, rest, ok := ledger.ParseMark(b)
+	if err != nil || !ok {
+		return m, nil, ErrBadCursor
+	}
+	if ok, err = v.Knows(m); err == nil && !ok {
+		err = ErrGone
+	}
+	return m, rest, err
+}

@@ -1,0 +1,103 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Roots is the observations at or beneath a claim.
+type Roots struct {
+	Count     int // origins, each with one of Witnesses
+	Standing  int // those of them with a root that is not withdrawn, which is then their witness
+	Roots     int
+	Witnesses []Witness
+}
+
+// rowOf returns an accepted claim's row, or ErrPending or ErrNotFound.
+func (v *view) rowOf(id *claim.ID) (tally.Row, error) {
+	seq, held, err := v.SeqOf(id)
+	if err == nil && !held {
+		_, err = v.pending(id)
+		err = cmp.Or(err, ErrPending)
+	}
+	if err != nil {
+		return tally.Row{}, err
+	}
+	return v.ix.Row(seq)
+}
+
+// Compare says what b adds to a. It is exact, or ends with the context's error.
+func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Comparison, error) {
+	return answer(ctx, q, func(v *view) (c lineage.Comparison, err error) {
+		rowA, errA := v.rowOf(&a)
+		rowB, errB := v.rowOf(&b)
+		if err = cmp.Or(errA, errB); err != nil {
+			return c, err
+		}
+		sweep, err := v.ix.Graph.Sweep(ctx, rowA.Anchor, rowB.Anchor)
+		if err != nil {
+			return c, err
+		}
+		countA, errA := v.count(rowA.Origins, v.census)
+		both, errB := v.ix.Graph.Members(rowA.Origins, rowB.Origins)
+		c = sweep.Compare()
+		c.NewOrigins = v.census.Count(both) - countA
+		return c, cmp.Or(errA, errB)
+	})
+}
+
+// Roots counts the observations at or beneath a claim. It is exact, or ends with the context's error.
+func (q *Queries) Roots(ctx context.Context, id claim.ID) (Roots, error) {
+	return answer(ctx, q, func(v *view) (Roots, error) {
+		row, err := v.rowOf(&id)
+		if err != nil {
+			return Roots{}, err
+		}
+		roots, _, err := v.roots(&row)
+		return roots, err
+	})
+}
+
+// roots reads roots until each origin has one that stands.
+func (v *view) roots(of *tally.Row) (r Roots, sweep *lineage.Sweep, err error) {
+	if sweep, err = v.ix.Graph.Sweep(v.ctx, of.Anchor, of.Anchor); err != nil {
+		return r, nil, err
+	}
+	if r.Count, err = v.count(of.Origins, v.census); err != nil {
+		return r, nil, err
+	}
+	r.Roots = sweep.Compare().Shared
+	witnesses, read := make(map[uint32]uint64, r.Count), 0
+	var stands lineage.Set
+	for seq := range sweep.Roots() {
+		if read++; r.Standing == r.Count {
+			break
+		}
+		root, err := v.ix.Row(seq)
+		if err = cmp.Or(err, v.pace(read)); err != nil {
+			return r, nil, err
+		}
+		origin := v.census.Origin(root.Signer)
+		if stands.Has(origin) || v.census.Revoked(root.Signer) {
+			continue
+		}
+		fate, _, err := v.withdrawal(&root, func() (claim.ID, error) { return v.idOf(seq) })
+		if err != nil {
+			return r, nil, err
+		}
+		if _, seen := witnesses[origin]; !seen || fate == standing.Stands {
+			witnesses[origin] = seq
+		}
+		if fate == standing.Stands {
+			stands.Add(origin)
+			r.Standing++
+		}
+	}
+	r.Witnesses, err = v.witnesses(witnesses)
+	return r, sweep, err
+}

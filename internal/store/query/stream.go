@@ -1,0 +1,48 @@
+package query
+
+import "context"
+
+// stream is what a feed and a watch share. Each is only a position, so a slow reader costs no memory.
+type stream[E any] struct {
+	queries *Queries
+	// advance does a bounded amount of work, and says whether that was all there is at this moment.
+	advance func(*view) (events []E, idle bool, err error)
+	// idle, unless it is nil, is closed once there may be work again.
+	idle <-chan struct{}
+}
+
+// Wait returns once Step may have something to do.
+func (s *stream[E]) Wait(ctx context.Context) error {
+	if s.idle != nil {
+		select {
+		case <-s.idle:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// Step does a bounded amount of work on the newest moment, and returns any events.
+// It never waits. After an error the stream must not be used.
+func (s *stream[E]) Step() ([]E, error) {
+	return answer(context.Background(), s.queries, func(v *view) ([]E, error) {
+		events, idle, err := s.advance(v)
+		if s.idle = nil; idle {
+			s.idle = v.stale
+		}
+		if err != nil {
+			return nil, err
+		}
+		return events, nil
+	})
+}
+
+// Next waits for some events, and returns them.
+func (s *stream[E]) Next(ctx context.Context) (events []E, err error) {
+	for len(events) == 0 && err == nil {
+		if err = s.Wait(ctx); err == nil {
+			events, err = s.Step()
+		}
+	}
+	return events, err
+}

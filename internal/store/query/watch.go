@@ -1,0 +1,218 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// WatchQuery says which findings to report. Text is given as it was typed.
+type WatchQuery struct {
+	Threshold
+	Verdict, Prefix string
+	FromNow         bool // leave out those that meet the threshold at the start
+	Changes         bool // also report each change of count while the threshold is met
+}
+
+// WatchEvent says that a finding meets a threshold, or no longer does.
+type WatchEvent struct {
+	EventID     string
+	Finding     Finding
+	OwnEvidence int
+	Fell        bool
+	// Outdated says that the numbers are those of an earlier moment than the Step's. Another event will follow.
+	Outdated bool
+}
+
+// Watch reports each finding once as it comes to meet a threshold, and once as it falls below.
+// It keeps nothing of what it has reported: it works out how a finding stood before each claim or record.
+type Watch struct {
+	stream[WatchEvent]
+	query   WatchQuery
+	wording wording
+	at      watchPosition
+}
+
+// Watch starts a watch after an event or, for "", with the findings that meet
+// the threshold now. An event of a history that the store does not have is ErrGone.
+func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
+	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict, "")}
+	w.stream = stream[WatchEvent]{queries: q, advance: w.advance}
+	return w, q.read(context.Background(), func(v *view) (err error) {
+		if lastEventID != "" {
+			w.at, err = v.parseWatchPosition(lastEventID)
+			return err
+		}
+		w.at.Mark = v.Head
+		if w.at.records, _ = v.recordsMark(v.census.Heeded()); !query.FromNow {
+			w.at.scan, w.at.below = scanOfStanding, v.Head.Claims
+		}
+		return nil
+	})
+}
+
+// Position returns the event id from which a watch would go on as this one will.
+func (w *Watch) Position() string { return w.at.token() }
+
+// batch is the events of one step. It ends early, because the caller holds it for as long as its reader takes.
+type batch struct {
+	events []WatchEvent
+	bytes  int
+}
+
+func (b *batch) full() bool { return b.bytes > 64<<10 }
+
+func (w *Watch) advance(v *view) (events []WatchEvent, idle bool, err error) {
+	if !v.means(&w.at) || w.at.Claims < v.First() {
+		return nil, false, ErrGone
+	}
+	if heeded := v.census.Heeded(); w.at.scan == noScan && w.at.records.withdrawals != heeded {
+		w.at.scan, w.at.before, w.at.below = scanOfRecords, w.at.records, w.at.Claims
+		w.at.records, _ = v.recordsMark(heeded)
+	}
+	var b batch
+	if w.at.scan != noScan {
+		err = w.scanSome(v, &b)
+	} else {
+		err = w.followSome(v, &b)
+		idle = w.at.Claims == v.Head.Claims
+	}
+	return b.events, idle, err
+}
+
+// heeding returns the census under the first so many withdrawals.
+func (v *view) heeding(m recordsMark) *standing.Census {
+	if m.withdrawals == v.census.Heeded() {
+		return v.census
+	}
+	return new(v.census.Heeding(m.withdrawals))
+}
+
+// scanSome goes on through the findings that could meet the threshold.
+func (w *Watch) scanSome(v *view, b *batch) (err error) {
+	candidates := v.ix.Reaching(w.query.witnesses(), w.query.MinCited)
+	if w.wording.hasVerdict && tally.Level(max(w.query.witnesses(), w.query.MinCited)) == 0 {
+		candidates = v.ix.WithVerdict(w.wording.verdict)
+	}
+	examined, finished := 0, true
+	if w.at.below > 0 {
+		listErr := candidates(w.at.below-1, func(finding uint64) bool {
+			if examined++; examined > readStep || b.full() {
+				finished = false
+				return false
+			}
+			w.at.below = finding
+			err = w.examine(v, finding, b)
+			return err == nil
+		})
+		err = cmp.Or(err, listErr)
+	}
+	if finished {
+		w.at.scan, w.at.before, w.at.below = noScan, recordsMark{}, 0
+	}
+	return err
+}
+
+// examine adds the event, if any, that the present scan owes for a finding.
+func (w *Watch) examine(v *view, finding uint64, b *batch) error {
+	s, err := v.stageBefore(finding, w.at.Claims)
+	if err != nil || !w.query.within(&s.Sum) {
+		return err
+	}
+	var was *Finding
+	if w.at.scan == scanOfRecords {
+		f, err := v.numbers(&s, v.heeding(w.at.before), false)
+		if was = &f; err != nil {
+			return err
+		}
+	}
+	return w.report(v, was, &s, b)
+}
+
+// followSome goes on through the claims, looking for those that make news.
+func (w *Watch) followSome(v *view, b *batch) (err error) {
+	end := min(v.Head.Claims, w.at.Claims+4*readStep)
+	rowErr := v.ix.EachRow(w.at.Claims, end, func(r *tally.Row) bool {
+		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
+			return true
+		}
+		if err = w.follow(v, r, b); b.full() {
+			end = r.Seq + 1
+		}
+		return err == nil && !b.full()
+	})
+	if err = cmp.Or(err, rowErr); err == nil {
+		w.at.Mark, err = v.MarkAt(end)
+	}
+	return err
+}
+
+// follow adds the event, if any, that a claim makes.
+func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
+	s := stage{finding: r.Finding}
+	if s.Step, err = v.ix.StepOf(r); err != nil || !w.query.within(&s.Sum) {
+		return err
+	}
+	var was *Finding
+	if !r.Starts() {
+		before := stage{finding: r.Finding}
+		if before.Step, err = v.ix.Step(s.Previous); err != nil {
+			return err
+		}
+		if before.Own == s.Own && before.Cited == s.Cited && !s.Retractions && !s.Runs && !v.census.HasVoids() {
+			return nil
+		}
+		f, err := v.numbers(&before, v.census, false)
+		if was = &f; err != nil {
+			return err
+		}
+	}
+	w.at.Mark = ledger.Mark{Claims: r.Seq + 1} // report or followSome fills in the stamp
+	return w.report(v, was, &s, b)
+}
+
+// isNews reports whether a reader who knows one state of a finding, or none, is to be told of another.
+func (w *Watch) isNews(was, is *Finding) bool {
+	met, meets := was != nil && was.Meets(w.query.Threshold), is.Meets(w.query.Threshold)
+	return met != meets || meets && w.query.Changes && was.Count != is.Count
+}
+
+// report adds an event for a finding at a stage, if that is news. The position is already past it.
+func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
+	census := v.heeding(w.at.records)
+	is, err := v.numbers(s, census, false)
+	if err != nil || !w.isNews(was, &is) {
+		return err
+	}
+	if err := v.describe(&is, s.finding); err != nil || !w.wording.matches(&is) {
+		return err
+	}
+	// The event has the newest numbers that make the same news.
+	newest, err := v.latest(s.finding)
+	if err != nil {
+		return err
+	}
+	e := WatchEvent{Fell: !is.Meets(w.query.Threshold)}
+	if e.Finding, err = v.numbers(&newest, v.census, true); err != nil {
+		return err
+	}
+	if e.Outdated = w.isNews(&is, &e.Finding); e.Outdated {
+		s.head = newest.head
+		e.Finding, err = v.numbers(s, census, true)
+	} else {
+		s, census = &newest, v.census
+	}
+	e.Finding.ID, e.Finding.Subject, e.Finding.Verdict, e.Finding.Body, e.Finding.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
+	if err == nil {
+		e.OwnEvidence, err = v.ownEvidenceAt(s, census)
+	}
+	if err == nil && w.at.scan == noScan {
+		w.at.Mark, err = v.MarkAt(w.at.Claims)
+	}
+	e.EventID = w.Position()
+	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
+	return err
+}

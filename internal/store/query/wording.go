@@ -1,0 +1,62 @@
+package query
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// wording is the filters on a finding's text. A filter is given as it was typed, and
+// matches a finding in today's spelling or in any that an earlier release signed.
+type wording struct {
+	subject, verdict string // normal; nothing is blank, so a blank filter matches little
+	hasSubject       bool
+	hasVerdict       bool
+	typed, prefix    string // the prefix as typed, and as filed
+	search           search
+}
+
+func newWording(subject, prefix, verdict, text string) wording {
+	w := wording{
+		subject: claim.NormalSubject(subject), hasSubject: subject != "",
+		verdict: claim.NormalVerdict(verdict), hasVerdict: verdict != "",
+		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace), search: newSearch(text),
+	}
+	if w.typed != "" { // a letter after it keeps its trailing spaces
+		w.prefix = strings.TrimSuffix(tally.Filed(prefix+"x"), "x")
+	}
+	return w
+}
+
+func (w *wording) matches(f *Finding) bool {
+	return (!w.hasSubject || f.Subject == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
+		(!w.hasVerdict || f.Verdict == w.verdict || claim.NormalVerdict(f.Verdict) == w.verdict) &&
+		(strings.HasPrefix(f.Subject, w.typed) || strings.HasPrefix(tally.Filed(f.Subject), w.prefix)) &&
+		w.search.matches(f)
+}
+
+// prefixList lists by subject the findings that could have the prefix. One that
+// ends partway through "cve-" or "cwe-" may be the start of either, which is filed in upper case.
+func (w *wording) prefixList(v *view) list {
+	prefixes := []string{w.prefix}
+	for _, id := range []string{"CVE-", "CWE-"} {
+		for n := 1; n < len(id) && n <= len(w.prefix); n++ {
+			stem, end := w.prefix[:len(w.prefix)-n], w.prefix[len(w.prefix)-n:]
+			if end != id[:n] && strings.EqualFold(end, id[:n]) {
+				prefixes = append(prefixes, stem+id)
+			}
+		}
+	}
+	slices.Sort(prefixes)
+	return func(from []byte, fn func([]byte, uint64) bool) (err error) {
+		from, more := bytes.Clone(from), true
+		for i := 0; i < len(prefixes) && more && err == nil; i++ {
+			err = v.ix.EachWithPrefix(prefixes[i], from, func(key []byte, finding uint64) bool { more = fn(key, finding); return more })
+		}
+		return err
+	}
+}

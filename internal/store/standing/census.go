@@ -1,0 +1,155 @@
+// Package standing holds the rules of the count: which origins have a standing
+// claim in a finding, given its claims and the lab's records. It does no I/O, and
+// its answers do not depend on the order in which claims are added.
+//
+// Enrolments are known here by small numbers that the caller assigns.
+package standing
+
+import (
+	"math/bits"
+	"slices"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/lineage"
+)
+
+// Census is what the lab's records say of each enrolment. It never changes.
+// Sets of enrolments do not change either: a revocation only makes a new Census.
+type Census struct {
+	members []member
+	// special is the enrolments that cannot be counted as bits: those that are
+	// revoked, voided or unknown, or that share an origin.
+	special lineage.Set
+	heeded  uint64
+	voids   bool // some enrolment has one
+}
+
+type member struct {
+	identity.Signer
+	origin, node uint32 // the first enrolment with that name, and on that node
+}
+
+// Enroller makes a Census of ever more enrolments, without copying those before.
+type Enroller struct {
+	census         Census
+	origins, nodes map[string]uint32
+}
+
+// NewEnroller starts a Census that heeds the first so many revocations and voids.
+func NewEnroller(withdrawals uint64) *Enroller {
+	return &Enroller{Census{heeded: withdrawals}, map[string]uint32{}, map[string]uint32{}}
+}
+
+// Add numbers the next enrolment. One without an origin is never counted.
+func (e *Enroller) Add(s identity.Signer) {
+	c := &e.census
+	n := uint32(len(c.members))
+	m := member{s, firstWith(e.origins, s.Origin, n), firstWith(e.nodes, s.Node, n)}
+	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
+	if m.origin != n || s.RevokedAt != 0 || s.Origin == "" || len(s.Voids) > 0 {
+		c.special = slices.Clone(c.special)
+		c.special.Add(m.origin)
+		c.special.Add(n)
+	}
+}
+
+func firstWith(first map[string]uint32, name string, n uint32) uint32 {
+	if earlier, ok := first[name]; ok {
+		return earlier
+	}
+	first[name] = n
+	return n
+}
+
+// Census returns the enrolments so far.
+func (e *Enroller) Census() Census { return e.census }
+
+// Heeded returns how many revocations and voids the Census heeds, in the order
+// in which this node learnt of them.
+func (c *Census) Heeded() uint64 { return c.heeded }
+
+// Heeding returns the Census as it was after fewer revocations and voids.
+func (c *Census) Heeding(withdrawals uint64) Census {
+	return Census{c.members, c.special, withdrawals, c.voids}
+}
+
+// Len returns the number of enrolments.
+func (c *Census) Len() int { return len(c.members) }
+
+// Name returns the name of an enrolment's origin.
+func (c *Census) Name(enrolment uint32) string { return c.members[enrolment].Origin }
+
+// Origin returns a number that all the enrolments of one origin share.
+func (c *Census) Origin(enrolment uint32) uint32 { return c.members[enrolment].origin }
+
+// Enrolments returns an origin's enrolments in ascending order.
+func (c *Census) Enrolments(name string) (found []uint32) {
+	for i := range c.members {
+		if c.members[i].Origin == name {
+			found = append(found, uint32(i))
+		}
+	}
+	return found
+}
+
+// Revoked reports whether what an enrolment signed counts for nothing.
+func (c *Census) Revoked(enrolment uint32) bool {
+	m := &c.members[enrolment]
+	return m.Origin == "" || m.RevokedAt != 0 && m.RevokedAt <= c.heeded
+}
+
+// Voided reports whether a void covers any of an enrolment's time from first to last.
+func (c *Census) Voided(enrolment uint32, first, last uint64) bool {
+	return slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
+		return v.Position <= c.heeded && (v.Covers(first) || first <= v.Since && v.Since <= last)
+	})
+}
+
+// AnyVoided reports whether Voided is true of any member of a set.
+func (c *Census) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
+	c.eachSpecial(set, func(enrolment uint32) { found = found || c.Voided(enrolment, first, last) })
+	return found
+}
+
+// Plain reports whether every set counts as many origins as it has enrolments.
+func (c *Census) Plain() bool { return len(c.special) == 0 }
+
+// HasVoids reports whether any enrolment may be voided.
+func (c *Census) HasVoids() bool { return c.voids }
+
+// Count returns the distinct origins of a set's unrevoked members.
+func (c *Census) Count(set lineage.Set) int {
+	count := set.Len()
+	var origins lineage.Set
+	c.eachSpecial(set, func(enrolment uint32) {
+		if count--; !c.Revoked(enrolment) {
+			origins.Add(c.Origin(enrolment))
+		}
+	})
+	return count + origins.Len()
+}
+
+// Nodes returns the distinct nodes of a set's unrevoked members.
+func (c *Census) Nodes(set lineage.Set) int {
+	nodes := make(lineage.Set, len(set))
+	for enrolment := range set.All() {
+		if !c.Revoked(enrolment) {
+			nodes.Add(c.members[enrolment].node)
+		}
+	}
+	return nodes.Len()
+}
+
+func (c *Census) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
+	for i := range min(len(set), len(c.special)) {
+		for word := set[i] & c.special[i]; word != 0; word &= word - 1 {
+			fn(uint32(i*64 + bits.TrailingZeros64(word)))
+		}
+	}
+}
+
+// Honours reports whether a retraction that one enrolment signed, of a claim
+// that another signed, withdraws anything.
+func (c *Census) Honours(signer, target uint32) bool {
+	return !c.Revoked(signer) && c.Origin(signer) == c.Origin(target)
+}

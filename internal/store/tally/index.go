@@ -1,0 +1,101 @@
+// Package tally is the part of a store's index that counts: what lies beneath each
+// claim, which claims make up each finding, and the lists by which both are found.
+//
+// The Writer notes facts that no later claim or record can change, and reads no
+// further back than a claim's parents. What depends on retractions, runs and the
+// lab's records is left to readers, who apply package standing to those facts.
+//
+// A claim is known here by its seq, its place in the order of acceptance, and a
+// finding by the seq of its first claim.
+package tally
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// Version changes with the layout of any table or column.
+const Version = 4
+
+// Tables and Columns are what the index must be opened with.
+var (
+	Tables = []index.TableSpec{
+		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true},
+		{Name: "subjects"}, {Name: "postings"}, {Name: "retractions"},
+	}
+	Columns = []index.ColumnSpec{
+		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"}, {Name: "texts"}, {Name: "signers", Whole: true},
+	}
+)
+
+// Parts is an index, or a snapshot of one.
+type Parts interface {
+	Table(name string) *index.Table
+	Column(name string) *index.Column
+}
+
+// Pinned is a store at one moment.
+type Pinned struct {
+	Ledger ledger.State
+	Index  *index.Snapshot
+	State  *State
+	// Stale is closed once there is a later moment, or the store is out of service.
+	Stale <-chan struct{}
+}
+
+// Index reads the tables and columns.
+type Index struct {
+	findings    *index.Table // a finding's id → finding
+	heads       *index.Table // finding → Head, once it has a second claim
+	subjects    *index.Table // subjectKey
+	postings    *index.Table // postingKey
+	retractions *index.Table // retractionKey → the enrolment that signed its parent
+
+	rows  *index.Column // a Row for each seq
+	notes *index.Column // what does not fit in a Row
+	texts *index.Column // the findings' subjects, for search
+	Graph *lineage.Graph
+}
+
+// Read returns the Index in parts. That of a snapshot is safe for concurrent use.
+func Read(parts Parts) Index {
+	return Index{
+		findings: parts.Table("findings"), heads: parts.Table("heads"), subjects: parts.Table("subjects"),
+		postings: parts.Table("postings"), retractions: parts.Table("retractions"),
+		rows: parts.Column("rows"), notes: parts.Column("notes"), texts: parts.Column("texts"),
+		Graph: lineage.NewGraph(parts.Column("lineage")),
+	}
+}
+
+// Claims returns the seq that the next claim will get.
+func (ix *Index) Claims() uint64 { return ix.rows.Len() / rowSize }
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// readNumbers fills numbers from the start of b, and returns the rest.
+func readNumbers(b []byte, numbers []uint64) (rest []byte, err error) {
+	for i := range numbers {
+		var size int
+		if numbers[i], size = binary.Uvarint(b); size <= 0 {
+			return nil, fmt.Errorf("%w: an entry is cut short", ledger.ErrInconsistent)
+		}
+		b = b[size:]
+	}
+	return b, nil
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}

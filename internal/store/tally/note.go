@@ -1,0 +1,74 @@
+package tally
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// noteRef refers to a few numbers, or to the text of a run, in the notes column. 0 is none.
+type noteRef uint64
+
+// RunRef refers to the text of a run. 0 is none. Equal texts may have different references.
+type RunRef noteRef
+
+// mostNumbers is the most that a note has.
+const mostNumbers = 16
+
+func (w *Writer) appendNote(numbers ...uint64) noteRef {
+	w.scratch = appendNumbers(w.scratch[:0], numbers...)
+	return noteRef(w.notes.Append(w.scratch) + 1)
+}
+
+// noteBytes fills b from the start of a note, as far as the column goes.
+func (ix *Index) noteBytes(ref noteRef, b []byte) ([]byte, error) {
+	offset := uint64(ref) - 1
+	if offset >= ix.notes.Len() {
+		return nil, fmt.Errorf("%w: no note %d", ledger.ErrInconsistent, ref)
+	}
+	b = b[:min(uint64(len(b)), ix.notes.Len()-offset)]
+	return b, ix.notes.ReadAt(b, offset)
+}
+
+// readNote fills numbers from the start of a note.
+func (ix *Index) readNote(ref noteRef, numbers []uint64) error {
+	var buffer [mostNumbers * binary.MaxVarintLen64]byte
+	b, err := ix.noteBytes(ref, buffer[:len(numbers)*binary.MaxVarintLen64])
+	if err == nil {
+		_, err = readNumbers(b, numbers)
+	}
+	return err
+}
+
+// appendRun stores the text of a run, which is never empty, after its length less one.
+func (w *Writer) appendRun(run string) RunRef {
+	w.scratch = append(append(w.scratch[:0], byte(len(run)-1)), run...)
+	return RunRef(w.notes.Append(w.scratch) + 1)
+}
+
+// RunText is room for the text of a run.
+type RunText [1 + claim.MaxRun]byte
+
+// Run returns the text of a run, which it keeps in buffer.
+func (ix *Index) Run(ref RunRef, buffer *RunText) ([]byte, error) {
+	b, err := ix.noteBytes(noteRef(ref), buffer[:])
+	if err != nil {
+		return nil, err
+	}
+	if end := int(b[0]) + 2; end <= len(b) {
+		return b[1:end], nil
+	}
+	return nil, fmt.Errorf("%w: run %d is cut short", ledger.ErrInconsistent, ref)
+}
+
+// runOf returns the least run among a claim's roots, if one enrolment signed them all.
+func (ix *Index) runOf(r *Row) (RunRef, error) {
+	if !r.hasRun {
+		return 0, nil
+	}
+	var run [1]uint64
+	err := ix.readNote(r.note, run[:])
+	return RunRef(run[0]), err
+}

@@ -1,0 +1,124 @@
+package tally
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// Row is what the index keeps of every claim.
+type Row struct {
+	Seq uint64
+	lineage.Summary
+	Finding uint64
+	At      uint64
+	Signer  uint32
+	Kind    claim.Kind
+	Role    standing.Role
+
+	// link is the seq of the finding's claim before this one or, in its first claim, its verdictNumber.
+	link uint64
+	// note is a relay's Inheritance, or the rest of another claim's Step. Either starts with the claim's run.
+	note   noteRef
+	hasRun bool
+}
+
+// Starts reports whether the claim is the first of its finding.
+func (r *Row) Starts() bool { return r.Finding == r.Seq }
+
+// States reports whether the claim is an observation or a derivation.
+func (r *Row) States() bool { return r.Kind == claim.Observe || r.Kind == claim.Derive }
+
+// Where a row's fields lie. A seq or a reference has 56 bits, which at a million
+// claims a second last for over ten years of a thousand bytes of notes each.
+const (
+	atOrigins, atAnchor, atFinding, atLink, atNote = 0, 7, 14, 21, 28
+	atAt, atSigner, atSize, atFlags                = 35, 43, 47, 51
+	rowSize                                        = 52
+)
+
+// rawRow is a Row as it is stored.
+type rawRow [rowSize]byte
+
+func (b *rawRow) field(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) & (1<<56 - 1) }
+
+func (b *rawRow) signer() uint32 { return binary.LittleEndian.Uint32(b[atSigner:]) }
+
+func (b *rawRow) decode(seq uint64, r *Row) {
+	r.Seq, r.Finding, r.link, r.note = seq, b.field(atFinding), b.field(atLink), noteRef(b.field(atNote))
+	r.Origins = lineage.Origins{Ref: b.field(atOrigins), Size: binary.LittleEndian.Uint32(b[atSize:])}
+	r.Anchor, r.At, r.Signer = lineage.Anchor(b.field(atAnchor)), binary.LittleEndian.Uint64(b[atAt:]), b.signer()
+	flags := b[atFlags]
+	r.Kind, r.Role, r.hasRun = claim.Kind(flags&15), standing.Role(flags>>4&7), flags>>7 == 1
+}
+
+func (b *rawRow) encode(r *Row) {
+	// Each of these overwrites the spare byte of the one before.
+	binary.LittleEndian.PutUint64(b[atOrigins:], r.Origins.Ref)
+	binary.LittleEndian.PutUint64(b[atAnchor:], uint64(r.Anchor))
+	binary.LittleEndian.PutUint64(b[atFinding:], r.Finding)
+	binary.LittleEndian.PutUint64(b[atLink:], r.link)
+	binary.LittleEndian.PutUint64(b[atNote:], uint64(r.note))
+	binary.LittleEndian.PutUint64(b[atAt:], r.At)
+	binary.LittleEndian.PutUint32(b[atSigner:], r.Signer)
+	binary.LittleEndian.PutUint32(b[atSize:], r.Origins.Size)
+	b[atFlags] = byte(r.Kind) | byte(r.Role)<<4 | byte(bit(r.hasRun))<<7
+}
+
+// Row returns the row of a claim.
+func (ix *Index) Row(seq uint64) (r Row, err error) {
+	err = ix.readRow(seq, &r)
+	return r, err
+}
+
+func (ix *Index) readRow(seq uint64, r *Row) error {
+	if seq >= ix.Claims() {
+		return fmt.Errorf("%w: no row %d", ledger.ErrInconsistent, seq)
+	}
+	var b rawRow
+	err := ix.rows.ReadAt(b[:], seq*rowSize)
+	b.decode(seq, r)
+	return err
+}
+
+// scanRows calls fn for the rows of [from, to), rising or else falling, until it returns false.
+func (ix *Index) scanRows(from, to uint64, rising bool, fn func(seq uint64, b *rawRow) bool) error {
+	const most = 128
+	from = max(from, ix.rows.First()/rowSize)
+	buffer := make([]byte, min(to-min(from, to), most)*rowSize)
+	for from < to {
+		n := min(to-from, most)
+		start := from
+		if rising {
+			from += n
+		} else {
+			to -= n
+			start = to
+		}
+		if err := ix.rows.ReadAt(buffer[:n*rowSize], start*rowSize); err != nil {
+			return err
+		}
+		for i := range n {
+			if !rising {
+				i = n - 1 - i
+			}
+			if !fn(start+i, (*rawRow)(buffer[i*rowSize:])) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// EachRow calls fn for the rows of [from, to) in order, until it returns false.
+func (ix *Index) EachRow(from, to uint64, fn func(*Row) bool) error {
+	var r Row
+	return ix.scanRows(from, to, true, func(seq uint64, b *rawRow) bool {
+		b.decode(seq, &r)
+		return fn(&r)
+	})
+}

@@ -1,0 +1,120 @@
+package tally
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Filed returns the spelling under which a subject is filed. Two subjects that
+// would be signed alike today are filed alike. It is NormalSubject, but with every
+// "cve-" and "cwe-" in upper case, so that it treats a prefix as it does the whole.
+func Filed(subject string) string { return string(appendFiled(nil, subject)) }
+
+func appendFiled(b []byte, subject string) []byte {
+	if !isTrimmedASCII(subject) {
+		subject = claim.NormalSubject(subject)
+	}
+	b = append(b, subject...)
+	for rest := b[len(b)-len(subject):]; ; {
+		i := bytes.IndexByte(rest, '-')
+		if i < 0 {
+			return b
+		}
+		if i >= 3 && rest[i-3]|0x20 == 'c' && (rest[i-2]|0x20 == 'v' || rest[i-2]|0x20 == 'w') && rest[i-1]|0x20 == 'e' {
+			rest[i-3], rest[i-2], rest[i-1] = 'C', rest[i-2]&^0x20, 'E'
+		}
+		rest = rest[i+1:]
+	}
+}
+
+func isTrimmedASCII(s string) bool {
+	var all byte
+	for i := range len(s) {
+		all |= s[i]
+	}
+	return all < utf8.RuneSelf && s != "" && s[0] > ' ' && s[len(s)-1] > ' '
+}
+
+// A subject's key is its filed spelling with one added to each byte, a 0, and then
+// the finding, newest first. UTF-8 has no byte 255, so this keeps the order.
+func shifted(filed []byte) []byte {
+	for i := range filed {
+		filed[i]++
+	}
+	return filed
+}
+
+func appendKeyEnd(key []byte, finding uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(key, 0), ^finding)
+}
+
+// fileSubject makes a new finding findable by its subject.
+func (w *Writer) fileSubject(subject string, finding uint64) {
+	w.filed = appendFiled(w.filed[:0], subject)
+	w.appendText(w.filed, finding)
+	w.filed = appendKeyEnd(shifted(w.filed), finding)
+	w.subjects.Put(w.filed, nil)
+}
+
+// scanSubjects calls fn for the keys that start with prefix, from a key on.
+func (ix *Index) scanSubjects(prefix, from []byte, fn func(key []byte, finding uint64) bool) error {
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	end := append(slices.Clone(prefix), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff)
+	if bytes.Compare(from, end) >= 0 {
+		return nil
+	}
+	return ix.subjects.Scan(from, end, func(key, _ []byte) bool { return fn(key, ^binary.BigEndian.Uint64(key[len(key)-8:])) })
+}
+
+// EachWithPrefix calls fn, in the order of their keys and from one on, for the
+// findings whose filed subject has a prefix, until it returns false.
+func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, finding uint64) bool) error {
+	return ix.scanSubjects(shifted([]byte(filed)), from, fn)
+}
+
+// FiledUnder lists the findings with a filed subject.
+func (ix *Index) FiledUnder(filed string) Falling {
+	return func(from uint64, fn func(uint64) bool) error {
+		first := appendKeyEnd(shifted([]byte(filed)), from)
+		return ix.scanSubjects(first[:len(filed)+1], first, func(_ []byte, finding uint64) bool { return fn(finding) })
+	}
+}
+
+// EachInOtherCase calls fn for the findings whose filed subject differs from this one
+// only in letter case, until it returns false. It needs no index of its own: it tries
+// each case of each letter in turn, and goes on only where some subject starts so.
+func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64) bool) (err error) {
+	const mostSpellings = 256
+	starts := []string{""}
+	for _, letter := range filed {
+		var longer []string
+		for _, start := range starts {
+			for r, first := letter, true; first || r != letter; r, first = unicode.SimpleFold(r), false {
+				spelling := start + string(r)
+				used := len(spelling) <= len(filed) && spelling == filed[:len(spelling)] || unicode.SimpleFold(r) == r
+				if !used {
+					err = ix.EachWithPrefix(spelling, nil, func([]byte, uint64) bool { used = true; return false })
+				}
+				if err != nil {
+					return err
+				} else if used && len(longer) < mostSpellings {
+					longer = append(longer, spelling)
+				}
+			}
+		}
+		starts = longer
+	}
+	starts, more := slices.DeleteFunc(starts, func(s string) bool { return s == filed }), true
+	for i := 0; i < len(starts) && more && err == nil; i++ {
+		err = ix.FiledUnder(starts[i])(math.MaxUint64, func(finding uint64) bool { more = fn(finding); return more })
+	}
+	return err
+}

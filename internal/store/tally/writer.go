@@ -1,0 +1,128 @@
+package tally
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// Entry is an accepted claim on its way into the index.
+type Entry struct {
+	Seq     uint64
+	ID      claim.ID
+	Claim   claim.Claim // its text need last only until Apply returns
+	Size    int         // of its block
+	Parents []uint64    // their seqs
+
+	finding claim.FindingID // of an observation or derivation
+	signer  uint32
+}
+
+// Prepare does the part of Apply that needs no index. It may run on any goroutine, and needs only Claim.
+func (*Writer) Prepare(e *Entry) {
+	if e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive {
+		e.finding = e.Claim.Finding()
+	}
+}
+
+// Writer adds claims to the index. It is for one goroutine at a time.
+type Writer struct {
+	Index
+	Meter   Meter
+	signers signerTable
+
+	// Each enrolment's latest run, since an import gives the same one many times.
+	lastRuns map[uint32]storedRun
+	verdicts map[string]uint64 // some verdictNumbers
+
+	// Scratch space.
+	scratch, filed []byte
+	parents        []Row
+	summaries      []lineage.Summary
+}
+
+// Open returns the Writer of an index whose last commit had this Meta, or none.
+func Open(db Parts, meta []byte, records Records) (*Writer, error) {
+	w := &Writer{
+		Index: Read(db), signers: signerTable{records: records, column: db.Column("signers")},
+		lastRuns: map[uint32]storedRun{}, verdicts: map[string]uint64{},
+	}
+	if err := w.signers.load(); err != nil {
+		return nil, err
+	}
+	if len(meta) > 0 {
+		n := make([]uint64, 1+2*len(w.signers.ids))
+		if _, err := readNumbers(meta, n); err != nil {
+			return nil, err
+		}
+		w.signers.Findings = n[0]
+		for i := range w.signers.ids {
+			claims, bytes := n[1+2*i], n[2+2*i]
+			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
+				w.signers.retracted = append(w.signers.retracted, uint32(i))
+			}
+		}
+	}
+	w.signers.refresh()
+	return w, nil
+}
+
+// Meta returns what must be committed with the index: the number of findings, and
+// for each enrolment its usage and whether it has retracted.
+func (w *Writer) Meta() []byte {
+	var retracted lineage.Set
+	for _, n := range w.signers.retracted {
+		retracted.Add(n)
+	}
+	b := appendNumbers(nil, w.signers.Findings)
+	for i, u := range w.Meter.totals { // only the writer changes them
+		b = appendNumbers(b, u.Claims<<1|bit(retracted.Has(uint32(i))), u.Bytes)
+	}
+	return b
+}
+
+// State returns the state that goes with the writes so far.
+func (w *Writer) State() State {
+	s := w.signers.State
+	s.ids = slices.Clip(s.ids)
+	return s
+}
+
+// SignersChanged heeds the records that have arrived, and reports whether State has changed.
+func (w *Writer) SignersChanged() bool {
+	stale := w.signers.stale()
+	if stale {
+		w.signers.refresh()
+	}
+	return stale
+}
+
+// Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.
+func (w *Writer) Apply(entries []*Entry) error {
+	for _, e := range entries {
+		w.prefetch(e)
+	}
+	for _, e := range entries {
+		if e.Seq != w.Claims() {
+			return fmt.Errorf("%w: claim %d comes after %d rows", ledger.ErrInconsistent, e.Seq, w.Claims())
+		}
+		if err := w.apply(e); err != nil {
+			return err
+		}
+	}
+	w.Meter.add(time.Now(), entries)
+	return nil
+}
+
+func (w *Writer) prefetch(e *Entry) {
+	if e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive {
+		w.findings.Prefetch(e.finding[:])
+	}
+	for _, parent := range e.Parents {
+		w.rows.Prefetch(parent * rowSize)
+	}
+}
