@@ -7,8 +7,10 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -23,44 +25,64 @@ func init() { commands = append(commands, newImportCommand) }
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Publish a JSON Lines file of requests, or a SARIF report's results as observations",
-		Long: "Publish a JSON Lines file of requests, or a SARIF 2.1.0 report's results as\n" +
-			"observations (- for standard input). A bad line or result is named and the rest\n" +
-			"are published; the exit code is then 1. Importing twice never raises a count.\n\n" +
-			"Import only reports that you produced: each result counts as your observation.",
-		Example:           "  echomem import claims.jsonl\n  echomem import scan.sarif --rebase \"$PWD=libfoo\"",
+		Short: "Publish a JSON Lines file of requests, a SARIF report or a sanitizer's log",
+		Long: "Publish a JSON Lines file of requests or, as observations, the results in a SARIF\n" +
+			"2.1.0 report or the faults in a log of AddressSanitizer or UBSan (- for standard\n" +
+			"input). A bad line or result is named and the rest are published; the exit code\n" +
+			"is then 1. One report or log counts once, however many agents import it.",
+		Example: "  echomem import claims.jsonl\n  echomem import scan.sarif --project libfoo --root .\n" +
+			"  echomem import asan.log --project libfoo",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}
-	var rebases []sarif.Rebase
+	var options importer.Options
+	cmd.Flags().StringVar(&options.Project, "project", "", "the `NAME` or address of what was scanned or run, in place of the one that a report gives")
+	cmd.Flags().StringVar(&options.Run, "run", "", "a `NAME` for this run of the tool, if you ran it yourself and another agent may have got the same bytes")
+	cmd.Flags().BoolVar(&options.Suppressed, "suppressed", false, "import suppressed SARIF results too")
+	cmd.Flags().Func("root", "the `DIR` that was the project's root where the tool ran", func(dir string) error {
+		options.Roots = append(options.Roots, spellingsOf(dir)...)
+		return nil
+	})
 	cmd.Flags().Func("rebase", "`FROM=TO`: in SARIF locations, replace the folder FROM with TO; may be repeated", func(text string) error {
 		from, to, ok := strings.Cut(text, "=")
 		if !ok {
 			return errors.New("write it as FROM=TO")
 		}
-		rebases = append(rebases, sarif.Rebase{From: from, To: to})
+		options.Rebases = append(options.Rebases, sarif.Rebase{From: from, To: to})
 		return nil
 	})
 	dryRun := cmd.Flags().Bool("dry-run", false, "print the requests as JSON Lines, without a node")
 	publish := withSession(cmd, func(s *session, args []string) error {
-		return importFile(s, args[0], rebases, publishSource)
+		return importFile(s, args[0], options, publishSource)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *dryRun {
-			return importFile(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args[0], rebases, listSource)
+			return importFile(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args[0], options, listSource)
 		}
 		return publish(cmd, args)
 	}
 	return cmd
 }
 
-func importFile(s *session, path string, rebases []sarif.Rebase, take func(*session, *importer.Import, *importer.Source) error) error {
+// spellingsOf lists the ways in which a tool may have written a folder. It need not exist on this machine.
+func spellingsOf(dir string) []string {
+	spellings := []string{dir}
+	if absolute, err := filepath.Abs(dir); err == nil && dir != "" {
+		spellings = append(spellings, absolute)
+		if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
+			spellings = append(spellings, resolved)
+		}
+	}
+	return spellings
+}
+
+func importFile(s *session, path string, options importer.Options, take func(*session, *importer.Import, *importer.Source) error) error {
 	file, err := openInput(path)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	source, err := importer.Open(path, file, rebases)
+	source, err := importer.Open(path, file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -68,7 +90,14 @@ func importFile(s *session, path string, rebases []sarif.Rebase, take func(*sess
 		s.note("warning: %s: %s", path, warning)
 	}
 	progress := terminal.NewProgress(s.notes, "read")
+	var waited sync.Once
 	im := &importer.Import{
+		OnWait: func(cause string) {
+			waited.Do(func() {
+				progress.Clear()
+				s.note("going on at the pace that the node allows: %s", cause)
+			})
+		},
 		OnProgress: func(items int) { progress.Set(int64(items), expectedItems(source, file, items)) },
 		OnRefusal: func(r importer.Refusal) {
 			progress.Clear()
@@ -97,9 +126,7 @@ func expectedItems(source *importer.Source, file *os.File, items int) int64 {
 
 func listSource(s *session, im *importer.Import, source *importer.Source) error {
 	err := im.List(source, func(request json.RawMessage) error { return terminal.JSON(s.out, request) })
-	if im.Summary.Skipped > 0 {
-		s.note("%s", skippedText(im.Summary))
-	}
+	saySkipped(s.note, im.Summary)
 	return err
 }
 
@@ -116,16 +143,23 @@ func publishSource(s *session, im *importer.Import, source *importer.Source) err
 		client.View
 	}{summary, view}, view, func() {
 		s.print("Published %s: %d stored, %d local, %d pending.", terminal.Plural(summary.Published, "claim"), summary.Stored, summary.Local, summary.Pending)
-		if summary.Skipped > 0 {
-			s.print("%s", skippedText(summary))
-		}
+		saySkipped(s.print, summary)
 	}))
 }
 
-func skippedText(summary importer.Summary) string {
+func saySkipped(say func(format string, args ...any), summary importer.Summary) {
+	if summary.Skipped == 0 {
+		return
+	}
 	var reasons []string
 	for _, reason := range slices.Sorted(maps.Keys(summary.SkippedAs)) {
 		reasons = append(reasons, fmt.Sprintf("%d %s", summary.SkippedAs[reason], strings.ReplaceAll(string(reason), "_", " ")))
 	}
-	return fmt.Sprintf("Skipped %s: %s.", terminal.Plural(summary.Skipped, "result"), strings.Join(reasons, ", "))
+	lines := []string{fmt.Sprintf("Skipped %s: %s.", terminal.Plural(summary.Skipped, "result"), strings.Join(reasons, ", "))}
+	if summary.SkippedAs[sarif.Suppressed] > 0 {
+		lines = append(lines, "--suppressed imports the suppressed ones.")
+	}
+	for _, line := range lines {
+		say("%s", line)
+	}
 }

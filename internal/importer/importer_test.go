@@ -2,21 +2,26 @@ package importer
 
 import (
 	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"tallowreach.example/echomem/client"
 )
 
 const (
 	request = `{"kind":"observe","subject":"café","verdict":"v"}`
 	report  = `{"version": "2.1.0",
-"runs": [{"tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "café"}}, {"kind": "pass"}]}]}`
+"runs": [{"properties": {"imageName": "app"}, "automationDetails": {"guid": "G"}, "tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "café"}}, {"kind": "pass"}]}]}`
 )
 
 func list(text string) (requests []string, summary Summary, err error) {
-	source, err := Open("-", strings.NewReader(text), nil)
+	source, err := Open("-", strings.NewReader(text), Options{})
 	if err != nil {
 		return nil, summary, err
 	}
@@ -31,7 +36,7 @@ func list(text string) (requests []string, summary Summary, err error) {
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for clean, want := range map[string][]string{
 		request + "\n" + request: {request, request},
-		report:                   {`{"kind":"observe","subject":"T R","body":"café"}`},
+		report:                   {`{"kind":"observe","run":"g","subject":"app t R","verdict":"reported","body":"café"}`},
 	} {
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 		if err != nil {
@@ -64,17 +69,58 @@ func TestBadLinesAreNamedAndTheRestKept(t *testing.T) {
 
 func TestOtherFilesAreRefusedWhole(t *testing.T) {
 	for text, want := range map[string]string{
-		"[\n" + request + ",\n" + request + "\n]": "JSON array",
-		"{\n\"kind\": \"observe\"\n}":             "spans several lines",
-		request + "\r" + request:                  "carriage return",
-		"\x1f\x8b\x08\x00":                        "compressed",
-		`{"format":"echomem-export","version":1}`: "echomem restore",
-		report[:60]: "line 2: not valid JSON",
-		strings.Replace(report, "café", "\xe9", 1): "line 2: not UTF-8",
+		"[\n" + request + ",\n" + request + "\n]":                 "JSON array",
+		"{\n\"kind\": \"observe\"\n}":                             "spans several lines",
+		request + "\r" + request:                                  "carriage return",
+		"\x1f\x8b\x08\x00":                                        "compressed",
+		`{"format":"echomem-export","version":1}`:                 "echomem restore",
+		"==1==ERROR: AddressSanitizer: SEGV on unknown address\n": "--project",
+		strings.Repeat("#1 NEW cov: 7\n", 9000):                   "--project",
+		report[:60]:                                               "line 2: not valid JSON",
+		strings.Replace(report, "café", "\xe9", 1):                "line 2: not UTF-8",
 	} {
 		if got, _, err := list(text); len(got) > 0 || err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %q, %v; want %q", text, got, err, want)
 		}
+	}
+}
+
+func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
+	const quoting = `{"kind":"observe","subject":"s","body":"a.c:1:2: runtime error: division by zero"}`
+	if got, _, err := list(quoting); err != nil || len(got) != 1 || got[0] != quoting {
+		t.Errorf("a request that quotes a sanitizer: got %q, %v", got, err)
+	}
+	for _, options := range []Options{{Project: "p"}, {Run: "r"}, {Roots: []string{"/"}}, {Suppressed: true}} {
+		if _, err := Open("-", strings.NewReader(quoting), options); err == nil || !strings.Contains(err.Error(), "JSON Lines") {
+			t.Errorf("JSON Lines with %+v: %v", options, err)
+		}
+	}
+	late := strings.Repeat(`{"step":1}`+"\n\x00\xff\n", 20_000) + "a.c:1:2: runtime error: division by zero\n"
+	if source, err := Open("-", strings.NewReader(late), Options{Project: "p"}); err != nil || source.Format != Sanitizer || source.Total != 1 {
+		t.Errorf("a report after much output: got %+v, %v", source, err)
+	}
+}
+
+func TestAByteLimitIsWaitedOut(t *testing.T) {
+	calls := 0
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if calls++; calls == 1 {
+			w.WriteHeader(http.StatusTooManyRequests)
+			_, _ = io.WriteString(w, `{"detail":"past the limit"}`)
+			return
+		}
+		_, _ = io.WriteString(w, `{"results":[{"status":"stored"}]}`)
+	}))
+	defer node.Close()
+	source, err := Open("-", strings.NewReader(request), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cause string
+	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(c string) { cause = c }}
+	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
+	if err != nil || im.Summary.Stored != 1 || cause != "past the limit" {
+		t.Errorf("got %+v, %v, after waiting for %q", im.Summary, err, cause)
 	}
 }
 

@@ -2,12 +2,15 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,8 +51,10 @@ type Refusal struct {
 type Import struct {
 	OnRefusal  func(Refusal)
 	OnProgress func(items int)
-	OnEnd      func()
-	Summary    Summary
+	// OnWait is told why the node asks the import to wait. It may be called from any goroutine.
+	OnWait  func(cause string)
+	OnEnd   func()
+	Summary Summary
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
@@ -62,7 +67,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 				requests = append(requests, item.Request)
 			}
 		}
-		results, err := publishRound(ctx, node, requests)
+		results, err := im.publishRound(ctx, node, requests)
 		if err != nil {
 			return fmt.Errorf("stopped at %s (importing again adds messages, but never raises a count): %w", round[0].Where, err)
 		}
@@ -78,7 +83,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 // publishRound sends batches side by side, so that the node signs on several
 // cores. If any request may cite another they go in order, or a claim would be
 // reported as pending only for having overtaken its parent.
-func publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	calls, ctx := errgroup.WithContext(ctx)
 	if slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) }) {
 		calls.SetLimit(1)
@@ -86,12 +91,30 @@ func publishRound(ctx context.Context, node *client.Client, requests []json.RawM
 	results := make([]client.Result, len(requests))
 	for start := 0; start < len(requests); start += client.MaxBatch {
 		calls.Go(func() error {
-			answers, err := node.PublishBatchJSON(ctx, requests[start:min(start+client.MaxBatch, len(requests))])
+			answers, err := im.publishBatch(ctx, node, requests[start:min(start+client.MaxBatch, len(requests))])
 			copy(results[start:], answers)
 			return err
 		})
 	}
 	return results, calls.Wait()
+}
+
+// publishBatch waits out every 429, however long the client's own retries last.
+// An agent's byte limit sets the pace of a large import, and is no failure of it.
+func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+	for {
+		results, err := node.PublishBatchJSON(ctx, requests)
+		problem, refused := errors.AsType[*client.Problem](err)
+		if !refused || problem.Status != http.StatusTooManyRequests {
+			return results, err
+		}
+		im.OnWait(problem.Detail)
+		select {
+		case <-time.After(cmp.Or(problem.RetryAfter, time.Second)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // List hands the request of every readable item to show, and publishes nothing.

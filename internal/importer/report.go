@@ -2,12 +2,16 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"unicode/utf8"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/sanitizer"
 	"tallowreach.example/echomem/internal/sarif"
 )
 
@@ -15,7 +19,7 @@ import (
 // describe its rules and files after its results.
 const maxReport = 1 << 30
 
-func openSARIF(text io.Reader, rebases []sarif.Rebase) (*Source, error) {
+func openSARIF(text io.Reader, options Options) (*Source, error) {
 	data, err := io.ReadAll(io.LimitReader(text, maxReport+1))
 	if err != nil {
 		return nil, err
@@ -33,25 +37,59 @@ func openSARIF(text io.Reader, rebases []sarif.Rebase) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
+	results, warnings, err := report.Results(options)
+	if err != nil {
+		return nil, err
+	}
+	return sourceOf(SARIF, warnings, results, func(result sarif.Result) Item {
+		item := Item{Where: result.Where, Skip: result.Skip, Err: result.Err}
+		evidence := make([]client.Evidence, len(result.Places))
+		for i, place := range result.Places {
+			evidence[i] = client.Evidence(place)
+		}
+		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence})
+	}), nil
+}
+
+func openLog(text io.Reader, options Options) (*Source, error) {
+	log, err := sanitizer.Read(text)
+	switch {
+	case errors.Is(err, sanitizer.ErrNoReport):
+		return nil, fmt.Errorf("%w, and does not start as a SARIF report does; if it is JSON Lines, leave out --project", err)
+	case err != nil:
+		return nil, err
+	case options.Project == "":
+		return nil, errors.New("a sanitizer's log does not say which project it is about; name it with --project NAME")
+	case len(options.Rebases) > 0 || options.Suppressed:
+		return nil, errors.New("--rebase and --suppressed are for a SARIF report, and this is a sanitizer's log")
+	}
+	hash := fmt.Sprintf("sha256:%x", log.Hash)
+	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault sanitizer.Fault) Item {
+		return Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}.observing(client.Request{
+			Subject: options.Project + " " + fault.Name, Body: fault.Text,
+			Run: cmp.Or(options.Run, hash), Evidence: []client.Evidence{{URI: "log:" + hash}},
+		})
+	}), nil
+}
+
+// sourceOf makes each item only when it is asked for.
+func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Item) *Source {
 	items := func(yield func(Item, error) bool) {
-		for result := range report.Results(rebases) {
-			if !yield(observation(result), nil) {
+		for _, one := range all {
+			if !yield(item(one), nil) {
 				return
 			}
 		}
 	}
-	return &Source{Format: SARIF, Warnings: report.Warnings(), Total: report.Len(), Items: items}, nil
+	return &Source{Format: format, Warnings: warnings, Total: len(all), Items: items}
 }
 
-func observation(result sarif.Result) Item {
-	item := Item{Where: result.Where, Skip: result.Skip, Err: result.Err}
-	if item.Skip != "" || item.Err != nil {
-		return item
+// observing gives the item its request, unless it is skipped or refused. The verdict
+// says only that a tool reported the thing, and keeps the body out of the finding.
+func (item Item) observing(request client.Request) Item {
+	if item.Skip == "" && item.Err == nil {
+		request.Kind, request.Verdict = client.Observe, "reported"
+		item.Request, item.Err = json.Marshal(request)
 	}
-	request := client.Request{Kind: client.Observe, Subject: result.Subject, Body: result.Body}
-	for _, place := range result.Places {
-		request.Evidence = append(request.Evidence, client.Evidence(place))
-	}
-	item.Request, item.Err = json.Marshal(request)
 	return item
 }

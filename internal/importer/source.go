@@ -1,5 +1,6 @@
-// Package importer publishes the requests in a JSON Lines file, or the results
-// in a SARIF report. It only reads and batches: the node judges every request.
+// Package importer publishes the requests in a JSON Lines file, the results in
+// a SARIF report, or the faults in a sanitizer's log. It only reads and batches:
+// the node judges every request.
 package importer
 
 import (
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/sanitizer"
 	"tallowreach.example/echomem/internal/sarif"
 )
 
@@ -26,9 +29,10 @@ type Format string
 const (
 	JSONLines Format = "jsonl"
 	SARIF     Format = "sarif"
+	Sanitizer Format = "sanitizer"
 )
 
-// An Item is one line or result. Exactly one of Request, Skip and Err is set.
+// An Item is one line, result or fault. Exactly one of Request, Skip and Err is set.
 type Item struct {
 	Where   string // such as "line 7"
 	Request json.RawMessage
@@ -46,24 +50,51 @@ type Source struct {
 	Items iter.Seq2[Item, error]
 }
 
+// Options are what a user adds to a report or a log. JSON Lines takes none.
+type Options = sarif.Options
+
 // Open starts to read a file. It is SARIF if its name or its first member says
-// so. rebases apply to SARIF alone.
-func Open(name string, file io.Reader, rebases []sarif.Rebase) (*Source, error) {
+// so. It is a log if a sanitizer's report starts near its top; since that may come
+// after any amount of a program's output, so is any other file that has a project.
+func Open(name string, file io.Reader, options Options) (*Source, error) {
+	if len(options.Run) > claim.MaxRun {
+		return nil, fmt.Errorf("--run is longer than the limit of %d bytes", claim.MaxRun)
+	}
+	options.Project = sarif.ProjectName(options.Project)
 	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 64<<10)
 	head, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
-		return openSARIF(text, rebases)
+		return openSARIF(text, options)
 	}
-	if len(rebases) > 0 {
-		return nil, errors.New("only the locations of a SARIF report can be rebased, and this is none")
+	hasRequest, hasReport := lineKinds(head)
+	switch {
+	case hasReport || options.Project != "":
+		return openLog(text, options)
+	case len(options.Rebases) > 0 || len(options.Roots) > 0 || options.Run != "" || options.Suppressed:
+		return nil, errors.New(`--root, --rebase, --run and --suppressed are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines gives its own "run"`)
 	}
 	if err := checkLayout(head); err != nil {
 		return nil, err
 	}
+	if !hasRequest && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
+		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
+	}
 	return &Source{Format: JSONLines, Items: lines(text)}, nil
+}
+
+// lineKinds says which kinds of line head has. A request may quote a sanitizer, and is still a request.
+func lineKinds(head []byte) (hasRequest, hasReport bool) {
+	for line := range bytes.Lines(head) {
+		if bytes.HasPrefix(bytes.TrimLeft(line, " \t\ufeff"), []byte("{")) {
+			hasRequest = true
+		} else if sanitizer.Starts(line) {
+			hasReport = true
+		}
+	}
+	return hasRequest, hasReport
 }
 
 // isSARIF relies on a SARIF log and a request having no member in common.

@@ -1,19 +1,16 @@
 package sarif
 
-import (
-	"slices"
-	"testing"
-)
+import "testing"
 
 func TestAddresses(t *testing.T) {
 	for address, want := range map[string]string{
-		`{"absoluteAddress": 18446744071562067968}`:                          "T vmlinux@0xffffffff80000000",
-		`{"absoluteAddress": -1}`:                                            "T vmlinux",
-		`{"index": 1}`:                                                       "T vmlinux@0x1100",
-		`{"parentIndex": 1, "offsetFromParent": 16}`:                         "T vmlinux@0x1110",
-		`{"parentIndex": 1, "offsetFromParent": 16, "relativeAddress": 272}`: "T vmlinux@0x1110",
-		`{"parentIndex": 2, "offsetFromParent": 16}`:                         "T vmlinux@+0x10",
-		`{"parentIndex": 2, "relativeAddress": 32}`:                          "T vmlinux@+0x20",
+		`{"absoluteAddress": 18446744071562067968}`:                          "p t vmlinux@0xffffffff80000000",
+		`{"absoluteAddress": -1}`:                                            "p t vmlinux",
+		`{"index": 1}`:                                                       "p t vmlinux@0x1100",
+		`{"parentIndex": 1, "offsetFromParent": 16}`:                         "p t vmlinux@0x1110",
+		`{"parentIndex": 1, "offsetFromParent": 16, "relativeAddress": 272}`: "p t vmlinux@0x1110",
+		`{"parentIndex": 2, "offsetFromParent": 16}`:                         "p t vmlinux@+0x10",
+		`{"parentIndex": 2, "relativeAddress": 32}`:                          "p t vmlinux@+0x20",
 		`{"index": 3}`: "", // a loop
 		`{"index": 4}`: "", // out of range
 	} {
@@ -24,7 +21,11 @@ func TestAddresses(t *testing.T) {
 			t.Errorf("%s: %v", address, err)
 			continue
 		}
-		if got := slices.Collect(report.Results(nil))[0]; got.Subject != want || (got.Err != nil) != (want == "") {
+		results, _, err := report.Results(Options{Project: "p"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := results[0]; got.Subject != want || (got.Err != nil) != (want == "") {
 			t.Errorf("%s: got %+v, want %q", address, got, want)
 		}
 	}

@@ -2,154 +2,134 @@ package sarif
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
+	"strconv"
 	"strings"
-
-	"tallowreach.example/echomem/claim"
 )
 
-// maxNesting bounds chains of base ids, archives and addresses, and so ends any loop.
-const maxNesting = 64
-
-// A locator turns one run's locations into text.
-type locator struct {
-	run          *run
-	rebases      []Rebase // the user's, which win
-	repositories []Rebase // from each checkout to the repository that it holds
+// A spot is one location, resolved. Any part of it may be empty.
+type spot struct {
+	file
+	position string
+	logical  string
 }
 
-func newLocator(run *run, rebases []Rebase) *locator {
-	l := &locator{run: run, rebases: rebases}
-	for _, repository := range run.VersionControlProvenance {
-		if repository.MappedTo == nil || repository.RepositoryURI == "" {
-			continue
-		}
-		// A base that cannot be resolved is reported by each result that uses it.
-		if checkout, err := l.underBases(*repository.MappedTo); err == nil {
-			l.repositories = append(l.repositories, Rebase{From: checkout, To: repositoryName(repository.RepositoryURI)})
-		}
-	}
-	return l
-}
+func (s spot) empty() bool { return s.path == "" && s.position == "" && s.logical == "" }
 
-// describe returns the first location as text, and every location in a file.
-func (l *locator) describe(locations []location) (first string, places []Place, err error) {
-	for _, loc := range locations {
-		physical := loc.PhysicalLocation
-		uri, sha256, err := l.file(physical.ArtifactLocation)
+// spots resolves the locations that say anything.
+func (f *files) spots(locations []location) ([]spot, error) {
+	var spots []spot
+	for i := range locations {
+		physical := &locations[i].PhysicalLocation
+		file, err := f.find(physical.ArtifactLocation)
 		if err != nil {
-			return "", nil, err
+			return nil, err
 		}
-		position := physical.Region.position()
-		if position == "" {
-			if position, err = l.run.position(physical.Address); err != nil {
-				return "", nil, err
+		s := spot{file: file, position: physical.Region.position()}
+		if s.position == "" {
+			if s.position, err = f.run.position(physical.Address); err != nil {
+				return nil, err
 			}
 		}
-		text := uri + position
-		if place := (Place{text, sha256}); uri != "" && len(places) < claim.MaxEvidence && !slices.Contains(places, place) {
-			places = append(places, place)
-		}
-		// Without a position in a file, only the name tells two functions apart.
-		if (uri == "" || position == "") && len(loc.LogicalLocations) > 0 {
-			name, err := l.logicalName(loc.LogicalLocations[0])
-			if err != nil {
-				return "", nil, err
+		if logical := locations[i].LogicalLocations; len(logical) > 0 {
+			if s.logical, err = f.run.logicalName(logical[0]); err != nil {
+				return nil, err
 			}
-			text = strings.TrimSpace(text + " " + name)
 		}
-		first = cmp.Or(first, text)
+		if !s.empty() {
+			spots = append(spots, s)
+		}
 	}
-	return first, places, nil
+	return spots, nil
 }
 
-// position leaves out column 1, which is what an absent column means.
-func (r region) position() string {
+// position is :LINE:COLUMN-LINE:COLUMN, less column 1 at the start and an end that adds nothing.
+func (r *region) position() string {
 	switch {
-	case r.StartLine > 0 && r.StartColumn > 1:
-		return fmt.Sprintf(":%d:%d", r.StartLine, r.StartColumn)
-	case r.StartLine > 0:
-		return fmt.Sprintf(":%d", r.StartLine)
-	case given(r.CharOffset):
-		return fmt.Sprintf("@char%d", *r.CharOffset)
-	case given(r.ByteOffset):
-		return fmt.Sprintf("@byte%d", *r.ByteOffset)
+	case r.StartLine <= 0 && given(r.CharOffset):
+		return span("char", r.CharOffset, r.CharLength)
+	case r.StartLine <= 0:
+		return span("byte", r.ByteOffset, r.ByteLength)
 	}
-	return ""
+	text := ":" + strconv.Itoa(r.StartLine)
+	if r.StartColumn > 1 {
+		text += ":" + strconv.Itoa(r.StartColumn)
+	}
+	severalLines := r.EndLine > r.StartLine
+	switch {
+	case r.EndColumn > max(r.StartColumn, 1) || severalLines && r.EndColumn > 0:
+		text += "-" + strconv.Itoa(max(r.EndLine, r.StartLine)) + ":" + strconv.Itoa(r.EndColumn)
+	case severalLines:
+		text += "-" + strconv.Itoa(r.EndLine)
+	}
+	return text
 }
 
-func (l *locator) logicalName(loc logicalLocation) (string, error) {
-	if loc.FullyQualifiedName == "" && given(loc.Index) {
-		if *loc.Index >= len(l.run.LogicalLocations) {
-			return "", fmt.Errorf("logical location index %d is out of range: the run has %d", *loc.Index, len(l.run.LogicalLocations))
-		}
-		loc = l.run.LogicalLocations[*loc.Index]
+func span(unit string, offset *int, length int) string {
+	switch {
+	case !given(offset):
+		return ""
+	case length > 0:
+		return fmt.Sprintf("@%s%d+%d", unit, *offset, length)
 	}
-	return cmp.Or(loc.FullyQualifiedName, loc.Name), nil
+	return fmt.Sprintf("@%s%d", unit, *offset)
 }
 
-// file returns an artifact's URI and hash. A member of an archive is written
-// ARCHIVE!/MEMBER.
-func (l *locator) file(loc artifactLocation) (uri, sha256 string, err error) {
-	var members string
-	if given(loc.Index) && (loc.URI == "" || *loc.Index < len(l.run.Artifacts)) {
-		listed, err := l.artifact(*loc.Index)
-		if err != nil {
-			return "", "", err
-		}
-		sha256 = strings.ToLower(listed.Hashes["sha-256"])
-		if loc.URI == "" || given(listed.ParentIndex) {
-			if loc, members, err = l.outermost(listed); err != nil {
-				return "", "", err
+// logicalName is the qualified name, and the decorated one, which alone tells overloads apart.
+func (r *run) logicalName(loc logicalLocation) (string, error) {
+	loc, err := r.listedLogical(loc)
+	decorated, inner := loc.DecoratedName, ""
+	for range maxNesting {
+		if err != nil || loc.FullyQualifiedName != "" || !given(loc.ParentIndex) {
+			name := cmp.Or(loc.FullyQualifiedName, loc.Name) + inner
+			if decorated != name {
+				name += " " + decorated
 			}
+			return strings.TrimSpace(name), err
 		}
+		inner = "." + loc.Name + inner
+		loc, err = r.listedLogical(logicalLocation{Index: loc.ParentIndex})
 	}
-	if loc.URI == "" && loc.URIBaseID == "" {
-		return "", "", nil
-	}
-	if uri, err = l.underBases(loc); err != nil {
-		return "", "", err
-	}
-	rebased, ok := rebase(uri, l.rebases)
-	if !ok {
-		rebased, _ = rebase(uri, l.repositories)
-	}
-	return cmp.Or(rebased, ".") + members, sha256, nil
+	return "", errors.New("the parentIndex of a logical location leads in a loop")
 }
 
-func (l *locator) artifact(index int) (*artifact, error) {
-	if index >= len(l.run.Artifacts) {
-		return nil, fmt.Errorf("artifact index %d is out of range: the run has %d", index, len(l.run.Artifacts))
+// listedLogical fills in what loc leaves to the run's list.
+func (r *run) listedLogical(loc logicalLocation) (logicalLocation, error) {
+	switch {
+	case given(loc.Index) && *loc.Index < len(r.LogicalLocations):
+		listed := r.LogicalLocations[*loc.Index]
+		listed.FullyQualifiedName = cmp.Or(loc.FullyQualifiedName, listed.FullyQualifiedName)
+		listed.DecoratedName = cmp.Or(loc.DecoratedName, listed.DecoratedName)
+		return listed, nil
+	case given(loc.Index) && loc.FullyQualifiedName == "":
+		return loc, fmt.Errorf("logical location index %d is out of range: the run has %d", *loc.Index, len(r.LogicalLocations))
 	}
-	return &l.run.Artifacts[index], nil
+	return loc, nil
 }
 
-// outermost returns the top-level file that holds a, and the path inside it.
-func (l *locator) outermost(a *artifact) (file artifactLocation, members string, err error) {
-	for range maxNesting {
-		if !given(a.ParentIndex) {
-			return a.Location, members, nil
+// request returns a web request's method and target.
+func (r *run) request(req webRequest) (string, error) {
+	if req.Target == "" && given(req.Index) {
+		if *req.Index >= len(r.WebRequests) {
+			return "", fmt.Errorf("web request index %d is out of range: the run has %d", *req.Index, len(r.WebRequests))
 		}
-		members = "!/" + strings.TrimPrefix(a.Location.URI, "/") + members
-		if a, err = l.artifact(*a.ParentIndex); err != nil {
-			return file, "", err
-		}
+		req = r.WebRequests[*req.Index]
 	}
-	return file, "", fmt.Errorf("the parentIndex of artifact %q leads in a loop", a.Location.URI)
+	if req.Target == "" {
+		return "", nil
+	}
+	return words(strings.ToUpper(req.Method), normalRemote(req.Target)), nil
 }
 
-// underBases follows a chain of base ids (SARIF §3.4.4) as far as the report
-// defines it, by concatenation (§3.14.14). Below a base with no value, the URI
-// stays relative.
-func (l *locator) underBases(loc artifactLocation) (string, error) {
-	uri, baseID := loc.URI, loc.URIBaseID
-	for range maxNesting {
-		base, defined := l.run.OriginalURIBaseIDs[baseID]
-		if !defined || absolute(uri) {
-			return normalURI(uri), nil
+// words joins the parts that are not empty with spaces.
+func words(parts ...string) string {
+	var text strings.Builder
+	for _, part := range parts {
+		if part != "" && text.Len() > 0 {
+			text.WriteByte(' ')
 		}
-		uri, baseID = folder(base.URI)+uri, base.URIBaseID
+		text.WriteString(part)
 	}
-	return "", fmt.Errorf("uriBaseId %q leads in a loop", loc.URIBaseID)
+	return text.String()
 }

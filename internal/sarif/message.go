@@ -16,8 +16,13 @@ const maxMessage = 1 << 20
 var escapes = regexp.MustCompile(`\{\{|\}\}|\{[0-9]+\}`)
 
 // resolve returns the message's plain text. Line breaks become "\n", since SARIF
-// allows any convention and a body is compared byte for byte.
+// allows any convention. An empty message takes the rule's description.
 func (m message) resolve(rule resolvedRule) (string, error) {
+	if strings.TrimSpace(m.Text) == "" && m.ID == "" {
+		if m.Text = m.Markdown; m.Text == "" {
+			return rule.description(), nil
+		}
+	}
 	template, err := m.template(rule)
 	if err != nil {
 		return "", err
@@ -30,9 +35,6 @@ func (m message) resolve(rule resolvedRule) (string, error) {
 func (m message) template(rule resolvedRule) (string, error) {
 	if m.Text != "" {
 		return m.Text, nil
-	}
-	if m.ID == "" {
-		return "", errors.New("the message has neither text nor id")
 	}
 	if rule.descriptor != nil {
 		if found, ok := rule.descriptor.MessageStrings[m.ID]; ok {
@@ -49,6 +51,9 @@ func (m message) template(rule resolvedRule) (string, error) {
 // Tools quote code such as a{2} unescaped in plain text that has no arguments;
 // only there is a placeholder without a value left alone.
 func (m message) fill(template string) (string, error) {
+	if !strings.ContainsAny(template, "{}") {
+		return template, nil
+	}
 	plain := m.Text != "" && len(m.Arguments) == 0
 	var text strings.Builder
 	done := 0

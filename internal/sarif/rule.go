@@ -13,6 +13,14 @@ type resolvedRule struct {
 	component  *component // never nil
 }
 
+// description is "" if the report has none.
+func (r resolvedRule) description() string {
+	if r.descriptor == nil {
+		return ""
+	}
+	return cmp.Or(r.descriptor.ShortDescription.Text, r.descriptor.FullDescription.Text, r.descriptor.Name)
+}
+
 // ruleOf looks a result's rule up by index, else by GUID (SARIF §3.52.3). Many
 // tools give only an id, so that is tried last.
 func (r *run) ruleOf(res *result) (resolvedRule, error) {

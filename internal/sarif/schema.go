@@ -5,9 +5,13 @@ import "math/big"
 // The types below are the parts of SARIF 2.1.0 that decide what a result says.
 // An array index is a pointer because both its absence and -1 mean "none".
 
-type report struct {
+type versioned struct {
 	Version string `json:"version"`
-	Runs    *[]run `json:"runs"`
+}
+
+type report struct {
+	versioned
+	Runs *[]run `json:"runs"`
 }
 
 type run struct {
@@ -15,6 +19,10 @@ type run struct {
 		Driver     component   `json:"driver"`
 		Extensions []component `json:"extensions"`
 	} `json:"tool"`
+	AutomationDetails struct {
+		GUID string `json:"guid"`
+	} `json:"automationDetails"`
+	Properties  map[string]any `json:"properties"`
 	Invocations []struct {
 		ExecutionSuccessful *bool `json:"executionSuccessful"`
 	} `json:"invocations"`
@@ -29,7 +37,10 @@ type run struct {
 	Addresses        []address         `json:"addresses"`
 	Artifacts        []artifact        `json:"artifacts"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
+	WebRequests      []webRequest      `json:"webRequests"`
 	Results          []result          `json:"results"`
+
+	hash contentHash
 }
 
 type component struct {
@@ -42,9 +53,13 @@ type component struct {
 }
 
 type rule struct {
-	ID             string                   `json:"id"`
-	GUID           string                   `json:"guid"`
-	MessageStrings map[string]messageString `json:"messageStrings"`
+	ID               string                   `json:"id"`
+	GUID             string                   `json:"guid"`
+	Name             string                   `json:"name"`
+	ShortDescription messageString            `json:"shortDescription"`
+	FullDescription  messageString            `json:"fullDescription"`
+	Properties       map[string]any           `json:"properties"`
+	MessageStrings   map[string]messageString `json:"messageStrings"`
 }
 
 type messageString struct {
@@ -64,8 +79,18 @@ type result struct {
 	Suppressions  []struct {
 		Status string `json:"status"`
 	} `json:"suppressions"`
-	Message   message    `json:"message"`
-	Locations []location `json:"locations"`
+	Message             message          `json:"message"`
+	Locations           []location       `json:"locations"`
+	AnalysisTarget      artifactLocation `json:"analysisTarget"`
+	WebRequest          webRequest       `json:"webRequest"`
+	Fingerprints        map[string]any   `json:"fingerprints"`
+	PartialFingerprints map[string]any   `json:"partialFingerprints"`
+}
+
+type webRequest struct {
+	Index  *int   `json:"index"`
+	Method string `json:"method"`
+	Target string `json:"target"`
 }
 
 // A reference names a rule or a tool component.
@@ -76,6 +101,7 @@ type reference struct {
 
 type message struct {
 	Text      string   `json:"text"`
+	Markdown  string   `json:"markdown"`
 	ID        string   `json:"id"`
 	Arguments []string `json:"arguments"`
 }
@@ -107,20 +133,29 @@ type artifactLocation struct {
 type artifact struct {
 	Location    artifactLocation  `json:"location"`
 	ParentIndex *int              `json:"parentIndex"`
+	Offset      *int              `json:"offset"`
+	Length      int               `json:"length"`
 	Hashes      map[string]string `json:"hashes"`
 }
 
 type region struct {
-	StartLine   int  `json:"startLine"`
-	StartColumn int  `json:"startColumn"`
-	CharOffset  *int `json:"charOffset"`
-	ByteOffset  *int `json:"byteOffset"`
+	StartLine   int           `json:"startLine"`
+	StartColumn int           `json:"startColumn"`
+	CharOffset  *int          `json:"charOffset"`
+	ByteOffset  *int          `json:"byteOffset"`
+	EndLine     int           `json:"endLine"`
+	EndColumn   int           `json:"endColumn"`
+	CharLength  int           `json:"charLength"`
+	ByteLength  int           `json:"byteLength"`
+	Snippet     messageString `json:"snippet"`
 }
 
 type logicalLocation struct {
 	Name               string `json:"name"`
 	FullyQualifiedName string `json:"fullyQualifiedName"`
+	DecoratedName      string `json:"decoratedName"`
 	Index              *int   `json:"index"`
+	ParentIndex        *int   `json:"parentIndex"`
 }
 
 // given reports whether an index or offset is present and not the "none" value.

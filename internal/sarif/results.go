@@ -1,0 +1,149 @@
+package sarif
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Options are what a user adds to a report. Each wins over what the report says.
+type Options struct {
+	Project    string   // spelt by ProjectName
+	Roots      []string // the project's root, in each form in which the report may have it
+	Rebases    []Rebase
+	Run        string
+	Suppressed bool // take suppressed results too
+}
+
+// A Result is one result of a report. With Skip or Err set, only Where counts.
+type Result struct {
+	Where   string // such as runs[0].results[3]
+	Subject string // the project, tool, rule and place
+	Body    string // the message, with secrets masked
+	Run     string
+	Places  []Place
+	Skip    Skip
+	Err     error
+}
+
+// A Place is a location of a result that lies in a file.
+type Place struct {
+	URI    string // with the position
+	SHA256 string // of the file, in hex, if the report gives it
+}
+
+// Results returns every result in order, and warnings about the whole. A fault in
+// one result is that result's Err. It is an error for all of them if a project or a
+// root is unknown, since a guess would join different bugs or split one.
+func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
+	rules := newRules(options)
+	for i := range r.runs {
+		run := &r.runs[i]
+		reader := runReader{
+			run: run, files: newFiles(run, options.Project, rules), options: options,
+			tool: toolName(run.Tool.Driver.Name), secretRules: map[string]bool{},
+		}
+		read, err := reader.results(fmt.Sprintf("runs[%d]", i))
+		if err != nil {
+			return nil, nil, err
+		}
+		if results = append(results, read...); run.failed() {
+			warnings = append(warnings, fmt.Sprintf("runs[%d]: the tool did not finish, so results may be missing", i))
+		}
+	}
+	// A clean report has no locations to match, and must not fail a script.
+	if unused := slices.Index(rules.rebased, false); unused >= 0 && len(results) > 0 {
+		rule := options.Rebases[unused]
+		return nil, nil, fmt.Errorf("--rebase %s=%s matches no location in the report", rule.From, rule.To)
+	}
+	if len(options.Roots) > 0 && !rules.rooted && rules.unrooted {
+		warnings = append(warnings, "no location lies below --root, so the report's own root was used")
+	}
+	return results, warnings, nil
+}
+
+var errNoProject = errors.New("the report does not say which repository or image was scanned; name it with --project NAME")
+
+// A runReader reads the results of one run.
+type runReader struct {
+	run         *run
+	files       *files
+	options     Options
+	tool        string
+	secretRules map[string]bool // by id
+}
+
+func (r *runReader) results(where string) ([]Result, error) {
+	results := make([]Result, len(r.run.Results))
+	ids := make([]identity, len(results))
+	var present []*identity
+	name := cmp.Or(r.options.Run, r.run.name())
+	for i := range results {
+		out, res := &results[i], &r.run.Results[i]
+		out.Where, out.Run = where+".results["+strconv.Itoa(i)+"]", name
+		skip, skipErr := res.skip()
+		first, err := r.read(res, out, &ids[i])
+		// Suppressed results take part in ties, so that taking them renames no other.
+		if err == nil && (skip == "" || skip == Suppressed) {
+			present = append(present, &ids[i])
+		}
+		if skip != "" && (skip != Suppressed || !r.options.Suppressed) {
+			out.Skip = skip
+			continue
+		}
+		switch out.Err = cmp.Or(skipErr, err); {
+		case out.Err != nil:
+		case first.project == "":
+			return nil, fmt.Errorf("%s: %w", out.Where, errors.Join(errNoProject, checkRoot(first)))
+		case absolute(first.path):
+			return nil, fmt.Errorf("%s: %w", out.Where, checkRoot(first))
+		}
+	}
+	separate(present)
+	for i := range results {
+		results[i].Subject = ids[i].subject
+	}
+	return results, nil
+}
+
+func checkRoot(first spot) error {
+	if !absolute(first.path) {
+		return nil
+	}
+	return fmt.Errorf("%s lies below no known root; give the project's folder with --root DIR, or name a folder outside it with --rebase DIR=NAME", first.path)
+}
+
+// read fills in out's body and places, and id. It returns the location that the subject names.
+func (r *runReader) read(res *result, out *Result, id *identity) (first spot, err error) {
+	spots, spotsErr := r.files.spots(res.Locations)
+	target, targetErr := r.files.find(res.AnalysisTarget)
+	request, requestErr := r.run.request(res.WebRequest)
+	rule, ruleErr := r.run.ruleOf(res)
+	if err := cmp.Or(spotsErr, targetErr, requestErr, ruleErr); err != nil {
+		return first, err
+	}
+	*id, first = identify(r.tool, rule.id, res, spots, target, request)
+	for _, s := range spots {
+		if place := (Place{s.path + s.position, s.sha256}); s.path != "" && len(out.Places) < claim.MaxEvidence && !slices.Contains(out.Places, place) {
+			out.Places = append(out.Places, place)
+		}
+	}
+	if out.Body, err = res.Message.resolve(rule); r.findsSecrets(rule) || namesSecret(out.Body) {
+		out.Body = maskSecret(out.Body, res, []string{rule.id, first.path})
+	}
+	out.Body = maskAddresses(out.Body)
+	return first, err
+}
+
+func (r *runReader) findsSecrets(rule resolvedRule) bool {
+	finds, known := r.secretRules[rule.id]
+	if !known {
+		finds = findsSecrets(r.run.Tool.Driver.Name, rule)
+		r.secretRules[rule.id] = finds
+	}
+	return finds
+}

@@ -1,0 +1,116 @@
+package sarif
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// masked stands in for a value.
+const masked = "***"
+
+var (
+	// Token and key count only as words of their own: api_key and apiKey, but not monkey or keyword.
+	secretWord = regexp.MustCompile(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b)` +
+		`|(^|[^A-Za-z]|(?i:api|auth|access|private))(?i:tokens?|keys?|pwd)($|[^A-Za-z])|[a-z](Tokens?|Keys?)($|[^A-Za-z])`)
+	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd"}
+	wordStart   = regexp.MustCompile(`([a-z0-9])([A-Z])`)
+	advisoryID  = regexp.MustCompile(`^(?i:CVE|GHSA)-`)
+)
+
+func namesSecret(text string) bool {
+	lower := strings.ToLower(text) // the stems spare most messages the slower pattern
+	return slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) && secretWord.MatchString(text)
+}
+
+// findsSecrets reports whether a rule is about secrets, whatever its messages say.
+// The description of an advisory tells of a package, and nothing in it is the user's.
+func findsSecrets(tool string, rule resolvedRule) bool {
+	names := []string{tool, rule.id}
+	if d := rule.descriptor; d != nil && !advisoryID.MatchString(rule.id) {
+		names = append(names, d.Name, d.ShortDescription.Text)
+		tags, _ := d.Properties["tags"].([]any)
+		for _, tag := range tags {
+			name, _ := tag.(string)
+			names = append(names, name)
+		}
+	}
+	return namesSecret(wordStart.ReplaceAllString(strings.Join(names, " "), "$1 $2"))
+}
+
+var (
+	pemBlock = regexp.MustCompile(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
+	// A quote opens after no letter, so that an apostrophe opens none. A value may hold
+	// quotes itself, so it runs to the last such mark, or to the end if it was cut short.
+	quoted = regexp.MustCompile("(?s)(^|[^\\pL\\pN]|\\b[bru])(?:(')(?:.*(')|.*)|(\")(?:.*(\")|.*)|(`)(?:.*(`)|.*)|([‘“«])(?:.*([’”»])|.*))")
+	// labelled is what follows "=", or a label such as "Password found:".
+	labelled = regexp.MustCompile(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
+	// introduced is the word after "password", which is the value unless it is prose.
+	introduced = regexp.MustCompile(`(?i)(\b(?:password|passphrase|secret) (?:is |was |of )?)(\pL[-\pL]{3,})\b`)
+	prose      = regexp.MustCompile(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)
+	// assigned finds the values in a line of code.
+	assigned = regexp.MustCompile(`"([^"]+)"|'([^']+)'|[=:>][ \t]*([^\s"'=;,<]+)`)
+	// harmless is a word of prose, a name from code, a small number, a version or a public id.
+	harmless = regexp.MustCompile(`^(.{0,3}|\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
+	nonSpace = regexp.MustCompile(`\S+`)
+
+	userPassword = regexp.MustCompile(`(://[^\s/:@]*:)[^\s/]+@`)
+	secretQuery  = regexp.MustCompile(`(?i)([?&][\w.-]*(?:password|passwd|pwd|secret|credential|token|key)=)[^&#\s]+`)
+)
+
+// maskAddresses masks the password and the secret parameters of every URL in text.
+func maskAddresses(text string) string {
+	if strings.Contains(text, "://") {
+		text = userPassword.ReplaceAllString(text, "${1}"+masked+"@")
+	}
+	if strings.Contains(text, "?") {
+		text = secretQuery.ReplaceAllString(text, "${1}"+masked)
+	}
+	return text
+}
+
+// maskSecret masks all that may be the value in a message about a secret. Nothing
+// marks the value, and a claim cannot be unsaid, so it errs towards masking.
+// The result's own rule and files, given as public, are left readable.
+func maskSecret(text string, res *result, public []string) string {
+	text = pemBlock.ReplaceAllString(text, masked)
+	for _, value := range res.values() {
+		if len(value) >= 4 && !slices.Contains(public, value) && !isSecretWord(value) {
+			text = strings.ReplaceAll(text, value, masked)
+		}
+	}
+	text = labelled.ReplaceAllString(text, "${1}"+masked)
+	text = quoted.ReplaceAllString(text, "$1$2$4$6$8"+masked+"$3$5$7$9")
+	text = nonSpace.ReplaceAllStringFunc(text, func(token string) string {
+		word := strings.Trim(token, ".,;:?()[]{}<>'\"`‘’“”«»")
+		if harmless.MatchString(strings.TrimRight(word, "=:*'\"`")) || slices.Contains(public, word) {
+			return token
+		}
+		return strings.Replace(token, word, masked, 1)
+	})
+	return introduced.ReplaceAllStringFunc(text, func(match string) string {
+		if parts := introduced.FindStringSubmatch(match); !prose.MatchString(parts[2]) {
+			return parts[1] + masked
+		}
+		return match
+	})
+}
+
+// isSecretWord reports a bare word such as "password", which names a secret and is none.
+func isSecretWord(value string) bool {
+	return slices.Contains([]string{"password", "secret", "credential", "token"}, strings.ToLower(value))
+}
+
+// values lists, longest first, what a message may be quoting: its arguments, the code at its locations, and the values in that code.
+func (r *result) values() []string {
+	values := slices.Clone(r.Message.Arguments)
+	for i := range r.Locations {
+		code := r.Locations[i].PhysicalLocation.Region.Snippet.Text
+		values = append(values, strings.TrimSpace(code))
+		for _, match := range assigned.FindAllStringSubmatch(code, 64) {
+			values = append(values, match[1]+match[2]+match[3])
+		}
+	}
+	slices.SortStableFunc(values, func(a, b string) int { return len(b) - len(a) })
+	return values
+}

@@ -1,0 +1,59 @@
+package sarif
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func TestSecretsAreMasked(t *testing.T) {
+	for message, want := range map[string]string{
+		`Password 'plum' is assigned to DB_PASS.`:                   `Password '***' is assigned to DB_PASS.`,
+		`Possible hardcoded password: 'it' s mine'`:                 `Possible hardcoded password: '***'`,
+		`Don't commit the token "two words".`:                       `Don't commit the token "***".`,
+		"The secret `plum` and ‘pear’ leak.":                        "The secret `***` and ‘***’ leak.",
+		`Credential 'cut sho`:                                       `Credential '***`,
+		`Found API_KEY=plum pie`:                                    `Found API_KEY=***`,
+		"Secret found: plum pie\nRotate it.":                        "Secret found: ***\nRotate it.",
+		`apiKey Zq81xK7391 in src/v2.c (CWE-798).`:                  `apiKey *** in src/v2.c (CWE-798).`,
+		`The access key AKIAEXAMPLEEXAMPLEEX is live.`:              `The access key *** is live.`,
+		`The password is swordfish.`:                                `The password is ***.`,
+		`Password p@ss!word found`:                                  `Password *** found`,
+		"Key -----BEGIN KEY-----\nabc\ndef\n-----END KEY----- here": `Key *** here`,
+		`Connects to db://ann:plum@host/x`:                          `Connects to db://ann:***@host/x`,
+		`Connects to db://host/x?token=pear&n=1`:                    `Connects to ***`,
+
+		`A password is stored in the source.`:      "",
+		`Hard-coded secret detected in v1.2.3.`:    "",
+		`The keyword 'monkey' upsets a tokenizer.`: "",
+		`Variable 'x9y8z7' = 7 is never used.`:     "",
+	} {
+		if want == "" {
+			want = message
+		}
+		result := strings.Replace(hit("R", "src/v2.c", line7), `"m"`, strconv.Quote(message), 1)
+		if got := resolveOne(t, result).Body; got != want {
+			t.Errorf("%q:\ngot  %q\nwant %q", message, got, want)
+		}
+	}
+}
+
+func TestAValueThatLooksLikeProseIsMaskedWhereTheReportShowsIt(t *testing.T) {
+	for _, s := range []scan{
+		of(`"ruleId": "HardcodedKeyFound", "message": {"text": "Remove {0} now.", "arguments": ["quince jam"]}`),
+		of(strings.Replace(hit("generic-api-key", "a.py", line7+`, "snippet": {"text": "k = 'quince jam'"}`), `"m"`, `"Remove quince jam now."`, 1)),
+		of(`"ruleId": "R", "message": {"text": "Remove 'quince'."}`).by("SecretSweep"),
+		of(bare + `, "webRequest": {"target": "https://ann:quince@a.example/?api_key=quince"}`),
+	} {
+		if results, err := read(t, s.text(), s.options); err != nil || strings.Contains(fmt.Sprint(results), "quince") {
+			t.Errorf("%s: got %+v, %v", s.text(), results, err)
+		}
+	}
+	for _, rule := range []string{`"shortDescription": {"text": "Literal password"}`, `"properties": {"tags": ["external/cwe/cwe-798"]}`} {
+		results, err := read(t, `"tool": {"driver": {"name": "T", "rules": [{"id": "R", `+rule+`}]}}, "results": [{"ruleId": "R", "message": {"text": "Found 'quince'."}}]`, project)
+		if err != nil || results[0].Body != "Found '***'." {
+			t.Errorf("%s: got %+v, %v", rule, results, err)
+		}
+	}
+}
