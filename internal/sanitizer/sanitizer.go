@@ -15,6 +15,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxLine is the most of a line that is read as one. A program's own output may have no line ends.
@@ -71,7 +73,7 @@ func Read(log io.Reader) (*Log, error) {
 		if bytes.IndexByte(line, '\x1b') >= 0 {
 			line = colour.ReplaceAll(line, nil)
 		}
-		if line = bytes.Join(bytes.Fields(line), []byte(" ")); len(line) > 0 {
+		if line = bytes.Join(bytes.Fields(norm.NFC.Bytes(line)), []byte(" ")); len(line) > 0 {
 			hash.Write(append(line, '\n'))
 			if !isObject(line) {
 				r.take(number, string(line))

@@ -223,12 +223,16 @@ func TestRuns(t *testing.T) {
 		return results[0].Run
 	}
 	const saved = `"tool":{"driver":{"name":"T"}},"results":[{"rank":1.50,"message":{"text":"é/<"}}]`
-	const resaved = "\r\n\t" + `"results": [ {"message": {"text": "\u00e9\/\u003c"}, "rank": 15e-1} ], "tool": {"driver": {"name": "T"}}`
+	const resaved = "\r\n\t" + `"results": [ {"message": {"text": "e\u0301\/\u003c"}, "rank": 15e-1} ], "tool": {"driver": {"name": "T"}}`
 	if a, b := runOf(saved, project), runOf(resaved, project); a != b || !strings.HasPrefix(a, "sha256:") {
 		t.Errorf("saved again, run %q became %q", a, b)
 	}
-	if runOf(saved, project) == runOf(saved+`,"invocations":[{"endTimeUtc":"2031-03-04T10:00:00Z"}]`, project) {
+	ended := func(at string) string { return runOf(saved+`,"invocations":[{"endTimeUtc":"`+at+`"}]`, project) }
+	if ended("2031-03-04T10:00:00Z") == ended("2031-03-04T10:00:01Z") {
 		t.Error("a later scan has the same run")
+	}
+	if ended("2031-03-04T10:00:00Z") != ended("2031-03-04T11:00:00.000+01:00") {
+		t.Error("saved in another zone, a scan has another run")
 	}
 	guid := func(guid string) string { return saved + `,"automationDetails":{"guid":"` + guid + `"}` }
 	if got := runOf(guid("AB-12"), project); got != "ab-12" {

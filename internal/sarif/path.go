@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // A path in this package has one of these forms, and never ends in a slash:
@@ -68,6 +70,7 @@ func normalSegment(segment string) string {
 	if plain, err := url.PathUnescape(segment); err == nil {
 		segment = plain
 	}
+	segment = norm.NFC.String(segment)
 	var text strings.Builder
 	for len(segment) > 0 {
 		r, size := utf8.DecodeRuneInString(segment)

@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // masked stands in for a value.
@@ -40,9 +42,6 @@ func findsSecrets(tool string, rule resolvedRule) bool {
 
 var (
 	pemBlock = regexp.MustCompile(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
-	// A quote opens after no letter, so that an apostrophe opens none. A value may hold
-	// quotes itself, so it runs to the last such mark, or to the end if it was cut short.
-	quoted = regexp.MustCompile("(?s)(^|[^\\pL\\pN]|\\b[bru])(?:(')(?:.*(')|.*)|(\")(?:.*(\")|.*)|(`)(?:.*(`)|.*)|([‘“«])(?:.*([’”»])|.*))")
 	// labelled is what follows "=", or a label such as "Password found:".
 	labelled = regexp.MustCompile(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
 	// introduced is the word after "password", which is the value unless it is prose.
@@ -50,9 +49,8 @@ var (
 	prose      = regexp.MustCompile(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)
 	// assigned finds the values in a line of code.
 	assigned = regexp.MustCompile(`"([^"]+)"|'([^']+)'|[=:>][ \t]*([^\s"'=;,<]+)`)
-	// harmless is a word of prose, a name from code, a small number, a version or a public id.
-	harmless = regexp.MustCompile(`^(.{0,3}|\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
-	nonSpace = regexp.MustCompile(`\S+`)
+	// harmless is a word of prose, a name from code, a version or a public id.
+	harmless = regexp.MustCompile(`^(\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
 
 	userPassword = regexp.MustCompile(`(://[^\s/:@]*:)[^\s/]+@`)
 	secretQuery  = regexp.MustCompile(`(?i)([?&][\w.-]*(?:password|passwd|pwd|secret|credential|token|key)=)[^&#\s]+`)
@@ -79,21 +77,69 @@ func maskSecret(text string, res *result, public []string) string {
 			text = strings.ReplaceAll(text, value, masked)
 		}
 	}
-	text = labelled.ReplaceAllString(text, "${1}"+masked)
-	text = quoted.ReplaceAllString(text, "$1$2$4$6$8"+masked+"$3$5$7$9")
-	text = nonSpace.ReplaceAllStringFunc(text, func(token string) string {
-		word := strings.Trim(token, ".,;:?()[]{}<>'\"`‘’“”«»")
-		if harmless.MatchString(strings.TrimRight(word, "=:*'\"`")) || slices.Contains(public, word) {
-			return token
-		}
-		return strings.Replace(token, word, masked, 1)
-	})
+	if strings.ContainsAny(text, ":=") {
+		text = labelled.ReplaceAllString(text, "${1}"+masked)
+	}
+	if text = maskOddWords(maskQuoted(text), public); !namesSecret(text) {
+		return text
+	}
 	return introduced.ReplaceAllStringFunc(text, func(match string) string {
 		if parts := introduced.FindStringSubmatch(match); !prose.MatchString(parts[2]) {
 			return parts[1] + masked
 		}
 		return match
 	})
+}
+
+var closingQuote = map[rune]string{'\'': "'", '"': `"`, '`': "`", '‘': "’", '“': "”", '«': "»"}
+
+// maskQuoted masks what is in quotes. A value may hold quotes itself, so it runs
+// to the last such mark, or to the end if it was cut short.
+func maskQuoted(text string) string {
+	var done strings.Builder
+	for {
+		at := strings.IndexAny(text, "'\"`‘“«")
+		if at < 0 {
+			return done.String() + text
+		}
+		quote, size := utf8.DecodeRuneInString(text[at:])
+		before := text[len(strings.TrimRightFunc(text[:at], unicode.IsLetter)):at]
+		done.WriteString(text[:at+size])
+		if text = text[at+size:]; quote == '\'' && before != "" && before != "b" && before != "r" {
+			continue // an apostrophe, and not Python's b'...'
+		}
+		done.WriteString(masked)
+		end := strings.LastIndex(text, closingQuote[quote])
+		if end < 0 {
+			return done.String()
+		}
+		done.WriteString(closingQuote[quote])
+		text = text[end+len(closingQuote[quote]):]
+	}
+}
+
+// maskOddWords masks each word that is neither harmless nor public.
+func maskOddWords(text string, public []string) string {
+	var done strings.Builder
+	for text != "" {
+		end := strings.IndexAny(text, " \t\n") + 1
+		if end == 0 {
+			end = len(text)
+		}
+		token := text[:end]
+		word := strings.Trim(token, " \t\n.,;:?()[]{}<>'\"`‘’“”«»")
+		if bare := strings.TrimRight(word, "=:*'\"`"); !isShortOrPlain(bare) && !slices.Contains(public, word) && !harmless.MatchString(bare) {
+			token = strings.Replace(token, word, masked, 1)
+		}
+		done.WriteString(token)
+		text = text[end:]
+	}
+	return done.String()
+}
+
+// isShortOrPlain spares most words the slower pattern.
+func isShortOrPlain(word string) bool {
+	return len(word) <= 3 || len(word) < 20 && strings.Trim(word, "abcdefghijklmnopqrstuvwxyz") == ""
 }
 
 // isSecretWord reports a bare word such as "password", which names a secret and is none.
