@@ -2,20 +2,70 @@
 
 ## The problem
 
-A result has no verdict, so its finding is its subject and body, to the byte. Two errors are possible. Splitting one result in two
-loses corroboration; joining two results invents it. The second is the worse, because the lab escalates on the count.
+Two errors are possible. Splitting one result in two loses corroboration; joining two results invents it. The second is the worse,
+because the lab escalates on the count.
 
-## Options (chosen in ce04e33)
+The first design (ce04e33) made the finding the tool, rule, first location and message, to the byte. Real scanners' reports broke it both
+ways. Two services with a `Dockerfile` corroborated each other. One bug split by checkout, by a path or a rewording in the message, by the
+tool's letter case, and by gcc's dialect. Forty agents that imported one file counted 40.
+
+| The first design's guess | What was wrong with it |
+| --- | --- |
+| The manual can tell users to add `--rebase =name` when a lab scans several projects. | The default gave a false count, silently. Now a report with no project is refused. |
+| The end of a region adds nothing. | Nested expressions and blocks share a start. |
+| No tutorial report has a fingerprint, so they matter little. | Tutorials are not tools. clang, Semgrep, Flawfinder and Grype all write them. |
+| A report's hash would change with CRLF, so copies cannot be told. | Hash the parsed content and not the bytes. |
+| A base with no value is always the same tree. | Not when a run has two. |
+
+## What real tools do
+
+Seven were run on one small program in two checkouts; their reports are in `internal/importer/testdata`. Each gave the same subjects in
+both checkouts and none in common under two projects: 18 findings in all. Eleven public reports were read as well.
+
+| Tool | Names its project | Paths | Same bytes in two checkouts |
+| --- | --- | --- | --- |
+| gcc 14 | No | Relative to a base `PWD`. The tool is `GNU C17` or `GNU C11` by `-std`. | No |
+| clang 22, Ruff, ESLint | No | Absolute, with no base | No |
+| Bandit | No | Relative | No: it writes the time |
+| Cppcheck, gosec | No | Relative; gosec's start at the folder that it was given | Yes |
+
+So `--project` is the usual case, and `--run` is needed. Two public Trivy reports of different services are also equal to the byte.
+
+| Fingerprint | Evidence | Used |
+| --- | --- | --- |
+| `clang/issueHash/v1` | Run here: equal in two checkouts, and after two lines were added above. Also equal for two double frees in one function whose lines read alike. | Yes |
+| Flawfinder's `contextHash/v1` | DefectDojo's sample report has one value at lines 1051 and 1059 of one file. | Yes |
+| Semgrep's `matchBasedId/v1` | Many projects' tests record that it is the text `requires login` on every result, without an account. Not run here. | Unless it is that |
+| Grype's `primaryLocationLineHash` | Its source hashes the package's path as scanned, and the image's name. | No |
+| `primaryLocationLineHash` elsewhere | By its name and use, a hash of the line. Not run here. | Yes |
+| Other `partialFingerprints` | Public code puts such things as a line number or a path in them. | No |
+
+The wrong guess was that a fingerprint is either good or bad. clang's and Flawfinder's follow a moved line, which is what is wanted, and
+also collide. An agent with a Semgrep account and one without still split; refusing its fingerprint would split every moved line instead.
+
+## Options
 
 | Question | Options | Choice and reason |
 | --- | --- | --- |
-| Identity | The report's `fingerprints`; tool, rule and location | The second. Fingerprints are optional and each tool's own, and an analyst cannot search by them. None of the eight tutorial reports from Microsoft that were tried has one. The price: a result that moves a line is a new finding. |
-| Checkout folder | Keep the absolute URI; drop the outermost base; name the repository | Keep it, unless `versionControlProvenance` names the repository or `--rebase` does. Dropping the base joins two checkouts, but also `main.c:1` of two projects. |
-| A base with no value | Put its name in the subject; leave it out | Leave it out. `%SRCROOT%`, `SRCROOT` and no base at all mean the same tree in practice. This is the one place where two projects can be joined, and the manual says to use `--rebase =name`. |
-| Position | Line; line and column; the whole region | Line and column. Two results on a line are common; the end of a region adds nothing. Column 1 is left out, as the specification makes it the default. |
-| Tool version | In the subject; not | Not. An upgrade would reset every count. |
-| The report's hash as evidence | Yes; no | No, with regret. It would show two agents importing one file, but a byte-order mark or CRLF would change the claim. |
-| `at` | The run's end time; now | Now. Many reports have no time, and a scanner's fast clock would get every result refused. Importing twice then adds messages, though no count. |
+| Colliding fingerprints | A list of tools to distrust; the order of occurrence; add the position where one run has a collision | The last. It needs no list, and order would hand one bug's count to the next when the first is fixed. The same step parts one CVE in two packages, and Cppcheck's results whose first location is the shared `free`. The price: a result is renamed when its twin appears or goes. |
+| The position of a CVE | Keep; drop | Drop. In the public reports Trivy and Grype say line 1 and OSV-Scanner says nothing, so leaving out the tool alone would not have made them meet. Grype's rule is `CVE-...-package`, which is cut to the id. |
+| An image's tag | Keep; drop | Drop, as a commit is. Tags are often commit hashes, and every build would start at 1. An archive's name or an image id is no project: every job has an `image.tar`. |
+| `automationDetails.id` as the project | Yes; no | No. It is a category, such as `nightly/`, that many projects share. |
+| Which base is the root | Always the outermost; the only one that results use; by name | By name, else the only absolute one. "The only one used" depends on which bugs were found that day. Other bases keep their names in the path. |
+| `..` | Collapse; keep | Keep, as the specification says, except at the start of a path under an absolute base. That is a compiler in a build folder, and without `--root` it is refused. |
+| A path under no root | Refuse the result; refuse the report | The report. A wrong flag is then fixed before anything is signed. |
+| `at` | The run's end time; now | Now. Many reports have no time, and a scanner's fast clock would get every result refused. |
+| The run's hash | The bytes; the subjects alone; the whole run in canonical JSON | The last. With subjects alone, two honest scans would count 1. Varying the files showed that RFC 8785 is not enough: text in NFD and a time in another zone changed the hash, so both are normalised. |
+
+## Secrets
+
+Nothing in SARIF marks the value. Dropping the whole message would be safe, but "key" and "token" are common words in lint, and the analyst
+loses the variable's name. So the mask takes everything that may be a value, and keeps prose. It masks too much: Ruff's "assigned to: "password""
+loses the name. A quote runs to the last such mark, because Bandit does not escape a quote inside a password.
+
+## Speed
+
+SPEED
 
 ## Where the specification and real files part
 
@@ -27,7 +77,7 @@ loses corroboration; joining two results invents it. The second is the worse, be
   one suppression under review is described as visible, and one with that and a rejected one as hidden. The rule here is that some
   suppression must be accepted or have no status. It imports 4 of that sample's 9 results, where the sample's text says 3.
 
-## What went wrong
+## What went wrong in the first design
 
 - Bases were first resolved as URI references, so that `/etc/a` replaced the base's path. A test showed that to work for one base and
   not for a chain. Bases are now joined by plain concatenation.

@@ -3,12 +3,13 @@ package importer
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/sanitizer"
