@@ -2,12 +2,12 @@
 
 ## The problem
 
-The lab triages crashes, and its agents typed their own subjects for them, so two agents that hit one bug rarely met. A log differs on every
+The lab triages crashes, and two agents that hit one bug meet only if they give it the same subject. A log differs on every
 run: process ids, addresses, thread ids, sizes. It also differs by checkout and compiler.
 
 ## Evidence
 
-One program with 12 faults was built by gcc 12 and clang 22, in two folders, and run with different inputs. The logs are in
+One faulty program was built by gcc 12 and clang 22, in two folders, and run in 12 ways with different inputs. The logs are in
 `internal/sanitizer/testdata`. All 12 get the same names from both. These are the differences that had to go.
 
 | gcc | clang |

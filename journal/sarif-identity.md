@@ -65,7 +65,16 @@ loses the name. A quote runs to the last such mark, because Bandit does not esca
 
 ## Speed
 
-SPEED
+Generated reports of 100,000 results (88 MB) were imported into one node, three times alternately, on a machine that others were using.
+
+| Results about secrets | 9f18561 | Now |
+| --- | --- | --- |
+| Few | 5.2 to 6.0 s | 4.6 to 5.3 s |
+| All | 5.5 to 6.1 s | 6.1 to 6.2 s |
+
+The run's hash is a second pass over the file. It runs beside the parser, which is now the faster JSON library, so it costs no time but 5 to 20% more CPU.
+Peak memory rose from 377 to 619 MB, since every result is now resolved before the first is published. The first mask was all regular expressions, and took a
+dry run of the second report from 3 s to 8.5 s. Scanning for quotes and plain words without them made that 3.7 s. `BenchmarkSARIF` times the reading alone.
 
 ## Where the specification and real files part
 
