@@ -65,7 +65,7 @@ func recordWith(t *testing.T, l *lab.Lab, adjust func(*workload.Config)) *record
 	l.Recorder = recorder
 	config := workload.Config{
 		Nodes: l.Nodes, Seed: *seed, Rate: sized(200.0, 1333), Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Watches: 3, Timeout: 4 * time.Second,
-		Withdrawals: checker.NewCounts,
+		Withdrawals: true,
 	}
 	adjust(&config)
 	run := workload.Start(config, recorder)
@@ -103,7 +103,7 @@ func (r *recorded) check(outcomes ...string) *checker.Report {
 	if len(report.Violations) > 0 {
 		r.t.Errorf("broken promises: %v", report.Violations)
 	}
-	for _, outcome := range append(outcomes, "publish stored", "read 200", "subject 200", "all-claims 200") {
+	for _, outcome := range append(outcomes, "publish stored", "read 200", "subject 200", "all-claims 200", "retract acknowledged") {
 		if report.Calls[outcome] == 0 {
 			r.t.Errorf("the history has no %q", outcome)
 		}

@@ -29,7 +29,7 @@ func sound() events {
 	merge := httpapi.Claim{ID: id(4), Status: "accepted", Kind: "derive", Agent: "cy", At: at(4), Parents: []string{id(2), id(3)},
 		Source: id(4), AssertedBy: "cy", ObservedAt: at(4), DerivedFrom: []string{id(2), id(3)}, Subject: "t", Verdict: "v", Count: new(2), Finding: "g"}
 	orphan := httpapi.Claim{ID: id(10), Status: "pending", Missing: []string{id(9)}, Kind: "relay", Agent: "dee", At: at(5), Parents: []string{id(9)}}
-	findings := []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v", Count: 2, Cited: 2, Claims: 3}, {ID: "g", Subject: "t", Verdict: "v", Cited: 2, Claims: 1}}
+	findings := []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v", Count: 2, Cited: 2, Claims: 3, Nodes: 2, FirstAt: at(1), LastAt: at(2)}, {ID: "g", Subject: "t", Verdict: "v", Cited: 2, Claims: 1}}
 
 	h, now := events{}, history.Time(100)
 	add := func(name string, e history.Event) {
@@ -57,7 +57,7 @@ func sound() events {
 	add("read", history.Event{Op: history.Read, Node: "n0", ID: id(3), Code: 200, Claims: []httpapi.Claim{relay}})
 	add("subject", history.Event{Op: history.Subject, Node: "n0", Subject: "s", Code: 200, Findings: slices.Clone(findings[:1])})
 	add("roots", history.Event{Op: history.Roots, Node: "n1", ID: id(4), Code: 200,
-		Roots: &httpapi.Roots{Count: 2, Roots: 2, Witnesses: []httpapi.Witness{{Origin: "ann", ID: id(1)}, {Origin: "bob", ID: id(2)}}}})
+		Roots: &httpapi.Roots{Count: 2, Roots: 2, Standing: 2, Witnesses: []httpapi.Witness{{Origin: "ann", ID: id(1)}, {Origin: "bob", ID: id(2)}}}})
 	add("compare", history.Event{Op: history.Compare, Node: "n1", ID: id(3), Other: id(4), Code: 200,
 		Comparison: &httpapi.Comparison{Shared: 1, OnlyB: 1, NewOrigins: 1, Relation: "overlapping"}})
 
@@ -225,6 +225,10 @@ func TestDoctoredHistories(t *testing.T) {
 		"a claim lost after the horizon":  {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
 		"a horizon that keeps too few":    {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
 		"a 410 with no policy":            {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
+		"a reply with no headers":         {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
+		"retracted with no cause":         {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
+		"too few roots standing":          {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
+		"too few nodes":                   {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
 		"a gap in the feed":               {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
 		"a server error":                  {checker.Interface, func(h events) { h["roots"].Code = 500 }},
 	} {

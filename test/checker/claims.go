@@ -184,10 +184,10 @@ func (k *checker) judgeRoots(v view) {
 		k.fail(Counts, v.Event, "%s has %d roots, and a walk gives %d", c.id, v.Roots.Roots, len(roots))
 	}
 	fits := func(v view) bool {
-		return !NewCounts || v.Roots.Standing == nil || v.standingRoots(roots).has(*v.Roots.Standing)
+		return v.standingRoots(roots).has(v.Roots.Standing)
 	}
 	if !fits(v) {
-		k.fail(v.blame(Counts, fits), v.Event, "%s has standing %d, and a walk gives %v", c.id, *v.Roots.Standing, v.standingRoots(roots))
+		k.fail(v.blame(Counts, fits), v.Event, "%s has standing %d, and a walk gives %v", c.id, v.Roots.Standing, v.standingRoots(roots))
 	}
 	k.judgeWitnesses(v, v.Roots.Witnesses, v.Roots.Count, roots)
 }

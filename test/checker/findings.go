@@ -39,7 +39,7 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 	k.judgeNumber(v, f, "cited", shown.Cited, view.cited)
 	k.judgeNumber(v, f, "claims", shown.Claims, view.claimsIn)
 	_, standing := v.standing(f)
-	if v.Final && NewCounts && shown.Nodes != nil {
+	if v.Final {
 		k.judgeSpread(v, f, shown, standing)
 	}
 	switch v.Op {
@@ -79,7 +79,7 @@ func (k *checker) judgeSpread(v view, f *finding, shown httpapi.Finding, standin
 			first = c.at
 		}
 	}
-	if want := len(distinct(nodes)); *shown.Nodes != want || parseTime(shown.FirstAt) != first || parseTime(shown.LastAt) != last {
+	if want := len(distinct(nodes)); shown.Nodes != want || parseTime(shown.FirstAt) != first || parseTime(shown.LastAt) != last {
 		k.fail(Counts, v.Event, "finding %v is %s, and a walk gives %d nodes from %v to %v", f.statement, asJSON(shown), want, first, last)
 	}
 }

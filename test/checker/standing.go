@@ -18,7 +18,7 @@ func byID(a, b *claim) int { return cmp.Or(cmp.Compare(a.clock, b.clock), cmp.Co
 
 // learnRoots notes what follows from the observations at or beneath c.
 func (c *claim) learnRoots(roots []*claim) {
-	c.firstHand = (NewCounts || c.request.Kind == httpapi.Observe) && c.states() && !slices.ContainsFunc(roots, func(root *claim) bool { return root.agent != c.agent })
+	c.firstHand = c.states() && !slices.ContainsFunc(roots, func(root *claim) bool { return root.agent != c.agent })
 	for _, root := range roots {
 		if run := root.request.Run; c.firstHand && run != "" && (c.run == "" || run < c.run) {
 			c.run = run

@@ -53,7 +53,6 @@ func countsAllowed(t *testing.T, steps []step, records []history.Event) (allowed
 
 // The walk is held to cases worked out by hand from the rules.
 func TestWhatStands(t *testing.T) {
-	checker.NewCounts = true
 	ann, bob := observe("ann", "s", ""), observe("bob", "s", "")
 	annsRun, bobsCopy := observe("ann", "s", "r"), observe("bob", "s", "r")
 	void := func(agent string, since, before history.Time) []history.Event {

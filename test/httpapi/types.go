@@ -84,7 +84,7 @@ type Finding struct {
 	Count     int       `json:"count"`
 	Cited     int       `json:"cited"`
 	Claims    int       `json:"claims"`
-	Nodes     *int      `json:"nodes,omitempty"`
+	Nodes     int       `json:"nodes"`
 	FirstAt   string    `json:"first_at,omitempty"`
 	LastAt    string    `json:"last_at,omitempty"`
 	Fell      bool      `json:"fell,omitempty"`
@@ -102,7 +102,7 @@ type Page struct {
 type Roots struct {
 	Count     int       `json:"count"`
 	Roots     int       `json:"roots"`
-	Standing  *int      `json:"standing,omitempty"`
+	Standing  int       `json:"standing"`
 	Witnesses []Witness `json:"witnesses"`
 }
 

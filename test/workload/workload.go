@@ -189,8 +189,8 @@ func (r *Run) call(t turn, e history.Event, path string, out any) history.Event 
 	e.Start = history.Now()
 	reply, err := node.As(t.agent).Call(ctx, method, path, in, out)
 	e.End, e.Code = history.Now(), reply.Code
-	if covers := reply.Coverage(); covers.Roster > 0 {
-		e.Covers = &covers
+	if reply.Code != 0 {
+		e.Covers = new(reply.Coverage())
 	}
 	switch {
 	case err != nil && reply.Code != 0:
