@@ -89,6 +89,7 @@ func newServer(config Config) *server {
 	s.routeStreams()
 	s.routeBlocks()
 	s.routeNode()
+	s.routeAgents()
 	s.routePublic()
 	s.mux.HandleFunc(anyPath, s.unrouted)
 	return s

@@ -8,7 +8,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 )
 
@@ -36,14 +35,19 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	defer body.release()
 	// Items that give no time are a microsecond apart, so equal ones are distinct claims, as they would be if sent singly.
 	var batch []*publication
-	sealer, now := sealer{server: s, call: c, earlier: map[claim.ID]*publication{}}, time.Now()
+	sealer, now := newBatchSealer(s, c), time.Now()
 	err = eachItem(body, "claims", func(request []byte) error {
 		if len(batch) == client.MaxBatch {
 			return invalid("claims", "has over %d items", client.MaxBatch)
 		}
 		p := sealer.seal(request, now.Add(time.Duration(len(batch))*time.Microsecond))
-		if r, ok := p.err.(*refusal); ok && r.Status == http.StatusBadRequest {
-			return refuseField(r.Status, "claims", "item %d: %s", len(batch), r.Detail)
+		if p.err != nil {
+			switch r := refusalOf(p.err); {
+			case r.Status == http.StatusBadRequest:
+				return refuseField(r.Status, "claims", "item %d: %s", len(batch), r.Detail)
+			case r.Status >= http.StatusInternalServerError: // no fault of the item's
+				return r
+			}
 		}
 		batch = append(batch, p)
 		return nil

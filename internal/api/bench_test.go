@@ -57,7 +57,7 @@ func BenchmarkFeedEvent(b *testing.B) {
 	b.Run("by-hand", func(b *testing.B) {
 		for b.Loop() {
 			out.Reset()
-			must(encodeFeedEvent(&out, &event))
+			must(0, encodeFeedEvent(&out, &event, nil))
 		}
 	})
 	b.Run("by-reflection", func(b *testing.B) {

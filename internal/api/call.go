@@ -34,9 +34,9 @@ type call struct {
 	agent   *identity.AgentKey // nil for a public call, or the operator's
 	peers   mesh.Status        // as of before the store was read
 	replies *budget            // pays for a large reply until it is sent; nil if none may be refused
-	stale   bool
-	drained bool // the request's body has been read to its end
-	started bool // the status code has been written
+	stale   bool               // it may be answered while the node catches up
+	drained bool               // the request's body has been read to its end
+	started bool               // the status code has been written
 }
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {

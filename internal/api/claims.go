@@ -89,7 +89,7 @@ func (s *server) getClaim(c *call, params *idParams) error {
 
 func (s *server) getBlock(_ *call, params *blockParams) (client.Block, error) {
 	held, err := s.lookUp("id", params.ID)
-	if err == nil && s.Registry.View().Withheld(held.ID) {
+	if err == nil && held.Withheld && held.Kind != claim.Relay { // a relay's block has none of its source's text
 		err = s.requireOperator(params.OperatorToken, "to read the block of a claim that is withheld")
 	}
 	return blockOf(held.ID, &held.Block), err
@@ -101,7 +101,7 @@ func (s *server) getRoots(c *call, params *idParams) (client.Roots, error) {
 		return client.Roots{}, err
 	}
 	roots, err := s.Store.Roots(c, held.ID)
-	return client.Roots{Count: roots.Count, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, err
+	return client.Roots{Count: roots.Count, Standing: roots.Standing, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, err
 }
 
 func (s *server) compare(c *call, params *compareParams) (client.Comparison, error) {

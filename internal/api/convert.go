@@ -15,7 +15,7 @@ func claimOf(r *store.Resolved) client.Claim {
 		ID: r.ID.String(), Status: client.Accepted, Kind: client.Kind(r.Kind.String()),
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
 		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
-		Drop: r.Drop.Strings(), Revoked: r.Revoked,
+		Drop: r.Drop.Strings(), Run: r.Run, Revoked: r.Revoked, Retracted: r.Retracted, Withheld: r.Withheld,
 	}
 	if r.Confidence != nil {
 		c.Confidence = new(float64(*r.Confidence) / claim.MaxConfidence)
@@ -44,10 +44,14 @@ func blockOf(id claim.ID, b *claim.Block) client.Block {
 }
 
 func findingOf(f store.Finding) client.Finding {
-	return client.Finding{
+	shown := client.Finding{
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
-		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays,
+		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
 	}
+	if f.Count > 0 {
+		shown.FirstAt, shown.LastAt = timeOf(f.FirstAt), timeOf(f.LastAt)
+	}
+	return shown
 }
 
 func witnessOf(w store.Witness) client.Witness {

@@ -1,23 +1,17 @@
 package api
 
 import (
-	"cmp"
-	"context"
-	"slices"
-
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/store"
 )
 
-// Bounds on one explanation. Past them it says that there is more.
-const (
-	maxTestimonyBytes = 4 << 20
-	maxRivals         = 100
-)
+// maxTestimonyBytes bounds the claims that one explanation quotes. Past it, it says that there is more.
+const maxTestimonyBytes = 4 << 20
 
 type explainParams struct {
 	ID    string `path:"id"`
-	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000" doc:"The most witnesses, and the most rivals, to list."`
+	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000" doc:"The most items in each list."`
 }
 
 func (s *server) routeExplanations() {
@@ -30,11 +24,11 @@ func (s *server) explainFinding(c *call, params *explainParams) (client.Explanat
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	finding, witnesses, err := s.Store.Finding(id)
+	found, err := s.Store.ExplainFinding(c, id, params.Limit)
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	return s.explain(c, finding, witnesses, params.Limit)
+	return s.explain(c, &found, params.Limit)
 }
 
 func (s *server) explainClaim(c *call, params *explainParams) (client.Explanation, error) {
@@ -42,82 +36,73 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	roots, err := s.Store.Roots(c, held.ID)
+	found, err := s.Store.ExplainClaim(c, held.ID, params.Limit)
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	finding, _, err := s.Store.Finding(held.Finding)
-	if err != nil {
-		return client.Explanation{}, err
-	}
-	e, err := s.explain(c, finding, roots.Witnesses, params.Limit)
+	e, err := s.explain(c, &found, params.Limit)
 	e.Claim = new(claimOf(&held))
+	e.Claim.Count = &e.Count // of one moment
 	return e, err
 }
 
-// explain describes a count from its witnesses, of which there is one for each counted origin.
-func (s *server) explain(c *call, finding store.Finding, witnesses []store.Witness, limit int) (e client.Explanation, err error) {
-	e = client.Explanation{
-		Finding: findingOf(finding), Count: len(witnesses), Echoes: finding.Claims - finding.Count,
-		View: c.view(),
+// explain adds to the store's explanation what its witnesses and retractions say.
+func (s *server) explain(c *call, found *store.Explanation, limit int) (client.Explanation, error) {
+	e := client.Explanation{
+		Finding: findingOf(found.Finding), Count: len(found.Witnesses), Standing: found.Standing, OwnEvidence: found.OwnEvidence,
+		SharedEvidence: mapped(found.Shared, sharedOf), Changed: mapped(found.Changed, changedOf),
+		Echoes: found.Finding.Claims - found.Finding.Count,
+		Rivals: mapped(found.Rivals, findingOf), Similar: mapped(found.Similar, findingOf), View: c.view(),
 	}
-	if e.Witnesses, err = s.testimonies(witnesses[:min(len(witnesses), limit)]); err != nil {
-		return e, err
+	quoted := 0
+	quote := func(id claim.ID) (store.Resolved, error) {
+		held, err := s.Store.Claim(id)
+		quoted += held.Block.Size()
+		return held, err
 	}
-	e.SharedEvidence = sharedEvidence(e.Witnesses)
-	e.Rivals, e.More, err = s.rivals(c, finding, min(limit, maxRivals))
-	e.More = e.More || len(e.Witnesses) < len(witnesses)
-	return e, err
-}
-
-func (s *server) testimonies(witnesses []store.Witness) (list []client.Testimony, err error) {
-	size := 0
-	for _, w := range witnesses {
-		if size > maxTestimonyBytes {
+	for _, w := range found.Witnesses {
+		if len(e.Witnesses) == limit || quoted > maxTestimonyBytes {
 			break
 		}
-		held, err := s.Store.Claim(w.ID)
+		held, err := quote(w.ID)
 		if err != nil {
-			return nil, err
+			return e, err
 		}
-		size += held.Block.Size()
-		c := claimOf(&held)
-		list = append(list, client.Testimony{
-			Witness: witnessOf(w), At: c.At, Subject: c.Subject, Verdict: c.Verdict, Body: c.Body,
-			Evidence: c.Evidence, Confidence: c.Confidence,
-		})
+		e.Witnesses = append(e.Witnesses, testimonyOf(&held))
 	}
-	return list, nil
-}
-
-// sharedEvidence finds each URI and each hash that several witnesses gave, the most shared first.
-func sharedEvidence(testimonies []client.Testimony) []client.SharedEvidence {
-	var shared []client.SharedEvidence
-	position := map[client.Evidence]int{}
-	for _, t := range testimonies {
-		for _, e := range t.Evidence {
-			for _, part := range []client.Evidence{{URI: e.URI}, {SHA256: e.SHA256}} {
-				i, seen := position[part]
-				switch {
-				case part == client.Evidence{}:
-				case !seen:
-					position[part] = len(shared)
-					shared = append(shared, client.SharedEvidence{Evidence: part, Origins: []string{t.Origin}})
-				case shared[i].Origins[len(shared[i].Origins)-1] != t.Origin:
-					shared[i].Origins = append(shared[i].Origins, t.Origin)
-				}
+	for _, u := range found.Uncounted {
+		shown := client.Uncounted{Witness: client.Witness{Origin: u.Origin, ID: u.ID.String()}, Reason: client.Reason(u.Reason), CopyOf: u.CopyOf}
+		if u.By != (claim.ID{}) {
+			shown.By = u.By.String()
+		}
+		if shown.Reason == client.Retracted && quoted <= maxTestimonyBytes {
+			retraction, err := quote(u.By)
+			if err != nil {
+				return e, err
 			}
+			shown.Body = retraction.Body
 		}
+		e.Uncounted = append(e.Uncounted, shown)
 	}
-	shared = slices.DeleteFunc(shared, func(e client.SharedEvidence) bool { return len(e.Origins) < 2 })
-	slices.SortStableFunc(shared, func(a, b client.SharedEvidence) int { return cmp.Compare(len(b.Origins), len(a.Origins)) })
-	return shared
+	e.More = found.More || quoted > maxTestimonyBytes || len(e.Witnesses) < e.Count
+	return e, nil
 }
 
-// rivals returns the other findings on a finding's subject, highest count first.
-func (s *server) rivals(ctx context.Context, finding store.Finding, limit int) (rivals []client.Finding, more bool, err error) {
-	found, next, err := s.Store.Findings(ctx, store.FindingQuery{Subject: finding.Subject, Limit: client.MaxLimit})
-	found = slices.DeleteFunc(found, func(f store.Finding) bool { return f.ID == finding.ID })
-	slices.SortStableFunc(found, func(a, b store.Finding) int { return cmp.Compare(b.Count, a.Count) })
-	return mapped(found[:min(len(found), limit)], findingOf), next != "" || len(found) > limit, err
+func testimonyOf(held *store.Resolved) client.Testimony {
+	c := claimOf(held)
+	return client.Testimony{
+		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
+		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
+		Run: c.Run, Retracted: c.Retracted, Withheld: c.Withheld,
+	}
+}
+
+func sharedOf(shared store.SharedEvidence) client.SharedEvidence {
+	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence), Origins: shared.Origins}
+}
+
+func changedOf(c store.Changed) client.ChangedVerdict {
+	return client.ChangedVerdict{
+		Witness: client.Witness{Origin: c.Origin, ID: c.ID.String()}, At: timeOf(c.At), Finding: c.Finding.String(), Verdict: c.Verdict,
+	}
 }

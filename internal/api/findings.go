@@ -1,10 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -12,36 +10,57 @@ import (
 )
 
 type findingsParams struct {
+	Search   string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case."`
 	Subject  string `query:"subject"`
 	Prefix   string `query:"prefix" doc:"The start of the subject."`
 	Verdict  string `query:"verdict"`
 	MinCount int    `query:"min_count" minimum:"0"`
 	MinCited int    `query:"min_cited" minimum:"0"`
+	MinNodes int    `query:"min_nodes" minimum:"0"`
+	Since    string `query:"since" doc:"RFC 3339. The lowest last_at."`
+	Sort     string `query:"sort" enum:"count" doc:"Highest count first."`
 	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 	After    string `query:"after" doc:"The next of the page before."`
 }
 
-func (s *server) routeFindings() {
-	read(s, "list-findings", "/v1/findings", "List findings", inTurn(s, s.listFindings))
-	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", s.getFinding)
+type evidenceParams struct {
+	ID    string `path:"id"`
+	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000"`
+	After string `query:"after" doc:"The next of the page before."`
 }
 
-// query normalises the filters as publishing normalises the text. A prefix keeps its trailing space.
+func (s *server) routeFindings() {
+	read(s, "list-findings", "/v1/findings", "List or search findings", inTurn(s, s.listFindings))
+	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", s.getFinding)
+	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
+}
+
+// refuseBlank refuses a filter of which respelling leaves nothing, since it would then select everything.
+func refuseBlank(field, text string) error {
+	if text != "" && claim.NormalSubject(text) == "" {
+		return invalid(field, "is blank")
+	}
+	return nil
+}
+
 func (p *findingsParams) query() (store.FindingQuery, error) {
-	q := store.FindingQuery{
-		Subject:  claim.NormalSubject(p.Subject),
-		Prefix:   norm.NFC.String(strings.TrimLeftFunc(p.Prefix, unicode.IsSpace)),
-		Verdict:  claim.NormalVerdict(p.Verdict),
-		MinCount: p.MinCount, MinCited: p.MinCited,
+	since, err := parseLowerBound("since", p.Since)
+	return store.FindingQuery{
+		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
+		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
 		Limit: p.Limit, After: p.After,
+	}, cmp.Or(err, refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict))
+}
+
+func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidencePage, error) {
+	id, err := parseFindingID("id", params.ID)
+	if err != nil {
+		return client.EvidencePage{}, err
 	}
-	switch {
-	case q.Subject == "" && p.Subject != "":
-		return q, invalid("subject", "is blank")
-	case q.Verdict == "" && p.Verdict != "":
-		return q, invalid("verdict", "is blank")
-	}
-	return q, nil
+	given, next, err := s.Store.Evidence(c, id, params.After, params.Limit)
+	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e store.GivenEvidence) client.GivenEvidence {
+		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin}
+	})}, err
 }
 
 func (s *server) listFindings(c *call, params *findingsParams) (client.FindingPage, error) {

@@ -28,7 +28,8 @@ type limits struct {
 	replies   *budget // in bytes, of the reads' large replies
 	streams   *budget
 	transfers *budget // exports and imports
-	turns     *turns
+	turns     *turns  // of dear reads
+	steps     *turns  // of streams, which are short and must not wait behind those
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
@@ -41,6 +42,7 @@ func newLimits(connections int) limits {
 		streams:   &budget{of: "streams", assured: calls / 16, most: calls},
 		transfers: &budget{of: "exports and imports", assured: 1, most: 16},
 		turns:     newTurns(runtime.GOMAXPROCS(0)),
+		steps:     newTurns(runtime.GOMAXPROCS(0)),
 	}
 }
 

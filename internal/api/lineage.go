@@ -5,15 +5,15 @@ import (
 	"errors"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/store"
 )
 
 const (
 	// maxBeyond is how many witnesses stand for what a cut lineage leaves out.
 	maxBeyond = 6
-	// beyondDeadline bounds the search for them. The lineage is of use without.
-	beyondDeadline = time.Second
+	// rootsDeadline bounds the search for them, and for the origins that stand. The lineage is of use without.
+	rootsDeadline = time.Second
 )
 
 func (s *server) routeLineage() {
@@ -26,29 +26,30 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 		return client.Lineage{}, err
 	}
 	lineage, err := foldLineage(c, s.Store.Claim, tip.ID)
-	if err == nil && lineage.Cut {
-		lineage.Beyond, err = s.witnessesBeyond(c, tip.ID, lineage.Nodes)
+	if err != nil {
+		return lineage, err
 	}
 	lineage.View = c.view()
+	ctx, cancel := context.WithTimeout(c, rootsDeadline)
+	defer cancel()
+	roots, err := s.Store.Roots(ctx, tip.ID)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return lineage, nil
+	}
+	if lineage.Standing = &roots.Standing; err == nil && lineage.Cut {
+		lineage.Beyond, err = s.witnessesBeyond(roots.Witnesses, lineage.Nodes)
+	}
 	return lineage, err
 }
 
-// witnessesBeyond returns observations beneath id by some origins that no drawn node shows.
-func (s *server) witnessesBeyond(ctx context.Context, id claim.ID, drawn []client.LineageNode) ([]client.LineageNode, error) {
-	ctx, cancel := context.WithTimeout(ctx, beyondDeadline)
-	defer cancel()
-	roots, err := s.Store.Roots(ctx, id)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
+// witnessesBeyond returns the observations of some origins that no drawn node shows.
+func (s *server) witnessesBeyond(witnesses []store.Witness, drawn []client.LineageNode) ([]client.LineageNode, error) {
 	shown := make(map[string]bool)
 	for _, n := range drawn {
 		shown[n.Agent] = shown[n.Agent] || n.Kind == client.Observe && !n.Revoked
 	}
 	var beyond []client.LineageNode
-	for _, w := range roots.Witnesses {
+	for _, w := range witnesses {
 		if shown[w.Origin] || len(beyond) == maxBeyond {
 			continue
 		}

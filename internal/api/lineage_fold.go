@@ -156,6 +156,7 @@ func only[K comparable, V any](m map[K]V) (key K, value V) {
 func lineageNodeOf(c *store.Resolved) client.LineageNode {
 	return client.LineageNode{
 		ID: c.ID.String(), Kind: client.Kind(c.Kind.String()), Agent: c.Agent, At: timeOf(c.At),
-		Subject: c.Subject, Summary: cmp.Or(c.Verdict, fmt.Sprintf("%.200s", c.Body)), Count: c.Count, Revoked: c.Revoked,
+		Subject: c.Subject, Summary: cmp.Or(c.Verdict, fmt.Sprintf("%.200s", c.Body)), Count: c.Count,
+		Revoked: c.Revoked, Retracted: c.Retracted, Withheld: c.Withheld,
 	}
 }

@@ -41,6 +41,7 @@ func (s *server) routePublishing() {
 type publication struct {
 	block     claim.Block
 	id        claim.ID
+	finding   claim.FindingID // in a batch, of all but a relay
 	kind      claim.Kind
 	status    client.ClaimStatus
 	confirmed bool            // a second node has flushed it, if the lab has one

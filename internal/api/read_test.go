@@ -85,13 +85,14 @@ func TestFindings(t *testing.T) {
 	n := newTestNode(t)
 	const subject = "caf\u00e9 & 100%;"
 	first := n.publish(n.ann, observe(subject, "bad"))
-	n.publish(n.bob, observe(subject, "BAD"))
+	second := n.publish(n.bob, observe(subject, "BAD"))
 	n.publish(n.cat, relay(first.ID))
 	n.publish(n.cat, observe(subject, "fine"))
 	n.publish(n.cat, derive("summary", "bad", first.ID))
 
 	page := n.get("/v1/findings?verdict=+Bad&subject=" + url.QueryEscape(" cafe\u0301 & 100%;"))
-	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"cited":2,"claims":3,"relays":1,"nodes":0`, first.Finding, subject)
+	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"cited":2,"claims":3,"relays":1,"nodes":1,"first_at":%s,"last_at":%s`,
+		first.Finding, subject, toJSON(first.At), toJSON(second.At))
 	wantFields(t, page, 200, `{"findings":[{`+finding+`}],"next":null,"connected":2,"roster":3}`)
 	must(time.Parse(time.RFC3339, page.json["synced_at"].(string)))
 	wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{`+finding+`}`)
@@ -185,4 +186,25 @@ func TestCatchingUp(t *testing.T) {
 	}
 	wantFields(t, n.get("/v1/status"), 200, `{"state":"catching_up","claims":2}`)
 	wantFields(t, n.get("/healthz"), 200, `{"state":"catching_up"}`)
+}
+
+func TestSearchAndItsFilters(t *testing.T) {
+	n := newTestNode(t)
+	n.publish(n.ann, observe("CVE-2031-0042 in libpng", "bad", client.Evidence{URI: "s3://1"}))
+	twice := n.publish(n.bob, observe("CVE-2031-0042 in libpng", "bad", client.Evidence{URI: "s3://2"}))
+	n.publish(n.cat, relay(twice.ID))
+	once := n.publish(n.ann, observe("libPNG read_row 0042", "bad"))
+	n.publish(n.ann, observe("zlib 0042", "bad"))
+	ids := func(q client.FindingQuery) string {
+		return toJSON(mapped(must(n.ann.Findings(t.Context(), q)).Findings, func(f client.Finding) string { return f.ID }))
+	}
+	equal(t, "two words", ids(client.FindingQuery{Search: "0042 Png"}), toJSON([]string{once.Finding, twice.Finding}))
+	equal(t, "by count", ids(client.FindingQuery{Search: "png", ByCount: true}), toJSON([]string{twice.Finding, once.Finding}))
+	equal(t, "since", ids(client.FindingQuery{Search: "png", Since: once.At}), toJSON([]string{once.Finding}))
+	equal(t, "on two nodes", ids(client.FindingQuery{MinNodes: 2}), "[]")
+	wantProblem(t, n.get("/v1/findings?sort=size"), 422, "sort")
+	evidence := must(n.ann.Evidence(t.Context(), twice.Finding, "")).Evidence
+	if len(evidence) != 2 || evidence[1] != (client.GivenEvidence{Evidence: client.Evidence{URI: "s3://2"}, Claim: twice.ID, Origin: "bob"}) {
+		t.Errorf("the evidence: %+v", evidence)
+	}
 }

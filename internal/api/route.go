@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -17,8 +18,12 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// readDeadline bounds the work behind one read. Past it the answer is 503, never a partial number.
-const readDeadline = 5 * time.Second
+// Deadlines bound the work behind one answer. Past them it is 503, never a partial number.
+const (
+	readDeadline = 5 * time.Second
+	// previewDeadline allows for all of an agent's claims, within the minute that clients wait.
+	previewDeadline = 50 * time.Second
+)
 
 // route describes one operation: who may call it, when, and how it is documented.
 type route struct {
@@ -33,6 +38,8 @@ type route struct {
 	publishes bool
 	// slots, if set, bounds how many such calls run at once.
 	slots *budget
+	// deadline replaces readDeadline.
+	deadline time.Duration
 	// takes and gives document the request's body, and the replies that are no refusal.
 	takes content
 	gives map[int]content
@@ -78,7 +85,7 @@ func answer[I, O any](s *server, r route, handler func(*call, *I) (O, error)) {
 	r.gives = map[int]content{http.StatusOK: jsonOf[O](s)}
 	handle(s, r, func(c *call, in *I) error {
 		var cancel context.CancelFunc
-		c.Context, cancel = context.WithTimeout(c.Context, readDeadline)
+		c.Context, cancel = context.WithTimeout(c.Context, cmp.Or(r.deadline, readDeadline))
 		defer cancel()
 		out, err := handler(c, in)
 		if err != nil {
@@ -91,6 +98,14 @@ func answer[I, O any](s *server, r route, handler func(*call, *I) (O, error)) {
 // read registers a GET of claims or findings, which a node that is catching up refuses.
 func read[I, O any](s *server, id, path, summary string, handler func(*call, *I) (O, error)) {
 	answer(s, route{id: id, method: http.MethodGet, path: path, summary: summary, current: true}, handler)
+}
+
+// dryRun registers a read that says what a record would do.
+func dryRun[I, O any](s *server, record, summary string, handler func(*call, *I) (O, error)) {
+	answer(s, route{
+		id: "preview-" + record, method: http.MethodGet, path: "/v1/preview/" + record, summary: summary,
+		current: true, deadline: previewDeadline,
+	}, inTurn(s, handler))
 }
 
 // admit decides whether a call may run, and if so takes its slot.
@@ -109,10 +124,9 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	if r.publishes && c.agent.ReadOnly() {
 		return refuseField(http.StatusForbidden, "Authorization", "this token is read-only")
 	}
-	if r.current {
-		if err := c.mayRead(); err != nil {
-			return err
-		}
+	c.stale = c.stale || !r.current
+	if err := c.mayRead(); err != nil {
+		return err
 	}
 	if r.slots != nil {
 		return r.slots.take(c.caller(), 1)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -27,6 +28,11 @@ type feedParams struct {
 type watchParams struct {
 	MinCount    int    `query:"min_count" minimum:"1"`
 	MinCited    int    `query:"min_cited" minimum:"1"`
+	MinNodes    int    `query:"min_nodes" minimum:"1"`
+	Verdict     string `query:"verdict"`
+	Prefix      string `query:"prefix" doc:"The start of the subject."`
+	From        string `query:"from" enum:"now" doc:"Skip the findings that stand at the threshold already."`
+	Changes     bool   `query:"changes" doc:"Also send each change of count at or above the threshold."`
 	LastEventID string `header:"Last-Event-ID" doc:"Resume after this event."`
 }
 
@@ -44,38 +50,62 @@ func (s *server) routeStreams() {
 }
 
 func (s *server) feed(c *call, params *feedParams) error {
-	open := func(position string) (cursor[store.FeedEvent], error) { return s.Store.Feed(position) }
-	return (&stream[store.FeedEvent]{server: s, call: c, open: open, encode: encodeFeedEvent}).run(params.LastEventID)
+	feed, err := s.Store.Feed(params.LastEventID)
+	if err != nil {
+		return refusalOfPosition(err)
+	}
+	return (&stream[store.FeedEvent]{server: s, call: c, cursor: feed, encode: encodeFeedEvent}).run()
 }
 
 // encodeFeedEvent spells client.FeedEvent by hand, because it runs for every claim on every open feed.
-func encodeFeedEvent(out *bytes.Buffer, e *store.FeedEvent) (string, error) {
+func encodeFeedEvent(out *bytes.Buffer, e *store.FeedEvent, _ *mesh.Status) error {
 	b := append(append(out.AvailableBuffer(), "id: "...), e.EventID...)
 	b, _ = e.ID.AppendText(append(b, "\ndata: {\"id\":\""...))
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
 	out.Write(append(b, "}\n\n"...))
-	return e.EventID, nil
+	return nil
 }
 
 func (s *server) watch(c *call, params *watchParams) error {
-	if params.MinCount == 0 && params.MinCited == 0 {
-		return invalid("min_count", "is required, unless min_cited is given")
+	query := store.WatchQuery{
+		Threshold: store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes},
+		Verdict:   params.Verdict, Prefix: params.Prefix, FromNow: params.From == "now", Changes: params.Changes,
 	}
-	threshold := store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited}
-	open := func(position string) (cursor[store.WatchEvent], error) { return s.Store.Watch(store.WatchQuery{Threshold: threshold}, position) }
-	return (&stream[store.WatchEvent]{server: s, call: c, open: open, encode: encodeWatchEvent}).run(params.LastEventID)
+	if query.Threshold == (store.Threshold{}) {
+		return invalid("min_count", "is required, unless min_cited or min_nodes is given")
+	}
+	if err := refuseBlank("verdict", params.Verdict); err != nil {
+		return err
+	}
+	watch, err := s.Store.Watch(query, params.LastEventID)
+	if err != nil {
+		return refusalOfPosition(err)
+	}
+	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: encodeWatchEvent}).run()
 }
 
-func encodeWatchEvent(out *bytes.Buffer, e *store.WatchEvent) (string, error) {
+func encodeWatchEvent(out *bytes.Buffer, e *store.WatchEvent, peers *mesh.Status) error {
+	event := client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell, OwnEvidence: e.OwnEvidence, View: viewOf(*peers)}
+	if e.Outdated {
+		event.SyncedAt = nil // its numbers are history, of a moment that is not known
+	}
 	out.WriteString("id: " + e.EventID + "\ndata: ")
-	err := writeJSON(out, client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell})
+	err := writeJSON(out, &event)
 	out.WriteString("\n\n")
-	return e.EventID, err
+	return err
+}
+
+func refusalOfPosition(err error) error {
+	if errors.Is(err, store.ErrBadCursor) {
+		return invalid(lastEventID, "is not the id of an event of this stream")
+	}
+	return err
 }
 
 // cursor is a place in the store's history. A slow reader costs no memory beyond it.
 type cursor[E any] interface {
-	Next(context.Context) ([]E, error)
+	Wait(context.Context) error
+	Step() ([]E, error)
 	Position() string
 }
 
@@ -83,27 +113,19 @@ type cursor[E any] interface {
 type stream[E any] struct {
 	server *server
 	call   *call
-	open   func(position string) (cursor[E], error)
-	encode func(*bytes.Buffer, *E) (eventID string, err error)
-
 	cursor cursor[E]
-	sent   string // the id of the last event sent
+	// encode is given the mesh's status from just before the event was read.
+	encode func(*bytes.Buffer, *E, *mesh.Status) error
 	out    bytes.Buffer
 }
 
 // run starts with an id and no data, so that a caller can resume without a gap
 // even if the connection breaks before the first event.
-func (s *stream[E]) run(position string) (err error) {
-	if s.cursor, err = s.open(position); errors.Is(err, store.ErrBadCursor) {
-		return invalid(lastEventID, "is not the id of an event of this stream")
-	} else if err != nil {
-		return err
-	}
-	s.sent = s.cursor.Position()
+func (s *stream[E]) run() (err error) {
 	s.call.writer.Header().Set("Cache-Control", "no-store")
 	s.call.writer.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until it has a buffer full
 	s.call.start(http.StatusOK, eventsType)
-	s.out.WriteString("id: " + s.sent + "\n\n")
+	s.out.WriteString("id: " + s.cursor.Position() + "\n\n")
 	for err == nil {
 		if err = s.flush(); err == nil {
 			err = s.runUntilHeartbeat()
@@ -128,40 +150,30 @@ func (s *stream[E]) runUntilHeartbeat() (err error) {
 	return err
 }
 
-// sendNext waits for a batch of events, and sends it in one write.
-func (s *stream[E]) sendNext(ctx context.Context) (err error) {
-	if s.cursor == nil {
-		if err := s.resumeOnceReady(ctx); err != nil {
-			return err
-		}
-	}
-	events, err := s.cursor.Next(ctx)
-	if err != nil {
+// sendNext waits for the store to change, and sends the events of one step in one write.
+func (s *stream[E]) sendNext(ctx context.Context) error {
+	if err := s.cursor.Wait(ctx); err != nil {
 		return err
 	}
-	if !s.mayRead() {
-		s.cursor = nil // the node was paused, so these counts may be old
-		return nil
-	}
-	for i := range events {
-		if s.sent, err = s.encode(&s.out, &events[i]); err != nil {
-			return err
+	heldBack := false
+	err := s.server.limits.steps.run(ctx, s.call.caller(), func() error {
+		peers := s.server.Mesh.Status()
+		if heldBack = !peers.Ready && !s.call.stale; heldBack {
+			return nil
 		}
+		events, err := s.cursor.Step()
+		for i := 0; i < len(events) && err == nil; i++ {
+			err = s.encode(&s.out, &events[i], &peers)
+		}
+		return err
+	})
+	switch {
+	case heldBack:
+		return sleep(ctx, readyPoll)
+	case err != nil || s.out.Len() == 0:
+		return err
 	}
 	return s.flush()
-}
-
-func (s *stream[E]) mayRead() bool { return s.call.stale || s.server.Mesh.Status().Ready }
-
-// resumeOnceReady waits for the node to catch up, then reads again from the last event sent.
-func (s *stream[E]) resumeOnceReady(ctx context.Context) (err error) {
-	for !s.mayRead() {
-		if err := sleep(ctx, readyPoll); err != nil {
-			return err
-		}
-	}
-	s.cursor, err = s.open(s.sent)
-	return err
 }
 
 // flush sends what has been encoded, unless the caller's token has ended meanwhile.

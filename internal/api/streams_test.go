@@ -103,3 +103,27 @@ func TestARevokedAgentsStreamEnds(t *testing.T) {
 	_, err := feed.Next()
 	equal(t, "on resuming", client.StatusCode(err), 403)
 }
+
+func TestAWatchTakesItsOptionsAndSaysWhatItCovers(t *testing.T) {
+	n := newTestNode(t)
+	n.publish(n.ann, observe("lib/old", "bad"))
+	watch := must(n.ann.Watch(t.Context(), client.Threshold{MinNodes: 1, Verdict: "BAD", Prefix: "lib/", FromNow: true, Changes: true}, ""))
+	defer watch.Close()
+	n.publish(n.ann, observe("lib/new", "fine"))
+	n.publish(n.ann, observe("app/new", "bad"))
+	first := n.publish(n.ann, observe("lib/new", "bad", client.Evidence{URI: "s3://1"}))
+	want := func(count, ownEvidence int, fell bool) {
+		t.Helper()
+		e := must(watch.Next())
+		if e.ID != first.Finding || e.Count != count || e.OwnEvidence != ownEvidence || e.Fell != fell || e.Connected != 2 || e.Roster != 3 || e.SyncedAt == nil {
+			t.Errorf("got %+v, want a count of %d", e, count)
+		}
+	}
+	want(1, 1, false)
+	second := n.publish(n.bob, observe("lib/new", "bad", client.Evidence{URI: "s3://1"}))
+	want(2, 1, false)
+	must(n.bob.Retract(t.Context(), second.ID, ""))
+	want(1, 1, false)
+	must(n.ann.Retract(t.Context(), first.ID, ""))
+	want(0, 0, true)
+}

@@ -1,0 +1,108 @@
+package api
+
+import (
+	"net/http"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+type agentsParams struct {
+	Limit int `query:"limit" minimum:"1" doc:"List only so many of the busiest."`
+}
+
+type voidParams struct {
+	Agent string `query:"agent" required:"true"`
+	Since string `query:"since" required:"true" doc:"RFC 3339. The lowest at."`
+	Until string `query:"until" required:"true" doc:"RFC 3339. The claims have a lower at than this."`
+}
+
+type revokeParams struct {
+	Agent string `query:"agent"`
+	Node  string `query:"node" doc:"In place of agent."`
+}
+
+func (s *server) routeAgents() {
+	answer(s, route{id: "list-agents", method: http.MethodGet, path: "/v1/agents", summary: "List what each agent has published, busiest first"}, inTurn(s, s.listAgents))
+	dryRun(s, "void", "Say which findings a void would lower", s.previewVoid)
+	dryRun(s, "revoke", "Say which findings a revocation would lower", s.previewRevoke)
+}
+
+// listAgents ends with the agents that have published nothing.
+func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error) {
+	view := s.Registry.View()
+	stats, err := s.Store.Agents()
+	if err != nil {
+		return client.Agents{}, err
+	}
+	busy := make(map[string]bool, len(stats))
+	for _, a := range stats {
+		busy[a.Origin] = true
+	}
+	for _, a := range view.Agents() {
+		if !busy[a.Name] {
+			stats = append(stats, store.AgentStats{Origin: a.Name})
+		}
+	}
+	list := client.Agents{RecentSeconds: int(store.RecentWindow.Seconds())}
+	if list.More = params.Limit > 0 && len(stats) > params.Limit; list.More {
+		stats = stats[:params.Limit]
+	}
+	list.Agents = mapped(stats, func(a store.AgentStats) client.AgentUsage {
+		enrolled, _ := view.Agent(a.Origin)
+		return client.AgentUsage{
+			Name: a.Origin, Node: enrolled.Node, Revoked: enrolled.Revoked, ReadOnly: enrolled.ReadOnly,
+			Claims: a.Claims, Bytes: a.Bytes, RecentClaims: a.RecentClaims, RecentBytes: a.RecentBytes,
+		}
+	})
+	return list, nil
+}
+
+func notEnrolled(field, name string) error {
+	return refuseField(http.StatusNotFound, field, "none is enrolled as %.100q", name)
+}
+
+func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ error) {
+	since, err := parseLowerBound("since", params.Since)
+	if err != nil {
+		return none, err
+	}
+	until, err := parseUpperBound("until", params.Until)
+	if err != nil {
+		return none, err
+	}
+	if until <= since {
+		return none, invalid("until", "must lie after since")
+	}
+	view := s.Registry.View()
+	if _, known := view.Agent(params.Agent); !known {
+		return none, notEnrolled("agent", params.Agent)
+	}
+	return s.preview(c, view.IfVoided(params.Agent, since, until-1)) // a void's record includes its end
+}
+
+func (s *server) previewRevoke(c *call, params *revokeParams) (none client.Falls, _ error) {
+	view := s.Registry.View()
+	if (params.Agent == "") == (params.Node == "") {
+		return none, invalid("agent", "or node is required, but not both")
+	}
+	if params.Node != "" {
+		if _, known := view.Node(params.Node); !known {
+			return none, notEnrolled("node", params.Node)
+		}
+		return s.preview(c, view.IfNodeRevoked(params.Node))
+	}
+	if _, known := view.Agent(params.Agent); !known {
+		return none, notEnrolled("agent", params.Agent)
+	}
+	return s.preview(c, view.IfAgentRevoked(params.Agent))
+}
+
+func (s *server) preview(c *call, after *identity.View) (client.Falls, error) {
+	found, err := s.Store.Preview(c, after, client.MaxLimit)
+	falls := mapped(found.Findings, func(f store.Fall) client.Fall {
+		return client.Fall{Finding: findingOf(f.Finding), CountAfter: f.CountAfter}
+	})
+	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, View: c.view()}, err
+}
