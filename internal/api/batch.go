@@ -58,6 +58,7 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	if err := s.charge(c, batch...); err != nil {
 		return err
 	}
+	c.cover(s.Mesh.Status()) // the upload may have been long
 	if err := s.publish(c, params, batch); err != nil {
 		return err
 	}
@@ -66,7 +67,6 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 
 // writeResults resolves one claim at a time: a batch of small relays can inherit a great deal of text.
 func (s *server) writeResults(c *call, batch []*publication) error {
-	c.cover(s.Mesh.Status())
 	c.start(http.StatusOK, jsonType)
 	out := bufio.NewWriterSize(c, min(chunkBytes, (len(batch)+1)<<10))
 	_, _ = out.WriteString(`{"results":[`) // a failed write fails every later one too

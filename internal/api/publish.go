@@ -89,7 +89,6 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if err := s.publishWithOthers(c, params, p); err != nil {
 		return err
 	}
-	c.cover(s.Mesh.Status())
 	reply, err := s.replyTo(p, &c.peers)
 	if err != nil {
 		return err
