@@ -11,8 +11,8 @@ func init() { commands = append(commands, newDemoCommand) }
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Start a small cluster, show an echo and a second finding, and check them",
-		Long: "Start a small cluster, show an echo and a second finding, and check them.\n\n" +
+		Short: "Start a small cluster, show what counts and what does not, and check it",
+		Long: "Start a small cluster, show an echo, a second observer, a report that forty agents\nimport and a retraction, and check every count.\n\n" +
 			"The nodes are real processes on free loopback ports, and every number shown is read\n" +
 			"from them. They are stopped and deleted at the end. The exit status is 0 if all was right.",
 		Args: cobra.NoArgs,

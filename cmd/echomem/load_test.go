@@ -55,6 +55,7 @@ func TestLoadFindsEveryShapeRight(t *testing.T) {
 	for i, shape := range traffic.Shapes() {
 		r := briefLoad(t, lab.Nodes, func(o *load.Options) {
 			o.Shape, o.Batch, o.Preload, o.Duration = shape, 1+4*(i%2), 600, time.Second
+			o.Retractions, o.Runs = 0.1, 0.7
 		})
 		stored := r.Stored().N
 		if r.Wrong > 0 || stored == 0 || r.Counted.N < 3*stored || r.FindingsChecked == 0 || r.CPU.Nodes != 3 || r.Received.Mean == 0 {

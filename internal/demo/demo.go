@@ -28,7 +28,9 @@ const (
 type story struct {
 	out      io.Writer
 	lab      load.Lab
-	speakers int          // agents that have published; each speaks once
+	claims   int          // published so far; the agents take turns
+	second   client.Claim // the second observation
+	secondBy *client.Client
 	rumour   client.Claim // the first observation
 	summary  client.Claim // derived from all its relays
 }
@@ -47,7 +49,7 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 	if err := s.lab.Start(ctx, cluster.Plan{Nodes: nodes, AgentsPerNode: agentsPerNode}); err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{s.echo, s.corroborate, s.crash} {
+	for _, step := range []func(context.Context) error{s.echo, s.corroborate, s.crash, s.importReport, s.retract} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -80,13 +82,13 @@ func (s *story) echo(ctx context.Context) (err error) {
 	return s.show(ctx, answers{summaryCount: 1, findingCount: 1, messages: relays + 2})
 }
 
-func (s *story) corroborate(ctx context.Context) error {
+func (s *story) corroborate(ctx context.Context) (err error) {
 	s.say("\n2. A second observation")
-	second, err := s.publish(ctx, observation("Reproduced with a hand-made image.", "file:///repro/overflow.webp"))
-	if err != nil {
+	s.secondBy = s.nextAgent()
+	if s.second, err = s.publish(ctx, observation("Reproduced with a hand-made image.", "file:///repro/overflow.webp")); err != nil {
 		return err
 	}
-	s.say("   %s reproduces the crash for itself. The summary still rests on one observer.", second.Agent)
+	s.say("   %s reproduces the crash for itself. The summary still rests on one observer.", s.second.Agent)
 	return s.show(ctx, answers{summaryCount: 1, findingCount: 2, messages: relays + 3})
 }
 
@@ -105,6 +107,16 @@ func (s *story) crash(ctx context.Context) error {
 	return s.show(ctx, answers{summaryCount: 1, findingCount: 2, messages: relays + 4})
 }
 
+func (s *story) retract(ctx context.Context) error {
+	s.say("\n5. A retraction")
+	if _, err := s.secondBy.Retract(ctx, s.second.ID, "My build had a patch of its own."); err != nil {
+		return err
+	}
+	s.claims++
+	s.say("   %s finds that its reproduction was mistaken, and retracts it. The finding's count falls.", s.second.Agent)
+	return s.show(ctx, answers{summaryCount: 1, findingCount: 1, messages: relays + 5})
+}
+
 func observation(body, evidence string) client.Request {
 	return client.Request{
 		Kind: client.Observe, Subject: subject, Verdict: verdict, Body: body, Evidence: []client.Evidence{{URI: evidence}},
@@ -114,9 +126,13 @@ func observation(body, evidence string) client.Request {
 // publish has the next agent speak, on the next node. A claim that outruns its
 // parent is pending there until the parent arrives.
 func (s *story) publish(ctx context.Context, request client.Request) (client.Claim, error) {
-	agent := s.lab.Nodes[s.speakers%nodes].Client(s.speakers / nodes)
-	s.speakers++
+	agent := s.nextAgent()
+	s.claims++
 	return agent.Publish(ctx, request)
+}
+
+func (s *story) nextAgent() *client.Client {
+	return s.lab.Nodes[s.claims%nodes].Client(s.claims / nodes % agentsPerNode)
 }
 
 // show waits until the nodes hold the same claims, then prints and checks each one's answers.
@@ -160,7 +176,7 @@ func (s *story) awaitAgreement(ctx context.Context) (string, error) {
 			if err != nil {
 				return "", fmt.Errorf("%s: %w", node.Name, err)
 			}
-			if status.Claims == uint64(s.speakers) {
+			if status.Claims == uint64(s.claims) {
 				holders[status.Digest]++
 			}
 			if holders[status.Digest] == nodes {
@@ -168,7 +184,7 @@ func (s *story) awaitAgreement(ctx context.Context) (string, error) {
 			}
 		}
 	}
-	return "", fmt.Errorf("the nodes did not agree on all %d claims within %v", s.speakers, patience)
+	return "", fmt.Errorf("the nodes did not agree on all %d claims within %v", s.claims, patience)
 }
 
 func (s *story) say(format string, args ...any) { terminal.Printf(s.out, format, args...) }

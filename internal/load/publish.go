@@ -160,7 +160,7 @@ func (r *run) acknowledged(c *traffic.Claim, outcome string, answered time.Time)
 
 func requestOf(c claim.Claim) client.Request {
 	request := client.Request{
-		Kind: client.Kind(c.Kind.String()), Subject: c.Subject, Verdict: c.Verdict, Body: c.Body,
+		Kind: client.Kind(c.Kind.String()), Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run,
 		Drop: c.Drop.Strings(), At: time.UnixMicro(int64(c.At)).UTC(),
 	}
 	for _, parent := range c.Parents {

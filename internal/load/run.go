@@ -49,6 +49,8 @@ type Options struct {
 	Settle   time.Duration // how long the nodes may take to agree at the end
 	Watch    int           // how many nodes' feeds to read; 0 chooses by size
 	Findings int           // how many findings to check at the end
+	// Retractions is their share of the claims, and Runs the share of observations that name a run.
+	Retractions, Runs float64
 	// Faulty names nodes that will be killed, frozen or cut off. They get their
 	// share of traffic and are checked, but are left out of costs and latencies.
 	Faulty []string
@@ -73,6 +75,8 @@ func (o *Options) Validate() error {
 		return errors.New("rate must be above 0 and at most 1,000,000")
 	case !(o.Burst >= 1 && o.Burst <= traffic.MaxBurst):
 		return fmt.Errorf("burst must be from 1 to %d", traffic.MaxBurst)
+	case !(o.Retractions >= 0 && o.Retractions <= 1 && o.Runs >= 0 && o.Runs <= 1):
+		return errors.New("retractions and runs are shares, from 0 to 1")
 	case !(o.Reads >= 0 && o.Reads <= 1e5):
 		return errors.New("reads must be from 0 to 100,000")
 	case o.Batch < 1 || o.Batch > client.MaxBatch:
@@ -93,7 +97,7 @@ func (o *Options) Validate() error {
 func (o *Options) Traffic(nodeOf []int) (*traffic.Generator, error) {
 	return traffic.New(traffic.Options{
 		Seed: o.Seed, Shape: o.Shape, Rate: o.Rate, Burst: o.Burst, Ramp: o.Warmup, Duration: o.Duration, Batch: o.Batch,
-		NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
+		Retractions: o.Retractions, Runs: o.Runs, NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
 	})
 }
 

@@ -47,6 +47,7 @@ type Claim struct {
 	Content *Content // nil once settled: a long run keeps no text
 
 	origins origins
+	run     string // the least among its roots that have one
 	id      claim.ID
 	fate    atomic.Uint32
 	settled chan struct{}
@@ -88,7 +89,10 @@ func (c *Claim) Unsigned(start time.Time) (claim.Claim, bool) {
 		Confidence: c.Content.Confidence,
 		Drop:       c.Content.Drop,
 	}
-	if c.Kind != claim.Relay {
+	if c.Kind == claim.Observe {
+		out.Run = c.run
+	}
+	if c.Kind == claim.Observe || c.Kind == claim.Derive {
 		out.Subject, out.Verdict = c.Finding.Subject, c.Finding.Verdict
 	}
 	for _, parent := range c.Parents {
@@ -101,46 +105,6 @@ func (c *Claim) Unsigned(start time.Time) (claim.Claim, bool) {
 	return out, true
 }
 
-// Statement identifies a finding. Body is empty where there is a verdict.
-type Statement struct{ Subject, Verdict, Body string }
-
-// Finding is a statement and the claims planned on it.
-type Finding struct {
-	Statement
-	claims []*Claim
-}
-
-// Tally holds a finding's three numbers.
-type Tally struct{ Count, Cited, Claims int }
-
-// AtMost reports whether none of t's numbers exceeds other's.
-func (t Tally) AtMost(other Tally) bool {
-	return t.Count <= other.Count && t.Cited <= other.Cited && t.Claims <= other.Claims
-}
-
-// Bounds returns the least and the most that a lab at rest may answer. They
-// are equal when every claim of the finding was stored. Call it only after the
-// generator has stopped.
-func (f *Finding) Bounds() (least, most Tally) {
-	return f.tally(Stored), f.tally(Unknown)
-}
-
-func (f *Finding) tally(atLeast Fate) Tally {
-	var observers, cited origins
-	claims := 0
-	for _, c := range f.claims {
-		if c.Fate() < atLeast {
-			continue
-		}
-		claims++
-		cited = cited.union(c.origins)
-		if c.Kind == claim.Observe {
-			observers = observers.union(c.origins)
-		}
-	}
-	return Tally{Count: observers.len(), Cited: cited.len(), Claims: claims}
-}
-
 // origins is an immutable set of agents, one bit each.
 type origins []uint64
 
@@ -149,6 +113,8 @@ func only(agent int) origins {
 	set[agent/64] = 1 << (agent % 64)
 	return set
 }
+
+func (s origins) has(agent int) bool { return agent/64 < len(s) && s[agent/64]>>(agent%64)&1 == 1 }
 
 func (s origins) len() int {
 	n := 0

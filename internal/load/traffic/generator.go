@@ -29,7 +29,11 @@ type Options struct {
 	Duration time.Duration // of the traffic after the ramp
 	Batch    int           // claims in a request
 	NodeOf   []int         // for each agent, its node
-	Tag      string        // in every subject, to keep the findings of two runs apart
+	// Retractions is the share of claims that retract one of their agent's own.
+	Retractions float64
+	// Runs is the share of observations that name a run. Half of those that repeat a finding then copy a run.
+	Runs float64
+	Tag  string // in every subject, to keep the findings of two runs apart
 }
 
 // Generator plans requests in order of time. It is not safe for concurrent use.
@@ -122,7 +126,11 @@ func (g *Generator) request(size int, shape func(*Generator) *Claim) Request {
 	g.agent = noAgent
 	claims := make([]*Claim, size)
 	for i := range claims {
-		claims[i] = shape(g)
+		if g.opts.Retractions > 0 && g.rng.Float64() < g.opts.Retractions {
+			claims[i] = g.retract()
+		} else {
+			claims[i] = shape(g)
+		}
 		claims[i].Content.Backdated += time.Duration(i) * time.Microsecond
 	}
 	return Request{Due: g.now, Agent: g.agent, Claims: claims}
@@ -143,9 +151,12 @@ func (g *Generator) authorNear(c *Claim) {
 	}
 }
 
-// failed reports whether c has not reached the lab at large, or is overdue.
+// failed reports whether c cannot be cited: it is a retraction, has not reached the lab at large, or is overdue.
 // Citing an overdue claim would make the load wait for the lab that it tests.
 func (g *Generator) failed(c *Claim) bool {
+	if c.Kind == claim.Retract {
+		return true
+	}
 	if fate := c.Fate(); fate != InFlight {
 		return fate != Stored
 	}
@@ -192,7 +203,26 @@ func (g *Generator) citable(i int) *Claim {
 }
 
 func (g *Generator) observe(s Statement) *Claim {
-	return g.add(claim.Observe, nil, g.finding(s), g.text.content(s))
+	f := g.finding(s)
+	c := g.add(claim.Observe, nil, f, g.text.content(s))
+	if g.opts.Runs > 0 && g.rng.Float64() < g.opts.Runs {
+		if c.run = pick(g.rng, f.claims).run; c.run == "" || g.rng.IntN(2) == 0 {
+			c.run = fmt.Sprintf("job-%016x", g.rng.Uint64())
+		}
+	}
+	return c
+}
+
+// retract withdraws one of the agent's claims, by preference from a busy finding. With none, the agent observes instead.
+func (g *Generator) retract() *Claim {
+	parent := g.own()
+	if parent == nil {
+		return g.observeNew()
+	}
+	if other := g.own(); other != nil && len(other.Finding.claims) > len(parent.Finding.claims) {
+		parent = other
+	}
+	return g.add(claim.Retract, []*Claim{parent}, parent.Finding, &Content{Body: "It did not reproduce."})
 }
 
 func (g *Generator) observeNew() *Claim {
@@ -241,6 +271,9 @@ func (g *Generator) add(kind claim.Kind, parents []*Claim, f *Finding, content *
 	}
 	for _, parent := range parents {
 		c.origins = c.origins.union(parent.origins)
+		if parent.run != "" && (c.run == "" || parent.run < c.run) {
+			c.run = parent.run
+		}
 	}
 	c.Count = c.origins.len()
 	if kind == claim.Observe || kind == claim.Derive {

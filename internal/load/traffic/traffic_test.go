@@ -1,7 +1,9 @@
 package traffic
 
 import (
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,13 +12,17 @@ import (
 )
 
 // plan seals and stores the first seconds of a shape, and returns the mean block size.
-func plan(t *testing.T, seed uint64, shape string, batch int, until time.Duration) (*Generator, float64) {
+func plan(t *testing.T, seed uint64, shape string, batch int, until time.Duration, change ...func(*Options)) (*Generator, float64) {
 	t.Helper()
 	nodeOf := make([]int, 160)
 	for agent := range nodeOf {
 		nodeOf[agent] = agent / 5
 	}
-	g, err := New(Options{Seed: seed, Shape: shape, Rate: 1333, Burst: 4, Duration: until, Batch: batch, NodeOf: nodeOf, Tag: "abcdefgh"})
+	opts := Options{Seed: seed, Shape: shape, Rate: 1333, Burst: 4, Duration: until, Batch: batch, NodeOf: nodeOf, Tag: "abcdefgh"}
+	for _, apply := range change {
+		apply(&opts)
+	}
+	g, err := New(opts)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,27 +60,81 @@ func walk(c *Claim, visited map[*Claim]bool, origins map[int]bool) {
 	}
 }
 
+func withRetractionsAndRuns(o *Options) { o.Retractions, o.Runs = 0.1, 0.7 }
+
+// standing counts a finding's origins by the definition, walking from each claim.
+func standing(claims []*Claim) int {
+	claims = slices.SortedFunc(slices.Values(claims), func(a, b *Claim) int { return a.id.Compare(b.id) })
+	counted, owners := map[int]bool{}, map[string]int{}
+	for i, c := range claims {
+		beneath, origins := map[*Claim]bool{}, map[int]bool{}
+		walk(c, beneath, origins)
+		retracts := func(r *Claim) bool { return r.Kind == claim.Retract && r.Agent == c.Agent }
+		if c.Kind == claim.Relay || len(origins) > 1 || !origins[c.Agent] || slices.ContainsFunc(claims[i:], retracts) {
+			continue
+		}
+		var runs []string
+		for root := range beneath {
+			if root.Kind == claim.Observe && root.run != "" {
+				runs = append(runs, root.run)
+			}
+		}
+		if len(runs) > 0 {
+			if owner, taken := owners[slices.Min(runs)]; taken && owner != c.Agent {
+				continue
+			}
+			owners[slices.Min(runs)] = c.Agent
+		}
+		counted[c.Agent] = true
+	}
+	return len(counted)
+}
+
 func TestCountsEqualAnAncestorWalk(t *testing.T) {
 	for _, shape := range Shapes() {
 		for _, batch := range []int{1, 20} {
-			g, _ := plan(t, 7, shape, batch, 4*time.Second)
+			g, _ := plan(t, 7, shape, batch, 4*time.Second, withRetractionsAndRuns)
 			for _, f := range g.SampleFindings(20) {
-				observers, cited, visited := map[int]bool{}, map[int]bool{}, map[*Claim]bool{}
+				cited, visited := map[int]bool{}, map[*Claim]bool{}
 				for _, c := range f.claims {
 					origins := map[int]bool{}
 					if walk(c, map[*Claim]bool{}, origins); c.Count != len(origins) {
 						t.Fatalf("%s: claim %d counts %d; a walk finds %d", shape, c.Seq, c.Count, len(origins))
 					}
-					if walk(c, visited, cited); c.Kind == claim.Observe {
-						observers[c.Agent] = true
-					}
+					walk(c, visited, cited)
 				}
-				want := Tally{len(observers), len(cited), len(f.claims)}
+				want := Tally{standing(f.claims), len(cited), len(f.claims)}
 				if least, most := f.Bounds(); least != want || most != want {
 					t.Fatalf("%s: bounds are %v and %v; a walk finds %v", shape, least, most, want)
 				}
 			}
 		}
+	}
+}
+
+// A retraction or a run's original that may or may not be held moves a count the other way from an observation.
+func TestBoundsHoldWhicheverUnansweredClaimsWereKept(t *testing.T) {
+	g, _ := plan(t, 11, Mixed, 1, 10*time.Second, withRetractionsAndRuns)
+	rng, loose := rand.New(rand.NewPCG(1, 1)), 0
+	for _, f := range g.SampleFindings(200) {
+		var held []*Claim
+		for _, c := range f.claims {
+			unanswered := rng.IntN(3) == 0
+			if unanswered {
+				c.fate.Store(uint32(Unknown))
+			}
+			if !unanswered || rng.IntN(2) == 0 {
+				held = append(held, c)
+			}
+		}
+		least, most := f.Bounds()
+		if count := standing(held); count < least.Count || count > most.Count {
+			t.Fatalf("%d is not from %d to %d", count, least.Count, most.Count)
+		}
+		loose += min(1, most.Count-least.Count)
+	}
+	if loose == 0 {
+		t.Error("no count was in doubt")
 	}
 }
 
