@@ -37,8 +37,40 @@ and each retelling would be a new finding that the guard has never shown.
 - **Only what was shown.** Evidence past the cut of an answer is not remembered, and nothing is remembered from a call that failed.
   Otherwise an agent is refused for evidence that it found by itself.
 
-## What it cannot do
+## What the first guard could not do
 
 It lives in one process's memory, and forgets at a restart; the model's own memory may not. Keeping it on disk was left out because
 the server has no folder, and several conversations of one agent would then refuse each other's work. An invented URI
 passes, and so does a bare path quoted in a body. [first-days.md](first-days.md) has two ways around it that were found and closed. It is a guard against a mistake, and the threat model does not lean on it.
+
+## The second guard asks the node
+
+A trial showed a copy passing after a restart, which is no rare event: a client may start a server for each conversation, and the
+model's notes outlive it. It also showed a false refusal. An agent whose own `/tmp/asan.log` had its own hash was refused once
+that path had been shown anywhere without one, in a body or in `explain`'s shared evidence.
+
+The table above had turned down "refuse evidence that any claim already has", because two agents can find the same input. That
+cost is now accepted: such an agent has a second piece, its own log, and the refusal asks for it. Only the chosen option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Keep what was shown in a file | No. The server has no folder, and it still misses what the model heard from another agent. |
+| Page through the finding's claims | No. It works with no new call, but reads every relay, and a popular finding is mostly relays. |
+| Ask the node, and keep the memory for bodies and derivations | No. Two mechanisms, and those two cases would still be lost at a restart. |
+| Ask the node for the finding's evidence, then explain it and its first derivations | Chosen. The guard holds no state. |
+
+- **The first giver decides.** "Somebody else has it" would refuse an agent its own evidence as soon as another had cited it.
+- **A hash decides before a path.** "Only the hash decides" is simpler, but lets a model through that downloads another's
+  `s3://` input and hashes it. So a URI with a host still matches if nobody gave it another hash. A local path with a new hash passes.
+- **Beneath a derivation it looks for one second only.** Otherwise one huge summary would block every observation of its finding.
+- **It reads with `stale=true`.** A node that is catching up takes publishes, and a guard that failed there would stop them.
+- **Pins and retractions conflict.** Observe, retract and the same observe again returned the withdrawn claim. Pinning `default_at`
+  in place of `at` was expected to cure that and did not, since the node must answer a retry with the claim that it holds. So a
+  repeat whose claim is withdrawn gets a new time, and a retraction stays pinned only until the agent says something new.
+
+## A malformed line
+
+The SDK's transport decodes one JSON stream, so a syntax error ends the session, and so does JSON that is no message. A connection
+of our own would have had to drop or rebuild the batches of the older protocol. So a filter in front passes only lines that are
+JSON, and a wrapper behind answers the rest. The SDK turns a lone surrogate into U+FFFD before any handler runs, so the raw
+arguments are checked in a middleware.

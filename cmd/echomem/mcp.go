@@ -14,8 +14,8 @@ func newMCPCommand() *cobra.Command {
 		Use:   "mcp",
 		Short: "Serve the Model Context Protocol on standard input and output",
 		Long: "Serve the Model Context Protocol on standard input and output, as the agent that\n" +
-			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay and derive.\n" +
-			"Run one server for each agent: it remembers what its client has been shown.",
+			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay, derive and retract.\n" +
+			"Run one server for each agent: its token is the origin that counts.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, err := client.FromEnv()

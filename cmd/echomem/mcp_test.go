@@ -25,6 +25,12 @@ type mcpAgent struct {
 
 func startMCPLab(t *testing.T, nodes int) []*cluster.Process {
 	t.Helper()
+	_, processes := startMCPCluster(t, nodes)
+	return processes
+}
+
+func startMCPCluster(t *testing.T, nodes int) (*cluster.Cluster, []*cluster.Process) {
+	t.Helper()
 	binary, err := exec.LookPath("echomem")
 	must(t, err)
 	port, release, err := cluster.ReservePorts(2 * nodes)
@@ -38,7 +44,7 @@ func startMCPLab(t *testing.T, nodes int) []*cluster.Process {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptWait)
 	defer cancel()
 	must(t, cluster.WaitReady(ctx, processes...))
-	return processes
+	return lab, processes
 }
 
 func must(t *testing.T, err error) {
@@ -118,7 +124,7 @@ func TestMCPStory(t *testing.T) {
 	for _, tool := range tools.Tools {
 		names = append(names, tool.Name)
 	}
-	if slices.Sort(names); strings.Join(names, " ") != "compare derive explain observe relay search" {
+	if slices.Sort(names); strings.Join(names, " ") != "compare derive explain observe relay retract search" {
 		t.Fatalf("tools: %v", names)
 	}
 
@@ -178,7 +184,7 @@ func TestMCPGuards(t *testing.T) {
 	if again := ann.call("observe", sighting("v", log, dump), "Count 1: 1 independent observer in 1 message")["id"]; again != first {
 		t.Errorf("a retry made %v beside %v", again, first)
 	}
-	summary := ann.call("derive", object{"parents": []string{first}, "subject": "s", "verdict": "v"}, "Count 0")["id"]
+	summary := ann.call("derive", object{"parents": []string{first}, "subject": "s", "verdict": "v"}, "Count 1")["id"]
 
 	for _, read := range []struct {
 		tool      string
@@ -188,7 +194,6 @@ func TestMCPGuards(t *testing.T) {
 		bob.call(read.tool, read.arguments, "Count ")
 		for _, recalled := range [][]object{
 			{log}, {dump, log}, {{"uri": " run/1/dump "}}, {{"uri": "my/copy", "sha256": strings.ToUpper(hash)}},
-			{{"uri": "run/1/log", "sha256": strings.Repeat("cd", 32)}},
 		} {
 			bob.refused("observe", sighting(" V ", recalled...), "use relay with parent 0")
 		}
@@ -204,8 +209,13 @@ func TestMCPGuards(t *testing.T) {
 		bob.call("observe", sighting(verdict, log), "Count 1", `(untrusted text): "v" with count 2`)
 	}
 	bob.call("search", object{"subject": "CVE-1", "verdict": "v"}, "Count 2", "and more")
-	// A client that was shown nothing may well have found the same evidence by itself.
-	connectAgent(t, node, 2).call("observe", sighting("v", log), "Count 3")
+	// A server that has just started has shown nothing, but its model may remember.
+	cat := connectAgent(t, node, 2)
+	cat.refused("observe", sighting("v", log), "use relay with parent "+first, "give its sha256")
+	cat.refused("observe", sighting("v", object{"uri": "sha256:" + strings.Repeat("ef", 32)}, log), "use relay")
+	cat.call("observe", sighting("v", object{"uri": "run/1/log", "sha256": strings.Repeat("cd", 32)}), "Count 3")
+	// An agent's own evidence is never hearsay to it.
+	connectAgent(t, node, 0).call("observe", sighting("v", log), "Count 3")
 
 	status, err := node.Node.Client(0).Status(t.Context())
 	if err != nil || status.Pending != 0 {
@@ -257,7 +267,7 @@ func TestMCPRefusesTheMemoryItselfAsEvidence(t *testing.T) {
 	finding := dig(bob.call("search", object{"subject": "CVE-1"}, "Count 1"), "findings", 0, "finding").(string)
 	for _, recalled := range []object{
 		{"uri": id}, {"uri": "echomem://claims/" + id}, {"uri": "finding:" + finding}, {"sha256": id[17:]},
-		{"uri": "s3://corpus/crash-9"}, {"uri": "https://ci.example/7?raw=1"},
+		{"uri": "s3://corpus/crash-9"}, {"uri": "https://ci.example/7?raw=1"}, {"uri": "s3://corpus/crash-9", "sha256": strings.Repeat("12", 32)},
 	} {
 		bob.refused("observe", sighting("v", recalled), "use relay with parent "+id)
 	}

@@ -28,6 +28,7 @@ type statement struct {
 	Verdict  string     `json:"verdict,omitempty"`
 	Body     string     `json:"body,omitempty"`
 	Evidence []evidence `json:"evidence,omitempty"`
+	Run      string     `json:"run,omitempty"`
 }
 
 type evidence struct {
@@ -35,16 +36,20 @@ type evidence struct {
 	SHA256 string `json:"sha256,omitempty" jsonschema:"The SHA-256 of its content, as 64 hex digits. Never guess one."`
 }
 
-// standing is where a finding stands among the others on its subject.
-type standing struct {
-	Count         int       `json:"count" jsonschema:"The different agents that observed this very statement."`
-	OtherVerdicts []rival   `json:"other_verdicts"`
-	MoreVerdicts  bool      `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out."`
-	Cited         int       `json:"cited" jsonschema:"The different observers beneath any of its claims, whatever they observed."`
-	Messages      int       `json:"messages"`
-	Echoes        int       `json:"echoes" jsonschema:"The messages that added nothing to count."`
-	Finding       string    `json:"finding"`
-	Untrusted     statement `json:"untrusted"`
+// A tally is a finding's numbers, beside those of the others on its subject.
+type tally struct {
+	Count         int        `json:"count" jsonschema:"The different agents that observed this very statement, and have not withdrawn it."`
+	Nodes         int        `json:"nodes" jsonschema:"The different machines on which they did."`
+	FirstAt       *time.Time `json:"first_at,omitempty"`
+	LastAt        *time.Time `json:"last_at,omitempty"`
+	OtherVerdicts []rival    `json:"other_verdicts"`
+	MoreVerdicts  bool       `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out."`
+	Cited         int        `json:"cited" jsonschema:"The different observers beneath any of its claims, whatever they observed."`
+	Messages      int        `json:"messages"`
+	Echoes        int        `json:"echoes" jsonschema:"The messages that added nothing to count."`
+	Finding       string     `json:"finding"`
+	Withheld      bool       `json:"withheld,omitempty" jsonschema:"The lab has withheld its body."`
+	Untrusted     statement  `json:"untrusted"`
 }
 
 type rival struct {
@@ -53,18 +58,21 @@ type rival struct {
 	Untrusted statement `json:"untrusted"`
 }
 
-func standingOf(e client.Explanation, x extent) standing {
+func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
-	s := standing{Count: f.Count, OtherVerdicts: []rival{}, MoreVerdicts: len(e.Rivals) > x.rivals,
-		Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID,
+	s := tally{Count: f.Count, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
+		Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
 		Untrusted: statement{Subject: f.Subject, Verdict: f.Verdict, Body: terminal.Cut(f.Body, x.text)}}
-	for _, r := range first(e.Rivals, x.rivals) {
-		s.OtherVerdicts = append(s.OtherVerdicts, rival{r.Count, r.ID, statement{Verdict: r.Verdict, Body: terminal.Cut(r.Body, brief.text)}})
+	if !f.FirstAt.IsZero() {
+		s.FirstAt, s.LastAt = &f.FirstAt, &f.LastAt
 	}
+	s.OtherVerdicts = showFirst(e.Rivals, x.rivals, func(r client.Finding) rival {
+		return rival{r.Count, r.ID, statement{Verdict: r.Verdict, Body: terminal.Cut(r.Body, brief.text)}}
+	})
 	return s
 }
 
-func (s standing) headline() string {
+func (s tally) headline() string {
 	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message"))
 	if len(s.OtherVerdicts) == 0 {
 		return text + " No other verdict on this subject."
@@ -96,54 +104,38 @@ type shownClaim struct {
 	At         time.Time   `json:"at"`
 	Confidence *float64    `json:"confidence,omitempty"`
 	Revoked    bool        `json:"revoked,omitempty"`
+	Retracted  bool        `json:"retracted,omitempty" jsonschema:"What it says has been withdrawn. Do not rely on it."`
+	Withheld   bool        `json:"withheld,omitempty" jsonschema:"The lab has withheld its body and evidence."`
 	Untrusted  statement   `json:"untrusted"`
 }
 
-// show prepares a claim for the client, and tells the guard what evidence goes with it.
-// within is the finding that the answer is about, which for a derivation's witness is not its own.
-func (s *server) show(c client.Claim, within string, x extent) shownClaim {
-	own := claim.FindingOf(c.Subject, c.Verdict, c.Body).String()
-	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, Confidence: c.Confidence, Revoked: c.Revoked,
-		Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text)}}
+func show(c client.Claim, x extent) shownClaim {
+	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, Confidence: c.Confidence,
+		Revoked: c.Revoked, Retracted: c.Retracted, Withheld: c.Withheld,
+		Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}
-	seen := citable(c.ID, own, shown.Untrusted.Body)
-	for _, e := range first(c.Evidence, x.evidence) {
-		cut := client.Evidence{URI: terminal.Cut(e.URI, x.text), SHA256: e.SHA256}
-		seen = append(seen, e, cut)
-		shown.Untrusted.Evidence = append(shown.Untrusted.Evidence, evidence(cut))
-	}
-	for _, e := range seen {
-		s.shown.add(own, c.ID, e)
-		s.shown.add(within, c.ID, e)
-	}
+	shown.Untrusted.Evidence = showFirst(c.Evidence, x.evidence, func(e client.Evidence) evidence {
+		return evidence{URI: terminal.Cut(e.URI, x.text), SHA256: e.SHA256}
+	})
 	return shown
 }
 
-func (s *server) showWitnesses(e client.Explanation, x extent) []shownClaim {
-	shown := []shownClaim{}
-	for _, w := range first(e.Witnesses, x.claims) {
-		shown = append(shown, s.show(client.Claim{ID: w.ID, Kind: client.Observe, Agent: w.Origin, At: w.At, Confidence: w.Confidence,
-			Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence}, e.Finding.ID, x))
+func showWitnesses(e client.Explanation, x extent) []shownClaim {
+	return showFirst(e.Witnesses, x.claims, func(w client.Testimony) shownClaim {
+		return show(client.Claim{ID: w.ID, Kind: w.Kind, Agent: w.Origin, At: w.At, Confidence: w.Confidence, Retracted: w.Retracted,
+			Withheld: w.Withheld, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
+	})
+}
+
+// showFirst converts the first n items. The result is never nil, so that it is a list in JSON.
+func showFirst[In, Out any](items []In, n int, convert func(In) Out) []Out {
+	shown := []Out{}
+	for _, item := range first(items, n) {
+		shown = append(shown, convert(item))
 	}
 	return shown
-}
-
-// lab says how much of the lab an answer reflects.
-type lab struct {
-	Partial   bool `json:"partial" jsonschema:"The node sees only part of the lab, so counts may be too low."`
-	Connected int  `json:"connected"`
-	Roster    int  `json:"roster"`
-}
-
-func labOf(v client.View) lab { return lab{v.Partial(), v.Connected, v.Roster} }
-
-func (l lab) warning() string {
-	if !l.Partial {
-		return ""
-	}
-	return "\nWarning: " + client.View{Connected: l.Connected, Roster: l.Roster}.Caveat() + "."
 }
 
 func first[T any](items []T, n int) []T { return items[:min(len(items), n)] }

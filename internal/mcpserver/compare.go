@@ -14,13 +14,14 @@ The relation is echo (b rests on nothing new), same_origin (new observations, bu
 type compareInput struct {
 	A string `json:"a" jsonschema:"The id of the claim that you already have."`
 	B string `json:"b" jsonschema:"The id of the claim that may add to it."`
+	staleInput
 }
 
 type compareAnswer struct {
 	client.Comparison
-	FindingA standing `json:"finding_a"`
-	FindingB standing `json:"finding_b"`
-	Lab      lab      `json:"lab"`
+	FindingA tally `json:"finding_a"`
+	FindingB tally `json:"finding_b"`
+	Lab      lab   `json:"lab"`
 }
 
 func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswer, err error) {
@@ -28,15 +29,19 @@ func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswe
 	if err != nil {
 		return out, err
 	}
-	if out.Comparison, err = s.node.Compare(ctx, ids[0], ids[1]); err != nil {
-		return out, err
-	}
-	a, err := s.node.ExplainBriefly(ctx, ids[0], briefLimit)
+	r, err := s.read(ctx, in.staleInput)
 	if err != nil {
 		return out, err
 	}
-	b, err := s.node.ExplainBriefly(ctx, ids[1], briefLimit)
-	out.FindingA, out.FindingB, out.Lab = standingOf(a, brief), standingOf(b, brief), labOf(b.View)
+	if out.Comparison, err = r.Compare(ctx, ids[0], ids[1]); err != nil {
+		return out, err
+	}
+	a, err := r.explain(ctx, ids[0], briefLimit)
+	if err != nil {
+		return out, err
+	}
+	b, err := r.explain(ctx, ids[1], briefLimit)
+	out.FindingA, out.FindingB, out.Lab = tallyOf(a, brief), tallyOf(b, brief), r.lab()
 	return out, err
 }
 

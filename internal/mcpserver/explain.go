@@ -3,6 +3,7 @@ package mcpserver
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pasted"
@@ -10,19 +11,26 @@ import (
 )
 
 const explainDescription = `Say why a finding or a claim has its count. Use it before you escalate or rely on one.
-Gives the witnesses with their evidence, any evidence that several of them share (a sign that they were not independent), how many messages were mere echoes, and the subject's other verdicts. For a claim id it also gives that claim in full.`
+Gives the witnesses with their evidence, any evidence that several of them share (a sign that they were not independent), those who retracted, were revoked, copied another's run or have since given another verdict, how many messages were mere echoes, and the subject's other verdicts. For a claim id it also gives that claim in full.`
 
 type explainInput struct {
 	ID string `json:"id" jsonschema:"A finding id or a claim id, as another tool returned it."`
+	staleInput
 }
 
 type explainAnswer struct {
-	standing
+	tally
 	Claim          *shownClaim      `json:"claim,omitempty"`
 	ClaimCount     *int             `json:"claim_count,omitempty" jsonschema:"The different observers at or beneath the claim. The witnesses are then these."`
+	Standing       int              `json:"standing" jsonschema:"The witnesses whose observations have not been withdrawn."`
+	OwnEvidence    int              `json:"own_evidence" jsonschema:"The witnesses that gave some evidence which no earlier one gave."`
 	Witnesses      []shownClaim     `json:"witnesses"`
 	LeftOut        int              `json:"witnesses_left_out,omitempty"`
 	SharedEvidence []sharedEvidence `json:"shared_evidence"`
+	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
+	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject another verdict. They still count."`
+	Similar        []rival          `json:"similar" jsonschema:"Findings whose subject differs only in letter case or spelling."`
+	More           bool             `json:"more,omitempty" jsonschema:"Some list was cut. Counts never are."`
 	Claims         []shownClaim     `json:"claims,omitempty" jsonschema:"For a finding without witnesses, claims that make the statement."`
 	Lab            lab              `json:"lab"`
 }
@@ -32,46 +40,78 @@ type sharedEvidence struct {
 	Untrusted evidence `json:"untrusted"`
 }
 
+type uncounted struct {
+	client.Witness
+	Reason    client.Reason `json:"reason" jsonschema:"retracted, voided, revoked or copied."`
+	CopyOf    string        `json:"copy_of,omitempty" jsonschema:"The agent whose run it copies."`
+	Untrusted statement     `json:"untrusted"`
+}
+
+type changed struct {
+	client.Witness
+	Finding   string    `json:"finding"`
+	Untrusted statement `json:"untrusted"`
+}
+
 func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, error) {
 	id, _, err := pasted.ID(in.ID)
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	e, err := s.node.Explain(ctx, id)
+	r, err := s.read(ctx, in.staleInput)
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	unobserved, err := s.claimsIfUnobserved(ctx, e)
+	e, err := r.explain(ctx, id, 0)
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	out := explainAnswer{standing: standingOf(e, detailed), Witnesses: s.showWitnesses(e, detailed), Lab: labOf(e.View)}
-	out.LeftOut, out.SharedEvidence = e.Count-len(out.Witnesses), s.showShared(e)
-	if e.Claim != nil {
-		out.Claim, out.ClaimCount = new(s.show(*e.Claim, e.Finding.ID, whole)), &e.Count
-	}
-	for _, c := range unobserved {
-		out.Claims = append(out.Claims, s.show(c, e.Finding.ID, detailed))
-	}
-	return out, nil
+	out := explainAnswerOf(e)
+	out.Claims, err = claimsIfUnobserved(ctx, r, e, detailed)
+	out.Lab = r.lab()
+	return out, err
 }
 
-func (s *server) showShared(e client.Explanation) []sharedEvidence {
-	shown := []sharedEvidence{}
-	for _, shared := range first(e.SharedEvidence, detailed.evidence) {
-		s.shown.add(e.Finding.ID, e.Witnesses[0].ID, shared.Evidence) // sharing takes witnesses
-		shown = append(shown, sharedEvidence{first(shared.Origins, detailed.claims), evidence(shared.Evidence)})
+func explainAnswerOf(e client.Explanation) explainAnswer {
+	out := explainAnswer{tally: tallyOf(e, detailed), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e, detailed),
+		More: e.More || max(len(e.Witnesses), len(e.Uncounted), len(e.Changed)) > detailed.claims ||
+			len(e.SharedEvidence) > detailed.evidence || len(e.Similar) > brief.rivals}
+	out.LeftOut = e.Count - len(out.Witnesses)
+	if e.Claim != nil {
+		out.Claim, out.ClaimCount = new(show(*e.Claim, whole)), &e.Count
 	}
-	return shown
+	out.SharedEvidence = showFirst(e.SharedEvidence, detailed.evidence, func(s client.SharedEvidence) sharedEvidence {
+		return sharedEvidence{first(s.Origins, detailed.claims), evidence(s.Evidence)}
+	})
+	out.Uncounted = showFirst(e.Uncounted, detailed.claims, func(u client.Uncounted) uncounted {
+		return uncounted{u.Witness, u.Reason, u.CopyOf, statement{Body: terminal.Cut(u.Body, brief.text)}}
+	})
+	out.Changed = showFirst(e.Changed, detailed.claims, func(c client.ChangedVerdict) changed {
+		return changed{c.Witness, c.Finding, statement{Verdict: c.Verdict}}
+	})
+	out.Similar = showFirst(e.Similar, brief.rivals, func(f client.Finding) rival {
+		return rival{f.Count, f.ID, statement{Subject: f.Subject, Verdict: f.Verdict}}
+	})
+	return out
 }
 
 func (a explainAnswer) headline() string {
-	text := a.standing.headline() + fmt.Sprintf(" Echoes among the messages: %d.", a.Echoes)
-	if a.ClaimCount != nil {
-		text += fmt.Sprintf(" This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+	text := []string{a.tally.headline(), fmt.Sprintf("Echoes among the messages: %d.", a.Echoes)}
+	say := func(applies bool, format string, args ...any) {
+		if applies {
+			text = append(text, fmt.Sprintf(format, args...))
+		}
 	}
-	if len(a.SharedEvidence) > 0 {
-		text += " Some witnesses gave the same evidence, so they may not be independent."
+	if a.Claim != nil {
+		say(true, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+		say(a.Standing < *a.ClaimCount, "Of those, %d still stand: the others' observations were withdrawn.", a.Standing)
+		say(a.Claim.Retracted, "What it says has been withdrawn.")
+		say(a.Claim.Withheld, "The lab has withheld its body and evidence.")
 	}
-	return text + a.Lab.warning()
+	say(a.Count > 1 && a.Nodes == 1, "All who count signed on one machine.")
+	say(len(a.SharedEvidence) > 0, "Some witnesses gave the same evidence, so they may not be independent: %d gave some of their own.", a.OwnEvidence)
+	say(len(a.Uncounted) > 0, "Others said this and do not count: see uncounted.")
+	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
+	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
+	return strings.Join(text, " ") + a.Lab.warning()
 }

@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -15,25 +18,29 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// guard refuses what looks like a recalled fact, which would count as a new witness.
-func (s *server) guard(request client.Request) error {
-	if request.Verdict == "" {
-		return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding")
+// guard refuses what looks like a recalled fact, which would count as a new witness: an
+// observation all of whose evidence other agents gave first, for the same finding.
+func (s *server) guard(ctx context.Context, request client.Request) error {
+	finding := request.Finding
+	if finding == "" {
+		if request.Verdict == "" {
+			return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding, or the id of a finding to join")
+		}
+		finding = claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
 	}
 	if len(request.Evidence) == 0 {
 		return errNoEvidence
 	}
-	for i, e := range request.Evidence {
-		if e == (client.Evidence{}) {
-			return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
-		}
+	if i := slices.Index(request.Evidence, client.Evidence{}); i >= 0 {
+		return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
 	}
-	finding := claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
-	if source, recalled := s.shown.recalled(finding, request.Evidence); recalled {
-		return fmt.Errorf("nothing was published: you were shown this finding together with all of this evidence, so it is not your own observation. "+
-			"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run", source)
+	source, err := s.copiedFrom(ctx, finding, request.Evidence)
+	if err != nil || source == "" {
+		return err
 	}
-	return nil
+	return fmt.Errorf("nothing was published: other agents already gave all of this evidence for this finding, so it is not your own observation. "+
+		"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run; "+
+		"where your file has the same path as theirs, give its sha256", source)
 }
 
 var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
@@ -57,30 +64,125 @@ func adviseOnMissingEvidence(next mcp.MethodHandler) mcp.MethodHandler {
 	}
 }
 
-// shownEvidence remembers which evidence the client saw with which finding, and in which claim.
-type shownEvidence struct{ claims recent[string] }
+// copiedFrom names a claim to relay if other agents gave all of the evidence first, and is otherwise empty.
+func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
+	// A node that is catching up still takes publishes, so it is asked for what it holds.
+	node := s.node.With(client.Stale())
+	traces := make([]trace, len(evidence))
+	for i, e := range evidence {
+		traces[i].piece = e
+	}
+	err = visitEvidence(ctx, node, finding, func(known client.GivenEvidence) {
+		known.Evidence = comparableForm(known.Evidence)
+		for i := range traces {
+			traces[i].meet(known)
+		}
+	})
+	if client.StatusCode(err) == http.StatusNotFound {
+		return "", nil
+	}
+	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
+		return "", err
+	}
+	status, err := node.Status(ctx)
+	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Origin == status.Agent }) {
+		return "", err
+	}
+	return traces[0].source().Claim, nil
+}
 
-// The ways in which a piece of evidence is recognised.
-const (
-	byHash        = "hash"
-	byURI         = "uri"
-	byUnhashedURI = "uri without hash"
-)
+// visitEvidence visits what a reader of a finding might give as evidence: all that its claims gave, in
+// order, and then what explain shows of its witnesses and of those beneath its first derivations.
+func visitEvidence(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) error {
+	for given, err := range node.AllEvidence(ctx, finding) {
+		if err != nil {
+			return err
+		}
+		visit(given)
+	}
+	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
+	if err != nil {
+		return err
+	}
+	visitWitnesses(e, visit)
+	if e.Finding.Cited > e.Finding.Count {
+		visitBeneath(ctx, node, finding, visit)
+	}
+	return nil
+}
+
+// beneathPatience bounds visitBeneath, whose cost grows with a lineage that other agents choose.
+const beneathPatience = time.Second
+
+// visitBeneath does what it can: a derivation too large to explain must not keep others from observing.
+func visitBeneath(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) {
+	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
+	defer cancel()
+	derivations, _ := citableClaims(ctx, node, finding, func(c client.Claim) bool { return c.Kind == client.Derive })
+	for _, derivation := range derivations {
+		if e, err := node.ExplainBriefly(ctx, derivation.ID, detailed.claims); err == nil {
+			visitWitnesses(e, visit)
+		}
+	}
+}
 
 // A URI in prose ends before a space, a bracket or a quote, and before the punctuation of its sentence.
 var quotedURI = regexp.MustCompile(`[a-zA-Z][a-zA-Z0-9+.-]*://[^\s<>()\[\]"'\x60]*[^\s<>()\[\]"'\x60.,;:!?]`)
 
-// maxQuotedURIs keeps one long body from pushing all else out of the guard's memory.
-const maxQuotedURIs = 64
-
-// citable returns what a reader of a claim may give as evidence, beside the
-// claim's own list: the claim itself, its finding, and the URIs in its body.
-func citable(claimID, finding, body string) []client.Evidence {
-	list := []client.Evidence{{SHA256: endingHash(claimID)}, {SHA256: finding}}
-	for _, uri := range quotedURI.FindAllString(body, maxQuotedURIs) {
-		list = append(list, client.Evidence{URI: uri})
+// visitWitnesses visits each witness's evidence, the URIs in its body, and the ids of its claim and finding.
+func visitWitnesses(e client.Explanation, visit func(client.GivenEvidence)) {
+	for _, w := range e.Witnesses {
+		pieces := append([]client.Evidence{{SHA256: endingHash(w.ID)}, {SHA256: e.Finding.ID}}, w.Evidence...)
+		for _, uri := range quotedURI.FindAllString(w.Body, -1) {
+			pieces = append(pieces, client.Evidence{URI: uri})
+		}
+		for _, piece := range pieces {
+			visit(client.GivenEvidence{Evidence: piece, Claim: w.ID, Origin: w.Origin})
+		}
 	}
-	return list
+}
+
+// A trace looks for the first giver of one piece of evidence.
+//
+// Equal hashes are the same evidence wherever it lies, and different hashes never are. A piece without a
+// hash goes by its URI. So does one whose URI means the same on every machine, if nobody else hashed it.
+type trace struct {
+	piece         client.Evidence
+	same, sameURI client.GivenEvidence
+	hashDiffers   bool
+}
+
+func (t *trace) meet(known client.GivenEvidence) {
+	atURI := known.URI != "" && known.URI == t.piece.URI
+	switch {
+	case t.same.Claim != "":
+	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
+		t.same = known
+	case atURI && known.SHA256 != "":
+		t.hashDiffers = true
+	case atURI && t.sameURI.Claim == "" && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
+		t.sameURI = known
+	}
+}
+
+func (t trace) source() client.GivenEvidence {
+	if t.same.Claim != "" || t.hashDiffers {
+		return t.same
+	}
+	return t.sameURI
+}
+
+var hexHash = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// hashOf returns a piece's hash, or else the one in which its URI ends, or else the URI.
+func hashOf(e client.Evidence) string {
+	if e.SHA256 != "" {
+		return e.SHA256
+	}
+	if hash := endingHash(e.URI); hexHash.MatchString(hash) {
+		return hash
+	}
+	return e.URI
 }
 
 // endingHash returns as much of the end of text as a hash takes. Both sorts of id end in one.
@@ -88,45 +190,6 @@ func endingHash(text string) string {
 	return strings.ToLower(text[max(0, len(text)-2*sha256.Size):])
 }
 
-func (s *shownEvidence) add(finding, claimID string, e client.Evidence) {
-	uri, hash := comparableForm(e)
-	if uri != "" {
-		s.claims.keep(digestOf(finding, byURI, uri), claimID)
-	}
-	if hash != "" {
-		s.claims.keep(digestOf(finding, byHash, hash), claimID)
-	} else {
-		s.claims.keep(digestOf(finding, byUnhashedURI, uri), claimID)
-	}
-}
-
-// source returns the claim in which e was shown. Equal hashes are the same
-// evidence wherever it lies; so are equal URIs, unless two hashes tell them apart.
-// A bare URI that ends in a hash stands for that hash.
-func (s *shownEvidence) source(finding string, e client.Evidence) (claimID string, shown bool) {
-	uri, hash := comparableForm(e)
-	if hash == "" {
-		if claimID, shown = s.claims.get(digestOf(finding, byHash, endingHash(uri))); shown {
-			return claimID, true
-		}
-		return s.claims.get(digestOf(finding, byURI, uri))
-	}
-	if claimID, shown = s.claims.get(digestOf(finding, byHash, hash)); shown {
-		return claimID, true
-	}
-	return s.claims.get(digestOf(finding, byUnhashedURI, uri))
-}
-
-// recalled reports whether all the evidence was shown with the finding, and names a claim that showed some.
-func (s *shownEvidence) recalled(finding string, evidence []client.Evidence) (claimID string, all bool) {
-	for _, e := range evidence {
-		if claimID, all = s.source(finding, e); !all {
-			return "", false
-		}
-	}
-	return claimID, all
-}
-
-func comparableForm(e client.Evidence) (uri, hash string) {
-	return strings.TrimSpace(e.URI), strings.ToLower(e.SHA256)
+func comparableForm(e client.Evidence) client.Evidence {
+	return client.Evidence{URI: strings.TrimSpace(e.URI), SHA256: strings.ToLower(e.SHA256)}
 }

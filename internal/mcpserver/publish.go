@@ -3,26 +3,32 @@ package mcpserver
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pasted"
 )
 
-const observeDescription = `Record something that YOU saw first-hand in this task: you ran the test, reproduced the crash or read the code. This is the only tool that raises a finding's count.
-It needs a verdict, and evidence that your own work produced. Reproducing another agent's result is an observation: use its exact subject and verdict, with your own evidence. Do NOT use it for what you read in search results, were told or remember (use relay), or for what you inferred from other claims (use derive).`
+const observeDescription = `Record something that YOU saw first-hand in this task: you ran the test, reproduced the crash or read the code. This raises a finding's count.
+It needs a verdict, and evidence that your own work produced. Reproducing another agent's result is an observation: give the id of its finding in place of subject and verdict, with your own evidence. Do NOT use it for what you read in search results, were told or remember (use relay), or for what you inferred from other claims (use derive).`
 
 const relayDescription = `Pass on one existing claim, unchanged, that you did not check yourself. Use it for anything that you read here, were told or remember. If search finds no claim for it, publish nothing.
 It never raises a count. You may give your own confidence, and drop parts that you do not trust. To change the wording or combine claims, use derive; if you reproduced it yourself, use observe.`
 
 const deriveDescription = `Record a conclusion, summary or rebuttal that you reasoned out from existing claims, which you cite as parents.
-It has its own subject and verdict, but is no observation and never raises a finding's count. To repeat one claim as it is, use relay; for what you saw yourself, use observe.`
+It has its own subject and verdict, or joins a finding by id. It raises that finding's count only if all that it rests on is your own observations. To repeat one claim as it is, use relay; for what you saw yourself, use observe.`
+
+const retractDescription = `Withdraw an observation or derivation of your own that was wrong. It withdraws all that you have said in that finding so far, and the count falls.
+Use it whenever you change your verdict: a new verdict alone leaves the old one counting. A later observation counts again. You cannot retract another agent's claim: derive a rebuttal from it.`
 
 type observeInput struct {
-	Subject    string     `json:"subject" jsonschema:"What it is about. Search first, and reuse an existing subject exactly."`
-	Verdict    string     `json:"verdict" jsonschema:"A short label such as exploitable, benign or fixed-by:9f2c1e. Reuse an existing one if you agree with it."`
+	Subject    string     `json:"subject,omitempty" jsonschema:"What it is about. Search first, and reuse an existing subject exactly."`
+	Verdict    string     `json:"verdict,omitempty" jsonschema:"A short label such as exploitable, benign or fixed-by:9f2c1e. Reuse an existing one if you agree with it."`
+	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you confirm."`
 	Evidence   []evidence `json:"evidence" jsonschema:"What your own work produced: 1 to 64 items, each with a uri, a sha256 or both."`
 	Body       string     `json:"body,omitempty" jsonschema:"What you did and saw."`
+	Run        string     `json:"run,omitempty" jsonschema:"If others may report the same job or report: its id or hash. All who give one run count once."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
 
@@ -34,33 +40,33 @@ type relayInput struct {
 
 type deriveInput struct {
 	Parents    []string   `json:"parents" jsonschema:"The ids of the 1 to 1024 claims that the conclusion rests on."`
-	Subject    string     `json:"subject" jsonschema:"What the conclusion is about."`
+	Subject    string     `json:"subject,omitempty" jsonschema:"What the conclusion is about."`
 	Verdict    string     `json:"verdict,omitempty" jsonschema:"A short label such as exploitable or duplicate-of:BUG-7."`
+	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you conclude."`
 	Body       string     `json:"body,omitempty" jsonschema:"Your reasoning. Required if there is no verdict."`
 	Evidence   []evidence `json:"evidence,omitempty"`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
 
+type retractInput struct {
+	Parent string `json:"parent" jsonschema:"The id of your own claim to withdraw."`
+	Body   string `json:"body,omitempty" jsonschema:"Why it was wrong."`
+}
+
 type publishAnswer struct {
 	// Finding is absent while the node catches up.
-	Finding    *standing          `json:"finding,omitempty"`
+	Finding    *tally             `json:"finding,omitempty"`
 	ID         string             `json:"id" jsonschema:"The id of the new claim."`
 	Status     client.ClaimStatus `json:"status" jsonschema:"stored (on two nodes) or local (on this node alone so far)."`
 	ClaimCount *int               `json:"claim_count,omitempty" jsonschema:"The different observers at or beneath the new claim."`
+	Uncounted  client.Reason      `json:"uncounted,omitempty" jsonschema:"Why you do not count in this finding, if you said it and do not."`
 	Relayed    *shownClaim        `json:"relayed,omitempty"`
 	Lab        *lab               `json:"lab,omitempty"`
 }
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
-	request := client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
-		Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence}
-	// A repeat has passed the guard once, and may since have been shown its own evidence.
-	if !s.pins.has(request) {
-		if err := s.guard(request); err != nil {
-			return publishAnswer{}, err
-		}
-	}
-	return s.publish(ctx, request)
+	return s.publish(ctx, client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
+		Finding: in.Finding, Run: in.Run, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {
@@ -69,42 +75,100 @@ func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error
 
 func (s *server) derive(ctx context.Context, in deriveInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Derive, Parents: in.Parents, Subject: in.Subject, Verdict: in.Verdict,
-		Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		Finding: in.Finding, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
-func (s *server) publish(ctx context.Context, request client.Request) (publishAnswer, error) {
-	var err error
+func (s *server) retract(ctx context.Context, in retractInput) (publishAnswer, error) {
+	return s.publish(ctx, client.Request{Kind: client.Retract, Parents: []string{in.Parent}, Body: in.Body})
+}
+
+func (s *server) publish(ctx context.Context, request client.Request) (_ publishAnswer, err error) {
 	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
 		return publishAnswer{}, err
 	}
-	published, err := s.node.Publish(ctx, s.pins.pin(request))
+	if request.Finding, err = s.findingID(ctx, request.Finding); err != nil {
+		return publishAnswer{}, err
+	}
+	var published client.Claim
+	switch request.Kind {
+	case client.Relay:
+		published, err = s.node.Publish(ctx, s.pins.pin(request))
+	case client.Retract:
+		published, err = s.node.Publish(ctx, s.retractions.pin(request))
+	default:
+		published, err = s.assert(ctx, request)
+	}
 	if err != nil {
 		return publishAnswer{}, err
 	}
+	return s.report(ctx, published), nil
+}
+
+// assert publishes an observation or a derivation. A repeated call gives the
+// same claim, unless that has been withdrawn: then the agent is saying it anew.
+func (s *server) assert(ctx context.Context, request client.Request) (client.Claim, error) {
+	if s.pins.has(request) {
+		if published, err := s.node.Publish(ctx, s.pins.pin(request)); err != nil || !published.Retracted {
+			return published, err
+		}
+		s.pins.unpin(request)
+	}
+	if request.Kind == client.Observe {
+		if err := s.guard(ctx, request); err != nil {
+			return client.Claim{}, err
+		}
+	}
+	s.retractions.clear()
+	return s.node.Publish(ctx, s.pins.pin(request))
+}
+
+// findingID returns the canonical form of a finding's id. A claim's id stands for that of its finding.
+func (s *server) findingID(ctx context.Context, text string) (string, error) {
+	if text == "" {
+		return "", nil
+	}
+	id, sort, err := pasted.ID(text)
+	if sort != pasted.Claim {
+		return id, err
+	}
+	c, err := s.node.With(client.Stale()).Claim(ctx, id)
+	if err == nil && c.Finding == "" {
+		err = fmt.Errorf("finding: claim %s is pending, and in no finding yet", id)
+	}
+	return c.Finding, err
+}
+
+func (s *server) report(ctx context.Context, published client.Claim) publishAnswer {
 	out := publishAnswer{ID: published.ID, Status: published.Status, ClaimCount: published.Count}
 	if published.Kind == client.Relay {
-		out.Relayed = new(s.show(published, published.Finding, detailed))
+		out.Relayed = new(show(published, detailed))
 	}
 	// The claim is published whether or not the node can count yet, so a failure here is no error.
-	if e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit); err == nil {
-		out.Finding, out.Lab = new(standingOf(e, brief)), new(labOf(e.View))
+	e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit)
+	if err != nil {
+		return out
 	}
-	return out, nil
+	out.Finding, out.Lab = new(tallyOf(e, brief)), new(labOf(e.View))
+	if i := slices.IndexFunc(e.Uncounted, func(u client.Uncounted) bool { return u.Origin == published.Agent }); i >= 0 {
+		out.Uncounted = e.Uncounted[i].Reason
+	}
+	return out
 }
 
 func requestEvidence(given []evidence) []client.Evidence {
-	var list []client.Evidence
-	for _, e := range given {
-		uri, hash := comparableForm(client.Evidence(e))
-		list = append(list, client.Evidence{URI: uri, SHA256: hash})
-	}
-	return list
+	return showFirst(given, len(given), func(e evidence) client.Evidence { return comparableForm(client.Evidence(e)) })
 }
 
 func (a publishAnswer) headline() string {
 	published := fmt.Sprintf("\nPublished claim %s (%s: %s).", a.ID, a.Status, a.Status.Meaning())
+	if a.Relayed != nil && a.Relayed.Retracted {
+		published += " What it passes on has been withdrawn."
+	}
 	if a.Finding == nil {
 		return "Count not known yet: the node is catching up, and may see only part of the lab. Use explain later." + published
+	}
+	if a.Uncounted != "" {
+		published += " This agent is not in the count: " + a.Uncounted.Meaning() + "."
 	}
 	return a.Finding.headline() + published + a.Lab.warning()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,7 +14,7 @@ import (
 )
 
 const searchDescription = `Look up what the lab already knows about a subject. Use it before you investigate or publish.
-Gives each finding with its count (the different agents that observed it first-hand), the subject's other verdicts, and claim ids that you can relay or derive from. Matches a whole subject or its beginning; it is not a full-text search. What you learn here is hearsay: pass it on with relay, never with observe.`
+Give q to find the subjects that hold each of its words, anywhere and in any letter case. Gives each finding with its count (the different agents that observed it first-hand), the subject's other verdicts, and claim ids that you can relay or derive from. What you learn here is hearsay: pass it on with relay, never with observe.`
 
 const (
 	defaultFindings = 10
@@ -22,73 +23,110 @@ const (
 )
 
 type searchInput struct {
+	Q        string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, such as 2031-0042 or libfoo parse."`
 	Subject  string `json:"subject,omitempty" jsonschema:"The exact subject, such as CVE-2031-0042 or libfoo/parse.c:88. Case matters."`
-	Prefix   string `json:"prefix,omitempty" jsonschema:"The beginning of a subject, if you do not know all of it."`
+	Prefix   string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
 	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
 	MinCount int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
+	MinNodes int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
+	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this time, such as 2031-05-01T00:00:00Z."`
+	Sort     string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
 	Limit    int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
 	After    string `json:"after,omitempty" jsonschema:"The next value of the page before."`
+	staleInput
+}
+
+func (in searchInput) query() (q client.FindingQuery, err error) {
+	q = client.FindingQuery{Search: in.Q, Subject: in.Subject, Prefix: in.Prefix, Verdict: in.Verdict, MinCount: in.MinCount,
+		MinNodes: in.MinNodes, ByCount: in.Sort == "count", Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After}
+	if in.Sort != "" && !q.ByCount {
+		return q, fmt.Errorf("sort: must be count or left out, not %q", in.Sort)
+	}
+	if in.Since != "" {
+		if q.Since, err = client.ParseTime(in.Since); err != nil {
+			return q, fmt.Errorf("since: %w", err)
+		}
+	}
+	return q, nil
 }
 
 type searchAnswer struct {
-	Findings []found `json:"findings"`
-	Next     string  `json:"next,omitempty"`
-	Lab      lab     `json:"lab"`
+	Findings []found    `json:"findings"`
+	Next     string     `json:"next,omitempty"`
+	Horizon  *time.Time `json:"horizon,omitempty" jsonschema:"Where nothing matches: claims from before this may have expired."`
+	Lab      lab        `json:"lab"`
 }
 
 type found struct {
-	standing
-	Claims []shownClaim `json:"claims" jsonschema:"A few claims that make this statement."`
+	tally
+	OwnEvidence int          `json:"own_evidence" jsonschema:"The observers that gave some evidence which no earlier one gave."`
+	Claims      []shownClaim `json:"claims" jsonschema:"A few claims that make this statement."`
 }
 
 func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, error) {
-	page, err := s.node.FirstFindings(ctx, client.FindingQuery{Subject: in.Subject, Prefix: in.Prefix, Verdict: in.Verdict,
-		MinCount: in.MinCount, Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After})
+	query, err := in.query()
 	if err != nil {
 		return searchAnswer{}, err
 	}
-	explanations := make([]client.Explanation, len(page.Findings))
-	unobserved := make([][]client.Claim, len(page.Findings))
+	r, err := s.read(ctx, in.staleInput)
+	if err != nil {
+		return searchAnswer{}, err
+	}
+	page, err := r.FirstFindings(ctx, query)
+	if err != nil {
+		return searchAnswer{}, err
+	}
+	r.note(page.View)
+	out := searchAnswer{Findings: make([]found, len(page.Findings)), Next: page.Next}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(parallelCalls)
 	for i, finding := range page.Findings {
-		calls.Go(func() (err error) {
-			if explanations[i], err = s.node.ExplainBriefly(ctx, finding.ID, briefLimit); err == nil {
-				unobserved[i], err = s.claimsIfUnobserved(ctx, explanations[i])
+		calls.Go(func() error {
+			e, err := r.explain(ctx, finding.ID, briefLimit)
+			if err != nil {
+				return err
 			}
+			claims, err := claimsIfUnobserved(ctx, r, e, brief)
+			out.Findings[i] = found{tallyOf(e, brief), e.OwnEvidence, append(showWitnesses(e, brief), claims...)}
 			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return searchAnswer{}, err
+	if len(page.Findings) == 0 {
+		calls.Go(func() error {
+			status, err := r.Status(ctx)
+			out.Horizon = status.Horizon
+			return err
+		})
 	}
-	// Nothing counts as shown until the whole answer is certain.
-	out := searchAnswer{Findings: []found{}, Next: page.Next, Lab: labOf(page.View)}
-	for i, e := range explanations {
-		claims := s.showWitnesses(e, brief)
-		for _, c := range unobserved[i] {
-			claims = append(claims, s.show(c, e.Finding.ID, brief))
-		}
-		out.Findings = append(out.Findings, found{standingOf(e, brief), claims})
-	}
+	err = calls.Wait()
 	slices.SortStableFunc(out.Findings, func(a, b found) int { return b.Count - a.Count })
-	return out, nil
+	out.Lab = r.lab()
+	return out, err
 }
 
 // claimsIfUnobserved gives the client something to cite for a finding that has no witness.
-func (s *server) claimsIfUnobserved(ctx context.Context, e client.Explanation) ([]client.Claim, error) {
+func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation, x extent) ([]shownClaim, error) {
 	if len(e.Witnesses) > 0 || e.Claim != nil {
 		return nil, nil
 	}
-	page, err := s.node.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: brief.claims})
-	return page.Claims, err
+	claims, err := citableClaims(ctx, r.Client, e.Finding.ID, func(c client.Claim) bool { return c.Kind != client.Retract })
+	return showFirst(claims, len(claims), func(c client.Claim) shownClaim { return show(c, x) }), err
+}
+
+// citableClaims returns a few of a finding's first claims that are wanted.
+func citableClaims(ctx context.Context, node *client.Client, finding string, wanted func(client.Claim) bool) ([]client.Claim, error) {
+	page, err := node.Claims(ctx, client.ClaimQuery{Finding: finding, Limit: detailed.claims})
+	return first(slices.DeleteFunc(page.Claims, func(c client.Claim) bool { return !wanted(c) }), brief.claims), err
 }
 
 func (a searchAnswer) headline() string {
-	if len(a.Findings) == 0 {
-		return "No finding matches. A subject must match whole, and case matters; try a short prefix." + a.Lab.warning()
-	}
 	var lines []string
+	if len(a.Findings) == 0 {
+		lines = append(lines, "No finding matches. Try q with fewer or shorter words: subject and prefix must match exactly.")
+	}
+	if a.Horizon != nil {
+		lines = append(lines, "Claims from before "+a.Horizon.UTC().Format(time.RFC3339)+" may have expired.")
+	}
 	for i, f := range a.Findings {
 		lines = append(lines, fmt.Sprintf("%s [findings[%d]]", f.headline(), i))
 	}
