@@ -81,13 +81,13 @@ func check(t testing.TB, err error) {
 
 func (n *node) client() *client.Client { return client.New(n.URL, n.agents[0].Token) }
 
-// sign makes a claim by an agent, for the next flush to store.
+// sign makes a claim by an agent, for the next flush to store. It keeps any spelling, as old claims do.
 func (n *node) sign(agent int, c claim.Claim) claim.ID {
 	n.t.Helper()
 	key := n.agents[agent%len(n.agents)]
 	n.clock += 100_000
 	c.Lab, c.Enrolment, c.At = n.registry.Lab(), key.Enrolment(), n.clock
-	block, id, err := claim.Seal(c, key.Key)
+	block, id, err := claim.SealAsSpelt(c, key.Key)
 	check(n.t, err)
 	n.unsent = append(n.unsent, block)
 	return id

@@ -38,13 +38,13 @@ func TestAnAnalystFollowsAFinding(t *testing.T) {
 
 	b := openPage(t, n)
 	b.enter("#sign-in input", "not-a-token")
-	b.await("#refusal", "no agent on this node has that token")
+	b.await("#refusal", "No agent on this node has that token")
 	b.screenshot("sign-in")
 	b.enter("#sign-in input", " "+n.agents[0].Token+" ")
-	b.expect(".findings tbody tr",
-		"3 1,021 "+overflow+" exploitable 3",
-		"1 40 authd: token compared in variable time exploitable 1",
-		"1 7 "+overflow+" not-reachable 1")
+	b.expect(".findings td:not([data-label='Last seen'], [data-label='Log scale'])",
+		"3", "1", "1,021", overflow, "exploitable", "3",
+		"1", "1", "40", "authd: token compared in variable time", "exploitable", "1",
+		"1", "1", "7", overflow, "not-reachable", "1")
 	b.screenshot("findings")
 
 	n.observe(12, "authd: token compared in variable time", "exploitable", "")
@@ -54,10 +54,10 @@ func TestAnAnalystFollowsAFinding(t *testing.T) {
 	b.enter("#search input", "libinf")
 	b.expect(".findings .verdict", "exploitable", "not-reachable")
 	b.click(".findings a")
-	b.expect(".rival", "exploitable 3 count 1,021 messages 3 cited", "not-reachable 1 count 7 messages 1 cited")
+	b.expect(".rival", "exploitable 3 count 1 node 1,021 messages 3 cited", "not-reachable 1 count 1 node 7 messages 1 cited")
 	b.await("h2", "1,018 of 1,021 messages added no origin")
 	b.await(".shared", "crash://fuzz/7f3a91")
-	b.await(".messages tr", "997 relays 40 agents fuzzer-04, up to 3 hops back")
+	b.await(".messages tr", "997 relays on this page 40 agents fuzzer-04, up to 3 hops back")
 	b.screenshot("finding")
 	b.click(".pager a")
 	b.await("h2", "This claim rests on 3 independent origins")
@@ -108,7 +108,10 @@ func TestSearchTakesIDsAsTheyArePasted(t *testing.T) {
 		{" " + strings.ToUpper(root.String()), ".eyebrow", "Observed by"},
 		{hash, ".findings .verdict", "malicious"},
 		{claim.FindingOf(hash, "malicious", "").String(), "h2", "Why the count is 1"},
-		{"AB", ".empty", "case matters"},
+		{"ABAB", ".findings .verdict", "malicious"},
+		{`"` + root.String() + `"`, ".eyebrow", "Observed by"},
+		{"`" + claim.FindingOf(hash, "malicious", "").String() + "`", "h2", "Why the count is 1"},
+		{root.String()[:17] + "ffffffffffff", ".empty", "No finding on this node matches"},
 	} {
 		b.visit("#/")
 		b.enter("#search input", search.text)
@@ -164,7 +167,7 @@ func TestThePageSaysWhatTheNodeCannotSee(t *testing.T) {
 	b.expect(".count")
 	b.click("#show-stale")
 	b.expect(".count", "3", "1")
-	b.await("#catching-up", "counts may be wrong")
+	b.await("#catching-up", "counts may be too high or too low")
 	b.screenshot("catching-up")
 
 	n.peers.set(true, 310)

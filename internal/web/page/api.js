@@ -13,14 +13,16 @@ export const session = {
 
 /** A refusal by the node, or with status 0, no answer from it. */
 export class Problem extends Error {
-  /** @param {number} status @param {string} detail */
-  constructor(status, detail) {
+  /** @param {number} status @param {string} detail @param {string} field */
+  constructor(status, detail, field = "") {
     super(detail);
     this.status = status;
+    this.field = field;
   }
 }
 
-const patience = 15_000;
+// Milliseconds. A node gives up on an exact answer after 5 s, and its status takes no work.
+const patience = { read: 10_000, status: 4000 };
 
 /** @typedef {Record<string, string | number | false | null | undefined>} Query */
 
@@ -30,39 +32,68 @@ export function queryString(query) {
   return given.length > 0 ? `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}` : "";
 }
 
-/**
- * @template T
- * @param {string} path
- * @param {Query} query
- * @returns {Promise<T>}
- */
-async function get(path, query) {
-  const response = await fetch(`v1/${path}${queryString(query)}`, {
-    headers: { Authorization: `Bearer ${session.token}` },
-    cache: "no-store",
-    signal: AbortSignal.timeout(patience),
-  }).catch(() => {
+/** @type {<T>(path: string, token: string, signal: AbortSignal, covers?: (header: string) => void) => Promise<T>} */
+async function get(path, token, signal, covers) {
+  let response, reply;
+  try {
+    response = await fetch(`v1/${path}`, {
+      headers: { Authorization: `Bearer ${token}` },
+      cache: "no-store",
+      redirect: "error",
+      signal,
+    });
+    reply = await response.json(); // a proxy that has lost the node sends none
+  } catch {
     throw new Problem(0, "The node does not answer.");
-  });
-  const reply = await response.json();
-  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title);
+  }
+  covers?.(response.headers.get("Echomem-Connected") ?? "");
+  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title, reply.field);
   return reply;
 }
 
-/** @type {<T>(path: string, query?: Query) => Promise<T>} */
-const read = (path, query) => get(path, { ...query, stale: session.stale && "true" });
+/** @type {(token: string) => Promise<Status>} */
+export const readStatus = (token) => get("status", token, AbortSignal.timeout(patience.status));
 
-export const api = {
-  /** @type {() => Promise<Status>} */
-  status: () => get("status", {}),
+/** The calls behind one showing of a view. */
+export class Reading {
+  #end = new AbortController();
+  /** The fewest nodes that any of its answers covered. */
+  connected = Infinity;
+
+  abandon() {
+    this.#end.abort();
+  }
+
+  get abandoned() {
+    return this.#end.signal.aborted;
+  }
+
+  /** @type {<T>(path: string, query: Query) => Promise<T>} */
+  #get = (path, query) =>
+    get(
+      path + queryString(query),
+      session.token,
+      AbortSignal.any([this.#end.signal, AbortSignal.timeout(patience.read)]),
+      (header) => {
+        this.connected = Math.min(this.connected, Number.parseInt(header, 10) || Infinity);
+      },
+    );
+
+  /** @type {<T>(path: string, query?: Query) => Promise<T>} */
+  #read = (path, query) => this.#get(path, { ...query, stale: session.stale && "true" });
+
   /** @type {(query: Query) => Promise<FindingPage>} */
-  findings: (query) => read("findings", query),
+  findings = (query) => this.#read("findings", query);
   /** @type {(id: string) => Promise<Explanation>} */
-  explain: (id) => read(`findings/${encodeURIComponent(id)}/explain`),
+  explain = (id) => this.#read(`findings/${encodeURIComponent(id)}/explain`);
   /** @type {(query: Query) => Promise<ClaimPage>} */
-  claims: (query) => read("claims", query),
+  claims = (query) => this.#read("claims", query);
   /** @type {(id: string) => Promise<Claim>} */
-  claim: (id) => read(`claims/${encodeURIComponent(id)}`),
+  claim = (id) => this.#read(`claims/${encodeURIComponent(id)}`);
   /** @type {(id: string) => Promise<Lineage>} */
-  lineage: (id) => read(`claims/${encodeURIComponent(id)}/lineage`),
-};
+  lineage = (id) => this.#read(`claims/${encodeURIComponent(id)}/lineage`);
+  /** @type {(query: Query) => Promise<{ids: string[]}>} */
+  ids = (query) => this.#read("ids", query);
+  /** @type {(query: Query) => Promise<Agents>} */
+  agents = (query) => this.#get("agents", query);
+}

@@ -1,6 +1,6 @@
 // Builds elements. A string always becomes a text node, never markup.
 
-/** @typedef {Node | string | false | undefined | Child[]} Child */
+/** @typedef {Node | string | false | null | undefined | Child[]} Child */
 /** @typedef {Record<string, string | number | false | undefined>} Attributes */
 
 /**
@@ -32,8 +32,8 @@ export const svg = (tag, attributes = {}, ...children) =>
 export const byID = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /**
- * Makes parent hold the children. Where only text and attributes differ it edits
- * in place, so that a live view keeps its focus, selection and scroll positions.
+ * Makes parent hold the children. It edits in place, so that a live view keeps its focus and selection.
+ * An element with a data-key, or a link, is only ever reused for the same key or address.
  * @param {Element} parent
  * @param {Child[]} children
  */
@@ -41,24 +41,34 @@ export function show(parent, ...children) {
   patchChildren(parent, html("div", {}, children));
 }
 
+/** @param {Node} node */
+const identity = (node) =>
+  node instanceof Element
+    ? `${node.namespaceURI} ${node.tagName} ${node.getAttribute("data-key") ?? node.getAttribute("href")}`
+    : "text";
+
 /** @type {(old: Node, fresh: Node) => void} */
 function patchChildren(old, fresh) {
-  const wanted = [...fresh.childNodes];
-  while (old.childNodes.length > wanted.length) old.lastChild?.remove();
+  const spare = Map.groupBy(old.childNodes, identity);
+  const wanted = [...fresh.childNodes].map((child) => {
+    const current = spare.get(identity(child))?.shift();
+    if (current instanceof Element && child instanceof Element) patch(current, child);
+    else if (current && current.nodeValue !== child.nodeValue) current.nodeValue = child.nodeValue;
+    return current ?? child;
+  });
+  for (const unused of [...spare.values()].flat()) unused.remove();
   wanted.forEach((child, i) => {
-    const current = old.childNodes[i];
-    if (!current) old.appendChild(child);
-    else if (current.isEqualNode(child)) return;
-    else if (current instanceof Element && child instanceof Element && alike(current, child)) patch(current, child);
-    else current.replaceWith(child);
+    // An element that is moved loses the focus, so the others move round it.
+    const stays = child.parentNode === old && child.contains(document.activeElement);
+    while (stays && old.childNodes[i] !== child) old.childNodes[i]?.remove();
+    if (old.childNodes[i] !== child) old.insertBefore(child, old.childNodes[i] ?? null);
   });
 }
 
-/** @type {(a: Element, b: Element) => boolean} */
-const alike = (a, b) => a.namespaceURI === b.namespaceURI && a.tagName === b.tagName;
-
 /** @type {(old: Element, fresh: Element) => void} */
 function patch(old, fresh) {
+  if (old.hasAttribute("open")) fresh.setAttribute("open", ""); // the reader unfolded it
+  if (old.isEqualNode(fresh)) return;
   for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
   for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
   patchChildren(old, fresh);

@@ -1,45 +1,25 @@
 // The live list of findings, which is also the search's result.
 
-import { api } from "./api.js";
+import { Problem } from "./api.js";
+import { claimView } from "./claim.js";
 import { html, svg } from "./dom.js";
 import { findingView } from "./finding.js";
-import { number, pager, quoted, route, statement, table } from "./parts.js";
+import { glossary, heading, number, pager, quoted, route, statement, table, time } from "./parts.js";
 
+/** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 
 const rows = 50;
-const unfinished = "There were too many to look through, so higher counts may be missing here. Narrow the search.";
-
-/**
- * Finds the findings with the highest counts. The API filters by count but does
- * not sort by it, so this looks for a threshold at which one page holds all that
- * could still change the list: it doubles until a page is whole, then bisects.
- * @type {(prefix: string, least: number) => Promise<{findings: Finding[], note: string}>}
- */
-async function highest(prefix, least) {
-  /** @type {Map<string, Finding>} */
-  const seen = new Map();
-  let needed = least; // no unseen finding with a lower count can change the list
-  let whole = Infinity; // every finding from this count up has been seen
-  for (let threshold = least; ; threshold = Math.min(2 * needed, Math.floor((needed + whole) / 2))) {
-    const page = await api.findings({ prefix, min_count: threshold, limit: 2 * rows });
-    for (const finding of page.findings) seen.set(finding.id, finding);
-    const findings = [...seen.values()].sort((a, b) => b.count - a.count).slice(0, rows);
-    if (!page.next) whole = threshold;
-    else if (page.findings.length < rows) return { findings, note: unfinished };
-    if (findings.length === rows) needed = (findings.at(-1)?.count ?? 0) + 1;
-    if (whole <= needed) return { findings, note: seen.size > rows ? `These are the ${rows} highest.` : "" };
-  }
-}
 
 /** A bar for the count over one for the messages, on one logarithmic scale. @type {(f: Finding, most: number) => Child} */
 function bars(f, most) {
+  const width = 96;
   /** @type {(n: number, kind: string) => Child} */
   const bar = (n, kind) =>
-    svg("rect", { class: kind, height: 8, rx: 4, width: (160 * Math.log1p(n)) / Math.log1p(most) });
+    svg("rect", { class: kind, height: 8, rx: 4, width: (width * Math.log1p(n)) / Math.log1p(most) });
   return svg(
     "svg",
-    { class: "bars", width: 160, height: 8, "aria-hidden": "true" },
+    { class: "bars", width, height: 8, "aria-hidden": "true" },
     bar(f.claims, "all"),
     bar(f.count, "own"),
   );
@@ -49,75 +29,134 @@ function bars(f, most) {
 function findingTable(findings) {
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
-    ["Count", "Messages", "Log scale", "Subject", "Says", "Cited"],
-    findings.map((f) => [
-      html("b", { class: f.count > 1 ? "count corroborated" : "count" }, number(f.count)),
-      number(f.claims),
-      bars(f, most),
-      html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
-      statement(f),
-      number(f.cited),
-    ]),
+    ["Count", "Nodes", "Messages", "Log scale", "Subject", "Says", "Last seen", "Cited"],
+    findings.map((f) => ({
+      key: f.id,
+      cells: [
+        html("b", { class: f.count > 1 ? "count corroborated" : "count" }, number(f.count)),
+        number(f.nodes),
+        number(f.claims),
+        bars(f, most),
+        html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
+        statement(f),
+        f.last_at && time(f.last_at),
+        number(f.cited),
+      ],
+    })),
     "findings",
   );
 }
 
-/** @type {(label: string, query: Record<string, string>, name: string, options: string[][]) => Child} */
-const choice = (label, query, name, options) =>
+const atLeast = [["", "Any"], ...["1", "2", "3", "5", "10"].map((n) => [n, `${n}+`])];
+const orders = [
+  ["", "Highest count"],
+  ["listed", "Newest"],
+];
+const ages = [
+  ["", "Any time"],
+  ["1", "Past hour"],
+  ["24", "Past day"],
+  ["168", "Past week"],
+];
+
+/** @type {(label: string, name: string, options: string[][], query: Record<string, string>) => Child} */
+function choice(label, name, options, query) {
+  const chosen = query[name] ?? "";
+  const all = options.some(([value]) => value === chosen) ? options : [...options, [chosen, chosen]];
+  return html(
+    "label",
+    {},
+    label,
+    html(
+      "select",
+      { name },
+      all.map(([value, text]) => html("option", { value, selected: value === chosen && "" }, text)),
+    ),
+  );
+}
+
+/** @param {Record<string, string>} query */
+const filters = (query) =>
   html(
-    "nav",
-    { class: "choice", "aria-label": label },
-    html("span", {}, label),
-    options.map(([value, text]) =>
-      html(
-        "a",
-        {
-          href: route("", { ...query, [name]: value, after: "" }),
-          "aria-current": (query[name] ?? "") === value && "true",
-        },
-        text,
-      ),
+    "form",
+    { class: "filters", "aria-label": "Filters" },
+    choice("Order", "order", orders, query),
+    choice("Count", "min", atLeast, query),
+    choice("Nodes", "nodes", atLeast, query),
+    choice("Last seen", "hours", ages, query),
+    html(
+      "label",
+      {},
+      "Verdict",
+      html("input", { name: "verdict", value: query.verdict ?? "", placeholder: "Any", autocomplete: "off" }),
     ),
   );
 
-/** The API lists the newest first or, in a search, by subject. @param {string} q */
-const orders = (q) => [
-  ["", "Highest count"],
-  ["listed", q ? "Subject" : "Newest"],
-];
-const thresholds = [["", "Any"], ...["2", "3", "5", "10"].map((n) => [n, `${n}+`])];
+/** @type {(text: string | undefined, what: string) => number} */
+function whole(text = "", what) {
+  if (!/^\d{0,6}$/.test(text))
+    throw new Problem(422, `${what} in this address must be a whole number under a million.`);
+  return Number(text);
+}
 
-/** @type {(query: Record<string, string>) => Promise<Child>} */
-export async function findingsView(query) {
-  const { q = "", min, order, after } = query;
-  /** @type {FindingPage & {note?: string}} */
-  const page = order
-    ? await api.findings({ prefix: q, min_count: min, after, limit: rows })
-    : await highest(q, Number(min ?? 0));
+const mostCalls = 20;
+
+/**
+ * The node ends a page early when a filter has passed over many findings, so this asks for the rest.
+ * @type {(api: Reading, query: import("./api.js").Query) => Promise<FindingPage>}
+ */
+async function fullPage(api, query) {
+  let page = await api.findings({ ...query, limit: rows });
+  for (let calls = 1; calls < mostCalls && page.next && page.findings.length < rows; calls++) {
+    const rest = await api.findings({ ...query, after: page.next, limit: rows - page.findings.length });
+    page = { ...rest, findings: [...page.findings, ...rest.findings] };
+  }
+  return page;
+}
+
+/** Finds the one claim whose id starts with text. @type {(api: Reading, text: string) => Promise<string | undefined>} */
+async function claimNamed(api, text) {
+  const length = 81;
+  if (!/^[0-9a-f]{16}-[0-9a-f]{0,64}$/.test(text)) return undefined;
+  if (text.length === length) return text;
+  const { ids } = await api.ids({ after: text.padEnd(length, "0"), limit: 2 });
+  const matches = ids.filter((id) => id.startsWith(text));
+  if (matches.length > 1) throw new Problem(409, "Several claims have an id that starts like that. Give more of it.");
+  return matches[0];
+}
+
+/** @type {import("./main.js").View} */
+export async function findingsView(api, query) {
+  const { subject, verdict, order, after } = query;
+  const q = (query.q ?? "").replace(/^[\s"'`“”‘’]+|[\s"'`“”‘’….,]+$/g, "");
+  const claim = await claimNamed(api, q.toLowerCase());
+  if (claim) return claimView(api, { id: claim });
+  const hours = whole(query.hours, "The number of hours");
+  const narrowed = {
+    subject,
+    verdict,
+    min_count: whole(query.min, "The least count"),
+    min_nodes: whole(query.nodes, "The least number of nodes"),
+    since: hours > 0 && new Date(Math.max(Date.now() - hours * 3_600_000, 0)).toISOString(),
+    after,
+  };
+  const page = await fullPage(api, { q, ...narrowed, sort: !order && "count" });
+  const filtered = Object.values(narrowed).some(Boolean);
   // A subject may be a file's hash, which looks like a finding's id, so subjects are tried first.
-  if (page.findings.length === 0 && !min && /^[0-9a-f]{64}$/i.test(q)) return findingView({ id: q.toLowerCase() });
-  const advice = q ? " A search matches the start of a subject, and case matters." : "";
-  const nothing = page.next || page.note ? "Nothing matches so far." : `No finding on this node matches.${advice}`;
+  if (page.findings.every((f) => f.id === q.toLowerCase()) && !filtered && /^[0-9a-f]{64}$/i.test(q))
+    return findingView(api, { id: q.toLowerCase() });
+  const nothing = page.next ? "Nothing matches so far." : "No finding on this node matches.";
   return [
     html(
       "div",
       { class: "title" },
-      html("h1", {}, "Findings", q && [" on “", quoted(q, 60), "…”"]),
-      choice("Order", query, "order", orders(q)),
-      choice("Count", query, "min", thresholds),
+      heading("Findings", (subject || q) && [subject ? " on “" : " with “", quoted(subject || q, 60), "”"]),
+      filters(query),
     ),
-    html(
-      "p",
-      { class: "muted" },
-      html("b", {}, "Count"),
-      " is how many agents observed it for themselves: escalate on that. ",
-      html("b", {}, "Messages"),
-      " is how often it was said, echoes included.",
-    ),
+    glossary(),
     page.findings.length > 0
       ? findingTable(page.findings)
-      : html("p", { class: "card empty" }, q || min || after ? nothing : "This node holds no findings yet."),
-    page.note && html("p", { class: "muted" }, page.note, " The other order pages through all."),
+      : html("p", { class: "card empty" }, q || filtered ? nothing : "This node holds no findings yet."),
     pager("", query, page.next),
   ];
 }

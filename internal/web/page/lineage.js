@@ -1,16 +1,18 @@
 // Draws a claim's lineage, with the claim at the top and its observations at the bottom.
 
-import { api } from "./api.js";
+import { boxLines, fold, isCounted, linkLabel, restLabel } from "./boxes.js";
 import { Graph, layout } from "./dagre/dagre.esm.js";
-import { html, svg } from "./dom.js";
-import { clip, number, plural, route, section, time, visible } from "./parts.js";
+import { byID, html, svg } from "./dom.js";
+import { outline } from "./outline.js";
+import { number, plural, route, section, time } from "./parts.js";
+import { clip, visible } from "./text.js";
 
 /** @import { Child } from "./dom.js" */
+/** @import { Reading } from "./api.js" */
 /** @typedef {{x: number, y: number}} Point */
 
-const box = { width: 190, height: 66 };
-const fullWidth = 1150; // a wider drawing shrinks, as far as leastScale, and then scrolls
-const leastScale = 0.7;
+const box = { width: 216, height: 82 };
+const leastScale = 0.8; // a drawing that would have to shrink further to fit is given as a list
 const restID = "rest"; // the node that stands for all that was cut off
 const neutral = "#8a94a3";
 
@@ -29,9 +31,6 @@ function originColours(nodes) {
   );
 }
 
-/** @param {LineageNode} n */
-const isCounted = (n) => n.kind === "observe" && !n.revoked;
-
 /**
  * Finds the colours of the drawn origins at or beneath each node.
  * @type {(lineage: Lineage, colours: Map<string, string>) => Map<string, string[]>}
@@ -44,13 +43,6 @@ function coloursBeneath(lineage, colours) {
     beneath.set(n.id, isCounted(n) ? [colours.get(n.agent) ?? neutral] : [...new Set(inherited)]);
   }
   return beneath;
-}
-
-/** @param {LineageLink} l */
-function linkLabel(l) {
-  const steps = [l.relays > 0 && plural(l.relays, "relay"), l.derives > 0 && plural(l.derives, "derivation")];
-  const run = steps.filter(Boolean).join(", ");
-  return l.paths > 1 ? `${number(l.paths)} paths, up to ${run} long` : run;
 }
 
 /** @param {Lineage} lineage */
@@ -109,6 +101,7 @@ function drawLink(graph, link, colours) {
 function drawNode(graph, n, colours) {
   const { x, y } = graph.node(n.id);
   const colour = isCounted(n) ? colours[0] : undefined;
+  const lines = boxLines(n);
   const dots = colour ? [] : colours.slice(0, 8);
   return svg(
     "a",
@@ -117,16 +110,17 @@ function drawNode(graph, n, colours) {
       href: route("claim", { id: n.id }),
       transform: `translate(${x - box.width / 2} ${y - box.height / 2})`,
     },
-    svg("title", {}, visible(`${n.kind} by ${n.agent}, ${time(n.at)}\n${n.subject}\n${n.summary}`)),
+    svg("title", {}, [`${n.kind} by ${n.agent}, ${time(n.at)}`, n.subject, n.summary].map(visible).join("\n")),
     svg("rect", { ...box, rx: 8, class: "ground" }),
     svg("rect", { ...box, rx: 8, class: colour ? "root" : "frame", stroke: colour, fill: colour }),
     svg(
       "svg",
       { x: 12, width: box.width - 22, height: box.height },
-      svg("text", { y: 18, class: "small" }, n.revoked ? `${n.kind}, revoked` : n.kind),
-      !colour && svg("text", { x: box.width - 24, y: 18, class: "small end" }, `count ${number(n.count)}`),
+      svg("text", { y: 18, class: "small" }, lines.kind),
+      svg("text", { x: box.width - 24, y: 18, class: "small end" }, lines.count),
       svg("text", { y: 37, class: "agent" }, clip(n.agent, 22)),
-      svg("text", { y: 55, class: "summary" }, clip(n.summary, 24)),
+      svg("text", { y: 55, class: "subject" }, clip(lines.subject, 28)),
+      svg("text", { y: 72, class: "summary" }, clip(lines.summary, 28)),
     ),
     dots.map((fill, i) => svg("circle", { cx: box.width - 14 - 10 * i, cy: box.height, r: 4.5, fill })),
   );
@@ -138,33 +132,26 @@ const drawRest = (graph, lineage) => [
     .edges()
     .filter(({ v, w }) => v === restID || w === restID)
     .map(({ v, w }) => svg("path", { class: "unseen", d: curve(graph, v, w), stroke: neutral })),
-  lineage.cut && pill(graph.node(restID), { class: "unseen", stroke: neutral }, "more claims, not drawn"),
+  lineage.cut && pill(graph.node(restID), { class: "unseen", stroke: neutral }, restLabel),
 ];
 
-/** @param {Lineage} lineage */
-function draw(lineage) {
-  const nodes = [...lineage.nodes, ...lineage.beyond];
-  const colours = originColours(nodes);
-  const beneath = coloursBeneath(lineage, colours);
+/**
+ * Returns false if the drawing cannot be read at the width that there is.
+ * @type {(lineage: Lineage, beneath: Map<string, string[]>, room: number) => Child}
+ */
+function draw(lineage, beneath, room) {
   const graph = arrange(lineage);
   const { width, height } = graph.graph();
-  const scale = Math.min(Math.max(fullWidth / width, leastScale), 1);
+  if (width * leastScale > room) return false;
   const links = lineage.links.map((link) => drawLink(graph, link, beneath.get(link.from) ?? []));
-  const picture = svg(
+  return svg(
     "svg",
-    {
-      width: width * scale,
-      height: height * scale,
-      viewBox: `0 0 ${width} ${height}`,
-      role: "group",
-      "aria-label": "Lineage",
-    },
+    { width, height, viewBox: `0 0 ${width} ${height}`, role: "group", "aria-label": "Lineage" },
     drawRest(graph, lineage),
     links.map((link) => link.line),
     links.map((link) => link.label),
-    nodes.map((n) => drawNode(graph, n, beneath.get(n.id) ?? [])),
+    [...lineage.nodes, ...lineage.beyond].map((n) => drawNode(graph, n, beneath.get(n.id) ?? [])),
   );
-  return { picture, colours };
 }
 
 /** @param {Map<string, string>} colours */
@@ -177,13 +164,21 @@ const legend = (colours) =>
     ),
   );
 
-/** @type {(id: string, which: Child) => Promise<Child>} */
-export async function lineageSection(id, which) {
-  const lineage = await api.lineage(id);
-  const { picture, colours } = draw(lineage);
+/** @type {(api: Reading, id: string, which: Child) => Promise<Child>} */
+export async function lineageSection(api, id, which) {
+  const lineage = fold(await api.lineage(id));
+  const colours = originColours([...lineage.nodes, ...lineage.beyond]);
+  const picture =
+    draw(lineage, coloursBeneath(lineage, colours), byID("main").clientWidth) || outline(lineage, colours);
   return section(
+    "lineage",
     "Lineage",
-    [which, `This claim rests on ${plural(lineage.count, "independent origin")}.`],
+    [
+      which,
+      `This claim rests on ${plural(lineage.count, "independent origin")}.`,
+      lineage.standing < lineage.count &&
+        ` ${number(lineage.count - lineage.standing)} of them withdrew what it rests on.`,
+    ],
     lineage.cut &&
       html(
         "p",
@@ -191,13 +186,6 @@ export async function lineageSection(id, which) {
         `Too large to draw whole: these are its newest claims, and ${number(colours.size)} of its origins. `,
         "The count covers all of it. Open a claim to go deeper.",
       ),
-    html("div", { class: "card" }, html("div", { class: "lineage", tabindex: 0 }, picture), legend(colours)),
+    html("div", { class: "card" }, legend(colours), html("div", { class: "lineage" }, picture)),
   );
-}
-
-/** Scrolls a wide drawing to its claim. @param {Element} view */
-export function centreLineage(view) {
-  const frame = view.querySelector(".lineage");
-  const tip = frame?.querySelector(".node")?.getBoundingClientRect();
-  if (frame && tip) frame.scrollLeft = tip.x + tip.width / 2 - frame.getBoundingClientRect().x - frame.clientWidth / 2;
 }

@@ -1,154 +1,203 @@
-// Signs in, follows the address, and keeps the view and the node's state current.
+// Signs in, follows the address, and keeps the view and the node's status current, each at its own pace.
 
-import { api, Problem, session } from "./api.js";
+import { agentsView } from "./agents.js";
+import { Problem, Reading, readStatus, session } from "./api.js";
 import { claimView } from "./claim.js";
 import { byID, html, show } from "./dom.js";
 import { findingView } from "./finding.js";
 import { findingsView } from "./findings.js";
-import { centreLineage } from "./lineage.js";
-import { number, plural, route, time, visible } from "./parts.js";
+import { heading, route } from "./parts.js";
+import { forget, hasArrived, move, present } from "./place.js";
+import { showHealth } from "./status.js";
+import { visible } from "./text.js";
 
 /** @import { Child } from "./dom.js" */
+/** @typedef {(api: Reading, query: Record<string, string>) => Promise<Child>} View */
 
 const views = new Map([
   ["#/finding", findingView],
   ["#/claim", claimView],
+  ["#/agents", agentsView],
 ]);
 
-// A view is read again after this many milliseconds; one that is slow to read, less often.
+// Milliseconds: the pause between two readings, and how long one may take before the page says so.
 const interval = 2000;
 
 const main = byID("main");
 const search = /** @type {HTMLInputElement} */ (byID("search").firstElementChild);
 const signIn = /** @type {HTMLFormElement} */ (byID("sign-in"));
 
-let latest = 0; // numbers the refreshes, so that one overtaken by another shows nothing
-let timer = 0;
-let shown = ""; // the address whose view is in main
+/** @type {import("./status.js").Health} */
+let health = {};
+let reading = new Reading();
+const timers = { view: 0, status: 0 };
 
-/** @param {Status} s */
-function notices(s) {
-  const level = s.synced_at ? ` Last level with its part: ${time(s.synced_at)}.` : "";
-  return [
-    s.state === "catching_up" &&
-      html(
-        "p",
-        { class: "notice", id: "catching-up" },
-        html("b", {}, "This node is catching up."),
-        " What it holds may be old, so its counts may be wrong. ",
-        !session.stale && html("button", { type: "button", id: "show-stale" }, "Show them anyway"),
-      ),
-    s.connected < s.roster &&
-      html(
-        "p",
-        { class: "notice", id: "partial" },
-        html("b", {}, `This node sees only part of the lab: ${number(s.connected)} of ${plural(s.roster, "node")}.`),
-        ` Counts miss what only the rest knows.${level}`,
-      ),
-  ];
+/** @param {import("./status.js").Health} news */
+function report(news) {
+  health = { ...health, ...news };
+  showHealth(health);
 }
 
-/** @param {Status} s */
-function showStatus(s) {
-  const pending = s.pending > 0 ? ` · ${number(s.pending)} pending` : "";
-  const whole = s.state === "ready" && s.connected >= s.roster;
-  show(
-    byID("node"),
-    html("b", { class: whole ? "whole" : "partial" }, s.node),
-    ` ${number(s.connected)} of ${plural(s.roster, "node")} · ${plural(s.claims, "claim")}${pending}`,
-  );
-  show(byID("notices"), notices(s));
-}
-
-/** @param {string} refusal Why the last token was refused, if it was. */
-function signOut(refusal) {
-  session.token = shown = "";
-  for (const part of [main, byID("node"), byID("notices")]) show(part);
-  show(byID("refusal"), refusal);
-  refresh();
-}
-
-/** @type {(address: string) => [string, Record<string, string>]} */
-function parse(address) {
-  const [path = "", ...query] = address.split("?");
+/** @returns {[string, Record<string, string>]} */
+function address() {
+  const [path = "", ...query] = location.hash.split("?");
   return [path, Object.fromEntries(new URLSearchParams(query.join("?")))];
 }
 
-/** @type {(address: string, view: Child) => void} */
-function showView(address, view) {
-  if (address === shown) return show(main, view);
-  main.replaceChildren();
-  show(main, view);
-  shown = main.dataset.address = address;
-  scrollTo(0, 0);
-  centreLineage(main);
+/** What the API's fields are to a reader, for when it refuses one. @type {Record<string, string>} */
+const fieldAdvice = {
+  id: "The id in this address is not whole. A claim's is 16 hex digits, a dash and 64 more, and a finding's is 64.",
+  after: "This node cannot go on from that place in the list. Start again from its first page.",
+  q: "That search is too long, or has too many words.",
+  subject: "That subject is too long.",
+  verdict: "That verdict is too long.",
+};
+
+/** @param {unknown} error */
+function causeOf(error) {
+  if (error instanceof Problem && error.status === 422 && error.field)
+    return fieldAdvice[error.field] ?? "This address asks for something that the node does not understand.";
+  const text = visible(error instanceof Error ? error.message : String(error)).replace(/^\w+: /, "");
+  return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 }
 
-/** @type {(address: string, error: unknown) => void} */
-function showFailure(address, error) {
-  const status = error instanceof Problem ? error.status : 0;
-  const cause = visible(error instanceof Error ? error.message : String(error));
-  if (status === 401 || status === 403) return signOut(cause);
-  if (status >= 400 && status < 500) return showView(address, html("p", { class: "card empty", id: "problem" }, cause));
-  if (address !== shown) showView(address, false);
-  show(byID("node"), html("b", { class: "partial" }, "no answer"));
-  show(
-    byID("notices"),
-    html("p", { class: "notice", id: "unreachable" }, html("b", {}, cause), " Anything below is old. Trying again."),
-  );
-}
+/** @param {unknown} error */
+const statusOf = (error) => (error instanceof Problem ? error.status : 0);
 
-async function refresh() {
-  const turn = ++latest;
-  clearTimeout(timer);
-  signIn.hidden = session.token !== "";
-  byID("search").hidden = byID("sign-out").hidden = !signIn.hidden;
-  if (!signIn.hidden) return;
-  const started = performance.now();
-  const address = location.hash || "#/";
-  const [path, query] = parse(address);
-  main.ariaBusy = String(address !== shown);
-  try {
-    const status = await api.status();
-    if (turn !== latest) return;
-    session.stale &&= status.state !== "ready";
-    showStatus(status);
-    const view = (status.state === "ready" || session.stale) && (await (views.get(path) ?? findingsView)(query));
-    if (turn === latest) showView(address, view);
-  } catch (error) {
-    if (turn === latest) showFailure(address, error);
+/** @type {(title: string, text: string) => Child} */
+const apology = (title, text) => [
+  heading(title),
+  html("p", { class: "card empty", id: "problem" }, text, " ", html("a", { href: "#/" }, "All findings")),
+];
+
+/** @type {Record<number, string>} */
+const refusalTitles = { 404: "Not found", 409: "Not clear", 410: "Expired", 422: "Not understood" };
+
+/** @param {unknown} error */
+function showFailure(error) {
+  const title = refusalTitles[statusOf(error)];
+  const catchingUp = statusOf(error) === 503 && String(error).includes("stale=true");
+  if (title || catchingUp) {
+    present(
+      title
+        ? apology(title, causeOf(error))
+        : apology("Catching up", "Counts are hidden until this node has caught up."),
+    );
+    return report({ viewFailure: "", readAt: undefined });
   }
-  if (turn !== latest) return;
+  if (!hasArrived()) {
+    present(apology("Waiting for the node", "This will appear once the node answers."));
+    report({ readAt: undefined });
+  }
+  report({ viewFailure: causeOf(error) });
+}
+
+async function refreshView() {
+  reading.abandon();
+  clearTimeout(timers.view);
+  if (!session.token) return;
+  const mine = new Reading();
+  reading = mine;
+  timers.view = setTimeout(() => report({ slow: true }), interval);
+  const [path, query] = address();
+  const startedAt = new Date().toISOString();
+  let hopeless = false;
+  try {
+    const view = await (views.get(path) ?? findingsView)(mine, query);
+    if (mine.abandoned) return;
+    present(view);
+    report({ viewFailure: "", readAt: startedAt });
+  } catch (error) {
+    if (mine.abandoned) return;
+    showFailure(error);
+    hopeless = statusOf(error) === 422;
+  }
+  clearTimeout(timers.view);
   main.ariaBusy = "false";
-  const wait = Math.min(Math.max(interval, 10 * (performance.now() - started)), 15 * interval);
-  timer = setTimeout(() => document.hidden || refresh(), wait);
+  report({ slow: false, covered: hopeless ? Infinity : mine.connected });
+  if (!hopeless) timers.view = setTimeout(() => document.hidden || refreshView(), interval);
+}
+
+async function refreshStatus() {
+  const { token } = session;
+  if (!token) return;
+  const status = await readStatus(token).catch((/** @type {Error} */ error) => error);
+  if (token !== session.token) return;
+  if ([401, 403].includes(statusOf(status))) return setToken("", causeOf(status));
+  if (status instanceof Error) report({ statusFailure: causeOf(status) });
+  else {
+    const changed = health.status && health.status.state !== status.state;
+    session.stale &&= status.state !== "ready";
+    report({ status, statusFailure: "" });
+    if (changed) refreshView();
+  }
+  clearTimeout(timers.status);
+  timers.status = setTimeout(() => document.hidden || refreshStatus(), interval);
 }
 
 function follow() {
-  search.value = parse(location.hash)[1].q ?? "";
-  refresh();
+  search.value = search.defaultValue = address()[1].q ?? "";
+  if (!session.token) return;
+  const place = move(health.readAt);
+  if (place) {
+    present(place.view);
+    report({ readAt: place.readAt });
+  }
+  main.ariaBusy = "true";
+  refreshView();
+}
+
+/** @type {(token: string, refusal?: string) => void} */
+function setToken(token, refusal = "") {
+  session.token = token;
+  session.stale = false;
+  reading.abandon();
+  clearTimeout(timers.view);
+  health = {};
+  showHealth(health);
+  forget();
+  show(byID("refusal"), refusal);
+  signIn.reset();
+  signIn.hidden = token !== "";
+  for (const id of ["search", "agents", "sign-out", "main"]) byID(id).hidden = !token;
+  if (!token) signIn.querySelector("input")?.focus();
+  refreshStatus();
+  follow();
 }
 
 signIn.addEventListener("submit", (event) => {
   event.preventDefault();
-  session.token = String(new FormData(signIn).get("token")).trim();
-  signIn.reset();
-  refresh();
+  const token = String(new FormData(signIn).get("token")).trim();
+  show(byID("refusal"), "Asking the node…");
+  readStatus(token).then(
+    () => setToken(token),
+    (error) => setToken("", causeOf(error)),
+  );
 });
 
 byID("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const q = search.value.trim();
-  location.hash = /^[0-9a-f]{16}-[0-9a-f]{64}$/i.test(q) ? route("claim", { id: q.toLowerCase() }) : route("", { q });
+  location.hash = route("", { q: search.value.trim() });
 });
+
+/** @param {Event} event */
+function applyFilters(event) {
+  event.preventDefault();
+  const form = main.querySelector("form");
+  const chosen = [...new FormData(form ?? undefined)].map(([name, value]) => [name, String(value).trim()]);
+  location.hash = route("", { ...address()[1], ...Object.fromEntries(chosen), after: "" });
+}
+main.addEventListener("change", applyFilters);
+main.addEventListener("submit", applyFilters);
 
 byID("notices").addEventListener("click", (event) => {
   if (event.target !== byID("show-stale")) return;
   session.stale = true;
-  refresh();
+  main.querySelector("h1")?.focus(); // the button is about to go
+  refreshView();
 });
 
-byID("sign-out").addEventListener("click", () => signOut(""));
-document.addEventListener("visibilitychange", () => document.hidden || refresh());
+byID("sign-out").addEventListener("click", () => setToken(""));
+document.addEventListener("visibilitychange", () => document.hidden || Promise.all([refreshStatus(), refreshView()]));
 addEventListener("hashchange", follow);
-follow();
+setToken(session.token);

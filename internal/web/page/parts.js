@@ -2,6 +2,7 @@
 
 import { queryString } from "./api.js";
 import { html } from "./dom.js";
+import { clip, visible } from "./text.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -17,33 +18,52 @@ export const plural = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? on
 /** @param {string} at RFC 3339. */
 export const time = (at) => `${new Date(at).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 
-/**
- * Spells out the controls with which an agent's text could hide or reorder itself.
- * @param {string} text
- */
-export const visible = (text) =>
-  text.replace(
-    /(?![\t\n\r])[\p{Cc}\p{Bidi_Control}\u200b\ufeff]/gu,
-    (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`,
-  );
-
-/** @type {(text: string, limit: number) => string} */
-export function clip(text, limit) {
-  const letters = [...visible(text.slice(0, 4 * limit))];
-  return letters.length > limit ? `${letters.slice(0, limit - 1).join("")}…` : letters.join("");
-}
-
-/** An agent's text, isolated from the direction of what is around it. @type {(text: string, limit?: number) => Child} */
+/** An agent's text on one line, isolated from the direction of what is around it. @type {(text: string, limit?: number) => Child} */
 export const quoted = (text, limit) => html("bdi", {}, limit ? clip(text, limit) : visible(text));
 
-/** What a finding or claim says of its subject. @param {{verdict: string, body: string}} s */
+/** An agent's text of any number of lines. @type {(text: string) => Child} */
+export const prose = (text) =>
+  html(
+    "pre",
+    {},
+    html(
+      "bdi",
+      {},
+      text.split(/(\r?\n|\t)/).map((part, i) => (i % 2 ? part : visible(part))),
+    ),
+  );
+
+/** The start of a body, as one paragraph. @type {(text: string, limit: number) => Child} */
+export const excerpt = (text, limit) => quoted(text.replace(/[\t\r\n]+/g, " "), limit);
+
+/** A view's heading, which takes the focus and names the tab. @type {(...content: Child[]) => Child} */
+export const heading = (...content) => html("h1", { tabindex: -1 }, content);
+
+const longSubject = 100;
+
+/** @type {(subject: string) => Child} */
+export const subjectHeading = (subject) => [
+  heading(quoted(subject, longSubject)),
+  clip(subject, longSubject) !== visible(subject) &&
+    html("details", {}, html("summary", {}, "The whole subject"), html("pre", { class: "card" }, quoted(subject))),
+];
+
+export const withheld = () => html("i", { class: "withheld" }, "Withheld by the lab's authority");
+
+/** @type {(label: string) => Child} */
+export const mark = (label) => [" ", html("span", { class: "mark" }, label)];
+
+/** What has happened to a claim since it was signed. @param {{revoked?: boolean, retracted?: boolean}} c */
+export const marks = (c) => [c.revoked && mark("revoked"), c.retracted && mark("retracted")];
+
+/** What a finding or claim says of its subject. @param {{verdict: string, body: string, withheld?: boolean}} s */
 export const statement = (s) =>
   s.verdict
     ? html("span", { class: "verdict" }, quoted(s.verdict))
-    : html("span", { class: "says" }, quoted(s.body, 140));
+    : html("span", { class: "says" }, s.withheld ? withheld() : excerpt(s.body, 140));
 
-/** @type {(id: string) => Child} */
-export const claimLink = (id) => html("a", { class: "id", href: route("claim", { id }), title: id }, id.slice(17, 27));
+/** It shows the start of the id, which is enough for the search box. @type {(id: string) => Child} */
+export const claimLink = (id) => html("a", { class: "id", href: route("claim", { id }), title: id }, id.slice(0, 21));
 
 /** Evidence is never a link: it may well point at malware. @param {Evidence[]} evidence */
 export const evidenceList = (evidence) =>
@@ -54,20 +74,31 @@ export const evidenceList = (evidence) =>
     evidence.map((e) => html("li", {}, e.uri && quoted(e.uri), e.sha256 && ` sha256:${e.sha256}`)),
   );
 
-/** @type {(value: number, label: string, meaning: string, main?: boolean) => Child} */
-export const figure = (value, label, meaning, main = false) =>
+/** @type {(value: number, label: string, main?: boolean) => Child} */
+export const figure = (value, label, main = false) =>
+  html("div", { class: main ? "figure main" : "figure" }, html("b", {}, number(value)), html("span", {}, label));
+
+const terms = [
+  ["Count", "is how many agents observed it for themselves and stand by it: escalate on that."],
+  ["Nodes", "is on how many machines."],
+  ["Messages", "is how often it was said, echoes included."],
+  ["Cited", "is how many observers its claims rest on, whatever those observed."],
+];
+
+export const glossary = () =>
   html(
-    "div",
-    { class: main ? "figure main" : "figure", title: meaning },
-    html("b", {}, number(value)),
-    html("span", {}, label),
+    "p",
+    { class: "muted glossary" },
+    terms.map(([term, meaning]) => [html("b", {}, term), ` ${meaning} `]),
   );
 
-/** @type {(headings: Child[], rows: Child[][], kind: string) => Child} */
+/** @typedef {{key: string, cells: Child[]}} Row A key names what the row is about, wherever it moves. */
+
+/** @type {(headings: string[], rows: Row[], kind: string) => Child} */
 export const table = (headings, rows, kind) =>
   html(
     "div",
-    { class: "card scroll" },
+    { class: "card", "data-key": kind },
     html(
       "table",
       { class: kind },
@@ -77,26 +108,26 @@ export const table = (headings, rows, kind) =>
         html(
           "tr",
           {},
-          headings.map((heading) => html("th", { scope: "col" }, heading)),
+          headings.map((name) => html("th", { scope: "col" }, name)),
         ),
       ),
       html(
         "tbody",
         {},
-        rows.map((row) =>
+        rows.map(({ key, cells }) =>
           html(
             "tr",
-            {},
-            row.map((cell) => html("td", {}, cell)),
+            { "data-key": key },
+            cells.map((cell, i) => html("td", { "data-label": headings[i] }, cell)),
           ),
         ),
       ),
     ),
   );
 
-/** @type {(title: string, note: Child, ...content: Child[]) => Child} */
-export const section = (title, note, ...content) =>
-  html("section", {}, html("h2", {}, title, html("small", {}, note)), content);
+/** @type {(key: string, title: string, note: Child, ...content: Child[]) => Child} */
+export const section = (key, title, note, ...content) =>
+  html("section", { "data-key": key }, html("h2", {}, title, " ", html("small", {}, note)), content);
 
 /**
  * Links to the first and next pages of a list.
@@ -109,5 +140,5 @@ export const pager = (view, query, next) =>
     "nav",
     { class: "pager" },
     Boolean(query.after) && html("a", { href: route(view, { ...query, after: "" }) }, "First page"),
-    next && html("a", { href: route(view, { ...query, after: next }) }, "Next page"),
+    next && html("a", { href: route(view, { ...query, after: next }), "data-key": "next" }, "Next page"),
   );

@@ -1,0 +1,114 @@
+// Why a finding has its count: who is in it, who is not, and what they share.
+
+import { html } from "./dom.js";
+import {
+  claimLink,
+  evidenceList,
+  excerpt,
+  mark,
+  number,
+  plural,
+  quoted,
+  route,
+  section,
+  table,
+  time,
+  withheld,
+} from "./parts.js";
+
+/** @import { Child } from "./dom.js" */
+
+const inSight = { pieces: 3, groups: 8, origins: 12 };
+
+/** Shows the first items, and folds the rest behind their number. @type {<T>(items: T[], n: number, noun: string, draw: (items: T[]) => Child) => Child} */
+const folded = (items, n, noun, draw) => [
+  draw(items.slice(0, n)),
+  items.length > n &&
+    html("details", {}, html("summary", {}, plural(items.length - n, `more ${noun}`)), draw(items.slice(n))),
+];
+
+/** One notice for each set of witnesses, however much they share. @param {Explanation} e */
+function shared(e) {
+  const groups = [...Map.groupBy(e.shared_evidence, (piece) => piece.origins.toSorted().join(" "))];
+  return folded(groups, inSight.groups, "group", (some) =>
+    some.map(([key, pieces]) => {
+      const origins = key.split(" ");
+      return html(
+        "div",
+        { class: "notice shared", "data-key": key },
+        `${number(origins.length)} witnesses gave the same evidence, so they may not be independent: `,
+        folded(origins, inSight.origins, "name", (names) => names.join(", ")),
+        folded(pieces, inSight.pieces, "piece", evidenceList),
+      );
+    }),
+  );
+}
+
+/** @param {Explanation} e */
+function counted(e) {
+  const changed = Map.groupBy(e.changed, (c) => c.origin);
+  const rows = e.witnesses.map((w) => ({
+    key: w.origin,
+    cells: [
+      [w.origin, w.kind === "derive" && mark("concluded")],
+      w.node,
+      time(w.at),
+      [
+        w.withheld ? withheld() : w.body && excerpt(w.body, 300),
+        folded(w.evidence, inSight.pieces, "piece", evidenceList),
+        w.run && html("div", { class: "evidence" }, "run ", quoted(w.run)),
+        changed
+          .get(w.origin)
+          ?.map((c) =>
+            html(
+              "div",
+              { class: "notice changed" },
+              "Has since said ",
+              html("a", { href: route("finding", { id: c.finding }) }, quoted(c.verdict || "something else", 60)),
+              `, ${time(c.at)}, without retracting this.`,
+            ),
+          ),
+      ],
+      claimLink(w.id),
+    ],
+  }));
+  return rows.length > 0
+    ? table(["Witness", "Node", "Observed", "Account and evidence", "Claim"], rows, "witnesses")
+    : html("p", { class: "card empty" }, "No agent has an observation of this statement that stands.");
+}
+
+/** @param {Uncounted} u */
+const whyNot = (u) =>
+  ({
+    retracted: ["Retracted it", u.body && [": ", excerpt(u.body, 300)]],
+    voided: "Voided by the lab's authority",
+    revoked: "Revoked",
+    copied: `Reported the same run as ${u.copy_of}`,
+  })[u.reason];
+
+/** @param {Explanation} e */
+export function witnesses(e) {
+  const { count, claims } = e.finding;
+  const uncounted = e.uncounted.map((u) => ({ key: u.origin, cells: [u.origin, whyNot(u), claimLink(u.id)] }));
+  return [
+    section(
+      "witnesses",
+      `Why the count is ${number(count)}`,
+      [
+        `${number(e.echoes)} of ${plural(claims, "message")} added no origin.`,
+        count > 0 &&
+          ` ${number(e.own_evidence)} of ${plural(count, "witness", "witnesses")} gave evidence of their own.`,
+        e.witnesses.length < count && ` Only ${number(e.witnesses.length)} are listed, and compared.`,
+      ],
+      shared(e),
+      counted(e),
+    ),
+    uncounted.length > 0 &&
+      section(
+        "uncounted",
+        "Said it, and not counted",
+        "",
+        table(["Agent", "Why not", "Claim"], uncounted, "uncounted"),
+      ),
+  ];
+}
