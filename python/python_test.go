@@ -2,6 +2,10 @@
 package python_test
 
 import (
+	"encoding/pem"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,11 +57,16 @@ func TestPythonPackage(t *testing.T) {
 	interpreter, source := install(t)
 	check(t, os.RemoveAll(filepath.Join(source, "echomem"))) // so that only the installed copy can be imported
 
-	nodes := startNodes(t)
+	binary := filepath.Join(t.TempDir(), "echomem")
+	run(t, exec.Command("go", "build", "-o", binary, "../cmd/echomem"))
+	lab := startLab(t, binary)
+	nodes := lab.Nodes
+	secure, certificate := behindTLS(t, nodes[0])
 	python := func(t *testing.T, node cluster.Node, args ...string) string {
 		cmd := exec.Command(interpreter, args...)
 		cmd.Dir = source
-		cmd.Env = append(os.Environ(), "ECHOMEM_API="+node.API, "ECHOMEM_TOKEN="+node.Agents[0].Token, "OTHER_TOKEN="+node.Agents[1].Token)
+		cmd.Env = append(os.Environ(), "ECHOMEM_API="+node.API, "ECHOMEM_TOKEN="+node.Agents[0].Token, "OTHER_TOKEN="+node.Agents[1].Token,
+			"ECHOMEM_BINARY="+binary, "AUTHORITY="+filepath.Join(lab.Dir, cluster.AuthorityFile), "TLS_API="+secure, "TLS_CERTIFICATE="+certificate)
 		return run(t, cmd)
 	}
 	python(t, nodes[0], "-c", "import importlib.resources as r; r.files('echomem').joinpath('py.typed').read_bytes()")
@@ -81,10 +90,19 @@ func TestPythonPackage(t *testing.T) {
 	})
 }
 
-func startNodes(t *testing.T) []cluster.Node {
+// behindTLS serves a node's API with a private certificate, and returns the address and the certificate's file.
+func behindTLS(t *testing.T, node cluster.Node) (address, certificate string) {
+	target, err := url.Parse(node.API)
+	check(t, err)
+	server := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(target))
+	t.Cleanup(server.Close)
+	certificate = filepath.Join(t.TempDir(), "node.pem")
+	check(t, os.WriteFile(certificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o644))
+	return server.URL, certificate
+}
+
+func startLab(t *testing.T, binary string) *cluster.Cluster {
 	const nodes = 3
-	binary := filepath.Join(t.TempDir(), "echomem")
-	run(t, exec.Command("go", "build", "-o", binary, "../cmd/echomem"))
 	port, release, err := cluster.ReservePorts(2 * nodes)
 	check(t, err)
 	t.Cleanup(release)
@@ -94,7 +112,7 @@ func startNodes(t *testing.T) []cluster.Node {
 	check(t, err)
 	t.Cleanup(func() { check(t, cluster.StopAll(processes)) })
 	check(t, cluster.WaitReady(t.Context(), processes...))
-	return lab.Nodes
+	return lab
 }
 
 func awaitClaims(t *testing.T, node *client.Client, want uint64) {

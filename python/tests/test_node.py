@@ -2,12 +2,14 @@
 
 import multiprocessing
 import os
+import subprocess
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
+from unittest.mock import patch
 
-from echomem import Client, Evidence, FeedEvent, Problem, Request, Status
+from echomem import Client, Evidence, FeedEvent, Problem, Request, Status, Unreachable
 
 ABSENT = "0" * 15 + "1-" + "0" * 64
 
@@ -37,6 +39,75 @@ class RealNode(unittest.TestCase):
         origins = {witness.origin for witness in self.ann.finding(finding.id).witnesses}
         self.assertEqual(origins, {self.ann.status().agent, self.bob.status().agent})
         self.assertEqual(self.ann.roots(self.ann.derive([echo.id, second.id], "both", "bad").id).roots, 2)
+
+    def test_a_retraction_lowers_the_count_and_a_later_observation_stands(self):
+        with self.ann.watch(2, prefix=self.subject, verdict="bad", from_now=True) as watch:
+            self.ann.observe(self.subject, "other")
+            self.bob.observe(self.subject, "other")
+            # The agent's clock was ahead, so its next claims must be moved on to follow this one.
+            wrong = self.ann.observe(self.subject, "bad", at=datetime.now(UTC) + timedelta(minutes=1))
+            right = self.bob.observe(finding=wrong.finding, evidence=[Evidence("log")])
+            rose = next(watch)
+            self.assertEqual((rose.id, rose.count, rose.own_evidence, rose.roster), (right.finding, 2, 1, 3))
+            both = self.bob.derive([wrong.id, right.id], "summary", "hold")
+            self.assertEqual(self.ann.retract(wrong.id, "wrong build").kind, "retract")
+            fell = next(watch)
+            self.assertEqual((fell.fell, fell.count), (True, 1))
+        self.assertTrue(self.bob.claim(wrong.id).retracted)
+        roots = self.bob.roots(both.id)
+        self.assertEqual((roots.count, roots.standing, roots.roster), (2, 1, 3))
+        [out] = self.bob.explain(wrong.finding).uncounted
+        self.assertEqual((out.origin, out.reason, out.body), (wrong.agent, "retracted", "wrong build"))
+        self.assertRaises(Problem, self.ann.retract, right.id)
+        self.assertEqual(self.ann.finding(self.ann.observe(self.subject, "bad").finding).count, 2)
+
+    def test_copies_of_one_run_count_once(self):
+        first, _ = (agent.observe(self.subject, "v", run="job-7") for agent in (self.ann, self.bob))
+        why = self.ann.explain(first.finding)
+        self.assertEqual(
+            (why.count, why.witnesses[0].run, why.uncounted[0].copy_of), (1, "job-7", first.agent)
+        )
+
+    def test_search_and_filters(self):
+        old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
+        again = self.bob.observe(self.subject, "old", at=old.at + timedelta(seconds=1))
+        new = self.ann.observe(self.subject, "new")
+        words = f"{self.subject[-20:].upper()} CAFÉ"
+        [best, other] = self.ann.findings(search=words, sort="count")
+        self.assertEqual(
+            (best.first_at, best.last_at, best.nodes, other.id), (old.at, again.at, 1, new.finding)
+        )
+        self.assertEqual([f.id for f in self.ann.findings(search=words, since=new.at)], [new.finding])
+        self.assertEqual(list(self.ann.findings(search=words, min_nodes=2)), [])
+        with self.ann.watch(1, prefix=self.subject, verdict="new", changes=True) as watch:
+            self.assertEqual(next(watch).count, 1)
+            self.bob.observe(self.subject, "new")
+            self.assertEqual(next(watch).count, 2)
+
+    def test_withheld_text_is_marked_and_gone(self):
+        leak = self.ann.observe(self.subject, "v", body="hunter2", evidence=[Evidence("hunter2")])
+        command = [os.environ["ECHOMEM_BINARY"], "withhold", leak.id, "--authority", os.environ["AUTHORITY"]]
+        subprocess.run(command, check=True, capture_output=True)
+        relay, why = self.bob.relay(leak.id), self.bob.explain(leak.finding)
+        self.assertEqual((relay.withheld, why.witnesses[0].withheld, why.count), (True, True, 1))
+        self.assertNotIn("hunter2", repr((relay, why)))
+
+    def test_agents_are_listed_with_their_claims(self):
+        def usage():
+            return next(agent for agent in self.bob.agents() if agent.name == self.ann.status().agent)
+
+        before = usage()
+        self.ann.observe(self.subject, body="x" * 5000)
+        self.assertEqual(usage().claims, before.claims + 1)
+        self.assertGreater(usage().bytes, before.bytes + 5000)
+
+    def test_tls_trusts_only_the_named_certificate(self):
+        with Client(os.environ["TLS_API"]) as wary:
+            self.assertRaisesRegex(Unreachable, "SSL_CERT_FILE", wary.status)
+        with patch.dict(os.environ, SSL_CERT_FILE=os.environ["TLS_CERTIFICATE"]):
+            secure = self.enterContext(Client(os.environ["TLS_API"]))
+        with secure.feed() as feed:
+            self.assertEqual(secure.observe(self.subject, "v").id, next(feed).id)
 
     def test_the_same_time_gives_the_same_claim(self):
         at = datetime.now(UTC)
