@@ -4,6 +4,9 @@ package test
 
 import (
 	"flag"
+	"fmt"
+	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,57 +14,114 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-var planted = flag.Bool("planted", false, "build the product with one bug at a time, and see that the checker catches each")
+var planted = flag.Bool("planted", false, "plant bugs in the product, and see that the checker catches each")
 
-// plantedBugs are edits to the product's source. One that no longer applies fails its test, and needs rewriting.
+// plantedVariable names the one bug that is switched on, so that one build serves for all.
+const plantedVariable = "ECHOMEM_TEST_PLANTED"
+
+// plantedBugs are edits to the product's source, in which PLANTED is true while that bug is on.
+// One that no longer applies fails the test, and needs rewriting.
 var plantedBugs = []struct {
-	name   string
-	breaks checker.Promise
-	edit   lab.Edit
+	name     string
+	breaks   checker.Promise
+	scenario string
+	edit     lab.Edit
 }{
-	{"stored-without-a-second-copy", checker.Survives, lab.Edit{
-		File: "internal/api/publish.go", Old: "if confirmed[i] {", New: "if confirmed[i] || true {"}},
-	{"derivation-accepted-without-a-parent", checker.AncestorsFirst, lab.Edit{
-		File: "internal/store/admit.go", Old: "} else if !held {", New: "} else if !held && c.claim.Kind != claim.Derive {"}},
-	{"dropped-body-comes-back", checker.AncestorsFirst, lab.Edit{
-		File: "internal/store/inherit.go", Old: "h.bodyDropped || relay.Drop.Body", New: "relay.Drop.Body"}},
-	{"summary-raises-a-finding", checker.Counts, lab.Edit{
-		File: "internal/store/tally.go", Old: "standing{cited: r.Origins}", New: "standing{count: r.Origins, cited: r.Origins}"}},
-	{"merge-forgets-its-fourth-parent", checker.Counts, lab.Edit{
-		File: "internal/store/apply.go", Old: "Merge(summaries)", New: "Merge(summaries[:min(3, len(summaries))])"}},
-	{"pool-forgotten-at-restart", checker.OrphansWait, lab.Edit{
-		File: "internal/store/pending.go", Old: "if err == nil && c.Status != Duplicate {", New: "if err == nil && false {"}},
-	{"repair-sees-only-the-last-second", checker.Converges, lab.Edit{
-		File: "internal/mesh/protocol/pull.go", Old: "skip := m.skipFor(d)",
-		New: "skip := m.skipFor(d); if m.readiness.ready { skip = reconcile.Window{To: uint64(m.now.UnixMicro() - 1e6)} }"}},
-	{"ready-without-catching-up", checker.CatchesUp, lab.Edit{
-		File: "internal/mesh/protocol/ready.go", Old: "case !m.roster.others:", New: "case true:"}},
+	{"stored-without-a-second-copy", checker.Survives, "split-crash-and-wipe", lab.Edit{
+		File: "internal/api/publish.go", Old: "p.confirmed = confirmed[i];", New: "p.confirmed = confirmed[i] || PLANTED;"}},
+	{"pending-without-a-second-copy", checker.OrphansWait, "split-crash-and-wipe", lab.Edit{
+		File: "internal/api/publish.go", Old: "if p.confirmed && peers.Roster > 1 {", New: "if p.confirmed && peers.Roster > 1 || PLANTED {"}},
+	{"no-flush", checker.Survives, "power-cut", lab.Edit{
+		File: "internal/disk/os_linux.go", Old: "conn, err := f.SyscallConn()", New: "if PLANTED { return nil }; conn, err := f.SyscallConn()"}},
+	{"derivation-accepted-without-a-parent", checker.AncestorsFirst, "split", lab.Edit{
+		File: "internal/store/writer.go", Old: "if len(c.result.Missing) > 0 {\n\t\treturn true",
+		New: "if len(c.result.Missing) > 0 && !(PLANTED && c.Claim.Kind == claim.Derive) {\n\t\treturn true"}},
+	{"dropped-body-comes-back", checker.AncestorsFirst, "no-fault", lab.Edit{
+		File: "internal/store/tally/inherit.go", Old: "h.BodyDropped || relay.Drop.Body", New: "h.BodyDropped && !PLANTED || relay.Drop.Body"}},
+	{"summary-raises-a-finding", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/tally/apply.go", Old: "r.Origins == lineage.One(r.Signer):", New: "(PLANTED || r.Origins == lineage.One(r.Signer)):"}},
+	{"merge-forgets-its-fourth-parent", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/tally/apply.go", Old: "if r.Summary, err = w.Graph.Merge(",
+		New: "if PLANTED { w.summaries = w.summaries[:min(3, len(w.summaries))] }; if r.Summary, err = w.Graph.Merge("}},
+	{"copy-of-a-run-counts", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/standing/reckoning.go", Old: "case c.Run == 0:", New: "case c.Run == 0 || PLANTED:"}},
+	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/standing/reckoning.go", Old: "o.retraction = retraction", New: "if PLANTED { return }; o.retraction = retraction"}},
+	{"watch-tells-no-fall", checker.Falls, "no-fault", lab.Edit{
+		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
+	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
+		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
 }
 
-// The same faults meet the product as it is, which must pass, and then each bug,
-// which the checker must blame on the right promise.
+// scenarios each start a lab and a load, and inflict their faults.
+var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
+	"no-fault": func(t *testing.T, plan lab.Plan) *recorded {
+		run := record(t, lab.Up(t, plan))
+		time.Sleep(6 * time.Second)
+		return run
+	},
+	"split": func(t *testing.T, plan lab.Plan) *recorded {
+		l := lab.Up(t, plan)
+		run := record(t, l)
+		time.Sleep(2 * time.Second)
+		l.Split(0, 1)
+		time.Sleep(7 * time.Second)
+		l.Heal()
+		time.Sleep(3 * time.Second)
+		return run
+	},
+	"power-cut": func(t *testing.T, plan lab.Plan) *recorded {
+		l := upOnRealDisks(t, plan)
+		run := record(t, l)
+		time.Sleep(5 * time.Second)
+		l.CutPower(l.All()...)
+		l.Start(l.All()...)
+		l.AwaitReady(l.All()...)
+		return run
+	},
+	"split-crash-and-wipe": splitCrashAndWipe,
+}
+
+// Each scenario meets the product with every bug off, which must pass. Then each
+// bug is switched on, and the checker must blame the right promise.
 func TestPlantedBugs(t *testing.T) {
 	if !*planted {
 		t.Skip("needs -planted")
 	}
-	t.Run("none", func(t *testing.T) {
-		t.Parallel()
-		lab.Isolate(t, func() { splitCrashAndWipe(t, lab.Binary(t)).check() })
-	})
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
+	binary := lab.SharedBinary(t, plantedEdits()...)
+	try := func(name, scenario string, judge func(*testing.T, *recorded)) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lab.Isolate(t, func() {
-				if splitCrashAndWipe(t, lab.EditedBinary(t, bug.edit)).report().Violations[bug.breaks] == 0 {
-					t.Errorf("the checker did not see %q broken", bug.breaks)
-				}
+				judge(t, scenarios[scenario](t, lab.Plan{Nodes: 4, Binary: binary, Env: []string{plantedVariable + "=" + name}}))
 			})
+		})
+	}
+	for scenario := range scenarios {
+		try("none-in-"+scenario, scenario, func(_ *testing.T, run *recorded) { run.check() })
+	}
+	for _, bug := range plantedBugs {
+		try(bug.name, bug.scenario, func(t *testing.T, run *recorded) {
+			if run.report().Violations[bug.breaks] == 0 {
+				t.Errorf("the checker did not see %q broken", bug.breaks)
+			}
 		})
 	}
 }
 
-func splitCrashAndWipe(t *testing.T, binary string) *recorded {
-	l := lab.Up(t, lab.Plan{Nodes: 4, Binary: binary})
+// plantedEdits returns the bugs' edits, and a file for each package that reads the variable.
+func plantedEdits() (edits []lab.Edit) {
+	for _, bug := range plantedBugs {
+		dir := path.Dir(bug.edit.File)
+		bug.edit.New = strings.ReplaceAll(bug.edit.New, "PLANTED", fmt.Sprintf("(plantedBug == %q)", bug.name))
+		edits = append(edits, bug.edit, lab.Edit{File: path.Join(dir, "planted.go"),
+			New: fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)", path.Base(dir), plantedVariable)})
+	}
+	return edits
+}
+
+func splitCrashAndWipe(t *testing.T, plan lab.Plan) *recorded {
+	l := lab.Up(t, plan)
 	run := record(t, l)
 	time.Sleep(5 * time.Second)
 	l.Split(0)

@@ -49,7 +49,7 @@ func Binary(t testing.TB) string {
 }
 
 // Edit replaces the one place where Old stands in File, which is relative to
-// the module unless it is absolute.
+// the module unless it is absolute. Without Old, New is the whole of a new file.
 type Edit struct{ File, Old, New string }
 
 // EditedBinary builds the product with edits that only the compiler sees.
@@ -64,6 +64,18 @@ func EditedBinary(t testing.TB, edits ...Edit) string {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "echomem")
+}
+
+// sharedVariable names the program that SharedBinary built.
+const sharedVariable = "ECHOMEM_TEST_SHARED"
+
+// SharedBinary is EditedBinary for a test whose subtests use Isolate: their processes get the same program.
+func SharedBinary(t *testing.T, edits ...Edit) string {
+	t.Helper()
+	if os.Getenv(outsideVariable) == "" {
+		t.Setenv(sharedVariable, EditedBinary(t, edits...))
+	}
+	return os.Getenv(sharedVariable)
 }
 
 func writeOverlay(dir string, edits []Edit) (string, error) {
@@ -81,15 +93,12 @@ func writeOverlay(dir string, edits []Edit) (string, error) {
 		if edited, ok := replace[file]; ok {
 			current = edited
 		}
-		source, err := os.ReadFile(current)
+		edited, err := edit.apply(current)
 		if err != nil {
 			return "", err
 		}
-		if n := strings.Count(string(source), edit.Old); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times, not once", edit.File, edit.Old, n)
-		}
 		replace[file] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-		if err := os.WriteFile(replace[file], []byte(strings.Replace(string(source), edit.Old, edit.New, 1)), 0o600); err != nil {
+		if err := os.WriteFile(replace[file], []byte(edited), 0o600); err != nil {
 			return "", err
 		}
 	}
@@ -99,6 +108,18 @@ func writeOverlay(dir string, edits []Edit) (string, error) {
 	}
 	path := filepath.Join(dir, "overlay.json")
 	return path, os.WriteFile(path, overlay, 0o600)
+}
+
+// apply returns the edited text of the file at path.
+func (e Edit) apply(path string) (string, error) {
+	if e.Old == "" {
+		return e.New, nil
+	}
+	source, err := os.ReadFile(path)
+	if n := strings.Count(string(source), e.Old); err == nil && n != 1 {
+		err = fmt.Errorf("%s has %q %d times, not once", e.File, e.Old, n)
+	}
+	return strings.Replace(string(source), e.Old, e.New, 1), err
 }
 
 func build(path string, flags ...string) error {

@@ -34,6 +34,8 @@ type Plan struct {
 	Binary string
 	// Serve holds further arguments of `serve`.
 	Serve []string
+	// Env holds further variables for the nodes, as NAME=VALUE.
+	Env []string
 }
 
 // Lab is a cluster that a test owns. Its methods belong to the test's goroutine.

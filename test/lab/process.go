@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -31,7 +32,7 @@ func (l *Lab) Start(nodes ...int) {
 		l.must(err)
 		p := &process{cmd: exec.Command(l.Binary, append([]string{"serve", "--dir", l.NodeDir(node)}, l.Serve...)...), exited: make(chan struct{})}
 		// The nodes share this machine, so each gets the threads of a small one.
-		p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2", skewVariable+"="+l.skewFile(node))
+		p.cmd.Env = slices.Concat(os.Environ(), l.Env, []string{"GOMAXPROCS=2", skewVariable + "=" + l.skewFile(node)})
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		l.must(p.cmd.Start())
