@@ -3,6 +3,7 @@
 package main
 
 import (
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -38,10 +39,11 @@ func (w workload) expect(n, samples int) *expected {
 	for s, claims := range w.claimsOn(subjects, n) {
 		observers, cited := map[int]bool{}, map[int]bool{}
 		for _, c := range claims {
-			if p := w.plan(c); p.kind == claim.Observe {
+			p, beneath := w.plan(c), map[int]bool{}
+			if w.origins(c, beneath); p.kind != claim.Relay && len(beneath) == 1 && beneath[p.agent] {
 				observers[p.agent] = true
 			}
-			w.origins(c, cited)
+			maps.Copy(cited, beneath)
 		}
 		e.findings[subjectText(s.subject)][verdictText(s.verdict)] = tally{len(observers), len(cited), len(claims)}
 	}

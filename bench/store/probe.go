@@ -41,7 +41,7 @@ func runProbes(l *lab, a *author) (err error) {
 		p.time("count of a claim", len(p.want.claims), p.count),
 		p.time("subject's first page", len(p.want.subjects), p.firstPage),
 		p.timeMinCount(2), p.timeMinCount(5), p.timeMinCount(20),
-		p.checkFindings(),
+		p.timeSearches(), p.checkFindings(),
 	)
 }
 

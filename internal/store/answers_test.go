@@ -235,7 +235,9 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 				func() { q.Subject = pick(rng, "a", "ab", "none", "cve-1 x") },
 				func() { q.Prefix = pick(rng, "a", "s1", "é", "c", "cve-", "CVE-1 ", "cve\u20111", "CV") },
 				func() { q.Verdict = pick(rng, "benign", "Exploitable") },
-				func() { q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", findingOf(like).String()[:9]) },
+				func() {
+					q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", findingOf(like).String()[:9], like.id.String()[17:27])
+				},
 				func() { q.MinCount = pick(rng, 1, 2, 3, 5) },
 				func() { q.MinCited = pick(rng, 1, 2, 6, 9) },
 				func() { q.MinNodes = pick(rng, 1, 2, 4) },

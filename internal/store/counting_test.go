@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
@@ -38,16 +37,7 @@ func TestTheTipOfADeepChainTakesNoWalk(t *testing.T) {
 	must(t, err)
 	must(t, s.Close())
 
-	s, _, err = recoverStore(o, func(problem string) { t.Error(problem) }) // no scrubber, so every read is ours
-	must(t, err)
-	defer func() { must(t, s.Close()) }()
-	var reads atomic.Int64
-	fs.SetHook(func(op disktest.Op) error {
-		if op.Kind == disktest.Read {
-			reads.Add(1)
-		}
-		return nil
-	})
+	s, reads := countReads(t, fs, o)
 	r, err := s.Claim(tip.id)
 	must(t, err)
 	roots, err := s.Roots(t.Context(), tip.id)
@@ -99,7 +89,9 @@ func TestAFindingIsFoundOnlyByItsWholeID(t *testing.T) {
 
 func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	fs := disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w}
+	s := open(t, o)
 	for i := range 3000 {
 		w.observe(0, fmt.Sprint("pkg:", i))
 	}
@@ -108,6 +100,8 @@ func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
 		w.observe(2, subject)
 	}
 	ingest(t, s, w.claims...)
+	must(t, s.Close())
+	s, reads := countReads(t, fs, o)
 	q := FindingQuery{Prefix: "pkg:", MinCount: 2, Limit: 1}
 	var subjects []string
 	for more := true; more; more = q.After != "" {
@@ -116,6 +110,9 @@ func TestAWidePrefixWithARareCountReadsFewFindings(t *testing.T) {
 		subjects, q.After = append(subjects, found[0].Subject), next
 	}
 	w.equal("subjects", subjects, []string{"pkg:999", "pkg:998"})
+	if reads.Load() > 40 { // going by the prefix would read every row
+		t.Fatalf("it took %d reads", reads.Load())
+	}
 }
 
 func TestVerifyFindsAWrongTally(t *testing.T) {

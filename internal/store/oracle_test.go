@@ -229,7 +229,9 @@ func (o *oracle) resolve(m *made) Resolved {
 func (f *expectedFinding) matches(q FindingQuery) bool {
 	spell := strings.NewReplacer("cve\u2011", "CVE-", "cve-", "CVE-", "\u2011", "-", "\u00ad", "").Replace
 	lower := func(s string) string { return strings.ToLower(spell(s)) }
-	found := len(q.Search) >= 8 && strings.HasPrefix(f.ID.String(), q.Search) ||
+	named := strings.HasPrefix(f.ID.String(), q.Search) ||
+		slices.ContainsFunc(f.members, func(m *made) bool { return strings.HasPrefix(m.id.String()[17:], q.Search) })
+	found := len(q.Search) >= 8 && named ||
 		!slices.ContainsFunc(strings.Fields(lower(q.Search)), func(word string) bool { return !strings.Contains(lower(f.Subject), word) })
 	return found && spell(cmp.Or(q.Subject, f.Subject)) == spell(f.Subject) && lower(cmp.Or(q.Verdict, f.Verdict)) == lower(f.Verdict) &&
 		(strings.HasPrefix(f.Subject, q.Prefix) || strings.HasPrefix(spell(f.Subject), spell(q.Prefix))) &&

@@ -9,7 +9,8 @@ import (
 // FindingQuery picks findings. Every field that is set must match. Text is given as it was typed.
 type FindingQuery struct {
 	Subject, Prefix, Verdict string
-	// Search is words that the subject must all hold, in any letter case, or else the start of the finding's id.
+	// Search is words that the subject must all hold, in any letter case, or else
+	// the start of the finding's id or of the hash of one of its claims.
 	Search                       string
 	MinCount, MinCited, MinNodes int
 	Since                        uint64 // the least LastAt
@@ -26,8 +27,11 @@ func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []
 	return findings, next, err
 }
 
-func (v *view) findings(q FindingQuery) ([]Finding, string, error) {
-	s := selection{v, newWording(q.Subject, q.Prefix, q.Verdict, q.Search), Threshold{q.MinCount, q.MinCited, q.MinNodes}, q.Since}
+func (v *view) findings(q FindingQuery) (findings []Finding, next string, err error) {
+	s := selection{v, newWording(q.Subject, q.Prefix, q.Verdict), Threshold{q.MinCount, q.MinCited, q.MinNodes}, newSearch(q.Search), q.Since}
+	if s.search.named, err = v.named(s.search.id); err != nil {
+		return nil, "", err
+	}
 	if q.ByCount {
 		return s.byCount(q.After, pageLimit(q.Limit))
 	}
@@ -41,7 +45,8 @@ type selection struct {
 	*view
 	wording
 	Threshold
-	since uint64
+	search search
+	since  uint64
 }
 
 // source returns the narrowest list that holds every match.
@@ -112,5 +117,5 @@ func (s *selection) pick(finding uint64, wanted func(count int) bool) (f Finding
 		return f, false, err
 	}
 	err = s.describe(&f, finding)
-	return f, s.matches(&f), err
+	return f, s.matches(&f) && s.search.matches(&f, finding), err
 }

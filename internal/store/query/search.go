@@ -19,8 +19,10 @@ import (
 type search struct {
 	words  [][]byte // folded, longest first
 	probes []uint32 // that a block's filter must have
-	// id is the text, if it could be the start of a finding's id.
-	id string
+	// id is the text, if it could be the start of a finding's id or of a claim's hash.
+	// named is the findings that it then names, in ascending order.
+	id    string
+	named []uint64
 }
 
 const leastIDDigits = 8
@@ -41,8 +43,8 @@ func fold(text string) []byte { return tally.AppendFolded(nil, []byte(claim.Norm
 
 func (s *search) wanted() bool { return len(s.words) > 0 }
 
-func (s *search) matches(f *Finding) bool {
-	return !s.wanted() || s.holds(fold(f.Subject)) || s.id != "" && strings.HasPrefix(f.ID.String(), s.id)
+func (s *search) matches(f *Finding, finding uint64) bool {
+	return !s.wanted() || s.holds(fold(f.Subject)) || slices.Contains(s.named, finding)
 }
 
 func (s *search) holds(folded []byte) bool {
@@ -58,10 +60,7 @@ func (s *search) holds(folded []byte) bool {
 // does not, so that a page can end before a long search does.
 func (v *view) searched(s *search) tally.Falling {
 	return func(from uint64, fn func(uint64) bool) error {
-		named, err := v.named(s.id)
-		if err != nil {
-			return err
-		}
+		named := s.named
 		first, end, err := v.blocksUpTo(from)
 		// The first rounds are small, since a common word fills its page at once.
 		for round := uint64(2); end > first && err == nil; round = min(4*round, mostBlocksInRound) {
@@ -89,21 +88,31 @@ func (v *view) searched(s *search) tally.Falling {
 
 const mostBlocksInRound = 2048
 
-// named returns in ascending order the findings whose id could start with some hex digits.
+// named returns in ascending order the findings whose id, or the hash of one of whose claims, starts with some hex digits.
 func (v *view) named(digits string) (findings []uint64, err error) {
 	if digits == "" {
 		return nil, nil
 	}
-	start, _ := hex.DecodeString(digits[:len(digits)&^1])
-	err = v.ix.EachFindingFrom(start, func(id []byte, finding uint64) bool {
-		ok := bytes.HasPrefix(id, start[:min(len(start), len(id))])
-		if ok {
+	start, _ := hex.DecodeString((digits + "0")[:(len(digits)+1)&^1])
+	starts := func(hash []byte) bool { return strings.HasPrefix(hex.EncodeToString(hash), digits) }
+	idsErr := v.ix.EachFindingFrom(start, func(id []byte, finding uint64) bool {
+		if starts(id) {
 			findings = append(findings, finding)
 		}
-		return ok
+		return starts(id)
+	})
+	tagsErr := v.ix.EachTagged([tally.TagSize]byte(start), func(seq uint64) bool {
+		id, idErr := v.idOf(seq)
+		if hash := id.Hash(); idErr == nil && starts(hash[:]) {
+			var r tally.Row
+			r, idErr = v.ix.Row(seq)
+			findings = append(findings, r.Finding)
+		}
+		err = cmp.Or(idErr, v.ctx.Err())
+		return err == nil
 	})
 	slices.Sort(findings)
-	return findings, err
+	return findings, cmp.Or(err, idsErr, tagsErr)
 }
 
 // blocksUpTo returns the range of the blocks that hold findings not above one.

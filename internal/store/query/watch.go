@@ -39,7 +39,7 @@ type Watch struct {
 // Watch starts a watch after an event or, for "", with the findings that meet
 // the threshold now. An event of a history that the store does not have is ErrGone.
 func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
-	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict, "")}
+	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict)}
 	w.stream = stream[WatchEvent]{queries: q, advance: w.advance}
 	return w, q.read(context.Background(), func(v *view) (err error) {
 		if lastEventID != "" {

@@ -13,18 +13,17 @@ import (
 // wording is the filters on a finding's text. A filter is given as it was typed, and
 // matches a finding in today's spelling or in any that an earlier release signed.
 type wording struct {
-	subject, verdict string // normal; nothing is blank, so a blank filter matches little
+	subject, verdict string // in today's spelling
 	hasSubject       bool
 	hasVerdict       bool
 	typed, prefix    string // the prefix as typed, and as filed
-	search           search
 }
 
-func newWording(subject, prefix, verdict, text string) wording {
+func newWording(subject, prefix, verdict string) wording {
 	w := wording{
 		subject: claim.NormalSubject(subject), hasSubject: subject != "",
 		verdict: claim.NormalVerdict(verdict), hasVerdict: verdict != "",
-		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace), search: newSearch(text),
+		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace),
 	}
 	if w.typed != "" { // a letter after it keeps its trailing spaces
 		w.prefix = strings.TrimSuffix(tally.Filed(prefix+"x"), "x")
@@ -35,8 +34,7 @@ func newWording(subject, prefix, verdict, text string) wording {
 func (w *wording) matches(f *Finding) bool {
 	return (!w.hasSubject || f.Subject == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
 		(!w.hasVerdict || f.Verdict == w.verdict || claim.NormalVerdict(f.Verdict) == w.verdict) &&
-		(strings.HasPrefix(f.Subject, w.typed) || strings.HasPrefix(tally.Filed(f.Subject), w.prefix)) &&
-		w.search.matches(f)
+		(strings.HasPrefix(f.Subject, w.typed) || strings.HasPrefix(tally.Filed(f.Subject), w.prefix))
 }
 
 // prefixList lists by subject the findings that could have the prefix. One that

@@ -19,7 +19,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 4
+const Version = 5
 
 // Tables and Columns are what the index must be opened with.
 var (
@@ -28,7 +28,8 @@ var (
 		{Name: "subjects"}, {Name: "postings"}, {Name: "retractions"},
 	}
 	Columns = []index.ColumnSpec{
-		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"}, {Name: "texts"}, {Name: "signers", Whole: true},
+		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"}, {Name: "texts"},
+		{Name: "tags", Row: TagSize}, {Name: "signers", Whole: true},
 	}
 )
 
@@ -58,6 +59,7 @@ type Index struct {
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
 	texts *index.Column // the findings' subjects, for search
+	tags  *index.Column // the start of each claim's hash
 	Graph *lineage.Graph
 }
 
@@ -67,7 +69,7 @@ func Read(parts Parts) Index {
 		findings: parts.Table("findings"), heads: parts.Table("heads"), subjects: parts.Table("subjects"),
 		postings: parts.Table("postings"), retractions: parts.Table("retractions"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), texts: parts.Column("texts"),
-		Graph: lineage.NewGraph(parts.Column("lineage")),
+		tags: parts.Column("tags"), Graph: lineage.NewGraph(parts.Column("lineage")),
 	}
 }
 

@@ -114,6 +114,7 @@ func (w *Writer) Apply(entries []*Entry) error {
 			return err
 		}
 	}
+	w.appendTags(entries)
 	w.Meter.add(time.Now(), entries)
 	return nil
 }

@@ -1,0 +1,62 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/internal/store"
+)
+
+// timeSearches times the first pages of the queries that no index leads straight
+// to. The first cold search also makes the filters that the later ones use.
+func (p *probe) timeSearches() error {
+	claims := p.ledger.claims()
+	oldest := subjectText(p.statement(p.plan(0)).subject)
+	has := func(subject string) func([]store.Finding) bool {
+		return func(page []store.Finding) bool {
+			return slices.ContainsFunc(page, func(f store.Finding) bool { return f.Subject == subject })
+		}
+	}
+	empty := func(page []store.Finding) bool { return len(page) == 0 }
+	full := func(page []store.Finding) bool { return len(page) == pageLimit }
+	var errs []error
+	for _, c := range []struct {
+		name  string
+		query store.FindingQuery
+		right func([]store.Finding) bool
+	}{
+		{"search, absent", store.FindingQuery{Search: "heartbleed"}, empty},
+		{"search, rare", store.FindingQuery{Search: strings.ToUpper(oldest[13:20])}, has(oldest)},
+		{"search, 2 letters", store.FindingQuery{Search: "zq"}, empty},
+		{"search, 3 letters", store.FindingQuery{Search: "zqx"}, empty},
+		{"search, common", store.FindingQuery{Search: "lib"}, full},
+		{"search, short id", store.FindingQuery{Search: p.ledger.id(0).String()[17:27]}, has(oldest)},
+		{"sort=count", store.FindingQuery{ByCount: true}, full},
+		{"sort=count, common", store.FindingQuery{ByCount: true, Search: "lib"}, full},
+		{"since a minute", store.FindingQuery{Since: firstAt + uint64(claims)*claimGap - 60e6}, full},
+		{"since an hour", store.FindingQuery{Since: firstAt + uint64(claims)*claimGap - 3600e6}, full},
+		{"verdict, absent", store.FindingQuery{Verdict: "unheard-of"}, empty},
+	} {
+		c.query.Limit = pageLimit
+		errs = append(errs, p.time(c.name, 1, func(int) error {
+			var found []store.Finding
+			for q, more := c.query, true; more; more = q.After != "" && len(found) < pageLimit {
+				page, next, err := p.store.Findings(context.Background(), q)
+				if err != nil {
+					return err
+				}
+				found, q.After = append(found, page...), next
+			}
+			if !c.right(found) {
+				return fmt.Errorf("%d findings are not the right ones", len(found))
+			}
+			return nil
+		}))
+	}
+	return errors.Join(errs...)
+}
