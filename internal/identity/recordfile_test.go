@@ -81,11 +81,11 @@ func TestAFullDiskShowsNoRecordThatItCouldNotKeep(t *testing.T) {
 	fsys.SetCapacity(fsys.Used())
 	registry := open(t, fsys)
 	revocation := lab.RevokeAgent("a")
-	if _, err := registry.Add(revocation); !disk.IsFull(err) || registry.Revocations() != 0 {
-		t.Fatalf("error %v with %d revocations shown", err, registry.Revocations())
+	if _, err := registry.Add(revocation); !disk.IsFull(err) || registry.Withdrawals() != 0 {
+		t.Fatalf("error %v with %d revocations shown", err, registry.Withdrawals())
 	}
 	fsys.SetCapacity(1 << 20)
-	if add(t, registry, revocation); open(t, fsys.Crash(nil)).Revocations() != 1 {
+	if add(t, registry, revocation); open(t, fsys.Crash(nil)).Withdrawals() != 1 {
 		t.Error("the revocation was lost once there was room")
 	}
 }

@@ -57,9 +57,6 @@ func (r *Registry) Lab() claim.LabID { return r.lab }
 // Signer is View.Signer on the present state.
 func (r *Registry) Signer(id claim.EnrolmentID) (Signer, bool) { return r.View().Signer(id) }
 
-// Revocations is View.Withdrawals on the present state.
-func (r *Registry) Revocations() uint64 { return r.View().Withdrawals() }
-
 // Withdrawals is View.Withdrawals on the present state.
 func (r *Registry) Withdrawals() uint64 { return r.View().Withdrawals() }
 

@@ -82,7 +82,7 @@ func TestWhatARevocationCovers(t *testing.T) {
 			t.Errorf("%s: got %+v, %v; want RevokedAt %d", key.Name(), signer, ok, want)
 		}
 	}
-	if got := registry.Revocations(); got != 2 {
+	if got := registry.Withdrawals(); got != 2 {
 		t.Errorf("%d revocations, want 2", got)
 	}
 }
@@ -250,7 +250,7 @@ func TestAChangeIsSignalledBeforeAddReturns(t *testing.T) {
 	registry := lab.Registry()
 	before := registry.View()
 	var seen uint64
-	registry.OnChange(func() { seen = registry.Revocations() })
+	registry.OnChange(func() { seen = registry.Withdrawals() })
 	revocation := lab.RevokeAgent("a")
 	add(t, registry, revocation)
 
