@@ -122,23 +122,6 @@ func oneCopyClaims(t *testing.T, l *lab.Lab, node int) (claims float64) {
 	return 0
 }
 
-// enrolNodes adds nodes, each on a host of its own, and starts none.
-func enrolNodes(t *testing.T, l *lab.Lab, n int) (added []int) {
-	t.Helper()
-	port := lab.FreePorts(t, 2*n)
-	for i := range n {
-		name := fmt.Sprint("added-", i)
-		peer := fmt.Sprintf("127.1.9.%d:%d", 1+i, port+2*i+1)
-		administer(l, "enrol", "node", name, "--peer", peer, "--agents", name)
-		dir := filepath.Join("nodes", name)
-		added = append(added, l.Add(httpapi.Node{
-			Name: name, Dir: dir, Peer: peer, API: fmt.Sprint("http://127.0.0.1:", port+2*i),
-			Agents: []httpapi.Agent{{Name: name, Token: keyOf(t, filepath.Join(l.Dir, dir), name).Token}},
-		}))
-	}
-	return added
-}
-
 // reinstall leaves a stopped node with what its bundle had.
 func reinstall(t *testing.T, l *lab.Lab, node int) {
 	t.Helper()

@@ -97,7 +97,7 @@ func TestReinstalledFoundersDoNotForgetThatTheLabGrew(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
 		l := lab.Up(t, lab.Plan{Nodes: 3})
-		l.Start(enrolNodes(t, l, 4)...)
+		l.Start(l.Enrol(4)...)
 		awaitWhole(l)
 		stored := agentOf(t, l, 5, 0).observeMany("s", 100)
 		l.AwaitAgreed(l.All()...)
