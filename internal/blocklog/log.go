@@ -2,6 +2,9 @@
 //
 // Only the last segment can hold unsynced bytes: a segment is synced before the
 // next is made. Damage costs only the records that it touches.
+//
+// Records can be dropped. The survivors of a segment then move to a kept file,
+// and keep their positions.
 package blocklog
 
 import (
@@ -10,6 +13,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -17,8 +21,11 @@ import (
 )
 
 const (
-	// DefaultSegmentSize is the size past which a new segment is started.
+	// DefaultSegmentSize is the size past which a large log starts a new segment.
+	// In a smaller one a segment is a share of the whole, since room is taken back a file at a time.
 	DefaultSegmentSize = 192 << 20
+	leastSegmentSize   = 4 << 20
+	segmentShare       = 32
 	// maxAppend is the most bytes of records that one Append takes.
 	maxAppend = 32 << 20
 )
@@ -44,6 +51,11 @@ type Log struct {
 	dir         string
 	segmentSize int64
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
+	bytes       atomic.Int64
+
+	dropping  sync.Mutex // held for a Drop or a Reclaim
+	dropped   atomic.Pointer[dropped]
+	unsettled bool
 
 	mu         sync.Mutex // held for an Append; guards the next few
 	sealed     bool       // the next record starts a new segment
@@ -61,74 +73,51 @@ type Log struct {
 	syncErr error
 }
 
+// segment is one file of the log: a numbered one, or a kept one.
 type segment struct {
-	number uint32
-	file   disk.File
-	size   atomic.Int64
+	Span // the positions that it stands for
+	name string
+	file disk.File
+	size atomic.Int64
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
+
+	kept       bool
+	fences     []fence
+	entriesEnd int64
 }
 
 func segmentName(number uint32) string { return fmt.Sprintf("%08d.log", number) }
 
-// Open opens or makes the log in dir. Call Recover before Append or Sync.
-func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
-	if err := fs.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(dir)
-	if err != nil {
-		return nil, err
-	}
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
-	l.list.Store(new([]*segment))
-	for _, name := range names {
-		var number uint32
-		if _, err := fmt.Sscanf(name, "%d.log", &number); err != nil || segmentName(number) != name {
-			continue
-		}
-		if err := l.openSegment(number); err != nil {
-			return nil, errors.Join(fmt.Errorf("%s: %w", filepath.Join(dir, name), err), l.Close())
-		}
-	}
-	return l, nil
+func newSegment(number uint32) *segment {
+	return &segment{Span: Span{positionOf(number, 0), positionOf(number+1, 0)}, name: segmentName(number)}
 }
 
 // Dir returns the log's folder.
 func (l *Log) Dir() string { return l.dir }
 
-func (l *Log) path(number uint32) string { return filepath.Join(l.dir, segmentName(number)) }
-
-func (l *Log) openSegment(number uint32) error {
-	file, err := l.fs.OpenFile(l.path(number), false)
-	if err != nil {
-		return err
-	}
-	s := &segment{number: number, file: file}
-	l.add(s)
-	size, err := file.Size()
-	if s.size.Store(size); err != nil || size < int64(segmentHeaderSize) {
-		return err
-	}
-	header := make([]byte, segmentHeaderSize)
-	if _, err := file.ReadAt(header, 0); err != nil {
-		return err
-	}
-	s.badHeader = !slices.Equal(header, segmentHeader())
-	return checkVersion(header)
-}
+func (l *Log) path(s *segment) string { return filepath.Join(l.dir, s.name) }
 
 func (l *Log) segments() []*segment { return *l.list.Load() }
 
-func (l *Log) add(s *segment) {
-	l.list.Store(new(append(slices.Clip(l.segments()), s)))
-	l.lastNumber = s.number
+// setSegments needs mu, unless the log is still being opened.
+func (l *Log) setSegments(all []*segment) {
+	var bytes int64
+	for _, s := range all {
+		bytes += s.size.Load()
+	}
+	l.list.Store(&all)
+	l.bytes.Store(bytes)
+}
+
+func (l *Log) targetSize() int64 {
+	return min(max(l.Bytes()/segmentShare, leastSegmentSize), l.segmentSize)
 }
 
 func (l *Log) setTail(s *segment) {
 	l.tailMu.Lock()
 	defer l.tailMu.Unlock()
-	l.tail, l.end = s, positionOf(s.number, s.size.Load())
+	l.tail, l.end = s, s.From+Position(s.size.Load())
 }
 
 func (l *Log) tailAndEnd() (*segment, Position) {
@@ -146,7 +135,7 @@ func (l *Log) Append(records []Record) error {
 	if err := l.cutTorn(); err != nil {
 		return err
 	}
-	if l.tail == nil || l.sealed || l.tail.size.Load() >= l.segmentSize {
+	if l.tail == nil || l.sealed || l.tail.size.Load() >= l.targetSize() {
 		if err := l.roll(); err != nil {
 			return err
 		}
@@ -158,7 +147,7 @@ func (l *Log) Append(records []Record) error {
 	}
 	for i := range records {
 		r := &records[i]
-		r.Position, r.Stamp = positionOf(s.number, size+int64(len(b))), rand.Uint32()
+		r.Position, r.Stamp = s.From+Position(size)+Position(len(b)), rand.Uint32()
 		b = appendRecord(b, r)
 	}
 	if len(b) > maxAppend {
@@ -172,6 +161,7 @@ func (l *Log) Append(records []Record) error {
 		return errors.Join(err, l.cutTorn())
 	}
 	s.size.Add(int64(len(b)))
+	l.bytes.Add(int64(len(b)))
 	l.setTail(s)
 	return nil
 }
@@ -185,20 +175,19 @@ func (l *Log) cutTorn() error {
 	return err
 }
 
-func (l *Log) roll() error {
+func (l *Log) roll() (err error) {
 	if err := l.Sync(); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenFile(l.path(l.lastNumber+1), true)
-	if err != nil {
+	s := newSegment(l.lastNumber + 1)
+	if s.file, err = l.fs.OpenFile(l.path(s), true); err != nil {
 		return err
 	}
 	if err := l.fs.SyncDir(l.dir); err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(err, s.file.Close())
 	}
-	s := &segment{number: l.lastNumber + 1, file: file}
-	l.add(s)
-	l.sealed = false
+	l.setSegments(append(slices.Clip(l.segments()), s))
+	l.lastNumber, l.sealed = l.lastNumber+1, false
 	l.setTail(s)
 	return nil
 }
@@ -217,7 +206,7 @@ func (l *Log) Sync() error {
 	}
 	tail, end := l.tailAndEnd()
 	if err := tail.file.Sync(); err != nil {
-		l.syncErr = &syncError{l.path(tail.number), err}
+		l.syncErr = &syncError{l.path(tail), err}
 		return l.syncErr
 	}
 	l.synced = end
@@ -238,14 +227,14 @@ func (l *Log) RemoveBefore(seal Position) error {
 		return err
 	}
 	for _, s := range l.segments() {
-		if s.number >= seal.segment() {
+		if s.From >= seal {
 			break
 		}
-		if err := l.fs.Remove(l.path(s.number)); err != nil {
+		if err := l.fs.Remove(l.path(s)); err != nil {
 			return err
 		}
 		l.mu.Lock()
-		l.list.Store(new(l.segments()[1:]))
+		l.setSegments(l.segments()[1:])
 		l.torn = l.torn && s != l.tail
 		l.mu.Unlock()
 		if err := s.file.Close(); err != nil {
@@ -256,22 +245,14 @@ func (l *Log) RemoveBefore(seal Position) error {
 }
 
 // Bytes returns the log's size on disk.
-func (l *Log) Bytes() (n int64) {
-	for _, s := range l.segments() {
-		n += s.size.Load()
-	}
-	return n
-}
+func (l *Log) Bytes() int64 { return l.bytes.Load() }
 
 func (l *Log) segmentAt(p Position) *segment {
-	segments := l.segments()
-	i, found := slices.BinarySearchFunc(segments, p.segment(), func(s *segment, number uint32) int {
-		return int(s.number) - int(number)
-	})
-	if !found {
-		return nil
+	all := l.segments()
+	if i := sort.Search(len(all), func(i int) bool { return all[i].To > p }); i < len(all) && all[i].From <= p {
+		return all[i]
 	}
-	return segments[i]
+	return nil
 }
 
 // Close closes the files. It flushes nothing.

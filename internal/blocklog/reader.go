@@ -17,9 +17,11 @@ const (
 // positions run on, so one Reader serves both a single look-up and a long run.
 // Payloads stay valid. A Reader is not safe for concurrent use.
 type Reader struct {
-	log    *Log
+	log *Log
+	// window is the bytes from position start on or, if it is a kept file's block, entries.
 	start  Position
 	window []byte
+	kept   bool
 	reused *[]byte // the memory of every window, or nil to give each its own
 }
 
@@ -27,17 +29,23 @@ type Reader struct {
 func (l *Log) Reader() *Reader { return &Reader{log: l} }
 
 // Read returns the record at a position, or ErrDamaged.
-func (r *Reader) Read(at Position) (Record, error) {
+func (r *Reader) Read(at Position) (Record, error) { return r.ReadSized(at, leastReadAhead) }
+
+// ReadSized is Read for a record that is likely to have a size.
+func (r *Reader) ReadSized(at Position, size int) (Record, error) {
 	if record, ok := r.inWindow(at); ok {
 		return record, nil
 	}
 	if at >= r.start && at < r.start+Position(2*len(r.window)) {
-		return r.readAhead(at, min(max(2*len(r.window), leastReadAhead), mostReadAhead))
+		size = max(size, min(2*len(r.window), mostReadAhead))
 	}
-	return r.readAhead(at, leastReadAhead)
+	return r.readAhead(at, size)
 }
 
 func (r *Reader) inWindow(at Position) (Record, bool) {
+	if r.kept {
+		return findEntry(r.window, at)
+	}
 	if at < r.start || at >= r.start+Position(len(r.window)) {
 		return Record{}, false
 	}
@@ -46,27 +54,28 @@ func (r *Reader) inWindow(at Position) (Record, bool) {
 
 // readAhead reads a record with a new window, of so many bytes or as many as it needs.
 func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
-	err := r.fill(at, bytes)
-	if size, ok := recordSize(r.window); err == nil && ok && size > len(r.window) {
-		err = r.fill(at, size)
+	var tried *segment
+	var err error
+	// Reclaim may put another file in the place of the one that is being read.
+	for s := r.log.segmentAt(at); s != tried && s != nil; s, tried = r.log.segmentAt(at), s {
+		err = r.fill(s, at, bytes)
+		if size, ok := recordSize(r.window); err == nil && !s.kept && ok && size > len(r.window) {
+			err = r.fill(s, at, size)
+		}
+		if record, ok := r.inWindow(at); ok {
+			return record, nil
+		}
 	}
-	if err != nil {
-		return Record{}, fmt.Errorf("%w: %s: %v: %w", ErrDamaged, r.log.dir, at, err)
-	}
-	record, ok := parseRecord(r.window, at)
-	if !ok {
-		return Record{}, fmt.Errorf("%w: %s: %v", ErrDamaged, r.log.dir, at)
-	}
-	return record, nil
+	return Record{}, errors.Join(fmt.Errorf("%w: %s: %v", ErrDamaged, r.log.dir, at), err)
 }
 
-func (r *Reader) fill(at Position, size int) error {
-	r.start, r.window = at, nil
-	s := r.log.segmentAt(at)
-	if s == nil || at.offset() >= s.size.Load() {
-		return nil
+func (r *Reader) fill(s *segment, at Position, bytes int) error {
+	r.start, r.window, r.kept = at, nil, s.kept
+	from, to := at.offset(), min(at.offset()+int64(bytes), s.size.Load())
+	if s.kept {
+		from, to = s.block(at)
 	}
-	size = int(min(int64(size), s.size.Load()-at.offset()))
+	size := int(max(to-from, 0))
 	var window []byte
 	if r.reused == nil {
 		window = make([]byte, size)
@@ -74,7 +83,7 @@ func (r *Reader) fill(at Position, size int) error {
 		*r.reused = slices.Grow((*r.reused)[:0], size)
 		window = (*r.reused)[:size]
 	}
-	n, err := s.file.ReadAt(window, at.offset())
+	n, err := s.file.ReadAt(window, from)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

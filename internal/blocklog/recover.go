@@ -1,8 +1,6 @@
 package blocklog
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -22,16 +20,17 @@ type suspect struct {
 // synced is known to be durable and whole. On a full disk the flush is left to
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
-	if len(l.segments()) == 0 {
+	all := l.segments()
+	if len(all) == 0 || all[len(all)-1].kept {
 		return nil
 	}
-	s := l.segments()[len(l.segments())-1]
+	s := all[len(all)-1]
 	var from int64
-	if synced.segment() == s.number {
+	if synced.segment() == s.From.segment() {
 		from = synced.offset()
 	}
 	end := from
-	err := s.scan(from, func(r Record, _ bool) error {
+	err := s.scanFile(from, s.size.Load(), func(r Record, _ int64, _ bool) error {
 		end = r.End().offset()
 		return nil
 	})
@@ -43,13 +42,15 @@ func (l *Log) Recover(synced Position) error {
 			return err
 		}
 		s.size.Store(end)
+		l.setSegments(all)
 	}
 	l.setTail(s)
+	l.sealed = l.end < l.dropped.Load().end
 	l.suspect = &suspect{from: from, to: end}
 	if l.suspect.checksum, err = s.copyTo(io.Discard, from, end); err != nil {
 		return err
 	}
-	if err := l.Sync(); !disk.IsFull(err) {
+	if err := l.Sync(); !disk.IsUnwritable(err) {
 		return err
 	}
 	return nil
@@ -62,7 +63,7 @@ func (l *Log) MendHeaders(report func(problem string)) error {
 		if !s.badHeader || s.size.Load() == 0 {
 			continue
 		}
-		report(fmt.Sprintf("the header of %s is damaged", l.path(s.number)))
+		report(fmt.Sprintf("the header of %s is damaged", l.path(s)))
 		if _, err := s.file.WriteAt(segmentHeader(), 0); disk.IsFull(err) {
 			continue
 		} else if err != nil {
@@ -86,7 +87,7 @@ func (l *Log) rewriteSuspect() error {
 		return err
 	}
 	if checksum != l.suspect.checksum {
-		return fmt.Errorf("%w: the end of %s changed before it was flushed", ErrDamaged, l.path(s.number))
+		return fmt.Errorf("%w: the end of %s changed before it was flushed", ErrDamaged, l.path(s))
 	}
 	if err := l.fs.SyncDir(l.dir); err != nil {
 		return err
@@ -99,54 +100,4 @@ func (s *segment) copyTo(w io.Writer, from, to int64) (checksum uint32, err erro
 	hash := crc32.New(castagnoli)
 	_, err = io.Copy(io.MultiWriter(w, hash), io.NewSectionReader(s.file, from, to-from))
 	return hash.Sum32(), err
-}
-
-// Scan calls fn for each intact record from a position on, passing over damage.
-// The payload is valid during the call only. afterDamage is true from the first
-// damage to the end of its segment: such a record could be part of another's
-// body, so its signature is not to be taken on trust.
-func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) error {
-	for _, s := range l.segments() {
-		var offset int64
-		if s.number < from.segment() {
-			continue
-		} else if s.number == from.segment() {
-			offset = from.offset()
-		}
-		if err := s.scan(offset, fn); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *segment) scan(offset int64, fn func(r Record, afterDamage bool) error) error {
-	offset = max(offset, int64(segmentHeaderSize))
-	if offset >= s.size.Load() {
-		return nil
-	}
-	left := s.size.Load() - offset
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, left), int(min(left, int64(2*maxRecordSize))))
-	afterDamage := false
-	for offset+int64(recordHeaderSize) < s.size.Load() {
-		b, err := in.Peek(recordHeaderSize)
-		if size, ok := recordSize(b); ok && offset+int64(size) <= s.size.Load() {
-			b, err = in.Peek(size)
-		}
-		if err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		step := 1
-		if r, ok := parseRecord(b, positionOf(s.number, offset)); ok {
-			if err := fn(r, afterDamage); err != nil {
-				return err
-			}
-			step = r.Size()
-		} else {
-			afterDamage = true
-		}
-		_, _ = in.Discard(step) // peeked already
-		offset += int64(step)
-	}
-	return nil
 }

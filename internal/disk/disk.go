@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path/filepath"
 	"syscall"
 )
@@ -67,13 +68,22 @@ func Cause(err error) error {
 	return err
 }
 
-// Probe writes and flushes a file of so many bytes, and removes it.
-func Probe(fsys FS, path string, size int) error {
+// Fill makes a file take so many bytes of the disk, unless it has that size. It leaves none if it fails.
+func Fill(fsys FS, path string, size int64) error {
 	file, err := fsys.OpenFile(path, true)
 	if err != nil {
 		return err
 	}
-	return errors.Join(overwrite(file, make([]byte, size)), file.Close(), fsys.Remove(path))
+	had, err := file.Size()
+	if err == nil && had != size {
+		noise := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // which no file system can compress
+		err = overwrite(file, noise)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, fsys.Remove(path))
+	}
+	return nil
 }
 
 // WriteAtomic durably replaces the file at path. A crash leaves the old content

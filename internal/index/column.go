@@ -22,13 +22,15 @@ type Column struct {
 	spec    *ColumnSpec
 	version *version // nil in the writer's column, which uses the DB's
 
+	carried *Table
+
 	first, length uint64
 	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
 	chunks     []*[chunkSize]byte
 	firstChunk uint64
 }
 
-// First returns the offset of the first byte that the column holds.
+// First returns the offset from which the column holds every byte.
 func (c *Column) First() uint64 { return c.first }
 
 // Len returns the offset after the column's last byte.
@@ -67,8 +69,15 @@ func (c *Column) Prefetch(offset uint64) {
 // ReadAt fills p from offset. Offsets come from the index itself, so a range
 // outside the column is ErrCorrupt.
 func (c *Column) ReadAt(p []byte, offset uint64) error {
-	if offset < c.first || offset > c.length || uint64(len(p)) > c.length-offset {
+	if offset > c.length || uint64(len(p)) > c.length-offset {
 		return fmt.Errorf("%w: %d bytes at %d lie outside column %s", ErrCorrupt, len(p), offset, c.spec.Name)
+	}
+	if offset < c.first && len(p) > 0 {
+		n := min(uint64(len(p)), c.first-offset)
+		if err := c.readCarried(p[:n], offset); err != nil {
+			return err
+		}
+		p, offset = p[n:], offset+n
 	}
 	for len(p) > 0 {
 		var n int

@@ -80,12 +80,12 @@ func (db *DB) flush(frozen [][]*memtable) ([]*run, error) {
 			sources[i] = m.appendCursors(sources[i], nil)
 		}
 	}
-	return db.writeRuns(sources)
+	return db.writeRuns(sources, nil)
 }
 
 // writeRuns merges each table's sources into a run, all in one new file. A table
-// without sources gets a nil run.
-func (db *DB) writeRuns(sources [][]cursor) ([]*run, error) {
+// gets a nil run if it has no entries but dead ones. dead may be nil.
+func (db *DB) writeRuns(sources [][]cursor, dead func(key, value []byte) bool) ([]*run, error) {
 	runs := make([]*run, len(sources))
 	if len(slices.Concat(sources...)) == 0 {
 		return runs, nil
@@ -94,7 +94,7 @@ func (db *DB) writeRuns(sources [][]cursor) ([]*run, error) {
 	f, err := db.writeRunFile(func(out *fileWriter) (err error) {
 		for i := range sources {
 			if err == nil && len(sources[i]) > 0 {
-				records[i], err = db.writeRun(out, db.specs[i], sources[i])
+				records[i], err = db.writeRun(out, db.specs[i], sources[i], dead)
 			}
 		}
 		return err
@@ -102,8 +102,11 @@ func (db *DB) writeRuns(sources [][]cursor) ([]*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.size == 0 {
+		return runs, db.discard(f)
+	}
 	for i, record := range records {
-		if len(sources[i]) == 0 {
+		if record.Size == 0 {
 			continue
 		}
 		if runs[i], err = openRun(f, record); err != nil {
@@ -141,6 +144,7 @@ func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 		if w.fresh {
 			db.files[w.last.file.number], v.columns[i] = w.last.file, append(slices.Clip(v.columns[i]), w.last)
 		}
+		v.columns[i] = withoutFilesBefore(v.columns[i], w.state.First/pageContent)
 	}
 	db.replace(v, db.current.Load())
 	// The caller may keep the commit function, and with it s, for long.

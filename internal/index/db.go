@@ -15,6 +15,7 @@ package index
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +32,8 @@ type TableSpec struct {
 	// Lookups says that Get is hot, often for absent keys. Such a table has
 	// filters and smaller blocks, and a hash table of its newest writes.
 	Lookups bool
+	// Deletes says that an empty value stands for no entry, so that Sieve may take it out.
+	Deletes bool
 }
 
 // ColumnSpec describes a column.
@@ -38,7 +41,7 @@ type ColumnSpec struct {
 	Name string
 	// Row is the bytes that the column has for each claim, or 0 if it has no such rows.
 	Row int
-	// Whole says that nothing is ever dropped from it.
+	// Whole says that it does not lose its old part when old claims go.
 	Whole bool
 }
 
@@ -102,12 +105,13 @@ func Open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec) (*DB
 }
 
 func open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec, g geometry) (*DB, error) {
+	tables = append(slices.Clip(tables), TableSpec{Name: Carried})
 	db := &DB{fs: fs, dir: dir, geometry: g, specs: tables, cache: new(cache), files: map[uint64]*file{}, committed: make([]columnState, len(columns))}
 	for i, spec := range tables {
 		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: memtable{order: new(order)}})
 	}
 	for i, spec := range columns {
-		db.columns = append(db.columns, Column{db: db, number: i, spec: &spec})
+		db.columns = append(db.columns, Column{db: db, number: i, spec: &spec, carried: db.Table(Carried)})
 	}
 	empty := &version{tables: make([]settledTable, len(tables)), columns: make([][]columnFile, len(columns))}
 	db.replace(empty, &Snapshot{tables: db.tables, columns: db.columns})

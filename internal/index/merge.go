@@ -36,6 +36,9 @@ var errClosing = errors.New("index is closing")
 type merge struct {
 	table int
 	runs  []*run
+	// A Sieve's merge leaves out the dead entries, which take about deadBytes.
+	dead      func(key, value []byte) bool
+	deadBytes int64
 }
 
 // startMerges starts the lanes that have work. Commits and merges call it; an
@@ -97,7 +100,7 @@ func (db *DB) plan(l lane) *merge {
 	for i, t := range db.version().tables {
 		runs := chooseRuns(t.runs, db.geometry.smallRun, above, upTo)
 		if runs != nil && (best == nil || totalSize(runs) < totalSize(best.runs)) {
-			best = &merge{i, runs}
+			best = &merge{table: i, runs: runs}
 		}
 	}
 	if best != nil {
@@ -151,8 +154,10 @@ func (db *DB) merge(m *merge) error {
 	v := db.edit()
 	t := &v.tables[m.table]
 	first := slices.Index(t.runs, m.runs[0])
-	db.files[merged.File] = merged.file
-	t.runs = slices.Concat(t.runs[:first], []*run{merged}, t.runs[first+len(m.runs):])
+	t.runs = slices.Delete(slices.Clone(t.runs), first, first+len(m.runs))
+	if merged != nil {
+		db.files[merged.File], t.runs = merged.file, slices.Insert(t.runs, first, merged)
+	}
 	db.replace(v, db.current.Load())
 	return nil
 }
@@ -163,7 +168,7 @@ func (db *DB) writeMerged(m *merge) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if free/2 < uint64(totalSize(m.runs)) {
+	if free/2 < uint64(totalSize(m.runs)-m.deadBytes) {
 		return nil, syscall.ENOSPC
 	}
 	cursors := make([]cursor, len(m.runs))
@@ -172,7 +177,7 @@ func (db *DB) writeMerged(m *merge) (*run, error) {
 	}
 	sources := make([][]cursor, len(db.specs))
 	sources[m.table] = cursors
-	runs, err := db.writeRuns(sources)
+	runs, err := db.writeRuns(sources, m.dead)
 	if err != nil {
 		return nil, err
 	}

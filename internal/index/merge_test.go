@@ -1,7 +1,9 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -77,6 +79,44 @@ func TestAbsentKeysRarelyReadTheDisk(t *testing.T) {
 	}
 	if reads > keys/50 {
 		t.Errorf("%d absent keys took %d reads", keys, reads)
+	}
+	must(t, db.Close())
+}
+
+func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
+	fs, rng := disktest.New(), rand.New(rand.NewPCG(4, 4))
+	db := openTest(t, fs)
+	const claims, size, dropped = 3000, 40, 2700
+	dead := func(n uint64) bool { return n < dropped && n%50 != 0 }
+	rows := randomBytes(rng, claims*size)
+	for n := range uint64(claims) {
+		db.Table("rising").Put(binary.BigEndian.AppendUint64(nil, n), rows[n*size:][:size])
+		if db.Column("rows").Append(rows[n*size:][:size]); n%100 == 99 {
+			must(t, db.Freeze(nil)())
+		}
+	}
+	db.merges.Wait()
+	before, old := fs.Used(), db.Snapshot()
+	for n := uint64(0); n < dropped; n += 50 {
+		db.Column("rows").Carry(rows[n*size:][:size], n*size, n)
+	}
+	db.Column("rows").DropBefore(dropped * size)
+	must(t, db.Freeze(nil)())
+	must(t, db.Sieve(t.Context(), "rising", func(key, _ []byte) bool { return dead(binary.BigEndian.Uint64(key)) }))
+	must(t, compareColumn(rng, old.Column("rows"), rows))
+	old.Release()
+	must(t, db.Close())
+	if fs.Used() > before/5 {
+		t.Errorf("%d bytes are left of %d", fs.Used(), before)
+	}
+	db = openTest(t, fs.Crash(nil))
+	for n := range uint64(claims) {
+		row := make([]byte, size-3)
+		err := db.Column("rows").ReadAt(row, n*size+3)
+		value, _, getErr := db.Table("rising").Get(binary.BigEndian.AppendUint64(nil, n), nil)
+		if want := rows[n*size:][:size]; dead(n) != errors.Is(err, ErrCorrupt) || !dead(n) && !(bytes.Equal(row, want[3:]) && bytes.Equal(value, want)) {
+			t.Fatalf("%d: %v, %v", n, err, getErr)
+		}
 	}
 	must(t, db.Close())
 }

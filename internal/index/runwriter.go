@@ -27,12 +27,12 @@ type runWriter struct {
 }
 
 // writeRun writes the merged entries of cursors, which are ordered newest first
-// and not all empty, and describes the result.
-func (db *DB) writeRun(out *fileWriter, spec TableSpec, cursors []cursor) (runRecord, error) {
+// and describes the result. It leaves out dead entries, and writes nothing if all are.
+func (db *DB) writeRun(out *fileWriter, spec TableSpec, cursors []cursor, dead func(key, value []byte) bool) (runRecord, error) {
 	w := &runWriter{out: out, geometry: db.geometry, lookups: spec.Lookups}
 	w.runStart, w.partStart = out.offset(), out.offset()
 	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
-		if w.add(key, value) && db.closing.Load() {
+		if (dead != nil && dead(key, value) || w.add(key, value)) && db.closing.Load() {
 			out.err = errClosing
 		}
 		return out.err == nil
@@ -95,6 +95,9 @@ func (w *runWriter) finish() runRecord {
 	}
 	if w.fences.entries > 0 {
 		w.endPart()
+	}
+	if w.directory.entries == 0 {
+		return runRecord{}
 	}
 	directory := w.out.writeUnit(w.directory.buf)
 	return runRecord{File: w.out.file.number, Size: w.out.offset() - w.runStart, Directory: directory, Last: w.last}

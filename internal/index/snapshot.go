@@ -19,7 +19,7 @@ func newSnapshot(v *version, value any, tables []Table, columns []Column) *Snaps
 		s.tables[i].version = v
 	}
 	for i := range s.columns {
-		s.columns[i].version = v
+		s.columns[i].version, s.columns[i].carried = v, &s.tables[len(s.tables)-1]
 	}
 	return s
 }

@@ -15,14 +15,14 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// Source holds a set of ids that only grows, and keeps the tree's nodes for it.
+// Source holds a set of ids, and keeps the tree's nodes for it.
 // No method is called from within another.
 type Source interface {
 	// ScanIDs calls fn for each id at or after from, in order, until fn returns false.
 	ScanIDs(from claim.ID, fn func(claim.ID) bool) error
 	// Node returns the last value put under key. The caller does not keep it.
 	Node(key []byte) (value []byte, ok bool, err error)
-	// PutNode stores a copy of value under key.
+	// PutNode stores a copy of value under key. An empty value stands for no node.
 	PutNode(key, value []byte)
 }
 
@@ -40,7 +40,7 @@ type Tree struct {
 // were saved together straight after a Refresh.
 func NewTree(source Source) *Tree { return &Tree{source: source} }
 
-// Add notes an id that has just been put in the source.
+// Add notes an id that has just been put in the source, or taken out of it.
 func (t *Tree) Add(id claim.ID) { t.added = append(t.added, id) }
 
 // Refresh folds the added ids into the stored nodes. It reads each leaf that
@@ -101,6 +101,10 @@ func (v *view) fold(s span, added []claim.ID) (summary, error) {
 		if err != nil {
 			return summary{}, err
 		}
+	}
+	if n.count() <= maxLeaf {
+		v.source.PutNode(s.appendTo(nil), nil)
+		return v.refold(s)
 	}
 	return v.put(s, &n), nil
 }

@@ -52,7 +52,7 @@ func (v *view) ids(s span, limit int) ([]claim.ID, error) {
 func (v *view) storedNode(s span) (n node, ok bool, err error) {
 	v.work += seekWork
 	value, ok, err := v.source.Node(s.appendTo(nil))
-	if err != nil || !ok {
+	if err != nil || !ok || len(value) == 0 {
 		return n, false, err
 	}
 	n, err = decodeNode(value)

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -12,13 +14,15 @@ import (
 )
 
 // indexVersion changes with the layout of the ledger, the range tree or the head. Another version is rebuilt.
-const indexVersion = 4
+const indexVersion = 5
 
 // head is where the index stands. It is committed with the index, before the tally's own meta.
 type head struct {
 	Version, TallyVersion uint8
 	ledger.Extent
-	Folded uint64 // the claims in the stored range tree
+	Folded     uint64 // the claims in the stored range tree
+	Generation uint64 // the seq at which the last one ended
+	LogSerial  uint64 // of the last drop from the log
 }
 
 func parseHead(meta []byte) (h head, rest []byte, err error) {
@@ -35,7 +39,8 @@ func (w *writer) freeze(tree folded) (commit func() error, err error) {
 	for key, node := range tree.nodes {
 		table.Put([]byte(key), node)
 	}
-	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims})
+	w.endGeneration()
+	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims, w.generation, w.log.Serial()})
 	w.ledger.KeepBriefs(tree.claims)
 	w.unflushed.Store(0)
 	w.uncovered.Store(0)
@@ -64,8 +69,10 @@ type checkpoints struct {
 	sync   func() error
 	bytes  int // of memory between checkpoints, or 0 for the default
 
-	mu     sync.Mutex // held for a checkpoint
-	wanted chan struct{}
+	mu       sync.Mutex // held for a checkpoint
+	unlogged *Doomed    // a Drop that the log has yet to hear of
+	wanted   chan struct{}
+	failed   atomic.Bool // the last one
 }
 
 // due reports whether that many checkpoints' worth has gathered.
@@ -78,15 +85,31 @@ func (c *checkpoints) due(times int64) bool {
 	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
 }
 
-// takeIfDue takes a checkpoint if that many are due, or the last one failed.
+// takeIfDue takes a checkpoint if that many are due, and the disk is thought to take it.
 func (c *checkpoints) takeIfDue(times int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.due(times) && !c.health.uncommitted.Load() {
+	if reason := c.health.unwritable.Load(); reason != nil {
+		return *reason
+	} else if !c.due(times) {
 		return nil
 	}
+	return c.takeLocked()
+}
+
+func (c *checkpoints) take() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.takeLocked()
+}
+
+func (c *checkpoints) takeLocked() error {
 	var commit func() error
-	tree, err := c.ranges.refresh()
+	var tree folded
+	err := c.logDrop()
+	if err == nil {
+		tree, err = c.ranges.refresh()
+	}
 	if err == nil {
 		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(tree); return err })
 	}
@@ -97,26 +120,17 @@ func (c *checkpoints) takeIfDue(times int64) error {
 	if err == nil {
 		err = c.health.judgeWrite(commit())
 	}
-	switch {
-	case err == nil:
-		c.health.committed()
-	case errors.Is(err, ErrUnwritable):
-		c.health.uncommitted.Store(true)
-		signal(c.wanted)
-	default:
+	if c.failed.Store(err != nil); err != nil && !errors.Is(err, ErrUnwritable) {
 		return c.health.fail(err)
 	}
 	return err
 }
 
-func (c *checkpoints) take() error { return c.takeIfDue(0) }
-
 // makeRoom keeps the index's memory bounded when checkpoints lag or fail.
 func (c *checkpoints) makeRoom() error {
-	if reason := c.health.unwritable.Load(); reason != nil && c.health.uncommitted.Load() {
-		return *reason // until the worker's next try succeeds
-	}
-	if !c.due(overdue) {
+	if reason := c.health.unwritable.Load(); reason != nil {
+		return cmp.Or(c.health.err(), *reason)
+	} else if !c.due(overdue) {
 		return nil
 	}
 	return c.takeIfDue(overdue)

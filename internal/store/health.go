@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -68,14 +67,17 @@ type health struct {
 	// lostFlush is set once a flush has failed. What the disk holds is then
 	// unknown, so the store writes no more until it has been opened again.
 	lostFlush atomic.Pointer[error]
-	// uncommitted is set while the last checkpoint could not be written.
-	uncommitted atomic.Bool
-	wantProbe   chan struct{}
-	probing     sync.Mutex
+	wantProbe chan struct{}
+
+	logBytes  func() int64
+	reserving sync.Mutex
+	reserved  atomic.Bool
+
+	probing sync.Mutex
 }
 
-func newHealth(o Options, changed func()) *health {
-	return &health{fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, failed: make(chan struct{}), wantProbe: make(chan struct{}, 1)}
+func newHealth(o Options, changed func(), logBytes func() int64) *health {
+	return &health{fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, logBytes: logBytes, failed: make(chan struct{}), wantProbe: make(chan struct{}, 1)}
 }
 
 func (h *health) err() error {
@@ -92,7 +94,10 @@ func (h *health) writeErr() error {
 	if err := h.err(); err != nil || h.lostFlush.Load() == nil {
 		return err
 	}
-	return *h.unwritable.Load()
+	if reason := h.unwritable.Load(); reason != nil {
+		return *reason
+	}
+	return h.fail(*h.lostFlush.Load())
 }
 
 func (h *health) fail(cause error) error {
@@ -124,7 +129,7 @@ func (h *health) judgeWrite(err error) error {
 		return err
 	}
 	if errors.Is(err, blocklog.ErrSync) {
-		h.block(err)
+		_ = h.block(err)
 		if h.lostFlush.CompareAndSwap(nil, &err) {
 			_ = h.probe() // writeErr has the outcome
 		}
@@ -140,6 +145,8 @@ func (h *health) block(cause error) error {
 	reason := ErrFull
 	if !disk.IsFull(cause) {
 		reason = fmt.Errorf("%w: %v", ErrUnwritable, disk.Cause(cause))
+	} else {
+		h.giveUpReserve()
 	}
 	if old := h.unwritable.Swap(&reason); old == nil || (*old).Error() != reason.Error() {
 		h.log.Error("the store cannot write, and will keep trying", "cause", cause)
@@ -149,24 +156,11 @@ func (h *health) block(cause error) error {
 	return reason
 }
 
-// committed notes a checkpoint that has been written.
-func (h *health) committed() {
-	if h.uncommitted.Swap(false) {
-		_ = h.probe() // the worker goes on if this fails
-	}
-}
-
-// probeBytes is more than the writer appends at once.
-const probeBytes = 2 << 20
-
-// probe tries the disk, and ends the time without writes if it takes them again.
+// probe tries a disk that has taken no writes.
 func (h *health) probe() error {
 	h.probing.Lock()
 	defer h.probing.Unlock()
-	if h.unwritable.Load() == nil {
-		return nil
-	}
-	err := disk.Probe(h.fs, filepath.Join(h.dir, probeName), probeBytes)
+	err := h.tryDisk()
 	// After a lost flush, reads go on only while the disk is one that opening again could not help.
 	if lost := h.lostFlush.Load(); lost != nil && !disk.IsFull(err) && !errors.Is(err, syscall.EROFS) {
 		return h.fail(*lost)
@@ -174,14 +168,35 @@ func (h *health) probe() error {
 	if err != nil {
 		return h.block(err)
 	}
-	if h.uncommitted.Load() {
-		return *h.unwritable.Load()
-	}
-	h.unwritable.Store(nil)
-	if h.lostFlush.Load() != nil { // meanwhile
-		return h.block(*h.lostFlush.Load())
-	}
-	h.log.Info("the store can write again")
-	h.changed()
 	return nil
+}
+
+func (h *health) unblock() error {
+	was := h.unwritable.Swap(nil)
+	if lost := h.lostFlush.Load(); lost != nil { // since the probe
+		return h.fail(*lost)
+	}
+	if was != nil {
+		h.log.Info("the store can write again")
+		h.changed()
+	}
+	return nil
+}
+
+// resumeWrites ends a time without writes, if the disk now takes a probe and any checkpoint that it refused.
+func (s *Store) resumeWrites() error {
+	if s.Unwritable() == nil {
+		if err := s.health.judgeWrite(s.health.keepReserve()); err != nil || !s.checkpoints.failed.Load() {
+			return err
+		}
+	}
+	if err := s.health.probe(); err != nil {
+		return err
+	}
+	if s.checkpoints.failed.Load() {
+		if err := s.checkpoints.take(); err != nil {
+			return err
+		}
+	}
+	return s.health.unblock()
 }

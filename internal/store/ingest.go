@@ -133,6 +133,9 @@ func (s *Store) write(fn func(*writer) error) error {
 	if s.pool.HasReady() || s.pool.Wasteful(s.leastPoolGarbage()) {
 		signal(s.wantRelease)
 	}
+	if s.health.wantsReserve() {
+		signal(s.health.wantProbe)
+	}
 	if s.checkpoints.due(1) {
 		signal(s.checkpoints.wanted)
 	}

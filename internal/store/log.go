@@ -33,7 +33,7 @@ func (s *Store) Released() <-chan struct{} { return s.released }
 // Stamp stands for the history before a position. Another disk, or this one after it has lost claims, gives another.
 func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
 	err = s.readLedger(func(r ledger.Reader) error {
-		if position > r.Head.Claims || position < r.First() {
+		if !r.HasMark(position) {
 			return ErrNoSuchPosition
 		}
 		m, err := r.MarkAt(position)
@@ -43,11 +43,11 @@ func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
 	return stamp, err
 }
 
-// ReadLog appends the blocks between two positions, each as its payload's length
+// ReadLog appends the held blocks between two positions, each as its payload's length
 // in a varint, its payload and its signature.
 func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 	err := s.Read(func(p tally.Pinned) error {
-		if to > p.Ledger.Head.Claims || from < p.Ledger.First() {
+		if to > p.Ledger.Head.Claims {
 			return ErrNoSuchPosition
 		}
 		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
@@ -160,8 +160,8 @@ func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error
 	for seq, end := uint64(0), s.Head(); seq < end; {
 		// fn may be slow, so it runs with nothing pinned.
 		err := s.readLedger(func(r ledger.Reader) error {
-			batch, seq = batch[:0], max(seq, r.First())
-			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq++ {
+			batch, seq = batch[:0], r.Next(seq)
+			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {
 				h, err := r.Load(seq)
 				if err != nil {
 					return err

@@ -14,7 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
-func unpack(t *testing.T, packed []byte) (ids []claim.ID, bytes int) {
+func unpack(t testing.TB, packed []byte) (ids []claim.ID, bytes int) {
 	for len(packed) > 0 {
 		size, n := binary.Uvarint(packed)
 		_, id, err := claim.Decode(packed[n : n+int(size)])

@@ -22,7 +22,6 @@ const (
 	logDir     = "log"
 	pendingDir = "pending"
 	indexDir   = "index"
-	probeName  = "probe.tmp"
 )
 
 // Open opens the store in a folder, or makes it. It recovers from any crash,
@@ -48,9 +47,10 @@ func Open(o Options) (*Store, error) {
 	s.stop = stop
 	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
-	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.health.probe) })
+	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
 	s.workers.Go(func() { s.scrub(ctx) })
 	signal(s.wantRelease)
+	signal(s.health.wantProbe)
 	return s, nil
 }
 
@@ -100,7 +100,10 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	return s, poolHasGap, s.replay(report)
 }
 
-var indexColumns = slices.Concat(ledger.Columns, tally.Columns)
+var (
+	indexTables  = slices.Concat(ledger.Tables, []index.TableSpec{rangesTable}, tally.Tables)
+	indexColumns = slices.Concat(ledger.Columns, []index.ColumnSpec{generationsColumn}, tally.Columns)
+)
 
 func (s *Store) openFiles() (err error) {
 	o := &s.options
@@ -114,8 +117,7 @@ func (s *Store) openFiles() (err error) {
 	if s.poolLog, err = blocklog.Open(o.FS, filepath.Join(o.Dir, pendingDir), o.segmentSize); err != nil {
 		return err
 	}
-	tables := slices.Concat(ledger.Tables, []index.TableSpec{rangesTable}, tally.Tables)
-	s.db, err = index.Open(o.FS, filepath.Join(o.Dir, indexDir), tables, indexColumns)
+	s.db, err = index.Open(o.FS, filepath.Join(o.Dir, indexDir), indexTables, indexColumns)
 	return err
 }
 
@@ -126,11 +128,14 @@ func (s *Store) assemble() error {
 	if err != nil {
 		return err
 	}
-	s.health = newHealth(*o, s.changes.signal)
+	s.health = newHealth(*o, s.changes.signal, s.log.Bytes)
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db,
-		ledger: ledger.NewWriter(s.db, s.log, h.Extent),
+		generation: h.Generation,
+	}
+	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
+		return err
 	}
 	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers); err != nil {
 		return err
@@ -144,13 +149,10 @@ func (s *Store) assemble() error {
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
-	return s.readLedger(func(r ledger.Reader) error {
-		ours, err := r.Knows(h.Head)
-		if err == nil && !ours {
-			err = fmt.Errorf("%w: it was made from another log", ledger.ErrInconsistent)
-		}
-		return err
-	})
+	if h.LogSerial != s.log.Serial() {
+		return fmt.Errorf("%w: a collection was cut short", ledger.ErrInconsistent)
+	}
+	return s.readLedger(ledger.Reader.CheckLog)
 }
 
 func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
@@ -165,7 +167,7 @@ func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
 			s.db.Column(spec.Name).StartAt(s.options.firstOffset)
 		}
 	}
-	return head{Extent: ledger.Extent{Head: Mark{Claims: first}, Dropped: first}, Folded: first}, nil, nil
+	return head{Extent: ledger.Extent{Head: Mark{Claims: first}, Dropped: first, Whole: first}, Folded: first, Generation: first, LogSerial: s.log.Serial()}, nil, nil
 }
 
 // Close stops the store. A sound one is flushed, so that it opens at once. A

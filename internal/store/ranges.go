@@ -2,17 +2,19 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-var rangesTable = index.TableSpec{Name: "ranges", Lookups: true}
+var rangesTable = index.TableSpec{Name: "ranges", Lookups: true, Deletes: true}
 
 // ranges keeps the range tree of the accepted ids. The writer spends nothing on
 // it: whoever needs the tree folds in the claims that have come since.
@@ -26,6 +28,7 @@ type ranges struct {
 // folded is the tree of so many claims, as the nodes that differ from the index's. It never changes.
 type folded struct {
 	claims uint64
+	drop   *ledger.Doomed // the last that it reflects
 	nodes  map[string][]byte
 }
 
@@ -60,7 +63,10 @@ func (r *ranges) stored(f folded) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.folded.nodes = maps.Clone(r.folded.nodes)
-	maps.DeleteFunc(r.folded.nodes, func(key string, node []byte) bool { return bytes.Equal(node, f.nodes[key]) })
+	maps.DeleteFunc(r.folded.nodes, func(key string, node []byte) bool {
+		stored, ok := f.nodes[key]
+		return ok && bytes.Equal(node, stored)
+	})
 }
 
 // treeSource implements reconcile.Source.
@@ -71,21 +77,34 @@ type treeSource struct {
 }
 
 func (s *treeSource) fold() error {
-	if s.claims == s.Head.Claims {
+	if s.claims == s.Head.Claims && s.drop == s.LastDrop() {
 		return nil
 	}
 	shared := s.nodes
 	s.nodes = make(map[string][]byte, len(shared))
 	maps.Copy(s.nodes, shared)
 	tree, reader := reconcile.NewTree(s), s.Reader()
-	for ; s.claims < s.Head.Claims; s.claims++ {
+	for s.claims = s.Next(s.claims); s.claims < s.Head.Claims; s.claims = s.Next(s.claims + 1) {
 		brief, err := reader.Brief(s.claims)
 		if err != nil {
 			return err
 		}
 		tree.Add(brief.ID)
 	}
-	return tree.Refresh()
+	if err := tree.Refresh(); err != nil || s.drop == s.LastDrop() {
+		return err
+	}
+	s.drop = s.LastDrop()
+	var err error
+	n := 0
+	scanErr := s.EachDoomed(s.drop, func(id claim.ID) bool {
+		tree.Add(id)
+		if n++; n%(1<<16) == 0 {
+			err = tree.Refresh()
+		}
+		return err == nil
+	})
+	return errors.Join(scanErr, err, tree.Refresh())
 }
 
 func (s *treeSource) Node(key []byte) ([]byte, bool, error) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -25,24 +26,24 @@ func (s *Store) scrub(ctx context.Context) {
 // scrubPass reads every record, then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
-	claims := s.Head() - s.options.firstSeq
-	start := rand.Uint64N(claims + 1)
-	for done := uint64(0); done < claims; {
-		if err := sleep(ctx, tick); err != nil {
-			return err
-		}
-		err := s.readLedger(func(r ledger.Reader) error {
-			for bytes := 0; bytes < scrubBytes && done < claims; done++ {
-				record, err := r.Record(r.First() + (start+done)%claims)
-				if err != nil {
-					return err
-				}
-				bytes += record.Size()
+	end := s.Head()
+	start := end - rand.Uint64N(s.now().ledger.Held()+1)
+	for _, part := range [][2]uint64{{start, end}, {0, start}} {
+		for seq := part[0]; seq < part[1]; {
+			if err := sleep(ctx, tick); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return err
+			err := s.readLedger(func(r ledger.Reader) (err error) {
+				for bytes := 0; bytes < scrubBytes && seq < part[1] && err == nil; {
+					from := r.Next(seq)
+					seq = min(from+admitBlocks, part[1])
+					err = r.Each(from, seq, func(record blocklog.Record) error { bytes += record.Size(); return nil })
+				}
+				return err
+			})
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return s.health.judgeRead(s.db.Check(ctx))

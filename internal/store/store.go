@@ -66,6 +66,9 @@ type Store struct {
 	ranges       *ranges
 	checkpoints  *checkpoints
 
+	readers    readers
+	collecting sync.Mutex // held for a Drop or a Reclaim
+
 	changes  beacon
 	flushed  atomic.Uint64
 	released chan struct{}
@@ -92,6 +95,7 @@ func (s *Store) Read(fn func(tally.Pinned) error) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	defer s.readers.enter().Add(-1)
 	snapshot := s.db.Snapshot()
 	defer snapshot.Release()
 	m := snapshot.Value.(*moment)

@@ -72,16 +72,15 @@ func (a *audit) expect(ok bool, id claim.ID, problem string) {
 
 func (a *audit) checkClaims(ctx context.Context, progress func(done, total uint64)) error {
 	defer a.checkSignatures()
-	first := a.reader.First()
-	a.Claims = a.reader.Head.Claims - first
-	for done := uint64(0); done < a.Claims; done++ {
+	a.Claims = a.reader.Held()
+	for done, seq := uint64(0), a.reader.Next(0); done < a.Claims; done, seq = done+1, a.reader.Next(seq+1) {
 		if progress != nil && (done%mostCheckBatch == 0 || done+1 == a.Claims) {
 			progress(done+1, a.Claims)
 		}
 		if len(a.Problems) >= mostProblems {
 			return errEnoughProblems
 		}
-		if err := errors.Join(ctx.Err(), a.checkClaim(first+done)); err != nil {
+		if err := errors.Join(ctx.Err(), a.checkClaim(seq)); err != nil {
 			return err
 		}
 	}

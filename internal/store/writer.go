@@ -21,14 +21,15 @@ type writer struct {
 	health  *health
 	changed func()
 
-	mu       sync.Mutex // held for a turn; guards the rest, but for the atomics
-	log      *blocklog.Log
-	pool     *pool.Pool
-	db       *index.DB
-	ledger   *ledger.Writer
-	tally    *tally.Writer
-	plan     plan
-	onAccept func(Acceptance)
+	mu         sync.Mutex // held for a turn; guards the rest, but for the atomics
+	log        *blocklog.Log
+	pool       *pool.Pool
+	db         *index.DB
+	ledger     *ledger.Writer
+	tally      *tally.Writer
+	plan       plan
+	generation uint64 // the seq at which the last one ended
+	onAccept   func(Acceptance)
 
 	runs runs
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
@@ -82,15 +83,16 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	if err := w.accept(o.Tag); err != nil {
 		return err
 	}
-	if err := w.hold(orphans); err != nil || !w.pool.HasReady() {
-		return err
+	holdErr := w.hold(orphans)
+	if !w.pool.HasReady() {
+		return holdErr
 	}
 	// A few waiting descendants are accepted before the caller hears of their
 	// parent. The worker does the rest, and tries again if it cannot write.
-	if err := w.health.judgeWrite(w.release()); !errors.Is(err, ErrUnwritable) {
+	if err := w.health.judgeWrite(w.release()); err != nil && !errors.Is(err, ErrUnwritable) {
 		return err
 	}
-	return nil
+	return holdErr
 }
 
 // enter adds a block to the plan, unless it is a duplicate or an orphan.

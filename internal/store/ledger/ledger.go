@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
@@ -17,13 +19,28 @@ import (
 // ErrInconsistent means that the index must be rebuilt.
 var ErrInconsistent = errors.New("the index disagrees with the log")
 
-const placeSize = 8
+// IDsTable maps each id to its seq, as a varint.
+const IDsTable = "ids"
 
-// The ledger's part of the index.
+// The ledger's part of the index. A row of places is a place, and survivors ends in the set of Tip.Survivors.
 var (
-	Tables  = []index.TableSpec{{Name: "ids", Lookups: true}}      // id → seq, as a varint
-	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize}} // each seq's position in the log
+	Tables  = []index.TableSpec{{Name: IDsTable, Lookups: true}}
+	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize}, {Name: "survivors", Whole: true}}
 )
+
+// place is a claim's record, as the index knows it.
+type place struct {
+	position    blocklog.Position
+	size, stamp uint32
+}
+
+const placeSize = 16
+
+func parsePlace(b []byte) place {
+	return place{blocklog.Position(binary.LittleEndian.Uint64(b)), binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:])}
+}
+
+func (p place) end() blocklog.Position { return p.position + blocklog.Position(p.size) }
 
 // Extent is how far a ledger goes. It is committed with the index.
 type Extent struct {
@@ -32,6 +49,9 @@ type Extent struct {
 	End blocklog.Position
 	// Dropped is how many of the claims before Head are no longer held.
 	Dropped uint64
+	// Whole is the seq from which none has been dropped.
+	Whole       uint64
+	SurvivorsAt uint64
 }
 
 // Held returns the number of claims that are held.
@@ -40,20 +60,24 @@ func (e *Extent) Held() uint64 { return e.Head.Claims - e.Dropped }
 // Tip is what a Writer has entered. It never changes.
 type Tip struct {
 	Extent
-	log    *blocklog.Log
-	recent recent
+	log       *blocklog.Log
+	recent    recent
+	survivors *roaring64.Bitmap
+	lastDrop  *Doomed
 }
 
 // Writer enters claims.
 type Writer struct {
-	tip    Tip
-	ids    *index.Table
-	places *index.Column
+	tip               Tip
+	ids               *index.Table
+	places, survivors *index.Column
 }
 
 // NewWriter returns the writer of an index that was committed with an extent.
-func NewWriter(db *index.DB, log *blocklog.Log, e Extent) *Writer {
-	return &Writer{Tip{e, log, recent{first: e.Head.Claims}}, db.Table("ids"), db.Column("places")}
+func NewWriter(db *index.DB, log *blocklog.Log, e Extent) (*Writer, error) {
+	tip := Tip{Extent: e, log: log, recent: recent{first: e.Head.Claims}}
+	w := &Writer{tip, db.Table(IDsTable), db.Column("places"), db.Column("survivors")}
+	return w, w.loadSurvivors()
 }
 
 // Tip returns what has been entered, for publishing together with the index.
@@ -66,14 +90,19 @@ func (w *Writer) Claims() uint64 { return w.tip.Head.Claims }
 func (w *Writer) Prefetch(id *claim.ID) { w.ids.Prefetch(id[:]) }
 
 // SeqOf finds a claim among all that have been entered.
-func (w *Writer) SeqOf(id *claim.ID) (seq uint64, held bool, err error) { return seqOf(w.ids, id) }
+func (w *Writer) SeqOf(id *claim.ID) (seq uint64, held bool, err error) {
+	return w.tip.seqOf(w.ids, id)
+}
 
 // Enter gives the next seq to a record of the log.
 func (w *Writer) Enter(id *claim.ID, record *blocklog.Record) {
 	seq := w.tip.Head.Claims
-	var b [binary.MaxVarintLen64]byte
+	var b [placeSize]byte
 	w.ids.Put(id[:], binary.AppendUvarint(b[:0], seq))
-	w.places.Append(binary.LittleEndian.AppendUint64(b[:0], uint64(record.Position)))
+	binary.LittleEndian.PutUint64(b[:], uint64(record.Position))
+	binary.LittleEndian.PutUint32(b[8:], uint32(record.Size()))
+	binary.LittleEndian.PutUint32(b[12:], record.Stamp)
+	w.places.Append(b[:])
 	w.tip.recent.add(seq, Brief{*id, record.Stamp})
 	w.tip.Head, w.tip.End = Mark{seq + 1, record.Stamp}, record.End()
 }
@@ -83,14 +112,14 @@ func (w *Writer) KeepBriefs(from uint64) {
 	w.tip.recent.forget(min(from, w.Claims()-min(w.Claims(), leastRecent)))
 }
 
-func seqOf(ids *index.Table, id *claim.ID) (seq uint64, held bool, err error) {
+func (t *Tip) seqOf(ids *index.Table, id *claim.ID) (seq uint64, held bool, err error) {
 	var buffer [binary.MaxVarintLen64]byte
 	value, held, err := ids.Get(id[:], buffer[:0])
-	return SeqIn(value), held, err
+	seq = seqIn(value)
+	return seq, held && !t.WasDropped(seq), err
 }
 
-// SeqIn returns the seq in a value of the table of ids.
-func SeqIn(value []byte) uint64 {
+func seqIn(value []byte) uint64 {
 	seq, _ := binary.Uvarint(value)
 	return seq
 }
@@ -98,25 +127,38 @@ func SeqIn(value []byte) uint64 {
 // State is the accepted claims at one moment. It is good until its snapshot is released.
 type State struct {
 	*Tip
-	// IDs maps each id to its seq, which SeqIn reads.
-	IDs    *index.Table
+	ids    *index.Table
 	places *index.Column
 }
 
 // On joins a tip and the snapshot that it was published with.
 func (t *Tip) On(snapshot *index.Snapshot) State {
-	return State{t, snapshot.Table("ids"), snapshot.Column("places")}
+	return State{t, snapshot.Table(IDsTable), snapshot.Column("places")}
 }
 
-// First returns the seq from which every claim is held.
+// First returns the seq from which the columns have a row for every claim, dropped or not. Survivors may lie below it.
 func (s State) First() uint64 { return s.places.First() / placeSize }
 
 // SeqOf finds an accepted claim.
-func (s State) SeqOf(id *claim.ID) (seq uint64, held bool, err error) { return seqOf(s.IDs, id) }
+func (s State) SeqOf(id *claim.ID) (seq uint64, held bool, err error) { return s.seqOf(s.ids, id) }
 
 // ScanIDs calls fn for each id at or after from, in order, until fn returns false.
 func (s State) ScanIDs(from claim.ID, fn func(claim.ID) bool) error {
-	return s.IDs.Scan(from[:], nil, func(key, _ []byte) bool { return fn(claim.ID(key)) })
+	return s.Scan(from[:], nil, func(id []byte, _ uint64) bool { return fn(claim.ID(id)) })
+}
+
+// Scan calls fn for each held id in [from, to), in order, until fn returns false. A nil to means no end.
+func (s State) Scan(from, to []byte, fn func(id []byte, seq uint64) bool) error {
+	return s.ids.Scan(from, to, func(key, value []byte) bool {
+		seq := seqIn(value)
+		return s.WasDropped(seq) || fn(key, seq)
+	})
+}
+
+func (s State) place(seq uint64) (place, error) {
+	var b [placeSize]byte
+	err := s.places.ReadAt(b[:], seq*placeSize)
+	return parsePlace(b[:]), err
 }
 
 // Missing returns those of some ids that are not accepted.
@@ -143,14 +185,14 @@ func (s State) Reader() Reader { return Reader{s, s.log.Reader()} }
 
 // Record reads a claim's record.
 func (r Reader) Record(seq uint64) (blocklog.Record, error) {
-	if seq >= r.Head.Claims {
+	if !r.Holds(seq) {
 		return blocklog.Record{}, fmt.Errorf("%w: no claim %d", ErrInconsistent, seq)
 	}
-	var b [placeSize]byte
-	if err := r.places.ReadAt(b[:], seq*placeSize); err != nil {
+	p, err := r.place(seq)
+	if err != nil {
 		return blocklog.Record{}, err
 	}
-	return r.records.Read(blocklog.Position(binary.LittleEndian.Uint64(b[:])))
+	return r.records.ReadSized(p.position, int(p.size))
 }
 
 // Block reads the block with an id, if it is accepted.
@@ -163,24 +205,28 @@ func (r Reader) Block(id *claim.ID) (block claim.Block, held bool, err error) {
 	return record.Block, err == nil, err
 }
 
-// Each calls fn with the records from one seq up to another. A payload is valid during the call only.
+// Each calls fn with the held records from one seq up to another. A payload is valid during the call only.
 func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
-	const most = 512
-	var places [(most + 1) * placeSize]byte
-	var positions [most + 1]blocklog.Position
-	for n := uint64(0); from < to; from += n {
-		n = min(to-from, most)
-		positions[n] = s.End // unless there is a later claim
-		b := places[:min(n+1, s.Head.Claims-from)*placeSize]
-		if err := s.places.ReadAt(b, from*placeSize); err != nil {
+	const most = 256
+	var rows [most * placeSize]byte
+	var positions [most]blocklog.Position
+	for from = s.Next(from); from < to; {
+		n := 1
+		for n < most && from+uint64(n) < to && s.Holds(from+uint64(n)) {
+			n++
+		}
+		if err := s.places.ReadAt(rows[:n*placeSize], from*placeSize); err != nil {
 			return err
 		}
-		for i := range len(b) / placeSize {
-			positions[i] = blocklog.Position(binary.LittleEndian.Uint64(b[i*placeSize:]))
+		var last place
+		for i := range n {
+			last = parsePlace(rows[i*placeSize:])
+			positions[i] = last.position
 		}
-		if err := s.log.Each(positions[:n], positions[n], fn); err != nil {
+		if err := s.log.Each(positions[:n], last.end(), fn); err != nil {
 			return err
 		}
+		from = s.Next(from + uint64(n))
 	}
 	return nil
 }
@@ -203,7 +249,7 @@ func (r Reader) Load(seq uint64) (h Held, err error) {
 	return h, nil
 }
 
-// Brief returns a claim's id and stamp, from memory if it is recent.
+// Brief returns a held claim's id, from memory if it is recent.
 func (r Reader) Brief(seq uint64) (Brief, error) {
 	if seq >= r.recent.first && seq < r.Head.Claims {
 		return r.recent.at(seq), nil
@@ -212,20 +258,41 @@ func (r Reader) Brief(seq uint64) (Brief, error) {
 	return Brief{h.ID, h.Record.Stamp}, err
 }
 
-// MarkAt returns the mark after so many claims, which must be at most the head's.
-func (r Reader) MarkAt(claims uint64) (Mark, error) {
-	if claims == r.First() {
+// HasMark reports whether the mark after so many claims is still known.
+func (s State) HasMark(claims uint64) bool {
+	return claims == 0 || claims == s.Head.Claims || claims < s.Head.Claims && (claims > s.First() || s.Holds(claims-1))
+}
+
+// MarkAt returns the mark after so many claims. If that is no longer known, it is one that Knows denies.
+func (s State) MarkAt(claims uint64) (Mark, error) {
+	if claims == s.Head.Claims {
+		return s.Head, nil
+	} else if claims == 0 || !s.HasMark(claims) {
 		return Mark{Claims: claims}, nil
 	}
-	last, err := r.Brief(claims - 1)
-	return Mark{claims, last.Stamp}, err
+	last, err := s.place(claims - 1)
+	return Mark{claims, last.stamp}, err
 }
 
 // Knows reports whether this history passes through a mark.
-func (r Reader) Knows(m Mark) (bool, error) {
-	if m.Claims > r.Head.Claims || m.Claims < r.First() {
-		return false, nil
+func (s State) Knows(m Mark) (bool, error) {
+	ours, err := s.MarkAt(m.Claims)
+	return ours == m && s.HasMark(m.Claims), err
+}
+
+// CheckLog returns ErrInconsistent if the index was made from another log.
+func (r Reader) CheckLog() error {
+	seq, some := r.Prev(r.Head.Claims)
+	if !some {
+		return nil
 	}
-	ours, err := r.MarkAt(m.Claims)
-	return ours == m, err
+	record, err := r.Record(seq)
+	if err != nil {
+		return err
+	}
+	p, err := r.place(seq)
+	if err == nil && p.stamp != record.Stamp {
+		err = fmt.Errorf("%w: it was made from another log", ErrInconsistent)
+	}
+	return err
 }

@@ -49,9 +49,10 @@ func (p *Pool) Read(reader *blocklog.Reader, slot Slot) (*Waiting, error) {
 func (p *Pool) record(reader *blocklog.Reader, slot Slot) (record blocklog.Record, ok bool, err error) {
 	for tried := blocklog.Position(0); ; {
 		at := p.position(slot)
-		if at == 0 {
+		switch at {
+		case 0:
 			return record, false, nil
-		} else if at == tried {
+		case tried:
 			return record, false, damaged(err)
 		}
 		if record, err = reader.Read(at); err == nil {

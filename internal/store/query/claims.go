@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -93,7 +92,7 @@ func (v *view) clockList(since, until uint64) list {
 				return nil
 			}
 		}
-		return v.IDs.Scan(from, high, func(key, value []byte) bool { return fn(key, ledger.SeqIn(value)) })
+		return v.Scan(from, high, fn)
 	}
 }
 

@@ -1,0 +1,147 @@
+package blocklog
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"sort"
+)
+
+// A kept file holds what is left of a range of positions, which is its name.
+//
+//	header:  as a segment's
+//	entries: position u64 | record
+//	fences:  position u64 | offset u64, of an entry every keptBlock bytes or so
+//	trailer: number of fences u32 | CRC-32C of the fences
+//
+// It stands for that whole range, whatever narrower files a crash has left there.
+const (
+	positionSize = 8
+	fenceSize    = 16
+	trailerSize  = 8
+	keptBlock    = 8 << 10
+	keptTemp     = "kept.tmp"
+)
+
+type fence struct {
+	position Position
+	offset   int64
+}
+
+func keptName(r Span) string { return fmt.Sprintf("%016x-%016x.kept", uint64(r.From), uint64(r.To)) }
+
+func parseKeptName(name string) (r Span, ok bool) {
+	_, err := fmt.Sscanf(name, "%x-%x.kept", &r.From, &r.To)
+	return r, err == nil && keptName(r) == name
+}
+
+// loadFences reads the fences or, if they are damaged, finds them again.
+func (s *segment) loadFences() error {
+	size := s.size.Load()
+	var trailer [trailerSize]byte
+	if _, err := s.file.ReadAt(trailer[:], max(size-trailerSize, 0)); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if s.entriesEnd = size - trailerSize - fenceSize*int64(binary.LittleEndian.Uint32(trailer[:])); s.entriesEnd > int64(segmentHeaderSize) {
+		b := make([]byte, size-trailerSize-s.entriesEnd)
+		if _, err := s.file.ReadAt(b, s.entriesEnd); err != nil {
+			return err
+		}
+		if len(b) > 0 && crc32.Checksum(b, castagnoli) == binary.LittleEndian.Uint32(trailer[4:]) {
+			for ; len(b) > 0; b = b[fenceSize:] {
+				s.fences = append(s.fences, fence{Position(binary.LittleEndian.Uint64(b)), int64(binary.LittleEndian.Uint64(b[8:]))})
+			}
+			return nil
+		}
+	}
+	s.entriesEnd = size
+	return s.scanFile(0, size, func(r Record, offset int64, afterDamage bool) error {
+		s.addFence(r.Position, offset, afterDamage)
+		return nil
+	})
+}
+
+func (s *segment) addFence(at Position, offset int64, always bool) {
+	if n := len(s.fences); n == 0 || always || offset >= s.fences[n-1].offset+keptBlock {
+		s.fences = append(s.fences, fence{at, offset})
+	}
+}
+
+// block returns the bytes of a kept file in which a position's entry must be.
+func (s *segment) block(at Position) (from, to int64) {
+	i := sort.Search(len(s.fences), func(i int) bool { return s.fences[i].position > at })
+	from, to = int64(segmentHeaderSize), s.entriesEnd
+	if i > 0 {
+		from = s.fences[i-1].offset
+	}
+	if i < len(s.fences) {
+		to = s.fences[i].offset
+	}
+	return from, to
+}
+
+// findEntry looks for a position's record in a block. It does not trust the
+// lengths on the way, so that damage costs only the entries that it touches.
+func findEntry(block []byte, at Position) (Record, bool) {
+	var wanted [positionSize]byte
+	binary.LittleEndian.PutUint64(wanted[:], uint64(at))
+	for {
+		i := bytes.Index(block, wanted[:])
+		if i < 0 {
+			return Record{}, false
+		}
+		if r, ok := parseRecord(block[i+positionSize:], at); ok {
+			return r, true
+		}
+		block = block[i+1:]
+	}
+}
+
+// writeKept makes the kept file of a range under a temporary name, from the records that
+// fill gives it in order. It returns nil, and makes no file, if there are none.
+func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *segment, err error) {
+	temporary := filepath.Join(l.dir, keptTemp)
+	s, offset := &segment{Span: r, name: keptName(r), kept: true}, int64(segmentHeaderSize)
+	var out *bufio.Writer
+	defer func() {
+		if err != nil && s.file != nil {
+			err = errors.Join(err, l.fs.Remove(temporary), s.file.Close())
+		}
+	}()
+	err = fill(func(r Record) (err error) {
+		if out == nil {
+			if s.file, err = l.fs.OpenFile(temporary, true); err != nil {
+				return err
+			}
+			if err := s.file.Truncate(0); err != nil {
+				return err
+			}
+			out = bufio.NewWriterSize(io.NewOffsetWriter(s.file, 0), 256<<10)
+			_, _ = out.Write(segmentHeader()) // an error sticks
+		}
+		s.addFence(r.Position, offset, false)
+		n, err := out.Write(appendRecord(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(r.Position)), &r))
+		offset += int64(n)
+		return err
+	})
+	if err != nil || out == nil {
+		return nil, err
+	}
+	var b []byte
+	for _, f := range s.fences {
+		b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(f.position)), uint64(f.offset))
+	}
+	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, uint32(len(s.fences))), crc32.Checksum(b, castagnoli))
+	_, _ = out.Write(b)
+	s.entriesEnd = offset
+	s.size.Store(offset + int64(len(b)))
+	if err := errors.Join(out.Flush(), s.file.Sync()); err != nil {
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,116 @@
+package blocklog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+// Open opens or makes the log in dir, with segments of up to a size. Call Recover before Append or Sync.
+func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
+	if err := fs.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	l.setSegments(nil)
+	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	// No position is ever given out twice, even if damage or an operator has taken the log's end away.
+	l.lastNumber = l.dropped.Load().end.segment()
+	if all := l.segments(); len(all) > 0 {
+		l.lastNumber = max(l.lastNumber, (all[len(all)-1].To - 1).segment())
+	}
+	return l, nil
+}
+
+// openSegments also finishes whatever replacement of files a crash interrupted.
+func (l *Log) openSegments() error {
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	var found []*segment
+	for _, name := range names {
+		var number uint32
+		if r, ok := parseKeptName(name); ok {
+			found = append(found, &segment{Span: r, name: name, kept: true})
+		} else if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && segmentName(number) == name {
+			found = append(found, newSegment(number))
+		} else if name == keptTemp {
+			_ = l.fs.Remove(filepath.Join(l.dir, name)) // it only takes room
+		}
+	}
+	// Of files that start together, a kept one comes first, and then the wider.
+	slices.SortFunc(found, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), -cmp.Compare(a.rank(), b.rank()))
+	})
+	if slices.ContainsFunc(found, func(s *segment) bool { return s.kept }) {
+		// A killed process may have left a kept file whose name is not durable.
+		if err := l.fs.SyncDir(l.dir); err != nil {
+			return err
+		}
+	}
+	var all []*segment
+	defer func() { l.setSegments(all) }()
+	for _, s := range found {
+		var last *segment
+		if len(all) > 0 && all[len(all)-1].To > s.From {
+			last = all[len(all)-1]
+		}
+		switch {
+		case last != nil && last.kept:
+			err = l.fs.Remove(filepath.Join(l.dir, s.name))
+		case last != nil:
+			err = last.cutAt(s.From)
+			fallthrough
+		default:
+			if err == nil {
+				s.file, err = l.fs.OpenFile(filepath.Join(l.dir, s.name), false)
+			}
+			if err == nil {
+				all, err = append(all, s), s.load()
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(l.dir, s.name), err)
+		}
+	}
+	return nil
+}
+
+func (s *segment) rank() Position {
+	if s.kept {
+		return s.To
+	}
+	return 0
+}
+
+// cutAt ends a segment where a kept file takes over.
+func (s *segment) cutAt(at Position) error {
+	if s.To = at; s.size.Load() <= at.offset() {
+		return nil
+	}
+	s.size.Store(at.offset())
+	return s.file.Truncate(at.offset())
+}
+
+func (s *segment) load() error {
+	size, err := s.file.Size()
+	if s.size.Store(size); err != nil || size < int64(segmentHeaderSize) {
+		return err
+	}
+	header := make([]byte, segmentHeaderSize)
+	if _, err := s.file.ReadAt(header, 0); err != nil {
+		return err
+	}
+	s.badHeader = !slices.Equal(header, segmentHeader())
+	if err := checkVersion(header); err != nil || !s.kept {
+		return err
+	}
+	return s.loadFences()
+}

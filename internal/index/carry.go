@@ -1,0 +1,65 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// Carried names the table that holds the bytes which outlive a column's prefix.
+// Every DB has it. A key is the column's number, the offset after the bytes, and their owner.
+const Carried = "carried"
+
+const carriedKeySize = 1 + 8 + 8
+
+func carriedKey(column int, end, owner uint64) (key [carriedKeySize]byte) {
+	key[0] = byte(column)
+	binary.BigEndian.PutUint64(key[1:], end)
+	binary.BigEndian.PutUint64(key[9:], owner)
+	return key
+}
+
+// OwnerOf returns the owner in a key of the Carried table, for a Sieve.
+func OwnerOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[9:]) }
+
+// Carry keeps the bytes at an offset readable after DropBefore, until a Sieve
+// finds their owner dead. Any two carried ranges must be equal or disjoint.
+func (c *Column) Carry(content []byte, offset, owner uint64) {
+	key := carriedKey(c.number, offset+uint64(len(content)), owner)
+	c.carried.Put(key[:], content)
+}
+
+// DropBefore gives up a prefix of the column, which must be committed. Its room comes back after the next commit.
+func (c *Column) DropBefore(offset uint64) { c.first = max(c.first, offset) }
+
+// readCarried fills p from below the column's start. Its first byte must have been carried; any other that was not is 0.
+func (c *Column) readCarried(p []byte, offset uint64) error {
+	clear(p)
+	// The scan has its own memory, so that the caller's can stay on the stack.
+	from, to, found := carriedKey(c.number, offset+1, 0), []byte{byte(c.number + 1)}, []byte(nil)
+	end := offset + uint64(len(p))
+	err := c.carried.Scan(bytes.Clone(from[:]), to, func(key, value []byte) bool {
+		after := binary.BigEndian.Uint64(key[1:])
+		start := after - uint64(len(value))
+		if start >= end || found == nil && start > offset {
+			return false
+		}
+		size := min(after, end) - offset
+		found = append(found, make([]byte, size-min(size, uint64(len(found))))...)
+		copy(found[max(start, offset)-offset:], value[max(start, offset)-start:])
+		return after < end
+	})
+	if copy(p, found) == 0 && err == nil {
+		err = fmt.Errorf("%w: column %s has dropped offset %d", ErrCorrupt, c.spec.Name, offset)
+	}
+	return err
+}
+
+// withoutFilesBefore returns a column's files but for those that lie wholly below a page.
+func withoutFilesBefore(files []columnFile, page uint64) []columnFile {
+	for len(files) > 0 && files[0].firstPage+uint64(files[0].file.size/pageSize) <= page {
+		files = files[1:]
+	}
+	return slices.Clone(files)
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+)
+
+// Doomed is some held claims, none of which has a held child outside it.
+type Doomed struct {
+	Seqs *roaring64.Bitmap
+	// Before is a clock above that of each of their ids.
+	Before uint64
+}
+
+// Holds reports whether a seq is that of an accepted claim which has not been dropped.
+func (t *Tip) Holds(seq uint64) bool {
+	if seq >= t.Whole {
+		return seq < t.Head.Claims
+	}
+	return t.survivors.Contains(seq)
+}
+
+// Survivors returns the held seqs below Whole. The caller must not change it.
+func (t *Tip) Survivors() *roaring64.Bitmap { return t.survivors }
+
+// LastDrop returns what the latest Drop since opening took, or nil.
+func (t *Tip) LastDrop() *Doomed { return t.lastDrop }
+
+// Next returns the first held seq from one on, or the head if there is none.
+func (t *Tip) Next(seq uint64) uint64 {
+	if seq >= t.Whole || t.survivors.Contains(seq) {
+		return min(seq, t.Head.Claims)
+	}
+	i := t.survivors.Iterator()
+	if i.AdvanceIfNeeded(seq); i.HasNext() {
+		return i.Next()
+	}
+	return t.Whole
+}
+
+// Prev returns the last held seq below one.
+func (t *Tip) Prev(seq uint64) (prev uint64, ok bool) {
+	if seq = min(seq, t.Head.Claims); seq == 0 || t.Holds(seq-1) {
+		return seq - 1, seq > 0
+	}
+	rank := t.survivors.Rank(seq - 1)
+	prev, err := t.survivors.Select(rank - 1)
+	return prev, rank > 0 && err == nil
+}
+
+// HeldBefore returns how many held claims have a lower seq.
+func (t *Tip) HeldBefore(seq uint64) uint64 {
+	if seq >= t.Whole {
+		return seq - t.Dropped
+	} else if seq == 0 {
+		return 0
+	}
+	return t.survivors.Rank(seq - 1)
+}
+
+// Drop makes the ledger lack some claims. Their places can be read until their rows are dropped too.
+func (w *Writer) Drop(d Doomed) error {
+	t := &w.tip
+	whole := min(max(t.Whole, d.Seqs.Maximum()+1), t.Head.Claims)
+	survivors := t.survivors.Clone()
+	survivors.AddRange(t.Whole, whole)
+	if survivors.AndCardinality(d.Seqs) != d.Seqs.GetCardinality() {
+		return fmt.Errorf("some of the %d claims to be dropped are not held", d.Seqs.GetCardinality())
+	}
+	survivors.AndNot(d.Seqs)
+	survivors.RunOptimize()
+	encoded, err := survivors.ToBytes()
+	if err != nil {
+		return err
+	}
+	t.survivors, t.lastDrop, t.Whole, t.Dropped = survivors, &d, whole, t.Dropped+d.Seqs.GetCardinality()
+	w.survivors.DropBefore(t.SurvivorsAt)
+	t.SurvivorsAt = w.survivors.Append(encoded)
+	return nil
+}
+
+func (w *Writer) loadSurvivors() error {
+	w.tip.survivors = roaring64.New()
+	encoded := make([]byte, w.survivors.Len()-min(w.tip.SurvivorsAt, w.survivors.Len()))
+	if err := w.survivors.ReadAt(encoded, w.tip.SurvivorsAt); err != nil || len(encoded) == 0 {
+		return err
+	}
+	if err := w.tip.survivors.UnmarshalBinary(encoded); err != nil {
+		return fmt.Errorf("%w: %w", ErrInconsistent, err)
+	}
+	return nil
+}
+
+// Spans returns where the records of some claims lie in the log.
+func (s State) Spans(seqs *roaring64.Bitmap) (spans []blocklog.Span, err error) {
+	var rows []byte
+	var first uint64 // the seq of the first of rows
+	for i := seqs.Iterator(); i.HasNext(); {
+		seq := i.Next()
+		if seq >= first+uint64(len(rows)/placeSize) {
+			n := uint64(1)
+			if seq >= s.First() {
+				n = min(s.Head.Claims-seq, 1024)
+			}
+			first, rows = seq, slices.Grow(rows[:0], int(n*placeSize))[:n*placeSize]
+			if err := s.places.ReadAt(rows, seq*placeSize); err != nil {
+				return nil, err
+			}
+		}
+		p := parsePlace(rows[(seq-first)*placeSize:])
+		if n := len(spans); n > 0 && spans[n-1].To == p.position {
+			spans[n-1].To = p.end()
+		} else {
+			spans = append(spans, blocklog.Span{From: p.position, To: p.end()})
+		}
+	}
+	return spans, nil
+}
+
+// EachDoomed calls fn with the id of each claim that a Drop took, unless it has been accepted again.
+func (s State) EachDoomed(d *Doomed, fn func(claim.ID) bool) error {
+	return s.ids.Scan(nil, binary.BigEndian.AppendUint64(nil, d.Before), func(key, value []byte) bool {
+		return !d.Seqs.Contains(seqIn(value)) || fn(claim.ID(key))
+	})
+}
+
+// IsDead reports whether an entry in the table of ids is that of a dropped claim.
+func (t *Tip) IsDead(_, value []byte) bool { return t.WasDropped(seqIn(value)) }
+
+// WasDropped is not Holds, but for seqs beyond the head, which later tips will hold.
+func (t *Tip) WasDropped(seq uint64) bool { return seq < t.Whole && !t.survivors.Contains(seq) }

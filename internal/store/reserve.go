@@ -1,0 +1,60 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+// A store of some size keeps a reserve on its disk, and gives it up when the disk
+// fills. It then takes no claims until it has the reserve back, so the room serves
+// for the records that end the trouble, and for collecting.
+const (
+	reserveName   = "reserve"
+	reserveBytes  = 2 << 20
+	leastReserved = 1 << 20 // bytes of log
+
+	probeName = "probe.tmp"
+	// probeBytes is more than the writer appends at once.
+	probeBytes = 2 << 20
+)
+
+// keepReserve makes the reserve, if the store needs one and lacks it.
+func (h *health) keepReserve() error {
+	h.reserving.Lock()
+	defer h.reserving.Unlock()
+	if !h.wantsReserve() {
+		return nil
+	}
+	err := disk.Fill(h.fs, filepath.Join(h.dir, reserveName), reserveBytes)
+	h.reserved.Store(err == nil)
+	return err
+}
+
+func (h *health) wantsReserve() bool { return !h.reserved.Load() && h.logBytes() >= leastReserved }
+
+func (h *health) giveUpReserve() {
+	h.reserving.Lock()
+	defer h.reserving.Unlock()
+	h.reserved.Store(false)
+	_ = h.fs.Remove(filepath.Join(h.dir, reserveName)) // there may be none
+}
+
+// tryDisk returns why the disk would not take the writes of a working store, or nil.
+func (h *health) tryDisk() error {
+	needed := uint64(probeBytes)
+	if h.wantsReserve() {
+		needed += reserveBytes
+	}
+	if free, err := h.fs.Free(h.dir); err == nil && free < needed {
+		return syscall.ENOSPC // without taking the little that there is
+	}
+	path := filepath.Join(h.dir, probeName)
+	_ = h.fs.Remove(path) // a crash may have left one
+	if err := disk.Fill(h.fs, path, probeBytes); err != nil {
+		return err
+	}
+	return errors.Join(h.keepReserve(), h.fs.Remove(path))
+}
