@@ -114,7 +114,7 @@ func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 		row := make([]byte, size-3)
 		err := db.Column("rows").ReadAt(row, n*size+3)
 		value, _, getErr := db.Table("rising").Get(binary.BigEndian.AppendUint64(nil, n), nil)
-		if want := rows[n*size:][:size]; dead(n) != errors.Is(err, ErrCorrupt) || !dead(n) && !(bytes.Equal(row, want[3:]) && bytes.Equal(value, want)) {
+		if want := rows[n*size:][:size]; dead(n) != errors.Is(err, ErrCorrupt) || !dead(n) && (!bytes.Equal(row, want[3:]) || !bytes.Equal(value, want)) {
 			t.Fatalf("%d: %v, %v", n, err, getErr)
 		}
 	}
