@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -118,4 +119,33 @@ func TestMCPShowsNoWithheldText(t *testing.T) {
 			t.Errorf("%s gave %s", tool, answer)
 		}
 	}
+}
+
+func TestMCPOffersStaleReadsOnALoneNode(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 3)
+	ann, bob := connectAgent(t, nodes[0], 0), connectAgent(t, nodes[0], 1)
+	id := ann.call("observe", sighting("v", object{"uri": "ann/log"}), "Count 1")["id"]
+	must(t, cluster.StopAll(nodes))
+	binary, err := exec.LookPath("echomem")
+	must(t, err)
+	alone, err := lab.Start(nodes[0].Node, cluster.Launch{Binary: binary})
+	must(t, err)
+	t.Cleanup(func() { must(t, alone.Stop()) })
+	for deadline := time.Now().Add(scriptWait); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if _, err := alone.Node.Client(0).Status(t.Context()); err == nil {
+			break
+		}
+	}
+	ann.refused("search", object{}, "catching up", "stale set to true")
+	for tool, arguments := range map[string]object{"search": {}, "explain": {"id": id}, "compare": {"a": id, "b": id}} {
+		arguments["stale"] = true
+		answer := ann.call(tool, arguments, "Count 1", "catching up", "too high or too low", "1 of 3 nodes")
+		if dig(answer, "lab", "catching_up") == nil || dig(answer, "lab", "partial") != true {
+			t.Errorf("%s covers %v", tool, answer["lab"])
+		}
+	}
+	ann.refused("explain", object{"id": strings.Repeat("0", 64), "stale": true}, "404", "1 of 3 nodes")
+	bob.refused("observe", sighting("v", object{"uri": "ann/log"}), "use relay")
+	bob.call("observe", sighting("v", object{"uri": "bob/log"}), "Count not known yet", "local")
 }
