@@ -95,6 +95,13 @@ class Scripted(unittest.TestCase):
             client.claim("i")
         self.assertEqual(behind.exception.reason, "it covers 1 of 5 nodes")
 
+    def test_stale_goes_with_reads_and_streams(self):
+        client = self.client((200, LOCAL), (200, b'{"findings":[]}'), (200, b"id: 0\n\n"), stale=True)
+        client.claim("i")
+        list(client.findings())
+        client.watch(2).close()
+        self.assertEqual(["stale=true" in path for path, _, _ in self.seen], [True] * 3)
+
     def test_one_item_in_place_of_a_list_is_named(self):
         client = self.client()
         self.assertRaisesRegex(

@@ -9,8 +9,7 @@ import { clip, visible } from "./text.js";
 /** @type {(view: "" | "finding" | "claim", query: import("./api.js").Query) => string} */
 export const route = (view, query) => `#/${view}${queryString(query)}`;
 
-/** @param {number} n */
-export const number = (n) => n.toLocaleString("en");
+export const number = new Intl.NumberFormat("en").format;
 
 /** @type {(n: number, one: string, many?: string) => string} */
 export const plural = (n, one, many = `${one}s`) => `${number(n)} ${n === 1 ? one : many}`;
