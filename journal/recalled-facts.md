@@ -74,3 +74,9 @@ The SDK's transport decodes one JSON stream, so a syntax error ends the session,
 of our own would have had to drop or rebuild the batches of the older protocol. So a filter in front passes only lines that are
 JSON, and a wrapper behind answers the rest. The SDK turns a lone surrogate into U+FFFD before any handler runs, so the raw
 arguments are checked in a middleware.
+
+## What the guard costs
+
+Five calls of `observe` each, against one node with 1.1 million claims, over TLS on a busy machine (cbee7e3). On a new finding they
+took 6 to 24 ms. On one with 19,500 pieces of evidence among 136,500 claims they took 220 to 264 ms, because the guard reads every
+piece. Sending the pieces to the node to look up would need an index of evidence, which every claim would pay for.
