@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -59,8 +60,8 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 			return nil, ErrUnknownToken
 		}
 	}
-	view := k.registry.View()
-	if view.revokedAt(key.enrolment) != 0 {
+	unsaved, view := k.registry.unsaved.Load(), k.registry.View() // in this order, or a save could fall between
+	if cmp.Or(unsaved, view).revokedAt(key.enrolment) != 0 {
 		return nil, ErrRevoked
 	}
 	if view.agents[key.Name()].id != key.Enrolment() {

@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -76,13 +77,17 @@ func TestPowerLossAtAnyStepKeepsEveryAddedRecordInOrder(t *testing.T) {
 
 func TestAFullDiskShowsNoRecordThatItCouldNotKeep(t *testing.T) {
 	lab := identitytest.NewLab(t)
-	lab.AddAgent("a", "n")
+	agent := lab.AddAgent("a", "n")
 	fsys := bundle(t, lab)
 	fsys.SetCapacity(fsys.Used())
 	registry := open(t, fsys)
+	keyring := lab.Keyring(registry, "n")
 	revocation := lab.RevokeAgent("a")
 	if _, err := registry.Add(revocation); !disk.IsFull(err) || registry.Withdrawals() != 0 {
 		t.Fatalf("error %v with %d revocations shown", err, registry.Withdrawals())
+	}
+	if _, err := keyring.Lookup(agent.Token); !errors.Is(err, identity.ErrRevoked) {
+		t.Errorf("the revoked token gives %v", err)
 	}
 	fsys.SetCapacity(1 << 20)
 	if add(t, registry, revocation); open(t, fsys.Crash(nil)).Withdrawals() != 1 {

@@ -27,6 +27,9 @@ type Registry struct {
 	authority *sig.Verifier
 	lab       claim.LabID
 	view      atomic.Pointer[View]
+	// unsaved is the view that the disk last refused, until a save takes all of its records.
+	// Tokens that it revokes stop working, though nothing else may rest on it.
+	unsaved atomic.Pointer[View]
 
 	mu       sync.Mutex // held from the start of a change until onChange returns
 	onChange func()
@@ -77,7 +80,7 @@ func (r *Registry) OnChange(hook func()) {
 // Add verifies records and keeps those that are new, flushed to disk before any
 // view shows them. A bad record does not stop the others: the error then
 // matches ErrBadRecord and describes one of them. Any other error is the
-// disk's, and nothing was added.
+// disk's: nothing was added, and the next call that brings a new record tries these again.
 func (r *Registry) Add(records ...[]byte) (added int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -90,8 +93,12 @@ func (r *Registry) add(records ...[]byte) (added int, err error) {
 	if len(fresh) == 0 {
 		return 0, bad
 	}
+	if unsaved := r.unsaved.Load(); unsaved != nil {
+		fresh, _ = r.sift(old, slices.Concat(unsaved.Since(old), records))
+	}
 	next := newView(slices.Concat(old.records, fresh))
 	if err := r.save(next); err != nil {
+		r.unsaved.Store(next)
 		return 0, fmt.Errorf("saving records: %w", err)
 	}
 	for _, record := range fresh {
@@ -100,6 +107,7 @@ func (r *Registry) add(records ...[]byte) (added int, err error) {
 		}
 	}
 	r.view.Store(next)
+	r.unsaved.Store(nil)
 	close(old.stale)
 	if r.onChange != nil {
 		r.onChange()
