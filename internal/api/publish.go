@@ -49,8 +49,12 @@ type publication struct {
 	err       error           // if refused: why
 }
 
-// openClaims opens the body of a publish, unless more claims would only put the lab further behind.
+// openClaims opens the body of a publish, unless this node or the lab can take no more claims.
 func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
+	// A small claim might still fit on a full disk, but a node that cannot take its peers' claims cannot spread its own.
+	if err := s.Store.Writable(); err != nil {
+		return nil, err
+	}
 	if c.peers.Overloaded {
 		return nil, refuse(http.StatusTooManyRequests, "claims are being published faster than the lab can take them")
 	}
