@@ -225,7 +225,7 @@ func TestInterruptedRefill(t *testing.T) {
 		refill(1)
 		l.Pause(peer)
 		refill(n)
-		l.AwaitAgreed(1-peer, 2)
+		same(t, "the digest, refilled from one peer", l.Status(2).Digest, l.Status(1-peer).Digest)
 		l.Resume(peer)
 		l.AwaitAgreed(l.All()...)
 	}

@@ -158,7 +158,7 @@ func TestACrashDuringReleaseLosesNoOrphan(t *testing.T) {
 func TestOrphansOfInventedParents(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 2})
-	peak, total := l.WatchMemory(0), 0
+	peaks, total := []func() int64{l.WatchMemory(0), l.WatchMemory(1)}, 0
 	for i, n := range sized([]int{8000, 8000, 4000}, []int{800_000, 800_000, 400_000}) {
 		relays := make([]httpapi.Request, n)
 		for j := range relays {
@@ -169,8 +169,8 @@ func TestOrphansOfInventedParents(t *testing.T) {
 	}
 	agentOf(t, l, 0, 3).publish(observation("still served"))
 	l.AwaitAgreed(0, 1)
-	same(t, "pending here and on the peer", []int{l.Status(0).Pending, l.Status(1).Pending}, []int{total, 0})
-	memory := peak()
+	same(t, "pending here and on the peer", []int{l.Status(0).Pending, l.Status(1).Pending}, []int{total, total})
+	memory := max(peaks[0](), peaks[1]())
 	if t.Logf("%d orphans: peak %d MiB", total, memory>>20); memory > orphanMemory {
 		t.Errorf("private memory reached %d MiB", memory>>20)
 	}
