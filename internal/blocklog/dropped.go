@@ -16,7 +16,7 @@ import (
 )
 
 // The file of dropped records is a segment's header, varints, and a CRC-32C of
-// all that. The varints are the serial, the log's end, and then each span's
+// all that. The varints are the serial, the horizon, the log's end, and then each span's
 // distance from the one before and its length.
 const droppedName = "dropped"
 
@@ -25,25 +25,32 @@ type Span struct{ From, To Position }
 
 // dropped is the records that no longer count, but whose room has yet to be taken back. It never changes.
 type dropped struct {
-	serial uint64
-	end    Position // of the log when it was written
-	spans  []Span   // ascending
+	serial, horizon uint64
+	end             Position // of the log when it was written
+	spans           []Span   // ascending
 }
 
-// Serial names the latest Drop, or is 0 if there has been none.
+// Horizon returns the greatest number that has been given to Drop.
+func (l *Log) Horizon() uint64 { return l.dropped.Load().horizon }
+
+// Serial names the latest Drop that took records, or is 0 if there has been none.
 func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
 
 // Drop durably takes records out of the log, all or none. Scan no longer finds
 // them, but they can be read until Reclaim. Other records keep their positions.
 // After an error, the drop may yet show when the log is opened again.
-func (l *Log) Drop(spans []Span) error {
+func (l *Log) Drop(spans []Span, horizon uint64) error {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
+	old := l.dropped.Load()
+	if horizon = max(horizon, old.horizon); len(spans) == 0 {
+		return l.saveDropped(&dropped{old.serial, horizon, old.end, old.spans})
+	}
 	_, end := l.tailAndEnd()
 	if err := l.Sync(); err != nil {
 		return err
 	}
-	all := slices.Concat(l.dropped.Load().spans, spans)
+	all := slices.Concat(old.spans, spans)
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	joined := all[:0]
 	for _, s := range all {
@@ -53,11 +60,12 @@ func (l *Log) Drop(spans []Span) error {
 			joined = append(joined, s)
 		}
 	}
-	return l.saveDropped(&dropped{rand.Uint64() | 1, end, joined})
+	return l.saveDropped(&dropped{rand.Uint64() | 1, horizon, end, joined})
 }
 
 func (l *Log) saveDropped(d *dropped) error {
-	b := binary.AppendUvarint(binary.AppendUvarint(segmentHeader(), d.serial), uint64(d.end))
+	b := binary.AppendUvarint(binary.AppendUvarint(segmentHeader(), d.serial), d.horizon)
+	b = binary.AppendUvarint(b, uint64(d.end))
 	var last Position
 	for _, s := range d.spans {
 		b, last = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.From-last)), uint64(s.To-s.From)), s.To
@@ -93,7 +101,7 @@ func (l *Log) loadDropped() error {
 		b = b[max(size, min(1, len(b))):]
 		return n
 	}
-	d.serial, d.end = next(), Position(next())
+	d.serial, d.horizon, d.end = next(), next(), Position(next())
 	for last := Position(0); len(b) > 0; {
 		from := last + Position(next())
 		last = from + Position(next())
@@ -118,7 +126,7 @@ func (d *dropped) bytesIn(r Span) (n int64) {
 
 // without returns d less the spans in a range.
 func (d *dropped) without(r Span) *dropped {
-	rest := &dropped{serial: d.serial, end: d.end}
+	rest := &dropped{serial: d.serial, horizon: d.horizon, end: d.end}
 	for _, s := range d.spans {
 		for _, part := range [...]Span{{s.From, min(s.To, r.From)}, {max(s.From, r.To), s.To}} {
 			if part.From < part.To {

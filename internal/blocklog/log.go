@@ -23,9 +23,10 @@ import (
 const (
 	// DefaultSegmentSize is the size past which a large log starts a new segment.
 	// In a smaller one a segment is a share of the whole, since room is taken back a file at a time.
-	DefaultSegmentSize = 192 << 20
-	leastSegmentSize   = 4 << 20
-	segmentShare       = 32
+	DefaultSegmentSize   = 192 << 20
+	leastSegmentSize     = 4 << 20
+	leastExpiringSegment = 256 << 10
+	segmentShare         = 32
 	// maxAppend is the most bytes of records that one Append takes.
 	maxAppend = 32 << 20
 )
@@ -111,7 +112,11 @@ func (l *Log) setSegments(all []*segment) {
 }
 
 func (l *Log) targetSize() int64 {
-	return min(max(l.Bytes()/segmentShare, leastSegmentSize), l.segmentSize)
+	least := int64(leastSegmentSize)
+	if l.Horizon() > 0 {
+		least = leastExpiringSegment
+	}
+	return min(max(l.Bytes()/segmentShare, least), l.segmentSize)
 }
 
 func (l *Log) setTail(s *segment) {

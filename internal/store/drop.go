@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -34,8 +36,15 @@ func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, err
 	err := s.writer.turn(func(w *writer) error {
 		return s.Read(func(now tally.Pinned) error {
 			doomed, err := choose(w.tally, now)
-			if err != nil || doomed.Seqs == nil || doomed.Seqs.IsEmpty() {
+			if err != nil {
 				return err
+			}
+			if doomed.Before > s.DroppedBefore() {
+				s.droppedBefore.Store(doomed.Before)
+				c.unlogged = &Doomed{Seqs: roaring64.New(), Before: doomed.Before}
+			}
+			if doomed.Seqs == nil || doomed.Seqs.IsEmpty() {
+				return nil
 			}
 			if err := w.ledger.Drop(doomed); err != nil {
 				return s.health.fail(err)
@@ -48,8 +57,14 @@ func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, err
 	if err != nil || c.unlogged == nil {
 		return err
 	}
+	if c.unlogged.Seqs.IsEmpty() {
+		return c.logDrop()
+	}
 	return c.takeLocked()
 }
+
+// DroppedBefore returns the greatest Before of any Drop, even one that took nothing. It outlives the index.
+func (s *Store) DroppedBefore() uint64 { return s.droppedBefore.Load() }
 
 // logDrop tells the log of the last Drop, if it has yet to hear. An index that was
 // committed before that does not match the log, and is rebuilt after a crash. It needs mu.
@@ -63,7 +78,7 @@ func (c *checkpoints) logDrop() error {
 		err = c.ranges.read(func(p tally.Pinned) (err error) { spans, err = p.Ledger.Spans(c.unlogged.Seqs); return err })
 	}
 	if err == nil {
-		err = c.health.judgeWrite(c.writer.log.Drop(spans))
+		err = c.health.judgeWrite(c.writer.log.Drop(spans, c.unlogged.Before))
 	}
 	if err == nil {
 		c.unlogged = nil

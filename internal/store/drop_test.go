@@ -189,3 +189,14 @@ func TestACollectionMakesRoomOnADiskThatHasNone(t *testing.T) {
 	must(t, s.Sync())
 	w.holdsExactly(w.open(fs.Crash(nil)), append(kept, late...))
 }
+
+func TestTheHorizonNeverFallsAndOutlivesTheIndex(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := w.open(fs), w.loners(10, 10)
+	ingest(t, s, claims...)
+	horizon := claims[5].id.Clock()
+	must(t, s.Drop(func(*tally.Writer, tally.Pinned) (Doomed, error) { return Doomed{Before: horizon}, nil }))
+	w.equal("after a drop of nothing", w.open(fs.Crash(nil)).DroppedBefore(), horizon)
+	must(t, errors.Join(drop(s, claims[:2]), s.Close(), removeIndex(s.options)))
+	w.equal("after a lower one and a rebuild", w.open(fs).DroppedBefore(), horizon)
+}

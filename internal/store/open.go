@@ -147,6 +147,7 @@ func (s *Store) assemble() error {
 		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
+	s.droppedBefore.Store(s.log.Horizon())
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
 	if h.LogSerial != s.log.Serial() {

@@ -66,8 +66,9 @@ type Store struct {
 	ranges       *ranges
 	checkpoints  *checkpoints
 
-	readers    readers
-	collecting sync.Mutex // held for a Drop or a Reclaim
+	droppedBefore atomic.Uint64
+	readers       readers
+	collecting    sync.Mutex // held for a Drop or a Reclaim
 
 	changes  beacon
 	flushed  atomic.Uint64

@@ -123,6 +123,15 @@ func (s State) Spans(seqs *roaring64.Bitmap) (spans []blocklog.Span, err error) 
 	return spans, nil
 }
 
+// LogBytes returns the room that some held claims take in the log.
+func (s State) LogBytes(seqs *roaring64.Bitmap) (bytes uint64, err error) {
+	spans, err := s.Spans(seqs)
+	for _, span := range spans {
+		bytes += uint64(span.To - span.From)
+	}
+	return bytes, err
+}
+
 // EachDoomed calls fn with the id of each claim that a Drop took, unless it has been accepted again.
 func (s State) EachDoomed(d *Doomed, fn func(claim.ID) bool) error {
 	return s.ids.Scan(nil, binary.BigEndian.AppendUint64(nil, d.Before), func(key, value []byte) bool {
