@@ -11,12 +11,14 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -98,13 +100,21 @@ func (a *author) wave(first, end int) ([]byte, error) {
 	return wave, err
 }
 
-func readWave(in io.Reader) (blocks []claim.Block, err error) {
+// waveReader uses its memory again for each wave, as a link does.
+type waveReader struct {
+	in     io.Reader
+	bytes  []byte
+	blocks []claim.Block
+}
+
+func (r *waveReader) next() ([]claim.Block, error) {
 	var size uint32
-	if err := binary.Read(in, binary.LittleEndian, &size); err != nil {
+	if err := binary.Read(r.in, binary.LittleEndian, &size); err != nil {
 		return nil, err
 	}
-	wave := make([]byte, size)
-	if _, err := io.ReadFull(in, wave); err != nil {
+	r.bytes = slices.Grow(r.bytes[:0], int(size))[:size]
+	wave, blocks := r.bytes, r.blocks[:0]
+	if _, err := io.ReadFull(r.in, wave); err != nil {
 		return nil, err
 	}
 	const header = 4 + len(sig.Signature{})
@@ -113,6 +123,7 @@ func readWave(in io.Reader) (blocks []claim.Block, err error) {
 		blocks = append(blocks, claim.Block{Signature: sig.Signature(wave[4:]), Payload: wave[header:end:end]})
 		wave = wave[end:]
 	}
+	r.blocks = blocks
 	return blocks, nil
 }
 
@@ -144,28 +155,41 @@ func runChild(l *lab) error {
 }
 
 func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
-	cpuBefore := cpuTime()
+	runtime.LockOSThread() // so that what is not the store's can be timed
+	other, err := unix.Mmap(-1, 0, *sweep<<20+1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON)
+	if err != nil {
+		return report, err
+	}
+	waves, cpuBefore, threadBefore := waveReader{in: in}, cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+	var threadInStore time.Duration
 	for {
-		blocks, err := readWave(in)
+		blocks, err := waves.next()
 		if err != nil {
 			return report, err
 		}
 		if len(blocks) == 0 {
 			break
 		}
-		began := time.Now()
-		if err := ingest(s, blocks); err != nil {
-			return report, err
+		for blocks := range slices.Chunk(blocks, *batch) {
+			for i := 0; i < len(other); i += 64 {
+				other[i]++
+			}
+			began, thread := time.Now(), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+			if err := ingest(s, blocks); err != nil {
+				return report, err
+			}
+			report.Ingesting += time.Since(began)
+			threadInStore += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - thread
 		}
-		report.Ingesting += time.Since(began)
 		private, err := privateMemory()
 		if err != nil {
 			return report, err
 		}
 		report.PeakPrivate = max(report.PeakPrivate, private)
 	}
+	notTheStores := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadBefore - threadInStore
 	err = s.Sync()
-	report.CPU, report.Stats = cpuTime()-cpuBefore, s.Stats()
+	report.CPU, report.Stats = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore-notTheStores, s.Stats()
 	return report, err
 }
 
@@ -180,10 +204,10 @@ func ingest(s *store.Store, blocks []claim.Block) error {
 	return err
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // fails only on bad arguments
+	return time.Duration(t.Nano())
 }
 
 // privateMemory returns the resident bytes that no file backs.

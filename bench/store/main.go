@@ -31,6 +31,8 @@ var (
 	large       = flag.Bool("large", false, "add bodies and evidence, for about 700 bytes a claim")
 	summaries   = flag.Int("summaries", 1, "derivations with 32 to 255 parents in 10,000 claims")
 	cores       = flag.Int("cores", 8, "cores for the store; GOMAXPROCS limits the signing")
+	batch       = flag.Int("batch", waveSize, "claims in each call of Ingest; a live wave has about 200")
+	sweep       = flag.Int("sweep", 0, "MiB of other memory to touch between calls, as a busy machine does; its time is not counted")
 	trusted     = flag.Bool("trusted", false, "skip the signature checks, to see the rest more clearly")
 	samples     = flag.Int("samples", 1000, "claims and subjects to read and check at each stage; 0 skips the reads")
 	differences = flag.Int("differences", 10, "claims to reconcile at each stage; 0 skips that")
