@@ -6,28 +6,23 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 const (
-	// connectTimeout allows for one lost SYN.
-	connectTimeout   = 1500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakes bounds what callers can cost before they have shown an enrolment.
 	maxHandshakes = 256
 	acceptRetry   = 100 * time.Millisecond
-	// largeBatch is the number of blocks that is worth another goroutine.
-	largeBatch = 32
-	// maxQueuedBytes is more than a peer that reads can ever be owed at once, over all its links.
-	maxQueuedBytes = 16 << 20
 )
 
+// buffers holds frames, in either direction. No link keeps one while it waits.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func recycle(buffer *[]byte) {
@@ -37,8 +32,7 @@ func recycle(buffer *[]byte) {
 
 // conn is one link's connection.
 type conn struct {
-	id   protocol.LinkID
-	peer string
+	id links.ID
 	// ctx ends when the link is closed.
 	ctx   context.Context
 	close context.CancelFunc
@@ -46,28 +40,29 @@ type conn struct {
 	socket *socket
 	tls    *tls.Conn
 
-	// queued holds frames that wait their turn, and writing is set while a goroutine has earlier ones. Mesh.mu guards both.
-	queued  *[]byte
+	// queued holds messages that wait their turn, and writing is set while a goroutine has earlier ones. Mesh.mu guards both.
+	queued  []links.Send
 	writing bool
 }
 
-type write struct {
-	conn   *conn
-	frames *[]byte
-}
-
-func (m *Mesh) newConn(id protocol.LinkID, peer identity.Node) *conn {
-	c := &conn{id: id, peer: peer.Name}
+func (m *Mesh) newConn(id links.ID) *conn {
+	c := &conn{id: id}
 	c.ctx, c.close = context.WithCancel(m.ctx)
 	m.conns[id] = c
 	return c
 }
 
-// writeNow encrypts frames and writes what the socket takes without waiting. It returns the rest, or nil.
-func (c *conn) writeNow(frames *[]byte) (rest []byte) {
+// writeNow encodes and encrypts messages, and writes what the socket takes without waiting. It returns the rest, or nil.
+func (c *conn) writeNow(sends []links.Send) (rest []byte) {
+	frames := buffers.Get().(*[]byte)
 	defer recycle(frames)
-	rest, err := c.socket.gather(func() error {
-		_, err := c.tls.Write(*frames)
+	rest, err := c.socket.gather(func() (err error) {
+		for _, s := range sends {
+			if *frames, err = wire.Append(*frames, s.Message, s.Fill); err != nil {
+				return err
+			}
+		}
+		_, err = c.tls.Write(*frames)
 		return err
 	})
 	if err != nil {
@@ -83,17 +78,17 @@ func (c *conn) writeRest(rest []byte) {
 }
 
 func (m *Mesh) dialPeer(c *conn, peer identity.Node) {
-	tcp, err := m.dialer.DialContext(c.ctx, "tcp", peer.Address)
+	tcp, err := m.dialer.dial(c.ctx, peer.Address)
 	if err == nil {
-		c.socket = newSocket(tcp, &m.traffic)
+		c.socket = m.sockets.wrap(tcp)
 		c.tls = tls.Client(c.socket, m.tls.Client(peer.Name))
 		err = handshake(c.ctx, c.tls)
 	}
 	if err != nil {
-		m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
+		m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 		return
 	}
-	m.input(func(now time.Time) { m.machine.Connected(now, c.id) })
+	m.input(func(now time.Duration) { m.machine.Connected(now, c.id) })
 	m.read(c)
 }
 
@@ -112,7 +107,7 @@ func (m *Mesh) acceptPeers() {
 			continue
 		}
 		m.running.Go(func() {
-			c := m.admit(newSocket(tcp, &m.traffic))
+			c := m.admit(m.sockets.wrap(tcp))
 			if <-handshakes; c != nil {
 				m.read(c)
 			}
@@ -132,9 +127,9 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 		m.log.Debug("refused a caller", "address", s.RemoteAddr(), "error", err)
 	}
 	if err == nil {
-		m.input(func(now time.Time) {
+		m.input(func(now time.Duration) {
 			if id := m.machine.Admit(now, peer); id != 0 {
-				c = m.newConn(id, peer)
+				c = m.newConn(id)
 				c.socket, c.tls = s, secure
 			}
 		})
@@ -156,55 +151,24 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 	return err
 }
 
-// read gives the machine a link's frames, one at a time, until the link ends.
-//
-// While a large batch is ingested it reads on. That lets late waves merge, the answer that a publisher waits for
-// overtake them, and a pull check the next frames' signatures while the last is accepted. Records are never in
-// flight meanwhile, so the check knows every enrolment that the peer has sent.
+// read gives the machine a link's frames, one at a time, until the link ends. Each is ingested where it was read.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
-	in := newIntake(func(message wire.Message) {
-		m.input(func(now time.Time) { m.machine.Receive(now, c.id, message) })
-	})
-	defer in.wait()
-	severalCores := runtime.GOMAXPROCS(0) > 1
-	for pulling := false; ; {
-		message, err := wire.Read(c.tls)
+	var frame *[]byte
+	room := func(size int) []byte {
+		frame = buffers.Get().(*[]byte)
+		*frame = slices.Grow(*frame, size)
+		return (*frame)[:size]
+	}
+	for {
+		message, err := wire.Read(c.tls, room)
 		if err = cmp.Or(err, c.ctx.Err()); err != nil {
-			in.wait()
-			m.input(func(now time.Time) { m.machine.Closed(now, c.id, err) })
+			m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 			return
 		}
-		if pulling && m.readAhead(c, in, message) {
-			continue
-		}
-		if wave, ok := message.(*wire.Wave); ok && in.merge(wave) {
-			continue
-		}
-		if _, overtakes := message.(*wire.Confirmed); !overtakes {
-			in.wait()
-		}
-		large := len(wire.Blocks(message)) >= largeBatch
-		_, isSupply := message.(*wire.Supply)
-		if pulling = large && isSupply && severalCores; large {
-			in.start(message)
-		} else {
-			in.receive(message)
-		}
+		m.input(func(now time.Duration) { m.machine.Receive(now, c.id, message) })
+		recycle(frame)
+		frame = nil
 	}
-}
-
-// readAhead gives the intake a frame of a long pull without waiting for the last. It reports whether it was one.
-func (m *Mesh) readAhead(c *conn, in *intake, message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Supply:
-		m.input(func(time.Time) { m.machine.Checking(c.id) })
-		in.start(&protocol.CheckedSupply{Supply: message, Checked: m.store.Check(message.Blocks)})
-	case *wire.Compared:
-		in.start(message)
-	default:
-		return false
-	}
-	return true
 }

@@ -1,29 +1,38 @@
 package mesh
 
 import (
-	"errors"
+	"slices"
 	"time"
 
-	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-var errNotReading = errors.New("the peer has stopped reading")
+// A peer that reads is never owed maxQueued messages on a link, nor two answers to comparisons, which may be large.
+const maxQueued = 256
 
 // chores is what is left of the machine's output once the lock is released.
 type chores struct {
 	writes []write
 	// held is the job, if any, that deals with the frame just received.
-	held *protocol.Job
+	held *links.Job
 }
 
-// input gives the machine one input, and does what follows from it.
+type write struct {
+	conn  *conn
+	sends []links.Send
+}
+
+// input gives the machine one input, if give is not nil, and does what follows from it.
 //
 // No goroutine owns the machine. Whichever has the input does the work, writes included, so a wave is read, ingested
 // and passed on in one wake-up. Writes never block: what a socket will not take at once is left to a goroutine.
-func (m *Mesh) input(give func(now time.Time)) {
+func (m *Mesh) input(give func(now time.Duration)) {
 	var todo chores
-	m.advance(&todo, give)
+	if !m.advance(&todo, give, true) {
+		return
+	}
+	defer m.running.Done()
 	for {
 		switch {
 		case len(todo.writes) > 0:
@@ -32,28 +41,35 @@ func (m *Mesh) input(give func(now time.Time)) {
 			job := todo.held
 			todo.held = nil
 			job.Run()
-			m.advance(&todo, func(now time.Time) { m.machine.Finish(now, job) })
+			m.advance(&todo, func(now time.Duration) { m.machine.Finish(now, job) }, false)
 		default:
 			return
 		}
 	}
 }
 
-func (m *Mesh) advance(todo *chores, give func(now time.Time)) {
+// advance reports whether the mesh is still running. If so, and this is an input's first step, Close waits for that input.
+func (m *Mesh) advance(todo *chores, give func(now time.Duration), first bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.ctx.Err() != nil {
-		return
+		return false
 	}
-	now := time.Now()
-	give(now)
+	if first {
+		m.running.Add(1)
+	}
+	now := m.clock.advance()
+	if give != nil {
+		give(now)
+	}
 	out := m.machine.Advance(now)
-	for _, d := range out.Dials {
-		c := m.newConn(d.Link, d.Peer)
-		m.running.Go(func() { m.dialPeer(c, d.Peer) })
+	if status := m.machine.Status(); m.status.Load() == nil || status != *m.status.Load() {
+		m.status.Store(new(status))
 	}
-	for _, s := range out.Sends {
-		m.queue(now, s)
+	m.inputAt.Store(int64(now))
+	for _, d := range out.Dials {
+		c := m.newConn(d.Link)
+		m.running.Go(func() { m.dialPeer(c, d.Peer) })
 	}
 	for _, id := range out.Closes {
 		if c := m.conns[id]; c != nil {
@@ -61,98 +77,104 @@ func (m *Mesh) advance(todo *chores, give func(now time.Time)) {
 			delete(m.conns, id)
 		}
 	}
-	for _, c := range m.conns {
-		if c.queued != nil && !c.writing {
-			todo.writes = append(todo.writes, write{c, c.queued})
-			c.queued, c.writing = nil, true
+	for _, s := range out.Sends {
+		m.queue(s)
+	}
+	for _, s := range out.Sends {
+		if c := m.conns[s.Link]; c != nil {
+			c.takeQueued(todo)
 		}
 	}
+	clear(out.Sends)
 	for _, job := range out.Jobs {
 		m.start(todo, job)
 	}
-	for _, c := range out.Confirmed {
-		close(m.waiting[c])
-		delete(m.waiting, c)
-	}
-	m.wakeBy(out.Wake)
+	clear(out.Jobs)
+	m.wakeBy(now, out.Wake)
+	return true
 }
 
-func (m *Mesh) queue(now time.Time, s protocol.Send) {
+func (m *Mesh) queue(s links.Send) {
 	c := m.conns[s.Link]
-	if c == nil {
+	if c == nil || c.ctx.Err() != nil {
 		return
 	}
-	if c.queued == nil {
-		c.queued = buffers.Get().(*[]byte)
+	if len(c.queued) >= maxQueued || isAnswer(s) && slices.ContainsFunc(c.queued, isAnswer) {
+		c.queued = nil
+		c.close() // the reader reports it
+		return
 	}
-	if *c.queued = wire.Append(*c.queued, s.Message); c.writing {
-		m.boundQueues(now, c.peer)
+	c.queued = append(c.queued, s)
+}
+
+func isAnswer(s links.Send) bool {
+	_, is := s.Message.(*wire.Compared)
+	return is
+}
+
+func (c *conn) takeQueued(todo *chores) {
+	if len(c.queued) > 0 && !c.writing {
+		todo.writes = append(todo.writes, write{c, c.queued})
+		c.queued, c.writing = nil, true
 	}
 }
 
-// boundQueues ends the link on which most waits for a peer, if too much waits for it in all.
-func (m *Mesh) boundQueues(now time.Time, peer string) {
-	var longest *conn
-	total := 0
-	for _, c := range m.conns {
-		if c.peer == peer && c.queued != nil {
-			if total += len(*c.queued); longest == nil || len(*c.queued) > len(*longest.queued) {
-				longest = c
-			}
-		}
-	}
-	if total > maxQueuedBytes {
-		m.machine.Closed(now, longest.id, errNotReading)
-		m.wakeBy(now)
-	}
-}
-
-func (m *Mesh) start(todo *chores, job *protocol.Job) {
+func (m *Mesh) start(todo *chores, job *links.Job) {
 	if job.Holds != 0 {
 		todo.held = job
 		return
 	}
 	m.running.Go(func() {
 		job.Run()
-		m.input(func(now time.Time) { m.machine.Finish(now, job) })
+		m.input(func(now time.Duration) { m.machine.Finish(now, job) })
 	})
 }
 
 func (m *Mesh) flush(todo *chores) {
-	writes := todo.writes
-	todo.writes = nil
-	var written []*conn
-	for _, w := range writes {
-		if rest := w.conn.writeNow(w.frames); rest == nil {
-			written = append(written, w.conn)
+	written := todo.writes[:0]
+	for _, w := range todo.writes {
+		if rest := w.conn.writeNow(w.sends); rest == nil {
+			written = append(written, w)
 		} else {
-			go func() {
-				w.conn.writeRest(rest)
-				m.input(func(time.Time) { m.wrote(w.conn) })
-			}()
+			m.running.Go(func() { m.finishWrite(w.conn, rest) })
 		}
 	}
-	m.advance(todo, func(time.Time) {
-		for _, c := range written {
-			m.wrote(c)
+	todo.writes = nil
+	m.advance(todo, func(time.Duration) {
+		for _, w := range written {
+			if w.conn.writing = false; len(w.conn.queued) == 0 {
+				m.machine.Sent(w.conn.id)
+			}
+			w.conn.takeQueued(todo)
 		}
-	})
+	}, false)
 }
 
-func (m *Mesh) wrote(c *conn) {
-	if c.writing = false; c.queued == nil {
-		m.machine.Sent(c.id)
+// finishWrite waits for a slow socket, and goes on with whatever has been queued for it meanwhile.
+func (m *Mesh) finishWrite(c *conn, rest []byte) {
+	for more := true; more; {
+		c.writeRest(rest)
+		var sends []links.Send
+		m.input(func(time.Duration) {
+			if sends, c.queued = c.queued, nil; len(sends) == 0 {
+				c.writing = false
+				m.machine.Sent(c.id)
+			}
+		})
+		if more = len(sends) > 0; more {
+			rest = c.writeNow(sends)
+		}
 	}
 }
 
 // wakeBy only ever brings the timer forward. Firing early costs less than moving it on every message.
-func (m *Mesh) wakeBy(t time.Time) {
-	if m.wake.IsZero() || t.Before(m.wake) {
-		m.wake = t
-		m.timer.Reset(time.Until(t))
+func (m *Mesh) wakeBy(now, at time.Duration) {
+	if m.wake == 0 || at < m.wake {
+		m.wake = at
+		m.timer.Reset(at - now)
 	}
 }
 
 func (m *Mesh) timerFired() {
-	m.input(func(time.Time) { m.wake = time.Time{} })
+	m.input(func(time.Duration) { m.wake = 0 })
 }

@@ -2,33 +2,46 @@ package mesh
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
 // socket lies beneath TLS. It counts bytes, and lets many TLS records leave in one system call that does not wait.
 type socket struct {
 	*net.TCPConn
-	traffic *traffic
+	all *sockets
 
 	mu sync.Mutex
 	// gathered collects what TLS writes during gather, and is nil otherwise.
 	gathered *[]byte
 }
 
-func newSocket(conn net.Conn, t *traffic) *socket {
+// sockets is what all of a node's sockets share.
+type sockets struct {
+	log            *slog.Logger
+	sent, received atomic.Uint64
+	warned         sync.Once
+}
+
+func (all *sockets) wrap(conn net.Conn) *socket {
 	tcp := conn.(*net.TCPConn)
 	// A link ends only when nothing on it matters any more. Resetting it leaves no port tied up in TIME_WAIT.
 	_ = tcp.SetLinger(0)
-	rideOutLoss(tcp)
-	return &socket{TCPConn: tcp, traffic: t}
+	if err := rideOutLoss(tcp); err != nil {
+		all.warned.Do(func() {
+			all.log.Info("the system refuses BBR for peer links, so a long, lossy link may not keep up; load tcp_bbr and allow it", "cause", err)
+		})
+	}
+	return &socket{TCPConn: tcp, all: all}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.TCPConn.Read(p)
-	s.traffic.received.Add(uint64(n))
+	s.all.received.Add(uint64(n))
 	return n, err
 }
 
@@ -48,7 +61,7 @@ func (s *socket) Write(p []byte) (int, error) {
 // send waits until the socket has taken all of p.
 func (s *socket) send(p []byte) error {
 	n, err := s.TCPConn.Write(p)
-	s.traffic.sent.Add(uint64(n))
+	s.all.sent.Add(uint64(n))
 	return err
 }
 
@@ -88,6 +101,6 @@ func (s *socket) trySend(p []byte) (n int, err error) {
 		return 0, nil
 	}
 	n = max(n, 0)
-	s.traffic.sent.Add(uint64(n))
+	s.all.sent.Add(uint64(n))
 	return n, errors.Join(closedErr, err)
 }

@@ -17,8 +17,11 @@ func shareLocalPorts(_, _ string, c syscall.RawConn) error {
 
 // rideOutLoss asks for BBR. Cubic, the usual default, takes each lost packet for congestion, and between distant
 // sites then carries less than the lab publishes. Where the system does not offer BBR, the socket stays as it is.
-func rideOutLoss(tcp *net.TCPConn) {
+func rideOutLoss(tcp *net.TCPConn) (refusal error) {
 	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+		_ = raw.Control(func(fd uintptr) {
+			refusal = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		})
 	}
+	return refusal
 }

@@ -27,7 +27,7 @@ func TestAPeerSocketUsesBBRWhereThereIsAny(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = conn.Close() }()
-	newSocket(conn, new(traffic))
+	new(sockets).wrap(conn)
 	if got, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION); got != "bbr" {
 		t.Errorf("the socket uses %q (%v)", got, err)
 	}

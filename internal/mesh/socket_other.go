@@ -3,10 +3,11 @@
 package mesh
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
 
 func shareLocalPorts(_, _ string, _ syscall.RawConn) error { return nil }
 
-func rideOutLoss(*net.TCPConn) {}
+func rideOutLoss(*net.TCPConn) error { return errors.ErrUnsupported }

@@ -1,231 +1,247 @@
 // Package protocol is the peer protocol as a state machine, with no socket, clock or goroutine of its own.
 //
-// A driver tells the Machine what has happened (Receive, Closed, Accepted and so on), then calls Advance and carries
-// out the Output. Inputs only note facts. Advance compares the facts with the time and decides what is due, so no
-// rule depends on which input came last. The Machine never calls the store: it hands out Jobs that do.
+// Its parts each own their state, in packages of their own: links, tree, spread, repair, copies and coverage. The
+// Machine routes between them. A driver tells it what has happened (Receive, Closed and so on), then calls Advance and
+// carries out the Output. Advance compares the facts with the time and decides what is due, so no rule depends on which
+// input came last. Whatever touches the disk is handed out as a job.
 package protocol
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/repair"
+	"tallowreach.example/echomem/internal/mesh/spread"
+	"tallowreach.example/echomem/internal/mesh/tree"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/reconcile"
-	"tallowreach.example/echomem/internal/store"
 )
+
+// Pause is the gap between two inputs after which a node must get level with the lab again.
+const Pause = links.MaxSilence
 
 // Store is the part of the store that the protocol uses.
 type Store interface {
-	Ingest([]claim.Block, store.IngestOptions) ([]store.Result, error)
-	Sync() error
-	Has(claim.ID) (bool, error)
-	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
-	IDs(after claim.ID, limit int) ([]claim.ID, error)
-	Wanted(limit int) []claim.ID
-	WithRanges(func(*reconcile.Tree) error) error
-}
-
-// Registry holds the membership records. View must not block.
-type Registry interface {
-	View() *identity.View
-	Add(records ...[]byte) (added int, err error)
+	links.Store
+	spread.Log
+	repair.Store
+	copies.Store
+	// Writable says why the store could not take more claims.
+	Writable() error
 }
 
 // Config is what a Machine is made from.
 type Config struct {
-	Name        string
-	Store       Store
-	Registry    Registry
+	Name     string
+	Store    Store
+	Registry links.Registry
+	// State is what the disk remembers. Save flushes the store and then replaces it.
+	State State
+	Save  func(State) error
+	// Join records that this node, a newcomer, has been level with the lab.
+	Join        func() error
 	AssumeReady bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
-	Rand   *rand.Rand
-	Log    *slog.Logger
-}
-
-// LinkID names one connection. Zero names none.
-type LinkID uint64
-
-// Output is what the driver must do next.
-type Output struct {
-	// Dials each end in Connected or Closed.
-	Dials []Dial
-	// Sends must be written in order. The driver calls Sent once a link has nothing left to write.
-	Sends  []Send
-	Closes []LinkID
-	Jobs   []*Job
-	// Confirmed lists the confirmations that are complete.
-	Confirmed []*Confirmation
-	// Wake is when Advance must be called again, at the latest.
-	Wake time.Time
-}
-
-// Dial asks for a connection to a peer.
-type Dial struct {
-	Link LinkID
-	Peer identity.Node
-}
-
-// Send is one message for one link.
-type Send struct {
-	Link    LinkID
-	Message wire.Message
-}
-
-// Job is work on the store. The driver calls Run while it leaves the Machine free for other inputs, then Finish.
-type Job struct {
-	// Holds is the link whose last frame this job deals with, if any. That link's next frame waits for Finish,
-	// unless it is a Confirmed.
-	Holds LinkID
-	Run   func()
-	done  func()
+	// Wall reads the wall clock, which only names epochs and an --assume-ready.
+	Wall func() time.Time
+	Rand *rand.Rand
+	Log  *slog.Logger
 }
 
 // Machine is one node's side of the protocol. It is not safe for concurrent use.
 type Machine struct {
-	Config
-	now time.Time
-	out Output
-	// wake is the Wake of the last Output.
-	wake time.Time
-
-	roster   *roster
-	links    []*link
-	lastLink LinkID
-	// shunned holds, for each peer that has misbehaved or failed to pass claims on,
-	// the time until which it is given no part in the tree.
-	shunned         map[string]time.Time
-	recordsWarnedAt time.Time
-
-	live      live
-	tree      tree
-	search    search
-	copies    copies
-	repair    repair
-	rounds    rounds
-	readiness readiness
+	noTree   bool
+	links    *links.Table
+	tree     *tree.Tree
+	spread   *spread.Spread
+	repair   *repair.Repair
+	rounds   *repair.Rounds
+	copies   *copies.Copies
+	coverage *coverage.Table
+	disk     *disk
+	// verdict is the last that the neighbours were told of.
+	verdict coverage.Verdict
 }
 
-// New returns a Machine that is catching up, unless told to assume otherwise.
-func New(now time.Time, c Config) *Machine {
-	m := &Machine{Config: c, now: now, wake: now, shunned: map[string]time.Time{}}
-	m.roster = newRoster(c.Registry.View(), c.Name)
-	m.live.pooledFrom = map[uint64]LinkID{}
-	m.tree.patience = minPatience
-	m.catchUp()
-	if c.AssumeReady {
-		m.becomeReady("the operator said so")
-	}
+// New returns a Machine that is catching up, unless told to assume otherwise. Every moment that it is given is on a
+// monotonic clock that starts an hour or more after zero.
+func New(now time.Duration, c Config) *Machine {
+	m := &Machine{noTree: c.NoTree}
+	h := host{m}
+	m.links = links.New(now, links.Config{Name: c.Name, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
+	m.tree = tree.New(m.links)
+	m.spread = spread.New(m.links, c.Store, h)
+	m.repair = repair.New(m.links, c.Store, h)
+	m.rounds = repair.NewRounds(m.repair)
+	m.copies = copies.New(m.links, c.Store, h, c.State.Lone)
+	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
+	m.disk = newDisk(m.links, m.coverage, c)
 	return m
 }
 
-// Advance returns all that is due at now.
-func (m *Machine) Advance(now time.Time) Output {
-	m.observe(now)
-	m.followRoster()
-	m.expireLinks()
-	if !m.NoTree {
-		m.keepUplink()
+// observe starts every input, so nothing is answered after a pause before the pause is seen. It reads the log before
+// the records, which then include those that its claims need.
+func (m *Machine) observe(now time.Duration) {
+	if gap := m.links.Tick(now); gap > Pause {
+		m.links.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
+		m.links.DropAll("this node was paused")
+		m.disk.restart()
 	}
-	m.countMembers()
-	m.keepReadiness()
-	m.keepRounds()
-	m.keepPulling()
-	m.keepConfirming()
-	m.keepWaving()
-	for _, l := range m.links {
-		if l.open {
-			m.feed(l)
+	if m.spread.Follow(); m.links.Follow() {
+		m.tree.Follow()
+		m.coverage.Follow(now, m.links.Roster())
+	}
+}
+
+// Advance returns all that is due at now.
+func (m *Machine) Advance(now time.Duration) links.Output {
+	m.observe(now)
+	if before := m.tree.Members(); m.tree.Count() {
+		if m.spread.Announce(); m.coverage.Admitted() {
+			m.rounds.Joined(before, m.tree.Members())
 		}
 	}
-	m.forgetClosedLinks()
-	out := m.out
-	m.out, m.wake = Output{}, out.Wake
-	return out
+	m.judge()
+	if m.disk.advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
+		m.spread.Announce()
+	}
+	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.spread.Lag() < lagFloor
+	if m.inTree() {
+		m.tree.Search(settled)
+	}
+	if m.disk.writable() {
+		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Settled: settled})
+		m.levelLinks()
+	}
+	m.repair.Advance(m.disk.writable())
+	m.copies.Advance(m.tree.Uplink())
+	m.spread.Advance(m.tree.Leads())
+	m.links.Advance()
+	m.links.Due(min(m.verdict.Until, now+Pause/5)) // so that any long gap between inputs is a pause
+	return m.links.Output()
+}
+
+func (m *Machine) inTree() bool { return !m.noTree && m.disk.writable() }
+
+// judge brings the verdict up to date.
+func (m *Machine) judge() {
+	v, was := m.coverage.Judge(m.links.Now(), m.tree.Members()), &m.verdict
+	if v.Ready && !was.Ready {
+		m.links.Log.Info("ready", "connected", v.Connected)
+	} else if !v.Ready && was.Ready {
+		m.links.Log.Warn("catching up", "reason", v.Reason)
+	}
+	if v.Ready != was.Ready || v.Connected > was.Connected {
+		m.spread.Announce()
+	}
+	m.verdict = *v
+}
+
+// levelLinks pulls from each peer whose link has left something out. While the peer is pulling a backlog itself,
+// another comparison would be out of date at once.
+func (m *Machine) levelLinks() {
+	for _, l := range m.links.All() {
+		if l.Open() && !l.Level() && (l.Pulled() == 0 || !m.spread.Busy(l)) {
+			m.repair.Pull(l.Peer(), repair.Level)
+		}
+	}
+}
+
+// Receive takes the next message from a link. Its blocks must stay as they are until any job that holds the link has run.
+func (m *Machine) Receive(now time.Duration, id links.ID, message wire.Message) {
+	m.observe(now)
+	if l := m.links.Find(id); l != nil && !m.links.Receive(l, message) && (!l.Open() || !m.route(l, message)) {
+		m.links.Shun(l, fmt.Errorf("%T is out of place", message))
+	}
+}
+
+// route reports whether l's state allows the message.
+func (m *Machine) route(l *links.Link, message wire.Message) bool {
+	switch msg := message.(type) {
+	case *wire.Join:
+		return l.Purpose() == wire.Tree && !m.spread.Carries(l) && m.onJoin(l)
+	case *wire.Stream:
+		return m.spread.Receive(l, msg, m.repair.Busy() && !m.verdict.Ready)
+	case *wire.Confirm:
+		return (m.spread.Carries(l) || l.Purpose() == wire.Copy && !l.Dialled()) && m.copies.Answer(l, msg)
+	case *wire.Confirmed:
+		return m.copies.Answered(l, msg)
+	}
+	return m.repair.Receive(l, message)
+}
+
+func (m *Machine) onJoin(l *links.Link) bool {
+	if l.Dialled() && !m.tree.Granted(l) {
+		return false
+	}
+	if l.Dialled() || m.tree.Adopt(l) {
+		m.spread.Start(l, l.Dialled())
+		m.copies.Add(l)
+	}
+	return true
+}
+
+// Connected reports that a Dial has succeeded.
+func (m *Machine) Connected(now time.Duration, id links.ID) {
+	m.observe(now)
+	if l := m.links.Find(id); l != nil {
+		m.links.Connected(l)
+	}
+}
+
+// Admit takes a connection that an enrolled peer has made. It returns zero if there is no room for it.
+func (m *Machine) Admit(now time.Duration, peer identity.Node) links.ID {
+	m.observe(now)
+	return m.links.Admit(peer)
+}
+
+// Closed reports that a link has failed, or that its Dial has.
+func (m *Machine) Closed(now time.Duration, id links.ID, cause error) {
+	m.observe(now)
+	if l := m.links.Find(id); l != nil && errors.Is(cause, wire.ErrMalformed) {
+		m.links.Shun(l, cause)
+	} else if l != nil {
+		m.links.Drop(l, cause.Error())
+	}
+}
+
+// Sent reports that all messages for a link have been written.
+func (m *Machine) Sent(id links.ID) {
+	if l := m.links.Find(id); l != nil {
+		m.links.Sent(l)
+	}
 }
 
 // Finish takes the result of a job that has run.
-func (m *Machine) Finish(now time.Time, j *Job) {
+func (m *Machine) Finish(now time.Duration, j *links.Job) {
 	m.observe(now)
-	if l := m.link(j.Holds); l != nil {
-		l.held, l.heard = false, now
+	m.links.Finish(j)
+}
+
+// Confirm is copies.Confirm. Done runs within a later input, or this one.
+func (m *Machine) Confirm(now time.Duration, ids []claim.ID, done func()) *copies.Request {
+	m.observe(now)
+	return m.copies.Confirm(ids, done)
+}
+
+// Handover is copies.Handover. It returns nil if the roster has no node left to ask.
+func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func()) *copies.Request {
+	if m.observe(now); !m.copies.Possible(holders) {
+		return nil
 	}
-	j.done()
+	return m.copies.Handover(holders, done)
 }
 
-// observe moves the clock. Every input starts here, so nothing is answered after a pause before the pause is seen.
-func (m *Machine) observe(now time.Time) {
-	// The monotonic clock stands still while a machine is suspended, so the wall clock is asked as well.
-	gap := max(now.Sub(m.now), now.Round(0).Sub(m.now.Round(0)))
-	m.now = now
-	if gap > pauseLimit {
-		m.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
-		for _, l := range m.links {
-			m.drop(l, "this node was paused")
-		}
-		m.catchUp()
-	} else if stall := now.Sub(m.wake); stall > stallSlack {
-		// What peers sent meanwhile is still unread.
-		for _, l := range m.links {
-			l.heard = earlier(l.heard.Add(stall), now)
-		}
-		m.wake = now
-	}
-}
+// Cancel gives up on a Confirm or a Handover.
+func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 
-// due reports whether t has come, and otherwise asks to be woken then.
-func (m *Machine) due(t time.Time) bool {
-	if !m.now.Before(t) {
-		return true
-	}
-	if m.out.Wake.IsZero() || t.Before(m.out.Wake) {
-		m.out.Wake = t
-	}
-	return false
-}
-
-// after returns the time d from now, and asks to be woken then.
-func (m *Machine) after(d time.Duration) time.Time {
-	t := m.now.Add(d)
-	m.due(t)
-	return t
-}
-
-// jitter returns between 0.75 and 1.25 times d, so that nodes started together drift apart.
-func (m *Machine) jitter(d time.Duration) time.Duration {
-	return d*3/4 + time.Duration(m.Rand.Int64N(int64(d/2)))
-}
-
-// work hands out a job. Run may not touch the Machine; done may.
-func (m *Machine) work(run, done func()) {
-	m.out.Jobs = append(m.out.Jobs, &Job{Run: run, done: done})
-}
-
-// workFor hands out the job that deals with l's last frame. Done is skipped if l has closed meanwhile.
-func (m *Machine) workFor(l *link, run, done func()) {
-	l.held = true
-	m.out.Jobs = append(m.out.Jobs, &Job{Holds: l.id, Run: run, done: func() {
-		if !l.closed {
-			done()
-		}
-	}})
-}
-
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
-}
-
-func clockOf(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
+// Stop returns the state to save as the node stops.
+func (m *Machine) Stop() State { return m.disk.last(m.spread.Head(), m.copies.Lone()) }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -9,11 +10,11 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// Records and blocks are signed, so neither is shorter than a signature.
-const (
-	minRecordBytes = len(sig.Signature{})
-	minBlockBytes  = len(sig.Signature{})
-)
+// A record is signed, so none is shorter than a signature.
+const minRecordBytes = len(sig.Signature{})
+
+// maxDuration keeps sums of a peer's durations from overflowing.
+const maxDuration = 1 << 60
 
 // codec moves fields to or from buf. One description of a message thus serves both directions.
 // Encoding never writes to a field. After a decoding error buf is empty, and every further field is zero.
@@ -79,7 +80,7 @@ func (c *codec) bytes(p *[]byte) {
 	case !c.decoding:
 		c.buf = append(c.buf, *p...)
 	case n > 0:
-		*p, c.buf = c.buf[:n:n], c.buf[n:]
+		*p, c.buf = bytes.Clone(c.buf[:n]), c.buf[n:]
 	}
 }
 
@@ -108,10 +109,15 @@ func (c *codec) uint64(v *uint64) {
 	}
 }
 
+func (c *codec) number(v *uint64) {
+	if n := c.uvarint(*v); c.decoding {
+		*v = n
+	}
+}
+
 func (c *codec) duration(d *time.Duration) {
-	nanoseconds := uint64(*d)
-	if c.uint64(&nanoseconds); c.decoding {
-		*d = max(0, time.Duration(nanoseconds))
+	if nanoseconds := c.uvarint(uint64(max(0, *d))); c.decoding {
+		*d = time.Duration(min(nanoseconds, maxDuration))
 	}
 }
 
@@ -122,9 +128,15 @@ func (c *codec) version() {
 	}
 }
 
-func (c *codec) nodes(n *Nodes) {
-	c.uint64(&n.Roster)
-	c.bytes(&n.Bits)
+// mark moves a flag, and the mark if there is one.
+func (c *codec) mark(m **Mark) {
+	present := *m != nil
+	if c.flag(&present); present && c.decoding {
+		*m = new(Mark)
+	}
+	if present {
+		(*m).fields(c)
+	}
 }
 
 func (c *codec) ids(ids *[]claim.ID) {
@@ -143,9 +155,12 @@ func (c *codec) prefixes(prefixes *[]Prefix) {
 	})
 }
 
-func (c *codec) blocks(blocks *[]claim.Block) {
-	list(c, blocks, minBlockBytes, func(c *codec, b *claim.Block) {
-		c.bytes(&b.Payload)
-		c.fixed(b.Signature[:])
-	})
+// blocks moves the rest of the frame.
+func (c *codec) blocks(b *Blocks) {
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, *b...)
+	case len(c.buf) > 0:
+		*b, c.buf = c.buf, nil
+	}
 }

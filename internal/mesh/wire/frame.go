@@ -15,17 +15,25 @@ const lengthBytes = 4
 // ErrMalformed marks bytes that no sound peer of this version sends.
 var ErrMalformed = errors.New("malformed frame")
 
-// Append appends m's frame to buf: a big-endian length, a kind and the fields.
-func Append(buf []byte, m Message) []byte {
+// Fill appends packed blocks to a frame that is being made, so that they need no buffer of their own.
+type Fill func(frame []byte) ([]byte, error)
+
+// Append appends m's frame to buf: a big-endian length, a kind, the fields and what fill adds, if it is not nil.
+// Only fill can fail.
+func Append(buf []byte, m Message, fill Fill) (_ []byte, err error) {
 	start := len(buf)
 	c := codec{buf: append(buf, 0, 0, 0, 0, byte(m.kind()))}
-	m.fields(&c)
+	if m.fields(&c); fill != nil {
+		if c.buf, err = fill(c.buf); err != nil {
+			return buf, err
+		}
+	}
 	binary.BigEndian.PutUint32(c.buf[start:], uint32(len(c.buf)-start-lengthBytes))
-	return c.buf
+	return c.buf, nil
 }
 
-// Read reads one frame. The message's byte slices may share one new buffer.
-func Read(r io.Reader) (Message, error) {
+// Read reads one frame into the buffer that room returns for its size. The message's Blocks lie in that buffer.
+func Read(r io.Reader, room func(size int) []byte) (Message, error) {
 	var length [lengthBytes]byte
 	if _, err := io.ReadFull(r, length[:]); err != nil {
 		return nil, err
@@ -34,7 +42,7 @@ func Read(r io.Reader) (Message, error) {
 	if size == 0 || size > MaxFrame {
 		return nil, fmt.Errorf("%w: length %d is not within 1 to %d", ErrMalformed, size, MaxFrame)
 	}
-	frame := make([]byte, size)
+	frame := room(int(size))
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, err
 	}
@@ -42,11 +50,10 @@ func Read(r io.Reader) (Message, error) {
 }
 
 func decode(k kind, body []byte) (Message, error) {
-	newMessage, known := blank[k]
-	if !known {
+	if k == 0 || int(k) >= len(blank) {
 		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, k)
 	}
-	m, c := newMessage(), codec{buf: body, decoding: true}
+	m, c := blank[k](), codec{buf: body, decoding: true}
 	m.fields(&c)
 	if len(c.buf) > 0 {
 		c.fail("%d bytes follow the last field", len(c.buf))

@@ -2,14 +2,13 @@
 package wire
 
 import (
-	"bytes"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 )
 
 // Version is the peer protocol's version. It opens the first frame on every link.
-const Version = 2
+const Version = 3
 
 // Message is the content of one frame.
 type Message interface {
@@ -30,17 +29,19 @@ const (
 	Copy
 )
 
-// Nodes is a set of nodes. Bit i stands for the node of rank i in the roster whose hash is Roster.
-type Nodes struct {
-	Roster uint64
-	Bits   []byte
-}
-
 // Hello opens a link in each direction.
 type Hello struct {
 	Purpose Purpose // zero from the end that was dialled
 	Ready   bool
-	Records [32]byte // the digest of the sender's records
+	// Trusted is false while the sender's disk is empty, or known to be older than it was.
+	Trusted bool
+	// Process is random, and changes when the sender restarts. Log positions mean nothing across a change.
+	Process uint64
+	Clock   time.Duration // as in Mark
+	// Epoch is the sender's disk's, and YourEpoch the latest that it has seen of the receiver's.
+	Epoch, YourEpoch uint64
+	Roster           uint64   // the hash of the sender's roster
+	Records          [32]byte // the digest of its records
 }
 
 // Summary follows Hello when the two digests differ, and is answered with Records.
@@ -52,111 +53,95 @@ type Records struct {
 	Last    bool
 }
 
-// Join asks to become the receiver's child. Recent lists the sender's newest claims by short id.
-type Join struct {
-	Standby bool // the sender still has an uplink, which is silent
-	Recent  []uint64
+// Ranks gives the order in which the sender's later marks list nodes: the keys of its roster, rising.
+type Ranks struct{ Keys []uint64 }
+
+// Join asks to become the receiver's child. The receiver grants it with a Join of its own.
+type Join struct{}
+
+// Mark is how its sender stood at one moment.
+type Mark struct {
+	// Clock is that moment on the sender's monotonic clock. Echo is the least that the receiver's can have read then.
+	Clock, Echo time.Duration
+	Ready       bool
+	// Busy is set while the sender pulls a backlog.
+	Busy bool
+	// Healing is how much longer a heal in the sender's tree is taken to be making progress.
+	Healing time.Duration
+	// Next is the longest that an uplink will leave its child without a frame.
+	Next time.Duration
+	// Lag is how long claims queue: in the sender's subtree going up, and in the whole lab going down.
+	Lag time.Duration
+	// Members has a bit for each node: of the sender's subtree going up, and of its whole tree going down.
+	Members []byte
+	// Ages has a byte for each node: how long before this moment the sender last held that node's whole log.
+	Ages []byte
+	// Excused has a bit for each node that has not returned since the --assume-ready that Assumed names.
+	Assumed uint64
+	Excused []byte
+	// Epochs lists those that are new on this link.
+	Epochs []Epoch
 }
 
-// Welcome grants a Join. Recent is as in Join.
-type Welcome struct{ Recent []uint64 }
+// Epoch is the latest known state of one node's disk. A disk with a lower one is an older copy.
+type Epoch struct{ Key, Epoch uint64 }
 
-// Wave goes down the tree with live claims, and is the uplink's heartbeat when it has none.
-type Wave struct {
-	Ready   bool
-	Healing bool          // the sender is fetching old claims in bulk, so it may be slow
-	Lag     time.Duration // since the sender was last level with its tree
-	Members Nodes         // the whole tree
-	Blocks  []claim.Block
+// Stream carries the next part of the sender's log along a tree link. Going down it is a wave.
+type Stream struct {
+	// Through is the position reached. Before Gap the stream has left out claims that the receiver may lack.
+	Through, Gap uint64
+	// Mark, if there is one, was made when the log ended at or before Through.
+	Mark   *Mark
+	Blocks Blocks
 }
 
-// Report goes up the tree when it changes, and is the child's heartbeat.
-type Report struct {
-	Ready    bool
-	Healing  bool  // as in Wave
-	Members  Nodes // the sender's subtree
-	Gathered Nodes // the nodes that the sender is level with during a cold start
+// Confirm asks the receiver to ingest the blocks, flush, and say how it holds the ids.
+type Confirm struct {
+	// Through asks it to get all of the sender's log before this position as well.
+	Through uint64
+	IDs     []claim.ID
+	Blocks  Blocks
 }
 
-// Push carries live claims up the tree or over a copy link.
-type Push struct {
-	// Hurry asks for a short wave: a claim here waited long for a parent, and others may be waiting for it in turn.
-	Hurry  bool
-	Blocks []claim.Block
+// Holding says how a node holds a claim.
+type Holding uint8
+
+// The ways to hold a claim.
+const (
+	Absent Holding = iota
+	Pooled
+	Accepted
+)
+
+// Confirmed answers the oldest unanswered Confirm. All that it reports is flushed.
+type Confirmed struct {
+	// Level says that the log before the Confirm's Through is held.
+	Level bool
+	Held  []Holding
+	// Missing lists parents that the Confirm's blocks wait for.
+	Missing []claim.ID
 }
-
-// Confirm asks the receiver to flush these claims and say which it has accepted.
-type Confirm struct{ IDs []claim.ID }
-
-// Confirmed answers the oldest unanswered Confirm, with one flag for each id.
-type Confirmed struct{ Held []bool }
-
-// Nudge tells a peer to compare: the sender has claims, up to clock Newest, that it will neither push nor offer.
-type Nudge struct{ Newest uint64 }
-
-// Offer names claims that the sender has accepted and will not push. The prefixes rise.
-type Offer struct{ Prefixes []Prefix }
 
 // Compare carries one request of a range reconciliation.
-type Compare struct{ Request []byte }
+type Compare struct {
+	First   bool
+	Request []byte
+}
 
-// Compared answers Compare. The other fields are as they stood before the ranges were read.
+// Compared answers Compare.
 type Compared struct {
-	Ready    bool
-	Full     bool  // the sender's store has no room, so it is falling behind
-	Busy     bool  // the sender is pulling in bulk
-	Gathered Nodes // whose claims the sender holds: its tree, if it is ready
-	Answer   []byte
+	// The first answer of a pull has the length of the sender's log and a mark, both from before the ranges were read.
+	Head   uint64
+	Mark   *Mark
+	Answer []byte
 }
-
-// Want asks for blocks, which come as Push.
-type Want struct{ IDs []claim.ID }
-
-// Prefix is an id's clock and the start of its hash.
-type Prefix [14]byte
-
-// PrefixOf returns id's prefix.
-func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
-
-// Clock returns the clock of the ids with this prefix.
-func (p Prefix) Clock() uint64 { return p.First().Clock() }
-
-// First returns the lowest id with this prefix.
-func (p Prefix) First() (id claim.ID) {
-	copy(id[:], p[:])
-	return id
-}
-
-// Compare orders prefixes as their ids are ordered.
-func (p Prefix) Compare(q Prefix) int { return bytes.Compare(p[:], q[:]) }
 
 // Fetch asks for every block with one of these prefixes, which rise. They come in order, as Supply.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
 type Fetch struct{ Prefixes []Prefix }
 
 // Supply carries the next blocks that a pull has fetched.
-type Supply struct{ Blocks []claim.Block }
-
-// Blocks returns the blocks that a message carries.
-func Blocks(message Message) []claim.Block {
-	switch m := message.(type) {
-	case *Wave:
-		return m.Blocks
-	case *Push:
-		return m.Blocks
-	case *Supply:
-		return m.Blocks
-	}
-	return nil
-}
-
-// BytesOf returns the size of blocks together.
-func BytesOf(blocks []claim.Block) (n int) {
-	for _, b := range blocks {
-		n += b.Size()
-	}
-	return n
-}
+type Supply struct{ Blocks Blocks }
 
 type kind uint8
 
@@ -164,64 +149,55 @@ const (
 	kindHello kind = iota + 1
 	kindSummary
 	kindRecords
+	kindRanks
 	kindJoin
-	kindWelcome
-	kindWave
-	kindReport
-	kindPush
+	kindStream
 	kindConfirm
 	kindConfirmed
-	kindNudge
 	kindCompare
 	kindCompared
 	kindFetch
 	kindSupply
-	kindWant
-	kindOffer
 )
 
-var blank = map[kind]func() Message{
+var blank = [...]func() Message{
 	kindHello:     func() Message { return new(Hello) },
 	kindSummary:   func() Message { return new(Summary) },
 	kindRecords:   func() Message { return new(Records) },
+	kindRanks:     func() Message { return new(Ranks) },
 	kindJoin:      func() Message { return new(Join) },
-	kindWelcome:   func() Message { return new(Welcome) },
-	kindWave:      func() Message { return new(Wave) },
-	kindReport:    func() Message { return new(Report) },
-	kindPush:      func() Message { return new(Push) },
+	kindStream:    func() Message { return new(Stream) },
 	kindConfirm:   func() Message { return new(Confirm) },
 	kindConfirmed: func() Message { return new(Confirmed) },
-	kindNudge:     func() Message { return new(Nudge) },
 	kindCompare:   func() Message { return new(Compare) },
 	kindCompared:  func() Message { return new(Compared) },
 	kindFetch:     func() Message { return new(Fetch) },
-	kindWant:      func() Message { return new(Want) },
 	kindSupply:    func() Message { return new(Supply) },
-	kindOffer:     func() Message { return new(Offer) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
 func (*Summary) kind() kind   { return kindSummary }
 func (*Records) kind() kind   { return kindRecords }
+func (*Ranks) kind() kind     { return kindRanks }
 func (*Join) kind() kind      { return kindJoin }
-func (*Welcome) kind() kind   { return kindWelcome }
-func (*Wave) kind() kind      { return kindWave }
-func (*Report) kind() kind    { return kindReport }
-func (*Push) kind() kind      { return kindPush }
+func (*Stream) kind() kind    { return kindStream }
 func (*Confirm) kind() kind   { return kindConfirm }
 func (*Confirmed) kind() kind { return kindConfirmed }
-func (*Nudge) kind() kind     { return kindNudge }
 func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
-func (*Want) kind() kind      { return kindWant }
 func (*Supply) kind() kind    { return kindSupply }
-func (*Offer) kind() kind     { return kindOffer }
 
 func (m *Hello) fields(c *codec) {
 	c.version()
 	c.byte((*uint8)(&m.Purpose))
 	c.flag(&m.Ready)
+	c.flag(&m.Trusted)
+	c.uint64(&m.Process)
+	c.duration(&m.Clock)
+	c.number(&m.Epoch)
+	c.number(&m.YourEpoch)
+	c.uint64(&m.Roster)
 	c.fixed(m.Records[:])
 }
 
@@ -230,52 +206,56 @@ func (m *Records) fields(c *codec) {
 	c.flag(&m.Last)
 }
 
-func (m *Push) fields(c *codec) {
-	c.flag(&m.Hurry)
+func (m *Mark) fields(c *codec) {
+	c.duration(&m.Clock)
+	c.duration(&m.Echo)
+	c.flag(&m.Ready)
+	c.flag(&m.Busy)
+	c.duration(&m.Healing)
+	c.duration(&m.Next)
+	c.duration(&m.Lag)
+	c.bytes(&m.Members)
+	c.bytes(&m.Ages)
+	c.number(&m.Assumed)
+	c.bytes(&m.Excused)
+	list(c, &m.Epochs, 9, func(c *codec, e *Epoch) {
+		c.uint64(&e.Key)
+		c.number(&e.Epoch)
+	})
+}
+
+func (m *Stream) fields(c *codec) {
+	c.number(&m.Through)
+	c.number(&m.Gap)
+	c.mark(&m.Mark)
 	c.blocks(&m.Blocks)
 }
 
-func (m *Wave) fields(c *codec) {
-	c.flag(&m.Ready)
-	c.flag(&m.Healing)
-	c.duration(&m.Lag)
-	c.nodes(&m.Members)
-	padded := c.decoding && len(m.Members.Bits) > len(c.buf)
-	if c.blocks(&m.Blocks); padded {
-		// The receiver keeps blocks for seconds and charges them by their own size, so they may not hold a larger frame in memory.
-		for i := range m.Blocks {
-			m.Blocks[i].Payload = bytes.Clone(m.Blocks[i].Payload)
-		}
-	}
+func (m *Confirm) fields(c *codec) {
+	c.number(&m.Through)
+	c.ids(&m.IDs)
+	c.blocks(&m.Blocks)
 }
 
-func (m *Report) fields(c *codec) {
-	c.flag(&m.Ready)
-	c.flag(&m.Healing)
-	c.nodes(&m.Members)
-	c.nodes(&m.Gathered)
+func (m *Confirmed) fields(c *codec) {
+	c.flag(&m.Level)
+	list(c, &m.Held, 1, func(c *codec, h *Holding) { c.byte((*uint8)(h)) })
+	c.ids(&m.Missing)
+}
+
+func (m *Compare) fields(c *codec) {
+	c.flag(&m.First)
+	c.bytes(&m.Request)
 }
 
 func (m *Compared) fields(c *codec) {
-	c.flag(&m.Ready)
-	c.flag(&m.Full)
-	c.flag(&m.Busy)
-	c.nodes(&m.Gathered)
+	c.number(&m.Head)
+	c.mark(&m.Mark)
 	c.bytes(&m.Answer)
 }
 
-func (m *Join) fields(c *codec) {
-	c.flag(&m.Standby)
-	list(c, &m.Recent, 8, (*codec).uint64)
-}
-
-func (m *Summary) fields(c *codec)   { c.bytes(&m.Buckets) }
-func (m *Welcome) fields(c *codec)   { list(c, &m.Recent, 8, (*codec).uint64) }
-func (m *Confirm) fields(c *codec)   { c.ids(&m.IDs) }
-func (m *Confirmed) fields(c *codec) { list(c, &m.Held, 1, (*codec).flag) }
-func (m *Compare) fields(c *codec)   { c.bytes(&m.Request) }
-func (m *Want) fields(c *codec)      { c.ids(&m.IDs) }
-func (m *Fetch) fields(c *codec)     { c.prefixes(&m.Prefixes) }
-func (m *Nudge) fields(c *codec)     { c.uint64(&m.Newest) }
-func (m *Offer) fields(c *codec)     { c.prefixes(&m.Prefixes) }
-func (m *Supply) fields(c *codec)    { c.blocks(&m.Blocks) }
+func (*Join) fields(*codec)        {}
+func (m *Summary) fields(c *codec) { c.bytes(&m.Buckets) }
+func (m *Ranks) fields(c *codec)   { list(c, &m.Keys, 8, (*codec).uint64) }
+func (m *Fetch) fields(c *codec)   { c.prefixes(&m.Prefixes) }
+func (m *Supply) fields(c *codec)  { c.blocks(&m.Blocks) }

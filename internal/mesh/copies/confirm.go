@@ -1,0 +1,201 @@
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// maxAsked caps the unanswered Confirms on a link. Later requests share the next one, and its flush.
+	maxAsked = 2
+	// maxIDs and maxBytes bound the ids and blocks of one Confirm.
+	maxIDs   = 4096
+	maxBytes = 2 << 20
+)
+
+// question is one Confirm.
+type question struct {
+	at         time.Duration
+	parts      []part
+	withBlocks bool
+}
+
+// part is the ids that a question has from one request, by their indexes.
+type part struct {
+	request *Request
+	indexes []int
+}
+
+func (q *question) about(r *Request) bool {
+	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
+}
+
+// feed asks about all that is waiting, in one message. A tree link has carried a new claim already. Otherwise, or if
+// the peer did not keep it, its block goes along.
+func (c *Copies) feed(p *peer) {
+	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
+	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading {
+		return
+	}
+	q, confirm := new(question), new(wire.Confirm)
+	var parents []claim.ID
+	for _, r := range p.waiting {
+		if len(confirm.IDs) == maxIDs || !r.handover && !c.host.Flush(p.link, r.through) {
+			break
+		}
+		indexes := slices.Clone(r.open[:min(len(r.open), maxIDs-len(confirm.IDs))])
+		for _, i := range indexes {
+			confirm.IDs = append(confirm.IDs, r.ids[i])
+		}
+		if r.handover {
+			confirm.Through = max(confirm.Through, r.through)
+		}
+		q.parts, parents = append(q.parts, part{r, indexes}), append(parents, r.parents...)
+		q.withBlocks = q.withBlocks || len(indexes) > 0 && (r.tries > 1 || r.handover || p.link.Purpose() == wire.Copy)
+	}
+	if len(q.parts) == 0 {
+		return
+	}
+	q.at, p.waitingSince = c.links.Now(), c.links.Now()
+	p.waiting, p.asked = slices.Delete(p.waiting, 0, len(q.parts)), append(p.asked, q)
+	if q.withBlocks {
+		c.sendWithBlocks(p, q, confirm, parents)
+	} else {
+		c.links.Send(p.link, confirm, nil)
+	}
+}
+
+func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, parents []claim.ID) {
+	var here []store.Status
+	var blocks []claim.Block
+	var err error
+	p.reading = true
+	c.links.Work(func() {
+		ids := slices.Concat(parents, confirm.IDs)
+		slices.SortFunc(ids, claim.ID.Compare)
+		if here, err = c.store.Held(confirm.IDs); err == nil {
+			blocks, _, err = c.store.Blocks(slices.Compact(ids), maxBytes)
+		}
+	}, func() {
+		if p.reading = false; err != nil {
+			c.links.Drop(p.link, err.Error())
+			return
+		}
+		for _, part := range q.parts {
+			part.request.noteHere(part.indexes, here)
+			here = here[len(part.indexes):]
+		}
+		c.links.Send(p.link, confirm, func(frame []byte) ([]byte, error) { return wire.Pack(frame, blocks), nil })
+	})
+}
+
+// noteHere takes how this node holds some of r's claims. A second copy must be held as well as the first, so one that
+// has been purged from the pool needs none in a handover.
+func (r *Request) noteHere(indexes []int, here []store.Status) {
+	if r.needs == nil {
+		r.needs = slices.Repeat([]wire.Holding{wire.Accepted}, len(r.ids))
+	}
+	for at, i := range indexes {
+		if r.needs[i] = holding(here[at]); !r.handover {
+			r.needs[i] = max(r.needs[i], wire.Pooled)
+		}
+	}
+}
+
+func holding(status store.Status) wire.Holding {
+	switch status {
+	case store.Accepted:
+		return wire.Accepted
+	case store.Pending:
+		return wire.Pooled
+	}
+	return wire.Absent
+}
+
+// Answer deals with a peer's Confirm. It answers only after a flush that began once the claims were seen to be held.
+// An accepted claim has all its ancestors before it in the log, so the flush covers them too.
+func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
+	if len(msg.IDs) > maxIDs {
+		return false
+	}
+	l.Need(msg.Through)
+	answer := &wire.Confirmed{Level: l.Pulled() >= msg.Through}
+	c.links.Ingest(l, msg.Blocks, store.IngestOptions{}, func() error {
+		held, err := c.store.Held(msg.IDs)
+		if err != nil {
+			return err
+		}
+		answer.Held = make([]wire.Holding, len(held))
+		for i, status := range held {
+			answer.Held[i] = holding(status)
+		}
+		return c.store.Sync()
+	}, func(results []store.Result) {
+		for i := 0; i < len(results) && len(answer.Missing) < maxIDs; i++ {
+			answer.Missing = append(answer.Missing, results[i].Missing...)
+		}
+		c.links.Send(l, answer, nil)
+	})
+	return true
+}
+
+// Answered takes a Confirmed, and reports whether it fits a question.
+func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
+	i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.link == l })
+	if i < 0 || len(c.peers[i].asked) == 0 {
+		return false
+	}
+	p := c.peers[i]
+	q, held := p.asked[0], msg.Held
+	p.asked = slices.Delete(p.asked, 0, 1)
+	c.links.NoteLate(c.links.Now() - q.at)
+	c.holders[l.Peer().Name] = l.Hello().Process
+	stuck := false
+	for _, part := range q.parts {
+		if len(held) < len(part.indexes) {
+			return false
+		}
+		if r := part.request; !r.over {
+			stuck = !c.noteAnswer(l, part, held, msg) && q.withBlocks || stuck
+		}
+		held = held[len(part.indexes):]
+	}
+	if p.refused++; !stuck {
+		p.refused = 0
+	}
+	return true
+}
+
+// noteAnswer reports whether the peer has got anywhere with a request's claims.
+func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *wire.Confirmed) (progress bool) {
+	r := part.request
+	if r.handover && r.process != l.Hello().Process {
+		r.process = l.Hello().Process
+		r.reopen()
+	}
+	for at, i := range part.indexes {
+		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
+	}
+	before := len(r.open)
+	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
+	progress = len(r.open) < before
+	if !r.handover { // whose ancestors come with the log
+		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
+		r.parents = msg.Missing
+	}
+	switch {
+	case len(r.open) == 0 && (msg.Level || !r.handover):
+		r.Holder = *l.Peer()
+		c.complete(r)
+	case progress || r.tries == 1:
+		r.dueAt = 0
+	default:
+		r.dueAt = c.links.After(retryAfter)
+	}
+	return progress || len(r.open) == 0
+}

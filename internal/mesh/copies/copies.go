@@ -1,0 +1,181 @@
+// Package copies gets claims flushed on other hosts, and counts the acknowledged claims that only this disk holds.
+//
+// A publish asks about its claims by id, which works while the peer is far behind. A handover asks for the whole log,
+// by position, and the whole pool.
+package copies
+
+import (
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// Store is the part of the store that second copies need.
+type Store interface {
+	Held(ids []claim.ID) ([]store.Status, error)
+	// Blocks returns pending blocks too.
+	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
+	PendingIDs() []claim.ID
+	Sync() error
+}
+
+// Host is what second copies need of the rest of the protocol.
+type Host interface {
+	Head() uint64
+	// Flush sends a tree link the log before a position, and reports whether all of that has been sent.
+	Flush(l *links.Link, position uint64) bool
+	// Members is this node's tree.
+	Members() roster.Set
+}
+
+// Request is one request for second copies.
+type Request struct {
+	// Held says for each id whether a second node has flushed it. It may change until the request is done or cancelled.
+	Held []bool
+	// Holder is the node that has taken a handover, once that is done.
+	Holder identity.Node
+
+	ids []claim.ID
+	// open lists the indexes of the ids that are not Held.
+	open []int
+	// needs says how well each must be held. Until that is looked up, it must be accepted.
+	needs []wire.Holding
+	// parents lists ancestors that a peer has said it lacks.
+	parents []claim.ID
+	// through is a position in the log past all of the claims.
+	through uint64
+	done    func()
+	over    bool
+	tries   int
+	// dueAt is when to ask next.
+	dueAt time.Duration
+
+	// A handover is taken by one process, which is none of the excluded nor on their hosts.
+	handover bool
+	process  uint64
+	excluded []identity.Node
+}
+
+// Copies is the state of getting second copies.
+type Copies struct {
+	links     *links.Table
+	store     Store
+	host      Host
+	requests  []*Request
+	peers     []*peer
+	dialledAt time.Duration
+	// manyHosts is set if the roster of hostsOf has a node on another host.
+	manyHosts bool
+	hostsOf   *roster.Roster
+
+	// lone is at least the number of acknowledged claims that have only this disk. clearing is the handover that will make
+	// up for the first of them, and holders has the process of each peer that has confirmed anything.
+	lone     uint64
+	clearing *Request
+	holders  map[string]uint64
+}
+
+// New returns the Copies of a node that starts with so many claims that may have one copy.
+func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
+	return &Copies{links: t, store: s, host: host, lone: lone, holders: map[string]uint64{}}
+}
+
+// Lone returns at least the number of acknowledged claims that only this disk holds.
+func (c *Copies) Lone() uint64 { return c.lone }
+
+// Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one.
+// Records precede everything on a link, so with no ids it confirms that a peer holds this node's records.
+func (c *Copies) Confirm(ids []claim.ID, done func()) *Request {
+	r := &Request{done: done}
+	c.begin(r, ids)
+	if c.links.Roster().Alone() {
+		for i := range r.Held {
+			r.Held[i] = true
+		}
+		c.lone += uint64(len(ids))
+		c.complete(r)
+	}
+	return r
+}
+
+func (c *Copies) begin(r *Request, ids []claim.ID) {
+	r.ids, r.Held, r.through = ids, make([]bool, len(ids)), c.host.Head()
+	r.reopen()
+	c.requests = append(c.requests, r)
+}
+
+func (r *Request) reopen() {
+	clear(r.Held)
+	r.open = make([]int, len(r.ids))
+	for i := range r.open {
+		r.open[i] = i
+	}
+}
+
+// Handover starts asking one more peer, beside the holders so far, to flush this node's records, log and pool.
+func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
+	r := &Request{handover: true, excluded: holders, done: done}
+	var pool []claim.ID
+	c.links.Work(func() { pool = c.store.PendingIDs() }, func() { c.begin(r, pool) })
+	return r
+}
+
+// Possible reports whether the roster has a node that could take a handover after these holders.
+func (c *Copies) Possible(holders []identity.Node) bool {
+	return slices.ContainsFunc(c.links.Roster().Nodes, func(n identity.Node) bool { return c.suits(&n, holders) })
+}
+
+// Cancel gives up on a request. The claims of a publish that still have no second copy count as lone.
+func (c *Copies) Cancel(r *Request) {
+	if !r.over && !r.handover {
+		c.lone += uint64(len(r.open))
+	}
+	r.over = true
+}
+
+func (c *Copies) complete(r *Request) {
+	r.over = true
+	r.done()
+}
+
+// Opened takes any link that has opened. A holder that has come back with a lost disk no longer has its copies.
+func (c *Copies) Opened(l *links.Link) {
+	name, hello := l.Peer().Name, l.Hello()
+	if process, holds := c.holders[name]; holds && process != hello.Process && !hello.Trusted {
+		delete(c.holders, name)
+		c.lone += c.host.Head()
+	}
+	if l.Purpose() == wire.Copy {
+		c.retry()
+	}
+}
+
+// Advance asks about all that is due. The uplink, which may be nil, is preferred because it gets the claims anyway.
+func (c *Copies) Advance(uplink *links.Link) {
+	if lone := c.lone; lone > 0 && c.clearing == nil && !c.links.Roster().Alone() {
+		c.clearing = c.Handover(nil, func() { c.lone, c.clearing = c.lone-lone, nil })
+	}
+	c.keepLinks()
+	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })
+	for _, r := range c.requests {
+		if c.links.Due(r.dueAt) {
+			c.ask(r, uplink)
+		}
+	}
+	for _, p := range c.peers {
+		c.feed(p)
+	}
+}
+
+// retry asks at once about all that is open, because a link has come or gone.
+func (c *Copies) retry() {
+	for _, r := range c.requests {
+		r.dueAt = 0
+	}
+}

@@ -1,0 +1,172 @@
+// Package coverage knows, for each node, the latest moment at which this one held all that the other did. From those
+// watermarks it works out what an answer covers, and whether the node may give one.
+//
+// Watermarks spread by one rule: a node that holds all that a peer held when it made a mark has that mark's
+// watermarks too. Each is an age, which is rounded up and read against a moment that the reader's own clock gave.
+// So a watermark never gets younger on its way, and one that has waited in a socket is as old as it should be.
+package coverage
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/roster"
+)
+
+const (
+	// Lifetime is how long a watermark counts. It is short of the promised 5 s by the time that a reply may take.
+	Lifetime = 4750 * time.Millisecond
+
+	// An age is a byte: 0 for none, or else 1 more than its length in ageUnit, with untrustedBit if need be.
+	ageUnit      = 40 * time.Millisecond
+	untrustedBit = 0x80
+)
+
+type entry struct {
+	// at is the watermark. It is untrusted if the node's disk was then empty or old: it may have lost what it acknowledged.
+	at        time.Duration
+	untrusted bool
+	// excused is set until a node that was unreachable at an --assume-ready has returned.
+	excused bool
+	// countsAt is when the node, having joined or returned, starts to count against a ready node that does not cover it.
+	countsAt time.Duration
+}
+
+// Table is one node's watermarks, and what follows from them.
+type Table struct {
+	roster  *roster.Roster
+	entries []entry // by rank; this node's own has no watermark
+	// assumed names the latest --assume-ready that this node knows of, by its wall clock.
+	assumed uint64
+
+	// trusted is as for an entry, but of this node.
+	trusted bool
+	// admitted is set once the node has been level with the lab at a moment after since. metReady is set if it has
+	// been with a ready peer.
+	admitted, metReady bool
+	since              time.Duration
+	// failure is why the node cannot write.
+	failure error
+	// healUntil is when the last sign of a heal's progress gets too old.
+	healUntil time.Duration
+
+	verdict Verdict
+	stale   bool
+	// ages is what Ages returned at agesAt.
+	ages   []byte
+	agesAt time.Duration
+}
+
+// New returns a Table that covers nobody.
+func New(now time.Duration, r *roster.Roster, trusted bool) *Table {
+	return &Table{roster: r, entries: make([]entry, r.Len()), trusted: trusted, since: now, stale: true}
+}
+
+// Follow moves to a new roster.
+func (t *Table) Follow(now time.Duration, r *roster.Roster) {
+	entries := make([]entry, r.Len())
+	for rank, old := range t.roster.OrderOf(r.Keys) {
+		if old >= 0 {
+			entries[rank] = t.entries[old]
+		}
+		if old < 0 || t.roster.Nodes[old].Joining {
+			entries[rank].countsAt = now + Lifetime
+		}
+	}
+	t.roster, t.entries = r, entries
+	t.change()
+}
+
+func (t *Table) change() { t.stale, t.ages = true, nil }
+
+// At returns the watermark of a rank, or 0.
+func (t *Table) At(rank int) time.Duration {
+	if rank >= len(t.entries) {
+		return 0
+	}
+	return t.entries[rank].at
+}
+
+// Ages returns the watermarks for a mark that is made now.
+func (t *Table) Ages(now time.Duration) []byte {
+	if t.ages != nil && t.agesAt == now {
+		return t.ages
+	}
+	t.ages, t.agesAt = make([]byte, len(t.entries)), now
+	for rank := range t.entries {
+		e := &t.entries[rank]
+		at, untrusted := e.at, e.untrusted
+		if rank == t.roster.Rank {
+			at, untrusted = now, !t.trusted
+		}
+		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
+			if t.ages[rank] = byte(age); untrusted {
+				t.ages[rank] |= untrustedBit
+			}
+		}
+	}
+	return t.ages
+}
+
+// Merge takes the ages of a mark made at a moment, once this node holds all that the mark's sender then did.
+func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderReady bool) {
+	for i, age := range ages[:min(len(ages), len(order))] {
+		rank := int(order[i])
+		if age&^untrustedBit == 0 || rank < 0 || rank == t.roster.Rank {
+			continue
+		}
+		if e, mark := &t.entries[rank], at-time.Duration(age&^untrustedBit-1)*ageUnit; mark > e.at {
+			e.at, e.untrusted = mark, age&untrustedBit != 0
+			e.excused = e.excused && e.untrusted
+		}
+	}
+	t.metReady = t.metReady || senderReady && at >= t.since
+	t.change()
+}
+
+// Assume admits this node as it is, and excuses all others until they return. The id must be later than any earlier one.
+func (t *Table) Assume(id uint64) {
+	t.assumed, t.trusted, t.admitted = id, true, true
+	for rank := range t.entries {
+		t.entries[rank].excused = rank != t.roster.Rank
+	}
+	t.change()
+}
+
+// Excused returns the latest --assume-ready, and the nodes that have not returned since.
+func (t *Table) Excused() (id uint64, nodes roster.Set) {
+	if t.assumed == 0 {
+		return 0, nil
+	}
+	nodes = t.roster.NewSet()
+	for rank := range t.entries {
+		if t.entries[rank].excused {
+			nodes.Add(rank)
+		}
+	}
+	return t.assumed, nodes
+}
+
+// Excuse follows what a peer's Excused returned. For any one --assume-ready, the set only shrinks.
+func (t *Table) Excuse(now time.Duration, id uint64, nodes roster.Set) {
+	if id < t.assumed {
+		return
+	}
+	for rank := range t.entries {
+		e := &t.entries[rank]
+		back := rank == t.roster.Rank && t.trusted || e.covered(now)
+		excused := nodes.Has(rank) && (e.excused || id > t.assumed) && !back
+		if e.excused && !excused {
+			e.countsAt = now + Lifetime
+		}
+		e.excused = excused
+	}
+	t.assumed, t.stale = id, true
+}
+
+func (e *entry) covered(now time.Duration) bool { return !e.untrusted && now < e.at+Lifetime }
+
+// Heal notes that a heal in this node's tree is to be taken as making progress until a moment.
+func (t *Table) Heal(until time.Duration) { t.healUntil = max(t.healUntil, until) }
+
+// Healing returns for how much longer that is so.
+func (t *Table) Healing(now time.Duration) time.Duration { return max(0, t.healUntil-now) }

@@ -1,0 +1,159 @@
+package coverage
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/roster"
+)
+
+// readyPercent of the lab must be covered, so that both sides of an even split go on with some machines down.
+const readyPercent = 45
+
+// Verdict is what the watermarks amount to.
+type Verdict struct {
+	Ready  bool
+	Reason string // why not
+	// Connected counts the roster's nodes that are covered, this one included. Oldest is the oldest watermark among
+	// the others, or 0.
+	Connected int
+	Oldest    time.Duration
+	// Earned is set when the node is level with enough of the lab for its disk to be trusted, and is not yet admitted.
+	Earned bool
+	// Until is when the verdict may no longer hold.
+	Until time.Duration
+}
+
+// Restart has the node get level with the lab again before it answers. Failure is why it cannot write, or nil.
+func (t *Table) Restart(now time.Duration, failure error) {
+	t.admitted, t.metReady, t.since, t.failure, t.stale = false, false, now, failure, true
+}
+
+// Distrust notes that this node's disk has proved to be older than it was.
+func (t *Table) Distrust(now time.Duration) {
+	t.Restart(now, t.failure)
+	t.trusted, t.ages = false, nil
+}
+
+// Admit follows an Earned verdict, once the disk has a record of it.
+func (t *Table) Admit() {
+	t.trusted, t.admitted = true, true
+	if t.roster.Rank < len(t.entries) {
+		t.entries[t.roster.Rank].excused = false
+	}
+	t.change()
+}
+
+// Admitted reports whether the node has been level with the lab since it started, paused or failed to write.
+func (t *Table) Admitted() bool { return t.admitted }
+
+// Trusted reports whether the node's disk is known to be neither empty nor old.
+func (t *Table) Trusted() bool { return t.trusted }
+
+// tally counts the nodes that take part in fractions: all but those that are joining or excused.
+type tally struct {
+	counted int
+	// covered are those with a trusted watermark that is still good. Spared are not, but count only from lately.
+	covered, spared int
+	// level are those with a trusted watermark from after since, and unmet the others with none at all from then.
+	level, unmet int
+	// members are those in this node's tree.
+	members int
+}
+
+// Judge returns the present verdict. Members is this node's tree.
+func (t *Table) Judge(now time.Duration, members roster.Set) *Verdict {
+	if !t.stale && now < t.verdict.Until {
+		return &t.verdict
+	}
+	v := Verdict{Until: now + Lifetime}
+	n := t.count(now, members, &v)
+	wasReady := t.verdict.Ready
+	switch {
+	case t.failure != nil:
+		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
+	case !t.admitted && t.trusted:
+		v.Earned = t.metReady || 2*n.level > n.counted
+		v.Reason = fmt.Sprintf("it has started or paused, and is level with %d of %d nodes; it waits for a majority, or for a peer that answers reads", n.level, n.counted)
+	case !t.admitted:
+		v.Earned = 2*n.level > n.counted || n.unmet == 0
+		v.Reason = "its disk is empty or older than it was; it waits to be level with a majority whose disks are not, or with all the other nodes" + t.unmet()
+	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
+		v.Ready = true
+	case wasReady && now < t.healUntil && enough(n.members, n.counted):
+		v.Ready, v.Until = true, min(v.Until, t.healUntil)
+	default:
+		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
+	}
+	t.verdict, t.stale = v, false
+	return &t.verdict
+}
+
+func enough(some, all int) bool { return 100*some >= readyPercent*all }
+
+// count fills in what v says of watermarks.
+func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tally) {
+	counts := t.counts()
+	for rank := range t.entries {
+		e, self := &t.entries[rank], rank == t.roster.Rank
+		covered := self || e.covered(now)
+		if covered {
+			v.Connected++
+		}
+		if covered && !self && (v.Oldest == 0 || e.at < v.Oldest) {
+			v.Oldest, v.Until = e.at, min(v.Until, e.at+Lifetime)
+		}
+		if !counts(rank) {
+			continue
+		}
+		n.counted++
+		if covered {
+			n.covered++
+		} else if now < e.countsAt {
+			n.spared, v.Until = n.spared+1, min(v.Until, e.countsAt)
+		}
+		if self && t.trusted || e.at >= t.since && !e.untrusted {
+			n.level++
+		} else if !self && e.at < t.since {
+			n.unmet++
+		}
+		if members.Has(rank) {
+			n.members++
+		}
+	}
+	return n
+}
+
+// counts returns whether a rank takes part in fractions. In a lab with none but joining nodes, they all do.
+func (t *Table) counts() func(rank int) bool {
+	nodes, allJoining := t.roster.Nodes, true
+	for rank := 0; rank < len(nodes) && allJoining; rank++ {
+		allJoining = nodes[rank].Joining
+	}
+	return func(rank int) bool { return (allJoining || !nodes[rank].Joining) && !t.entries[rank].excused }
+}
+
+// unmet names some of the nodes that an untrusted node has not been level with. Scripts look for the word "ready" in a
+// node's status, so a name that holds it is only counted.
+func (t *Table) unmet() string {
+	const most = 10
+	var names []string
+	others, counts := 0, t.counts()
+	for rank := range t.entries {
+		switch name := t.roster.Nodes[rank].Name; {
+		case rank == t.roster.Rank || !counts(rank) || t.entries[rank].at >= t.since:
+		case len(names) < most && !strings.Contains(name, "ready"):
+			names = append(names, name)
+		default:
+			others++
+		}
+	}
+	if others > 0 {
+		names = append(names, fmt.Sprint(others, " more"))
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ", of which it still lacks " + strings.Join(names, ", ")
+}

@@ -1,0 +1,78 @@
+package links
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// ID names one connection. Zero names none.
+type ID uint64
+
+// Link is one connection to a peer. It is connected, then greeted by the peer's Hello, then open once each end has
+// sent the other its records, and last closed.
+type Link struct {
+	id      ID
+	peer    identity.Node
+	purpose wire.Purpose // zero on an accepted link until its Hello
+	dialled bool
+	hello   *wire.Hello // the peer's
+
+	connected, summarised, open, closed bool
+	cause                               string // why it closed
+	// held is set while a job deals with the last frame, and writing until the driver has written all that was sent.
+	held, writing bool
+	heard, spoke  time.Duration
+	clock         peerClock
+
+	// shared is the view whose records the peer has been sent.
+	shared *identity.View
+	// ranked is the hash of the roster in whose order the peer reads this node's marks. The peer's own marks are in
+	// the order of keys, which order gives in the ranks of orderFor.
+	ranked   uint64
+	keys     []uint64
+	order    roster.Order
+	orderFor *roster.Roster
+
+	// The link is level when this node holds the peer's log up to where the link has reached. It has pulled all before
+	// pulled, and the link has brought all but some that is before need.
+	pulled, need uint64
+
+	unpacked []claim.Block // reused for each frame
+}
+
+// Peer returns the node at the other end.
+func (l *Link) Peer() *identity.Node { return &l.peer }
+
+// Purpose returns what the link is for.
+func (l *Link) Purpose() wire.Purpose { return l.purpose }
+
+// Dialled reports whether this node made the link.
+func (l *Link) Dialled() bool { return l.dialled }
+
+// Hello returns the peer's greeting, on a link that has opened.
+func (l *Link) Hello() *wire.Hello { return l.hello }
+
+// Open reports whether the link may carry claims.
+func (l *Link) Open() bool { return l.open }
+
+// Closed reports whether the link has ended. Each part forgets such links when it next advances.
+func (l *Link) Closed() bool { return l.closed }
+
+// Cause says why the link has ended.
+func (l *Link) Cause() string { return l.cause }
+
+// Writing reports whether frames wait to be written. Whoever sends blocks waits for it, so a slow peer costs one frame.
+func (l *Link) Writing() bool { return l.writing }
+
+// Need notes that this node may lack some of the peer's log before a position.
+func (l *Link) Need(position uint64) { l.need = max(l.need, position) }
+
+// Level reports whether pulls have made up for every Need.
+func (l *Link) Level() bool { return l.pulled >= l.need }
+
+// Pulled returns the position before which a pull has brought all of the peer's log.
+func (l *Link) Pulled() uint64 { return l.pulled }

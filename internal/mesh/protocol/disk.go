@@ -1,0 +1,220 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+const (
+	// raiseEvery is how often a disk's epoch rises while its log grows.
+	raiseEvery = time.Minute
+	// saveGapPerNode spaces the saves that only bring other nodes' epochs, of which a larger lab has more.
+	saveGapPerNode = 30 * time.Millisecond
+	// A disk that has refused a write is tried again after firstProbe, and then half as often down to lastProbe.
+	firstProbe, lastProbe = 500 * time.Millisecond, 4 * time.Second
+)
+
+// State is what a node must remember across a restart.
+type State struct {
+	// Trusted is false from when the disk is found empty or old until the node has been level with the lab.
+	Trusted bool
+	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
+	Epochs map[uint64]uint64
+	// Lone is at least the number of acknowledged claims that only this disk held.
+	Lone uint64
+}
+
+// disk is what the node knows of its own disk: whether it takes writes, and what it has been told to remember.
+type disk struct {
+	links    *links.Table
+	coverage *coverage.Table
+	config   Config
+	self     uint64
+	epochs   *coverage.Epochs
+	// sent holds the version of epochs that each tree link has been sent, and told the version when all last were told to.
+	sent map[*links.Link]int
+	told int
+
+	// working is set while a job writes. The last save began at savedAt, with savedEpochs and savedTrust.
+	working     bool
+	savedAt     time.Duration
+	savedEpochs int
+	savedTrust  bool
+	// raisedAt is when the epoch last rose, and raisedHead the log's length then.
+	raisedAt   time.Duration
+	raisedHead uint64
+	// restarts counts the times that the node has had to get level again, any of which spoils an admission under way.
+	restarts int
+
+	failure           error
+	probeAt, probeGap time.Duration
+}
+
+func newDisk(t *links.Table, cov *coverage.Table, c Config) *disk {
+	self := roster.Key(t.Roster().Self)
+	d := &disk{
+		links: t, coverage: cov, config: c, self: self, epochs: coverage.NewEpochs(self, c.State.Epochs),
+		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, raisedHead: c.Store.Head(),
+	}
+	if d.savedEpochs = d.epochs.Version(); c.AssumeReady {
+		cov.Assume(uint64(c.Wall().UnixMicro()))
+		d.epochs.Settle()
+	}
+	return d
+}
+
+func (d *disk) writable() bool { return d.failure == nil }
+
+func (d *disk) restart() {
+	d.restarts++
+	d.coverage.Restart(d.links.Now(), d.failure)
+}
+
+func (d *disk) fail(err error) {
+	if d.failure != nil {
+		return
+	}
+	d.links.Log.Error("this node cannot write, and has left the tree until it can", "cause", err)
+	if d.links.Now() > d.probeAt+lastProbe {
+		d.probeGap = firstProbe
+	}
+	d.failure, d.probeAt = err, d.links.After(d.probeGap)
+	d.restart()
+}
+
+func (d *disk) greet(l *links.Link, hello *wire.Hello) {
+	hello.Epoch, hello.YourEpoch = d.epochs.Of(d.self), d.epochs.Of(roster.Key(*l.Peer()))
+}
+
+// greeted runs before any mark crosses l, so an old disk never counts with a peer that knows better.
+func (d *disk) greeted(l *links.Link) {
+	d.learn(wire.Epoch{Key: d.self, Epoch: l.Hello().YourEpoch}, wire.Epoch{Key: roster.Key(*l.Peer()), Epoch: l.Hello().Epoch})
+}
+
+func (d *disk) learn(epochs ...wire.Epoch) {
+	for _, e := range epochs {
+		if _, listed := slices.BinarySearch(d.links.Roster().Keys, e.Key); listed && d.epochs.Learn(e.Key, e.Epoch) && d.coverage.Trusted() {
+			d.links.Log.Warn("this node's disk is older than it was: a peer has seen a later state of it")
+			d.restarts++
+			d.coverage.Distrust(d.links.Now())
+		}
+	}
+}
+
+func (d *disk) epochsFor(l *links.Link) []wire.Epoch {
+	version, known := d.sent[l]
+	if !known {
+		maps.DeleteFunc(d.sent, func(l *links.Link, _ int) bool { return l.Closed() })
+	}
+	d.sent[l] = d.epochs.Version()
+	return d.epochs.Since(version)
+}
+
+// advance does any write that is due. It reports whether there are epochs for the neighbours to hear.
+func (d *disk) advance(v *coverage.Verdict, head, lone uint64) (news bool) {
+	now, r := d.links.Now(), d.links.Roster()
+	news, d.told = d.epochs.Version() > d.told, d.epochs.Version()
+	switch {
+	case d.working:
+	case d.failure != nil:
+		if d.links.Due(d.probeAt) {
+			d.probe(lone)
+		}
+	case v.Earned:
+		d.raise(head, lone)
+	case v.Ready && r.Self.Joining:
+		d.work(d.config.Join, func(err error) {
+			if err != nil {
+				d.links.Host.Failed(err)
+			}
+		})
+	case d.coverage.Admitted() && (d.raisedAt == 0 || head > d.raisedHead && now > d.raisedAt+raiseEvery):
+		d.raise(head, lone)
+	case d.savedTrust != d.coverage.Trusted() && d.links.Due(d.savedAt+firstProbe),
+		d.savedEpochs != d.epochs.Version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
+		d.save(d.state(lone), func(error) {})
+	}
+	return news
+}
+
+func (d *disk) work(run func() error, done func(error)) {
+	var err error
+	d.working = true
+	d.links.Work(func() { err = run() }, func() {
+		d.working = false
+		done(err)
+	})
+}
+
+// state counts at least one lone claim, for a crash may come just after one is acknowledged.
+func (d *disk) state(lone uint64) State {
+	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.Known(d.links.Roster().Keys), Lone: max(lone, 1)}
+}
+
+func (d *disk) save(s State, done func(error)) {
+	d.savedAt, d.savedEpochs = d.links.Now(), d.epochs.Version()
+	d.work(func() error { return d.config.Save(s) }, func(err error) {
+		if err == nil {
+			d.savedTrust = s.Trusted
+		}
+		done(err)
+	})
+}
+
+// raise gives the disk a new epoch, and admits the node. A trusted disk that is too full for that is admitted all the same.
+func (d *disk) raise(head, lone uint64) {
+	s, restarts, alone := d.state(lone), d.restarts, d.links.Roster().Alone()
+	s.Trusted, s.Epochs[d.self] = true, d.epochs.Next(uint64(d.config.Wall().Unix()))
+	d.raisedAt, d.raisedHead = d.links.Now(), head
+	d.save(s, func(err error) {
+		if err == nil {
+			d.epochs.Raised(s.Epochs[d.self])
+		}
+		switch {
+		case restarts != d.restarts:
+		case d.coverage.Trusted():
+			d.coverage.Admit()
+		case err != nil:
+			d.links.Host.Failed(err)
+		default:
+			// A founder that is alone with its first records has yet to hear whether the lab has grown.
+			if d.coverage.Admit(); !alone {
+				d.epochs.Settle()
+			}
+		}
+	})
+}
+
+// probe tries the disk again. Links that were open meanwhile may have brought records that were not kept.
+func (d *disk) probe(lone uint64) {
+	s := d.state(lone)
+	d.work(func() error {
+		if err := d.config.Store.Writable(); err != nil {
+			return err
+		}
+		return d.config.Save(s)
+	}, func(err error) {
+		d.probeGap = min(2*d.probeGap, lastProbe)
+		if d.probeAt = d.links.After(d.probeGap); err == nil {
+			d.links.Log.Info("this node can write again")
+			d.links.DropAll("this node can write again")
+			d.failure = nil
+			d.restart()
+		}
+	})
+}
+
+// last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
+func (d *disk) last(head, lone uint64) State {
+	s := d.state(lone)
+	if s.Lone = lone; head > d.raisedHead && s.Trusted {
+		s.Epochs[d.self] = d.epochs.Next(uint64(d.config.Wall().Unix()))
+	}
+	return s
+}

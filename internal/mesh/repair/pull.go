@@ -1,0 +1,217 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/spread"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// backlogClaims is how many missing claims make a backlog.
+	backlogClaims = 4096
+	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
+	fetchAhead = 32 << 10
+	maxFetch   = 16 << 10
+	// stall is how long a pull waits for the peer's next frame.
+	stall = 3 * time.Second
+	// turn is how long a pull may last, and as long again for each backlogClaims that it brings. One that takes longer
+	// may be a lie. If it is not, the next resumes it at the cost of a few round trips.
+	turn = 20 * time.Second
+)
+
+// pull is one exchange that ends with this node holding all that the peer held as it began.
+//
+// Missing ids are found, and so come, parents first. A block that must wait for a parent all the same was accepted by
+// the peer after the pull began, so the pull is complete without it.
+type pull struct {
+	kind     Kind
+	exchange *reconcile.Pull
+	// waitingSince is when the pull last asked the peer for something.
+	began, waitingSince time.Duration
+	// working is set while a job has the exchange, and asked while the peer has a request. comparedAt is when the last was answered.
+	working, asked bool
+	comparedAt     time.Duration
+	// head and mark are from the peer's first answer.
+	head uint64
+	mark links.Heard
+	// missing lists the blocks that are yet to be fetched, and expected those that have been and have not come.
+	missing, expected []claim.ID
+	found             int
+}
+
+func (r *Repair) start(s *session) {
+	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
+	s.due = 0
+}
+
+func (r *Repair) keepPulling(s *session) {
+	p, l := s.pull, s.link
+	if r.links.Now() > p.began+turn*time.Duration(1+p.found/backlogClaims) {
+		r.links.Drop(l, "the pull brings too little")
+		return
+	}
+	if patience := r.links.Patience(stall); (p.asked || len(p.expected) > 0) && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
+		r.links.Drop(l, "the pull has stalled")
+		return
+	}
+	if p.working || p.asked {
+		return
+	}
+	if len(p.missing) > backlogClaims && p.kind != Backlog {
+		if r.Busy() {
+			s.pull, s.due = nil, p.kind
+			return
+		}
+		p.kind = Backlog
+	}
+	if p.kind == Backlog || p.kind == Level && p.comparedAt != 0 {
+		r.fetch(s)
+	}
+	switch {
+	case p.comparedAt == 0:
+		if len(p.expected) < fetchAhead {
+			r.compare(s)
+		}
+	case len(p.missing) > 0:
+		r.audit(s)
+	case len(p.expected) == 0:
+		r.finish(s)
+	}
+}
+
+// work runs a job for a pull, which does nothing else meanwhile.
+func (r *Repair) work(s *session, run func() error, done func()) {
+	var err error
+	s.pull.working = true
+	r.links.Work(func() { err = run() }, func() {
+		if s.pull.working = false; r.rangesRead(s.link, err) {
+			done()
+		}
+	})
+}
+
+func (r *Repair) compare(s *session) {
+	p := s.pull
+	request := &wire.Compare{First: p.mark.Mark == nil}
+	r.work(s, func() error {
+		return r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+			request.Request, err = p.exchange.Request(ranges)
+			return err
+		})
+	}, func() {
+		p.asked, p.waitingSince = true, r.links.Now()
+		r.links.Send(s.link, request, nil)
+	})
+}
+
+func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
+	p := s.pull
+	if p == nil || !p.asked || (msg.Mark == nil) == (p.mark.Mark == nil) {
+		return false
+	}
+	if msg.Mark != nil {
+		p.head, p.mark = msg.Head, r.links.Hear(s.link, msg.Mark)
+	}
+	var missing []claim.ID
+	var err error
+	r.links.WorkFor(s.link, func() {
+		err = r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+			missing, err = p.exchange.Receive(ranges, msg.Answer)
+			return err
+		})
+	}, func() {
+		if r.rangesRead(s.link, err) {
+			if p.asked, p.missing = false, append(p.missing, missing...); p.exchange.Done() {
+				p.comparedAt = r.links.Now()
+			}
+		}
+	})
+	return true
+}
+
+// audit waits for the tree to bring what the comparison found. If the tree is merely slow, the pull is given up.
+func (r *Repair) audit(s *session) {
+	p, peer := s.pull, s.link.Peer()
+	if r.host.Watermark(peer) < p.comparedAt {
+		if r.links.Due(p.comparedAt + links.MaxSilence) {
+			s.pull = nil
+		}
+		return
+	}
+	var held []store.Status
+	r.work(s, func() (err error) {
+		held, err = r.store.Held(p.missing)
+		return err
+	}, func() {
+		var missing []claim.ID
+		for i, id := range p.missing {
+			if held[i] != store.Accepted {
+				missing = append(missing, id)
+			}
+		}
+		if p.missing, p.kind = missing, Level; len(missing) > 0 {
+			r.host.Withheld(peer)
+		}
+	})
+}
+
+func (r *Repair) fetch(s *session) {
+	p := s.pull
+	for chunk := range slices.Chunk(p.missing, maxFetch) {
+		prefixes := make([]wire.Prefix, len(chunk))
+		for i, id := range chunk {
+			prefixes[i] = wire.PrefixOf(id)
+		}
+		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
+		p.waitingSince = r.links.Now()
+	}
+	p.expected, p.missing = append(p.expected, p.missing...), nil
+}
+
+func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
+	p := s.pull
+	if p == nil || len(p.expected) == 0 {
+		return false
+	}
+	source := s.link.Hello().Process
+	if p.kind == Backlog {
+		source += spread.Backlog
+	}
+	r.links.Ingest(s.link, msg.Blocks, store.IngestOptions{Source: source}, nil, func(results []store.Result) {
+		awaited, found := len(p.expected), p.found
+		for i := range results {
+			// Any other block shares a prefix with one that was fetched.
+			if len(p.expected) > 0 && p.expected[0] == results[i].ID {
+				p.expected = p.expected[1:]
+			}
+			if results[i].Status == store.Accepted {
+				p.found++
+			}
+		}
+		if r.repaired += uint64(p.found - found); len(p.expected) == awaited {
+			r.links.Shun(s.link, errors.New("it does not supply the blocks that it listed"))
+		} else if p.kind == Backlog && p.found > found {
+			r.host.Progressed()
+		}
+	})
+	return true
+}
+
+func (r *Repair) finish(s *session) {
+	p, l := s.pull, s.link
+	s.pull = nil
+	if took := r.links.Now() - p.began; p.found > backlogClaims {
+		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
+	}
+	r.links.NotePulled(l, p.head)
+	p.mark.Order = r.links.Roster().OrderOf(p.mark.Keys)
+	r.host.Pulled(l, p.mark)
+	r.links.After(1) // other pulls may have waited for this one
+}

@@ -1,0 +1,210 @@
+// Package repair pulls from a peer all that it holds and this node lacks, and serves such pulls.
+//
+// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once.
+package repair
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// linkIdle is how long a link is kept for another pull. It is longer than an audit waits.
+	linkIdle = 6 * time.Second
+	// redialAfter separates dials to a peer whose last link failed.
+	redialAfter = 500 * time.Millisecond
+	maxDials    = 64
+)
+
+// Store is the part of the store that repair reads.
+type Store interface {
+	WithRanges(func(*reconcile.Tree) error) error
+	IDs(after claim.ID, limit int) ([]claim.ID, error)
+	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
+	Held(ids []claim.ID) ([]store.Status, error)
+}
+
+// Host is what repair needs of the rest of the protocol.
+type Host interface {
+	// Head returns the log's length, and Mark a mark, of the present moment.
+	Head() uint64
+	Mark(*links.Link) *wire.Mark
+	// Pulled takes the mark with which a pull began, now that it is complete.
+	Pulled(*links.Link, links.Heard)
+	// Progressed reports that a backlog has brought more claims.
+	Progressed()
+	// Watermark returns the latest moment at which this node is known to have held all that a peer did.
+	Watermark(*identity.Node) time.Duration
+	// Withheld reports that a peer has claims which its watermark said were held here.
+	Withheld(*identity.Node)
+}
+
+// Kind says why a pull is made. A later kind overrides an earlier.
+type Kind uint8
+
+const (
+	// Audit checks a peer whose claims the tree should bring. It fetches only what is missing once the peer's watermark has passed.
+	Audit Kind = iota + 1
+	// Level fetches whatever is missing.
+	Level
+	// Backlog does too, when each of this node's neighbours is making a like pull, so that none needs the claims passed on.
+	Backlog
+)
+
+// session is one repair link: this node's pull on it, and the peer's.
+type session struct {
+	link *links.Link
+	// due is the kind of pull to make next, if any.
+	due  Kind
+	pull *pull
+	supply
+}
+
+// Repair is the state of all of a node's repair links.
+type Repair struct {
+	links    *links.Table
+	store    Store
+	host     Host
+	sessions []*session
+	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
+	redialAt map[string]time.Duration
+	repaired uint64
+}
+
+// New returns a Repair with no links.
+func New(t *links.Table, s Store, host Host) *Repair {
+	return &Repair{links: t, store: s, host: host, redialAt: map[string]time.Duration{}}
+}
+
+// Repaired counts the claims that pulls have brought.
+func (r *Repair) Repaired() uint64 { return r.repaired }
+
+// Busy reports whether a backlog is being pulled.
+func (r *Repair) Busy() bool { return r.backlog() != nil }
+
+func (r *Repair) backlog() *session {
+	return r.find(func(s *session) bool { return s.pull != nil && s.pull.kind == Backlog })
+}
+
+func (r *Repair) find(match func(*session) bool) *session {
+	for _, s := range r.sessions {
+		if !s.link.Closed() && match(s) {
+			return s
+		}
+	}
+	return nil
+}
+
+func (r *Repair) pulling(peer *identity.Node) *session {
+	return r.find(func(s *session) bool { return s.pull != nil && s.link.Peer().Name == peer.Name })
+}
+
+// Pull asks for a pull from a peer, unless one is under way. If the peer cannot be reached, the request lapses.
+func (r *Repair) Pull(peer *identity.Node, kind Kind) {
+	if s := r.pulling(peer); s != nil {
+		s.pull.kind = max(s.pull.kind, min(kind, Level))
+		return
+	}
+	toPeer := func(s *session) bool { return s.link.Peer().Name == peer.Name }
+	s := r.find(func(s *session) bool { return s.link.Open() && toPeer(s) })
+	if s == nil {
+		s = r.find(toPeer)
+	}
+	if s == nil && !r.Busy() && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
+		delete(r.redialAt, peer.Name)
+		s = &session{link: r.links.Dial(*peer, wire.Repair)}
+		r.sessions = append(r.sessions, s)
+	}
+	if s != nil {
+		s.due = max(s.due, kind)
+	}
+}
+
+func (r *Repair) dials() (n int) {
+	for _, s := range r.sessions {
+		if !s.link.Open() {
+			n++
+		}
+	}
+	return n
+}
+
+// Accept takes a link that a peer has made. This end pulls too, since it may be unable to dial that peer itself.
+func (r *Repair) Accept(l *links.Link, kind Kind) {
+	r.sessions = append(r.sessions, &session{link: l, due: kind})
+}
+
+// Receive takes a message, and reports whether l's state allows it.
+func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
+	s := r.find(func(s *session) bool { return s.link == l })
+	if s == nil {
+		return false
+	}
+	switch msg := message.(type) {
+	case *wire.Compare:
+		r.answer(s, msg)
+		return true
+	case *wire.Fetch:
+		return r.onFetch(s, msg)
+	case *wire.Compared:
+		return r.onCompared(s, msg)
+	case *wire.Supply:
+		return r.onSupply(s, msg)
+	}
+	return false
+}
+
+// Advance does what is due. A node that cannot write only serves.
+func (r *Repair) Advance(writable bool) {
+	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool {
+		if s.link.Closed() && (s.due != 0 || s.pull != nil) {
+			r.redialAt[s.link.Peer().Name] = r.links.After(redialAfter)
+		}
+		return s.link.Closed()
+	})
+	for _, s := range r.sessions {
+		if !s.link.Open() {
+			continue
+		}
+		switch {
+		case s.pull != nil && !writable:
+			r.links.Drop(s.link, "this node cannot write")
+		case s.due == 0 || s.pull != nil || r.Busy():
+		case !writable || r.pulling(s.link.Peer()) != nil:
+			s.due = 0
+		default:
+			r.start(s)
+		}
+		if r.serve(s); s.pull != nil {
+			r.keepPulling(s)
+		} else if r.links.Idle(s.link, idleLimit(s.link)) {
+			r.links.Drop(s.link, "idle")
+		}
+	}
+}
+
+// idleLimit leaves it to the dialler to hang up, and gives a puller time over a frame.
+func idleLimit(l *links.Link) time.Duration {
+	if !l.Dialled() || l.Writing() {
+		return 3 * linkIdle
+	}
+	return linkIdle
+}
+
+// rangesRead deals with the error, if any, from a step of reconciliation on l, and reports whether there was none.
+func (r *Repair) rangesRead(l *links.Link, err error) bool {
+	if errors.Is(err, reconcile.ErrProtocol) {
+		r.links.Shun(l, err)
+	} else if err != nil {
+		r.links.Drop(l, err.Error())
+	}
+	return err == nil
+}

@@ -1,0 +1,69 @@
+package spread
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
+)
+
+// The lab's lag is how long claims queue on the way up the tree and down again, for the median node. It is measured
+// on marks that arrive, so a frozen node or a split adds nothing to it.
+const (
+	// lagLasts is how long a measurement counts.
+	lagLasts = 2 * time.Second
+	// maxLagStep is the most that one mark can add, so that the frames which waited out a pause are not taken for a queue.
+	maxLagStep = 300 * time.Millisecond
+)
+
+type linkLag struct {
+	// waited is how long the peer's last mark queued, and told the lag that it gave. It came at heardAt.
+	waited, told, heardAt time.Duration
+	// nodes is the size of a child's subtree.
+	nodes int
+}
+
+func (s *Spread) noteLag(st *stream, mark links.Heard) {
+	now, last := s.links.Now(), st.lag
+	waited := min(mark.Waited, last.waited+min(now-last.heardAt, maxLagStep))
+	st.lag = linkLag{waited, mark.Lag, now, max(1, roster.Set(mark.Members).Len())}
+	s.links.NoteLate(waited)
+}
+
+func (s *Spread) measured(st *stream) bool { return s.links.Now() < st.lag.heardAt+lagLasts }
+
+// lagBelow returns the median, over this node's subtree, of the time that a round trip to each node queues.
+func (s *Spread) lagBelow() time.Duration {
+	var room [32]linkLag
+	lags, nodes := append(room[:0], linkLag{nodes: 1}), 1
+	for _, st := range s.streams {
+		if !st.up && s.measured(st) {
+			lags, nodes = append(lags, st.lag), nodes+st.lag.nodes
+		}
+	}
+	slices.SortFunc(lags, func(a, b linkLag) int { return cmp.Compare(b.waited+b.told, a.waited+a.told) })
+	for slower := lags[0].nodes; 2*slower < nodes; slower += lags[0].nodes {
+		lags = lags[1:]
+	}
+	return lags[0].waited + lags[0].told
+}
+
+// lagFor returns what a mark on st says of lag.
+func (s *Spread) lagFor(st *stream) time.Duration {
+	if st.up {
+		return st.lag.waited + s.lagBelow()
+	}
+	return s.Lag()
+}
+
+// Lag returns the lab's lag, or this node's own if that is more.
+func (s *Spread) Lag() time.Duration {
+	for _, st := range s.streams {
+		if st.up && s.measured(st) {
+			return max(st.lag.told, st.lag.waited)
+		}
+	}
+	return s.lagBelow()
+}

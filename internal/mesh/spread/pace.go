@@ -1,0 +1,104 @@
+package spread
+
+import "time"
+
+const (
+	// The root collects claims for between minWave and maxWave before it sends them down. It waits the longest from
+	// fullWaveLoad, in claims a second times nodes.
+	minWave      = time.Millisecond
+	maxWave      = 150 * time.Millisecond
+	fullWaveLoad = 20_000
+	// pushesPerWave limits how often a node passes on its children's claims.
+	pushesPerWave = 5
+
+	// A root sends each child a frame at least every busyBeat while the lab makes over busyRate claims a second, and
+	// else every idleBeat. Other nodes allow beatSlack for its wave to reach them before they send their own, so that
+	// only the children of a silent node, and not its whole subtree, look for another uplink.
+	busyBeat  = 160 * time.Millisecond
+	idleBeat  = 450 * time.Millisecond
+	busyRate  = 50
+	beatSlack = 60 * time.Millisecond
+
+	// A mark goes up every leafMarks, or every innerMarks if it also speaks for children.
+	leafMarks  = 600 * time.Millisecond
+	innerMarks = 250 * time.Millisecond
+)
+
+// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
+// little when nodes are few, for then publishing is most of the cost.
+func (s *Spread) waveLength() time.Duration {
+	load := time.Duration(s.log.rate.perSecond() * s.links.Roster().Len())
+	return max(minWave, maxWave*min(load, fullWaveLoad)/fullWaveLoad)
+}
+
+// newsGap is the least time between marks that only bring news. A larger lab has more news, and more nodes to wake.
+func (s *Spread) newsGap() time.Duration {
+	return min(maxWave, minWave*time.Duration(s.links.Roster().Len()))
+}
+
+func (s *Spread) beat(leads bool) time.Duration {
+	beat := idleBeat
+	if s.log.rate.perSecond() > busyRate {
+		beat = busyBeat
+	}
+	if !leads {
+		beat += beatSlack
+	}
+	return beat
+}
+
+// waveIsDue reports whether this node is to start a wave of its own for a child. The children of a root take turns, so
+// that nodes which share a machine or a switch are not all busy at one instant.
+func (s *Spread) waveIsDue(st *stream, leads bool) bool {
+	if s.links.Due(st.sentAt + st.beat) {
+		return true
+	}
+	// Even claims that came from this child call for a wave, because its own children wait for one.
+	wanted := leads && (st.goal < s.log.head && s.links.Due(st.markedAt+s.waveLength()) || st.news && s.links.Due(st.markedAt+s.newsGap()))
+	if !wanted || !s.links.Due(s.nextTurn) {
+		return false
+	}
+	if turn := s.waveLength() / time.Duration(len(s.streams)+1); turn >= minWave {
+		s.nextTurn = s.links.Now() + turn
+	}
+	return true
+}
+
+// push sends claims up a few times in a wave, because each frame costs both ends a wake-up, and marks as they fall due.
+func (s *Spread) push(st *stream) {
+	marked := st.due || s.links.Due(st.markedAt+s.markGap()) || st.news && s.links.Due(st.markedAt+s.newsGap())
+	if marked || st.next < s.log.head && s.links.Due(st.sentAt+s.waveLength()/pushesPerWave) {
+		s.begin(st, marked)
+	}
+}
+
+func (s *Spread) markGap() time.Duration {
+	if len(s.streams) > 1 {
+		return innerMarks
+	}
+	return leafMarks
+}
+
+// markIsNear reports whether a mark is due so soon that it may as well go with another frame.
+func (s *Spread) markIsNear(st *stream) bool {
+	return s.links.Now()-st.markedAt >= s.markGap()*2/3
+}
+
+// rate counts claims over the last whole second and the present one.
+type rate struct {
+	second        time.Duration
+	last, present int
+}
+
+func (r *rate) add(now time.Duration, claims int) {
+	switch second := now / time.Second; second {
+	case r.second:
+	case r.second + 1:
+		*r = rate{second: second, last: r.present}
+	default:
+		*r = rate{second: second}
+	}
+	r.present += claims
+}
+
+func (r *rate) perSecond() int { return max(r.last, r.present) }

@@ -1,0 +1,108 @@
+package mesh
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/roster"
+)
+
+// StateFile is the name of the mesh's file in a store's folder, and of its copy in the node's. A store whose file is
+// behind that copy has been put back from an older one.
+const StateFile = "mesh.state"
+
+// saved is the content of a StateFile.
+type saved struct {
+	Version int               `json:"version"`
+	Node    uint64            `json:"node"`
+	Trusted bool              `json:"trusted"`
+	Epochs  map[uint64]uint64 `json:"epochs"`
+	Lone    uint64            `json:"one_copy"`
+	// The log was flushed up to Position, where its history had this Stamp.
+	Position uint64 `json:"position"`
+	Stamp    uint64 `json:"stamp"`
+}
+
+const stateVersion = 1
+
+type stateFiles struct {
+	Config
+	key uint64
+}
+
+// openState judges the disk, and writes down the result before any claim can arrive.
+func openState(c Config) (*stateFiles, protocol.State) {
+	self, _ := c.Registry.View().Node(c.Self.Name())
+	f := &stateFiles{c, roster.Key(self)}
+	inner, innerErr := f.read(c.FS, c.DataDir)
+	outer, outerErr := f.read(disk.OS, c.Dir)
+	head := c.Store.Head()
+	state := protocol.State{Epochs: inner.Epochs, Lone: inner.Lone + head - min(head, inner.Position)}
+	switch {
+	case errors.Is(innerErr, fs.ErrNotExist) && errors.Is(outerErr, fs.ErrNotExist):
+		state.Trusted = head > 0 // the first release kept no such file
+	case innerErr == nil && inner.Trusted:
+		if state.Trusted = inner.Epochs[f.key] >= outer.Epochs[f.key] && f.holds(inner) && f.holds(outer); !state.Trusted {
+			c.Log.Warn("this node's disk is older than it was")
+		}
+	}
+	for key, epoch := range outer.Epochs {
+		state.Epochs[key] = max(state.Epochs[key], epoch)
+	}
+	if pending := uint64(len(c.Store.PendingIDs())); state.Lone > 0 || innerErr != nil {
+		state.Lone = min(state.Lone, head) + pending
+	}
+	running := state
+	running.Lone = max(1, state.Lone)
+	if err := f.save(running); err != nil {
+		c.Log.Warn("cannot write the mesh's state", "cause", err)
+	}
+	return f, state
+}
+
+// read returns an empty state with its error, if the file is missing, damaged or another node's.
+func (f *stateFiles) read(fsys disk.FS, dir string) (saved, error) {
+	empty := saved{Epochs: map[uint64]uint64{}}
+	var s saved
+	content, err := disk.ReadFile(fsys, filepath.Join(dir, StateFile))
+	if err == nil {
+		err = json.Unmarshal(content, &s)
+	}
+	if err == nil && (s.Version != stateVersion || s.Node != f.key || s.Epochs == nil) {
+		err = fs.ErrInvalid
+	}
+	if err != nil {
+		return empty, err
+	}
+	return s, nil
+}
+
+// holds reports whether the log still has all that it had when s was saved.
+func (f *stateFiles) holds(s saved) bool {
+	stamp, err := f.Store.Stamp(s.Position)
+	return err == nil && stamp == s.Stamp
+}
+
+func (f *stateFiles) save(state protocol.State) error {
+	if err := f.Store.Sync(); err != nil {
+		return err
+	}
+	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Position: f.Store.Flushed()}
+	var err error
+	if s.Stamp, err = f.Store.Stamp(s.Position); err != nil {
+		return err
+	}
+	content, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteAtomic(f.FS, filepath.Join(f.DataDir, StateFile), content); err != nil {
+		return err
+	}
+	_ = disk.WriteAtomic(disk.OS, filepath.Join(f.Dir, StateFile), content) // a copy that is behind accuses nobody
+	return nil
+}

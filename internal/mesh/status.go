@@ -1,0 +1,88 @@
+package mesh
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/protocol"
+)
+
+// Status is what a node knows of its place in the lab. Take it before reading the store.
+type Status struct {
+	// Ready is false while the node may not answer reads, and Reason then says why.
+	Ready  bool
+	Reason string
+	// Overloaded is set, for a share of calls that grows with the lab's lag, when a publish should be refused.
+	Overloaded bool
+	// Connected counts the nodes of the Roster whose acknowledgements from before SyncedAt this node holds, itself included.
+	Connected, Roster int
+	SyncedAt          time.Time
+	// Lag is the time since SyncedAt.
+	Lag time.Duration
+	// OneCopy is at least the number of acknowledged claims that only this disk holds.
+	OneCopy uint64
+	// BytesSent and BytesReceived are measured at the sockets, TLS included.
+	BytesSent, BytesReceived uint64
+	// Uplink names the node above this one. It is empty at the root of a tree.
+	Uplink   string
+	Children int
+	// LinkChanges counts the uplinks that this node has taken, and Repaired the claims that pulls have brought.
+	LinkChanges, Repaired uint64
+}
+
+// Status takes no lock, unless a watermark has expired or the node has been paused and no timer has run yet.
+func (m *Mesh) Status() Status {
+	wall := time.Now()
+	now, jumped := m.clock.read(wall)
+	paused := jumped || now-time.Duration(m.inputAt.Load()) > protocol.Pause
+	s := m.status.Load()
+	if paused || now >= s.Until {
+		m.input(nil)
+		s, wall = m.status.Load(), time.Now()
+		now, _ = m.clock.read(wall)
+	}
+	status := Status{
+		Ready: s.Ready, Reason: s.Reason, Overloaded: s.Refuse > 0 && rand.Float64() < s.Refuse,
+		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy,
+		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
+		Uplink: s.Uplink, Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,
+	}
+	if s.Oldest != 0 {
+		status.Lag = max(0, now-s.Oldest)
+	}
+	status.SyncedAt = wall.Add(-status.Lag)
+	return status
+}
+
+// maxJump is how far the wall clock may run ahead of the monotonic one before the machine is taken to have been suspended.
+const maxJump = time.Second
+
+// clock is the protocol's time. The system's monotonic clock stands still while a machine is suspended, so this one
+// leaps a whole pause ahead when the wall clock has.
+type clock struct {
+	start time.Time
+	// leapt is the sum of the leaps, and ahead how far the wall clock was ahead of the monotonic one at the last input.
+	leapt, ahead atomic.Int64
+}
+
+func (c *clock) read(wall time.Time) (now time.Duration, jumped bool) {
+	jumped = c.wallAhead(wall)-time.Duration(c.ahead.Load()) > maxJump
+	return time.Hour + wall.Sub(c.start) + time.Duration(c.leapt.Load()), jumped
+}
+
+func (c *clock) wallAhead(wall time.Time) time.Duration {
+	return time.Duration(wall.UnixNano()-c.start.UnixNano()) - wall.Sub(c.start)
+}
+
+// advance returns the time of an input.
+func (c *clock) advance() time.Duration {
+	wall := time.Now()
+	now, jumped := c.read(wall)
+	if jumped {
+		c.leapt.Add(int64(2 * protocol.Pause))
+		now += 2 * protocol.Pause
+	}
+	c.ahead.Store(int64(c.wallAhead(wall)))
+	return now
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// Blocks is blocks end to end: for each, its payload's length as a varint, the payload and the signature.
+// It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does.
+type Blocks []byte
+
+// Pack appends blocks to buf in that form.
+func Pack(buf []byte, blocks []claim.Block) []byte {
+	for i := range blocks {
+		buf = binary.AppendUvarint(buf, uint64(len(blocks[i].Payload)))
+		buf = append(append(buf, blocks[i].Payload...), blocks[i].Signature[:]...)
+	}
+	return buf
+}
+
+// Unpack appends the blocks to dst. Their payloads stay where they are.
+func (b Blocks) Unpack(dst []claim.Block) ([]claim.Block, error) {
+	const signature = len(sig.Signature{})
+	for len(b) > 0 {
+		size, width := binary.Uvarint(b)
+		if b = b[max(width, 0):]; width <= 0 || len(b) < signature || size > uint64(len(b)-signature) {
+			return dst, fmt.Errorf("%w: it ends inside a block", ErrMalformed)
+		}
+		dst = append(dst, claim.Block{Payload: b[:size:size], Signature: sig.Signature(b[size:])})
+		b = b[int(size)+signature:]
+	}
+	return dst, nil
+}
+
+// Prefix is an id's clock and the start of its hash.
+type Prefix [14]byte
+
+// PrefixOf returns id's prefix.
+func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
+
+// First returns the lowest id with this prefix.
+func (p Prefix) First() (id claim.ID) {
+	copy(id[:], p[:])
+	return id
+}
+
+// Compare orders prefixes as their ids are ordered.
+func (p Prefix) Compare(q Prefix) int { return bytes.Compare(p[:], q[:]) }
