@@ -126,7 +126,7 @@ func (s *server) publish(ctx context.Context, params *publishParams, batch []*pu
 		return nil
 	}
 	results, err := s.Store.Ingest(blocks, store.IngestOptions{
-		Tag: mesh.Local, SignedHere: true, RefuseMissing: params.refusesMissing(),
+		SignedHere: true, RefuseMissing: params.refusesMissing(),
 	})
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // drainHosts is how many other hosts must have all that a drained node holds.
@@ -28,6 +29,7 @@ const drainHosts = 2
 type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
+	Stats() store.Stats
 	Flushed() uint64
 	Stamp(position uint64) (uint64, error)
 }

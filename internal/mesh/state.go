@@ -53,8 +53,8 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	for key, epoch := range outer.Epochs {
 		state.Epochs[key] = max(state.Epochs[key], epoch)
 	}
-	if pending := uint64(len(c.Store.PendingIDs())); state.Lone > 0 || innerErr != nil {
-		state.Lone = min(state.Lone, head) + pending
+	if state.Lone > 0 || innerErr != nil {
+		state.Lone = min(state.Lone, head) + c.Store.Stats().Pending
 	}
 	running := state
 	running.Lone = max(1, state.Lone)

@@ -120,7 +120,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	m, err := mesh.Start(mesh.Config{
 		Store: s, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
 		AssumeReady: n.AssumeReady && n.reopens == 0, NoTree: n.NoTree, Log: n.Log,
-		Version: n.Version, Dir: n.dir, DataDir: options.Dir, FS: n.FS,
+		Dir: n.dir, DataDir: options.Dir, FS: n.FS,
 	})
 	if err != nil {
 		n.registry.OnChange(nil)

@@ -79,7 +79,7 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 		ids := slices.Concat(parents, confirm.IDs)
 		slices.SortFunc(ids, claim.ID.Compare)
 		if here, err = c.store.Held(confirm.IDs); err == nil {
-			blocks, _, err = c.store.Blocks(slices.Compact(ids), maxBytes)
+			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), maxBytes)
 		}
 	}, func() {
 		if p.reading = false; err != nil {

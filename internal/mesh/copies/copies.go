@@ -19,9 +19,8 @@ import (
 // Store is the part of the store that second copies need.
 type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
-	// Blocks returns pending blocks too.
-	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
-	PendingIDs() []claim.ID
+	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
+	PendingIDs() ([]claim.ID, error)
 	Sync() error
 }
 
@@ -122,7 +121,12 @@ func (r *Request) reopen() {
 func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
 	r := &Request{handover: true, excluded: holders, done: done}
 	var pool []claim.ID
-	c.links.Work(func() { pool = c.store.PendingIDs() }, func() { c.begin(r, pool) })
+	var err error
+	c.links.Work(func() { pool, err = c.store.PendingIDs() }, func() {
+		if err == nil { // or else the store has failed, and the mesh is about to stop
+			c.begin(r, pool)
+		}
+	})
 	return r
 }
 
