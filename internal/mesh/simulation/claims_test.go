@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -24,6 +26,9 @@ type simClaim struct {
 	// stored is set once the claim has earned a 201, and confirmedIn says how long that took.
 	stored      bool
 	confirmedIn time.Duration
+	// copied is set once it has a second copy in a pool. forfeit is set if it had one copy, on a disk that was lost.
+	copied, forfeit bool
+	acknowledgedAt  time.Duration
 	// delays holds, for each node that has accepted it, the time since it was published.
 	delays []time.Duration
 }
@@ -33,8 +38,12 @@ func (w *world) keepPublishing() {
 		w.after(100*time.Millisecond, w.keepPublishing)
 		return
 	}
-	if n := w.all[w.rand.IntN(w.nodes)]; n.awake() && !n.store.full && n.tamper == nil {
-		n.publish(w.chooseParents(n)...)
+	if n := w.all[w.rand.IntN(w.nodes)]; n.awake() && !n.store.full && !n.lies {
+		if w.rand.Float64() < n.status().Refuse {
+			w.refused++
+		} else {
+			n.publish(w.chooseParents(n)...)
+		}
 	}
 	w.after(time.Duration(w.rand.ExpFloat64()*float64(time.Second)/float64(w.rate)), w.keepPublishing)
 }
@@ -53,7 +62,7 @@ func (w *world) chooseParents(n *node) (parents []int32) {
 
 func (w *world) newClaim(n *node, parents []int32) int32 {
 	c := int32(len(w.claims))
-	clock := uint64(n.clock().UnixMicro())
+	clock := uint64(n.wall().UnixMicro())
 	if w.backdated {
 		clock -= w.rand.Uint64N(uint64(1000 * time.Hour / time.Microsecond))
 	}
@@ -70,50 +79,90 @@ func (w *world) newClaim(n *node, parents []int32) int32 {
 // publish does what the API does: ingest, flush and ask for a second copy.
 func (n *node) publish(parents ...int32) int32 {
 	c := n.w.newClaim(n, parents)
-	if n.ingest(c, protocol.Local{}) == store.Accepted {
-		n.confirm(c)
-	}
+	n.ingest(c)
+	n.confirm(c)
 	return c
 }
 
-func (n *node) ingest(c int32, tag any) store.Status {
-	results, err := n.store.Ingest([]claim.Block{n.w.claims[c].block}, store.IngestOptions{Tag: tag})
-	if err != nil {
-		n.w.t.Fatal(err)
+func (n *node) ingest(claims ...int32) {
+	blocks := make([]claim.Block, len(claims))
+	for i, c := range claims {
+		blocks[i] = n.w.claims[c].block
 	}
+	_, err := n.store.Ingest(blocks, store.IngestOptions{})
+	n.w.must(err)
 	n.store.flushed = len(n.store.log)
-	return results[0].Status
 }
 
-func (n *node) confirm(c int32) {
-	var confirmation *protocol.Confirmation
-	n.input(func(now time.Time) {
-		confirmation = n.machine.Confirm(now, []claim.ID{n.w.claims[c].id})
-		n.confirms[confirmation] = c
-	})
-	n.after(confirmTimeout, func() {
-		n.machine.Cancel(confirmation)
-		delete(n.confirms, confirmation)
-	})
-}
-
-func (w *world) noteAccepted(n *node, ids []claim.ID) {
-	for _, id := range ids {
-		if c := &w.claims[w.byID[id]]; c.publisher != n {
-			c.delays = append(c.delays, w.now-c.publishedAt)
+func (n *node) confirm(claims ...int32) {
+	w, ids := n.w, make([]claim.ID, len(claims))
+	for i, c := range claims {
+		ids[i] = w.claims[c].id
+	}
+	accepted, answered := n.store.holds(claims[0]), false
+	answer := func(second bool) {
+		for _, c := range claims {
+			if second {
+				w.checkConfirmed(n, c, accepted)
+			}
+			if accepted && !answered && w.claims[c].acknowledgedAt == 0 {
+				w.claims[c].acknowledgedAt, w.acknowledged = w.now, append(w.acknowledged, c)
+			}
 		}
+		answered = true
+	}
+	var request *copies.Request
+	n.input(func(now time.Duration) { request = n.machine.Confirm(now, ids, func() { answer(true) }) })
+	n.after(confirmTimeout, func() {
+		if !answered {
+			n.input(func(time.Duration) { n.machine.Cancel(request) })
+			answer(false)
+		}
+	})
+}
+
+func (w *world) noteAccepted(n *node, index int32) {
+	if c := &w.claims[index]; c.publisher != n && (w.timed == nil || w.timed(n)) {
+		c.delays = append(c.delays, w.now-c.publishedAt)
 	}
 }
 
-// checkConfirmed holds a 201 to its promise. A peer that was wiped while its answer was on the way is allowed for.
-func (w *world) checkConfirmed(n *node, c int32) {
+// checkConfirmed holds a second copy to its promise. A peer that was wiped while its answer was on the way is allowed for.
+func (w *world) checkConfirmed(n *node, c int32, accepted bool) {
 	second := func(o *node) bool {
-		return o != n && (w.hosts == 1 || o.peer.Host != n.peer.Host) && o.store.durable(c)
+		return o != n && (w.hosts == 1 || o.peer.Host != n.peer.Host) && (o.store.durable(c) || !accepted && (o.store.waits(c) || o.store.holds(c)))
 	}
 	if w.nodes > 1 && !slices.ContainsFunc(w.all, second) && w.now-w.lastDiskLoss > confirmTimeout {
 		w.t.Fatalf("at %v, rank %d was told that claim %d has a second copy, and it has none", w.now, n.rank, c)
 	}
-	w.claims[c].stored, w.claims[c].confirmedIn = true, w.now-w.claims[c].publishedAt
+	w.claims[c].stored, w.claims[c].copied, w.claims[c].confirmedIn = accepted, true, w.now-w.claims[c].publishedAt
+}
+
+// checkCoverage holds a node that covers the whole roster to what it says: it has all that was acknowledged before
+// its oldest watermark, which is under 5 s old.
+func (w *world) checkCoverage(n *node, s protocol.Status) {
+	if s.Oldest == 0 || w.liars > 0 {
+		return
+	}
+	syncedAt := s.Oldest - n.zero
+	if w.now-syncedAt >= 5*time.Second || s.Until-s.Oldest >= 5*time.Second {
+		w.t.Fatalf("at %v, rank %d counts a watermark from %v", w.now, n.rank, syncedAt)
+	}
+	for ; s.Connected == s.Roster && n.checked < len(w.acknowledged); n.checked++ {
+		index := w.acknowledged[n.checked]
+		if c := &w.claims[index]; c.acknowledgedAt >= syncedAt {
+			return
+		} else if !c.forfeit && !n.store.holds(index) {
+			w.t.Fatalf("at %v, rank %d covers all as of %v, and lacks claim %d from rank %d at %v", w.now, n.rank, syncedAt, index, c.publisher.rank, c.acknowledgedAt)
+		}
+	}
+}
+
+// lie has a node change what it sends.
+func (n *node) lie(tamper func(wire.Message) wire.Message) {
+	n.tamper, n.lies = tamper, true
+	n.w.liars++
+	n.w.lastDiskLoss = time.Hour // a liar can confirm what it does not hold
 }
 
 // keepSettling flushes every store once a second, and notes the claims that all of them then hold.
@@ -157,7 +206,7 @@ func (w *world) allReady() error {
 func (w *world) oneTree() error {
 	awake := w.awake()
 	for _, n := range awake {
-		if s := n.status(); s.Connected != len(awake) {
+		if s := n.status(); s.Connected != len(awake) || s.Uplink == "" && n != awake[0] {
 			return fmt.Errorf("rank %d is connected to %d of %d: %+v", n.rank, s.Connected, len(awake), s)
 		}
 	}
@@ -201,6 +250,12 @@ func (w *world) converge(limit time.Duration) {
 // measure runs for d, and returns the p99 from publish to accepted elsewhere, and to a 201, of the claims published meanwhile.
 func (w *world) measure(d time.Duration) (spread, confirmed time.Duration) {
 	w.t.Helper()
+	return w.measureAmong(d, func(*node) bool { return true })
+}
+
+func (w *world) measureAmong(d time.Duration, counts func(*node) bool) (spread, confirmed time.Duration) {
+	w.t.Helper()
+	w.timed = counts
 	const never = time.Hour
 	first := len(w.claims)
 	w.run(d)
@@ -209,7 +264,7 @@ func (w *world) measure(d time.Duration) (spread, confirmed time.Duration) {
 	var delays, confirms []time.Duration
 	reachable := func(from *node) (n int) {
 		for _, to := range w.awake() {
-			if to != from && !w.blocked(from.rank, to.rank) && !to.store.full {
+			if to != from && !w.blocked(from.rank, to.rank) && !to.store.full && counts(to) {
 				n++
 			}
 		}
@@ -222,7 +277,7 @@ func (w *world) measure(d time.Duration) (spread, confirmed time.Duration) {
 		})
 	}
 	for _, c := range w.claims[first:last] {
-		if peers := reachable(c.publisher); peers > w.nodes/2 && !acrossSplit(c) {
+		if peers := reachable(c.publisher); 2*(peers+1) > w.nodes && counts(c.publisher) && !acrossSplit(c) {
 			delays = append(append(delays, c.delays...), slices.Repeat([]time.Duration{never}, max(0, peers-len(c.delays)))...)
 			if c.stored {
 				confirms = append(confirms, c.confirmedIn)

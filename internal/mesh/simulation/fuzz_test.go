@@ -11,19 +11,19 @@ import (
 // FuzzMisbehavingPeer has one node send arbitrary frames in place of every few of its own. The others must still agree.
 func FuzzMisbehavingPeer(f *testing.F) {
 	for _, m := range []wire.Message{
-		&wire.Hello{}, &wire.Summary{}, &wire.Records{Last: true}, &wire.Join{}, &wire.Welcome{}, &wire.Wave{Lag: time.Hour},
-		&wire.Report{}, &wire.Push{}, &wire.Confirm{}, &wire.Confirmed{}, &wire.Nudge{Newest: 1 << 63}, &wire.Compare{},
-		&wire.Compared{Ready: true}, &wire.Fetch{}, &wire.Want{}, &wire.Supply{},
-		&wire.Offer{Prefixes: []wire.Prefix{{7: 1}}},
+		&wire.Hello{}, &wire.Summary{}, &wire.Records{Last: true}, &wire.Ranks{Keys: []uint64{3, 1}}, &wire.Join{},
+		&wire.Stream{Gap: 1 << 63}, &wire.Stream{Mark: &wire.Mark{Echo: 1 << 59, Next: 1 << 59, Lag: time.Hour, Ages: []byte{1, 1, 1, 1, 1}}},
+		&wire.Confirm{Through: 1 << 63}, &wire.Confirmed{}, &wire.Compare{}, &wire.Compared{Mark: &wire.Mark{Ready: true}}, &wire.Fetch{}, &wire.Supply{},
 	} {
-		f.Add(uint8(0), uint8(3), wire.Append(nil, m))
-		f.Add(uint8(1), uint8(0), wire.Append(nil, m))
+		frame, _ := wire.Append(nil, m, nil)
+		f.Add(uint8(0), uint8(3), frame)
+		f.Add(uint8(1), uint8(0), frame)
 	}
 	f.Fuzz(func(t *testing.T, rank, spacing uint8, frames []byte) {
 		var script []wire.Message
 		r := bytes.NewReader(frames)
-		for m, err := wire.Read(r); err == nil; m, err = wire.Read(r) {
-			if len(wire.Blocks(m)) == 0 { // checking blocks is the real store's job
+		for m, err := wire.Read(r, room); err == nil; m, err = wire.Read(r, room) {
+			if blocksIn(m) == 0 { // checking blocks is the real store's job
 				script = append(script, m)
 			}
 		}
@@ -32,36 +32,14 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		}
 		w := running(t, setup{nodes: 4, rate: 20})
 		liar, sent := w.all[int(rank)%w.nodes], 0
-		w.lastDiskLoss = time.Hour // a liar can confirm what it does not hold
-		liar.tamper = func(m wire.Message) wire.Message {
+		liar.lie(func(m wire.Message) wire.Message {
 			if sent++; sent%(1+int(spacing)) == 0 {
 				return script[sent%len(script)]
 			}
 			return m
-		}
+		})
 		w.run(10 * time.Second)
 		w.rate = 0
 		w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != liar }))
 	})
-}
-
-// A neighbour that keeps asking to be pulled from, and never answers, must not keep a node from meeting others.
-func TestStalledPullsDoNotPutOffRounds(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 4})
-	w.run(10 * time.Second)
-	top := w.all[0]
-	top.tamper = func(message wire.Message) wire.Message {
-		switch m := message.(type) {
-		case *wire.Wave:
-			return &wire.Wave{Ready: true, Members: m.Members}
-		case *wire.Compared, *wire.Push:
-			return &wire.Records{}
-		}
-		return message
-	}
-	top.ingest(w.newClaim(top, nil), nil) // so that it nudges every child
-	w.run(time.Second)
-	w.all[1].publish()
-	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != top }))
 }

@@ -1,25 +1,33 @@
 package simulation
 
 import (
+	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
+func unless(holds bool) error {
+	if holds {
+		return nil
+	}
+	return errors.New("not yet")
+}
+
 // traffic is what one node has sent.
-type traffic struct{ blocks, comparedBytes int }
+type traffic struct{ blocks, comparisons int }
 
 // countTraffic counts what each rank sends from now on.
 func (w *world) countTraffic() []traffic {
 	sent := make([]traffic, w.nodes)
 	for _, n := range w.all {
 		n.tamper = func(message wire.Message) wire.Message {
-			sent[n.rank].blocks += len(wire.Blocks(message))
-			if compared, ok := message.(*wire.Compared); ok {
-				sent[n.rank].comparedBytes += len(compared.Answer)
-			} else if compare, ok := message.(*wire.Compare); ok {
-				sent[n.rank].comparedBytes += len(compare.Request)
+			sent[n.rank].blocks += blocksIn(message)
+			if compare, ok := message.(*wire.Compare); ok && compare.First {
+				sent[n.rank].comparisons++
 			}
 			return message
 		}
@@ -27,66 +35,134 @@ func (w *world) countTraffic() []traffic {
 	return sent
 }
 
-// importSome has each of some nodes in turn import a claim, a thousand times a second.
-func (w *world) importSome(claims int, nodes ...*node) {
+// batch gives n new claims at one instant, and tells nobody.
+func (w *world) batch(n *node, size int) []int32 {
+	claims := make([]int32, size)
 	for i := range claims {
-		n := nodes[i%len(nodes)]
-		n.ingest(w.newClaim(n, w.chooseParents(n)), nil)
-		if i%100 == 99 {
-			w.run(100 * time.Millisecond)
-		}
+		claims[i] = w.newClaim(n, nil)
+	}
+	n.ingest(claims...)
+	return claims
+}
+
+// fill has n acknowledge many claims, 10,000 a second.
+func (w *world) fill(n *node, claims int) {
+	for range claims / 1000 {
+		n.confirm(w.batch(n, 1000)...)
+		w.run(100 * time.Millisecond)
 	}
 }
 
-func TestAHealSharesOutTheServing(t *testing.T) {
-	t.Parallel()
-	const missing = 20_000
-	w := running(t, setup{nodes: 16})
+// afterALongSplit returns a lab in which each half, the even ranks and the odd, lacks so many claims, and takes 8 s to
+// ingest them.
+func afterALongSplit(t *testing.T, missing int) *world {
+	w := running(t, setup{nodes: 16, rate: 100})
 	w.split(func(from, to int) bool { return from%2 != to%2 })
-	w.importSome(2*missing, w.all[14], w.all[15])
+	w.run(6 * time.Second)
+	w.fill(w.all[14], missing)
+	w.fill(w.all[15], missing)
 	w.run(5 * time.Second)
-	sent := w.countTraffic()
 	for _, n := range w.all {
-		n.slowness = 400 * time.Millisecond // so that a pull outlasts the joining of the trees, as a long one does
+		n.perBlock = 8 * time.Second / time.Duration(missing)
 	}
+	return w
+}
+
+func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
+	t.Parallel()
+	const missing = 30_000
+	w := afterALongSplit(t, missing)
+	sent, received := w.countTraffic(), w.received()
 	w.heal()
-	w.converge(20 * time.Second)
+	w.converge(14 * time.Second)
+	w.within(10*time.Second, "one tree", w.oneTree)
+	atMost(t, "blocks received for each gained", received(), 1.3)
 	for _, s := range sent {
-		atMost(t, "blocks sent for each missing", float64(s.blocks)/missing, 3)
+		atMost(t, "blocks sent for each missing", float64(s.blocks)/missing, 4.5)
+		atMost(t, "comparisons", s.comparisons, 40)
 	}
+	w.noLapses()
+	atMost(t, "publishes refused", w.refused, 0)
 }
 
-func TestABacklogCrossesTheTreeWithoutComparing(t *testing.T) {
+func TestAHealThatStopsEndsReadiness(t *testing.T) {
 	t.Parallel()
-	const claims = 5000
-	w := running(t, setup{nodes: 30, backdated: true})
-	w.importSome(claims, w.all[w.nodes-1])
-	w.converge(time.Second)
-	sent := w.countTraffic()
-	w.importSome(claims, w.all[w.nodes-1], w.all[w.nodes-2])
-	w.converge(time.Second)
-	total := 0
-	for _, s := range sent {
-		total += s.comparedBytes
-	}
-	atMost(t, "bytes compared for each claim and node", float64(total)/claims/float64(w.nodes), 10)
+	w := afterALongSplit(t, 30_000)
+	w.heal()
+	w.run(5 * time.Second)
+	n := w.all[6]
+	w.split(w.isolate([]*node{n}))
+	w.run(6 * time.Second)
+	w.refuse("1 of 16", n)
 }
 
-func TestOffersThatAreNeverSuppliedHoldNobodyBack(t *testing.T) {
+// The root has a backlog to pull from every one of its children.
+func TestAWipedRootFetchesEachBlockOnce(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 16, rate: 2})
-	liar, invented := w.all[0], byte(0)
-	liar.tamper = func(message wire.Message) wire.Message {
-		if wave, ok := message.(*wire.Wave); ok && len(wave.Blocks) == 0 && w.rand.IntN(2) == 0 {
-			invented++
-			return &wire.Offer{Prefixes: []wire.Prefix{{7: 1, 13: invented}}}
+	w := running(t, setup{nodes: 8, rate: 200})
+	w.fill(w.all[5], 30_000)
+	w.run(2 * time.Second)
+	root := w.all[0]
+	root.wipe()
+	root.perBlock = 200 * time.Microsecond
+	received := root.blocksReceived
+	root.start()
+	spread, _ := w.measureAmong(5*time.Second, func(n *node) bool { return n != root })
+	atMost(t, "p99 to spread among the rest", spread, 250*time.Millisecond)
+	w.converge(10 * time.Second)
+	atMost(t, "blocks received for each gained", float64(root.blocksReceived-received)/float64(len(root.store.log)), 1.1)
+	w.noLapses(root)
+}
+
+func TestANodeThatIsFillingPoolsFewLiveClaims(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4, rate: 500})
+	w.fill(w.all[1], 30_000)
+	leaf := w.all[3]
+	leaf.wipe()
+	leaf.perBlock = 300 * time.Microsecond
+	leaf.start()
+	w.within(20*time.Second, "ready", w.allReady)
+	atMost(t, "claims pooled", leaf.store.pooled, 1500)
+}
+
+// pullingFrom returns a wiped node that has begun to pull a backlog from the root, which has lied as it supplied it.
+func pullingFrom(t *testing.T, supply func(*wire.Supply) wire.Message) (w *world, n *node) {
+	w = running(t, setup{nodes: 3})
+	w.fill(w.all[1], 10_000)
+	w.run(time.Second)
+	supplied := false
+	w.all[0].lie(func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Supply); ok {
+			supplied = true
+			return supply(m)
 		}
 		return message
-	}
-	w.run(10 * time.Second)
-	w.importSome(500, w.all[2])
-	w.converge(10 * time.Second)
-	if invented == 0 {
-		t.Error("nothing was offered")
-	}
+	})
+	n = w.all[2]
+	n.wipe()
+	n.start()
+	w.within(time.Second, "pulling", func() error { return unless(supplied) })
+	return w, n
+}
+
+func TestAPullFromAFrozenPeerIsLeftForAnother(t *testing.T) {
+	t.Parallel()
+	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
+	w.all[0].pause()
+	w.within(8*time.Second, "filled", func() error { return unless(len(n.store.log) == 10_000) })
+}
+
+func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
+	t.Parallel()
+	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
+	chatter, _ := wire.Append(nil, &wire.Records{}, nil)
+	w.within(60*time.Second, "filled", func() error {
+		for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
+			if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {
+				e.send(chatter)
+			}
+		}
+		return unless(len(n.store.log) == 10_000)
+	})
 }

@@ -1,10 +1,11 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
-	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -22,9 +23,9 @@ var (
 // end is one end of a connection. As with TCP, what is sent into a split arrives once it heals.
 type end struct {
 	node  *node
-	id    protocol.LinkID
+	id    links.ID
 	other *end
-	// inbox is what the other end has sent, in order. A nil message is its hanging up.
+	// inbox is what the other end has sent, in order. A nil frame is its hanging up.
 	inbox []arrival
 
 	closed, held, scheduled, stalled bool
@@ -33,11 +34,11 @@ type end struct {
 }
 
 type arrival struct {
-	at      time.Duration
-	message wire.Message
+	at    time.Duration
+	frame []byte
 }
 
-func (w *world) dial(from *node, d protocol.Dial) {
+func (w *world) dial(from *node, d links.Dial) {
 	w.dials++
 	to := w.byName[d.Peer.Name]
 	near := &end{node: from, id: d.Link}
@@ -47,7 +48,7 @@ func (w *world) dial(from *node, d protocol.Dial) {
 	}
 	roundTrip := w.delay(from.rank, to.rank) + w.delay(to.rank, from.rank)
 	switch {
-	case w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
+	case w.unlisted[to.rank] || w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
 		fail(connectTimeout, errTimeout)
 	case to.machine == nil:
 		fail(roundTrip, errRefused)
@@ -64,7 +65,7 @@ func (w *world) dial(from *node, d protocol.Dial) {
 
 func (e *end) connect(to *node) {
 	far := &end{node: to, other: e}
-	to.input(func(now time.Time) {
+	to.input(func(now time.Duration) {
 		if far.id = to.machine.Admit(now, e.node.peer); far.id != 0 {
 			to.ends[far.id], e.other = far, far
 		}
@@ -73,21 +74,21 @@ func (e *end) connect(to *node) {
 		e.lose(errReset)
 		return
 	}
-	e.node.input(func(now time.Time) { e.node.machine.Connected(now, e.id) })
+	e.node.input(func(now time.Duration) { e.node.machine.Connected(now, e.id) })
 }
 
 func (e *end) lose(cause error) {
 	if !e.closed {
-		e.node.input(func(now time.Time) { e.node.machine.Closed(now, e.id, cause) })
+		e.node.input(func(now time.Duration) { e.node.machine.Closed(now, e.id, cause) })
 	}
 }
 
-func (e *end) send(message wire.Message) {
+func (e *end) send(frame []byte) {
 	w, far := e.node.w, e.other
 	if far == nil || far.closed {
 		return
 	}
-	far.inbox = append(far.inbox, arrival{w.now + w.delay(e.node.rank, far.node.rank), message})
+	far.inbox = append(far.inbox, arrival{w.now + w.delay(e.node.rank, far.node.rank), frame})
 	far.schedule()
 }
 
@@ -113,18 +114,19 @@ func (e *end) deliver() {
 		e.stalled, w.stalled = true, append(w.stalled, e)
 		return
 	}
-	message := e.inbox[0].message
+	frame := e.inbox[0].frame
 	e.inbox = e.inbox[1:]
 	w.trace = w.trace*1099511628211 + uint64(w.now) + uint64(n.rank)
-	if message == nil {
+	if frame == nil {
 		e.lose(errReset)
 		return
 	}
-	n.blocksReceived += len(wire.Blocks(message))
-	n.input(func(now time.Time) { n.machine.Receive(now, e.id, message) })
+	message := w.decode(frame)
+	n.blocksReceived += blocksIn(message)
+	n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) })
 	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < w.window {
 		sender.full = false
-		sender.node.after(0, func() { sender.node.input(func(time.Time) { sender.node.machine.Sent(sender.id) }) })
+		sender.node.after(0, func() { sender.node.input(func(time.Duration) { sender.node.machine.Sent(sender.id) }) })
 	}
 	e.schedule()
 }
@@ -150,4 +152,25 @@ func (w *world) isolate(nodes []*node) func(from, to int) bool {
 		side[n.rank] = true
 	}
 	return func(from, to int) bool { return side[from] != side[to] }
+}
+
+func room(size int) []byte { return make([]byte, size) }
+
+func (w *world) decode(frame []byte) wire.Message {
+	message, err := wire.Read(bytes.NewReader(frame), room)
+	w.must(err)
+	return message
+}
+
+func blocksIn(message wire.Message) int {
+	const packedBytes = 1 + 4 + 64
+	switch m := message.(type) {
+	case *wire.Stream:
+		return len(m.Blocks) / packedBytes
+	case *wire.Confirm:
+		return len(m.Blocks) / packedBytes
+	case *wire.Supply:
+		return len(m.Blocks) / packedBytes
+	}
+	return 0
 }

@@ -9,46 +9,56 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // node is one machine of the lab: the driver of a protocol.Machine, and a disk that outlives it.
 type node struct {
 	w     *world
 	rank  int
+	key   *identity.NodeKey
 	peer  identity.Node
 	store *memStore
-	skew  time.Duration
-	// slowness is the most that a job takes.
-	slowness time.Duration
-	// tamper, if set, changes what the node sends.
+	state protocol.State
+	// skew is how far its wall clock is out. Its monotonic clock starts afresh at each start.
+	skew, zero time.Duration
+	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
+	slowness, perBlock, busyUntil time.Duration
+	// tamper, if set, changes what the node sends. The world publishes nothing on a node that lies.
 	tamper func(wire.Message) wire.Message
+	lies   bool
 
 	// machine is nil while the node is stopped.
 	machine  *protocol.Machine
-	ends     map[protocol.LinkID]*end
+	ends     map[links.ID]*end
 	wake     time.Duration
-	confirms map[*protocol.Confirmation]int32
 	paused   bool
 	deferred []func()
 	wasReady bool
-	// owed counts the first claims that the node must hold before it is next ready.
-	owed int32
+	// owed counts the first claims that the node must hold before it is next ready, and checked the first
+	// acknowledgements that it has been seen to hold.
+	owed    int32
+	checked int
 
-	blocksReceived int
+	// lapses counts the times that it has stopped being ready.
+	blocksReceived, lapses int
 }
 
-func (n *node) clock() time.Time { return epoch.Add(n.w.now + n.skew) }
+func (n *node) clock() time.Duration { return n.w.now + n.zero }
+
+func (n *node) wall() time.Time { return epoch.Add(n.w.now + n.skew) }
 
 func (n *node) awake() bool { return n.machine != nil && !n.paused }
 
 func (n *node) uplink() *node { return n.w.byName[n.status().Uplink] }
 
-func (n *node) status() protocol.Status { return n.machine.Status(n.clock()) }
+func (n *node) status() protocol.Status { return n.machine.Status() }
 
-func (n *node) start() {
+func (n *node) start() { n.startAssuming(false) }
+
+func (n *node) startAssuming(ready bool) {
 	log := slog.New(slog.DiscardHandler)
 	if n.rank == *logFlag {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
@@ -58,19 +68,27 @@ func (n *node) start() {
 			return a
 		}}))
 	}
-	n.machine = protocol.New(n.clock(), protocol.Config{
-		Name: n.peer.Name, Store: n.store, Registry: n.w.registry, NoTree: n.w.noTree,
-		Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
-	})
-	n.ends, n.confirms = map[protocol.LinkID]*end{}, map[*protocol.Confirmation]int32{}
-	n.wake, n.wasReady, n.owed = 0, false, n.w.settled
-	n.store.onAccept = func(a store.Acceptance) {
-		n.w.noteAccepted(n, a.IDs)
-		if n.machine.Accepted(n.clock(), a) {
-			n.wakeIn(0)
-		}
+	if known, _ := n.w.registry.View().Node(n.peer.Name); known.Address == "" {
+		n.w.must(n.w.registry.Announce(n.key, n.peer.Address, n.peer.Host))
 	}
-	n.input(func(time.Time) {})
+	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now
+	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
+	n.machine = protocol.New(n.clock(), protocol.Config{
+		Name: n.peer.Name, Store: n.store, Registry: n.w.registry, State: n.state, Save: n.save,
+		Join:        func() error { return n.w.registry.Join(n.key) },
+		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
+	})
+	n.ends, n.state.Lone = map[links.ID]*end{}, max(1, n.state.Lone)
+	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
+	n.input(func(time.Duration) {})
+}
+
+func (n *node) save(state protocol.State) error {
+	if err := n.store.Writable(); err != nil {
+		return err
+	}
+	n.state = state
+	return n.store.Sync()
 }
 
 // kill stops the node, which loses some of what it has not flushed.
@@ -80,16 +98,29 @@ func (n *node) kill() {
 	}
 	n.machine, n.paused, n.deferred = nil, false, nil
 	s := n.store
-	n.store = newStore(n.w, s.log[:s.flushed+n.w.rand.IntN(len(s.log)-s.flushed+1)])
+	n.store = newStore(n, s.log[:s.flushed+n.w.rand.IntN(len(s.log)-s.flushed+1)])
+	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
+		n.store.hold(c, 0)
+	}
 }
 
-// putBack stops the node, and gives it the disk that it had when it held that many claims.
-func (n *node) putBack(claims int) {
+// image returns a function that stops the node, and gives it the disk that it has now.
+func (n *node) image() (putBack func()) {
+	log, state := slices.Clone(n.store.log[:n.store.flushed]), n.state
+	return func() { n.replaceDisk(log, state) }
+}
+
+func (n *node) wipe() { n.replaceDisk(nil, protocol.State{}) }
+
+func (n *node) replaceDisk(log []int32, state protocol.State) {
 	n.kill()
-	n.store, n.w.lastDiskLoss = newStore(n.w, n.store.log[:min(claims, len(n.store.log))]), n.w.now
+	n.store, n.state, n.w.lastDiskLoss = newStore(n, log), state, n.w.now
+	for c := range n.w.claims {
+		if sc := &n.w.claims[c]; sc.publisher == n && !sc.stored {
+			sc.forfeit = true
+		}
+	}
 }
-
-func (n *node) wipe() { n.putBack(0) }
 
 func (n *node) pause() { n.paused = true }
 
@@ -98,7 +129,9 @@ func (n *node) resume() {
 	for _, do := range n.deferred {
 		n.after(n.w.upTo(time.Millisecond), do)
 	}
-	n.deferred = nil
+	if n.deferred = nil; n.machine != nil {
+		n.input(func(time.Duration) {})
+	}
 }
 
 // after schedules work for this run of the node. It waits out a pause, and dies with the process.
@@ -121,35 +154,41 @@ func (n *node) wakeIn(d time.Duration) {
 		n.after(d, func() {
 			if n.wake == at {
 				n.wake = 0
-				n.input(func(time.Time) {})
+				n.input(func(time.Duration) {})
 			}
 		})
 	}
 }
 
-func (n *node) input(give func(now time.Time)) {
+func (n *node) input(give func(now time.Duration)) {
+	n.w.inputs++
 	give(n.clock())
 	for again := true; again; {
 		again = n.carryOut(n.machine.Advance(n.clock()))
 	}
-	ready := n.status().Ready
-	if ready && !n.wasReady {
+	s := n.status()
+	n.w.checkCoverage(n, s)
+	if s.Ready && !n.wasReady {
 		n.w.checkReady(n)
+	} else if n.wasReady && !s.Ready {
+		n.lapses++
 	}
-	n.wasReady = ready
+	n.wasReady = s.Ready
 }
 
 // carryOut reports whether it has told the machine anything in turn.
-func (n *node) carryOut(out protocol.Output) (told bool) {
+func (n *node) carryOut(out links.Output) (told bool) {
 	for _, d := range out.Dials {
 		n.w.dial(n, d)
 	}
 	for _, s := range out.Sends {
-		e := n.ends[s.Link]
+		frame, err := wire.Append(nil, s.Message, s.Fill)
+		n.w.must(err)
 		if n.tamper != nil {
-			s.Message = n.tamper(s.Message)
+			frame, _ = wire.Append(nil, n.tamper(n.w.decode(frame)), nil)
 		}
-		e.send(s.Message)
+		e := n.ends[s.Link]
+		e.send(frame)
 		if e.full = len(e.other.inbox) >= n.w.window; !e.full {
 			n.machine.Sent(s.Link)
 			told = true
@@ -161,25 +200,27 @@ func (n *node) carryOut(out protocol.Output) (told bool) {
 	for _, job := range out.Jobs {
 		n.startJob(job)
 	}
-	for _, c := range out.Confirmed {
-		n.w.checkConfirmed(n, n.confirms[c])
-		delete(n.confirms, c)
-	}
-	n.wakeIn(out.Wake.Sub(n.clock()))
+	n.wakeIn(out.Wake - n.clock())
 	return told
 }
 
-func (n *node) startJob(job *protocol.Job) {
+func (n *node) startJob(job *links.Job) {
 	e := n.ends[job.Holds]
 	if e != nil {
 		e.held = true
 	}
 	n.after(n.w.upTo(time.Millisecond+n.slowness), func() {
-		job.Run()
-		if e != nil {
-			e.held = false
-			e.schedule()
+		before, wait := n.store.ingested, time.Duration(0)
+		if job.Run(); n.store.ingested > before {
+			n.busyUntil = max(n.busyUntil, n.w.now) + n.perBlock*time.Duration(n.store.ingested-before)
+			wait = n.busyUntil - n.w.now
 		}
-		n.input(func(now time.Time) { n.machine.Finish(now, job) })
+		n.after(wait, func() {
+			if e != nil {
+				e.held = false
+				e.schedule()
+			}
+			n.input(func(now time.Duration) { n.machine.Finish(now, job) })
+		})
 	})
 }

@@ -1,103 +1,69 @@
 package simulation
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
-
-	"tallowreach.example/echomem/internal/mesh/protocol"
-	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-// overloadedWithin has the nodes publish batches at a rate for d, and reports whether n ever says that it is overloaded.
-func (w *world) overloadedWithin(d time.Duration, rate int, n *node) (overloaded bool) {
-	const perSecond = 50
-	for end := w.now + d; w.now < end && !overloaded; w.run(time.Second / perSecond) {
-		for _, publisher := range w.awake() {
-			for range rate / perSecond / w.nodes {
-				publisher.ingest(w.newClaim(publisher, nil), protocol.Local{})
-			}
-			publisher.publish()
-		}
-		overloaded = n.status().Overloaded
-	}
-	return overloaded
-}
-
-// keepCatchingUp wipes n, and has no peer say that it is ready.
-func (w *world) keepCatchingUp(n *node) {
-	for _, peer := range w.all {
-		peer.tamper = func(message wire.Message) wire.Message {
-			if answer, ok := message.(*wire.Compared); ok {
-				answer.Ready = false
-			}
-			return message
-		}
-	}
-	n.wipe()
-	n.start()
-}
-
-// startHealing has n pull many old claims that only a neighbour holds.
-func (w *world) startHealing(n, neighbour *node) {
-	w.backdated = true
-	for range 2000 {
-		neighbour.ingest(w.newClaim(neighbour, nil), nil)
-	}
-	w.backdated = false
-	before := n.status().Repaired
-	w.within(time.Second, "healing", func() error {
-		if n.status().Repaired == before {
-			return errors.New("it has pulled nothing")
-		}
-		return nil
-	})
-	w.run(500 * time.Millisecond) // until its next wave
-}
-
-func TestAnUplinkThatNeverConfirmsIsNotOverloadAtTheUsualRate(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 3, hosts: 1})
-	w.all[2].uplink().tamper = func(message wire.Message) wire.Message {
-		if _, ok := message.(*wire.Confirmed); ok {
-			return &wire.Want{}
-		}
-		return message
-	}
-	if w.overloadedWithin(10*time.Second, 1333, w.all[2]) {
-		t.Error("it refuses publishes that another peer would confirm")
-	}
-}
-
-func TestOnlyALateTreeUnderHeavyTrafficIsOverload(t *testing.T) {
-	const usual, heavy = 1333, 12_000
-	slowUplink := func(w *world, n *node) { n.uplink().slowness = time.Second }
-	for name, c := range map[string]struct {
-		rate  int
-		fault func(*world, *node)
-		want  bool
-	}{
-		"heavy traffic that the uplink cannot take": {heavy, slowUplink, true},
-		"heavy traffic that it can":                 {heavy, func(*world, *node) {}, false},
-		"a slow uplink":                             {usual, slowUplink, false},
-		"cut off":                                   {heavy, func(w *world, n *node) { w.split(w.isolate([]*node{n})) }, false},
-		"a frozen uplink":                           {heavy, func(w *world, n *node) { n.uplink().pause() }, false},
-		"a healing uplink":                          {heavy, func(w *world, n *node) { w.startHealing(n.uplink(), n); slowUplink(w, n) }, false},
-		"catching up":                               {heavy, func(w *world, n *node) { slowUplink(w, n); w.keepCatchingUp(n) }, false},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestAnOverloadedLabRefusesWhatItCannotTake(t *testing.T) {
+	for _, c := range []struct{ nodes, capacity int }{{2, 100}, {5, 100}, {30, 500}} {
+		t.Run(fmt.Sprint(c.nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()
-			w := running(t, setup{nodes: 3, hosts: 1})
-			w.run(10 * time.Second) // until the leaf has left any makeshift uplink
-			leaf := w.all[2]
-			w.overloadedWithin(200*time.Millisecond, c.rate, leaf)
-			c.fault(w, leaf)
-			if got := w.overloadedWithin(2*time.Second, c.rate, leaf); got != c.want {
-				t.Fatalf("overloaded: got %t, want %t", got, c.want)
+			w := running(t, setup{nodes: c.nodes})
+			w.run(10 * time.Second)
+			for _, n := range w.all { // a node's own claims cost it nothing here
+				n.perBlock = time.Second / time.Duration(c.capacity) * time.Duration(c.nodes) / time.Duration(c.nodes-1)
 			}
-			if w.run(5 * time.Second); w.overloadedWithin(time.Second, 0, leaf) {
-				t.Error("still overloaded, with hardly any traffic")
+			w.rate = c.capacity / 2
+			w.run(10 * time.Second)
+			atMost(t, "publishes refused at half the capacity", w.refused, 0)
+			w.rate = 2 * c.capacity
+			w.run(15 * time.Second)
+			claims, changes, sent := len(w.claims), w.linkChanges(), w.countTraffic()
+			spread, _ := w.measure(25 * time.Second)
+			taken := float64(len(w.claims)-claims) / 30 / float64(c.capacity)
+			t.Logf("%.2f of the capacity was taken", taken)
+			atMost(t, "capacity unused", 1-taken, 0.2)
+			atMost(t, "p99 to spread", spread, 2*time.Second)
+			atMost(t, "link changes", w.linkChanges()-changes, 0)
+			for _, s := range sent {
+				atMost(t, "comparisons", s.comparisons, 4)
 			}
+			w.noLapses()
 		})
 	}
+}
+
+func TestOneSlowNodeIsNotTheLabsLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 7, rate: 100})
+	w.run(10 * time.Second)
+	slow := w.all[6]
+	slow.perBlock, slow.lies = 20*time.Millisecond, true // and so it publishes nothing
+	w.run(20 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
+}
+
+func TestAPauseIsNotLag(t *testing.T) {
+	t.Parallel()
+	for rank := range 2 {
+		w := running(t, setup{nodes: 2, rate: 500})
+		w.all[rank].pause()
+		w.run(3 * time.Second)
+		w.all[rank].resume()
+		w.run(3 * time.Second)
+		atMost(t, "publishes refused", w.refused, 0)
+	}
+}
+
+func TestDistanceIsNotLag(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 30, rate: 100})
+	w.delay = func(int, int) time.Duration { return 150 * time.Millisecond }
+	w.startAll(time.Second)
+	w.within(60*time.Second, "one tree", w.oneTree)
+	w.run(30 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
+	w.within(0, "one tree", w.oneTree)
 }

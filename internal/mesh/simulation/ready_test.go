@@ -2,244 +2,235 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-func (w *world) staysCatchingUp(d time.Duration, nodes ...*node) {
+// refuse fails unless each of these nodes refuses reads, for a reason with this text in it.
+func (w *world) refuse(text string, nodes ...*node) {
 	w.t.Helper()
-	for until := w.now + d; w.now < until; w.run(50 * time.Millisecond) {
-		for _, n := range nodes {
-			if n.status().Ready {
-				w.t.Fatalf("rank %d is ready at %v", n.rank, w.now)
-			}
+	for _, n := range nodes {
+		if s := n.status(); s.Ready || !strings.Contains(s.Reason, text) || strings.Contains(s.Reason, "ready") {
+			w.t.Fatalf("at %v rank %d should refuse reads for %q: %+v", w.now, n.rank, text, s)
 		}
 	}
 }
 
-func TestAColdStartNeedsAMajority(t *testing.T) {
-	for _, nodes := range []int{1, 2, 3, 4, 5, 30} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+// keepRefusing is refuse for 20 s.
+func (w *world) keepRefusing(text string, nodes ...*node) {
+	w.t.Helper()
+	for range 400 {
+		w.run(50 * time.Millisecond)
+		w.refuse(text, nodes...)
+	}
+}
+
+func each(nodes []*node, do func(*node)) {
+	for _, n := range nodes {
+		do(n)
+	}
+}
+
+// forEachLoss runs a scenario with a disk that is wiped, and with one that is put back from a copy.
+func forEachLoss(t *testing.T, s setup, rank int, scenario func(w *world, lose func())) {
+	for _, name := range []string{"wiped", "old"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, setup{nodes: nodes, rate: 10})
-			majority := w.sample(nodes/2 + 1)
-			for _, n := range majority[1:] {
-				n.start()
-			}
-			w.staysCatchingUp(30*time.Second, majority[1:]...)
-			majority[0].start()
-			w.within(10*time.Second, "ready", w.allReady)
-			w.converge(time.Second)
+			w := running(t, s)
+			n := w.all[rank]
+			lose := map[string]func(){"wiped": n.wipe, "old": n.image()}[name]
+			w.run(70 * time.Second)
+			scenario(w, lose)
 		})
 	}
 }
 
-func TestAColdStartGathersFromEveryMember(t *testing.T) {
+func TestAFirstStartNeedsEveryFounder(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{rate: 50})
-	w.rate = 0
-	w.run(4 * time.Second)
-	for _, n := range w.all[1:] {
-		n.wipe()
-	}
-	keeper := w.all[w.nodes-1]
-	w.all[0].kill()
-	keeper.store = w.all[0].store // only a leaf has kept the claims
-	w.all[0].store = newStore(w, nil)
-	for _, n := range w.all[w.nodes-w.nodes/2-1:] {
-		n.start()
-	}
-	w.within(30*time.Second, "ready", w.allReady)
-	w.converge(time.Second)
+	w := newWorld(t, setup{nodes: 5, rate: 20})
+	each(w.all[1:], (*node).start)
+	w.run(2 * time.Second)
+	w.keepRefusing(w.all[0].peer.Name, w.all[1:]...)
+	w.all[0].start()
+	w.within(3*time.Second, "ready", w.allReady)
 }
 
-func TestWipedNodesDoNotVouchForEachOther(t *testing.T) {
-	t.Run("two of five, cut off", func(t *testing.T) {
-		t.Parallel()
-		w := running(t, setup{nodes: 5, rate: 50})
-		w.rate = 0
-		w.run(4 * time.Second)
-		w.split(w.isolate(w.all[:2]))
-		for _, n := range w.all[:2] {
-			n.wipe()
-			n.start()
-		}
-		w.staysCatchingUp(time.Minute, w.all[:2]...)
+func TestARestartNeedsAMajority(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20, rate: 20})
+	each(w.all, (*node).kill)
+	each(w.all[10:], (*node).start)
+	w.keepRefusing("majority", w.all[10:]...)
+	w.all[9].start()
+	w.within(5*time.Second, "ready", w.allReady)
+}
+
+// It need not wait for a majority, which half of a lab is not.
+func TestANodeRestartsOnOneSideOfAnEvenSplit(t *testing.T) {
+	t.Parallel()
+	for _, rank := range []int{0, 8} {
+		w := running(t, setup{nodes: 10, rate: 20})
+		w.split(func(from, to int) bool { return from%2 != to%2 })
+		w.run(10 * time.Second)
+		w.all[rank].kill()
+		w.all[rank].start()
+		w.run(6 * time.Second)
+		w.within(6*time.Second, "ready", w.allReady)
+	}
+}
+
+func TestALostDiskIsNotRefilledByAPeerThatWasCutOff(t *testing.T) {
+	forEachLoss(t, setup{nodes: 3, rate: 20}, 0, func(w *world, lose func()) {
+		w.split(w.isolate(w.all[2:]))
+		w.run(10 * time.Second)
+		w.all[1].kill()
+		lose()
+		w.all[0].start()
 		w.heal()
+		w.keepRefusing("", w.all[0], w.all[2])
+		w.all[1].start()
 		w.converge(10 * time.Second)
 	})
-	t.Run("two of three, far from the third", func(t *testing.T) {
-		t.Parallel()
-		w := running(t, setup{nodes: 3, rate: 50})
-		w.rate = 0
-		w.run(4 * time.Second)
-		w.delay = func(from, to int) time.Duration { return time.Duration(1+200*(from/2+to/2)) * time.Millisecond }
-		w.all[0].wipe()
-		w.all[1].wipe()
-		w.startAll(time.Millisecond)
-		w.converge(20 * time.Second) // checkReady watches each as it becomes ready
+}
+
+// Only through the tree has the leaf heard of the lost disk's epoch.
+func TestALostDiskMakesNoMajorityWithNodesThatWereDown(t *testing.T) {
+	forEachLoss(t, setup{nodes: 5, rate: 20}, 4, func(w *world, lose func()) {
+		each(w.all[2:4], (*node).kill)
+		w.run(5 * time.Second)
+		each(w.all[:2], (*node).kill)
+		lose()
+		each(w.all[2:], (*node).start)
+		w.keepRefusing("", w.all[2:]...)
+		each(w.all[:2], (*node).start)
+		w.converge(10 * time.Second)
 	})
 }
 
-func TestAFullPeerIsTheLastResortForBecomingReady(t *testing.T) {
+func TestWipedNodesWaitForTheThirdAcrossRestarts(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 3, rate: 50})
-	w.run(4 * time.Second)
-	w.all[2].store.full = true
-	w.run(time.Second)
-	for _, n := range w.all[:2] {
-		n.wipe()
-		n.start()
-		n.publish() // which the full node cannot take
+	w := running(t, setup{nodes: 3, rate: 20})
+	w.rate = 0
+	w.run(5 * time.Second)
+	w.split(w.isolate(w.all[2:]))
+	each(w.all[:2], (*node).wipe)
+	for range 2 {
+		each(w.all[:2], (*node).kill)
+		each(w.all[:2], (*node).start)
+		w.keepRefusing("empty", w.all[:2]...)
 	}
-	w.staysCatchingUp(9*time.Second, w.all[:2]...)
-	w.within(10*time.Second, "ready", w.allReady) // checkReady holds both to what the full node has
-}
-
-func TestAPauseEndsReadinessBeforeAnyTimerRuns(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 12, rate: 50})
-	for pause, stillReady := range map[time.Duration]bool{8 * time.Second: true, 3 * time.Minute: false} {
-		n := w.all[1]
-		n.pause()
-		w.run(pause)
-		if n.status().Ready != stillReady {
-			t.Fatalf("after a pause of %v: %+v", pause, n.status())
-		}
-		if !stillReady {
-			n.wasReady, n.owed = false, int32(len(w.claims)-2*w.rate)
-		}
-		received := w.received()
-		n.resume()
-		w.run(10 * time.Second)
-		atMost(t, "blocks received for each gained", received(), 1.5)
-	}
-	w.converge(time.Second)
-}
-
-func TestKilledDuringCatchUp(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 5, rate: 3000})
-	w.run(3 * time.Second)
-	w.rate = 10
-	n := w.all[3]
-	n.wipe()
-	n.slowness = 50 * time.Millisecond
-	for n.start(); len(n.store.log) == 0 || n.store.log[0] != 0 && len(n.store.log) < 3000; {
-		w.run(time.Millisecond)
-	}
-	if n.status().Ready || len(n.store.log) >= int(w.settled) {
-		t.Fatalf("the node should be part of the way: %d of %d", len(n.store.log), w.settled)
-	}
-	n.kill()
-	n.start()
+	w.heal()
 	w.converge(10 * time.Second)
 }
 
-func TestAPeerFrozenInMidExchangeIsLeftBehind(t *testing.T) {
+func TestOnlyOneOfTwoNodesGoesOnAloneAndNotAfterAPause(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 5, rate: 3000})
-	w.run(3 * time.Second)
-	w.rate = 0
-	w.run(6 * time.Second)
-	n := w.all[3]
-	n.wipe()
-	w.split(func(from, to int) bool { return from == 3 && to != 0 || to == 3 && from != 0 })
-	for n.start(); len(n.store.log) == 0; {
-		w.run(100 * time.Microsecond)
-	}
-	w.all[0].pause()
+	w := running(t, setup{nodes: 2, rate: 20})
 	w.split(w.isolate(w.all[:1]))
-	w.within(10*time.Second, "ready", w.allReady)
+	w.run(20 * time.Second)
+	w.noLapses()
+	n := w.all[1]
+	n.pause()
+	w.run(6 * time.Second)
+	n.resume()
+	w.keepRefusing("paused", n)
+	w.heal()
+	w.converge(5 * time.Second)
 }
 
-// runUntilReady returns as soon as n answers, and says how long that took.
-func (w *world) runUntilReady(n *node, limit time.Duration) time.Duration {
-	w.t.Helper()
-	start := w.now
-	for ; !n.status().Ready; w.run(100 * time.Microsecond) {
-		if w.now-start > limit {
-			w.t.Fatalf("rank %d is not ready within %v: %+v", n.rank, limit, n.status())
-		}
-	}
-	return w.now - start
-}
-
-func TestALateTopIsInTheTreeWhenItFirstAnswers(t *testing.T) {
-	for _, nodes := range []int{3, 4, 30} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			t.Parallel()
-			w := running(t, setup{nodes: nodes, rate: 50})
-			for range 20 {
-				top := w.all[0]
-				top.kill()
-				w.run(2*time.Second + w.upTo(time.Second))
-				top.start()
-				w.runUntilReady(top, 1500*time.Millisecond)
-				if s := top.status(); s.Connected != nodes {
-					t.Fatalf("at %v it answers from outside the tree: %+v", w.now, s)
-				}
-			}
-			w.converge(time.Second)
-		})
-	}
-}
-
-func TestNodesThatAnswerAfterARaggedColdStartAreOneTree(t *testing.T) {
+// The world checks each watermark against the truth. These frames are 4 s old when they are read.
+func TestFramesThatWaitedDoNotLookFresh(t *testing.T) {
 	t.Parallel()
-	for i := range uint64(200) {
-		w := newWorld(t, setup{nodes: 3 + int(i%3), seed: *seedFlag<<16 + i})
-		w.startAll(50 * time.Millisecond)
-		for _, n := range w.all {
-			w.runUntilReady(n, 3*time.Second)
-		}
-		c := w.all[w.nodes-1].publish()
-		if w.run(30 * time.Millisecond); len(w.claims[c].delays) != w.nodes-1 {
-			t.Fatalf("in start %d, a claim has reached %d of %d peers", i, len(w.claims[c].delays), w.nodes-1)
-		}
-	}
+	w := running(t, setup{nodes: 4, rate: 100})
+	n := w.all[3]
+	n.slowness = 20 * time.Millisecond
+	n.pause()
+	w.run(4 * time.Second)
+	n.resume()
+	w.converge(5 * time.Second)
 }
 
-func TestAMajorityIsPreferredForBecomingReady(t *testing.T) {
-	for _, nodes := range []int{4, 5, 30} {
-		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
-			t.Parallel()
-			w := running(t, setup{nodes: nodes, rate: 50})
-			n, apart := w.all[1], w.isolate(w.all[:1]) // rank 0 is its parent, and so the first that it finds
-			n.kill()
-			w.split(func(from, to int) bool { return apart(from, to) && from != n.rank && to != n.rank })
-			w.run(10 * time.Second)
-			c := w.all[2].publish()
-			w.run(time.Second)
-			n.start()
-			if w.runUntilReady(n, 3*time.Second); !n.store.holds(c) {
-				t.Error("it answers without a claim that the majority holds")
-			}
-		})
+// A mark covers nothing while a claim that came before it waits for a parent.
+func TestAClaimWithoutItsParentStopsTheWatermarks(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	a, b := w.all[0], w.all[1]
+	a.tamper = func(message wire.Message) wire.Message {
+		if stream, ok := message.(*wire.Stream); ok && blocksIn(stream) == 2 {
+			stream.Blocks = stream.Blocks[len(stream.Blocks)/2:]
+		}
+		return message
 	}
+	parent := w.batch(a, 1)[0]
+	child := w.newClaim(a, []int32{parent})
+	a.ingest(child)
+	a.input(func(time.Duration) {})
+	w.within(time.Second, "repaired", func() error { return unless(b.store.holds(child)) })
 }
 
-func TestAMinorityWillDoForBecomingReady(t *testing.T) {
-	for name, c := range map[string]struct {
-		lose  func(w *world, majority []*node)
-		limit time.Duration
-	}{
-		"the rest are cut off": {func(w *world, majority []*node) { w.split(w.isolate(majority)) }, 2100 * time.Millisecond},
-		"the rest are stopped": {func(_ *world, majority []*node) {
-			for _, n := range majority {
-				n.kill()
-			}
-		}, 100 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := running(t, setup{nodes: 30, rate: 50})
-			c.lose(w, w.all[3:])
-			w.run(10 * time.Second)
-			n := w.all[1]
-			n.wipe()
-			n.start()
-			w.runUntilReady(n, c.limit)
-		})
+func TestTheFoundersAnswerWhileManyJoin(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{rate: 500, newcomer: func(rank int) bool { return rank%20 != 17 }})
+	founders := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return w.newcomer(n.rank) })
+	each(founders, (*node).start)
+	w.within(5*time.Second, "ready", w.allReady)
+	w.fill(founders[0], 5000)
+	for _, n := range w.all {
+		if w.newcomer(n.rank) {
+			n.perBlock = 500 * time.Microsecond
+		}
 	}
+	w.rate = 50
+	w.startAll(3 * time.Second)
+	w.within(60*time.Second, "ready", w.allReady)
+	w.within(20*time.Second, "one tree", w.oneTree)
+	w.run(10 * time.Second)
+	w.noLapses(slices.DeleteFunc(w.awake(), func(n *node) bool { return !w.newcomer(n.rank) })...)
+	w.split(w.isolate(founders))
+	w.run(6 * time.Second)
+	w.refuse(fmt.Sprint(len(founders), " of ", w.nodes), founders...)
+}
+
+func TestNewcomersThatNeverGetLevelStopNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 10, rate: 20, newcomer: func(rank int) bool { return rank > 1 }})
+	each(w.all[:2], (*node).start)
+	w.within(5*time.Second, "ready", w.allReady)
+	w.split(w.isolate(w.all[:2]))
+	each(w.all[2:], (*node).start)
+	w.keepRefusing("empty", w.all[2:]...)
+	w.noLapses()
+}
+
+func TestPeersFollowANodeThatIsAssumedReady(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 10, rate: 20})
+	each(w.all, (*node).kill)
+	w.all[8].wipe()
+	each(w.all[7:9], (*node).start)
+	w.all[9].startAssuming(true)
+	w.within(5*time.Second, "ready", w.allReady)
+	w.run(20 * time.Second)
+	w.noLapses()
+
+	each(w.all[:7], (*node).start)
+	w.within(10*time.Second, "one tree", w.oneTree)
+	w.run(5 * time.Second)
+	w.noLapses()
+	w.split(w.isolate(w.all[7:]))
+	w.run(6 * time.Second)
+	w.refuse("3 of 10", w.all[7:]...)
+}
+
+func TestALateRootIsSoonInTheTree(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{rate: 20})
+	w.all[0].kill()
+	w.run(20 * time.Second)
+	w.all[0].start()
+	w.within(2500*time.Millisecond, "one tree", w.oneTree)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -20,14 +21,22 @@ func TestSplitsHeal(t *testing.T) {
 			w := running(t, setup{rate: 50})
 			w.split(split(w))
 			w.run(90 * time.Second)
-			if s := w.all[0].status(); !s.Ready || s.Connected >= w.nodes {
-				t.Errorf("in a split a node should be ready, and say that it sees only a part: %+v", s)
+			var small []*node
+			for _, n := range w.all {
+				side := slices.DeleteFunc(w.awake(), func(o *node) bool { return w.blocked(n.rank, o.rank) || w.blocked(o.rank, n.rank) })
+				if s := n.status(); s.Connected != len(side) || s.Ready != (100*len(side) >= 45*w.nodes) {
+					t.Fatalf("on a side of %d, rank %d has %+v", len(side), n.rank, s)
+				} else if !s.Ready {
+					small = append(small, n)
+				}
 			}
 			received := w.received()
 			w.heal()
 			w.converge(20 * time.Second)
 			atMost(t, "blocks received for each gained", received(), 1.5)
 			w.within(20*time.Second, "one tree", w.oneTree)
+			w.noLapses(small...)
+			atMost(t, "publishes refused", w.refused, 0)
 		})
 	}
 }
@@ -41,6 +50,12 @@ func TestOneLinkJoinsTwoSides(t *testing.T) {
 	a, b := w.nodes-1, w.nodes-2 // leaves
 	w.split(func(from, to int) bool { return apart(from, to) && (from != a || to != b) && (from != b || to != a) })
 	w.converge(60 * time.Second)
+	w.rate = 20
+	for range 100 {
+		if w.run(300 * time.Millisecond); w.all[2].status().Connected != w.nodes {
+			t.Fatalf("the two sides do not stay level: %+v", w.all[2].status())
+		}
+	}
 }
 
 func TestRepairAloneAgrees(t *testing.T) {
@@ -77,7 +92,12 @@ func TestClaimsThatWaitOnEachOtherAcrossNodes(t *testing.T) {
 
 // randomFaults applies a fault every second or two for a while, then ends them all.
 func (w *world) randomFaults(d time.Duration) {
-	diskLost := false // a 201 survives the loss of one disk
+	victim, diskLost := w.sample(1)[0], false // a 201 survives the loss of one disk
+	lose := []func(){victim.wipe, victim.image()}[w.rand.IntN(2)]
+	victim.kill() // so that its peers see its disk move on from the image
+	victim.start()
+	w.within(10*time.Second, "ready", w.allReady)
+	w.run(5*time.Second + 30*time.Millisecond*time.Duration(w.nodes))
 	for until := w.now + d; w.now < until; w.run(w.upTo(3 * time.Second)) {
 		some := w.sample(1 + w.rand.IntN(max(1, w.nodes/10)))
 		if w.rand.IntN(2) == 0 {
@@ -93,8 +113,8 @@ func (w *world) randomFaults(d time.Duration) {
 			w.heal()
 		case fault == 3 && !diskLost:
 			diskLost = true
-			some[0].putBack(w.rand.IntN(2) * len(some[0].store.log) / 2)
-			some[0].start()
+			lose()
+			victim.start()
 		default:
 			for _, n := range some {
 				w.disturb(n, fault)
@@ -149,7 +169,6 @@ func TestAThousandNodes(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	trace := func(seed uint64) uint64 {
-		registries.Delete([2]int{21, 21}) // new keys must not change the run
 		w := running(t, setup{nodes: 21, rate: 20, seed: seed})
 		w.randomFaults(30 * time.Second)
 		return w.trace
@@ -159,8 +178,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// Until a split is noticed, a second copy is not passed up the tree, because its publisher is expected to do that.
-// The copy's holder may then be the only way for it to the other side.
 func TestOneLinkIsLeftAsASplitBegins(t *testing.T) {
 	t.Parallel()
 	for bridge := 1; bridge < 12; bridge += 2 {

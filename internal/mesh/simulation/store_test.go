@@ -3,27 +3,34 @@ package simulation
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
 )
 
+// usualBlockBytes is what a block is taken to weigh.
+const usualBlockBytes = 700
+
 // memStore is a store whose blocks are indexes into the world's list of claims.
 type memStore struct {
-	w       *world
+	node    *node
 	ids     *reconcile.Memory
 	log     []int32 // in order of acceptance
 	place   []int32 // for each claim, its place in log from 1, or 0
-	flushed int     // how much of log would survive a power cut
-	pool    []int32
+	runs    []store.Run
+	flushed int // how much of log would survive a power cut
+	pool    map[int32]uint64
+	waiters map[int32][]int32
 	full    bool
-
-	onAccept func(store.Acceptance)
+	// ingested counts blocks, and pooled those that had to wait.
+	ingested, pooled int
 }
 
-func newStore(w *world, log []int32) *memStore {
-	s := &memStore{w: w, ids: reconcile.NewMemory()}
+func newStore(n *node, log []int32) *memStore {
+	s := &memStore{node: n, ids: reconcile.NewMemory(), pool: map[int32]uint64{}, waiters: map[int32][]int32{}}
 	for _, c := range log {
 		s.append(c)
 	}
@@ -31,7 +38,14 @@ func newStore(w *world, log []int32) *memStore {
 	return s
 }
 
+func (s *memStore) claim(c int32) *simClaim { return &s.node.w.claims[c] }
+
 func (s *memStore) holds(c int32) bool { return int(c) < len(s.place) && s.place[c] > 0 }
+
+func (s *memStore) waits(c int32) bool {
+	_, waits := s.pool[c]
+	return waits
+}
 
 func (s *memStore) durable(c int32) bool { return s.holds(c) && int(s.place[c]) <= s.flushed }
 
@@ -41,63 +55,73 @@ func (s *memStore) append(c int32) {
 	}
 	s.log = append(s.log, c)
 	s.place[c] = int32(len(s.log))
-	s.ids.Insert(s.w.claims[c].id)
+	s.ids.Insert(s.claim(c).id)
 }
 
-func (s *memStore) missing(c int32) (ids []claim.ID) {
-	for _, parent := range s.w.claims[c].parents {
+func (s *memStore) missing(c int32) (parents []int32) {
+	for _, parent := range s.claim(c).parents {
 		if !s.holds(parent) {
-			ids = append(ids, s.w.claims[parent].id)
+			parents = append(parents, parent)
 		}
 	}
-	return ids
+	return parents
 }
 
-func (s *memStore) accept(c int32, news *store.Acceptance) {
+// accept appends a claim, and all that waited only for it. Runs that the mesh has seen stay as they are.
+func (s *memStore) accept(c int32, source uint64, seen int) {
 	s.append(c)
-	news.IDs, news.Blocks = append(news.IDs, s.w.claims[c].id), append(news.Blocks, s.w.claims[c].block)
+	delete(s.pool, c)
+	s.node.w.noteAccepted(s.node, c)
+	if last := len(s.runs) - 1; last >= seen && s.runs[last].Source == source && s.runs[last].Bytes < 1<<20 {
+		s.runs[last].To, s.runs[last].Bytes = s.Head(), s.runs[last].Bytes+usualBlockBytes
+	} else {
+		s.runs = append(s.runs, store.Run{From: s.Head() - 1, To: s.Head(), Source: source, Bytes: usualBlockBytes})
+	}
+	waiters := s.waiters[c]
+	delete(s.waiters, c)
+	for _, waiter := range waiters {
+		if s.waits(waiter) && len(s.missing(waiter)) == 0 {
+			s.accept(waiter, s.pool[waiter], seen)
+		}
+	}
+}
+
+func (s *memStore) hold(c int32, source uint64) {
+	if !s.waits(c) {
+		s.pool[c] = source
+		s.pooled++
+		for _, parent := range s.missing(c) {
+			s.waiters[parent] = append(s.waiters[parent], c)
+		}
+	}
 }
 
 func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.Result, error) {
-	results, news := make([]store.Result, len(blocks)), store.Acceptance{Tag: o.Tag}
+	results, seen := make([]store.Result, len(blocks)), len(s.runs)
+	s.ingested += len(blocks)
 	for i, b := range blocks {
 		c := int32(binary.BigEndian.Uint32(b.Payload))
-		r := store.Result{ID: s.w.claims[c].id, Missing: s.missing(c)}
+		r := store.Result{ID: s.claim(c).id}
+		for _, parent := range s.missing(c) {
+			r.Missing = append(r.Missing, s.claim(parent).id)
+		}
 		switch {
 		case s.holds(c):
 			r.Status = store.Duplicate
 		case s.full:
 			return nil, store.ErrFull
+		case len(r.Missing) > 0 && o.RefuseMissing:
+			r.Status, r.Err = store.Refused, store.ErrMissingParents
 		case len(r.Missing) > 0:
-			if r.Status = store.Pending; !slices.Contains(s.pool, c) {
-				s.pool = append(s.pool, c)
-			}
+			r.Status = store.Pending
+			s.hold(c, o.Source)
 		default:
 			r.Status = store.Accepted
-			s.accept(c, &news)
+			s.accept(c, o.Source, seen)
 		}
 		results[i] = r
 	}
-	if len(news.IDs) > 0 {
-		s.onAccept(news)
-		s.release()
-	}
 	return results, nil
-}
-
-// release needs one pass, because a claim's index is above its parents'.
-func (s *memStore) release() {
-	news := store.Acceptance{Tag: store.Released{}}
-	slices.Sort(s.pool)
-	s.pool = slices.DeleteFunc(s.pool, func(c int32) bool {
-		if !s.holds(c) && len(s.missing(c)) == 0 {
-			s.accept(c, &news)
-		}
-		return s.holds(c)
-	})
-	if len(news.IDs) > 0 {
-		s.onAccept(news)
-	}
 }
 
 func (s *memStore) Sync() error {
@@ -105,17 +129,58 @@ func (s *memStore) Sync() error {
 	return nil
 }
 
-func (s *memStore) Has(id claim.ID) (bool, error) { return s.ids.Has(id), nil }
+func (s *memStore) Writable() error {
+	if s.full {
+		return store.ErrFull
+	}
+	return nil
+}
+
+func (s *memStore) Head() uint64 { return uint64(len(s.log)) }
+
+func (s *memStore) Runs(dst []store.Run, from uint64) []store.Run {
+	return append(dst, s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].From >= from }):]...)
+}
+
+func (s *memStore) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
+	for _, c := range s.log[from:to] {
+		dst = wire.Pack(dst, []claim.Block{s.claim(c).block})
+	}
+	return dst, nil
+}
+
+func (s *memStore) Held(ids []claim.ID) ([]store.Status, error) {
+	held := make([]store.Status, len(ids))
+	for i, id := range ids {
+		if c, known := s.node.w.byID[id]; known && s.holds(c) {
+			held[i] = store.Accepted
+		} else if known && s.waits(c) {
+			held[i] = store.Pending
+		}
+	}
+	return held, nil
+}
 
 func (s *memStore) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
-	const usualBlockBytes = 700
+	return s.AnyBlocks(ids, maxBytes)
+}
+
+func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
 	ids = ids[:min(len(ids), maxBytes/usualBlockBytes)]
 	for _, id := range ids {
-		if s.ids.Has(id) {
-			blocks = append(blocks, s.w.claims[s.w.byID[id]].block)
+		if c, known := s.node.w.byID[id]; known && (s.holds(c) || s.waits(c)) {
+			blocks = append(blocks, s.claim(c).block)
 		}
 	}
 	return blocks, len(ids), nil
+}
+
+func (s *memStore) PendingIDs() (ids []claim.ID, err error) {
+	for c := range s.pool {
+		ids = append(ids, s.claim(c).id)
+	}
+	slices.SortFunc(ids, claim.ID.Compare)
+	return ids, nil
 }
 
 func (s *memStore) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
@@ -126,13 +191,6 @@ func (s *memStore) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 		return len(ids) < limit
 	})
 	return ids, err
-}
-
-func (s *memStore) Wanted(limit int) (ids []claim.ID) {
-	for _, c := range s.pool {
-		ids = append(ids, s.missing(c)...)
-	}
-	return ids[:min(len(ids), limit)]
 }
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,13 +61,13 @@ func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	w.converge(time.Second)
 }
 
-func TestRoundsDoNotFetchBackdatedClaimsThatAreOnTheirWay(t *testing.T) {
+func TestAuditsDoNotFetchBackdatedClaimsThatAreOnTheirWay(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 30, rate: 700, backdated: true})
 	w.run(10 * time.Second)
 	received := w.received()
-	w.run(10 * time.Second)
-	atMost(t, "blocks received for each gained", received(), 1.1)
+	w.run(20 * time.Second)
+	atMost(t, "blocks received for each gained", received(), 1.01)
 	w.converge(time.Second)
 }
 
@@ -98,7 +99,7 @@ func TestRaggedStartEndsInAShallowTree(t *testing.T) {
 }
 
 func TestATenthOfTheNodesFail(t *testing.T) {
-	each := func(fault func(*node)) func(*world, []*node) {
+	all := func(fault func(*node)) func(*world, []*node) {
 		return func(_ *world, nodes []*node) {
 			for _, n := range nodes {
 				fault(n)
@@ -109,9 +110,9 @@ func TestATenthOfTheNodesFail(t *testing.T) {
 		fault func(*world, []*node)
 		p99   time.Duration
 	}{
-		"killed":  {each((*node).kill), 500 * time.Millisecond},
-		"frozen":  {each((*node).pause), 1500 * time.Millisecond},
-		"cut off": {func(w *world, nodes []*node) { w.split(w.isolate(nodes)) }, 1500 * time.Millisecond},
+		"killed":  {all((*node).kill), 300 * time.Millisecond},
+		"frozen":  {all((*node).pause), 600 * time.Millisecond},
+		"cut off": {func(w *world, nodes []*node) { w.split(w.isolate(nodes)) }, 600 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -121,11 +122,14 @@ func TestATenthOfTheNodesFail(t *testing.T) {
 			spread, confirmed := w.measure(10 * time.Second)
 			atMost(t, "p99 to spread", spread, c.p99)
 			atMost(t, "p99 to a 201", confirmed, time.Second)
+			w.noLapses(failed...)
+			atMost(t, "publishes refused", w.refused, 0)
 			w.heal()
-			each((*node).resume)(w, failed)
+			each(failed, (*node).resume)
 			w.startAll(time.Second)
 			w.converge(20 * time.Second)
 			w.within(20*time.Second, "one tree", w.oneTree)
+			w.noLapses(failed...)
 		})
 	}
 }
@@ -150,78 +154,123 @@ func TestTwoDistantSitesKeepUp(t *testing.T) {
 	w.converge(5 * time.Second)
 }
 
-func TestAnOverloadedLabDoesNotFlap(t *testing.T) {
+// noLapses fails if any node but these has ever stopped being ready.
+func (w *world) noLapses(except ...*node) {
+	w.t.Helper()
+	for _, n := range w.all {
+		if n.lapses > 0 && !slices.Contains(except, n) {
+			w.t.Fatalf("rank %d has refused reads", n.rank)
+		}
+	}
+}
+
+func TestALabThatStuttersDoesNotFlap(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{rate: 50})
-	w.run(15 * time.Second)
-	changes := w.linkChanges()
-	for range 300 {
-		for _, n := range w.sample(w.nodes / 20) {
-			if n.slowness = 300 * time.Millisecond; !n.paused {
-				n.pause()
-				w.after(w.upTo(1500*time.Millisecond), n.resume)
+	w := running(t, setup{rate: 100})
+	stutter := func(d time.Duration) {
+		for until := w.now + d; w.now < until; w.run(100 * time.Millisecond) {
+			for _, n := range w.sample(w.nodes / 10) {
+				if n.slowness = 100 * time.Millisecond; !n.paused {
+					n.pause()
+					w.after(w.upTo(600*time.Millisecond), n.resume)
+				}
 			}
 		}
-		w.run(100 * time.Millisecond)
 	}
-	w.run(2 * time.Second)
-	atMost(t, "link changes", w.linkChanges()-changes, 0)
+	stutter(15 * time.Second)
+	changes := w.linkChanges()
+	stutter(30 * time.Second)
+	atMost(t, "link changes", w.linkChanges()-changes, w.nodes/5)
+	w.run(time.Second)
 	w.converge(20 * time.Second)
 }
 
 func TestAWithholdingUplinkIsBypassed(t *testing.T) {
-	for name, rank := range map[string]int{"top": 0, "inner": 1} {
+	for name, rank := range map[string]int{"root": 0, "inner": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := running(t, setup{rate: 50})
-			liar := w.all[rank]
-			liar.tamper = func(message wire.Message) wire.Message {
-				switch m := message.(type) {
-				case *wire.Wave:
-					return &wire.Wave{Ready: true, Members: m.Members}
-				case *wire.Push:
-					return &wire.Push{}
+			w := running(t, setup{nodes: 30, rate: 50})
+			w.all[rank].lie(func(message wire.Message) wire.Message {
+				if stream, ok := message.(*wire.Stream); ok {
+					stream.Blocks = nil
 				}
 				return message
+			})
+			w.run(20 * time.Second)
+			w.rate = 0
+			w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return !n.lies }))
+			if w.run(10 * time.Second); w.all[rank].status().Children > 1 {
+				t.Errorf("the liar still has %d children", w.all[rank].status().Children)
 			}
-			w.run(30 * time.Second)
-			spread, _ := w.measure(10 * time.Second)
-			atMost(t, "p99 to spread", spread, 500*time.Millisecond)
-			w.converge(20 * time.Second)
 		})
 	}
 }
 
-func TestAFullStoreHoldsNobodyBack(t *testing.T) {
+func TestAFullStoreHoldsNobodyBackAndGetsNoClaims(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{rate: 100})
-	w.all[0].store.full, w.all[2].store.full = true, true
+	full := []*node{w.all[0], w.all[2]}
+	full[0].store.full, full[1].store.full = true, true
 	spread, _ := w.measure(10 * time.Second)
 	atMost(t, "p99 to spread", spread, 500*time.Millisecond)
-	if s := w.all[2].status(); !s.Ready || s.Lag < 10*time.Second {
-		t.Errorf("a full node should go on answering, and show its lag: %+v", s)
-	}
-	w.all[0].store.full, w.all[2].store.full = false, false
+	received := full[0].blocksReceived + full[1].blocksReceived
+	w.run(30 * time.Second)
+	atMost(t, "blocks sent to full nodes", full[0].blocksReceived+full[1].blocksReceived-received, 0)
+	w.refuse("full", full...)
+	full[0].store.full, full[1].store.full = false, false
 	w.converge(10 * time.Second)
 	w.within(10*time.Second, "one tree", w.oneTree)
+	w.noLapses(full...)
 }
 
-func TestImportedClaimsSpreadWithoutARound(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{})
-	received, leaf := w.received(), w.all[w.nodes-1]
-	for range 500 {
-		leaf.ingest(w.newClaim(leaf, w.chooseParents(leaf)), nil)
-	}
-	w.converge(time.Second)
-	atMost(t, "blocks received for each gained", received(), 1)
-}
-
-func TestAnIdleLabDialsLittle(t *testing.T) {
+func TestAnIdleLabDoesLittle(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{})
 	w.run(20 * time.Second)
-	before := w.dials
+	dials, inputs := w.dials, w.inputs
 	w.run(time.Minute)
-	atMost(t, "dials a node a minute", (w.dials-before)/w.nodes, 15)
+	atMost(t, "dials a node a minute", (w.dials-dials)/w.nodes, 5)
+	atMost(t, "inputs a node a second", (w.inputs-inputs)/w.nodes/60, 12)
+}
+
+// With the root's other children down, all their orphans try the same two nodes.
+func TestNoNodeTakesTooManyChildren(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 111, rate: 20})
+	for _, n := range w.all[2:11] {
+		n.kill()
+	}
+	w.run(6 * time.Second)
+	w.within(10*time.Second, "one tree", w.oneTree)
+	for _, n := range w.awake() {
+		atMost(t, "children", n.status().Children, 30)
+	}
+}
+
+func TestTheRootsChildrenTakeTurns(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 11, rate: 2000})
+	w.run(10 * time.Second)
+	last, closest := w.now, time.Hour
+	w.all[0].tamper = func(message wire.Message) wire.Message {
+		if stream, ok := message.(*wire.Stream); ok && blocksIn(stream) > 100 {
+			last, closest = w.now, min(closest, w.now-last+1)
+		}
+		return message
+	}
+	if w.run(2 * time.Second); closest < time.Millisecond {
+		t.Errorf("two waves left within %v", closest)
+	}
+}
+
+// The root can reach nobody, as behind a firewall that lets connections out and not in.
+func TestANodeThatCannotBeDialledIsCovered(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 50})
+	n := w.all[4]
+	w.unlisted = map[int]bool{n.rank: true}
+	n.kill()
+	w.run(6 * time.Second)
+	n.start()
+	w.within(3*time.Second, "one tree", w.oneTree)
 }

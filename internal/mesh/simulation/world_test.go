@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -31,6 +30,8 @@ type setup struct {
 	noTree, backdated bool
 	// rate is the claims published each second, over all nodes.
 	rate int
+	// newcomer says which ranks are not founders.
+	newcomer func(rank int) bool
 }
 
 // world is a lab, its network and the clock.
@@ -52,12 +53,19 @@ type world struct {
 	blocked func(from, to int) bool
 	delay   func(from, to int) time.Duration
 	stalled []*end
-	dials   int
+	// unlisted holds the ranks that can dial, but cannot be dialled.
+	unlisted      map[int]bool
+	dials, inputs int
 	// window is how many unread messages fill a connection.
 	window int
 
 	claims []simClaim
 	byID   map[claim.ID]int32
+	// acknowledged lists the accepted claims in the order in which their publishers were answered. refused counts 429s.
+	acknowledged   []int32
+	refused, liars int
+	// timed, if set, says which nodes a measurement is among.
+	timed func(*node) bool
 	// settled counts the first claims, which every node has at some time held and flushed.
 	settled int32
 	// lastDiskLoss is when a disk was last wiped or put back.
@@ -75,15 +83,12 @@ func newWorld(t testing.TB, s setup) *world {
 		s.seed = *seedFlag
 	}
 	w := &world{
-		setup: s, t: t, rand: rand.New(rand.NewPCG(s.seed, 0)), registry: registryOf(t, s.nodes, s.hosts),
+		setup: s, t: t, rand: rand.New(rand.NewPCG(s.seed, 0)),
 		window: 8, lastDiskLoss: -time.Hour, byName: map[string]*node{}, byID: map[claim.ID]int32{},
 		blocked: func(int, int) bool { return false },
 		delay:   func(int, int) time.Duration { return 500 * time.Microsecond },
 	}
-	for rank, peer := range w.registry.View().Roster() {
-		n := &node{w: w, rank: rank, peer: peer, store: newStore(w, nil)}
-		w.all, w.byName[peer.Name] = append(w.all, n), n
-	}
+	w.enrol()
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("replay with -run '^%s$' -seed %d -nodes %d", t.Name(), *seedFlag, *nodesFlag)
@@ -94,35 +99,37 @@ func newWorld(t testing.TB, s setup) *world {
 	return w
 }
 
-var registries sync.Map
-
-// registryOf returns a registry in which the node of rank r is on host r mod hosts.
-func registryOf(t testing.TB, nodes, hosts int) *identity.Registry {
-	if registry, made := registries.Load([2]int{nodes, hosts}); made {
-		return registry.(*identity.Registry)
+func (w *world) must(err error) {
+	if err != nil {
+		w.t.Helper()
+		w.t.Fatal(err)
 	}
-	lab, keys := identitytest.NewLab(t), map[string]*identity.NodeKey{}
-	for i := range nodes {
+}
+
+// enrol makes the nodes, which share one registry. The node of rank r is on host r mod hosts.
+func (w *world) enrol() {
+	lab, keys := identitytest.NewLab(w.t), map[string]*identity.NodeKey{}
+	for i := range w.nodes {
 		name := fmt.Sprintf("n%04d", i)
 		keys[name] = lab.AddNode(name, "")
 	}
-	registry := lab.Registry()
-	byRank := registry.View().Nodes()
+	w.registry = lab.Registry()
+	byRank := w.registry.View().Nodes()
 	slices.SortFunc(byRank, func(a, b identity.Node) int { return bytes.Compare(a.Rank[:], b.Rank[:]) })
 	var addresses [][]byte
-	for rank, n := range byRank {
-		host := fmt.Sprintf("host%d.invalid", rank%hosts)
-		address, err := keys[n.Name].Address(fmt.Sprintf("%s:%d", host, 1000+rank), host)
-		if err != nil {
-			t.Fatal(err)
+	for rank, peer := range byRank {
+		peer.Host = fmt.Sprintf("host%d.invalid", rank%w.hosts)
+		peer.Address = fmt.Sprintf("%s:%d", peer.Host, 1000+rank)
+		n := &node{w: w, rank: rank, key: keys[peer.Name], peer: peer}
+		n.store, w.all, w.byName[peer.Name] = newStore(n, nil), append(w.all, n), n
+		if w.newcomer == nil || !w.newcomer(rank) {
+			address, err := n.key.Address(peer.Address, peer.Host)
+			w.must(err)
+			addresses = append(addresses, address)
 		}
-		addresses = append(addresses, address)
 	}
-	if _, err := registry.Add(addresses...); err != nil {
-		t.Fatal(err)
-	}
-	registries.Store([2]int{nodes, hosts}, registry)
-	return registry
+	_, err := w.registry.Add(addresses...)
+	w.must(err)
 }
 
 type event struct {
