@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/reconcile"
@@ -27,13 +29,13 @@ type lab struct {
 }
 
 type node struct {
-	lab      *lab
-	key      *identity.NodeKey
-	agent    *identity.AgentKey
-	address  string
-	registry *identity.Registry
-	store    *store.Store
-	mesh     *Mesh
+	lab          *lab
+	key          *identity.NodeKey
+	agent        *identity.AgentKey
+	address, dir string
+	registry     *identity.Registry
+	store        *store.Store
+	mesh         *Mesh
 	// reserved keeps the node's port until it starts.
 	reserved net.Listener
 }
@@ -86,18 +88,26 @@ func (l *lab) start(nodes ...*node) {
 
 // start runs the node on an empty disk.
 func (n *node) start(assumeReady bool) {
+	n.dir = n.lab.t.TempDir()
+	n.restart(assumeReady)
+}
+
+func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
+
+func (n *node) restart(assumeReady bool) {
 	l := n.lab
 	if n.registry == nil {
 		n.registry = l.Registry()
 	}
 	var err error
-	n.store, err = store.Open(store.Options{Dir: l.t.TempDir(), Signers: n.registry})
+	n.store, err = store.Open(store.Options{Dir: n.dataDir(), Signers: n.registry})
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)
 	_ = n.reserved.Close()
 	n.mesh, err = Start(Config{
 		Store: n.store, Registry: n.registry, Self: n.key, Listen: n.address, AssumeReady: assumeReady,
+		Dir: n.dir, DataDir: n.dataDir(), FS: disk.OS,
 		Log: slog.New(slog.NewTextHandler(l.t.Output(), nil)).With("node", n.key.Name()),
 	})
 	l.must(err)
@@ -136,13 +146,13 @@ func (l *lab) seal(c claim.Claim, agent *identity.AgentKey) (claim.Block, claim.
 	return block, id
 }
 
-// add ingests new observations under a tag.
-func (n *node) add(tag any, count, bodyBytes int) []claim.ID {
+// add ingests new observations.
+func (n *node) add(count, bodyBytes int) []claim.ID {
 	blocks, ids := make([]claim.Block, count), make([]claim.ID, count)
 	for i := range blocks {
 		blocks[i], ids[i] = n.lab.seal(n.lab.observation(n.agent, bodyBytes), n.agent)
 	}
-	_, err := n.store.Ingest(blocks, store.IngestOptions{Tag: tag, SignedHere: true})
+	_, err := n.store.Ingest(blocks, store.IngestOptions{SignedHere: true})
 	n.lab.must(err)
 	return ids
 }
@@ -150,7 +160,7 @@ func (n *node) add(tag any, count, bodyBytes int) []claim.ID {
 // publish publishes observations, and fails unless all get a second copy.
 func (n *node) publish(count, bodyBytes int) []claim.ID {
 	n.lab.t.Helper()
-	ids := n.add(Local, count, bodyBytes)
+	ids := n.add(count, bodyBytes)
 	for i, held := range n.confirm(30*time.Second, ids) {
 		if !held {
 			n.lab.t.Fatalf("claim %d of %d has no second copy", i, count)

@@ -2,10 +2,15 @@ package mesh
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -42,7 +47,7 @@ func TestOneOfTwoIsNeitherReadyNorConfirmed(t *testing.T) {
 	l := newLab(t, 2)
 	n := l.nodes[1]
 	n.start(false)
-	ids := n.add(Local, 1, 10)
+	ids := n.add(1, 10)
 	if n.confirm(500*time.Millisecond, ids)[0] || n.mesh.Status().Ready {
 		t.Fatalf("alone, yet confirmed or ready: %+v", n.mesh.Status())
 	}
@@ -56,7 +61,7 @@ func TestAWipedNodeIsReadyOnlyOnceItHoldsEverything(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 3)
 	l.start(l.nodes...)
-	l.nodes[2].add(nil, 6000, 500)
+	l.nodes[2].publish(6000, 500)
 	l.agree(6000, l.nodes...)
 	for _, n := range l.nodes[:2] {
 		n.stop()
@@ -107,7 +112,7 @@ func TestANewcomerJoinsAndARevokedNodeIsCutOff(t *testing.T) {
 	}
 	l.nodes[0].publish(1, 10)
 	l.agree(7, l.nodes...)
-	if ids := newcomer.add(Local, 1, 10); newcomer.confirm(time.Second, ids)[0] {
+	if ids := newcomer.add(1, 10); newcomer.confirm(time.Second, ids)[0] {
 		t.Error("a revoked node got a second copy")
 	}
 	l.agree(7, l.nodes...)
@@ -123,11 +128,73 @@ func TestAClaimPublishedBeforeItsParentSpreadsOnRelease(t *testing.T) {
 	a, b := l.nodes[1], l.nodes[2]
 	parent, parentID := l.seal(l.observation(a.agent, 10), a.agent)
 	relay, _ := l.seal(claim.Claim{Kind: claim.Relay, Lab: l.id, Enrolment: b.agent.Enrolment(), Parents: []claim.ID{parentID}}, b.agent)
-	_, err := b.store.Ingest([]claim.Block{relay}, store.IngestOptions{Tag: Local})
+	_, err := b.store.Ingest([]claim.Block{relay}, store.IngestOptions{})
 	l.must(err)
-	_, err = a.store.Ingest([]claim.Block{parent}, store.IngestOptions{Tag: Local})
+	_, err = a.store.Ingest([]claim.Block{parent}, store.IngestOptions{})
 	l.must(err)
+	a.confirm(time.Second, []claim.ID{parentID})
 	l.agree(2, l.nodes...)
+}
+
+// What a node makes of its own disk shows in its reason, while its one peer is away.
+func TestADiskIsJudgedAtEachStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(n *node, earlier string) error
+		trusted bool
+	}{
+		"untouched": {func(*node, string) error { return nil }, true},
+		"wiped":     {func(n *node, _ string) error { return os.RemoveAll(n.dataDir()) }, false},
+		"put back": {func(n *node, earlier string) error {
+			return errors.Join(os.RemoveAll(n.dataDir()), os.Rename(earlier, n.dataDir()))
+		}, false},
+		"only the log put back": {func(n *node, earlier string) error {
+			err := os.Rename(filepath.Join(n.dataDir(), StateFile), filepath.Join(earlier, StateFile))
+			return errors.Join(err, os.RemoveAll(n.dataDir()), os.Rename(earlier, n.dataDir()))
+		}, false},
+		"from the first release": {func(n *node, _ string) error {
+			return errors.Join(os.Remove(filepath.Join(n.dataDir(), StateFile)), os.Remove(filepath.Join(n.dir, StateFile)))
+		}, true},
+		"a damaged file": {func(n *node, _ string) error {
+			err := os.WriteFile(filepath.Join(n.dataDir(), StateFile), []byte("{}\n00000000\n"), 0o600)
+			if err == nil && VerifyState(disk.OS, n.dataDir()) == nil {
+				err = errors.New("verify finds no damage")
+			}
+			return err
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLab(t, 2)
+			l.start(l.nodes...)
+			n, earlier := l.nodes[0], filepath.Join(t.TempDir(), "data")
+			n.publish(5, 10)
+			n.stop()
+			l.must(os.CopyFS(earlier, os.DirFS(n.dataDir())))
+			n.restart(false)
+			n.publish(5, 10)
+			n.stop()
+			l.nodes[1].stop()
+			l.must(c.change(n, earlier))
+			n.restart(false)
+			if s := n.mesh.Status(); s.Ready || strings.Contains(s.Reason, "empty or older") == c.trusted {
+				t.Errorf("its status is %+v", s)
+			}
+		})
+	}
+}
+
+func TestASuspendedMachineIsNotReadyBeforeAnyTimerRuns(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	l.nodes[1].stop()
+	m := l.nodes[0].mesh
+	m.mu.Lock()
+	m.clock.ahead.Add(-int64(time.Minute)) // so the wall clock has since run a minute ahead
+	m.mu.Unlock()
+	if s := m.Status(); s.Ready || s.Connected != 1 {
+		t.Errorf("its status is %+v", s)
+	}
 }
 
 // BenchmarkCatchUp times an empty node from its start until it is ready. Its peer shares the process and its cores.
@@ -135,7 +202,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	const claims = 200_000
 	l := newLab(b, 2)
 	l.nodes[0].start(true)
-	l.nodes[0].add(nil, claims, 550)
+	l.nodes[0].add(claims, 550)
 	for b.Loop() {
 		l.start(l.nodes[1])
 		b.StopTimer()

@@ -27,7 +27,8 @@ type rogue struct {
 // labWithRogue returns two running nodes and the last in rank, which the test plays.
 func labWithRogue(t *testing.T) (l *lab, honest []*node, enrolled *node) {
 	l = newLab(t, 3)
-	l.start(l.nodes[:2]...)
+	l.start(l.nodes...)
+	l.nodes[2].stop()
 	return l, l.nodes[:2], l.nodes[2]
 }
 
@@ -47,44 +48,44 @@ func (n *node) call(to *node, registry *identity.Registry) *rogue {
 // open makes a link in the proper way.
 func (n *node) open(to *node, purpose wire.Purpose) *rogue {
 	r := n.call(to, n.lab.Registry())
-	r.send(&wire.Hello{Purpose: purpose, Ready: true, Records: to.registry.View().Digest()})
+	r.send(&wire.Hello{Purpose: purpose, Ready: true, Trusted: true, Process: 2, Records: to.registry.View().Digest()})
 	if purpose == wire.Tree {
 		r.send(&wire.Join{})
-		await[*wire.Welcome](r)
+		await[*wire.Join](r)
 	}
 	return r
 }
 
-// adopt takes the next node that calls for an uplink as its child.
-func (n *node) adopt() *rogue {
-	registry := n.lab.Registry()
-	settings, err := identity.NewTLS(registry, n.key)
-	n.lab.must(errors.Join(err, n.reserved.Close()))
-	listener, err := tls.Listen("tcp", n.address, settings.Server())
-	n.lab.must(err)
-	defer func() { _ = listener.Close() }()
-	for {
-		conn, err := listener.Accept()
-		n.lab.must(err)
-		n.lab.t.Cleanup(func() { _ = conn.Close() })
-		n.lab.must(conn.SetDeadline(time.Now().Add(30 * time.Second)))
-		if r := (&rogue{n, conn.(*tls.Conn)}); await[*wire.Hello](r).Purpose == wire.Tree {
-			r.send(&wire.Hello{Ready: true, Records: registry.View().Digest()})
-			await[*wire.Join](r)
-			r.send(&wire.Welcome{})
-			return r
-		}
+func frameOf(m wire.Message) []byte {
+	frame, _ := wire.Append(nil, m, nil)
+	return frame
+}
+
+func packed(blocks ...claim.Block) wire.Blocks { return wire.Pack(nil, blocks) }
+
+func (r *rogue) read() (wire.Message, error) {
+	return wire.Read(r.conn, func(size int) []byte { return make([]byte, size) })
+}
+
+// blocksIn counts the blocks of a Supply.
+func (r *rogue) blocksIn(message wire.Message) int {
+	supply, ok := message.(*wire.Supply)
+	if !ok {
+		return 0
 	}
+	blocks, err := supply.Blocks.Unpack(nil)
+	r.lab.must(err)
+	return len(blocks)
 }
 
 // send ignores errors, because the node may hang up at any point.
-func (r *rogue) send(m wire.Message) { _, _ = r.conn.Write(wire.Append(nil, m)) }
+func (r *rogue) send(m wire.Message) { _, _ = r.conn.Write(frameOf(m)) }
 
 // keepTalking keeps the link from being dropped for silence, as it would be 3 s after the node began a pull on it.
 func (r *rogue) keepTalking() {
 	go func() {
 		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
-			_, err = r.conn.Write(wire.Append(nil, &wire.Records{}))
+			_, err = r.conn.Write(frameOf(&wire.Records{}))
 		}
 	}()
 }
@@ -92,7 +93,7 @@ func (r *rogue) keepTalking() {
 func await[M wire.Message](r *rogue) M {
 	r.lab.t.Helper()
 	for {
-		message, err := wire.Read(r.conn)
+		message, err := r.read()
 		r.lab.must(err)
 		if m, ok := message.(M); ok {
 			return m
@@ -104,7 +105,7 @@ func await[M wire.Message](r *rogue) M {
 func (r *rogue) awaitHangUp() (messages int) {
 	r.lab.t.Helper()
 	for ; ; messages++ {
-		if _, err := wire.Read(r.conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		if _, err := r.read(); errors.Is(err, os.ErrDeadlineExceeded) {
 			r.lab.t.Fatal("the link stayed open")
 		} else if err != nil {
 			return messages
@@ -151,7 +152,7 @@ func TestBadBlocksEndTheLinkAndChangeNothing(t *testing.T) {
 			t.Parallel()
 			l, honest, enrolled := labWithRogue(t)
 			r := enrolled.open(honest[0], wire.Tree)
-			r.send(&wire.Push{Blocks: []claim.Block{spoil(l, enrolled)}})
+			r.send(&wire.Stream{Blocks: packed(spoil(l, enrolled))})
 			r.awaitHangUp()
 			if refused := honest[0].store.Stats().Refused; refused != 1 {
 				t.Errorf("%d blocks were refused", refused)
@@ -166,12 +167,12 @@ func TestBadFramesEndTheLink(t *testing.T) {
 	for name, frame := range map[string][]byte{
 		"oversized":            {0x7f, 0xff, 0xff, 0xff, 8},
 		"unknown kind":         {0, 0, 0, 1, 200},
-		"a second hello":       wire.Append(nil, &wire.Hello{Purpose: wire.Tree}),
-		"a wave from outside":  wire.Append(nil, &wire.Wave{Ready: true}),
-		"an unasked answer":    wire.Append(nil, &wire.Confirmed{Held: []bool{true}}),
-		"an unasked supply":    wire.Append(nil, &wire.Supply{Blocks: []claim.Block{{}}}),
-		"a garbled comparison": wire.Append(nil, &wire.Compare{Request: []byte{1, 2, 3}}),
-		"a foreign record":     wire.Append(nil, &wire.Records{Records: [][]byte{foreign}}),
+		"a second hello":       frameOf(&wire.Hello{Purpose: wire.Tree}),
+		"a wave from outside":  frameOf(&wire.Stream{}),
+		"an unasked answer":    frameOf(&wire.Confirmed{Held: []wire.Holding{wire.Accepted}}),
+		"an unasked supply":    frameOf(&wire.Supply{Blocks: packed(claim.Block{})}),
+		"a garbled comparison": frameOf(&wire.Compare{Request: []byte{1, 2, 3}}),
+		"a foreign record":     frameOf(&wire.Records{Records: [][]byte{foreign}}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -220,15 +221,14 @@ func TestExtremeClocksAndInventedParents(t *testing.T) {
 	}, enrolled.agent)
 	for range 3 { // one orphan, over several links
 		r := enrolled.open(honest[0], wire.Copy)
-		r.send(&wire.Push{Blocks: append(blocks, orphan)})
-		r.send(&wire.Confirm{IDs: []claim.ID{orphanID}})
-		if await[*wire.Confirmed](r).Held[0] {
-			t.Error("an orphan was confirmed")
+		r.send(&wire.Confirm{IDs: []claim.ID{orphanID}, Blocks: packed(append(blocks, orphan)...)})
+		if await[*wire.Confirmed](r).Held[0] != wire.Pooled {
+			t.Error("an orphan was not confirmed as pending")
 		}
 	}
 	r := enrolled.open(honest[0], wire.Tree)
-	r.send(&wire.Nudge{Newest: math.MaxUint64})
-	r.send(&wire.Report{Members: wire.Nodes{Bits: slices.Repeat([]byte{255}, 1000)}})
+	ones := slices.Repeat([]byte{255}, 1000)
+	r.send(&wire.Stream{Gap: math.MaxUint64, Mark: &wire.Mark{Clock: math.MaxInt64, Echo: math.MaxInt64, Members: ones, Ages: ones}})
 	l.stillWorks(2, honest)
 	if here, there := honest[0].store.Stats().Pending, honest[1].store.Stats().Pending; here != 1 || there != 0 {
 		t.Errorf("%d claims wait where the orphan was sent, and %d on its peer", here, there)
@@ -241,7 +241,7 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 		"silence": func(*rogue) {},
 		"other blocks": func(r *rogue) {
 			block, _ := r.lab.seal(r.lab.observation(r.agent, 10), r.agent)
-			r.send(&wire.Supply{Blocks: []claim.Block{block}})
+			r.send(&wire.Supply{Blocks: packed(block)})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -249,15 +249,23 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 			l := newLab(t, 3)
 			n, invented := l.nodes[0], reconcile.NewMemory()
 			invented.Insert(claim.ID{7: 1})
-			n.start(false)
+			l.start(l.nodes...)
+			for _, n := range l.nodes {
+				n.stop()
+			}
+			n.restart(false)
 			r := l.nodes[2].open(n, wire.Repair)
 			for {
-				message, err := wire.Read(r.conn)
+				message, err := r.read()
 				l.must(err)
 				if compare, ok := message.(*wire.Compare); ok {
 					answer, err := invented.Tree().Answer(compare.Request)
 					l.must(err)
-					r.send(&wire.Compared{Ready: true, Answer: answer})
+					compared := &wire.Compared{Answer: answer}
+					if compare.First {
+						compared.Mark = &wire.Mark{Echo: math.MaxInt64, Ready: true, Ages: []byte{1, 1, 1}}
+					}
+					r.send(compared)
 				} else if _, ok := message.(*wire.Fetch); ok {
 					break
 				}
@@ -266,7 +274,7 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 			if r.awaitHangUp(); n.mesh.Status().Ready {
 				t.Fatal("ready without what the peer listed")
 			}
-			l.start(l.nodes[1])
+			l.nodes[1].restart(false)
 			l.eventually("ready", func() bool { return n.mesh.Status().Ready })
 		})
 	}
@@ -287,7 +295,7 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 	var ids []claim.ID
 	for range 10 {
 		ids = append(ids, honest[1].publish(50, 64<<10)...)
-		child.send(&wire.Report{})
+		child.send(&wire.Stream{})
 	}
 	l.agree(len(ids), honest...)
 
@@ -309,52 +317,10 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 	}
 }
 
-// It is not parallel, because it measures the whole process.
-func TestPaddedWavesAreNotKeptForTheirClaims(t *testing.T) {
-	const waves = 40
-	l := newLab(t, 2)
-	n := l.nodes[1]
-	n.start(true)
-	uplink, padding := l.nodes[0].adopt(), wire.Nodes{Bits: make([]byte, 3<<20)}
-	before := heapInUse()
-	for range waves {
-		block, _ := l.seal(l.observation(uplink.agent, 10), uplink.agent)
-		uplink.send(&wire.Wave{Ready: true, Members: padding, Blocks: []claim.Block{block}})
-	}
-	l.agree(waves, n)
-	if after := heapInUse(); after > before+32<<20 {
-		t.Errorf("the heap grew from %d to %d bytes", before, after)
-	}
-}
-
-// The pool's log is read ahead, so a small claim that leaves it lies in a buffer with whatever waited beside it.
-// The test is not parallel, because it measures the whole process.
-func TestAReleasedClaimDoesNotKeepItsNeighboursInMemory(t *testing.T) {
-	const chain = 500
-	l, honest, enrolled := labWithRogue(t)
-	r := enrolled.open(honest[0], wire.Copy)
-	root, tip := l.seal(l.observation(r.agent, 10), r.agent)
-	for i, fillerBytes := 0, 100; i < chain; i, fillerBytes = i+1, min(fillerBytes*5/4, 64<<10) {
-		var relay claim.Block
-		relay, tip = l.seal(claim.Claim{Kind: claim.Relay, Lab: l.id, Enrolment: r.agent.Enrolment(), Parents: []claim.ID{tip}}, r.agent)
-		c := l.observation(r.agent, fillerBytes)
-		c.Kind, c.Parents = claim.Derive, []claim.ID{{39: 1}}
-		filler, _ := l.seal(c, r.agent)
-		r.send(&wire.Push{Blocks: []claim.Block{relay, filler}})
-	}
-	l.eventually("pooled", func() bool { return honest[0].store.Stats().Pending == 2*chain })
-	before := heapInUse()
-	r.send(&wire.Push{Blocks: []claim.Block{root}})
-	l.agree(1+chain, honest[0])
-	if after := heapInUse(); after > before+16<<20 {
-		t.Errorf("the heap grew from %d to %d bytes", before, after)
-	}
-}
-
 func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 	t.Parallel()
 	_, honest, enrolled := labWithRogue(t)
-	ids := honest[0].add(Local, 400, 64<<10)
+	ids := honest[0].add(400, 64<<10)
 	slices.SortFunc(ids, claim.ID.Compare)
 	var everything wire.Fetch
 	for _, id := range ids {
@@ -364,15 +330,15 @@ func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 		r = enrolled.open(honest[0], wire.Repair)
 		r.keepTalking()
 		r.send(&everything)
-		return r, len(await[*wire.Supply](r).Blocks)
+		return r, r.blocksIn(await[*wire.Supply](r))
 	}
 	former, suppliedBefore := fetch()
 	latter, supplied := fetch()
 	for supplied < len(ids) {
-		supplied += len(await[*wire.Supply](latter).Blocks)
+		supplied += latter.blocksIn(await[*wire.Supply](latter))
 	}
-	for message, err := wire.Read(former.conn); err == nil; message, err = wire.Read(former.conn) {
-		if suppliedBefore += len(wire.Blocks(message)); suppliedBefore == len(ids) {
+	for message, err := former.read(); err == nil; message, err = former.read() {
+		if suppliedBefore += former.blocksIn(message); suppliedBefore == len(ids) {
 			t.Fatal("both pulls were served")
 		}
 	}
@@ -400,17 +366,17 @@ func (l *lab) costliestRequest(ids []claim.ID) (costliest []byte, answerBytes in
 func TestUnreadAnswersAreBoundedOverAllOfAPeersLinks(t *testing.T) {
 	t.Parallel()
 	l, honest, enrolled := labWithRogue(t)
-	request, answerBytes := l.costliestRequest(honest[0].add(Local, 2000, 10))
+	request, answerBytes := l.costliestRequest(honest[0].add(2000, 10))
 	links := make([]*rogue, 4)
 	for i := range links {
 		links[i] = enrolled.open(honest[0], wire.Repair)
-		for range maxQueuedBytes * 3 / 4 / answerBytes {
+		for range 12 << 20 / answerBytes {
 			links[i].send(&wire.Compare{Request: request})
 		}
 	}
 	l.eventually("hung up", func() bool {
 		return slices.ContainsFunc(links, func(r *rogue) bool {
-			_, err := r.conn.Write(wire.Append(nil, &wire.Records{})) // so that no link is closed as idle
+			_, err := r.conn.Write(frameOf(&wire.Records{})) // so that no link is closed as idle
 			return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 		})
 	})

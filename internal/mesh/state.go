@@ -1,8 +1,11 @@
 package mesh
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 
@@ -15,7 +18,7 @@ import (
 // behind that copy has been put back from an older one.
 const StateFile = "mesh.state"
 
-// saved is the content of a StateFile.
+// saved is the first line of a StateFile. The second is its CRC-32 in hex.
 type saved struct {
 	Version int               `json:"version"`
 	Node    uint64            `json:"node"`
@@ -29,6 +32,30 @@ type saved struct {
 
 const stateVersion = 1
 
+var errStateDamaged = errors.New("it is damaged, or of an unknown version")
+
+func checksumLine(line []byte) string { return fmt.Sprintf("\n%08x\n", crc32.ChecksumIEEE(line)) }
+
+func decodeState(content []byte) (s saved, err error) {
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	if string(content[len(line):]) != checksumLine(line) || json.Unmarshal(line, &s) != nil || s.Version != stateVersion || s.Epochs == nil {
+		return s, errStateDamaged
+	}
+	return s, nil
+}
+
+// VerifyState checks the StateFile in a store's folder, if there is one.
+func VerifyState(fsys disk.FS, dataDir string) error {
+	content, err := disk.ReadFile(fsys, filepath.Join(dataDir, StateFile))
+	if err == nil {
+		_, err = decodeState(content)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w; the next start writes it again", StateFile, err)
+	}
+	return nil
+}
+
 type stateFiles struct {
 	Config
 	key uint64
@@ -40,6 +67,9 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	f := &stateFiles{c, roster.Key(self)}
 	inner, innerErr := f.read(c.FS, c.DataDir)
 	outer, outerErr := f.read(disk.OS, c.Dir)
+	if errors.Is(innerErr, errStateDamaged) {
+		inner, innerErr = outer, outerErr
+	}
 	head := c.Store.Head()
 	state := protocol.State{Epochs: inner.Epochs, Lone: inner.Lone + head - min(head, inner.Position)}
 	switch {
@@ -70,9 +100,9 @@ func (f *stateFiles) read(fsys disk.FS, dir string) (saved, error) {
 	var s saved
 	content, err := disk.ReadFile(fsys, filepath.Join(dir, StateFile))
 	if err == nil {
-		err = json.Unmarshal(content, &s)
+		s, err = decodeState(content)
 	}
-	if err == nil && (s.Version != stateVersion || s.Node != f.key || s.Epochs == nil) {
+	if err == nil && s.Node != f.key {
 		err = fs.ErrInvalid
 	}
 	if err != nil {
@@ -100,6 +130,7 @@ func (f *stateFiles) save(state protocol.State) error {
 	if err != nil {
 		return err
 	}
+	content = append(content, checksumLine(content)...)
 	if err := disk.WriteAtomic(f.FS, filepath.Join(f.DataDir, StateFile), content); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -20,5 +21,10 @@ func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(don
 	if err := f.registry.Verify(); err != nil {
 		return report, err
 	}
-	return store.Verify(ctx, f.storeOptions(disk.OS, log), progress)
+	options := f.storeOptions(disk.OS, log)
+	report, err = store.Verify(ctx, options, progress)
+	if problem := mesh.VerifyState(disk.OS, options.Dir); problem != nil {
+		report.Problems = append(report.Problems, problem.Error())
+	}
+	return report, err
 }

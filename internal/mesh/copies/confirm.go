@@ -35,8 +35,8 @@ func (q *question) about(r *Request) bool {
 	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
 }
 
-// feed asks about all that is waiting, in one message. A tree link has carried a new claim already. Otherwise, or if
-// the peer did not keep it, its block goes along.
+// feed asks about all that is waiting, in one message. A tree link has carried a new claim already, and a peer
+// may have much of a handover from an earlier try. Otherwise, or once a peer has lacked them, the blocks go along.
 func (c *Copies) feed(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
 	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading {
@@ -56,7 +56,7 @@ func (c *Copies) feed(p *peer) {
 			confirm.Through = max(confirm.Through, r.through)
 		}
 		q.parts, parents = append(q.parts, part{r, indexes}), append(parents, r.parents...)
-		q.withBlocks = q.withBlocks || len(indexes) > 0 && (r.tries > 1 || r.handover || p.link.Purpose() == wire.Copy)
+		q.withBlocks = q.withBlocks || len(indexes) > 0 && (r.lacking || !r.handover && p.link.Purpose() == wire.Copy)
 	}
 	if len(q.parts) == 0 {
 		return
@@ -181,6 +181,8 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	for at, i := range part.indexes {
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
 	}
+	lacked := r.lacking
+	r.lacking = slices.ContainsFunc(part.indexes, func(i int) bool { return !r.Held[i] })
 	before := len(r.open)
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
 	progress = len(r.open) < before
@@ -192,7 +194,7 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	case len(r.open) == 0 && (msg.Level || !r.handover):
 		r.Holder = *l.Peer()
 		c.complete(r)
-	case progress || r.tries == 1:
+	case progress || r.lacking && !lacked:
 		r.dueAt = 0
 	default:
 		r.dueAt = c.links.After(retryAfter)

@@ -51,7 +51,8 @@ type Request struct {
 	through uint64
 	done    func()
 	over    bool
-	tries   int
+	// lacking is set if the last answer left out some of what was asked.
+	lacking bool
 	// dueAt is when to ask next.
 	dueAt time.Duration
 
@@ -124,6 +125,7 @@ func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
 	var err error
 	c.links.Work(func() { pool, err = c.store.PendingIDs() }, func() {
 		if err == nil { // or else the store has failed, and the mesh is about to stop
+			r.needs = slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))
 			c.begin(r, pool)
 		}
 	})
@@ -141,6 +143,14 @@ func (c *Copies) Cancel(r *Request) {
 		c.lone += uint64(len(r.open))
 	}
 	r.over = true
+}
+
+// Stop gives up on every request, and returns Lone.
+func (c *Copies) Stop() uint64 {
+	for _, r := range c.requests {
+		c.Cancel(r)
+	}
+	return c.lone
 }
 
 func (c *Copies) complete(r *Request) {

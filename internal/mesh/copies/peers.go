@@ -94,7 +94,6 @@ func (c *Copies) ask(r *Request, uplink *links.Link) {
 		best.waitingSince = c.links.Now()
 	}
 	best.waiting = append(best.waiting, r)
-	r.tries++
 }
 
 func (p *peer) has(r *Request) bool {

@@ -33,8 +33,8 @@ func (e *Epochs) Of(key uint64) uint64 { return e.known[key] }
 
 // Learn takes an epoch from a peer. It reports whether that shows this node's own disk to be old.
 func (e *Epochs) Learn(key, epoch uint64) (old bool) {
-	if key == e.self && e.atStart < epoch && epoch < e.firstRaised {
-		old = true
+	if old = key == e.self && e.atStart < epoch && epoch < e.firstRaised; old {
+		e.Settle()
 	}
 	if epoch > e.known[key] {
 		e.known[key], e.news = epoch, append(e.news, key)
@@ -54,7 +54,7 @@ func (e *Epochs) Raised(epoch uint64) {
 	e.Learn(e.self, epoch)
 }
 
-// Settle ends all doubt about the disk's past, because the node has made up for whatever it lost.
+// Settle ends all doubt about the disk's past, because it is known to be old or the operator has vouched for it.
 func (e *Epochs) Settle() { e.atStart = math.MaxUint64 }
 
 // Version rises with every change.

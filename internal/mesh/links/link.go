@@ -68,6 +68,9 @@ func (l *Link) Cause() string { return l.cause }
 // Writing reports whether frames wait to be written. Whoever sends blocks waits for it, so a slow peer costs one frame.
 func (l *Link) Writing() bool { return l.writing }
 
+// Held reports whether the last frame is still being dealt with.
+func (l *Link) Held() bool { return l.held }
+
 // Need notes that this node may lack some of the peer's log before a position.
 func (l *Link) Need(position uint64) { l.need = max(l.need, position) }
 

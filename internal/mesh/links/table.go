@@ -181,13 +181,17 @@ func (t *Table) DropAll(cause string) {
 	}
 }
 
-// Shun drops the link of a peer that has broken the protocol, and avoids the peer for a while.
+// Shun drops the links of a peer that has broken the protocol, and avoids the peer for a while.
 func (t *Table) Shun(l *Link, cause error) {
 	if !t.Shuns(&l.peer) {
 		t.Log.Warn("a peer misbehaved", "peer", l.peer.Name, "cause", cause)
 	}
 	t.shunned[l.peer.Name] = t.now + shunFor
-	t.Drop(l, cause.Error())
+	for _, o := range t.links {
+		if o.peer.Name == l.peer.Name {
+			t.Drop(o, cause.Error())
+		}
+	}
 }
 
 // Shuns reports whether a peer has misbehaved lately.

@@ -169,7 +169,7 @@ func (d *disk) save(s State, done func(error)) {
 
 // raise gives the disk a new epoch, and admits the node. A trusted disk that is too full for that is admitted all the same.
 func (d *disk) raise(head, lone uint64) {
-	s, restarts, alone := d.state(lone), d.restarts, d.links.Roster().Alone()
+	s, restarts := d.state(lone), d.restarts
 	s.Trusted, s.Epochs[d.self] = true, d.epochs.Next(uint64(d.config.Wall().Unix()))
 	d.raisedAt, d.raisedHead = d.links.Now(), head
 	d.save(s, func(err error) {
@@ -178,15 +178,10 @@ func (d *disk) raise(head, lone uint64) {
 		}
 		switch {
 		case restarts != d.restarts:
-		case d.coverage.Trusted():
+		case err == nil || d.coverage.Trusted():
 			d.coverage.Admit()
-		case err != nil:
-			d.links.Host.Failed(err)
 		default:
-			// A founder that is alone with its first records has yet to hear whether the lab has grown.
-			if d.coverage.Admit(); !alone {
-				d.epochs.Settle()
-			}
+			d.links.Host.Failed(err)
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (h host) Opened(l *links.Link) {
 	case l.Purpose() == wire.Tree && l.Dialled():
 		h.tree.Ask(l, h.ready())
 	case l.Purpose() == wire.Repair && !l.Dialled():
-		kind := repair.Level
+		kind := repair.Mend
 		if h.Members().Has(h.links.Roster().RankOf(*l.Peer())) && h.links.Now() < h.Watermark(l.Peer())+coverage.Lifetime {
 			kind = repair.Audit
 		}

@@ -79,7 +79,7 @@ func New(now time.Duration, c Config) *Machine {
 	m.links = links.New(now, links.Config{Name: c.Name, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
 	m.tree = tree.New(m.links)
 	m.spread = spread.New(m.links, c.Store, h)
-	m.repair = repair.New(m.links, c.Store, h)
+	m.repair = repair.New(m.links, c.Store, h, c.NoTree)
 	m.rounds = repair.NewRounds(m.repair)
 	m.copies = copies.New(m.links, c.Store, h, c.State.Lone)
 	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
@@ -113,7 +113,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	if m.disk.advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
-	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.spread.Lag() < lagFloor
+	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.links.Late() < lagFloor/2
 	if m.inTree() {
 		m.tree.Search(settled)
 	}
@@ -149,8 +149,13 @@ func (m *Machine) judge() {
 // another comparison would be out of date at once.
 func (m *Machine) levelLinks() {
 	for _, l := range m.links.All() {
-		if l.Open() && !l.Level() && (l.Pulled() == 0 || !m.spread.Busy(l)) {
-			m.repair.Pull(l.Peer(), repair.Level)
+		if !l.Open() || l.Level() {
+			continue
+		}
+		if skipped, busy := m.spread.Backlog(l); !skipped {
+			m.repair.Pull(l.Peer(), repair.Mend)
+		} else if !busy {
+			m.repair.Pull(l.Peer(), repair.CatchUp)
 		}
 	}
 }
@@ -244,4 +249,4 @@ func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func
 func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 
 // Stop returns the state to save as the node stops.
-func (m *Machine) Stop() State { return m.disk.last(m.spread.Head(), m.copies.Lone()) }
+func (m *Machine) Stop() State { return m.disk.last(m.spread.Head(), m.copies.Stop()) }

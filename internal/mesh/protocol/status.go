@@ -1,22 +1,22 @@
 package protocol
 
 import (
+	"math"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/coverage"
 )
 
-// Publishes are refused from a lag of lagFloor, in a share that grows to all of them at lagCeiling. An overloaded lab
-// thus settles at the rate that it can take, where refusing all or none would swing between too many and too few.
-const (
-	lagFloor   = 600 * time.Millisecond
-	lagCeiling = 1400 * time.Millisecond
-)
+// Past a lag of lagFloor, the share of publishes that are taken falls with the square of the lag. An overloaded lab
+// thus settles at the rate that it can take, where taking all or none would swing between too many and too few.
+const lagFloor = 500 * time.Millisecond
 
 // Status is what the Machine knows of its place in the lab.
 type Status struct {
 	coverage.Verdict
 	Roster int
+	// Failure is why the node cannot write, or nil.
+	Failure error
 	// Refuse is the share of publishes to refuse, because claims come faster than the lab takes them.
 	Refuse  float64
 	OneCopy uint64
@@ -30,11 +30,11 @@ type Status struct {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Failure: m.disk.failure, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
 	}
 	if lag := m.spread.Lag(); lag > lagFloor && m.coverage.Healing(m.links.Now()) == 0 && !m.repair.Busy() {
-		s.Refuse = float64(lag-lagFloor) / float64(lagCeiling-lagFloor)
+		s.Refuse = 1 - math.Pow(float64(lagFloor)/float64(lag), 2)
 	}
 	if up := m.tree.Uplink(); up != nil {
 		s.Uplink = up.Peer().Name

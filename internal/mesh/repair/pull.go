@@ -14,16 +14,17 @@ import (
 )
 
 const (
-	// backlogClaims is how many missing claims make a backlog.
-	backlogClaims = 4096
+	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
+	catchUpClaims, mendClaims = 64, 4096
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 32 << 10
 	maxFetch   = 16 << 10
 	// stall is how long a pull waits for the peer's next frame.
 	stall = 3 * time.Second
-	// turn is how long a pull may last, and as long again for each backlogClaims that it brings. One that takes longer
-	// may be a lie. If it is not, the next resumes it at the cost of a few round trips.
-	turn = 20 * time.Second
+	// In each turn a pull must end, or bring turnClaims or turnBytes. A lie could otherwise keep all others waiting.
+	turn       = 20 * time.Second
+	turnClaims = 1000
+	turnBytes  = 1 << 20
 )
 
 // pull is one exchange that ends with this node holding all that the peer held as it began.
@@ -32,6 +33,7 @@ const (
 // the peer after the pull began, so the pull is complete without it.
 type pull struct {
 	kind     Kind
+	backlog  bool
 	exchange *reconcile.Pull
 	// waitingSince is when the pull last asked the peer for something.
 	began, waitingSince time.Duration
@@ -44,17 +46,30 @@ type pull struct {
 	// missing lists the blocks that are yet to be fetched, and expected those that have been and have not come.
 	missing, expected []claim.ID
 	found             int
+	// turnEnds is when the pull must have brought another turnClaims, or turnBytes, of which it has these so far.
+	turnEnds              time.Duration
+	turnClaims, turnBytes int
 }
 
 func (r *Repair) start(s *session) {
 	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
-	s.due = 0
+	s.pull.turnEnds, s.due = r.links.Now()+turn, 0
+}
+
+// isBacklog reports whether a pull has found too much to send on to the neighbours.
+func (r *Repair) isBacklog(s *session) bool {
+	if s.pull.kind == CatchUp || r.noTree || s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
+		return len(s.pull.missing) > catchUpClaims
+	}
+	return len(s.pull.missing) > mendClaims
 }
 
 func (r *Repair) keepPulling(s *session) {
 	p, l := s.pull, s.link
-	if r.links.Now() > p.began+turn*time.Duration(1+p.found/backlogClaims) {
-		r.links.Drop(l, "the pull brings too little")
+	if p.turnClaims >= turnClaims || p.turnBytes >= turnBytes {
+		p.turnEnds, p.turnClaims, p.turnBytes = r.links.Now()+turn, 0, 0
+	} else if r.links.Now() > p.turnEnds {
+		r.links.Shun(l, errors.New("a pull from it neither ends nor brings claims"))
 		return
 	}
 	if patience := r.links.Patience(stall); (p.asked || len(p.expected) > 0) && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
@@ -64,14 +79,14 @@ func (r *Repair) keepPulling(s *session) {
 	if p.working || p.asked {
 		return
 	}
-	if len(p.missing) > backlogClaims && p.kind != Backlog {
+	if !p.backlog && r.isBacklog(s) {
 		if r.Busy() {
 			s.pull, s.due = nil, p.kind
 			return
 		}
-		p.kind = Backlog
+		p.backlog = true
 	}
-	if p.kind == Backlog || p.kind == Level && p.comparedAt != 0 {
+	if p.backlog || p.kind != Audit && p.comparedAt != 0 {
 		r.fetch(s)
 	}
 	switch {
@@ -156,7 +171,7 @@ func (r *Repair) audit(s *session) {
 				missing = append(missing, id)
 			}
 		}
-		if p.missing, p.kind = missing, Level; len(missing) > 0 {
+		if p.missing, p.kind = missing, Mend; len(missing) > 0 {
 			r.host.Withheld(peer)
 		}
 	})
@@ -181,7 +196,7 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 		return false
 	}
 	source := s.link.Hello().Process
-	if p.kind == Backlog {
+	if p.backlog {
 		source += spread.Backlog
 	}
 	r.links.Ingest(s.link, msg.Blocks, store.IngestOptions{Source: source}, nil, func(results []store.Result) {
@@ -195,9 +210,12 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 				p.found++
 			}
 		}
+		if p.turnClaims += p.found - found; p.found > found {
+			p.turnBytes += len(msg.Blocks)
+		}
 		if r.repaired += uint64(p.found - found); len(p.expected) == awaited {
 			r.links.Shun(s.link, errors.New("it does not supply the blocks that it listed"))
-		} else if p.kind == Backlog && p.found > found {
+		} else if p.backlog && p.found > found {
 			r.host.Progressed()
 		}
 	})
@@ -207,7 +225,7 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 func (r *Repair) finish(s *session) {
 	p, l := s.pull, s.link
 	s.pull = nil
-	if took := r.links.Now() - p.began; p.found > backlogClaims {
+	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
 	}
 	r.links.NotePulled(l, p.head)

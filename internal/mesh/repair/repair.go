@@ -53,10 +53,10 @@ type Kind uint8
 const (
 	// Audit checks a peer whose claims the tree should bring. It fetches only what is missing once the peer's watermark has passed.
 	Audit Kind = iota + 1
-	// Level fetches whatever is missing.
-	Level
-	// Backlog does too, when each of this node's neighbours is making a like pull, so that none needs the claims passed on.
-	Backlog
+	// Mend fetches what a short break has left missing, which this node's neighbours lack too and so are sent.
+	Mend
+	// CatchUp fetches what a long break has. Each neighbour is likely to be fetching that for itself.
+	CatchUp
 )
 
 // session is one repair link: this node's pull on it, and the peer's.
@@ -73,15 +73,16 @@ type Repair struct {
 	links    *links.Table
 	store    Store
 	host     Host
+	noTree   bool
 	sessions []*session
 	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
 	redialAt map[string]time.Duration
 	repaired uint64
 }
 
-// New returns a Repair with no links.
-func New(t *links.Table, s Store, host Host) *Repair {
-	return &Repair{links: t, store: s, host: host, redialAt: map[string]time.Duration{}}
+// New returns a Repair with no links. With no tree, every pull is a CatchUp.
+func New(t *links.Table, s Store, host Host, noTree bool) *Repair {
+	return &Repair{links: t, store: s, host: host, noTree: noTree, redialAt: map[string]time.Duration{}}
 }
 
 // Repaired counts the claims that pulls have brought.
@@ -91,7 +92,7 @@ func (r *Repair) Repaired() uint64 { return r.repaired }
 func (r *Repair) Busy() bool { return r.backlog() != nil }
 
 func (r *Repair) backlog() *session {
-	return r.find(func(s *session) bool { return s.pull != nil && s.pull.kind == Backlog })
+	return r.find(func(s *session) bool { return s.pull != nil && s.pull.backlog })
 }
 
 func (r *Repair) find(match func(*session) bool) *session {
@@ -110,7 +111,7 @@ func (r *Repair) pulling(peer *identity.Node) *session {
 // Pull asks for a pull from a peer, unless one is under way. If the peer cannot be reached, the request lapses.
 func (r *Repair) Pull(peer *identity.Node, kind Kind) {
 	if s := r.pulling(peer); s != nil {
-		s.pull.kind = max(s.pull.kind, min(kind, Level))
+		s.pull.kind = max(s.pull.kind, kind)
 		return
 	}
 	toPeer := func(s *session) bool { return s.link.Peer().Name == peer.Name }
@@ -118,7 +119,7 @@ func (r *Repair) Pull(peer *identity.Node, kind Kind) {
 	if s == nil {
 		s = r.find(toPeer)
 	}
-	if s == nil && !r.Busy() && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
+	if s == nil && !r.Busy() && !r.links.Shuns(peer) && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
 		delete(r.redialAt, peer.Name)
 		s = &session{link: r.links.Dial(*peer, wire.Repair)}
 		r.sessions = append(r.sessions, s)
@@ -178,7 +179,7 @@ func (r *Repair) Advance(writable bool) {
 		case s.pull != nil && !writable:
 			r.links.Drop(s.link, "this node cannot write")
 		case s.due == 0 || s.pull != nil || r.Busy():
-		case !writable || r.pulling(s.link.Peer()) != nil:
+		case !writable || r.links.Shuns(s.link.Peer()) || r.pulling(s.link.Peer()) != nil:
 			s.due = 0
 		default:
 			r.start(s)

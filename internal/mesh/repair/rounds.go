@@ -67,7 +67,7 @@ func (r *Rounds) Advance(s Standing) {
 		return
 	}
 	if t.Now() < r.partnerUntil {
-		r.repair.Pull(&r.partner, Backlog)
+		r.repair.Pull(&r.partner, CatchUp)
 	}
 	if whole := s.Members.Len() == t.Roster().Len(); whole {
 		r.contacts = r.contacts[:0]
@@ -100,7 +100,7 @@ func (r *Rounds) refreshContact(members roster.Set) {
 	r.contacts = slices.DeleteFunc(r.contacts, func(key uint64) bool {
 		peer, stale := r.outside(key, members)
 		if stale && !met {
-			r.repair.Pull(peer, Level)
+			r.repair.Pull(peer, Mend)
 			met = true
 			return true
 		}
@@ -122,7 +122,7 @@ func (r *Rounds) keepSweeping(s Standing) {
 	}
 	for ; len(r.sweep) > 0 && r.nextSweep <= t.Now(); r.sweep = r.sweep[1:] {
 		if peer, stale := r.outside(r.sweep[0], s.Members); stale {
-			r.repair.Pull(peer, Level)
+			r.repair.Pull(peer, Mend)
 			r.nextSweep += gap
 		}
 	}

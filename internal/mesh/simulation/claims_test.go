@@ -99,9 +99,10 @@ func (n *node) confirm(claims ...int32) {
 	for i, c := range claims {
 		ids[i] = w.claims[c].id
 	}
-	accepted, answered := n.store.holds(claims[0]), false
+	head, answered := int32(len(n.store.log)), false
 	answer := func(second bool) {
 		for _, c := range claims {
+			accepted := n.store.holds(c) && n.store.place[c] <= head
 			if second {
 				w.checkConfirmed(n, c, accepted)
 			}

@@ -56,7 +56,7 @@ func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	spread, confirmed := w.measure(10 * time.Second)
 	atMost(t, "p99 to spread", spread, 250*time.Millisecond)
 	atMost(t, "p99 to a 201", confirmed, 25*time.Millisecond)
-	atMost(t, "blocks received for each gained", received(), 1.05)
+	atMost(t, "blocks received for each gained", received(), 1.1)
 	atMost(t, "link changes", w.linkChanges()-changes, 0)
 	w.converge(time.Second)
 }

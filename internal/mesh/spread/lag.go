@@ -14,8 +14,8 @@ import (
 const (
 	// lagLasts is how long a measurement counts.
 	lagLasts = 2 * time.Second
-	// maxLagStep is the most that one mark can add, so that the frames which waited out a pause are not taken for a queue.
-	maxLagStep = 300 * time.Millisecond
+	// A link with no frame for stalled was not queueing: one of its ends was paused or cut off.
+	stalled = time.Second
 )
 
 type linkLag struct {
@@ -25,14 +25,26 @@ type linkLag struct {
 	nodes int
 }
 
+// noteFrame sees a link come out of a stall. A queue grows no faster than time passes, so the frames which waited out
+// the stall, and are now read at once, add little.
+func (s *Spread) noteFrame(st *stream) {
+	now := s.links.Now()
+	if now > st.frameAt+stalled {
+		st.lag = linkLag{heardAt: now, nodes: st.lag.nodes}
+	}
+	st.frameAt = now
+}
+
 func (s *Spread) noteLag(st *stream, mark links.Heard) {
 	now, last := s.links.Now(), st.lag
-	waited := min(mark.Waited, last.waited+min(now-last.heardAt, maxLagStep))
+	waited := min(mark.Waited, last.waited+now-last.heardAt)
 	st.lag = linkLag{waited, mark.Lag, now, max(1, roster.Set(mark.Members).Len())}
 	s.links.NoteLate(waited)
 }
 
-func (s *Spread) measured(st *stream) bool { return s.links.Now() < st.lag.heardAt+lagLasts }
+func (s *Spread) measured(st *stream) bool {
+	return st.link.Held() || s.links.Now() < st.frameAt+lagLasts
+}
 
 // lagBelow returns the median, over this node's subtree, of the time that a round trip to each node queues.
 func (s *Spread) lagBelow() time.Duration {

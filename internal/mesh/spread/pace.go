@@ -19,7 +19,7 @@ const (
 	busyRate  = 50
 	beatSlack = 60 * time.Millisecond
 
-	// A mark goes up every leafMarks, or every innerMarks if it also speaks for children.
+	// A mark goes up every leafMarks, or every innerMarks if it also speaks for children or the lab is late.
 	leafMarks  = 600 * time.Millisecond
 	innerMarks = 250 * time.Millisecond
 )
@@ -73,7 +73,7 @@ func (s *Spread) push(st *stream) {
 }
 
 func (s *Spread) markGap() time.Duration {
-	if len(s.streams) > 1 {
+	if len(s.streams) > 1 || s.links.Late() > innerMarks {
 		return innerMarks
 	}
 	return leafMarks

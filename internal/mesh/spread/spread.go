@@ -35,6 +35,9 @@ type stream struct {
 	beat      time.Duration
 	due, news bool
 
+	// The peer's stream began at peerStart, and its last gap ended at peerGap. frameAt is when its last frame came or was done with.
+	peerStart, peerGap uint64
+	frameAt            time.Duration
 	// busy and lag are as the peer's last mark had them.
 	busy bool
 	lag  linkLag
@@ -79,10 +82,10 @@ func (s *Spread) find(l *links.Link) *stream {
 // Carries reports whether l has a stream.
 func (s *Spread) Carries(l *links.Link) bool { return s.find(l) != nil }
 
-// Busy reports whether l's peer is pulling a backlog.
-func (s *Spread) Busy(l *links.Link) bool {
+// Backlog reports whether l's peer has left a backlog out since the link was last level, and whether it is still pulling one.
+func (s *Spread) Backlog(l *links.Link) (skipped, busy bool) {
 	st := s.find(l)
-	return st != nil && st.busy
+	return st != nil && st.peerGap > max(st.peerStart, l.Pulled()), st != nil && st.busy
 }
 
 // Announce has every neighbour sent a mark soon, because it would say something new.
@@ -111,6 +114,11 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 	if st == nil {
 		return false
 	}
+	if st.frameAt == 0 {
+		st.peerStart = frame.Gap
+	}
+	s.noteFrame(st)
+	st.peerGap = frame.Gap
 	l.Need(frame.Gap)
 	if len(frame.Blocks) == 0 {
 		s.received(st, frame)
@@ -129,7 +137,7 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 }
 
 func (s *Spread) received(st *stream, frame *wire.Stream) {
-	if frame.Mark != nil {
+	if st.frameAt = s.links.Now(); frame.Mark != nil {
 		mark := s.links.Hear(st.link, frame.Mark)
 		st.busy = mark.Busy
 		s.noteLag(st, mark)
