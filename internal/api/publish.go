@@ -51,9 +51,6 @@ type publication struct {
 
 // openClaims opens the body of a publish, unless this node or the lab can take no more claims.
 func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
-	if c.peers.Failure != nil { // it may have missed the revocation of this very token
-		return nil, c.peers.Failure
-	}
 	// A small claim might still fit on a full disk, but a node that cannot take its peers' claims cannot spread its own.
 	if err := s.Store.Writable(); err != nil {
 		return nil, err

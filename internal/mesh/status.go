@@ -13,8 +13,6 @@ type Status struct {
 	// Ready is false while the node may not answer reads, and Reason then says why.
 	Ready  bool
 	Reason string
-	// Failure is why the node cannot write. It may then have missed a revocation, and should take no publishes.
-	Failure error
 	// Overloaded is set, for a share of calls that grows with the lab's lag, when a publish should be refused.
 	Overloaded bool
 	// Connected counts the nodes of the Roster whose acknowledgements from before SyncedAt this node holds, itself included.
@@ -45,7 +43,7 @@ func (m *Mesh) Status() Status {
 		now, _ = m.clock.read(wall)
 	}
 	status := Status{
-		Ready: s.Ready, Reason: s.Reason, Failure: s.Failure, Overloaded: s.Refuse > 0 && rand.Float64() < s.Refuse,
+		Ready: s.Ready, Reason: s.Reason, Overloaded: s.Refuse > 0 && rand.Float64() < s.Refuse,
 		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy,
 		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
 		Uplink: s.Uplink, Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,

@@ -15,8 +15,6 @@ const lagFloor = 500 * time.Millisecond
 type Status struct {
 	coverage.Verdict
 	Roster int
-	// Failure is why the node cannot write, or nil.
-	Failure error
 	// Refuse is the share of publishes to refuse, because claims come faster than the lab takes them.
 	Refuse  float64
 	OneCopy uint64
@@ -30,7 +28,7 @@ type Status struct {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Failure: m.disk.failure, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
 	}
 	if lag := m.spread.Lag(); lag > lagFloor && m.coverage.Healing(m.links.Now()) == 0 && !m.repair.Busy() {
