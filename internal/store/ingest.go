@@ -41,33 +41,12 @@ type Result struct {
 type IngestOptions struct {
 	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
 	Source uint64
-	// Tag is passed to the OnAccept function.
-	Tag any
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.
 	SignedHere bool
 	// Checked, if set, is what Check returned for the same blocks. It serves once.
 	Checked *Checked
-}
-
-// Acceptance is some newly accepted blocks, parents first.
-type Acceptance struct {
-	Tag    any
-	IDs    []claim.ID
-	Blocks []claim.Block
-}
-
-// Released is the Tag of blocks that were accepted from the pool.
-type Released struct{}
-
-// OnAccept sets the one function that is told of accepted blocks, in order of
-// acceptance. It runs under the write lock: it must be quick and must not call
-// the store. It may keep its argument.
-func (s *Store) OnAccept(fn func(Acceptance)) {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	s.writer.onAccept = fn
 }
 
 // Checked is blocks on their way through the checks, which need no writer.

@@ -60,23 +60,6 @@ func (w *world) chain(depth int) (root, tip *made) {
 	return root, tip
 }
 
-func TestOnAcceptSeesEachClaimOnceParentsFirst(t *testing.T) {
-	w := newWorld(t, 3, 5)
-	s := w.open(disktest.New())
-	var seen []claim.ID
-	s.OnAccept(func(a Acceptance) { seen = append(seen, a.IDs...) })
-	for _, m := range w.deliveries(w.grow(300)) {
-		ingest(t, s, m, m)
-	}
-	settle(t, s)
-	w.equal("accepted", len(seen), len(w.claims))
-	for i, id := range seen {
-		for _, parent := range w.byID[id].Parents {
-			w.equal("the parent came first", slices.Contains(seen[:i], parent), true)
-		}
-	}
-}
-
 func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
@@ -98,7 +81,6 @@ func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
 	first, second := orphans(1), orphans(2)
 	w.equal("held", []int{len(first), len(second)}, []int{100, 50})
 	w.equal("a held orphan, again", ingest(t, s, first[0])[0].Status, Pending)
-	w.equal("wanted", s.Wanted(10), []claim.ID{root.id})
 	other := w.observe(1, "needs no budget")
 	w.equal("a root", ingest(t, s, other)[0].Status, Accepted)
 	results, err := s.Ingest(blocksOf(w.relay(3, root)), IngestOptions{RefuseMissing: true})

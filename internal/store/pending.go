@@ -3,10 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // The pool's default budgets hold 2,000,000 blocks of 500 bytes, and 800,000 from one origin.
@@ -62,30 +60,4 @@ func (s *Store) PendingIDs() (ids []claim.ID, err error) {
 		}
 	}
 	return ids, s.Err()
-}
-
-// Wanted returns up to limit ids that blocks wait for and that the pool does not
-// hold itself. In a large pool it looks at a different part each time.
-func (s *Store) Wanted(limit int) (wanted []claim.ID) {
-	const mostLists = 512
-	_ = s.readLedger(func(r ledger.Reader) error { // a failure shows in Failed
-		reader := s.pool.Reader()
-		for _, slot := range s.pool.Sample(mostLists) {
-			waiting, err := s.pool.Read(reader, slot)
-			if err != nil || len(wanted) >= limit {
-				return err
-			} else if waiting == nil {
-				continue
-			}
-			missing, err := r.Missing(waiting.Claim.Parents)
-			if err != nil {
-				return err
-			}
-			wanted = append(wanted, slices.DeleteFunc(missing, func(id claim.ID) bool { return s.pool.Holds(&id) })...)
-		}
-		return nil
-	})
-	slices.SortFunc(wanted, claim.ID.Compare)
-	wanted = slices.Compact(wanted)
-	return wanted[:min(len(wanted), limit)]
 }

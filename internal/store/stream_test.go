@@ -37,9 +37,8 @@ func TestTheFeedResumesWithoutAGap(t *testing.T) {
 		last := feed.Position()
 		var accepted, fed []claim.ID
 		for _, n := range []int{1, 300, 5000} {
-			s.OnAccept(func(a Acceptance) { accepted = append(accepted, a.IDs...) })
 			for range n {
-				ingest(t, s, w.relay(1, pick(w.rng, w.claims[:10]...)))
+				accepted = append(accepted, ingest(t, s, w.relay(1, pick(w.rng, w.claims[:10]...)))[0].ID)
 			}
 			if n == 300 {
 				must(t, s.Close())

@@ -29,7 +29,6 @@ type writer struct {
 	tally      *tally.Writer
 	plan       plan
 	generation uint64 // the seq at which the last one ended
-	onAccept   func(Acceptance)
 
 	runs runs
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
@@ -80,7 +79,7 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 			orphans = append(orphans, c)
 		}
 	}
-	if err := w.accept(o.Tag); err != nil {
+	if err := w.accept(); err != nil {
 		return err
 	}
 	holdErr := w.hold(orphans)
@@ -126,7 +125,7 @@ func (w *writer) find(id *claim.ID) (seq uint64, held bool, err error) {
 }
 
 // accept carries out the plan: the log first, then the index.
-func (w *writer) accept(tag any) error {
+func (w *writer) accept() error {
 	p := &w.plan
 	if len(p.entries) == 0 {
 		return nil
@@ -134,17 +133,7 @@ func (w *writer) accept(tag any) error {
 	if err := w.log.Append(p.records); err != nil {
 		return err
 	}
-	if err := w.index(); err != nil {
-		return err
-	}
-	if w.onAccept != nil {
-		news := Acceptance{tag, make([]claim.ID, len(p.entries)), make([]claim.Block, len(p.entries))}
-		for i, e := range p.entries {
-			news.IDs[i], news.Blocks[i] = e.ID, p.records[i].Block
-		}
-		w.onAccept(news)
-	}
-	return nil
+	return w.index()
 }
 
 // index enters and publishes a plan whose records are in the log.
@@ -229,5 +218,5 @@ func (w *writer) release() (err error) {
 			w.pool.Arrived(&c.ID)
 		}
 	}
-	return w.accept(Released{})
+	return w.accept()
 }

@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"math/rand/v2"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 )
@@ -92,18 +90,4 @@ func (p *Pool) Holds(id *claim.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.find(id) != 0
-}
-
-// Sample returns up to so many slots that wait for different parents, from another part of the pool each time.
-func (p *Pool) Sample(most int) (slots []Slot) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	cells := p.waiting.cells
-	start := rand.IntN(len(cells))
-	for i := 0; i < len(cells) && len(slots) < min(most, p.waiting.used); i++ {
-		if slot := cells[(start+i)%len(cells)]; slot != 0 {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
 }
