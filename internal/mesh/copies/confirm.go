@@ -45,7 +45,7 @@ func (c *Copies) feed(p *peer) {
 	q, confirm := new(question), new(wire.Confirm)
 	var parents []claim.ID
 	for _, r := range p.waiting {
-		if len(confirm.IDs) == maxIDs || !r.handover && !c.host.Flush(p.link, r.through) {
+		if len(confirm.IDs) == maxIDs || !c.host.Flush(p.link, r.through) {
 			break
 		}
 		indexes := slices.Clone(r.open[:min(len(r.open), maxIDs-len(confirm.IDs))])
@@ -123,8 +123,10 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 	if len(msg.IDs) > maxIDs {
 		return false
 	}
-	l.Need(msg.Through)
-	answer := &wire.Confirmed{Level: l.Pulled() >= msg.Through}
+	if l.Purpose() == wire.Copy { // a tree link has brought that much, or said what it has not
+		l.Need(msg.Through)
+	}
+	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}
 	c.links.Ingest(l, msg.Blocks, store.IngestOptions{}, func() error {
 		held, err := c.store.Held(msg.IDs)
 		if err != nil {

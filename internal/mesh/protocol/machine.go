@@ -67,6 +67,9 @@ type Machine struct {
 	copies   *copies.Copies
 	coverage *coverage.Table
 	disk     *disk
+	throttle spread.Throttle
+	// refuse is the share of publishes to refuse.
+	refuse float64
 	// verdict is the last that the neighbours were told of.
 	verdict coverage.Verdict
 }
@@ -113,7 +116,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	if m.disk.advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
-	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.links.Late() < lagFloor/2
+	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.links.Late() < spread.LagGoal/2
 	if m.inTree() {
 		m.tree.Search(settled)
 	}
@@ -125,6 +128,11 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	m.copies.Advance(m.tree.Uplink())
 	m.spread.Advance(m.tree.Leads())
 	m.links.Advance()
+	lag := m.spread.Lag()
+	if m.coverage.Healing(now) > 0 || m.repair.Busy() {
+		lag = 0 // a backlog slows every node, and fewer publishes would hardly help
+	}
+	m.refuse = 1 - m.throttle.Share(now, lag)
 	m.links.Due(min(m.verdict.Until, now+Pause/5)) // so that any long gap between inputs is a pause
 	return m.links.Output()
 }

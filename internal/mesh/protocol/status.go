@@ -1,15 +1,8 @@
 package protocol
 
 import (
-	"math"
-	"time"
-
 	"tallowreach.example/echomem/internal/mesh/coverage"
 )
-
-// Past a lag of lagFloor, the share of publishes that are taken falls with the square of the lag. An overloaded lab
-// thus settles at the rate that it can take, where taking all or none would swing between too many and too few.
-const lagFloor = 500 * time.Millisecond
 
 // Status is what the Machine knows of its place in the lab.
 type Status struct {
@@ -28,11 +21,8 @@ type Status struct {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Refuse: m.refuse, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
-	}
-	if lag := m.spread.Lag(); lag > lagFloor && m.coverage.Healing(m.links.Now()) == 0 && !m.repair.Busy() {
-		s.Refuse = 1 - math.Pow(float64(lagFloor)/float64(lag), 2)
 	}
 	if up := m.tree.Uplink(); up != nil {
 		s.Uplink = up.Peer().Name

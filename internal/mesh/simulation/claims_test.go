@@ -80,6 +80,7 @@ func (w *world) newClaim(n *node, parents []int32) int32 {
 func (n *node) publish(parents ...int32) int32 {
 	c := n.w.newClaim(n, parents)
 	n.ingest(c)
+	n.busyUntil = max(n.busyUntil, n.w.now) + n.perBlock
 	n.confirm(c)
 	return c
 }

@@ -12,8 +12,8 @@ func TestAnOverloadedLabRefusesWhatItCannotTake(t *testing.T) {
 			t.Parallel()
 			w := running(t, setup{nodes: c.nodes})
 			w.run(10 * time.Second)
-			for _, n := range w.all { // a node's own claims cost it nothing here
-				n.perBlock = time.Second / time.Duration(c.capacity) * time.Duration(c.nodes) / time.Duration(c.nodes-1)
+			for _, n := range w.all {
+				n.perBlock = time.Second / time.Duration(c.capacity)
 			}
 			w.rate = c.capacity / 2
 			w.run(10 * time.Second)

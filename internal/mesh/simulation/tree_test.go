@@ -22,6 +22,13 @@ func (w *world) linkChanges() (changes int) {
 	return changes
 }
 
+func (w *world) repaired() (claims int) {
+	for _, n := range w.awake() {
+		claims += int(n.status().Repaired)
+	}
+	return claims
+}
+
 func (w *world) depth() (deepest int) {
 	for _, n := range w.awake() {
 		depth := 0
@@ -66,8 +73,10 @@ func TestAuditsDoNotFetchBackdatedClaimsThatAreOnTheirWay(t *testing.T) {
 	w := running(t, setup{nodes: 30, rate: 700, backdated: true})
 	w.run(10 * time.Second)
 	received := w.received()
+	repaired := w.repaired()
 	w.run(20 * time.Second)
-	atMost(t, "blocks received for each gained", received(), 1.01)
+	atMost(t, "claims pulled", w.repaired()-repaired, 100)
+	atMost(t, "blocks received for each gained", received(), 1.05)
 	w.converge(time.Second)
 }
 

@@ -27,6 +27,7 @@ type stream struct {
 	up   bool
 
 	cursor
+	toldGap uint64
 	// mark waits until the cursor has reached its goal.
 	mark *wire.Mark
 	// sentAt is when the last wave or push began, and markedAt when the last mark was made.
@@ -101,10 +102,10 @@ func (s *Spread) Flush(l *links.Link, position uint64) bool {
 	if st == nil {
 		return true
 	}
-	if s.log.skip(&st.cursor, l); st.next < position && !l.Writing() {
+	if s.log.skip(&st.cursor, l); !st.sent(position) && !l.Writing() {
 		s.begin(st, false)
 	}
-	return st.next >= position
+	return st.sent(position)
 }
 
 // Receive ingests a neighbour's frame, and reports whether l has a stream. A node that is filling an empty disk sets
@@ -173,6 +174,11 @@ func (s *Spread) Advance(leads bool) {
 	s.log.forget(oldest)
 }
 
+// sent reports whether the peer has been sent the log before a position, or told of what was left out.
+func (st *stream) sent(position uint64) bool {
+	return st.next >= position && st.toldGap >= min(st.gap, position)
+}
+
 func (st *stream) sending() bool { return st.next < st.goal || st.mark != nil }
 
 // begin makes all of the log due on a link, with a mark behind it if one is wanted or will soon be.
@@ -191,7 +197,7 @@ func (s *Spread) begin(st *stream, marked bool) {
 func (s *Spread) sendFrame(st *stream) {
 	fill := s.log.take(&st.cursor, st.link)
 	frame := &wire.Stream{Through: st.next, Gap: st.gap}
-	if st.next >= st.goal {
+	if st.toldGap = st.gap; st.next >= st.goal {
 		frame.Mark, st.mark = st.mark, nil
 	}
 	s.links.Send(st.link, frame, fill)
