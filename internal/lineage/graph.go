@@ -27,7 +27,7 @@ type Column interface {
 }
 
 // Graph keeps sets and anchors in a Column. Records never change, so a
-// reference is good for ever. Merge and Union need exclusive access; the
+// reference is good for ever. Merge, Union and Keep need exclusive access; the
 // other methods may run side by side.
 type Graph struct {
 	column Column
@@ -114,6 +114,15 @@ func (g *Graph) read(ref uint64, buffer *[]byte) ([]byte, error) {
 		}
 	}
 	return (*buffer)[header:end], nil
+}
+
+// Extent returns where in the column the record of an anchor or a set lies. Some have none, and so a size of 0.
+func (g *Graph) Extent(ref uint64) (offset, size uint64, err error) {
+	if ref == 0 || isInline(ref) {
+		return 0, 0, nil
+	}
+	record, err := g.read(ref, new([]byte))
+	return ref>>1 - 1, uint64(len(binary.AppendUvarint(nil, uint64(len(record)))) + len(record)), err
 }
 
 // IsMerge reports whether s is a right summary for a claim with these parents. It writes nothing.

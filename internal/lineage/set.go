@@ -76,19 +76,30 @@ func (g *Graph) Union(sets ...Origins) (Origins, error) {
 			largest = set
 		}
 	}
-	size := g.union.Len()
-	switch {
-	case size == int(largest.Size):
+	if g.union.Len() == int(largest.Size) {
 		return largest, nil
-	case size < 8*len(g.union):
-		g.in = appendAscending(append(g.in[:0], formList), g.union.All())
+	}
+	return g.Keep(g.union), nil
+}
+
+// Keep stores a set anew.
+func (g *Graph) Keep(set Set) Origins {
+	size := set.Len()
+	switch {
+	case size <= 1:
+		for enrolment := range set.All() {
+			return One(enrolment)
+		}
+		return Origins{}
+	case size < 8*len(set):
+		g.in = appendAscending(append(g.in[:0], formList), set.All())
 	default:
 		g.in = append(g.in[:0], formBitmap)
-		for _, word := range g.union {
+		for _, word := range set {
 			g.in = binary.LittleEndian.AppendUint64(g.in, word)
 		}
 	}
-	return Origins{g.write(g.in), uint32(size)}, nil
+	return Origins{g.write(g.in), uint32(size)}
 }
 
 // Members returns the enrolments in any of the sets.

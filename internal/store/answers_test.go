@@ -273,7 +273,9 @@ func (w *world) checkAgents(s *Store, accepted []*made) {
 	for _, a := range agents {
 		got[a.Origin] = [2]uint64{a.Claims, a.Bytes}
 	}
-	w.equal("agents", got, want)
+	if w.elapsed == 0 { // the totals keep what has been dropped
+		w.equal("agents", got, want)
+	}
 }
 
 func (w *world) checkLists(s *Store, o *oracle) {

@@ -137,7 +137,7 @@ func (s *Store) assemble() error {
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
 		return err
 	}
-	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers); err != nil {
+	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers, s.writer.ledger); err != nil {
 		return err
 	}
 	s.checker = &checker{o.Signers, s.writer.tally.Prepare, s.readLedger, make(chan struct{}, sharedCores())}

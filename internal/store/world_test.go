@@ -24,8 +24,9 @@ type world struct {
 	stamps     []uint64 // one for each withdrawal
 	withheld   []claim.ID
 
-	claims []*made
-	byID   map[claim.ID]*made
+	elapsed int // added to the number of claims, to give the time
+	claims  []*made
+	byID    map[claim.ID]*made
 }
 
 type enrolment struct {
@@ -134,7 +135,7 @@ func (w *world) withdraw() {
 func (w *world) make(by *enrolment, c claim.Claim, parents ...*made) *made {
 	c.Lab, c.Enrolment = w.Lab(), by.id
 	if c.At == 0 {
-		c.At = 1_800_000_000_000_000 + uint64(len(w.claims))*700
+		c.At = 1_800_000_000_000_000 + uint64(w.elapsed+len(w.claims))*700
 	}
 	for _, p := range parents {
 		c.Parents = append(c.Parents, p.id)

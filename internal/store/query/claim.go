@@ -127,7 +127,7 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 		fate, _, err = v.withdrawal(&row, func() (claim.ID, error) { return r.Source, nil })
 		r.Retracted = fate != standing.Stands
 	} else {
-		h, err = v.Load(row.Finding)
+		h, err = v.speakerOf(row.Finding)
 		r.Subject, r.Verdict = h.Subject, h.Verdict
 	}
 	if r.Finding = h.Finding(); err != nil {

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -29,7 +32,27 @@ type dossier struct {
 	pieces []piece
 	pieced int
 
-	weight int // as dossiers last counted it
+	// A thinned finding has no head or sum to tell these: its claims below next,
+	// and each cited enrolment with the index of the first claim that cites it.
+	members, relays int
+	next            uint64
+	cited           lineage.Set
+	citations       []citation
+
+	// dropped is 0, or for a thinned finding one more than the claims that the store had dropped.
+	dropped uint64
+	weight  int // as dossiers last counted it
+}
+
+type citation struct{ enrolment, claim uint32 }
+
+func (d *dossier) citedBy(n int) (cited lineage.Set) {
+	for _, c := range d.citations {
+		if int(c.claim) < n {
+			cited.Add(c.enrolment)
+		}
+	}
+	return cited
 }
 
 // dossiers keeps the dossiers of findings with many steps.
@@ -44,17 +67,26 @@ const (
 	mostDossierBytes = 64 << 20
 )
 
-func (d *dossier) bytes() int { return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) }
+func (d *dossier) bytes() int {
+	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 8*len(d.citations)
+}
 
-func (c *dossiers) get(finding uint64) *dossier {
+// get returns a finding's dossier, or a private one for a reader from before the last drop.
+func (c *dossiers) get(finding, dropped uint64) *dossier {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.kept == nil {
+	d := c.kept[finding]
+	switch {
+	case d != nil && d.dropped == dropped:
+		return d
+	case d != nil && d.dropped > dropped:
+		return new(dossier)
+	case d != nil:
+		c.weight -= d.weight
+	case c.kept == nil:
 		c.kept = map[uint64]*dossier{}
 	}
-	if c.kept[finding] == nil {
-		c.kept[finding] = new(dossier)
-	}
+	c.kept[finding] = &dossier{dropped: dropped}
 	return c.kept[finding]
 }
 
@@ -76,23 +108,68 @@ func (c *dossiers) weigh(finding uint64, d *dossier, bytes int) {
 	}
 }
 
-// withDossier calls fn with a dossier that holds a finding's steps up to last, and perhaps more.
-func (v *view) withDossier(finding uint64, last *tally.Step, fn func(*dossier) error) error {
-	keep := last.Steps >= leastKeptSteps
-	d := new(dossier)
-	if keep {
-		d = v.dossiers.get(finding)
+// withDossier calls fn with a finding's dossier, whose first n claims are its steps at a stage.
+func (v *view) withDossier(s *stage, fn func(d *dossier, n int) error) (err error) {
+	thinned, d := s.head.Thinned(), new(dossier)
+	keep := s.Steps >= leastKeptSteps || thinned && s.head.Claims >= leastKeptSteps
+	if keep && thinned {
+		d = v.dossiers.get(s.finding, v.Dropped+1)
+	} else if keep {
+		d = v.dossiers.get(s.finding, 0)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err := d.load(v, *last)
+	n := int(s.Steps)
+	if thinned {
+		err = d.gather(v, s.finding)
+		n = sort.Search(len(d.claims), func(i int) bool { return d.claims[i].Seq >= s.end })
+	} else {
+		err = d.load(v, s.Step)
+	}
 	if err == nil {
-		err = fn(d)
+		err = fn(d, n)
 	}
 	if keep {
-		v.dossiers.weigh(finding, d, d.bytes())
+		v.dossiers.weigh(s.finding, d, d.bytes())
 	}
 	return err
+}
+
+// gather is load for a thinned finding. It goes forwards, over the relays too.
+func (d *dossier) gather(v *view, finding uint64) (err error) {
+	if d.next >= v.Head.Claims {
+		return nil
+	}
+	listErr := v.ix.EachInFinding(finding, d.next, func(r *tally.Row) bool {
+		if r.Role != standing.Bystander {
+			err = d.add(v, r)
+		}
+		if err == nil {
+			if d.members, d.next = d.members+1, r.Seq+1; r.Kind == claim.Relay {
+				d.relays++
+			}
+		}
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+func (d *dossier) add(v *view, r *tally.Row) error {
+	s, stepErr := v.ix.StepOf(r)
+	run, runErr := d.runNumber(v, s.Text)
+	origins, err := v.ix.Graph.Members(r.Origins)
+	if err = cmp.Or(stepErr, runErr, err); err != nil {
+		return err
+	}
+	for enrolment := range origins.All() {
+		if !d.cited.Has(enrolment) {
+			d.cited.Add(enrolment)
+			d.citations = append(d.citations, citation{enrolment, uint32(len(d.claims))})
+		}
+	}
+	s.Run = run
+	d.claims = append(d.claims, s.Claim)
+	return nil
 }
 
 // load follows the links back from a step to those that it has. It does not give

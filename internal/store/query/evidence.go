@@ -238,8 +238,8 @@ func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bo
 
 // ownEvidenceAt is ownEvidence for a finding at a stage.
 func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err error) {
-	err = v.withDossier(s.finding, &s.Step, func(d *dossier) error {
-		r, err := d.reckon(v, int(s.Steps), census, true)
+	err = v.withDossier(s, func(d *dossier, n int) error {
+		r, err := d.reckon(v, n, census, true)
 		if err == nil {
 			own, err = d.ownEvidence(v, r.Len(), func(i int) bool { return r.Fate(i) == standing.Stands })
 		}

@@ -127,18 +127,16 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 		if err = cmp.Or(err, v.pace(len(fates))); err != nil {
 			return nil, nil, nil, err
 		}
-		step, stepErr := v.ix.StepOf(&row)
-		run, runErr := d.runNumber(v, step.Text)
 		fate, by, err := v.withdrawal(&row, func() (claim.ID, error) { return v.idOf(seq) })
-		if err = cmp.Or(stepErr, runErr, err); err != nil {
+		if err = cmp.Or(err, d.add(v, &row)); err != nil {
 			return nil, nil, nil, err
 		}
-		if step.Run = run; v.census.Revoked(row.Signer) {
+		if v.census.Revoked(row.Signer) {
 			fate = standing.Revoked
 		} else if fate == standing.Retracted {
 			retractions[len(fates)] = by
 		}
-		d.claims, fates = append(d.claims, step.Claim), append(fates, fate)
+		fates = append(fates, fate)
 	}
 	return d, fates, retractions, nil
 }
@@ -213,7 +211,7 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 	var all []kin
 	add := func(finding uint64) bool {
 		var k kin
-		if k.stage, err = v.latest(finding); err == nil && finding != s.finding {
+		if k.stage, err = v.latest(finding); err == nil && !k.dead && finding != s.finding {
 			k.Finding, err = v.whole(&k.stage)
 			all = append(all, k)
 		}

@@ -40,11 +40,11 @@ func (f *Feed) Position() string { return token(f.at, nil) }
 
 func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	const most = 1024
-	if f.at.Claims < v.First() {
+	if !v.HasMark(f.at.Claims) {
 		return nil, false, ErrGone
 	}
-	end := min(v.Head.Claims, f.at.Claims+most)
-	events = make([]FeedEvent, 0, end-f.at.Claims)
+	end := min(v.Head.Claims, v.Next(f.at.Claims)+most)
+	events = make([]FeedEvent, 0, min(most, end-f.at.Claims))
 	rowErr := v.ix.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
 		brief, briefErr := v.Brief(r.Seq)
 		count, countErr := v.count(r.Origins, v.census)
@@ -52,5 +52,8 @@ func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 		events = append(events, FeedEvent{f.Position(), brief.ID, count})
 		return err == nil
 	})
-	return events, end == v.Head.Claims, cmp.Or(err, rowErr)
+	if err = cmp.Or(err, rowErr); err == nil && f.at.Claims != end {
+		f.at, err = v.MarkAt(end) // past some that were dropped
+	}
+	return events, end == v.Head.Claims, err
 }

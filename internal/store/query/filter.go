@@ -1,8 +1,9 @@
 package query
 
 import (
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -30,57 +31,52 @@ func eachProbe(text []byte, fn func(probe uint32)) {
 	}
 }
 
-func filterOf(texts tally.TextBlock) *filter {
+func filterOf(b tally.Block) *filter {
 	f := new(filter)
-	for _, subject := range texts.All {
-		eachProbe(subject, func(probe uint32) { f[probe/64%uint32(len(f))] |= 1 << (probe % 64) })
+	for l := range b.All {
+		eachProbe(l.Subject(), func(probe uint32) { f[probe/64%uint32(len(f))] |= 1 << (probe % 64) })
 	}
 	return f
 }
 
-// mayHold is true of a filter that has not been made.
 func (f *filter) mayHold(probes []uint32) bool {
-	for i := 0; f != nil && i < len(probes); i++ {
-		if f[probes[i]/64]&(1<<(probes[i]%64)) == 0 {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(probes, func(probe uint32) bool { return f[probe/64]&(1<<(probe%64)) == 0 })
 }
 
 // filters keeps the filters of the newest blocks that have been searched. A node that is never searched has none.
 type filters struct {
-	mu    sync.Mutex
-	pages map[uint64]*[filtersInPage]atomic.Pointer[filter]
+	mu    sync.RWMutex
+	kept  map[uint64]*filter
+	floor uint64 // below which there is no room for any
 }
 
-const (
-	filtersInPage = 256
-	mostFilters   = 128 << 20 / (filterBits / 8)
-)
+const mostFilters = 128 << 20 / (filterBits / 8)
 
-// of returns the places for the filters of a range of blocks, given the range of all
-// blocks. A block that is too old has none, and nor has the last, which still grows.
-func (c *filters) of(start, end, oldest, newest uint64) []*atomic.Pointer[filter] {
+// passed is a block that must be read.
+type passed struct {
+	block      uint64
+	unfiltered bool // it has no filter, and there is room for one
+}
+
+func (c *filters) passing(blocks []uint64, probes []uint32) (wanted []passed) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, block := range blocks {
+		if f := c.kept[block]; f == nil || f.mayHold(probes) {
+			wanted = append(wanted, passed{block, f == nil && block >= c.floor})
+		}
+	}
+	return wanted
+}
+
+func (c *filters) keep(block uint64, f *filter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.pages == nil {
-		c.pages = map[uint64]*[filtersInPage]atomic.Pointer[filter]{}
+	if c.kept == nil {
+		c.kept = map[uint64]*filter{}
 	}
-	oldest = max(oldest, newest-min(newest, mostFilters))
-	for page := range c.pages {
-		if page < oldest/filtersInPage {
-			delete(c.pages, page)
-		}
+	if c.kept[block] = f; len(c.kept) > mostFilters {
+		c.floor = slices.Sorted(maps.Keys(c.kept))[mostFilters/16]
+		maps.DeleteFunc(c.kept, func(block uint64, _ *filter) bool { return block < c.floor })
 	}
-	places := make([]*atomic.Pointer[filter], end-start)
-	for block := max(start, oldest); block < min(end, newest-1); block++ {
-		page := c.pages[block/filtersInPage]
-		if page == nil {
-			page = new([filtersInPage]atomic.Pointer[filter])
-			c.pages[block/filtersInPage] = page
-		}
-		places[block-start] = &page[block%filtersInPage]
-	}
-	return places
 }

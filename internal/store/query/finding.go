@@ -3,10 +3,13 @@ package query
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -42,26 +45,45 @@ func (t Threshold) within(s *tally.Sum) bool {
 	return int(s.Own.Size) >= t.witnesses() && int(s.Cited.Size) >= t.MinCited
 }
 
-// stage is a finding as one of its steps left it.
+// stage is a finding as it was among the claims below a seq.
 type stage struct {
-	finding uint64
-	head    tally.Head // as of this moment, whatever the step
+	finding, end uint64
+	head         tally.Head // as of this moment, whatever the end
+	dead         bool       // all its claims have been dropped
+	// Step is its last. That of a thinned finding says only that nothing is known.
 	tally.Step
 }
+
+var unknownStep = tally.Step{Sum: tally.Sum{
+	Own: lineage.Origins{Size: math.MaxInt32}, Cited: lineage.Origins{Size: math.MaxInt32}, Last: tally.Moment{At: math.MaxUint64},
+}}
 
 // latest returns a finding as it stands.
 func (v *view) latest(finding uint64) (stage, error) { return v.stageBefore(finding, v.Head.Claims) }
 
 // stageBefore returns a finding as it was among the claims below a seq, which must include its first.
-func (v *view) stageBefore(finding, seq uint64) (s stage, err error) {
-	s.finding = finding
-	if s.head, err = v.ix.Head(finding); err == nil {
-		s.Step, err = v.ix.Step(s.head.LastStep)
+func (v *view) stageBefore(finding, end uint64) (s stage, err error) {
+	h, err := v.ix.Head(finding)
+	if s = (stage{finding, end, h, v.WasDropped(h.Speaker), unknownStep}); err != nil || s.dead || h.Thinned() {
+		return s, err
 	}
-	for err == nil && s.Seq >= seq && s.Steps > 1 {
+	s.Step, err = v.ix.Step(h.LastStep)
+	for err == nil && s.Seq >= end && s.Steps > 1 {
 		s.Step, err = v.ix.Step(s.Previous)
 	}
 	return s, err
+}
+
+// speakerOf returns a claim that makes a finding's statement.
+func (v *view) speakerOf(finding uint64) (ledger.Held, error) {
+	if !v.WasDropped(finding) {
+		return v.Load(finding)
+	}
+	h, err := v.ix.Head(finding)
+	if err != nil {
+		return ledger.Held{}, err
+	}
+	return v.Load(h.Speaker)
 }
 
 // find returns the finding with an id as it stands, or ErrNotFound.
@@ -76,7 +98,7 @@ func (v *view) find(id *claim.FindingID) (stage, error) {
 // summed fills in Count and Nodes if the stage's sum tells them. It does where every
 // claim that can stand does, unless it is revoked.
 func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, err error) {
-	if s.Retractions || s.Runs && s.Own.Size > 1 {
+	if s.head.Thinned() || s.Retractions || s.Runs && s.Own.Size > 1 {
 		return false, nil
 	}
 	if enrolment, one := s.Own.Only(); one {
@@ -92,9 +114,11 @@ func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, e
 
 // numbers returns a finding's numbers at a stage. Without span, it may leave FirstAt and LastAt out.
 func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding, err error) {
-	f.Claims, f.Relays = int(s.head.Claims), int(s.head.Relays)
-	if f.Cited, err = v.count(s.Cited, census); err != nil {
-		return f, err
+	if !s.head.Thinned() {
+		f.Claims, f.Relays = int(s.head.Claims), int(s.head.Relays)
+		if f.Cited, err = v.count(s.Cited, census); err != nil {
+			return f, err
+		}
 	}
 	summed, err := v.summed(&f, s, census)
 	if err != nil || summed && (f.Count == 0 || !span) {
@@ -104,10 +128,12 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 		f.FirstAt, f.LastAt = s.First.At, s.Last.At
 		return f, nil
 	}
-	err = v.withDossier(s.finding, &s.Step, func(d *dossier) error {
-		r, err := d.reckon(v, int(s.Steps), census, span)
-		n := r.After(int(s.Steps))
-		if f.Count, f.Nodes = int(n.Count), int(n.Nodes); span {
+	err = v.withDossier(s, func(d *dossier, n int) error {
+		if s.head.Thinned() {
+			f.Claims, f.Relays, f.Cited = d.members, d.relays, census.Count(d.citedBy(n))
+		}
+		r, err := d.reckon(v, n, census, span)
+		if f.Count, f.Nodes = int(r.After(n).Count), int(r.After(n).Nodes); span {
 			f.FirstAt, f.LastAt = d.span(r)
 		}
 		return err
@@ -115,9 +141,9 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 	return f, err
 }
 
-// describe fills in a finding's statement from its first claim.
+// describe fills in a finding's statement.
 func (v *view) describe(f *Finding, finding uint64) error {
-	first, err := v.Load(finding)
+	first, err := v.speakerOf(finding)
 	if err != nil {
 		return err
 	}
@@ -204,8 +230,8 @@ func (v *view) eachGrowth(s tally.Step, fn func(*standing.Claim)) (err error) {
 
 // withReckoning calls fn with the fates of a finding's claims at a stage.
 func (v *view) withReckoning(s *stage, fn func(*dossier, *standing.Reckoning) error) error {
-	return v.withDossier(s.finding, &s.Step, func(d *dossier) error {
-		r, err := d.reckon(v, int(s.Steps), v.census, true)
+	return v.withDossier(s, func(d *dossier, n int) error {
+		r, err := d.reckon(v, n, v.census, true)
 		if err != nil {
 			return err
 		}

@@ -110,7 +110,7 @@ func (s *selection) orTouched(lists []list, dear int) list {
 // pick returns a finding if it matches, and its count is wanted. The cheap tests come first.
 func (s *selection) pick(finding uint64, wanted func(count int) bool) (f Finding, ok bool, err error) {
 	at, err := s.latest(finding)
-	if err != nil || !s.within(&at.Sum) || at.Last.At < s.since {
+	if err != nil || at.dead || !s.within(&at.Sum) || at.Last.At < s.since {
 		return f, false, err
 	}
 	if f, err = s.numbers(&at, s.census, true); err != nil || !f.Meets(s.Threshold) || f.LastAt < s.since || !wanted(f.Count) {

@@ -45,8 +45,8 @@ func (q *Queries) StatedUntil(origin string, id claim.FindingID) (clock uint64, 
 		if err != nil {
 			return err
 		}
-		return v.withDossier(finding, &s.Step, func(d *dossier) error {
-			for _, c := range d.claims[:s.Steps] {
+		return v.withDossier(&s, func(d *dossier, n int) error {
+			for _, c := range d.claims[:n] {
 				if c.Clock > clock && c.Role != standing.Retraction && v.census.Name(c.Enrolment) == origin {
 					clock = c.Clock
 				}
@@ -91,7 +91,7 @@ func (q *Queries) Statement(id claim.FindingID) (subject, verdict, body string, 
 		if !found || err != nil {
 			return cmp.Or(err, ErrNotFound)
 		}
-		first, err := v.Load(finding)
+		first, err := v.speakerOf(finding)
 		if subject, verdict = first.Subject, first.Verdict; verdict == "" {
 			body = first.Body
 		}

@@ -69,10 +69,12 @@ type view struct {
 	stale  <-chan struct{}
 }
 
+func (q *Queries) viewOf(ctx context.Context, p tally.Pinned) *view {
+	return &view{p.Ledger.Reader(), q, ctx, tally.Read(p), p.State, &p.State.Census, p.Stale}
+}
+
 func (q *Queries) read(ctx context.Context, fn func(*view) error) error {
-	return q.source.Read(func(p tally.Pinned) error {
-		return fn(&view{p.Ledger.Reader(), q, ctx, tally.Read(p.Index), p.State, &p.State.Census, p.Stale})
-	})
+	return q.source.Read(func(p tally.Pinned) error { return fn(q.viewOf(ctx, p)) })
 }
 
 // answer is read for a function that gives a value.

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"runtime"
 	"slices"
-	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,34 +58,33 @@ func (s *search) holds(folded []byte) bool {
 // searched lists the findings that match a search. Now and then it lists one that
 // does not, so that a page can end before a long search does.
 func (v *view) searched(s *search) tally.Falling {
-	return func(from uint64, fn func(uint64) bool) error {
-		named := s.named
-		first, end, err := v.blocksUpTo(from)
+	const mostBlocksInRound = 2048
+	return func(from uint64, fn func(uint64) bool) (err error) {
+		var blocks []uint64
 		// The first rounds are small, since a common word fills its page at once.
-		for round := uint64(2); end > first && err == nil; round = min(4*round, mostBlocksInRound) {
-			start := end - min(round, end-first)
+		named, round, more := s.named, 2, true
+		flush := func(floor uint64) bool {
 			var found []uint64
-			if found, err = v.searchBlocks(s, start, end); err != nil {
-				break
-			}
-			var floor uint64
-			if end = start; start > first {
-				floor, err = v.ix.FirstText(start)
+			if found, err = v.searchBlocks(s, blocks); floor > 0 {
 				found = append(found, floor)
 			}
-			below := sort.Search(len(named), func(i int) bool { return named[i] >= floor })
-			found, named = append(found, named[below:]...), named[:below]
-			more := err == nil
+			below, _ := slices.BinarySearch(named, floor)
+			found, named, blocks = append(found, named[below:]...), named[:below], blocks[:0]
+			err = cmp.Or(err, v.ctx.Err())
+			more, round = err == nil, min(4*round, mostBlocksInRound)
 			_ = fallingOf(found)(from, func(finding uint64) bool { more = more && fn(finding); return more })
-			if err = cmp.Or(err, v.ctx.Err()); !more {
-				break
-			}
+			return more
 		}
-		return err
+		listErr := v.ix.EachBlock(from, func(block uint64) bool {
+			blocks = append(blocks, block)
+			return len(blocks) < round || flush(block)
+		})
+		if more && listErr == nil {
+			flush(0)
+		}
+		return cmp.Or(err, listErr)
 	}
 }
-
-const mostBlocksInRound = 2048
 
 // named returns in ascending order the findings whose id, or the hash of one of whose claims, starts with some hex digits.
 func (v *view) named(digits string) (findings []uint64, err error) {
@@ -115,43 +113,24 @@ func (v *view) named(digits string) (findings []uint64, err error) {
 	return findings, cmp.Or(err, idsErr, tagsErr)
 }
 
-// blocksUpTo returns the range of the blocks that hold findings not above one.
-func (v *view) blocksUpTo(finding uint64) (first, end uint64, err error) {
-	if first, end = v.ix.TextBlocks(); finding >= v.Head.Claims {
-		return first, end, nil
-	}
-	n := sort.Search(int(end-first), func(i int) bool {
-		oldest, readErr := v.ix.FirstText(first + uint64(i))
-		err = cmp.Or(err, readErr)
-		return oldest > finding
-	})
-	return first, first + uint64(n), err
-}
-
-// searchBlocks returns the matches in a range of blocks. It leaves a core to the rest of the node.
-func (v *view) searchBlocks(s *search, start, end uint64) (found []uint64, err error) {
+// searchBlocks returns the matches in some blocks. It leaves a core to the rest of the node.
+func (v *view) searchBlocks(s *search, blocks []uint64) (found []uint64, err error) {
 	const blocksForAWorker, mostWorkers = 32, 8
-	oldest, newest := v.ix.TextBlocks()
-	filters := v.filters.of(start, end, oldest, newest)
-	var wanted []uint64
-	for block := start; block < end; block++ {
-		if f := filters[block-start]; f == nil || f.Load().mayHold(s.probes) {
-			wanted = append(wanted, block)
-		}
-	}
+	wanted := v.filters.passing(blocks, s.probes)
 	var mu sync.Mutex
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(len(wanted), max(1, min(len(wanted)/blocksForAWorker, runtime.GOMAXPROCS(0)-1, mostWorkers))) {
 		workers.Go(func() {
-			buffer := make([]byte, tally.TextBlockSize)
+			buffer := make([]byte, tally.MostBlock)
 			var own []uint64
 			var readErr error
 			for i := int(next.Add(1) - 1); i < len(wanted) && readErr == nil; i = int(next.Add(1) - 1) {
-				var texts tally.TextBlock
-				if texts, readErr = v.ix.ReadTexts(wanted[i], buffer); readErr == nil {
-					own = s.appendMatches(own, texts, filters[wanted[i]-start])
+				var b tally.Block
+				if b, readErr = v.ix.Block(wanted[i].block, buffer); readErr == nil && wanted[i].unfiltered && v.ix.Closed(wanted[i].block) {
+					v.filters.keep(wanted[i].block, filterOf(b))
 				}
+				own = s.appendMatches(own, b)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -162,17 +141,13 @@ func (v *view) searchBlocks(s *search, start, end uint64) (found []uint64, err e
 	return found, err
 }
 
-// appendMatches searches one block, and makes its filter if it has a place for one that is empty.
-func (s *search) appendMatches(found []uint64, texts tally.TextBlock, place *atomic.Pointer[filter]) []uint64 {
-	if place != nil && place.Load() == nil {
-		place.Store(filterOf(texts))
-	}
-	if !s.holds(texts) {
+func (s *search) appendMatches(found []uint64, b tally.Block) []uint64 {
+	if !s.holds(b) {
 		return found
 	}
-	for finding, subject := range texts.All {
-		if s.holds(subject) {
-			found = append(found, finding)
+	for l := range b.All {
+		if s.holds(l.Subject()) {
+			found = append(found, l.Finding())
 		}
 	}
 	return found

@@ -66,7 +66,7 @@ type batch struct {
 func (b *batch) full() bool { return b.bytes > 64<<10 }
 
 func (w *Watch) advance(v *view) (events []WatchEvent, idle bool, err error) {
-	if !v.means(&w.at) || w.at.Claims < v.First() {
+	if !v.means(&w.at) || !v.HasMark(w.at.Claims) {
 		return nil, false, ErrGone
 	}
 	if heeded := v.census.Heeded(); w.at.scan == noScan && w.at.records.withdrawals != heeded {
@@ -119,7 +119,7 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 // examine adds the event, if any, that the present scan owes for a finding.
 func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 	s, err := v.stageBefore(finding, w.at.Claims)
-	if err != nil || !w.query.within(&s.Sum) {
+	if err != nil || s.dead || !w.query.within(&s.Sum) {
 		return err
 	}
 	var was *Finding
@@ -134,7 +134,7 @@ func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 
 // followSome goes on through the claims, looking for those that make news.
 func (w *Watch) followSome(v *view, b *batch) (err error) {
-	end := min(v.Head.Claims, w.at.Claims+4*readStep)
+	end := min(v.Head.Claims, v.Next(w.at.Claims)+4*readStep)
 	rowErr := v.ix.EachRow(w.at.Claims, end, func(r *tally.Row) bool {
 		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
 			return true
@@ -152,18 +152,22 @@ func (w *Watch) followSome(v *view, b *batch) (err error) {
 
 // follow adds the event, if any, that a claim makes.
 func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
-	s := stage{finding: r.Finding}
+	s := stage{finding: r.Finding, end: r.Seq + 1}
 	if s.Step, err = v.ix.StepOf(r); err != nil || !w.query.within(&s.Sum) {
+		return err
+	}
+	if s.head, err = v.ix.Head(r.Finding); err != nil {
 		return err
 	}
 	var was *Finding
 	if !r.Starts() {
-		before := stage{finding: r.Finding}
-		if before.Step, err = v.ix.Step(s.Previous); err != nil {
-			return err
-		}
-		if before.Own == s.Own && before.Cited == s.Cited && !s.Retractions && !s.Runs && !v.census.HasVoids() {
-			return nil
+		before := stage{finding: r.Finding, end: r.Seq, head: s.head}
+		if !s.head.Thinned() {
+			if before.Step, err = v.ix.Step(s.Previous); err != nil {
+				return err
+			} else if before.Own == s.Own && before.Cited == s.Cited && !s.Retractions && !s.Runs && !v.census.HasVoids() {
+				return nil
+			}
 		}
 		f, err := v.numbers(&before, v.census, false)
 		if was = &f; err != nil {
@@ -200,7 +204,6 @@ func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
 		return err
 	}
 	if e.Outdated = w.isNews(&is, &e.Finding); e.Outdated {
-		s.head = newest.head
 		e.Finding, err = v.numbers(s, census, true)
 	} else {
 		s, census = &newest, v.census

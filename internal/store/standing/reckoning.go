@@ -55,7 +55,7 @@ const none = -1
 type Reckoning struct {
 	fates   []Fate
 	links   []links
-	history []Numbers // after each claim
+	history []Numbers // before any claim, and after each
 	origins map[uint32]*origin
 	nodes   map[uint32]int // standing claims
 	runs    map[uint32]run
@@ -82,7 +82,7 @@ type run struct{ holder, members int32 }
 
 // NewReckoning returns the reckoning of no claims.
 func NewReckoning() *Reckoning {
-	return &Reckoning{origins: map[uint32]*origin{}, nodes: map[uint32]int{}, runs: map[uint32]run{}}
+	return &Reckoning{history: []Numbers{{}}, origins: map[uint32]*origin{}, nodes: map[uint32]int{}, runs: map[uint32]run{}}
 }
 
 // Extend takes in the claims beyond those that it has, which must come first.
@@ -231,8 +231,8 @@ func (r *Reckoning) settle(i int32, fate Fate) {
 // Len returns how many claims have been taken in.
 func (r *Reckoning) Len() int { return len(r.fates) }
 
-// After returns the numbers as they were after the first n claims, for n from 1.
-func (r *Reckoning) After(n int) Numbers { return r.history[n-1] }
+// After returns the numbers as they were after the first n claims.
+func (r *Reckoning) After(n int) Numbers { return r.history[n] }
 
 // Fate returns the fate of the claim at an index.
 func (r *Reckoning) Fate(i int) Fate { return r.fates[i] }

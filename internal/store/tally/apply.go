@@ -53,7 +53,7 @@ func (w *Writer) storeRun(signer uint32, text string) RunRef {
 		return 0
 	}
 	last := w.lastRuns[signer]
-	if last.text != text || uint64(last.ref) <= w.notes.First() {
+	if last.text != text {
 		last = storedRun{strings.Clone(text), w.appendRun(text)}
 		w.lastRuns[signer] = last
 	}
@@ -171,14 +171,14 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 		return w.addStep(r, &s)
 	}
 	s.start(r.Origins)
-	r.Finding, r.link, r.note = r.Seq, w.verdictNumber(e.Claim.Verdict), w.appendStep(&s)
+	r.Finding, r.note = r.Seq, w.appendStep(&s)
 	w.scratch = appendNumbers(w.scratch[:0], r.Seq)
 	w.findings.Put(e.finding[:], w.scratch)
-	w.fileSubject(e.Claim.Subject, r.Seq)
+	w.file(&e.Claim, r.Seq)
 	if s.Cited.Size > 1 {
 		w.postLevels(r.Seq, &Sum{}, &s.Sum)
 	}
-	w.signers.Findings++
+	w.findingCount++
 	return nil
 }
 
@@ -187,7 +187,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if err != nil {
 		return err
 	}
-	before, err := w.Step(h.LastStep)
+	before, err := w.lastStep(r.Finding, &h)
 	if err == nil {
 		err = s.follow(&before, r.Origins, w.union)
 	}
@@ -205,17 +205,4 @@ func (w *Writer) union(a, b lineage.Origins) (lineage.Origins, error) {
 		return a, nil
 	}
 	return w.Graph.Union(a, b)
-}
-
-func (w *Writer) verdictNumber(verdict string) uint64 {
-	const mostRemembered = 256
-	number, known := w.verdicts[verdict]
-	if !known {
-		if len(w.verdicts) == mostRemembered {
-			clear(w.verdicts)
-		}
-		number = verdictNumber(verdict)
-		w.verdicts[strings.Clone(verdict)] = number
-	}
-	return number
 }

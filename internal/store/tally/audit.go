@@ -24,6 +24,7 @@ type Audit struct {
 // Audit starts an audit of an index that does not change. It tells problem of each
 // that it finds, with the claim concerned or nil.
 func (w *Writer) Audit(problem func(id *claim.ID, problem string)) *Audit {
+	w.look()
 	return &Audit{w: w, problem: problem}
 }
 
@@ -51,10 +52,14 @@ func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 			return err
 		}
 	}
-	if r.Starts() {
-		return a.checkFinding(seq)
+	if !r.States() {
+		return nil
 	}
-	return nil
+	head, err := a.w.Head(r.Finding)
+	if err != nil || head.Speaker != seq {
+		return err
+	}
+	return a.checkFinding(r.Finding, head)
 }
 
 func (a *Audit) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
@@ -115,6 +120,9 @@ func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	if a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's"); err != nil || r.Starts() {
 		return err
 	}
+	if head, err := a.w.Head(r.Finding); err != nil || kept.Previous < head.Floor {
+		return err
+	}
 	want := Step{Claim: kept.Claim, Text: kept.Text}
 	if want.Target = 0; r.Role == standing.Retraction {
 		want.Target = parents[0].Signer
@@ -143,12 +151,12 @@ func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 }
 
 // checkFinding works a finding's head out again from its claims.
-func (a *Audit) checkFinding(finding uint64) (err error) {
-	want := Head{LastStep: finding}
+func (a *Audit) checkFinding(finding uint64, kept Head) (err error) {
+	want := Head{LastStep: finding, Speaker: finding}
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq
-		if r.Role != standing.Bystander && !r.Starts() {
+		if r.Role != standing.Bystander && !r.Starts() && !kept.Thinned() {
 			var s Step
 			s, err = a.w.StepOf(r)
 			a.expect(s.Previous == want.LastStep || err != nil, "its finding's steps leave one out")
@@ -160,14 +168,13 @@ func (a *Audit) checkFinding(finding uint64) (err error) {
 		return cmp.Or(err, listErr)
 	}
 	a.findings, a.inFindings = a.findings+1, a.inFindings+want.Claims
-	kept, err := a.w.Head(finding)
-	a.expect(kept == want || err != nil, "its finding's numbers are not those of its claims")
-	return err
+	a.expect(kept == want || kept.Thinned(), "its finding's numbers are not those of its claims")
+	return nil
 }
 
 // Finish checks that the index holds nothing beyond the claims.
 func (a *Audit) Finish() error {
-	if a.inFindings != a.claims || a.findings != a.w.signers.Findings {
+	if a.inFindings != a.claims || a.findings != a.w.findingCount {
 		a.problem(nil, "the findings do not hold each claim once")
 	}
 	return nil

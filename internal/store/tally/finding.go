@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -12,6 +13,7 @@ func (ix *Index) Find(id *claim.FindingID) (finding uint64, found bool, err erro
 	var buffer [binary.MaxVarintLen64]byte
 	value, found, err := ix.findings.Get(id[:], buffer[:0])
 	finding, _ = binary.Uvarint(value)
+	found = found && ix.lives(finding, &err)
 	return finding, found, err
 }
 
@@ -26,26 +28,43 @@ func (ix *Index) EachFindingFrom(id []byte, fn func(id []byte, finding uint64) b
 
 // Head is the part of a finding that changes with each claim.
 type Head struct {
-	Claims, Relays uint64
+	Claims, Relays uint64 // dropped ones too
 	Last, LastStep uint64 // seqs
+	// Speaker is one of its observations or derivations, which is held as long as any of its claims is.
+	Speaker uint64
+	// Floor is 0, or the seq below which some of its claims may have been dropped.
+	Floor uint64
 }
 
-func headKey(finding uint64) (key [8]byte) {
-	binary.BigEndian.PutUint64(key[:], finding)
-	return key
-}
+// Thinned reports whether the finding may have lost some claims. The links between
+// its steps may then lead nowhere, and their sums are only upper bounds.
+func (h *Head) Thinned() bool { return h.Floor != 0 }
 
 // Head returns a finding's head.
 func (ix *Index) Head(finding uint64) (Head, error) {
-	var n [4]uint64
-	var buffer [len(n) * binary.MaxVarintLen64]byte
-	key := headKey(finding)
-	value, found, err := ix.heads.Get(key[:], buffer[:0])
+	var n [6]uint64
+	var buffer [8 + len(n)*binary.MaxVarintLen64]byte
+	value, found, err := ix.heads.Get(seqKey(buffer[:0:8], finding), buffer[8:8])
 	if !found || err != nil {
-		return Head{Claims: 1, Last: finding, LastStep: finding}, err
+		return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}, err
 	}
 	_, err = readNumbers(value, n[:])
-	return Head{n[0], n[1], finding + n[2], finding + n[3]}, err
+	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5]}, err
+}
+
+func (w *Writer) putHead(finding uint64, h Head) {
+	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor)
+	w.heads.Put(w.scratch[:8], w.scratch[8:])
+}
+
+// lives reports whether any of a finding's claims is held. It leaves any error in *err.
+func (ix *Index) lives(finding uint64, err *error) bool {
+	if !ix.held.WasDropped(finding) {
+		return true
+	}
+	h, headErr := ix.Head(finding)
+	*err = cmp.Or(*err, headErr)
+	return !ix.held.WasDropped(h.Speaker)
 }
 
 // Each claim links to the one before it in its finding, and every markEvery-th is
@@ -61,9 +80,7 @@ func (w *Writer) join(r *Row, h Head) {
 	if h.Claims++; h.Claims%markEvery == 0 {
 		w.post(listOfMarks, r.Finding, r.Seq, nil)
 	}
-	w.scratch = binary.BigEndian.AppendUint64(w.scratch[:0], r.Finding)
-	w.scratch = appendNumbers(w.scratch, h.Claims, h.Relays, h.Last-r.Finding, h.LastStep-r.Finding)
-	w.heads.Put(w.scratch[:8], w.scratch[8:])
+	w.putHead(r.Finding, h)
 }
 
 // EachInFinding calls fn for a finding's claims from a seq on, in order, until it returns false.
@@ -72,8 +89,11 @@ func (ix *Index) EachInFinding(finding, from uint64, fn func(*Row) bool) error {
 	more := err == nil
 	var stretch []Row
 	upTo := func(last uint64, _ []byte) bool {
+		if ix.held.WasDropped(last) {
+			return true
+		}
 		stretch = stretch[:0]
-		for seq := last; seq >= from; {
+		for seq := last; seq >= from && !ix.held.WasDropped(seq); {
 			var r Row
 			if err = ix.readRow(seq, &r); err != nil {
 				more = false
@@ -86,10 +106,10 @@ func (ix *Index) EachInFinding(finding, from uint64, fn func(*Row) bool) error {
 		for i := range slices.Backward(stretch) {
 			more = more && fn(&stretch[i])
 		}
-		from = last + 1
+		from = max(from, last+1)
 		return more
 	}
-	if h.Claims >= markEvery {
+	if h.Claims >= markEvery || h.Thinned() {
 		if err := ix.eachPosting(listOfMarks, finding, from, upTo); err != nil {
 			return err
 		}

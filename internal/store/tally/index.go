@@ -6,7 +6,8 @@
 // lab's records is left to readers, who apply package standing to those facts.
 //
 // A claim is known here by its seq, its place in the order of acceptance, and a
-// finding by the seq of its first claim.
+// finding by the seq of its first claim, even after that has been dropped. Lists of
+// findings may name dead ones, whose claims have all been dropped.
 package tally
 
 import (
@@ -19,16 +20,16 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 5
+const Version = 6
 
 // Tables and Columns are what the index must be opened with.
 var (
 	Tables = []index.TableSpec{
-		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true},
+		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
 		{Name: "subjects"}, {Name: "postings"}, {Name: "retractions"},
 	}
 	Columns = []index.ColumnSpec{
-		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"}, {Name: "texts"},
+		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"},
 		{Name: "tags", Row: TagSize}, {Name: "signers", Whole: true},
 	}
 )
@@ -52,26 +53,33 @@ type Pinned struct {
 type Index struct {
 	findings    *index.Table // a finding's id → finding
 	heads       *index.Table // finding → Head, once it has a second claim
+	catalogue   *index.Table // the finding that a Block is known by → the Block
 	subjects    *index.Table // subjectKey
 	postings    *index.Table // postingKey
 	retractions *index.Table // retractionKey → the enrolment that signed its parent
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
-	texts *index.Column // the findings' subjects, for search
 	tags  *index.Column // the start of each claim's hash
 	Graph *lineage.Graph
+
+	tail Block // the catalogue's last
+	held *ledger.Tip
 }
 
-// Read returns the Index in parts. That of a snapshot is safe for concurrent use.
-func Read(parts Parts) Index {
+// Read returns the Index of a moment. It is safe for concurrent use.
+func Read(p Pinned) Index { return indexOf(p.Index, p.State.tail, p.Ledger.Tip) }
+
+func indexOf(parts Parts, tail Block, held *ledger.Tip) Index {
 	return Index{
-		findings: parts.Table("findings"), heads: parts.Table("heads"), subjects: parts.Table("subjects"),
-		postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		rows: parts.Column("rows"), notes: parts.Column("notes"), texts: parts.Column("texts"),
-		tags: parts.Column("tags"), Graph: lineage.NewGraph(parts.Column("lineage")),
+		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
+		subjects: parts.Table("subjects"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
+		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
+		Graph: lineage.NewGraph(parts.Column("lineage")), tail: tail, held: held,
 	}
 }
+
+func seqKey(key []byte, seq uint64) []byte { return binary.BigEndian.AppendUint64(key, seq) }
 
 // Claims returns the seq that the next claim will get.
 func (ix *Index) Claims() uint64 { return ix.rows.Len() / rowSize }

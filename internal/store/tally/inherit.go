@@ -48,6 +48,8 @@ func (h Inheritance) Confidence(ofSource *uint16) *uint16 {
 	return new(uint16(h.confidence - ownConfidence))
 }
 
+const inheritanceNumbers = 5
+
 func (w *Writer) appendInheritance(seq uint64, h Inheritance) noteRef {
 	return w.appendNote(uint64(h.run), seq-h.Source, h.Hops, h.confidence<<1|bit(h.BodyDropped), h.EvidenceDropped)
 }
@@ -58,7 +60,7 @@ func (ix *Index) Inheritance(r *Row) (Inheritance, error) {
 		run, err := ix.runOf(r)
 		return Inheritance{Source: r.Seq, run: run}, err
 	}
-	var n [5]uint64
+	var n [inheritanceNumbers]uint64
 	err := ix.readNote(r.note, n[:])
 	return Inheritance{
 		run: RunRef(n[0]), Source: r.Seq - n[1], Hops: n[2], confidence: n[3] >> 1, BodyDropped: n[3]&1 == 1, EvidenceDropped: n[4],

@@ -10,11 +10,12 @@ type listKind byte
 
 const (
 	// These lists rise.
-	listOfMarks  listKind = iota // every markEvery-th of a finding's claims
+	listOfMarks  listKind = iota // some of a finding's claims, from which links lead to all the rest
 	listOfSigner                 // the pages in which an enrolment has claims
 
 	// These fall.
-	listOfVerdict    // the pages in which findings with a verdictNumber start
+	listOfBlocks     // the catalogue's blocks
+	listOfVerdict    // those that have a verdictNumber
 	listOfOwnLevel   // the findings whose Own has reached a level
 	listOfCitedLevel // the findings whose Cited has
 )
@@ -27,7 +28,7 @@ func appendPostingKey(key []byte, kind listKind, number, seq uint64) []byte {
 }
 
 func (k listKind) flip(seq uint64) uint64 {
-	if k >= listOfVerdict {
+	if k >= listOfBlocks {
 		return ^seq
 	}
 	return seq
@@ -77,15 +78,6 @@ func (w *Writer) postLevels(finding uint64, before, after *Sum) {
 // Falling calls fn for the findings of a list that are not above from, newest first, until it returns false.
 type Falling func(from uint64, fn func(finding uint64) bool) error
 
-// All lists every finding.
-func (ix *Index) All() Falling {
-	return func(from uint64, fn func(uint64) bool) error {
-		return ix.scanRows(0, ix.above(from), false, func(seq uint64, b *rawRow) bool {
-			return b.field(atFinding) != seq || fn(seq)
-		})
-	}
-}
-
 // Reaching lists every finding that could have such a count and cited.
 func (ix *Index) Reaching(count, cited int) Falling {
 	kind, level := listOfOwnLevel, Level(count)
@@ -98,12 +90,4 @@ func (ix *Index) Reaching(count, cited int) Falling {
 	return func(from uint64, fn func(uint64) bool) error {
 		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, _ []byte) bool { return fn(finding) })
 	}
-}
-
-// above returns the end of the claims that are not above a seq.
-func (ix *Index) above(seq uint64) uint64 {
-	if seq < ix.Claims() {
-		return seq + 1
-	}
-	return ix.Claims()
 }

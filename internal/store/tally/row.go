@@ -3,8 +3,10 @@ package tally
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -20,7 +22,7 @@ type Row struct {
 	Kind    claim.Kind
 	Role    standing.Role
 
-	// link is the seq of the finding's claim before this one or, in its first claim, its verdictNumber.
+	// link is the seq of the finding's claim before this one.
 	link uint64
 	// note is a relay's Inheritance, or the rest of another claim's Step. Either starts with the claim's run.
 	note   noteRef
@@ -85,39 +87,40 @@ func (ix *Index) readRow(seq uint64, r *Row) error {
 	return err
 }
 
-// scanRows calls fn for the rows of [from, to), rising or else falling, until it returns false.
-func (ix *Index) scanRows(from, to uint64, rising bool, fn func(seq uint64, b *rawRow) bool) error {
-	const most = 128
-	from = max(from, ix.rows.First()/rowSize)
-	buffer := make([]byte, min(to-min(from, to), most)*rowSize)
-	for from < to {
-		n := min(to-from, most)
-		start := from
-		if rising {
-			from += n
-		} else {
-			to -= n
-			start = to
+// scan calls fn with a column's rows for [from, to), up to step at a time, until it
+// returns false. It gives those of all the held claims, and perhaps some of others.
+func (ix *Index) scan(column *index.Column, size, from, to, step uint64, fn func(first uint64, rows []byte) bool) error {
+	var buffer []byte
+	for from = ix.held.Next(from); from < to; {
+		n := min(to-from, step)
+		if from*size < column.First() {
+			n = 1 // a survivor of a generation that has gone
 		}
-		if err := ix.rows.ReadAt(buffer[:n*rowSize], start*rowSize); err != nil {
+		buffer = slices.Grow(buffer[:0], int(n*size))[:n*size]
+		if err := column.ReadAt(buffer, from*size); err != nil || !fn(from, buffer) {
 			return err
 		}
-		for i := range n {
-			if !rising {
-				i = n - 1 - i
-			}
-			if !fn(start+i, (*rawRow)(buffer[i*rowSize:])) {
-				return nil
-			}
-		}
+		from = ix.held.Next(from + n)
 	}
 	return nil
 }
 
-// EachRow calls fn for the rows of [from, to) in order, until it returns false.
+// scanRows calls fn for the held rows of [from, to) in order, until it returns false.
+func (ix *Index) scanRows(from, to uint64, fn func(seq uint64, b *rawRow) bool) error {
+	return ix.scan(ix.rows, rowSize, from, to, 128, func(seq uint64, rows []byte) bool {
+		for ; len(rows) > 0; seq, rows = seq+1, rows[rowSize:] {
+			if !ix.held.WasDropped(seq) && !fn(seq, (*rawRow)(rows)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// EachRow calls fn for the held rows of [from, to) in order, until it returns false.
 func (ix *Index) EachRow(from, to uint64, fn func(*Row) bool) error {
 	var r Row
-	return ix.scanRows(from, to, true, func(seq uint64, b *rawRow) bool {
+	return ix.scanRows(from, to, func(seq uint64, b *rawRow) bool {
 		b.decode(seq, &r)
 		return fn(&r)
 	})

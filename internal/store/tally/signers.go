@@ -19,7 +19,13 @@ type Records interface {
 // State is the part of the tally that is kept in memory. It never changes.
 type State struct {
 	Findings uint64
-	Census   standing.Census
+	tail     Block
+	Signing
+}
+
+// Signing is what is known of the enrolments that have signed a claim.
+type Signing struct {
+	Census standing.Census
 	// Edition changes whenever the Census comes to say something else of an enrolment that it had.
 	Edition uint64
 	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
@@ -30,14 +36,14 @@ type State struct {
 }
 
 // HasRetracted reports whether an origin has signed any retraction.
-func (s *State) HasRetracted(origin string) bool { return s.retractors[origin] != nil }
+func (s *Signing) HasRetracted(origin string) bool { return s.retractors[origin] != nil }
 
 // AnyRetracted reports whether any retraction is held.
-func (s *State) AnyRetracted() bool { return len(s.retractors) > 0 }
+func (s *Signing) AnyRetracted() bool { return len(s.retractors) > 0 }
 
 // CensusOf returns what other records would say of the same enrolments.
-func (s *State) CensusOf(records Records) standing.Census {
-	t := signerTable{State: State{ids: s.ids}, records: records}
+func (s *Signing) CensusOf(records Records) standing.Census {
+	t := signerTable{Signing: Signing{ids: s.ids}, records: records}
 	t.refresh()
 	return t.Census
 }
@@ -45,7 +51,7 @@ func (s *State) CensusOf(records Records) standing.Census {
 // signerTable numbers enrolments in the order in which their first claims were
 // accepted. The numbers belong to the index; names and revocations do not.
 type signerTable struct {
-	State
+	Signing
 	records   Records
 	column    *index.Column
 	numbers   map[claim.EnrolmentID]uint32

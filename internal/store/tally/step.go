@@ -74,6 +74,8 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	return nil
 }
 
+const firstStepNumbers, stepNumbers = 2, 14
+
 // appendStep stores what the step's row cannot tell. For most first steps that is nothing.
 func (w *Writer) appendStep(s *Step) noteRef {
 	if s.Steps > 1 {
@@ -95,11 +97,11 @@ func (r *Row) claim() standing.Claim {
 
 // StepOf returns the step of a claim that is no Bystander.
 func (ix *Index) StepOf(r *Row) (s Step, err error) {
-	var n [14]uint64
+	var n [stepNumbers]uint64
 	if !r.Starts() {
 		err = ix.readNote(r.note, n[:])
 	} else if r.note != 0 {
-		err = ix.readNote(r.note, n[:2])
+		err = ix.readNote(r.note, n[:firstStepNumbers])
 	}
 	s.Claim, s.Text = r.claim(), RunRef(n[0])
 	if s.Clock += n[1]; r.Starts() {

@@ -54,10 +54,12 @@ func appendKeyEnd(key []byte, finding uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(key, 0), ^finding)
 }
 
-// fileSubject makes a new finding findable by its subject.
-func (w *Writer) fileSubject(subject string, finding uint64) {
-	w.filed = appendFiled(w.filed[:0], subject)
-	w.appendText(w.filed, finding)
+func findingOfSubjectKey(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// file makes a new finding findable by its subject and verdict.
+func (w *Writer) file(c *claim.Claim, finding uint64) {
+	w.filed = appendFiled(w.filed[:0], c.Subject)
+	w.list(finding, w.filed, c.Verdict)
 	w.filed = appendKeyEnd(shifted(w.filed), finding)
 	w.subjects.Put(w.filed, nil)
 }
@@ -71,7 +73,7 @@ func (ix *Index) scanSubjects(prefix, from []byte, fn func(key []byte, finding u
 	if bytes.Compare(from, end) >= 0 {
 		return nil
 	}
-	return ix.subjects.Scan(from, end, func(key, _ []byte) bool { return fn(key, ^binary.BigEndian.Uint64(key[len(key)-8:])) })
+	return ix.subjects.Scan(from, end, func(key, _ []byte) bool { return fn(key, findingOfSubjectKey(key)) })
 }
 
 // EachWithPrefix calls fn, in the order of their keys and from one on, for the

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"bytes"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -21,23 +20,16 @@ func (w *Writer) appendTags(entries []*Entry) {
 
 // EachTagged calls fn for the claims whose hash starts with a tag, until it returns false.
 func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
-	const step = 256 << 10
-	var buffer []byte
-	for offset := ix.tags.First(); offset < ix.tags.Len(); offset += step {
-		size := int(min(step, ix.tags.Len()-offset))
-		buffer = slices.Grow(buffer[:0], size)[:size]
-		if err := ix.tags.ReadAt(buffer, offset); err != nil {
-			return err
-		}
+	return ix.scan(ix.tags, TagSize, 0, ix.Claims(), 128<<10, func(first uint64, tags []byte) bool {
 		for at := 0; ; at++ {
-			i := bytes.Index(buffer[at:], tag[:])
+			i := bytes.Index(tags[at:], tag[:])
 			if i < 0 {
-				break
+				return true
 			}
-			if at += i; at%TagSize == 0 && !fn((offset+uint64(at))/TagSize) {
-				return nil
+			at += i
+			if seq := first + uint64(at/TagSize); at%TagSize == 0 && !ix.held.WasDropped(seq) && !fn(seq) {
+				return false
 			}
 		}
-	}
-	return nil
+	})
 }

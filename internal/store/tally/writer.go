@@ -2,7 +2,6 @@ package tally
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -32,12 +31,15 @@ func (*Writer) Prepare(e *Entry) {
 // Writer adds claims to the index. It is for one goroutine at a time.
 type Writer struct {
 	Index
-	Meter   Meter
-	signers signerTable
+	Meter        Meter
+	signers      signerTable
+	findingCount uint64
+	ledger       *ledger.Writer
+	tip          ledger.Tip // as it was at the start of this turn
 
-	// Each enrolment's latest run, since an import gives the same one many times.
+	// Each enrolment's latest run, since an import gives the same one many times. It
+	// is forgotten at each commit, so that no claim refers to bytes of an earlier generation.
 	lastRuns map[uint32]storedRun
-	verdicts map[string]uint64 // some verdictNumbers
 
 	// Scratch space.
 	scratch, filed []byte
@@ -46,20 +48,22 @@ type Writer struct {
 }
 
 // Open returns the Writer of an index whose last commit had this Meta, or none.
-func Open(db Parts, meta []byte, records Records) (*Writer, error) {
+func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, error) {
 	w := &Writer{
-		Index: Read(db), signers: signerTable{records: records, column: db.Column("signers")},
-		lastRuns: map[uint32]storedRun{}, verdicts: map[string]uint64{},
+		signers:  signerTable{records: records, column: db.Column("signers")},
+		lastRuns: map[uint32]storedRun{}, ledger: l, tip: l.Tip(),
 	}
+	w.Index = indexOf(db, nil, &w.tip)
 	if err := w.signers.load(); err != nil {
 		return nil, err
 	}
 	if len(meta) > 0 {
 		n := make([]uint64, 1+2*len(w.signers.ids))
-		if _, err := readNumbers(meta, n); err != nil {
+		tail, err := readNumbers(meta, n)
+		if err != nil {
 			return nil, err
 		}
-		w.signers.Findings = n[0]
+		w.findingCount, w.tail = n[0], append(Block(nil), tail...)
 		for i := range w.signers.ids {
 			claims, bytes := n[1+2*i], n[2+2*i]
 			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
@@ -71,26 +75,26 @@ func Open(db Parts, meta []byte, records Records) (*Writer, error) {
 	return w, nil
 }
 
-// Meta returns what must be committed with the index: the number of findings, and
-// for each enrolment its usage and whether it has retracted.
+// Meta returns what must be committed with the index: the number of findings, for each
+// enrolment its usage and whether it has retracted, and the catalogue's last block.
 func (w *Writer) Meta() []byte {
 	var retracted lineage.Set
 	for _, n := range w.signers.retracted {
 		retracted.Add(n)
 	}
-	b := appendNumbers(nil, w.signers.Findings)
+	b := appendNumbers(nil, w.findingCount)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(retracted.Has(uint32(i))), u.Bytes)
 	}
-	return b
+	clear(w.lastRuns)
+	return append(b, w.tail...)
 }
 
 // State returns the state that goes with the writes so far.
-func (w *Writer) State() State {
-	s := w.signers.State
-	s.ids = slices.Clip(s.ids)
-	return s
-}
+func (w *Writer) State() State { return State{w.findingCount, w.tail, w.signers.Signing} }
+
+// look learns which claims have been dropped.
+func (w *Writer) look() { w.tip = w.ledger.Tip() }
 
 // SignersChanged heeds the records that have arrived, and reports whether State has changed.
 func (w *Writer) SignersChanged() bool {
@@ -103,6 +107,7 @@ func (w *Writer) SignersChanged() bool {
 
 // Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.
 func (w *Writer) Apply(entries []*Entry) error {
+	w.look()
 	for _, e := range entries {
 		w.prefetch(e)
 	}

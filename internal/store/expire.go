@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// repairsInTurn and blocksInTurn keep each turn of the writer to a few milliseconds.
+const repairsInTurn, blocksInTurn = 512, 32
+
+// Expire is Drop, with the tally put right. The doomed must include every claim that
+// cites one of them, and no retraction. spare runs as the writer just before the drop,
+// and takes out of doomed.Seqs whatever the claims that have come since need.
+//
+// One Expire runs at a time. Reclaim with a tally.Tracer then takes back the room.
+func (s *Store) Expire(ctx context.Context, doomed Doomed, spare func(now tally.Pinned) error) error {
+	plan, err := s.planDrop(ctx, doomed)
+	if err != nil {
+		return err
+	}
+	return s.dropAsPlanned(ctx, plan, doomed, spare)
+}
+
+// planDrop works out what dropping some claims needs, and does as much as can be done beforehand.
+func (s *Store) planDrop(ctx context.Context, doomed Doomed) (plan *tally.DropPlan, err error) {
+	err = s.Read(func(p tally.Pinned) (err error) {
+		ix := tally.Read(p)
+		plan, err = ix.PlanDrop(ctx, doomed.Seqs)
+		return err
+	})
+	for done := false; !done && err == nil; {
+		err = s.repair(ctx, func(w *tally.Writer) (err error) { done, err = w.Thin(plan, repairsInTurn); return err })
+	}
+	return plan, err
+}
+
+func (s *Store) dropAsPlanned(ctx context.Context, plan *tally.DropPlan, doomed Doomed, spare func(tally.Pinned) error) error {
+	err := s.Drop(func(w *tally.Writer, now tally.Pinned) (Doomed, error) {
+		if err := spare(now); err != nil {
+			return doomed, err
+		}
+		if err := w.Drop(plan, doomed.Seqs); err != nil {
+			return doomed, s.health.fail(err)
+		}
+		return doomed, nil
+	})
+	for done := false; !done && err == nil; {
+		var weeded []tally.Weeded
+		err = s.Read(func(p tally.Pinned) (err error) {
+			ix := tally.Read(p)
+			weeded, done, err = ix.Weed(plan, blocksInTurn)
+			return err
+		})
+		if err == nil {
+			err = s.repair(ctx, func(w *tally.Writer) error { w.Replace(weeded); return nil })
+		}
+	}
+	return err
+}
+
+// repair makes a change to the tally that changes no answer. It needs no room on the disk.
+func (s *Store) repair(ctx context.Context, change func(*tally.Writer) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.writer.turn(func(w *writer) error {
+		if err := change(w.tally); err != nil {
+			return s.health.fail(err)
+		}
+		w.publish()
+		return nil
+	})
+}

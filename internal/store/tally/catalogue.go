@@ -1,0 +1,161 @@
+package tally
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// The catalogue lists the findings in order, each with its folded subject and a
+// number for its verdict. It is all that search costs a node that is never searched.
+// It is cut into blocks, each known by the finding that it first started with. The
+// last block is in the State, and goes into the table when it is full.
+
+// Block is entries end to end: the subject's length (2 bytes), the finding (8), the verdict (4), the subject.
+type Block []byte
+
+const (
+	entryHeader = 2 + 8 + 4
+	// Blocks grow with the store between these sizes, so that a small one has some too.
+	leastBlock, MostBlock = 256, 16 << 10
+)
+
+// Listed is one entry of a Block.
+type Listed []byte
+
+// Finding returns the entry's finding, which may have been dropped.
+func (l Listed) Finding() uint64 { return binary.LittleEndian.Uint64(l[2:]) }
+
+func (l Listed) verdict() uint32 { return binary.LittleEndian.Uint32(l[10:]) }
+
+// Subject returns the finding's folded subject.
+func (l Listed) Subject() []byte { return l[entryHeader:] }
+
+// All yields the block's entries, oldest first.
+func (b Block) All(yield func(Listed) bool) {
+	for len(b) >= entryHeader {
+		end := min(entryHeader+int(binary.LittleEndian.Uint16(b)), len(b))
+		if !yield(Listed(b[:end])) {
+			return
+		}
+		b = b[end:]
+	}
+}
+
+// AppendFolded appends text with each letter in one case.
+func AppendFolded(b, text []byte) []byte {
+	for i := 0; i < len(text); {
+		if c := text[i]; c < utf8.RuneSelf {
+			if c-'A' < 26 {
+				c |= 0x20
+			}
+			b, i = append(b, c), i+1
+			continue
+		}
+		r, size := utf8.DecodeRune(text[i:])
+		b, i = utf8.AppendRune(b, unicode.ToLower(unicode.ToUpper(r))), i+size
+	}
+	return b
+}
+
+// verdictNumber names a verdict, however it is spelt. Verdicts may share one, so readers check.
+func verdictNumber(verdict string) uint32 {
+	if !isTrimmedASCII(verdict) || strings.ContainsFunc(verdict, func(r rune) bool { return 'A' <= r && r <= 'Z' }) {
+		verdict = claim.NormalVerdict(verdict)
+	}
+	return uint32(xxhash.Sum64String(verdict))
+}
+
+// list adds a new finding to the catalogue.
+func (w *Writer) list(finding uint64, filed []byte, verdict string) {
+	size := int(min(max(leastBlock, 8*w.findingCount), MostBlock))
+	if len(w.tail) > 0 && len(w.tail)+entryHeader+len(filed) > size {
+		w.closeBlock()
+	}
+	if w.tail == nil {
+		w.tail = make(Block, 0, size)
+	}
+	start := len(w.tail)
+	b := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(append(w.tail, 0, 0), finding), verdictNumber(verdict))
+	w.tail = AppendFolded(b, filed)
+	binary.LittleEndian.PutUint16(w.tail[start:], uint16(len(w.tail)-start-entryHeader))
+}
+
+func (w *Writer) closeBlock() {
+	block := Listed(w.tail).Finding()
+	var verdicts []uint32
+	for l := range w.tail.All {
+		verdicts = append(verdicts, l.verdict())
+	}
+	slices.Sort(verdicts)
+	for _, verdict := range slices.Compact(verdicts) {
+		w.post(listOfVerdict, uint64(verdict), block, nil)
+	}
+	w.post(listOfBlocks, 0, block, nil)
+	w.catalogue.Put(seqKey(nil, block), w.tail)
+	w.tail = nil
+}
+
+// Closed reports whether a block will get no more entries.
+func (ix *Index) Closed(block uint64) bool {
+	return len(ix.tail) == 0 || block != Listed(ix.tail).Finding()
+}
+
+// Block returns a block, which it may keep in buffer. One that has been swept away is empty.
+func (ix *Index) Block(block uint64, buffer []byte) (Block, error) {
+	if !ix.Closed(block) {
+		return ix.tail, nil
+	}
+	b, _, err := ix.catalogue.Get(seqKey(nil, block), buffer)
+	return b, err
+}
+
+// EachBlock calls fn, newest first, for the blocks that could hold findings not above from, until it returns false.
+func (ix *Index) EachBlock(from uint64, fn func(block uint64) bool) error {
+	return ix.eachBlockIn(listOfBlocks, 0, from, fn)
+}
+
+func (ix *Index) eachBlockIn(kind listKind, number, from uint64, fn func(block uint64) bool) error {
+	if len(ix.tail) > 0 && Listed(ix.tail).Finding() <= from && !fn(Listed(ix.tail).Finding()) {
+		return nil
+	}
+	return ix.eachPosting(kind, number, from, func(block uint64, _ []byte) bool { return fn(block) })
+}
+
+// listed lists the findings that are wanted in the blocks of a list.
+func (ix *Index) listed(kind listKind, number uint64, wanted func(Listed) bool) Falling {
+	return func(from uint64, fn func(uint64) bool) (err error) {
+		var b Block
+		var findings []uint64
+		listErr := ix.eachBlockIn(kind, number, from, func(block uint64) bool {
+			entries, readErr := ix.Block(block, b)
+			if findings, err = findings[:0], readErr; ix.Closed(block) {
+				b = entries // the buffer for the next
+			}
+			for l := range entries.All {
+				if l.Finding() <= from && wanted(l) {
+					findings = append(findings, l.Finding())
+				}
+			}
+			slices.Reverse(findings)
+			return err == nil && !slices.ContainsFunc(findings, func(finding uint64) bool { return !fn(finding) })
+		})
+		return cmp.Or(err, listErr)
+	}
+}
+
+// All lists every finding.
+func (ix *Index) All() Falling { return ix.listed(listOfBlocks, 0, func(Listed) bool { return true }) }
+
+// WithVerdict lists every finding that could have a verdict.
+func (ix *Index) WithVerdict(verdict string) Falling {
+	number := verdictNumber(verdict)
+	return ix.listed(listOfVerdict, uint64(number), func(l Listed) bool { return l.verdict() == number })
+}

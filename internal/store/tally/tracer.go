@@ -1,0 +1,133 @@
+package tally
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// Tracer says what the index keeps for whom, so that the room of dropped claims can be taken back.
+type Tracer struct{}
+
+// Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
+func (Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
+	ix := Read(p)
+	dead := func(finding uint64) bool {
+		var err error
+		return !ix.lives(finding, &err) && err == nil
+	}
+	allDead := func(b Block) bool {
+		for l := range b.All {
+			if !dead(l.Finding()) {
+				return false
+			}
+		}
+		return true
+	}
+	switch table {
+	case "findings":
+		return func(_, value []byte) bool { finding, _ := binary.Uvarint(value); return dead(finding) }
+	case "heads":
+		return func(key, _ []byte) bool { return dead(binary.BigEndian.Uint64(key)) }
+	case "subjects":
+		return func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) }
+	case "catalogue":
+		return func(_, value []byte) bool { return allDead(value) }
+	case "postings":
+		return func(key, value []byte) bool {
+			kind := listKind(key[0])
+			seq := kind.flip(binary.BigEndian.Uint64(key[listPrefixSize:]))
+			switch kind {
+			case listOfMarks:
+				return ix.held.WasDropped(seq)
+			case listOfSigner:
+				return !slices.ContainsFunc(slices.Collect(placesIn(seq, value)), func(seq uint64) bool { return !ix.held.WasDropped(seq) })
+			case listOfBlocks, listOfVerdict:
+				return ix.held.WasDropped(seq) && ix.lacks(seq, kind, uint32(binary.BigEndian.Uint64(key[1:])))
+			}
+			return dead(seq)
+		}
+	}
+	return nil
+}
+
+// lacks reports whether a block has no living finding or, for listOfVerdict, none with a verdict.
+func (ix *Index) lacks(block uint64, kind listKind, verdict uint32) bool {
+	b, err := ix.Block(block, nil)
+	for l := range b.All {
+		if (kind == listOfBlocks || l.verdict() == verdict) && ix.lives(l.Finding(), &err) {
+			return false
+		}
+	}
+	return err == nil && ix.Closed(block)
+}
+
+// Extents names the notes and lineage records that a claim wrote or refers to.
+func (Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, size uint64)) error {
+	ix := Read(p)
+	r, err := ix.Row(seq)
+	if err != nil {
+		return err
+	}
+	if r.note != 0 {
+		var buffer [mostNumbers * binary.MaxVarintLen64]byte
+		b, err := ix.noteBytes(r.note, buffer[:])
+		if err != nil {
+			return err
+		}
+		rest, err := readNumbers(b, make([]uint64, r.noteNumbers()))
+		if err != nil {
+			return err
+		}
+		keep("notes", uint64(r.note)-1, uint64(len(b)-len(rest)))
+	}
+	if r.Kind == claim.Observe && r.hasRun {
+		run, err := ix.runOf(&r)
+		if err != nil {
+			return err
+		}
+		text, err := ix.Run(run, new(RunText))
+		if keep("notes", uint64(run)-1, uint64(1+len(text))); err != nil {
+			return err
+		}
+	}
+	var records []uint64
+	if r.Kind == claim.Derive {
+		records = append(records, r.Origins.Ref, uint64(r.Anchor))
+	}
+	if r.Role != standing.Bystander && !r.Starts() {
+		h, err := ix.Head(r.Finding)
+		if err != nil {
+			return err
+		}
+		s, err := ix.StepOf(&r)
+		if err != nil {
+			return err
+		} else if seq >= h.Floor {
+			records = append(records, s.Own.Ref, s.Cited.Ref)
+		}
+	}
+	for _, ref := range records {
+		offset, size, err := ix.Graph.Extent(ref)
+		if err != nil {
+			return err
+		}
+		keep("lineage", offset, size)
+	}
+	return nil
+}
+
+// noteNumbers returns how many numbers the row's note has.
+func (r *Row) noteNumbers() int {
+	switch {
+	case r.Kind == claim.Relay:
+		return inheritanceNumbers
+	case r.Role == standing.Bystander:
+		return 1
+	case r.Starts():
+		return firstStepNumbers
+	}
+	return stepNumbers
+}
