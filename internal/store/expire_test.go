@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -100,6 +101,7 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 			w.check(s, w.claims)
 			must(t, s.Reclaim(t.Context(), tally.Tracer{}))
 			w.check(s, w.claims)
+			w.checkSurvey(t, s)
 			w.equal("findings", int(s.Stats().Findings), len(w.oracle(w.claims).findings))
 			switch w.rng.IntN(4) {
 			case 0:
@@ -117,32 +119,83 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 	})
 }
 
-// keepDeciders adds to a set whatever decides the counts of its findings, as a collector does.
-func (w *world) keepDeciders(t *testing.T, s *Store, kept claimSet) claimSet {
+func (w *world) checkSurvey(t *testing.T, s *Store) {
 	must(t, s.Read(func(p tally.Pinned) error {
-		survey, bySeq := s.Survey(t.Context(), p), map[uint64]*made{}
+		survey, o, reaches := s.Survey(p), w.oracle(w.claims), map[uint64]uint64{}
+		must(t, survey.EachReaching(0, survey.Claims(), func(seq, oldest uint64) bool { reaches[seq] = oldest; return true }))
 		for _, m := range w.claims {
-			bySeq[seqOf(t, p, m)] = m
-		}
-		for size := -1; size != len(kept); {
-			size = len(kept)
-			findings := map[uint64]bool{}
-			for m := range withAncestors(kept) {
-				row, err := survey.Index().Row(seqOf(t, p, m))
-				must(t, err)
-				findings[row.Finding] = true
+			seq := seqOf(t, p, m)
+			parents, err := survey.Parents(nil, seq)
+			must(t, err)
+			oldest, reaching := reaches[seq]
+			w.equal("parents", []any{len(parents), reaching}, []any{len(m.Parents), len(m.Parents) > 0})
+			for i, parent := range parents {
+				w.equal("a parent, within reach", parent == seqOf(t, p, w.byID[m.Parents[i]]) && parent >= oldest, true)
 			}
-			for finding := range findings {
-				seqs, err := survey.Deciders(finding, func(seq uint64) bool { return kept[bySeq[seq]] })
-				must(t, err)
-				for _, seq := range seqs {
-					kept[bySeq[seq]] = true
-				}
-			}
+			row, rowErr := survey.Row(seq)
+			atLeast, countErr := survey.CountAtLeast(row.Finding, 2)
+			steps, err := survey.Steps(row.Finding, seq+1)
+			must(t, errors.Join(rowErr, countErr, err))
+			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
+			w.equal("the last step", !states(m) || steps[len(steps)-1].Seq == seq, true)
 		}
 		return nil
 	}))
+}
+
+// deciders adds to a set what decides the counts of its findings: each enrolment's
+// first and last standing claim, and the original of each copy.
+func (o *oracle) deciders(kept claimSet) claimSet {
+	for size := -1; size != len(kept); {
+		size = len(kept)
+		for m := range withAncestors(kept) {
+			ends := map[*enrolment][]*made{}
+			for standing := range o.findings[findingOf(m)].standing {
+				ends[standing.by] = append(ends[standing.by], standing)
+			}
+			for _, claims := range ends {
+				slices.SortFunc(claims, func(a, b *made) int { return cmp.Or(cmp.Compare(a.At, b.At), byClaimID(a, b)) })
+				kept[claims[0]], kept[claims[len(claims)-1]] = true, true
+			}
+			if states(m) && o.live(m) {
+				kept[o.original(m)] = true
+			}
+		}
+	}
 	return kept
+}
+
+func TestAStreamThatMissedDroppedClaimsIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		s := w.open(disktest.New())
+		q := WatchQuery{Threshold: Threshold{MinCount: 2}, FromNow: true}
+		positions := func() (feedAt, watchAt string) {
+			feed, feedErr := s.Feed("")
+			watch, watchErr := s.Watch(q, "")
+			must(t, errors.Join(feedErr, watchErr))
+			return feed.Position(), watch.Position()
+		}
+		ada := w.observe(0, "x")
+		ingest(t, s, ada)
+		early, _ := positions()
+		ingest(t, s, w.observe(1, "x"))
+		feedAt, watchAt := positions()
+		again := w.observe(1, "x")
+		retraction := w.retract(1, again)
+		ingest(t, s, again, retraction)
+		w.expire(t, s, claimSet{ada: true, again: true, retraction: true}, func() []*made { return nil })
+
+		_, err := s.Feed(early)
+		w.equal("a feed that missed one", err, ErrGone)
+		feed, err := s.Feed(feedAt)
+		must(t, err)
+		w.equal("a feed that missed none", len(soon(t, feed.Next)), 2)
+		watch, err := s.Watch(q, watchAt)
+		must(t, err)
+		_, err = watch.Next(t.Context())
+		w.equal("a watch that can no longer be told of the fall", err, ErrGone)
+	})
 }
 
 func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
@@ -179,7 +232,7 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 						kept[m] = true
 					}
 				}
-				w.expire(t, s, w.keepDeciders(t, s, kept), func() []*made { return nil })
+				w.expire(t, s, before.deciders(kept), func() []*made { return nil })
 				must(t, s.Reclaim(t.Context(), tally.Tracer{}))
 				after := w.oracle(w.claims)
 				for id, was := range before.findings {

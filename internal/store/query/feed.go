@@ -29,7 +29,7 @@ func (q *Queries) Feed(lastEventID string) (*Feed, error) {
 	f.stream = stream[FeedEvent]{queries: q, advance: f.follow}
 	return f, q.read(context.Background(), func(v *view) (err error) {
 		if f.at = v.Head; lastEventID != "" {
-			f.at, _, err = v.parseToken(lastEventID)
+			f.at, _, err = v.resume(lastEventID)
 		}
 		return err
 	})
@@ -40,7 +40,7 @@ func (f *Feed) Position() string { return token(f.at, nil) }
 
 func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	const most = 1024
-	if !v.HasMark(f.at.Claims) {
+	if v.overtaken(f.at) {
 		return nil, false, ErrGone
 	}
 	end := min(v.Head.Claims, v.Next(f.at.Claims)+most)

@@ -66,8 +66,12 @@ func (v *view) parseCursor(cursor string) (key []byte, err error) {
 	if cursor == "" {
 		return nil, nil
 	}
-	if _, key, err = v.parseToken(cursor); errors.Is(err, ErrGone) {
-		err = ErrBadCursor
+	m, key, err := v.parseToken(cursor)
+	switch {
+	case !errors.Is(err, ErrGone):
+		return key, err
+	case v.overtaken(m): // its claim has expired, so its history cannot be checked
+		return key, nil
 	}
-	return key, err
+	return nil, ErrBadCursor
 }

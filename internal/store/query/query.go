@@ -118,6 +118,18 @@ func token(m ledger.Mark, rest []byte) string {
 	return base64.RawURLEncoding.EncodeToString(append(m.Append(make([]byte, 0, 64)), rest...))
 }
 
+// resume is parseToken for a stream. It is also ErrGone if claims that the stream would have gone on to have been dropped.
+func (v *view) resume(token string) (m ledger.Mark, rest []byte, err error) {
+	m, rest, err = v.parseToken(token)
+	if err == nil && m.Claims > 0 && v.Held()-v.HeldBefore(m.Claims) != v.Head.Claims-m.Claims {
+		err = ErrGone
+	}
+	return m, rest, err
+}
+
+// overtaken reports whether a stream is so far behind that the index has lost its place.
+func (v *view) overtaken(m ledger.Mark) bool { return m.Claims < v.First() && !v.HasMark(m.Claims) }
+
 // parseToken undoes token. A mark that this store's history does not pass through is ErrGone.
 func (v *view) parseToken(token string) (m ledger.Mark, rest []byte, err error) {
 	b, err := base64.RawURLEncoding.DecodeString(token)

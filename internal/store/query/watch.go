@@ -34,6 +34,8 @@ type Watch struct {
 	query   WatchQuery
 	wording wording
 	at      watchPosition
+	// fromEmpty says that the reader had been told nothing when this watch began.
+	fromEmpty bool
 }
 
 // Watch starts a watch after an event or, for "", with the findings that meet
@@ -44,6 +46,7 @@ func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
 	return w, q.read(context.Background(), func(v *view) (err error) {
 		if lastEventID != "" {
 			w.at, err = v.parseWatchPosition(lastEventID)
+			w.fromEmpty = w.at.Claims == 0
 			return err
 		}
 		w.at.Mark = v.Head
@@ -66,7 +69,7 @@ type batch struct {
 func (b *batch) full() bool { return b.bytes > 64<<10 }
 
 func (w *Watch) advance(v *view) (events []WatchEvent, idle bool, err error) {
-	if !v.means(&w.at) || !v.HasMark(w.at.Claims) {
+	if !v.means(&w.at) || v.overtaken(w.at.Mark) {
 		return nil, false, ErrGone
 	}
 	if heeded := v.census.Heeded(); w.at.scan == noScan && w.at.records.withdrawals != heeded {
@@ -124,6 +127,9 @@ func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 	}
 	var was *Finding
 	if w.at.scan == scanOfRecords {
+		if s.head.Thinned() && w.at.before.withdrawals < v.state.LastDrop.Withdrawals {
+			return ErrGone
+		}
 		f, err := v.numbers(&s, v.heeding(w.at.before), false)
 		if was = &f; err != nil {
 			return err
@@ -158,6 +164,8 @@ func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
 	}
 	if s.head, err = v.ix.Head(r.Finding); err != nil {
 		return err
+	} else if r.Seq < min(s.head.Floor, v.state.LastDrop.Claims) && !w.fromEmpty {
+		return ErrGone // claims that the reader was told of may have gone, because of this one
 	}
 	var was *Finding
 	if !r.Starts() {

@@ -57,7 +57,7 @@ func (p *watchPosition) token() string {
 
 func (v *view) parseWatchPosition(token string) (p watchPosition, err error) {
 	var b []byte
-	if p.Mark, b, err = v.parseToken(token); err != nil {
+	if p.Mark, b, err = v.resume(token); err != nil {
 		return p, err
 	}
 	for _, field := range p.fields() {

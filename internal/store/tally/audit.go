@@ -45,6 +45,10 @@ func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if err != nil {
 		return err
 	}
+	noted, err := a.w.Parents(nil, seq)
+	if a.expect(slices.Equal(noted, parentSeqs) || err != nil, "its note names other parents"); err != nil {
+		return err
+	}
 	signer, numbered := a.w.signers.numbers[h.Enrolment]
 	a.expect(numbered && r.Signer == signer && r.At == h.At && r.Kind == h.Kind && r.Role == roleOf(&r, parents), "its row is not its own")
 	for _, check := range []func(*Row, *ledger.Held, []Row) error{a.checkSummary, a.checkRun, a.checkPlace, a.checkStep} {

@@ -27,6 +27,10 @@ type DropPlan struct {
 	dead   *roaring64.Bitmap // findings
 }
 
+// DropMark is the claims and withdrawals that the choice of a drop may have heeded.
+// How a thinned finding stood before those can no longer be told.
+type DropMark struct{ Claims, Withdrawals uint64 }
+
 type mark struct{ finding, seq uint64 }
 
 type thinning struct{ finding, speaker uint64 }
@@ -168,7 +172,7 @@ func (w *Writer) Drop(p *DropPlan, doomed *roaring64.Bitmap) (err error) {
 			}
 		}
 	}
-	w.findingCount -= p.dead.GetCardinality()
+	w.findingCount, w.lastDrop = w.findingCount-p.dead.GetCardinality(), DropMark{p.claims, w.signers.Census.Heeded()}
 	return err
 }
 

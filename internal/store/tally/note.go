@@ -14,11 +14,12 @@ type noteRef uint64
 // RunRef refers to the text of a run. 0 is none. Equal texts may have different references.
 type RunRef noteRef
 
-// mostNumbers is the most that a note has.
+// mostNumbers is the most that a note has before its parents.
 const mostNumbers = 16
 
+// appendNote stores the note of the claim that is being applied.
 func (w *Writer) appendNote(numbers ...uint64) noteRef {
-	w.scratch = appendNumbers(w.scratch[:0], numbers...)
+	w.scratch = appendParents(appendNumbers(w.scratch[:0], numbers...), w.entry)
 	return noteRef(w.notes.Append(w.scratch) + 1)
 }
 

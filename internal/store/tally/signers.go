@@ -19,6 +19,7 @@ type Records interface {
 // State is the part of the tally that is kept in memory. It never changes.
 type State struct {
 	Findings uint64
+	LastDrop DropMark
 	tail     Block
 	Signing
 }

@@ -76,7 +76,7 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 
 const firstStepNumbers, stepNumbers = 2, 14
 
-// appendStep stores what the step's row cannot tell. For most first steps that is nothing.
+// appendStep stores what the step's row cannot tell. For an observation that starts a finding and has no run, that is nothing.
 func (w *Writer) appendStep(s *Step) noteRef {
 	if s.Steps > 1 {
 		return w.appendNote(
@@ -85,7 +85,7 @@ func (w *Writer) appendStep(s *Step) noteRef {
 			s.First.At, uint64(s.First.By), s.Last.At-s.First.At, uint64(s.Last.By),
 		)
 	}
-	if s.Text == 0 && s.Clock == s.At {
+	if s.Text == 0 && len(w.entry.Parents) == 0 {
 		return 0
 	}
 	return w.appendNote(uint64(s.Text), s.Clock-s.At)

@@ -72,16 +72,10 @@ func (Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, siz
 		return err
 	}
 	if r.note != 0 {
-		var buffer [mostNumbers * binary.MaxVarintLen64]byte
-		b, err := ix.noteBytes(r.note, buffer[:])
-		if err != nil {
+		_, size, err := ix.readParents(nil, &r)
+		if keep("notes", uint64(r.note)-1, uint64(size)); err != nil {
 			return err
 		}
-		rest, err := readNumbers(b, make([]uint64, r.noteNumbers()))
-		if err != nil {
-			return err
-		}
-		keep("notes", uint64(r.note)-1, uint64(len(b)-len(rest)))
 	}
 	if r.Kind == claim.Observe && r.hasRun {
 		run, err := ix.runOf(&r)
@@ -117,17 +111,4 @@ func (Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, siz
 		keep("lineage", offset, size)
 	}
 	return nil
-}
-
-// noteNumbers returns how many numbers the row's note has.
-func (r *Row) noteNumbers() int {
-	switch {
-	case r.Kind == claim.Relay:
-		return inheritanceNumbers
-	case r.Role == standing.Bystander:
-		return 1
-	case r.Starts():
-		return firstStepNumbers
-	}
-	return stepNumbers
 }

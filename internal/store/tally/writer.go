@@ -34,6 +34,7 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
+	lastDrop     DropMark
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
@@ -42,6 +43,7 @@ type Writer struct {
 	lastRuns map[uint32]storedRun
 
 	// Scratch space.
+	entry          *Entry
 	scratch, filed []byte
 	parents        []Row
 	summaries      []lineage.Summary
@@ -58,14 +60,14 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		return nil, err
 	}
 	if len(meta) > 0 {
-		n := make([]uint64, 1+2*len(w.signers.ids))
+		n := make([]uint64, 3+2*len(w.signers.ids))
 		tail, err := readNumbers(meta, n)
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.tail = n[0], append(Block(nil), tail...)
+		w.findingCount, w.lastDrop, w.tail = n[0], DropMark{n[1], n[2]}, append(Block(nil), tail...)
 		for i := range w.signers.ids {
-			claims, bytes := n[1+2*i], n[2+2*i]
+			claims, bytes := n[3+2*i], n[4+2*i]
 			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
 				w.signers.retracted = append(w.signers.retracted, uint32(i))
 			}
@@ -75,14 +77,14 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	return w, nil
 }
 
-// Meta returns what must be committed with the index: the number of findings, for each
+// Meta returns what must be committed with the index: the number of findings, the last drop, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last block.
 func (w *Writer) Meta() []byte {
 	var retracted lineage.Set
 	for _, n := range w.signers.retracted {
 		retracted.Add(n)
 	}
-	b := appendNumbers(nil, w.findingCount)
+	b := appendNumbers(nil, w.findingCount, w.lastDrop.Claims, w.lastDrop.Withdrawals)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(retracted.Has(uint32(i))), u.Bytes)
 	}
@@ -91,7 +93,7 @@ func (w *Writer) Meta() []byte {
 }
 
 // State returns the state that goes with the writes so far.
-func (w *Writer) State() State { return State{w.findingCount, w.tail, w.signers.Signing} }
+func (w *Writer) State() State { return State{w.findingCount, w.lastDrop, w.tail, w.signers.Signing} }
 
 // look learns which claims have been dropped.
 func (w *Writer) look() { w.tip = w.ledger.Tip() }
@@ -115,10 +117,12 @@ func (w *Writer) Apply(entries []*Entry) error {
 		if e.Seq != w.Claims() {
 			return fmt.Errorf("%w: claim %d comes after %d rows", ledger.ErrInconsistent, e.Seq, w.Claims())
 		}
+		w.entry = e
 		if err := w.apply(e); err != nil {
 			return err
 		}
 	}
+	w.entry = nil
 	w.appendTags(entries)
 	w.Meter.add(time.Now(), entries)
 	return nil
