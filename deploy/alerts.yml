@@ -15,7 +15,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is still catching up, and refuses reads."
+          summary: "{{ $labels.instance }} refuses reads. Its /healthz gives the reason."
 
       # One alert for the lab, and none for a few dead machines, which have their own.
       - alert: EchomemSplit
@@ -23,28 +23,30 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes see under 90% of the lab, so their counts may be too low."
+          summary: "{{ $value }} nodes see under 90% of the lab, so their counts may be too high or too low."
 
+      # The lag is usually under a second. At 5 s the node stops answering, which has its own alert.
       - alert: EchomemLagging
-        expr: echomem_lag_seconds > 60 and echomem_ready == 1
+        expr: echomem_lag_seconds > 3 and echomem_ready == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not been level with its tree for over a minute."
+          summary: "{{ $labels.instance }} stays over 3 s behind the lab, and will refuse reads at 5 s."
 
       - alert: EchomemClaimsWithOneCopy
-        expr: echomem_one_copy_claims > 0
+        expr: echomem_one_copy_claims > 0 and echomem_roster_nodes > 1
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} holds {{ $value }} claims that no peer has. Do not wipe it."
 
+      # In a split claims wait as a matter of course. One dead machine, or a tenth of them, is no split.
       - alert: EchomemPendingClaims
-        expr: echomem_pending_claims > 0 and echomem_connected_nodes == echomem_roster_nodes
+        expr: echomem_pending_claims > 0 and echomem_roster_nodes - echomem_connected_nodes <= clamp_min(0.1 * echomem_roster_nodes, 1)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} claims on {{ $labels.instance }} wait for parents that no node has."
+          summary: "{{ $value }} claims on {{ $labels.instance }} wait for parents that no node in reach has."
 
       - alert: EchomemRefusingLoad
         expr: rate(echomem_refusals_total{code="429"}[5m]) > 0
@@ -52,6 +54,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps answering 429: it is overloaded, or its pending pool is full."
+
+      - alert: EchomemRunawayAgent
+        expr: rate(echomem_agent_throttled_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Agent {{ $labels.agent }} on {{ $labels.instance }} publishes more than its allowance, and is being slowed."
 
       - alert: EchomemDiskFilling
         expr: predict_linear(echomem_disk_free_bytes[1h], 24 * 3600) < 0
@@ -64,7 +73,7 @@ groups:
         expr: echomem_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} answers publishes with 507, and falls behind."
+          summary: "{{ $labels.instance }} answers publishes with 507, and soon refuses reads."
 
       - alert: EchomemStoreReopened
         expr: increase(echomem_store_reopens_total[1h]) > 0

@@ -105,7 +105,7 @@ func followGuide(t *testing.T, archive, guide, checks string) {
 	guide = strings.NewReplacer(places...).Replace(guide)
 	script := read(t, "testdata/machines.sh") + checks + guideScript(t, guide, checks)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	machinesDir := t.TempDir()
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)

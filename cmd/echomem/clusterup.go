@@ -13,8 +13,8 @@ import (
 	"tallowreach.example/echomem/internal/terminal"
 )
 
-// waitNoticeEvery is how often `cluster up` says that it is still waiting.
-const waitNoticeEvery = 10 * time.Second
+// waitNoticeEvery is how often `cluster up` asks what its nodes are waiting for.
+const waitNoticeEvery = 3 * time.Second
 
 func newClusterUpCommand() *cobra.Command {
 	var (
@@ -84,13 +84,14 @@ func supervise(ctx context.Context, w io.Writer, processes []*cluster.Process, s
 	notices := time.NewTicker(waitNoticeEvery)
 	defer notices.Stop()
 
-	for running := len(processes); running > 0; {
+	for running, said := len(processes), ""; running > 0; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-notices.C:
-			if err := cluster.CheckReady(ctx, processes...); err != nil {
-				terminal.Printf(w, "Still waiting: %v", err)
+			if err := cluster.CheckReady(ctx, processes...); err != nil && err.Error() != said {
+				said = err.Error()
+				terminal.Printf(w, "Still waiting. %s", said)
 			}
 		case <-ready:
 			ready = nil

@@ -20,7 +20,7 @@ tests:
         alertname: EchomemCatchingUp
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
-            exp_annotations: {summary: "bad is still catching up, and refuses reads."}
+            exp_annotations: {summary: "bad refuses reads. Its /healthz gives the reason."}
   - interval: 1m
     input_series:
       - {series: 'echomem_connected_nodes{instance="bad"}', values: 10x60}
@@ -32,10 +32,10 @@ tests:
         alertname: EchomemSplit
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "1 nodes see under 90% of the lab, so their counts may be too low."}
+            exp_annotations: {summary: "1 nodes see under 90% of the lab, so their counts may be too high or too low."}
   - interval: 1m
     input_series:
-      - {series: 'echomem_lag_seconds{instance="bad"}', values: 0+60x60}
+      - {series: 'echomem_lag_seconds{instance="bad"}', values: 4x60}
       - {series: 'echomem_ready{instance="bad"}', values: 1x60}
       - {series: 'echomem_lag_seconds{instance="filling"}', values: 0+60x60}
       - {series: 'echomem_ready{instance="filling"}', values: 0x60}
@@ -44,11 +44,15 @@ tests:
         alertname: EchomemLagging
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
-            exp_annotations: {summary: "bad has not been level with its tree for over a minute."}
+            exp_annotations: {summary: "bad stays over 3 s behind the lab, and will refuse reads at 5 s."}
   - interval: 1m
     input_series:
       - {series: 'echomem_one_copy_claims{instance="bad"}', values: 7x60}
       - {series: 'echomem_one_copy_claims{instance="healed"}', values: 7x50 0x10}
+      - {series: 'echomem_one_copy_claims{instance="only"}', values: 7x60}
+      - {series: 'echomem_roster_nodes{instance="bad"}', values: 3x60}
+      - {series: 'echomem_roster_nodes{instance="healed"}', values: 3x60}
+      - {series: 'echomem_roster_nodes{instance="only"}', values: 1x60}
     alert_rule_test:
       - eval_time: 1h
         alertname: EchomemClaimsWithOneCopy
@@ -58,7 +62,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'echomem_pending_claims{instance="bad"}', values: 4x60}
-      - {series: 'echomem_connected_nodes{instance="bad"}', values: 3x60}
+      - {series: 'echomem_connected_nodes{instance="bad"}', values: 2x60} # one node is dead
       - {series: 'echomem_roster_nodes{instance="bad"}', values: 3x60}
       - {series: 'echomem_pending_claims{instance="split"}', values: 4x60}
       - {series: 'echomem_connected_nodes{instance="split"}', values: 1x60}
@@ -68,7 +72,7 @@ tests:
         alertname: EchomemPendingClaims
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
-            exp_annotations: {summary: "4 claims on bad wait for parents that no node has."}
+            exp_annotations: {summary: "4 claims on bad wait for parents that no node in reach has."}
   - interval: 1m
     input_series:
       - {series: 'echomem_refusals_total{instance="bad", code="429"}', values: 0+5x60}
@@ -98,7 +102,7 @@ tests:
         alertname: EchomemDiskFull
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
-            exp_annotations: {summary: "bad answers publishes with 507, and falls behind."}
+            exp_annotations: {summary: "bad answers publishes with 507, and soon refuses reads."}
   - interval: 1m
     input_series:
       - {series: 'echomem_store_reopens_total{instance="bad"}', values: 0x30 1x30}
@@ -109,3 +113,13 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations: {summary: "bad met damage or a failed fsync. Check its disk."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_agent_throttled_total{instance="bad", agent="loop"}', values: 0+50x60}
+      - {series: 'echomem_agent_throttled_total{instance="bad", agent="calm"}', values: 3x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemRunawayAgent
+        exp_alerts:
+          - exp_labels: {instance: bad, agent: loop, severity: warning}
+            exp_annotations: {summary: "Agent loop on bad publishes more than its allowance, and is being slowed."}

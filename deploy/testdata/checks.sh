@@ -29,6 +29,9 @@ refused_with() {
 
 count() { as "$1" "$2" findings overflow --json | jq '.findings[0].count'; }
 roster() { as "$1" "$2" roster --json | jq -r '[.nodes[].name] | sort | join(" ")'; }
+alone() { echomem findings --prefix alone --limit 5000 --json | jq '.findings | length'; }
+leaked() { as "$1" "$2" explain staging-db --json | jq -r '.. | strings | select(contains("hunter2"))'; }
+posted() { jq -rs 'map("\(.subject) \(if .fell then "fell" else .count end)") | join(", ")' "$POSTS"; }
 pending() { echomem status --json | jq .pending; }
 peer_of_rack3() { echomem roster --json | jq -r '.nodes[] | select(.name == "rack3") | .peer'; }
 
@@ -52,16 +55,50 @@ after_add_move_or_rekey_an_agent() {
 	as rack4 fuzz-5 observe overflow exploitable
 	becomes 5 count rack5 triage-5
 	refused_with 401 rack5 fuzz-5
+	as rack1 pager observe overflow exploitable && fail "a read-only token published"
+	as rack1 pager status
 }
 
 after_change_a_node_s_address() { becomes "$ANNEX" peer_of_rack3; }
 
-after_retire_or_revoke() {
-	# triage-2 and triage-5 are out. fuzz-5 observed it again after its move.
-	[[ $(count rack1 operator) == 3 ]] || fail "revoke returned before the count showed it"
-	becomes 3 count rack2 fuzz-2
-	refused_with 403 rack2 triage-2
+# The machine that is retired holds claims that it took while no peer ran.
+before_retire_a_machine_1() {
+	local node
+	for node in rack1 rack2 rack3 rack4; do ssh "root@$node" systemctl stop echomem; done
+	seq 2000 | jq -c '{kind: "observe", subject: "alone \(.)", verdict: "seen"}' | as rack5 triage-5 import -
+	for node in rack1 rack2 rack3 rack4; do ssh "root@$node" systemctl start echomem; done
+}
+
+after_retire_a_machine() {
+	wait_ready rack1
 	becomes "rack1 rack2 rack3 rack4" roster rack4 fuzz-4
+	becomes 2000 alone
+}
+
+after_withdraw_claims() {
+	# reviewer, triage-2 and triage-5 are out. fuzz-5 observed it again after its move.
+	[[ $(count rack1 operator) == 2 ]] || fail "revoke returned before the count showed it"
+	becomes 2 count rack2 fuzz-2
+	refused_with 403 rack2 triage-2
+	as rack2 reviewer observe overflow exploitable
+	becomes 3 count rack1 operator
+}
+
+after_withhold_text() { becomes "" leaked rack4 fuzz-4; }
+
+# The webhook refuses its first post, and logs the others. The pager is killed, and moves to another node.
+after_send_escalations_to_a_webhook() {
+	local pager=$! second
+	becomes "overflow 3" posted
+	as rack1 triage-1 observe double-free exploitable
+	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
+	as rack1 triage-1 observe noise benign
+	as rack3 fuzz-3 observe noise benign
+	becomes "overflow 3, double-free 2" posted
+	kill -KILL "$pager"
+	as rack3 fuzz-3 retract "$second"
+	as rack4 fuzz-4 watch --min-count 2 --verdict exploitable --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"
+	becomes "overflow 3, double-free 2, double-free fell" posted
 }
 
 after_upgrade() { [[ $(count rack4 fuzz-4) == 3 ]] || fail "a restart changed a count"; }
@@ -90,7 +127,10 @@ before_export_and_restore_2() {
 
 after_export_and_restore() {
 	becomes 3 count rack3 fuzz-3
+	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3
 	as rack2 fuzz-2 observe overflow exploitable
 	[[ $(count rack2 fuzz-2) == 3 ]] || fail "an agent of the new lab became a second origin"
 }
+
+after_keep_a_fixed_amount() { [[ $(alone) == 2000 ]] || fail "a claim that the policy keeps is gone"; }

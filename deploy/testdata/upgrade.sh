@@ -39,4 +39,10 @@ after_upgrade() {
 	[[ $(waiting) == "$pending_id" ]] || fail "the pending claim is lost"
 	[[ $(echomem observe again seen --at 2026-01-02T03:04:05Z --json | jq -r .id) == "$same_id" ]] || fail "a request has another id"
 	refused_with 403 rack2 triage-2
+
+	# The rest of the guide expects empty pools. Peers now hold a copy of a pending claim.
+	for place in "rack3 fuzz-3" "rack1 operator" "rack2 fuzz-2" "rack4 fuzz-4"; do
+		# shellcheck disable=SC2086
+		as $place pending purge --all --dir "$MACHINES/${place% *}/var/lib/echomem"
+	done
 }

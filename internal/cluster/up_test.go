@@ -4,12 +4,12 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -102,17 +102,16 @@ func TestUpOutlivesAKilledNodeAndStopsTheRestCleanly(t *testing.T) {
 }
 
 func TestUpStartsOneHostsNodesAndTakesThemAlongIfKilled(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("needs Linux's loopback range, and its signal on a parent's death")
-	}
 	t.Parallel()
 	made := must(cluster.Init(t.TempDir(), cluster.Plan{Nodes: 3, Hosts: []string{"127.0.0.2", "127.0.0.3"}, Port: reservePorts(t, 6)}))
 	u := startUp(t, "--dir", made.Dir, "--host", "127.0.0.2")
-	u.await("2 nodes ready")
+	u.await("Still waiting.*n0001") // a first start needs every founder
 	if !answers(made.Nodes[0]) || answers(made.Nodes[1]) || !answers(made.Nodes[2]) {
 		t.Error("want the first and third nodes running")
 	}
-	if err := u.Process.Kill(); err != nil {
+	other := startUp(t, "--dir", made.Dir, "--host", "127.0.0.3")
+	u.await("2 nodes ready")
+	if err := errors.Join(u.Process.Kill(), other.Process.Kill()); err != nil {
 		t.Fatal(err)
 	}
 	for _, n := range made.Nodes {

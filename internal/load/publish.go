@@ -141,7 +141,10 @@ func (r *run) accepted(c *traffic.Claim, unsigned claim.Claim, reply client.Clai
 		return
 	}
 	c.Settle(id, fate)
-	block, _, _ := claim.Seal(unsigned, measuringKey) // valid: the node has just sealed it
+	var block claim.Block
+	if r.timed(c) {
+		block, _, _ = claim.Seal(unsigned, measuringKey) // valid: the node has just sealed it
+	}
 	for _, early := range r.ledger.admit(c, id, block.Size(), r.timed(c)) {
 		early.feed.match([]sighting{early})
 	}
