@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Finds the most that a lab on a few cores can take, and then offers it twice that.
+# Finds the most that a lab on a few cores can spread within 2 s, and then offers it twice that.
 # The load runs on the machine's other cores. It needs jq and taskset. To measure
 # an older program, name this one in $LOAD and add --findings 0.
 #
@@ -25,8 +25,8 @@ while true; do
 	row=$(offer "$rate" 12s "${@:5}")
 	echo "$row"
 	read -r _ stored _ _ _ p99 _ <<<"$row"
-	((p99 > 2000 || stored < best)) || best=$stored
-	((p99 <= 2000 && stored * 100 >= rate * 95)) || break
+	((p99 <= 2000 && stored > best)) || break
+	best=$stored
 	rate=$((rate * 13 / 10))
 done
 ((best > 0)) || { echo "the lab cannot take $rate a second: start lower" >&2 && exit 1; }
