@@ -1,0 +1,190 @@
+package expiry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+const second = 1_000_000
+
+// block is a claim of the model. Its number stands for its hash.
+type block struct {
+	number, finding, clock, at uint64
+	kind                       claim.Kind
+	agent, run                 uint32
+	parents                    []*block
+	own                        bool // its agent signed all of its roots
+	cited, lost                bool
+}
+
+func compareIDs(a, b *block) int {
+	return cmp.Or(cmp.Compare(a.clock, b.clock), cmp.Compare(a.number, b.number))
+}
+
+func (b *block) states() bool { return b.kind == claim.Observe || b.kind == claim.Derive }
+
+// records is what the authority has said. It never changes.
+type records struct {
+	version int
+	policy  identity.Retention
+	signers []identity.Signer
+}
+
+// disk is a node's claims, as plainly as they can be kept. It implements Claims.
+type disk struct {
+	log      []*block // by seq; nil once dropped
+	seqs     map[*block]uint64
+	findings map[uint64][]*block
+	dropped  map[*block]bool
+	records  records
+	horizon  uint64
+}
+
+func newDisk(r records) *disk {
+	return &disk{seqs: map[*block]uint64{}, findings: map[uint64][]*block{}, dropped: map[*block]bool{}, records: r}
+}
+
+func (d *disk) clone() *disk {
+	return &disk{slices.Clone(d.log), maps.Clone(d.seqs), maps.Clone(d.findings), maps.Clone(d.dropped), d.records, d.horizon}
+}
+
+func (d *disk) holds(b *block) bool { _, held := d.seqs[b]; return held }
+
+func (d *disk) add(b *block) {
+	d.seqs[b], d.log = uint64(len(d.log)), append(d.log, b)
+	d.findings[b.finding] = append(slices.Clip(d.findings[b.finding]), b)
+}
+
+func (d *disk) count(before uint64) (n uint64) {
+	for _, b := range d.log {
+		if b != nil && b.clock < before {
+			n++
+		}
+	}
+	return n
+}
+
+func (d *disk) where(wanted func(*block) bool) (found []*block) {
+	for _, b := range d.log {
+		if b != nil && wanted(b) {
+			found = append(found, b)
+		}
+	}
+	return found
+}
+
+func (d *disk) all() []*block { return d.where(func(*block) bool { return true }) }
+
+func (d *disk) before(clock uint64) []*block {
+	return d.where(func(b *block) bool { return b.clock < clock })
+}
+
+func (d *disk) inFinding(finding uint64) []*block {
+	return d.findings[finding]
+}
+
+func (d *disk) End() uint64 { return uint64(len(d.log)) }
+
+func (d *disk) Claim(seq uint64) (Claim, error) {
+	return Claim{seq, d.log[seq].finding, d.log[seq].kind}, nil
+}
+
+func (d *disk) list(blocks []*block, fn func(Claim) bool) error {
+	for _, b := range blocks {
+		if b != nil && !fn(Claim{d.seqs[b], b.finding, b.kind}) {
+			break
+		}
+	}
+	return nil
+}
+
+func (d *disk) Each(from, to uint64, fn func(Claim) bool) error { return d.list(d.log[from:to], fn) }
+
+func (d *disk) EachCiting(set *roaring64.Bitmap, fn func(uint64) bool) error {
+	return d.list(d.log, func(c Claim) bool { return set.Contains(c.Seq) || fn(c.Seq) })
+}
+
+func (d *disk) Parents(dst []uint64, seq uint64) ([]uint64, error) {
+	for _, parent := range d.log[seq].parents {
+		dst = append(dst, d.seqs[parent])
+	}
+	return dst, nil
+}
+
+func (d *disk) Size(finding uint64) (uint64, error) { return uint64(len(d.inFinding(finding))), nil }
+
+func (d *disk) CountAtLeast(finding uint64, count int) (bool, error) {
+	return len(d.records.stand(d.inFinding(finding)).agents) >= count, nil
+}
+
+func (d *disk) EachInFinding(finding uint64, fn func(Claim) bool) error {
+	return d.list(d.inFinding(finding), fn)
+}
+
+func (d *disk) Steps(finding, below uint64) (steps []standing.Claim, err error) {
+	for _, b := range d.inFinding(finding) {
+		step := standing.Claim{Seq: d.seqs[b], Clock: b.clock, At: b.at, Enrolment: b.agent, Role: standing.Borrowed}
+		if b.kind == claim.Retract {
+			step.Role, step.Target = standing.Retraction, b.parents[0].agent
+		} else if b.own {
+			step.Role, step.Run = standing.Own, b.run
+		}
+		if b.kind != claim.Relay && step.Seq < below {
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
+}
+
+func (d *disk) Census() *standing.Census {
+	e := standing.NewEnroller(1)
+	for _, s := range d.records.signers {
+		e.Add(s)
+	}
+	return new(e.Census())
+}
+
+func (d *disk) Order(*error) standing.Order {
+	return func(a, b *standing.Claim) int { return compareIDs(d.log[a.Seq], d.log[b.Seq]) }
+}
+
+// numbers is how a finding stands.
+type numbers struct {
+	agents      []uint32
+	first, last uint64
+}
+
+func (n numbers) equal(o numbers) bool {
+	return slices.Equal(n.agents, o.agents) && n.first == o.first && n.last == o.last
+}
+
+func retracted(b *block, finding []*block) bool {
+	return slices.ContainsFunc(finding, func(r *block) bool {
+		return r.kind == claim.Retract && r.agent == b.agent && compareIDs(b, r) < 0
+	})
+}
+
+// stand applies the rules of the count to a finding's claims, without package standing.
+func (r records) stand(finding []*block) (n numbers) {
+	live := slices.DeleteFunc(slices.Clone(finding), func(b *block) bool {
+		s := r.signers[b.agent]
+		voided := slices.ContainsFunc(s.Voids, func(v identity.Void) bool { return v.Covers(b.at) })
+		return !b.states() || !b.own || s.RevokedAt != 0 || voided || retracted(b, finding)
+	})
+	slices.SortFunc(live, compareIDs)
+	for _, b := range live {
+		if b.run == 0 || live[slices.IndexFunc(live, func(o *block) bool { return o.run == b.run })].agent == b.agent {
+			n.agents, n.first, n.last = append(n.agents, b.agent), min(cmp.Or(n.first, b.at), b.at), max(n.last, b.at)
+		}
+	}
+	slices.Sort(n.agents)
+	n.agents = slices.Compact(n.agents)
+	return n
+}

@@ -1,0 +1,59 @@
+// Package expiry holds the rules of what a node keeps: where its horizon is, which
+// older claims stay, and which it takes from a peer. It does no I/O and reads no clock.
+package expiry
+
+import (
+	"slices"
+	"sort"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// Now returns the time by which a node judges age: its own clock, or the median of
+// that and its peers' if that is earlier. So it takes two wrong clocks to make it late.
+func Now(own uint64, peers []uint64) uint64 {
+	clocks := append(slices.Clone(peers), own)
+	slices.Sort(clocks)
+	return min(own, clocks[(len(clocks)-1)/2])
+}
+
+// Counter returns how many of a node's claims have a clock below one, which is never 0.
+type Counter func(before uint64) uint64
+
+// Horizon returns the latest multiple of the policy's step that is AtLeast before now, and
+// has its number of Claims between it and now. It is never below least, the last that the
+// same policy gave. It is 0 if there is none.
+func Horizon(p identity.Retention, now, least uint64, count Counter) uint64 {
+	step, dated := uint64(p.Step.Microseconds()), count(now+1)
+	latest := now - min(now, uint64(p.AtLeast.Microseconds()))
+	allows := func(steps int) bool {
+		h := least + uint64(steps)*step
+		return h <= latest && dated-count(h) >= p.Claims
+	}
+	if dated < p.Claims || !allows(1) {
+		return least
+	}
+	return least + step*uint64(sort.Search(int((latest-least)/step), func(i int) bool { return !allows(i + 1) }))
+}
+
+// Collection is the last that a node has completed. The zero value is none.
+type Collection struct {
+	Policy  identity.Retention
+	Horizon uint64
+	// Digest is of the claims before Horizon that it left.
+	Digest uint64
+}
+
+// Vouches returns the horizon under which a peer that follows a policy may take it that
+// this node keeps what it holds. The peer takes no claim from before a later one of its own.
+func (c Collection) Vouches(policy identity.Retention) uint64 {
+	if c.Policy != policy {
+		return 0
+	}
+	return c.Horizon
+}
+
+// Differs reports whether two collections were alike but for what they left. Each node then takes what the other kept.
+func (c Collection) Differs(other Collection) bool {
+	return c.Policy == other.Policy && c.Horizon == other.Horizon && c.Digest != other.Digest
+}
