@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"time"
@@ -138,7 +139,7 @@ func (in *blockImport) ingestWindow() error {
 			return err
 		}
 	}
-	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{})
+	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{Vouched: math.MaxUint64})
 	if err != nil {
 		return err
 	}

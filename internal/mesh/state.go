@@ -12,6 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // StateFile is the name of the mesh's file in a store's folder, and of its copy in the node's. A store whose file is
@@ -114,7 +115,8 @@ func (f *stateFiles) read(fsys disk.FS, dir string) (saved, error) {
 // holds reports whether the log still has all that it had when s was saved.
 func (f *stateFiles) holds(s saved) bool {
 	stamp, err := f.Store.Stamp(s.Position)
-	return err == nil && stamp == s.Stamp
+	expired := errors.Is(err, store.ErrNoSuchPosition) && s.Position < f.Store.Head()
+	return expired || err == nil && stamp == s.Stamp
 }
 
 func (f *stateFiles) save(state protocol.State) error {

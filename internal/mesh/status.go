@@ -55,6 +55,13 @@ func (m *Mesh) Status() Status {
 	return status
 }
 
+// PeerClocks returns what the wall clocks of the peers that this node has heard lately read now, in microseconds
+// since 1970. Peers tell them only in a lab that lets claims expire.
+func (m *Mesh) PeerClocks() (clocks []uint64) {
+	m.input(func(now time.Duration) { clocks = m.machine.PeerClocks(now) })
+	return clocks
+}
+
 // maxJump is how far the wall clock may run ahead of the monotonic one before the machine is taken to have been suspended.
 const maxJump = time.Second
 

@@ -41,6 +41,9 @@ type Result struct {
 type IngestOptions struct {
 	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
 	Source uint64
+	// Vouched is a horizon under which the blocks are known to be kept. Unless it is at
+	// least Expiry's Floor, new blocks from before that are refused with ErrExpired.
+	Vouched uint64
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.

@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/query"
@@ -67,6 +68,7 @@ type Store struct {
 	checkpoints  *checkpoints
 
 	droppedBefore atomic.Uint64
+	collected     atomic.Pointer[expiry.Collection]
 	readers       readers
 	collecting    sync.Mutex // held for a Drop or a Reclaim
 

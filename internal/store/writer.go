@@ -30,7 +30,8 @@ type writer struct {
 	plan       plan
 	generation uint64 // the seq at which the last one ended
 
-	runs runs
+	runs  runs
+	floor atomic.Uint64 // see Expiry; changed under mu
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
 	unflushed, uncovered atomic.Int64
 }
@@ -70,6 +71,11 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	var orphans []*candidate
 	for _, c := range candidates {
 		c.source = o.Source
+		if refused, err := w.refuseExpired(c, o.Vouched); err != nil {
+			return err
+		} else if refused {
+			continue
+		}
 		switch orphan, err := w.enter(c); {
 		case err != nil:
 			return err

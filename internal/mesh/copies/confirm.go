@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 			return
 		}
 		for _, part := range q.parts {
-			part.request.noteHere(part.indexes, here)
+			part.request.noteHere(part.indexes, here, c.store.Expiry().Horizon)
 			here = here[len(part.indexes):]
 		}
 		c.links.Send(p.link, confirm, func(frame []byte) ([]byte, error) { return wire.Pack(frame, blocks), nil })
@@ -95,13 +96,13 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 }
 
 // noteHere takes how this node holds some of r's claims. A second copy must be held as well as the first, so one that
-// has been purged from the pool needs none in a handover.
-func (r *Request) noteHere(indexes []int, here []store.Status) {
+// has been purged from the pool needs none in a handover, nor does one that has expired.
+func (r *Request) noteHere(indexes []int, here []store.Status, horizon uint64) {
 	if r.needs == nil {
 		r.needs = slices.Repeat([]wire.Holding{wire.Accepted}, len(r.ids))
 	}
 	for at, i := range indexes {
-		if r.needs[i] = holding(here[at]); !r.handover {
+		if r.needs[i] = holding(here[at]); !r.handover && r.ids[i].Clock() >= horizon {
 			r.needs[i] = max(r.needs[i], wire.Pooled)
 		}
 	}
@@ -127,7 +128,7 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 		l.Need(msg.Through)
 	}
 	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}
-	c.links.Ingest(l, msg.Blocks, store.IngestOptions{}, func() error {
+	c.links.Ingest(l, msg.Blocks, store.IngestOptions{Vouched: math.MaxUint64}, func() error {
 		held, err := c.store.Held(msg.IDs)
 		if err != nil {
 			return err

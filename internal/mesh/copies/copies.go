@@ -22,6 +22,7 @@ type Store interface {
 	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
 	PendingIDs() ([]claim.ID, error)
 	Sync() error
+	Expiry() store.Expiry
 }
 
 // Host is what second copies need of the rest of the protocol.

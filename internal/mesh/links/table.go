@@ -230,7 +230,7 @@ func (t *Table) Ingest(l *Link, blocks wire.Blocks, o store.IngestOptions, also 
 		}
 		for i := range results {
 			// A sound peer sends only blocks that it has verified, and the records for them first.
-			if err := results[i].Err; results[i].Status == store.Refused && !lacksParents(err) {
+			if err := results[i].Err; results[i].Status == store.Refused && !isBlameless(err) {
 				bad = err
 			}
 		}
@@ -250,6 +250,6 @@ func (t *Table) Ingest(l *Link, blocks wire.Blocks, o store.IngestOptions, also 
 	})
 }
 
-func lacksParents(err error) bool {
-	return errors.Is(err, store.ErrPoolFull) || errors.Is(err, store.ErrMissingParents)
+func isBlameless(err error) bool {
+	return errors.Is(err, store.ErrPoolFull) || errors.Is(err, store.ErrMissingParents) || errors.Is(err, store.ErrExpired)
 }

@@ -29,11 +29,13 @@ func (h host) ready() bool { return h.verdict.Ready && h.coverage.Admitted() }
 
 func (h host) Greet(l *links.Link, hello *wire.Hello) {
 	hello.Ready, hello.Trusted = h.ready(), h.coverage.Trusted()
+	hello.Expiry = h.horizons.Tell()
 	h.disk.greet(l, hello)
 }
 
 func (h host) Opened(l *links.Link) {
 	h.disk.greeted(l)
+	h.horizons.Hear(l, l.Hello().Expiry)
 	h.copies.Opened(l)
 	switch {
 	case !h.takes(l):
@@ -73,6 +75,7 @@ func (h host) Mark(l *links.Link) *wire.Mark {
 	now, mark := h.links.Now(), h.links.NewMark(l)
 	mark.Ready, mark.Busy, mark.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
 	mark.Assumed, mark.Excused = h.coverage.Excused()
+	mark.Expiry = h.horizons.Tell()
 	if l.Purpose() == wire.Tree {
 		if mark.Members = h.tree.Members(); l.Dialled() {
 			mark.Members = h.tree.Subtree()
@@ -84,6 +87,9 @@ func (h host) Mark(l *links.Link) *wire.Mark {
 
 func (h host) Heard(l *links.Link, mark links.Heard) {
 	h.tree.Hear(l, mark)
+	if h.horizons.Hear(l, mark.Expiry) {
+		h.repair.Pull(l.Peer(), repair.Mend)
+	}
 	h.disk.learn(mark.Epochs...)
 	h.coverage.Heal(mark.At + min(mark.Healing, coverage.Lifetime))
 	if l.Level() {
@@ -94,7 +100,11 @@ func (h host) Heard(l *links.Link, mark links.Heard) {
 func (h host) Pulled(l *links.Link, mark links.Heard) {
 	h.merge(mark)
 	h.rounds.Met(l.Peer())
+	h.horizons.Pulled(l, mark.Expiry)
 }
+
+func (h host) Vouched(told *wire.Expiry) uint64 { return h.horizons.Vouched(told) }
+func (h host) Doubtful() uint64                 { return h.horizons.Doubtful() }
 
 func (h host) merge(mark links.Heard) {
 	if mark.Assumed != 0 {

@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/horizons"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/repair"
 	"tallowreach.example/echomem/internal/mesh/spread"
@@ -50,7 +51,7 @@ type Config struct {
 	AssumeReady bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
-	// Wall reads the wall clock, which only names epochs and an --assume-ready.
+	// Wall reads the wall clock, which names epochs and an --assume-ready, and is told to peers for expiry.
 	Wall func() time.Time
 	Rand *rand.Rand
 	Log  *slog.Logger
@@ -67,6 +68,7 @@ type Machine struct {
 	copies   *copies.Copies
 	coverage *coverage.Table
 	disk     *disk
+	horizons *horizons.Table
 	throttle spread.Throttle
 	// refuse is the share of publishes to refuse.
 	refuse float64
@@ -80,6 +82,7 @@ func New(now time.Duration, c Config) *Machine {
 	m := &Machine{noTree: c.NoTree}
 	h := host{m}
 	m.links = links.New(now, links.Config{Name: c.Name, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
+	m.horizons = horizons.New(m.links, c.Registry, c.Store, c.Wall)
 	m.tree = tree.New(m.links)
 	m.spread = spread.New(m.links, c.Store, h)
 	m.repair = repair.New(m.links, c.Store, h, c.NoTree)
@@ -97,6 +100,7 @@ func (m *Machine) observe(now time.Duration) {
 		m.links.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
 		m.links.DropAll("this node was paused")
 		m.disk.restart()
+		m.horizons.Forget()
 	}
 	if m.spread.Follow(); m.links.Follow() {
 		m.tree.Follow()
@@ -255,6 +259,12 @@ func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func
 
 // Cancel gives up on a Confirm or a Handover.
 func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
+
+// PeerClocks is horizons.Clocks.
+func (m *Machine) PeerClocks(now time.Duration) []uint64 {
+	m.observe(now)
+	return m.horizons.Clocks()
+}
 
 // Stop returns the state to save as the node stops.
 func (m *Machine) Stop() State { return m.disk.last(m.spread.Head(), m.copies.Stop()) }

@@ -49,6 +49,7 @@ type pull struct {
 	// turnEnds is when the pull must have brought another turnClaims, or turnBytes, of which it has these so far.
 	turnEnds              time.Duration
 	turnClaims, turnBytes int
+	old                   old
 }
 
 func (r *Repair) start(s *session) {
@@ -76,7 +77,7 @@ func (r *Repair) keepPulling(s *session) {
 		r.links.Drop(l, "the pull has stalled")
 		return
 	}
-	if p.working || p.asked {
+	if p.working || p.asked || r.fetchAncestors(s) {
 		return
 	}
 	if !p.backlog && r.isBacklog(s) {
@@ -128,11 +129,15 @@ func (r *Repair) compare(s *session) {
 
 func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	p := s.pull
-	if p == nil || !p.asked || (msg.Mark == nil) == (p.mark.Mark == nil) {
+	if p == nil || !p.asked || p.old.tracing != nil || (msg.Mark == nil) == (p.mark.Mark == nil) {
 		return false
 	}
 	if msg.Mark != nil {
 		p.head, p.mark = msg.Head, r.links.Hear(s.link, msg.Mark)
+		p.old.vouched = r.host.Vouched(msg.Mark.Expiry)
+	}
+	if r.narrow(p) {
+		return true
 	}
 	var missing []claim.ID
 	var err error
@@ -171,7 +176,7 @@ func (r *Repair) audit(s *session) {
 				missing = append(missing, id)
 			}
 		}
-		if p.missing, p.kind = missing, Mend; len(missing) > 0 {
+		if p.missing, p.kind = missing, Mend; len(missing) > 0 && missing[len(missing)-1].Clock() >= r.host.Doubtful() {
 			r.host.Withheld(peer)
 		}
 	})
@@ -199,8 +204,9 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	if p.backlog {
 		source += spread.Backlog
 	}
-	r.links.Ingest(s.link, msg.Blocks, store.IngestOptions{Source: source}, nil, func(results []store.Result) {
+	r.links.Ingest(s.link, msg.Blocks, store.IngestOptions{Source: source, Vouched: p.old.vouches()}, nil, func(results []store.Result) {
 		awaited, found := len(p.expected), p.found
+		r.noteOrphans(p, results)
 		for i := range results {
 			// Any other block shares a prefix with one that was fetched.
 			if len(p.expected) > 0 && p.expected[0] == results[i].ID {

@@ -30,6 +30,8 @@ type Store interface {
 	IDs(after claim.ID, limit int) ([]claim.ID, error)
 	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
 	Held(ids []claim.ID) ([]store.Status, error)
+	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
+	Expiry() store.Expiry
 }
 
 // Host is what repair needs of the rest of the protocol.
@@ -45,6 +47,9 @@ type Host interface {
 	Watermark(*identity.Node) time.Duration
 	// Withheld reports that a peer has claims which its watermark said were held here.
 	Withheld(*identity.Node)
+	// Vouched and Doubtful are those of package horizons.
+	Vouched(*wire.Expiry) uint64
+	Doubtful() uint64
 }
 
 // Kind says why a pull is made. A later kind overrides an earlier.
@@ -157,6 +162,10 @@ func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
 		return r.onFetch(s, msg)
 	case *wire.Compared:
 		return r.onCompared(s, msg)
+	case *wire.Trace:
+		return r.onTrace(s, msg)
+	case *wire.Traced:
+		return r.onTraced(s, msg)
 	case *wire.Supply:
 		return r.onSupply(s, msg)
 	}

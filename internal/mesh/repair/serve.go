@@ -55,6 +55,8 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 	r.links.WorkFor(s.link, func() { ids, err = idsWith(r.store, msg.Prefixes) }, func() {
 		if err != nil {
 			r.links.Drop(s.link, err.Error())
+		} else if r.hasExpired(s, len(ids), len(msg.Prefixes)) {
+			return
 		} else if s.requested = append(s.requested, ids...); len(s.requested) > maxRequested {
 			r.links.Shun(s.link, errors.New("it fetches more than it reads"))
 		}
@@ -104,7 +106,7 @@ func (r *Repair) serve(s *session) {
 			r.links.Drop(s.link, err.Error())
 			return
 		}
-		if s.reading, s.requested = false, s.requested[consumed:]; len(blocks) > 0 {
+		if s.reading, s.requested = false, s.requested[consumed:]; !r.hasExpired(s, len(blocks), consumed) && len(blocks) > 0 {
 			r.links.Send(s.link, new(wire.Supply), func(frame []byte) ([]byte, error) { return wire.Pack(frame, blocks), nil })
 		}
 	})

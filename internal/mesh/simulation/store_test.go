@@ -194,3 +194,8 @@ func (s *memStore) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 }
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
+
+// Nothing expires here. Package expiry has a model of its own.
+func (*memStore) Expiry() store.Expiry { return store.Expiry{} }
+
+func (*memStore) Ancestors([]claim.ID, int) (found, rest []claim.ID, err error) { return nil, nil, nil }

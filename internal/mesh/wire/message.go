@@ -42,6 +42,7 @@ type Hello struct {
 	Epoch, YourEpoch uint64
 	Roster           uint64   // the hash of the sender's roster
 	Records          [32]byte // the digest of its records
+	Expiry           *Expiry
 }
 
 // Summary follows Hello when the two digests differ, and is answered with Records.
@@ -81,6 +82,7 @@ type Mark struct {
 	Excused []byte
 	// Epochs lists those that are new on this link.
 	Epochs []Epoch
+	Expiry *Expiry
 }
 
 // Epoch is the latest known state of one node's disk. A disk with a lower one is an older copy.
@@ -158,6 +160,8 @@ const (
 	kindCompared
 	kindFetch
 	kindSupply
+	kindTrace
+	kindTraced
 )
 
 var blank = [...]func() Message{
@@ -173,6 +177,8 @@ var blank = [...]func() Message{
 	kindCompared:  func() Message { return new(Compared) },
 	kindFetch:     func() Message { return new(Fetch) },
 	kindSupply:    func() Message { return new(Supply) },
+	kindTrace:     func() Message { return new(Trace) },
+	kindTraced:    func() Message { return new(Traced) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -199,6 +205,7 @@ func (m *Hello) fields(c *codec) {
 	c.number(&m.YourEpoch)
 	c.uint64(&m.Roster)
 	c.fixed(m.Records[:])
+	c.expiry(&m.Expiry)
 }
 
 func (m *Records) fields(c *codec) {
@@ -222,6 +229,7 @@ func (m *Mark) fields(c *codec) {
 		c.uint64(&e.Key)
 		c.number(&e.Epoch)
 	})
+	c.expiry(&m.Expiry)
 }
 
 func (m *Stream) fields(c *codec) {

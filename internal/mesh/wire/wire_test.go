@@ -18,8 +18,10 @@ func examples() []Message {
 	ids := []claim.ID{{1}, {39: 2}}
 	mark := &Mark{
 		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Healing: 3, Next: 4, Lag: 5,
-		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}},
+		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Expiry: &Expiry{Clock: 9},
 	}
+	kept := &mark.Expiry.Collected
+	kept.Horizon, kept.Digest, kept.Policy.Claims, kept.Policy.AtLeast, kept.Policy.Step, kept.Policy.KeepCount = 1, 2, 3, 4, 5, 6
 	return []Message{
 		&Hello{Purpose: Tree, Ready: true, Trusted: true, Process: 2, Clock: time.Hour, Epoch: 4, YourEpoch: 5, Roster: 6, Records: [32]byte{3}},
 		&Summary{Buckets: []byte{1, 2}},
@@ -33,6 +35,8 @@ func examples() []Message {
 		&Compared{Head: 9, Mark: mark, Answer: []byte{2}},
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Blocks: blocks},
+		&Trace{From: ids},
+		&Traced{Found: ids, Rest: ids},
 	}
 }
 
@@ -96,7 +100,7 @@ func TestOnlyBlocksLieInTheFrame(t *testing.T) {
 // The frame is the example in docs/protocol.md.
 func TestTheLayoutIsAsDocumented(t *testing.T) {
 	frame := frameOf(&Stream{Through: 300, Mark: &Mark{Clock: 9, Echo: 7, Ready: true, Members: []byte{5}, Ages: []byte{1, 0, 4}}})
-	const want = "00000015" + "06" + "ac02" + "00" + "01" + "09" + "07" + "01" + "00" + "000000" + "0105" + "03010004" + "000000"
+	const want = "00000016" + "06" + "ac02" + "00" + "01" + "09" + "07" + "01" + "00" + "000000" + "0105" + "03010004" + "00000000"
 	if got := hex.EncodeToString(frame); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

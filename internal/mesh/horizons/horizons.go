@@ -1,0 +1,100 @@
+// Package horizons follows what peers say of expiry: their clocks, and how far they have collected.
+package horizons
+
+import (
+	"maps"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
+)
+
+// A peer's clock is forgotten this long after it was read.
+const clockLife = 10 * time.Minute
+
+// Store says how far this node has collected.
+type Store interface{ Expiry() store.Expiry }
+
+type peer struct {
+	// clock is the peer's wall clock at the moment heard.
+	clock uint64
+	heard time.Duration
+	// taken is the peer's last collection of which this node has pulled all that was left.
+	taken expiry.Collection
+}
+
+// Table is what one node has heard. It stays empty in a lab without a policy.
+type Table struct {
+	links    *links.Table
+	registry links.Registry
+	store    Store
+	wall     func() time.Time
+	peers    map[string]peer
+	// highest is the latest horizon that any peer has named.
+	highest uint64
+}
+
+// New returns a Table that has heard nothing.
+func New(t *links.Table, registry links.Registry, s Store, wall func() time.Time) *Table {
+	return &Table{links: t, registry: registry, store: s, wall: wall, peers: map[string]peer{}}
+}
+
+// Tell returns what a Hello or a mark says of this node, which is nothing unless the lab has a policy.
+func (t *Table) Tell() *wire.Expiry {
+	if _, expires := t.registry.View().Retention(); !expires {
+		return nil
+	}
+	return &wire.Expiry{Clock: uint64(max(0, t.wall().UnixMicro())), Collected: t.store.Expiry().Collected}
+}
+
+// Hear takes what a peer has told. It reports whether the peer's collection left claims that this node's did not, or the reverse.
+func (t *Table) Hear(l *links.Link, told *wire.Expiry) (pull bool) {
+	if told == nil {
+		return false
+	}
+	p := t.peers[l.Peer().Name]
+	p.clock, p.heard = told.Clock, t.links.Now()
+	t.peers[l.Peer().Name], t.highest = p, max(t.highest, told.Collected.Horizon)
+	return p.taken != told.Collected && t.store.Expiry().Collected.Differs(told.Collected)
+}
+
+// Pulled takes what a peer told as a pull began, now that it is complete.
+func (t *Table) Pulled(l *links.Link, told *wire.Expiry) {
+	if p, known := t.peers[l.Peer().Name]; known && told != nil {
+		p.taken = told.Collected
+		t.peers[l.Peer().Name] = p
+	}
+}
+
+// Vouched returns the horizon under which a peer keeps all that it holds.
+func (t *Table) Vouched(told *wire.Expiry) uint64 {
+	if policy, expires := t.registry.View().Retention(); expires && told != nil {
+		return told.Collected.Vouches(policy)
+	}
+	return 0
+}
+
+// Doubtful returns the clock before which a neighbour may rightly lack a claim that another node holds.
+func (t *Table) Doubtful() uint64 {
+	own := t.store.Expiry()
+	clock := max(own.Horizon, own.Floor)
+	if policy, expires := t.registry.View().Retention(); expires {
+		clock = max(clock, min(t.highest, uint64(max(0, t.wall().Add(-policy.AtLeast).UnixMicro()))))
+	}
+	return clock
+}
+
+// Forget is for after a pause, of which this node's own clock may not tell the length.
+func (t *Table) Forget() { clear(t.peers) }
+
+// Clocks returns what the wall clock of each peer that has been heard lately reads now, in microseconds since 1970.
+func (t *Table) Clocks() (clocks []uint64) {
+	now := t.links.Now()
+	maps.DeleteFunc(t.peers, func(_ string, p peer) bool { return now > p.heard+clockLife })
+	for _, p := range t.peers {
+		clocks = append(clocks, p.clock+uint64((now-p.heard).Microseconds()))
+	}
+	return clocks
+}

@@ -1,0 +1,157 @@
+package repair
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// One Trace names at most maxTraced ids, and its answer finds at most as many.
+const maxTraced = 8 << 10
+
+// old is a pull's dealings with the claims from before this node's floor. It takes them if the peer has
+// collected as far, since the peer then keeps them for a reason. Otherwise it takes only those that
+// are ancestors of what it fetches: it traces their ids, fetches them oldest first, and compares again.
+type old struct {
+	// vouched is the horizon that the peer had collected to as the pull began.
+	vouched uint64
+	// skip is what the comparison leaves out.
+	skip reconcile.Window
+
+	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
+	wanted, traced []claim.ID
+	// tracing is the ids of the Trace that the peer has, and fetching is set while all that is expected was traced.
+	tracing  []claim.ID
+	fetching bool
+}
+
+// vouches returns what the store is told of the blocks that come now.
+func (o *old) vouches() uint64 {
+	if o.fetching {
+		return math.MaxUint64
+	}
+	return o.vouched
+}
+
+func (r *Repair) compareAfresh(p *pull) {
+	p.exchange, p.missing, p.comparedAt = reconcile.NewPull(r.links.Rand.Uint64(), p.old.skip), nil, 0
+}
+
+// narrow starts the comparison again without the old claims, if the peer proves not to vouch for them.
+// Should the floor rise further, the store refuses the few more that come.
+func (r *Repair) narrow(p *pull) bool {
+	floor := r.store.Expiry().Floor
+	if floor <= p.old.vouched || p.old.skip.To != 0 {
+		return false
+	}
+	p.old.skip.To, p.asked = floor, false
+	r.compareAfresh(p)
+	return true
+}
+
+// noteOrphans notes the parents that supplied blocks lack and that may have expired here.
+func (r *Repair) noteOrphans(p *pull, results []store.Result) {
+	e := r.store.Expiry()
+	for i := range results {
+		for _, parent := range results[i].Missing {
+			if parent.Clock() < max(e.Floor, e.Horizon) && !errors.Is(results[i].Err, store.ErrExpired) {
+				p.old.wanted = append(p.old.wanted, parent)
+			}
+		}
+	}
+}
+
+// fetchAncestors does the next step for the wanted ancestors, and reports whether the rest of the pull must wait.
+func (r *Repair) fetchAncestors(s *session) bool {
+	p, o := s.pull, &s.pull.old
+	switch {
+	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
+		return false
+	case len(p.expected) > 0:
+	case len(o.wanted) > 0:
+		o.wanted = sortedSet(o.wanted)
+		last := max(0, len(o.wanted)-maxTraced)
+		o.wanted, o.tracing = o.wanted[:last], slices.Clone(o.wanted[last:])
+		p.asked, p.waitingSince = true, r.links.Now()
+		r.links.Send(s.link, &wire.Trace{From: o.tracing}, nil)
+	case len(o.traced) > 0:
+		o.traced = sortedSet(o.traced)
+		n := min(len(o.traced), fetchAhead)
+		p.missing, o.traced, o.fetching = o.traced[:n:n], o.traced[n:], true
+		r.fetch(s)
+	default:
+		o.fetching = false
+		r.compareAfresh(p)
+		return false
+	}
+	return true
+}
+
+func sortedSet(ids []claim.ID) []claim.ID {
+	slices.SortFunc(ids, claim.ID.Compare)
+	return slices.Compact(ids)
+}
+
+func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
+	if len(msg.From) > maxTraced {
+		return false
+	}
+	answer := new(wire.Traced)
+	var err error
+	r.links.WorkFor(s.link, func() { answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced) }, func() {
+		if r.rangesRead(s.link, err) {
+			r.links.Send(s.link, answer, nil)
+		}
+	})
+	return true
+}
+
+// onTraced goes on only below the ids that are not held, for this node holds all the ancestors of the others.
+func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
+	p := s.pull
+	if p == nil || p.old.tracing == nil {
+		return false
+	}
+	ids := slices.Concat(msg.Found, msg.Rest)
+	var held []store.Status
+	var err error
+	r.links.WorkFor(s.link, func() { held, err = r.store.Held(ids) }, func() {
+		if !r.rangesRead(s.link, err) {
+			return
+		}
+		for i, id := range ids {
+			switch {
+			case held[i] == store.Accepted:
+			case i < len(msg.Found):
+				p.old.traced = append(p.old.traced, id)
+				p.turnClaims++
+			default:
+				p.old.wanted = append(p.old.wanted, id)
+			}
+		}
+		// Even if nothing is to be fetched, the blocks that waited are to be looked for again.
+		p.asked, p.old.tracing, p.old.fetching = false, nil, true
+		if len(p.old.traced)+len(p.old.wanted) > mostTraced {
+			r.links.Drop(s.link, "it names too many ancestors")
+		}
+	})
+	return true
+}
+
+// mostTraced bounds the memory of a pull. A node that lacks more takes them once the peer has collected as far.
+const mostTraced = 4 << 20
+
+// hasExpired drops a link on which fewer blocks are to be had than the peer fetched, if that may be because they
+// have expired since they were listed. The peer's next pull resumes at the cost of a few round trips.
+func (r *Repair) hasExpired(s *session, found, asked int) bool {
+	expired := found < asked && r.store.Expiry().Horizon != 0
+	if expired {
+		r.links.Drop(s.link, "claims that the peer fetches have expired")
+	}
+	return expired
+}

@@ -1,0 +1,52 @@
+package wire
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/expiry"
+)
+
+// Expiry is what a Hello or a Mark says in a lab that lets claims expire.
+type Expiry struct {
+	// Clock is the sender's wall clock, in microseconds since 1970.
+	Clock     uint64
+	Collected expiry.Collection
+}
+
+// Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
+type Trace struct{ From []claim.ID }
+
+// Traced answers Trace with the first so many that the sender holds, and the ids from which it would go on.
+type Traced struct{ Found, Rest []claim.ID }
+
+func (*Trace) kind() kind  { return kindTrace }
+func (*Traced) kind() kind { return kindTraced }
+
+func (m *Trace) fields(c *codec) { c.ids(&m.From) }
+
+func (m *Traced) fields(c *codec) {
+	c.ids(&m.Found)
+	c.ids(&m.Rest)
+}
+
+// expiry moves a flag, and the Expiry if there is one.
+func (c *codec) expiry(at **Expiry) {
+	present := *at != nil
+	if c.flag(&present); !present {
+		return
+	}
+	if c.decoding {
+		*at = new(Expiry)
+	}
+	e := *at
+	policy := &e.Collected.Policy
+	c.number(&e.Clock)
+	c.number(&e.Collected.Horizon)
+	c.uint64(&e.Collected.Digest)
+	c.number(&policy.Claims)
+	atLeast, step, keepCount := c.uvarint(uint64(policy.AtLeast)), c.uvarint(uint64(policy.Step)), c.uvarint(uint64(policy.KeepCount))
+	if c.decoding {
+		policy.AtLeast, policy.Step, policy.KeepCount = time.Duration(atLeast), time.Duration(step), uint32(keepCount)
+	}
+}

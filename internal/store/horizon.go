@@ -1,0 +1,91 @@
+package store
+
+import (
+	"container/heap"
+	"errors"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// ErrExpired refuses a block from before the floor. See IngestOptions.Vouched.
+var ErrExpired = errors.New("the block is from before the horizon")
+
+// Expiry is how far a store has got with letting claims go. It is all zeros in a lab that never had a policy.
+type Expiry struct {
+	// Horizon is the clock before which claims may be gone. It never falls.
+	Horizon uint64
+	// Floor is the horizon of the present policy, from when a collection sets out for it.
+	Floor uint64
+	// Collected is the last collection since Open that judged every old claim.
+	Collected expiry.Collection
+}
+
+// Expiry takes no lock. Call it after a read, to know whether what that did not find may have expired.
+func (s *Store) Expiry() Expiry {
+	e := Expiry{Horizon: s.DroppedBefore(), Floor: s.writer.floor.Load()}
+	if c := s.collected.Load(); c != nil {
+		e.Collected = *c
+	}
+	return e
+}
+
+// Ancestors goes down through some claims and their ancestors, highest id first. It returns up to limit
+// of them, and the ids from which another call would go on. It passes over ids that are not accepted.
+func (s *Store) Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error) {
+	queue := highestFirst(slices.Clone(from))
+	heap.Init(&queue)
+	err = s.readLedger(func(r ledger.Reader) error {
+		for len(queue) > 0 && len(found) < limit && len(queue) <= len(from)+limit {
+			id := queue.take()
+			seq, held, err := r.SeqOf(&id)
+			if held && err == nil {
+				var h ledger.Held
+				h, err = r.Load(seq)
+				found = append(found, id)
+				for _, parent := range h.Parents {
+					heap.Push(&queue, parent)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for len(queue) > 0 {
+		rest = append(rest, queue.take())
+	}
+	return found, rest, err
+}
+
+type highestFirst []claim.ID
+
+func (q *highestFirst) Len() int           { return len(*q) }
+func (q *highestFirst) Less(i, j int) bool { return (*q)[i].Compare((*q)[j]) > 0 }
+func (q *highestFirst) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
+func (q *highestFirst) Push(id any)        { *q = append(*q, id.(claim.ID)) }
+func (q *highestFirst) Pop() any           { *q = (*q)[:len(*q)-1]; return nil }
+
+// take removes the highest id, however often it is there.
+func (q *highestFirst) take() claim.ID {
+	id := (*q)[0]
+	for len(*q) > 0 && (*q)[0] == id {
+		heap.Pop(q)
+	}
+	return id
+}
+
+// refuseExpired refuses a block from before the floor that is neither held nor vouched for.
+func (w *writer) refuseExpired(c *candidate, vouched uint64) (refused bool, err error) {
+	if max(c.ID.Clock(), vouched) >= w.floor.Load() {
+		return false, nil
+	}
+	_, held, err := w.find(&c.ID)
+	if !held && err == nil {
+		c.refuse(ErrExpired)
+	}
+	return !held, err
+}
