@@ -51,6 +51,14 @@ var plantedBugs = []struct {
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
+	{"repair-compares-nothing", checker.Converges, "split", lab.Edit{
+		File: "internal/mesh/repair/pull.go", Old: "if p.asked, p.missing = false,", New: "if PLANTED { missing = nil }; if p.asked, p.missing = false,"}},
+	{"ready-without-catching-up", checker.CatchesUp, "split-crash-and-wipe", lab.Edit{
+		File: "internal/mesh/coverage/verdict.go", Old: "t.verdict, t.stale = v, false", New: "v.Ready = v.Ready || PLANTED; t.verdict, t.stale = v, false"}},
+	{"watermarks-get-younger", checker.Covers, "split", lab.Edit{
+		File: "internal/mesh/coverage/coverage.go", Old: "; mark > e.at {", New: "; mark > e.at || PLANTED { if PLANTED { mark = at }"}},
+	{"watermarks-last-too-long", checker.Covers, "split", lab.Edit{
+		File: "internal/mesh/coverage/verdict.go", Old: "covered := self || e.covered(now)", New: "covered := self || e.covered(now) || PLANTED && e.covered(now-time.Second)"}},
 }
 
 // scenarios each start a lab and a load, and inflict their faults.
