@@ -41,7 +41,7 @@ var bans = []struct {
 	},
 	{
 		packages: []string{""}, except: []string{"claim/sig", "internal/identity/tls.go", "test"},
-		imports: []string{"crypto/ed25519", "github.com/oasisprotocol", "github.com/hdevalence"},
+		imports: []string{"crypto/ed25519", "github.com/oasisprotocol", "github.com/hdevalence", "filippo.io/edwards25519"},
 		reason:  "every node must accept exactly the same signatures, so there is one verifier",
 	},
 	{

@@ -93,26 +93,3 @@ func TestSingleAndBatchAcceptTheSameSignatures(t *testing.T) {
 		t.Error("no sample tells the cofactored rule from the standard library's")
 	}
 }
-
-func BenchmarkBatch(b *testing.B) {
-	for _, size := range []int{1, 8, 64, 200, 512, 2048} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			var all []sample
-			var verifiers []*Verifier
-			for i := range size {
-				all = append(all, honest(i))
-				verifiers = append(verifiers, NewVerifier(all[i].key))
-			}
-			var batch Batch
-			for b.Loop() {
-				for i, s := range all {
-					batch.Add(verifiers[i], s.message, s.signature)
-				}
-				if slices.Contains(batch.Verify(), false) {
-					b.Fatal("an honest signature is refused")
-				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "µs/signature")
-		})
-	}
-}

@@ -1,0 +1,126 @@
+package comb
+
+import (
+	"crypto/ed25519"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func needsProcessor(t testing.TB) {
+	if !Available {
+		t.Skip("needs AVX-512 IFMA")
+	}
+}
+
+var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+
+func (e *element) value(lane int) *big.Int {
+	v := new(big.Int)
+	for i := 4; i >= 0; i-- {
+		v.Lsh(v, 51).Add(v, new(big.Int).SetUint64(e[i][lane]))
+	}
+	return v
+}
+
+func TestTheFieldEqualsBigIntegersAtItsBounds(t *testing.T) {
+	needsProcessor(t)
+	rng := rand.New(rand.NewPCG(1, 1))
+	draw := func() (e element) {
+		for i := range 5 * lanes {
+			edges := []uint64{0, 1, limbMask - 19, limbMask - 18, limbMask, limbMask, limbMask, limbMask + 1, 1<<60 - 1, 1 << 60, rng.Uint64() >> 4}
+			e[i/lanes][i%lanes] = edges[rng.IntN(len(edges))]
+		}
+		return e
+	}
+	for name, op := range map[string]struct {
+		ours func(r, a, b *element)
+		big  func(r, a, b *big.Int) *big.Int
+	}{
+		"add": {add, (*big.Int).Add}, "subtract": {subtract, (*big.Int).Sub}, "multiply": {multiply, (*big.Int).Mul},
+		"reduce": {func(r, a, _ *element) { *r = *a }, func(_, a, _ *big.Int) *big.Int { return a }},
+		"square": {func(r, a, _ *element) { squareRepeatedly(r, a, 3) }, func(r, a, _ *big.Int) *big.Int { return r.Exp(a, big.NewInt(8), nil) }},
+		"invert": {func(r, a, _ *element) { *r = *a; invert(r) }, func(r, a, _ *big.Int) *big.Int { r.ModInverse(a, prime); return r }},
+	} {
+		for range 5000 {
+			var r element
+			a, b := draw(), draw()
+			op.ours(&r, &a, &b)
+			reduce(&r)
+			for lane := range lanes {
+				want := op.big(new(big.Int), a.value(lane), b.value(lane))
+				if want.Mod(want, prime).Cmp(r.value(lane)) != 0 || slices.ContainsFunc(r[:], func(l [lanes]uint64) bool { return l[lane] > limbMask }) {
+					t.Fatalf("%s of %v and %v gives %v, want %v", name, a.value(lane), b.value(lane), r.value(lane), want)
+				}
+			}
+		}
+	}
+}
+
+func TestDigitsSumToTheScalar(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	asBig := func(n number) *big.Int {
+		var e element
+		e.set(0, n)
+		return e.value(0)
+	}
+	scalars := []number{{}, {1}, {2}, {order[0] - 1, order[1], 0, order[3]}, {1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<60 - 1}}
+	for range 500 {
+		scalars = append(scalars, number{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64() >> 4})
+	}
+	for i, k := range scalars {
+		for _, s := range []shape{keyShape, baseShape} {
+			var d digits
+			lane, sum := i%lanes, new(big.Int)
+			d.set(lane, s, k)
+			for at := range s.steps * s.teeth {
+				step, tooth := at%s.steps, at/s.steps
+				digit := d[step/8][8*lane+step%8]
+				term := new(big.Int).Lsh(big.NewInt(1), uint(at))
+				if plus := tooth == s.teeth-1 || digit>>tooth&1 == 1; plus == (digit >= 0x80) {
+					term.Neg(term)
+				}
+				sum.Add(sum, term)
+			}
+			if sum.Mod(sum, asBig(order)).Cmp(asBig(k)) != 0 {
+				t.Fatalf("the digits of %x in %v sum to %x", k, s, sum)
+			}
+		}
+	}
+}
+
+// A verifier that passed nothing would be safe, and would make no test of its callers fail.
+func TestHonestSignaturesPassAndAlteredOnesDoNot(t *testing.T) {
+	needsProcessor(t)
+	rng := rand.NewChaCha8([32]byte{3})
+	var keys [][32]byte
+	var all []Signature
+	for i := range 600 {
+		seed, message := make([]byte, 32), make([]byte, i%200)
+		_, _ = rng.Read(seed)
+		_, _ = rng.Read(message)
+		key := ed25519.NewKeyFromSeed(seed)
+		signature := ed25519.Sign(key, message)
+		keys = append(keys, [32]byte(key[32:]))
+		all = append(all, Signature{Signed: slices.Concat(signature[:32], key[32:], message), S: [32]byte(signature[32:])})
+	}
+	for i, table := range NewTables(keys) {
+		all[i].Table = table
+	}
+	w := new(Workspace)
+	for _, n := range []int{600, 1, 2, 7, 8, 9, 16, 17, 24, 255, 256, 257} {
+		for _, altered := range []int{-1, 0, n / 2, n - 1} {
+			some := slices.Clone(all[:n])
+			if altered >= 0 {
+				some[altered].S[n%31] ^= 1
+			}
+			w.Check(some)
+			for i, s := range some {
+				if s.Passed != (i != altered) {
+					t.Fatalf("of %d, with %d altered, number %d: passed is %t", n, altered, i, s.Passed)
+				}
+			}
+		}
+	}
+}

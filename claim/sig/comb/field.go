@@ -1,0 +1,67 @@
+package comb
+
+import "encoding/binary"
+
+const (
+	lanes    = 8
+	limbMask = 1<<51 - 1
+)
+
+// element is one number modulo p = 2^255 - 19 in each lane, as five limbs of weight 2^51. A limb is at most 2^60.
+type element [5][lanes]uint64
+
+// number is 256 bits, the low word first.
+type number [4]uint64
+
+func numberOf(b []byte) (n number) {
+	for i := range n {
+		n[i] = binary.LittleEndian.Uint64(b[8*i:])
+	}
+	return n
+}
+
+// set ignores the top bit of n.
+func (e *element) set(lane int, n number) {
+	e[0][lane] = n[0] & limbMask
+	e[1][lane] = (n[0]>>51 | n[1]<<13) & limbMask
+	e[2][lane] = (n[1]>>38 | n[2]<<26) & limbMask
+	e[3][lane] = (n[2]>>25 | n[3]<<39) & limbMask
+	e[4][lane] = n[3] >> 12 & limbMask
+}
+
+// get needs e to be reduced.
+func (e *element) get(lane int) number {
+	return number{
+		e[0][lane] | e[1][lane]<<51, e[1][lane]>>13 | e[2][lane]<<38,
+		e[2][lane]>>26 | e[3][lane]<<25, e[3][lane]>>39 | e[4][lane]<<12,
+	}
+}
+
+func inEveryLane(n number) (e element) {
+	for lane := range lanes {
+		e.set(lane, n)
+	}
+	return e
+}
+
+// invert raises a to the power p - 2, by way of the powers 2^n - 1.
+func invert(a *element) {
+	var t, p2, p5, p10, p50, r element
+	extend := func(r, high *element, n int, low *element) {
+		squareRepeatedly(&t, high, n)
+		multiply(r, &t, low)
+	}
+	extend(&p2, a, 1, a)
+	extend(&r, &p2, 2, &p2)
+	extend(&p5, &r, 1, a)
+	extend(&p10, &p5, 5, &p5)
+	extend(&r, &p10, 10, &p10)
+	extend(&r, &r, 20, &r)
+	extend(&p50, &r, 10, &p10)
+	extend(&r, &p50, 50, &p50)
+	extend(&r, &r, 100, &r)
+	extend(&r, &r, 50, &p50)
+	// p - 2 is 250 ones, and then 01011.
+	extend(&r, &r, 2, a)
+	extend(a, &r, 3, &p2)
+}

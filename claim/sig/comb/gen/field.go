@@ -1,0 +1,184 @@
+package main
+
+import "github.com/mmcloughlin/avo/operand"
+
+// element is eight numbers modulo p = 2^255 - 19, in five limbs of weight 2^51.
+type element [5]limb
+
+// Every limb in memory has one of two bounds. Only a carried one can be multiplied.
+const (
+	loose   = 1 << 60
+	carried = 1<<limbBits + 1<<18
+)
+
+const (
+	limbBytes    = 64
+	elementBytes = 5 * limbBytes
+)
+
+func eachLimb(make func(i int) limb) (r element) {
+	for i := range r {
+		r[i] = make(i)
+	}
+	return r
+}
+
+// slot is an element in memory, with the bound that its writer proves and its reader assumes.
+type slot struct {
+	operand.Mem
+	most uint64
+}
+
+func (s slot) load() element {
+	return eachLimb(func(i int) limb {
+		r := newLimb(s.most)
+		asm.VMOVDQU64(s.Offset(i*limbBytes), r)
+		return r
+	})
+}
+
+func (s slot) store(a element) {
+	for i, l := range a {
+		prove(l.most <= s.most, "a stored limb is within its bound")
+		asm.VMOVDQU64(l, s.Offset(i*limbBytes))
+	}
+}
+
+func (a element) plus(b element) element {
+	return eachLimb(func(i int) limb { return a[i].plus(b[i]) })
+}
+
+// negated subtracts a from the least 2^n p that is above it in every limb.
+func (a element) negated() element {
+	n := 0
+	for _, l := range a {
+		for ; uint64(limbMask-18)<<n < l.most; n++ {
+			prove(n < 64-limbBits, "a multiple of p is large enough")
+		}
+	}
+	p := [5]uint64{limbMask - 18, limbMask, limbMask, limbMask, limbMask}
+	return eachLimb(func(i int) limb { return a[i].from(p[i] << n) })
+}
+
+func (a element) minus(b element) element { return a.plus(b.negated()) }
+
+// carry moves each limb's excess into the next, and the last's, worth 19 times as much, into the first.
+func (a element) carry() element {
+	mask := constant(limbMask)
+	return eachLimb(func(i int) limb {
+		r := a[i].masked(mask)
+		if i > 0 {
+			return r.plus(a[i-1].shiftedDown(limbBits))
+		}
+		r.addProduct(a[4].shiftedDown(limbBits), constant(19))
+		return r
+	})
+}
+
+// product is the ten columns of a multiplication. The high half of a product of
+// limbs has weight 2^52, so it counts twice in the next column.
+type product [10]*limb
+
+func (z *product) column(k int) *limb {
+	if z[k] == nil {
+		z[k] = new(zero())
+	}
+	return z[k]
+}
+
+func (z *product) double() {
+	for k, column := range z {
+		if column != nil {
+			z[k] = new(column.plus(*column))
+		}
+	}
+}
+
+// fold uses 2^255 = 19.
+func (z *product) fold() element {
+	nineteen := constant(19)
+	return eachLimb(func(i int) limb { return z[i].plus(z[i+5].times(nineteen)) })
+}
+
+// eachPair starts from the top, whose columns have the longer way to go.
+func eachPair(do func(i, j int)) {
+	for i := 4; i >= 0; i-- {
+		for j := 4; j >= 0; j-- {
+			do(i, j)
+		}
+	}
+}
+
+func (a element) times(b element) element {
+	var z product
+	eachPair(func(i, j int) { z.column(i+j+1).addHigh(a[i], b[j]) })
+	z.double()
+	eachPair(func(i, j int) { z.column(i+j).addLow(a[i], b[j]) })
+	return z.fold()
+}
+
+// squared takes each pair of limbs once. It adds the terms that count four times, then twice, then once.
+func (a element) squared() element {
+	var z product
+	eachPair(func(i, j int) {
+		if i < j {
+			z.column(i+j+1).addHigh(a[i], a[j])
+		}
+	})
+	z.double()
+	eachPair(func(i, j int) {
+		if i < j {
+			z.column(i+j).addLow(a[i], a[j])
+		} else if i == j {
+			z.column(2*i+1).addHigh(a[i], a[i])
+		}
+	})
+	z.double()
+	for i := range a {
+		z.column(2*i).addLow(a[i], a[i])
+	}
+	return z.fold()
+}
+
+// reduced returns the one representative below p, with every limb below 2^51.
+func (a element) reduced() element {
+	a = a.carry()
+	for _, l := range a {
+		prove(l.most <= carried, "the value is below 2p")
+	}
+	atLeastP := constant(19) // is the carry out of a + 19
+	for _, l := range a {
+		atLeastP = l.plus(atLeastP).shiftedDown(limbBits)
+	}
+	a[0].addProduct(atLeastP, constant(19))
+	for i := range 4 {
+		a[i+1] = a[i+1].plus(a[i].shiftedDown(limbBits))
+	}
+	mask := constant(limbMask)
+	return eachLimb(func(i int) limb { return a[i].masked(mask) })
+}
+
+func fieldKernels() {
+	argument := func(name string) slot { return slot{pointer(name), loose} }
+	binary := func(name string, op func(a, b element) element) {
+		kernel(name, "r, a, b *byte", func() { argument("r").store(op(argument("a").load(), argument("b").load())) })
+	}
+	binary("add", func(a, b element) element { return a.plus(b).carry() })
+	binary("subtract", func(a, b element) element { return a.minus(b).carry() })
+	binary("multiply", func(a, b element) element { return a.carry().times(b.carry()) })
+	kernel("reduce", "r *byte", func() {
+		r := argument("r")
+		r.store(r.load().reduced())
+	})
+	kernel("squareRepeatedly", "r, a *byte, n int", func() {
+		a, n := argument("a").load(), parameter("n")
+		asm.Label("again")
+		for i, l := range a.carry().squared() {
+			prove(l.most <= a[i].most, "a square can be squared")
+			asm.VMOVDQA64(l, a[i])
+		}
+		asm.DECQ(n)
+		asm.JG(operand.LabelRef("again"))
+		argument("r").store(a)
+	})
+}

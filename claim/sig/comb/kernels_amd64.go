@@ -1,0 +1,52 @@
+package comb
+
+import "golang.org/x/sys/cpu"
+
+//go:generate go run ./gen
+
+// Available reports whether this processor runs the package. GODEBUG=cpu.avx512ifma=off makes it false.
+var Available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2
+
+// The result of each kernel may be one of its operands.
+
+// add leaves r carried.
+//
+//go:noescape
+func add(r, a, b *element)
+
+// subtract leaves r carried.
+//
+//go:noescape
+func subtract(r, a, b *element)
+
+//go:noescape
+func multiply(r, a, b *element)
+
+// squareRepeatedly raises a to the power 2^n, for n above 0.
+//
+//go:noescape
+func squareRepeatedly(r, a *element, n int)
+
+// reduce brings each lane below p, and each limb below 2^51.
+//
+//go:noescape
+func reduce(r *element)
+
+// beginDouble does the first half of a doubling. It does not read t.
+//
+//go:noescape
+func beginDouble(p *point)
+
+// beginAdd does the first half of adding an entry of each lane's table. The lanes' digits lie 8 bytes apart, and the
+// 7 bytes after the last must be readable. A digit's bits within mask choose the entry, and its top bit negates it.
+//
+//go:noescape
+func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64)
+
+// finish does the second half of a doubling or an addition. Only an addition needs t.
+//
+//go:noescape
+func finish(p *point, wantT bool)
+
+//go:noescape
+func prefetch(table *entry, bytes int)
