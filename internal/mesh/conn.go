@@ -6,8 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
@@ -21,14 +19,6 @@ const (
 	maxHandshakes = 256
 	acceptRetry   = 100 * time.Millisecond
 )
-
-// buffers holds frames, in either direction. No link keeps one while it waits.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func recycle(buffer *[]byte) {
-	*buffer = (*buffer)[:0]
-	buffers.Put(buffer)
-}
 
 // conn is one link's connection.
 type conn struct {
@@ -54,21 +44,32 @@ func (m *Mesh) newConn(id links.ID) *conn {
 
 // writeNow encodes and encrypts messages, and writes what the socket takes without waiting. It returns the rest, or nil.
 func (c *conn) writeNow(sends []links.Send) (rest []byte) {
-	frames := buffers.Get().(*[]byte)
+	frames := borrow(roomFor(sends))
 	defer recycle(frames)
-	rest, err := c.socket.gather(func() (err error) {
-		for _, s := range sends {
-			if *frames, err = wire.Append(*frames, s.Message, s.Fill); err != nil {
-				return err
-			}
-		}
-		_, err = c.tls.Write(*frames)
-		return err
-	})
+	var err error
+	for i := 0; i < len(sends) && err == nil; i++ {
+		*frames, err = wire.Append(*frames, sends[i].Message, sends[i].Fill)
+	}
+	if err == nil {
+		rest, err = c.socket.gather(c.tls, *frames)
+	}
 	if err != nil {
 		c.close() // the reader reports it
 	}
 	return rest
+}
+
+// roomFor guesses the size of some frames.
+func roomFor(sends []links.Send) (size int) {
+	for _, s := range sends {
+		switch m := s.Message.(type) {
+		case *wire.Stream:
+			size += m.Bytes + m.Bytes/64 + 2048
+		case *wire.Supply:
+			size += wire.MaxFrame - 1<<20
+		}
+	}
+	return size
 }
 
 func (c *conn) writeRest(rest []byte) {
@@ -157,8 +158,7 @@ func (m *Mesh) read(c *conn) {
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
 	var frame *[]byte
 	room := func(size int) []byte {
-		frame = buffers.Get().(*[]byte)
-		*frame = slices.Grow(*frame, size)
+		frame = borrow(size)
 		return (*frame)[:size]
 	}
 	for {

@@ -140,14 +140,18 @@ func (m *Mesh) flush(todo *chores) {
 		}
 	}
 	todo.writes = nil
-	m.advance(todo, func(time.Duration) {
-		for _, w := range written {
-			if w.conn.writing = false; len(w.conn.queued) == 0 {
-				m.machine.Sent(w.conn.id)
-			}
-			w.conn.takeQueued(todo)
+	awaited := false
+	m.mu.Lock()
+	for _, w := range written {
+		if w.conn.writing = false; len(w.conn.queued) == 0 {
+			awaited = m.machine.Sent(w.conn.id) || awaited
 		}
-	}, false)
+		w.conn.takeQueued(todo)
+	}
+	m.mu.Unlock()
+	if awaited {
+		m.advance(todo, nil, false)
+	}
 }
 
 // finishWrite waits for a slow socket, and goes on with whatever has been queued for it meanwhile.
@@ -167,9 +171,9 @@ func (m *Mesh) finishWrite(c *conn, rest []byte) {
 	}
 }
 
-// wakeBy only ever brings the timer forward. Firing early costs less than moving it on every message.
+// wakeBy moves the timer, later too: that costs far less than waking for nothing.
 func (m *Mesh) wakeBy(now, at time.Duration) {
-	if m.wake == 0 || at < m.wake {
+	if at != m.wake {
 		m.wake = at
 		m.timer.Reset(at - now)
 	}

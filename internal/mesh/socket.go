@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -65,12 +66,12 @@ func (s *socket) send(p []byte) error {
 	return err
 }
 
-// gather collects all that write writes, and sends what the socket takes at once. It returns the rest, or nil.
-func (s *socket) gather(write func() error) (rest []byte, err error) {
-	records := buffers.Get().(*[]byte)
+// gather encrypts frames through the TLS above s, and sends what the socket takes at once. It returns the rest, or nil.
+func (s *socket) gather(tls io.Writer, frames []byte) (rest []byte, err error) {
+	records := borrow(len(frames) + len(frames)/256 + 64)
 	defer recycle(records)
 	s.setGathered(records)
-	err = write()
+	_, err = tls.Write(frames)
 	s.setGathered(nil)
 	if err != nil {
 		return nil, err

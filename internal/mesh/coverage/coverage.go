@@ -7,8 +7,10 @@
 package coverage
 
 import (
+	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/roster"
 )
 
@@ -27,6 +29,8 @@ type entry struct {
 	untrusted bool
 	// excused is set until a node that was unreachable at an --assume-ready has returned.
 	excused bool
+	// joining is set until the node has first been level. In a lab with none but such nodes, it is not set.
+	joining bool
 	// countsAt is when the node, having joined or returned, starts to count against a ready node that does not cover it.
 	countsAt time.Duration
 }
@@ -58,12 +62,15 @@ type Table struct {
 
 // New returns a Table that covers nobody.
 func New(now time.Duration, r *roster.Roster, trusted bool) *Table {
-	return &Table{roster: r, entries: make([]entry, r.Len()), trusted: trusted, since: now, stale: true}
+	t := &Table{roster: r, entries: make([]entry, r.Len()), trusted: trusted, since: now}
+	t.Follow(now, r)
+	return t
 }
 
 // Follow moves to a new roster.
 func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 	entries := make([]entry, r.Len())
+	founded := slices.ContainsFunc(r.Nodes, func(n identity.Node) bool { return !n.Joining })
 	for rank, old := range t.roster.OrderOf(r.Keys) {
 		if old >= 0 {
 			entries[rank] = t.entries[old]
@@ -71,6 +78,7 @@ func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 		if old < 0 || t.roster.Nodes[old].Joining {
 			entries[rank].countsAt = now + Lifetime
 		}
+		entries[rank].joining = founded && r.Nodes[rank].Joining
 	}
 	t.roster, t.entries = r, entries
 	t.change()

@@ -94,7 +94,6 @@ func enough(some, all int) bool { return 100*some >= readyPercent*all }
 
 // count fills in what v says of watermarks.
 func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tally) {
-	counts := t.counts()
 	for rank := range t.entries {
 		e, self := &t.entries[rank], rank == t.roster.Rank
 		covered := self || e.covered(now)
@@ -104,7 +103,7 @@ func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tall
 		if covered && !self && (v.Oldest == 0 || e.at < v.Oldest) {
 			v.Oldest, v.Until = e.at, min(v.Until, e.at+Lifetime)
 		}
-		if !counts(rank) {
+		if !e.counts() {
 			continue
 		}
 		n.counted++
@@ -125,24 +124,18 @@ func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tall
 	return n
 }
 
-// counts returns whether a rank takes part in fractions. In a lab with none but joining nodes, they all do.
-func (t *Table) counts() func(rank int) bool {
-	nodes, allJoining := t.roster.Nodes, true
-	for rank := 0; rank < len(nodes) && allJoining; rank++ {
-		allJoining = nodes[rank].Joining
-	}
-	return func(rank int) bool { return (allJoining || !nodes[rank].Joining) && !t.entries[rank].excused }
-}
+// counts reports whether a node takes part in fractions.
+func (e *entry) counts() bool { return !e.joining && !e.excused }
 
 // unmet names some of the nodes that an untrusted node has not been level with. Scripts look for the word "ready" in a
 // node's status, so a name that holds it is only counted.
 func (t *Table) unmet() string {
 	const most = 10
 	var names []string
-	others, counts := 0, t.counts()
+	others := 0
 	for rank := range t.entries {
 		switch name := t.roster.Nodes[rank].Name; {
-		case rank == t.roster.Rank || !counts(rank) || t.entries[rank].at >= t.since:
+		case rank == t.roster.Rank || !t.entries[rank].counts() || t.entries[rank].at >= t.since:
 		case len(names) < most && !strings.Contains(name, "ready"):
 			names = append(names, name)
 		default:

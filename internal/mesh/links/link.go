@@ -24,9 +24,9 @@ type Link struct {
 	connected, summarised, open, closed bool
 	cause                               string // why it closed
 	// held is set while a job deals with the last frame, and writing until the driver has written all that was sent.
-	held, writing bool
-	heard, spoke  time.Duration
-	clock         peerClock
+	held, writing, awaited bool
+	heard, spoke           time.Duration
+	clock                  peerClock
 
 	// shared is the view whose records the peer has been sent.
 	shared *identity.View
@@ -66,7 +66,14 @@ func (l *Link) Closed() bool { return l.closed }
 func (l *Link) Cause() string { return l.cause }
 
 // Writing reports whether frames wait to be written. Whoever sends blocks waits for it, so a slow peer costs one frame.
-func (l *Link) Writing() bool { return l.writing }
+// If so, it does an Await.
+func (l *Link) Writing() bool {
+	l.awaited = l.awaited || l.writing
+	return l.writing
+}
+
+// Await asks for an input once the link has been written.
+func (l *Link) Await() { l.awaited = true }
 
 // Held reports whether the last frame is still being dealt with.
 func (l *Link) Held() bool { return l.held }

@@ -149,8 +149,11 @@ func (t *Table) Admit(peer identity.Node) ID {
 	return l.id
 }
 
-// Sent notes that all messages for a link have been written.
-func (t *Table) Sent(l *Link) { l.writing = false }
+// Sent notes that all messages for a link have been written, and reports whether any part was waiting for that.
+func (t *Table) Sent(l *Link) (awaited bool) {
+	awaited, l.writing, l.awaited = l.awaited, false, false
+	return awaited
+}
 
 // Send queues a message, behind any records that it may depend on.
 func (t *Table) Send(l *Link, message wire.Message, fill wire.Fill) {
@@ -202,7 +205,7 @@ func (t *Table) Advance() {
 	for _, l := range t.links {
 		if l.connected && !l.open && t.Silent(l, MaxSilence) {
 			t.Drop(l, "it did not open")
-		} else if l.open && !l.writing {
+		} else if l.open && l.shared != t.roster.View && !l.Writing() {
 			t.shareRecords(l)
 		}
 	}

@@ -230,11 +230,10 @@ func (m *Machine) Closed(now time.Duration, id links.ID, cause error) {
 	}
 }
 
-// Sent reports that all messages for a link have been written.
-func (m *Machine) Sent(id links.ID) {
-	if l := m.links.Find(id); l != nil {
-		m.links.Sent(l)
-	}
+// Sent reports that all messages for a link have been written. It returns whether an Advance must follow.
+func (m *Machine) Sent(id links.ID) bool {
+	l := m.links.Find(id)
+	return l != nil && m.links.Sent(l)
 }
 
 // Finish takes the result of a job that has run.

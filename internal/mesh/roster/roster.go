@@ -20,15 +20,17 @@ type Roster struct {
 	Self  identity.Node
 	// Rank is this node's index in Nodes. Off the roster it is len(Nodes), which makes the node a leaf.
 	Rank int
+	// same is the Order of an equal roster.
+	same Order
 }
 
 // New returns the roster of a view, as the named node sees it.
 func New(view *identity.View, name string) *Roster {
 	r := &Roster{View: view, Nodes: view.Roster()}
-	r.Keys = make([]uint64, len(r.Nodes))
+	r.Keys, r.same = make([]uint64, len(r.Nodes)), make(Order, len(r.Nodes))
 	hash := fnv.New64a()
 	for i := range r.Nodes {
-		r.Keys[i] = Key(r.Nodes[i])
+		r.Keys[i], r.same[i] = Key(r.Nodes[i]), int32(i)
 		hash.Write(r.Nodes[i].Rank[:])
 	}
 	r.Hash = hash.Sum64()
@@ -59,6 +61,9 @@ type Order []int32
 
 // OrderOf returns the Order of the roster that has these keys.
 func (r *Roster) OrderOf(keys []uint64) Order {
+	if slices.Equal(keys, r.Keys) {
+		return r.same
+	}
 	order, rank := make(Order, len(keys)), 0
 	for i, key := range keys {
 		for rank < len(r.Keys) && r.Keys[rank] < key {
@@ -80,6 +85,11 @@ func (r *Roster) NewSet() Set { return make(Set, (r.Len()+7)/8) }
 // Read returns another roster's set in this one's ranks.
 func (r *Roster) Read(theirs Set, order Order) Set {
 	s := r.NewSet()
+	if len(order) > 0 && len(order) == r.Len() && &order[0] == &r.same[0] {
+		copy(s, theirs)
+		s[len(s)-1] &= 0xff >> (8*len(s) - r.Len())
+		return s
+	}
 	for i, b := range theirs {
 		for ; b != 0; b &= b - 1 {
 			if at := 8*i + bits.TrailingZeros8(b); at < len(order) && order[at] >= 0 {

@@ -149,7 +149,7 @@ func (n *node) after(d time.Duration, do func()) {
 }
 
 func (n *node) wakeIn(d time.Duration) {
-	if at := n.w.now + d; n.wake == 0 || at < n.wake {
+	if at := n.w.now + d; at != n.wake {
 		n.wake = at
 		n.after(d, func() {
 			if n.wake == at {
@@ -190,8 +190,7 @@ func (n *node) carryOut(out links.Output) (told bool) {
 		e := n.ends[s.Link]
 		e.send(frame)
 		if e.full = len(e.other.inbox) >= n.w.window; !e.full {
-			n.machine.Sent(s.Link)
-			told = true
+			told = n.machine.Sent(s.Link) || told
 		}
 	}
 	for _, id := range out.Closes {

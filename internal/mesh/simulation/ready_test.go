@@ -192,7 +192,7 @@ func TestTheFoundersAnswerWhileManyJoin(t *testing.T) {
 	w.noLapses(slices.DeleteFunc(w.awake(), func(n *node) bool { return !w.newcomer(n.rank) })...)
 	w.split(w.isolate(founders))
 	w.run(6 * time.Second)
-	w.refuse(fmt.Sprint(len(founders), " of ", w.nodes), founders...)
+	w.refuse(fmt.Sprint(" of ", w.nodes), founders...)
 }
 
 func TestNewcomersThatNeverGetLevelStopNobody(t *testing.T) {

@@ -116,7 +116,7 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 			r.Status = store.Pending
 			s.hold(c, o.Source)
 		default:
-			r.Status = store.Accepted
+			r.Status, r.Seq = store.Accepted, s.Head()
 			s.accept(c, o.Source, seen)
 		}
 		results[i] = r

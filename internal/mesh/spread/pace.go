@@ -47,29 +47,28 @@ func (s *Spread) beat(leads bool) time.Duration {
 	return beat
 }
 
-// waveIsDue reports whether this node is to start a wave of its own for a child. The children of a root take turns, so
-// that nodes which share a machine or a switch are not all busy at one instant.
-func (s *Spread) waveIsDue(st *stream, leads bool) bool {
-	if s.links.Due(st.sentAt + st.beat) {
-		return true
+// markIsDue reports whether a mark is to go up, or this node is to start a wave of its own for a child. The children of
+// a root take turns, so that nodes which share a machine or a switch are not all busy at one instant.
+func (s *Spread) markIsDue(st *stream, leads bool) bool {
+	news := st.news && (st.up || leads) && s.links.Due(st.markedAt+s.newsGap())
+	if st.up {
+		return news || s.links.Due(st.markedAt+s.markGap())
 	}
 	// Even claims that came from this child call for a wave, because its own children wait for one.
-	wanted := leads && (st.goal < s.log.head && s.links.Due(st.markedAt+s.waveLength()) || st.news && s.links.Due(st.markedAt+s.newsGap()))
-	if !wanted || !s.links.Due(s.nextTurn) {
-		return false
-	}
+	claims := leads && st.goal < s.log.head && s.links.Due(st.markedAt+s.waveLength())
+	return s.links.Due(st.sentAt+st.beat) || (news || claims) && s.links.Due(s.nextTurn)
+}
+
+// tookTurn notes that a wave has left a root.
+func (s *Spread) tookTurn() {
 	if turn := s.waveLength() / time.Duration(len(s.streams)+1); turn >= minWave {
 		s.nextTurn = s.links.Now() + turn
 	}
-	return true
 }
 
-// push sends claims up a few times in a wave, because each frame costs both ends a wake-up, and marks as they fall due.
-func (s *Spread) push(st *stream) {
-	marked := st.due || s.links.Due(st.markedAt+s.markGap()) || st.news && s.links.Due(st.markedAt+s.newsGap())
-	if marked || st.next < s.log.head && s.links.Due(st.sentAt+s.waveLength()/pushesPerWave) {
-		s.begin(st, marked)
-	}
+// pushIsDue has claims go up a few times in a wave, because each frame costs both ends a wake-up.
+func (s *Spread) pushIsDue(st *stream) bool {
+	return st.next < s.log.head && s.links.Due(st.sentAt+s.waveLength()/pushesPerWave)
 }
 
 func (s *Spread) markGap() time.Duration {

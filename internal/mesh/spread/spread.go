@@ -132,6 +132,9 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 				l.Need(frame.Through)
 			}
 		}
+		if st.up && len(s.streams) > 1 {
+			s.log.noteFresh(frame.Blocks, results)
+		}
 		s.received(st, frame)
 	})
 	return true
@@ -159,18 +162,22 @@ func (s *Spread) Advance(leads bool) {
 	oldest := s.log.head
 	for _, st := range s.streams {
 		s.log.skip(&st.cursor, st.link)
-		switch {
-		case st.link.Writing():
-		case st.sending():
-			s.sendFrame(st)
-		case st.up:
-			s.push(st)
-		case st.due || s.waveIsDue(st, leads):
-			st.beat = s.beat(leads)
-			s.begin(st, true)
+		marked := st.due || s.markIsDue(st, leads)
+		if (marked || st.sending() || st.up && s.pushIsDue(st)) && !st.link.Writing() {
+			if !st.up && !st.sending() {
+				if st.beat = s.beat(leads); leads {
+					s.tookTurn()
+				}
+			}
+			s.begin(st, marked)
+			// It is now writing, and has either more to send or new deadlines.
+			if st.sending() || s.markIsDue(st, leads) || st.up && s.pushIsDue(st) {
+				st.link.Await()
+			}
 		}
 		oldest = min(oldest, st.next)
 	}
+	s.log.fresh = span{}
 	s.log.forget(oldest)
 }
 
@@ -195,8 +202,8 @@ func (s *Spread) begin(st *stream, marked bool) {
 }
 
 func (s *Spread) sendFrame(st *stream) {
-	fill := s.log.take(&st.cursor, st.link)
-	frame := &wire.Stream{Through: st.next, Gap: st.gap}
+	bytes, fill := s.log.take(&st.cursor, st.link)
+	frame := &wire.Stream{Through: st.next, Gap: st.gap, Bytes: bytes}
 	if st.toldGap = st.gap; st.next >= st.goal {
 		frame.Mark, st.mark = st.mark, nil
 	}

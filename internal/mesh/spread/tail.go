@@ -32,6 +32,9 @@ type tail struct {
 	head uint64
 	runs []store.Run
 	rate rate
+	// fresh is the wave that the present input has brought. Its buffer is good until that input's frames are written, so
+	// the children get it from there.
+	fresh span
 }
 
 // cursor is a link's place in the log. The claims from next up to goal are due, and gap ends the last that it skipped.
@@ -87,31 +90,64 @@ func (t *tail) skip(c *cursor, l *links.Link) *store.Run {
 	return nil
 }
 
-// take moves c past a frame's worth of what is due, and returns how to read that, or nil if it is nothing.
-func (t *tail) take(c *cursor, l *links.Link) wire.Fill {
-	type span struct{ from, to uint64 }
+// span is a part of the log. If it has blocks they are its claims, packed.
+type span struct {
+	from, to uint64
+	blocks   wire.Blocks
+}
+
+// take moves c past a frame's worth of what is due. It returns about how many bytes that is and, if any, how to get them.
+func (t *tail) take(c *cursor, l *links.Link) (bytes int, fill wire.Fill) {
 	var spans []span
-	for bytes := 0; bytes < frameBytes; {
+	for bytes < frameBytes {
 		run := t.skip(c, l)
 		if run == nil || run.From >= c.goal {
 			break
 		}
-		if last := len(spans) - 1; last >= 0 && spans[last].to == run.From {
-			spans[last].to = run.To
+		next := span{from: run.From, to: run.To}
+		if t.fresh.blocks != nil && t.fresh.from == run.From && t.fresh.to <= c.goal {
+			next, bytes = t.fresh, bytes+len(t.fresh.blocks)
 		} else {
-			spans = append(spans, span{run.From, run.To})
+			bytes += run.Bytes
 		}
-		c.next, bytes = run.To, bytes+run.Bytes
+		if last := len(spans) - 1; last >= 0 && spans[last].to == next.from && spans[last].blocks == nil && next.blocks == nil {
+			spans[last].to = next.to
+		} else {
+			spans = append(spans, next)
+		}
+		c.next = next.to
 	}
 	if spans == nil {
-		return nil
+		return 0, nil
 	}
-	return func(frame []byte) (_ []byte, err error) {
+	return bytes, func(frame []byte) (_ []byte, err error) {
 		for _, s := range spans {
-			if frame, err = t.ReadLog(frame, s.from, s.to); err != nil {
+			if s.blocks != nil {
+				frame = append(frame, s.blocks...)
+			} else if frame, err = t.ReadLog(frame, s.from, s.to); err != nil {
 				return nil, err
 			}
 		}
 		return frame, nil
 	}
+}
+
+// noteFresh takes a frame that has just been ingested, if the log has it whole and in one piece.
+func (t *tail) noteFresh(blocks wire.Blocks, results []store.Result) {
+	from, to := results[0].Seq, results[0].Seq
+	for i := range results {
+		if results[i].Status != store.Accepted {
+			return
+		}
+		from, to = min(from, results[i].Seq), max(to, results[i].Seq+1)
+	}
+	if to-from == uint64(len(results)) && len(blocks) < 2*frameBytes && t.isBoundary(to) {
+		t.fresh = span{from, to, blocks}
+	}
+}
+
+// isBoundary reports whether a run ends at a position.
+func (t *tail) isBoundary(position uint64) bool {
+	i := t.index(position)
+	return i > 0 && t.runs[i-1].To == position
 }

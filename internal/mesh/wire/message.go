@@ -95,6 +95,8 @@ type Stream struct {
 	// Mark, if there is one, was made when the log ended at or before Through.
 	Mark   *Mark
 	Blocks Blocks
+	// Bytes tells the sender about how much a Fill will add. It is not sent.
+	Bytes int
 }
 
 // Confirm asks the receiver to ingest the blocks, flush, and say how it holds the ids.
