@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -129,7 +130,7 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 		if len(fields) < 3 {
 			return nil, fmt.Errorf("line %d: want a node's name, its HOST[:PORT] and at least one agent, with spaces between", number)
 		}
-		if hostHeading.MatchString(fields[1]) {
+		if hostHeading().MatchString(fields[1]) {
 			return nil, headerError(number, fields[1])
 		}
 		member, err := NewMember(fields[0], fields[1], fields[2:])
@@ -152,12 +153,13 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 
 // A header row would pass for a node. It shows by its second word, which is a
 // usual heading, or the file's only host that has no dot, port or digit.
-var (
-	hostHeading = regexp.MustCompile(`(?i)^\W*(host|name|addr|address|ip|peer|machine|server|dns|fqdn|endpoint)([-_]?(name|addr|address))?(\W+port)?\W*$`)
-	plainWord   = regexp.MustCompile(`^[\pL_-]+$`)
-)
+var hostHeading = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^\W*(host|name|addr|address|ip|peer|machine|server|dns|fqdn|endpoint)([-_]?(name|addr|address))?(\W+port)?\W*$`)
+})
 
-func isPlainWord(host string) bool { return plainWord.MatchString(host) && !isLoopback(host) }
+func isPlainWord(host string) bool {
+	return !strings.ContainsAny(host, ".:0123456789") && !isLoopback(host)
+}
 
 func headerError(line int, host string) error {
 	return fmt.Errorf("line %d looks like a header row: delete it, or put # before it (if %q is a host, add its port, such as :%d)", line, host, DefaultPort+1)
