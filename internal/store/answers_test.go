@@ -169,7 +169,7 @@ func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
 	for _, shared := range e.Shared {
 		w.equal("evidence is shared by several", len(shared.Origins) > 1, true)
 		for _, origin := range shared.Origins {
-			sharers[fmt.Sprint(origin, " ", shared.URI, shared.SHA256)] = true
+			sharers[fmt.Sprintf("%s %s %x", origin, shared.URI, shared.SHA256)] = true
 		}
 	}
 	w.equal("who shares what", sharers, o.sharers(f))

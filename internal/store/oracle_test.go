@@ -272,10 +272,10 @@ func (o *oracle) sharers(f *expectedFinding) map[string]bool {
 						continue
 					}
 					if sameHash(a, b) {
-						found[fmt.Sprint(m.by.Origin, " ", "", a.SHA256)] = true
+						found[fmt.Sprintf("%s  %x", m.by.Origin, a.SHA256)] = true
 					}
 					if a.URI != "" && a.URI == b.URI {
-						found[fmt.Sprint(m.by.Origin, " ", a.URI, []byte(nil))] = true
+						found[fmt.Sprintf("%s %s ", m.by.Origin, a.URI)] = true
 					}
 				}
 			}
