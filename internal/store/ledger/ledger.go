@@ -231,7 +231,7 @@ func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
 	return nil
 }
 
-// Held is an accepted claim as it was signed.
+// Held is an accepted claim as it was signed. Its text lies in the bytes that were read.
 type Held struct {
 	claim.Claim
 	ID     claim.ID
@@ -243,7 +243,7 @@ func (r Reader) Load(seq uint64) (h Held, err error) {
 	if h.Record, err = r.Record(seq); err != nil {
 		return h, err
 	}
-	if h.Claim, h.ID, err = claim.Decode(h.Record.Payload); err != nil {
+	if h.Claim, h.ID, err = claim.DecodeInPlace(h.Record.Payload); err != nil {
 		return h, fmt.Errorf("%w: %v: %w", blocklog.ErrDamaged, h.Record.Position, err)
 	}
 	return h, nil

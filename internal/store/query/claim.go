@@ -115,7 +115,7 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	r := v.own(h.ID, h.Record.Block, &h.Claim)
 	row, inherited, err := v.sourceOf(seq)
 	if err == nil && row.Seq != seq {
-		h, err = v.Load(row.Seq)
+		h, err = v.load(row.Seq)
 	}
 	if err != nil {
 		return Resolved{}, err

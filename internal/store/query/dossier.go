@@ -31,6 +31,10 @@ type dossier struct {
 	// pieces is the evidence of the first pieced claims.
 	pieces []piece
 	pieced int
+	givers givers
+	// own is what ownEvidenceAt last found, for so many claims under an edition and its withdrawals.
+	own      int
+	ownAsked [3]uint64
 
 	// A thinned finding has no head or sum to tell these: its claims below next,
 	// and each cited enrolment with the index of the first claim that cites it.
@@ -68,7 +72,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 8*len(d.citations)
+	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 32*len(d.givers.first) + 8*len(d.citations)
 }
 
 // get returns a finding's dossier, or a private one for a reader from before the last drop.

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sort"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -38,7 +39,7 @@ func pieceOf(e claim.Evidence) (p piece) {
 // evidence returns the pieces of the first n claims. What it has read is kept, even if it gives up.
 func (d *dossier) evidence(v *view, n int) ([]piece, error) {
 	for ; d.pieced < n; d.pieced++ {
-		h, err := v.Load(d.claims[d.pieced].Seq)
+		h, err := v.load(d.claims[d.pieced].Seq)
 		if err = cmp.Or(err, v.pace(d.pieced)); err != nil {
 			return nil, err
 		}
@@ -64,7 +65,7 @@ const (
 	byHashedURI
 	byBoth // only to group what is shared
 
-	anyRun = ^uint32(0)
+	someRun = ^uint32(0)
 )
 
 // eachLikeness calls fn with the likenesses that a piece has.
@@ -75,35 +76,49 @@ func (p *piece) eachLikeness(run uint32, fn func(likeness)) {
 		fn(likeness{digest: p.hash})
 	}
 	if p.uri != 0 {
-		fn(likeness{p.uri, run, kind})
-		fn(likeness{p.uri, anyRun, kind})
+		if fn(likeness{p.uri, run, kind}); run != 0 {
+			fn(likeness{p.uri, someRun, kind})
+		}
 	}
 }
 
 // eachSameByURI calls fn with the likenesses of the pieces that its URI makes the same as p.
 func (p *piece) eachSameByURI(run uint32, fn func(likeness)) {
 	for kind := uint8(byBareURI); p.uri != 0 && (kind == byBareURI || kind == byHashedURI && p.hash == 0); kind++ {
-		if run == 0 {
-			fn(likeness{p.uri, anyRun, kind})
-		} else {
-			fn(likeness{p.uri, 0, kind})
-			fn(likeness{p.uri, run, kind})
-		}
+		fn(likeness{p.uri, 0, kind})
+		fn(likeness{p.uri, cmp.Or(run, someRun), kind})
 	}
+}
+
+// givers is, for each likeness among some pieces, the claim of the lowest id that gave it.
+type givers struct {
+	first  map[likeness]int32
+	pieces int
 }
 
 // ownEvidence counts the origins that have, in a claim that counts, a piece which no other origin gave before.
 func (d *dossier) ownEvidence(v *view, n int, counts func(i int) bool) (int, error) {
 	pieces, err := d.evidence(v, n)
+	if err != nil || len(pieces) == 0 {
+		return 0, err
+	}
 	order := v.order(&err)
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
-	first := map[likeness]int32{}
-	for _, p := range pieces {
+	g := d.givers
+	if g.first == nil || g.pieces > len(pieces) {
+		g = givers{first: make(map[likeness]int32, 2*len(pieces))}
+	}
+	for _, p := range pieces[g.pieces:] {
 		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
-			if held, ok := first[l]; !ok || earlier(p.claim, held) {
-				first[l] = p.claim
+			if held, ok := g.first[l]; !ok || earlier(p.claim, held) {
+				g.first[l] = p.claim
 			}
 		})
+	}
+	if g.pieces = len(pieces); err != nil {
+		d.givers = givers{} // it may have been told a wrong order
+	} else if g.pieces >= d.givers.pieces {
+		d.givers = g
 	}
 	var own lineage.Set
 	for _, p := range pieces {
@@ -112,7 +127,7 @@ func (d *dossier) ownEvidence(v *view, n int, counts func(i int) bool) (int, err
 			continue
 		}
 		yield := func(l likeness) {
-			if other, ok := first[l]; ok && earlier(other, giver) {
+			if other, ok := g.first[l]; ok && earlier(other, giver) {
 				giver = other
 			}
 		}
@@ -148,13 +163,13 @@ func (s *sharing) holds(other *sharing) bool {
 func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
 	const several = ^uint32(0)
 	originOf := func(p *piece) uint32 { return v.census.Origin(d.claims[p.claim].Enrolment) }
-	givers := map[likeness]uint32{}
+	gave := map[likeness]uint32{}
 	for _, p := range pieces {
 		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
-			if giver, ok := givers[l]; ok && giver != originOf(&p) {
-				givers[l] = several
+			if giver, ok := gave[l]; ok && giver != originOf(&p) {
+				gave[l] = several
 			} else {
-				givers[l] = originOf(&p)
+				gave[l] = originOf(&p)
 			}
 		})
 	}
@@ -167,13 +182,13 @@ func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
 		groups[l].origins = append(groups[l].origins, originOf(&p))
 	}
 	for _, p := range pieces {
-		run, byURI, byItsHash := d.claims[p.claim].Run, false, givers[likeness{digest: p.hash}] == several
+		run, byURI, byItsHash := d.claims[p.claim].Run, false, gave[likeness{digest: p.hash}] == several
 		p.eachSameByURI(run, func(l likeness) {
-			giver, ok := givers[l]
+			giver, ok := gave[l]
 			byURI = byURI || ok && giver != originOf(&p)
 		})
-		_, bare := givers[likeness{p.uri, 0, byBareURI}]
-		if _, hashed := givers[likeness{p.uri, 0, byHashedURI}]; bare || hashed {
+		_, bare := gave[likeness{p.uri, 0, byBareURI}]
+		if _, hashed := gave[likeness{p.uri, 0, byHashedURI}]; bare || hashed {
 			run = 0 // a claim without a run joins those of all runs
 		}
 		if byURI {
@@ -217,15 +232,15 @@ func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bo
 		if err != nil || len(list) == limit || bytes > mostBytes {
 			return list, true, err
 		}
-		h, loadErr := v.Load(d.claims[s.first.claim].Seq)
+		h, loadErr := v.load(d.claims[s.first.claim].Seq)
 		if loadErr != nil {
 			return nil, false, loadErr
 		}
 		e := SharedEvidence{Evidence: h.Evidence[s.first.place]}
 		if s.isHash {
-			e.URI = ""
+			e.URI, e.SHA256 = "", slices.Clone(e.SHA256)
 		} else {
-			e.SHA256 = nil
+			e.URI, e.SHA256 = strings.Clone(e.URI), nil
 		}
 		for _, origin := range s.origins {
 			e.Origins, bytes = append(e.Origins, v.census.Name(origin)), bytes+len(v.census.Name(origin))
@@ -238,12 +253,26 @@ func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bo
 
 // ownEvidenceAt is ownEvidence for a finding at a stage.
 func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err error) {
+	var f Finding
+	if summed, err := v.summed(&f, s, census); err != nil || summed && f.Count == 0 {
+		return 0, err
+	} else if summed && s.Steps == 1 { // most findings
+		h, err := v.load(s.Seq)
+		return min(len(h.Evidence), 1), err
+	}
 	err = v.withDossier(s, func(d *dossier, n int) error {
-		r, err := d.reckon(v, n, census, true)
-		if err == nil {
-			own, err = d.ownEvidence(v, r.Len(), func(i int) bool { return r.Fate(i) == standing.Stands })
+		if asked := [3]uint64{uint64(n), v.state.Edition, census.Heeded()}; d.ownAsked != asked {
+			r, err := d.reckon(v, n, census, true)
+			if err == nil {
+				own, err = d.ownEvidence(v, n, func(i int) bool { return r.Fate(i) == standing.Stands })
+			}
+			if err != nil {
+				return err
+			}
+			d.own, d.ownAsked = own, asked
 		}
-		return err
+		own = d.own
+		return nil
 	})
 	return own, err
 }
@@ -279,7 +308,7 @@ func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, after string
 		lists, next, err = page(v, after, limit, statements, func(seq uint64) (l givenList, ok bool, err error) {
 			r, err := v.resolve(seq)
 			for _, e := range r.Evidence {
-				l = append(l, GivenEvidence{e, r.ID, r.Agent})
+				l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent})
 			}
 			return l, l != nil, err
 		})

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -77,13 +78,13 @@ func (v *view) stageBefore(finding, end uint64) (s stage, err error) {
 // speakerOf returns a claim that makes a finding's statement.
 func (v *view) speakerOf(finding uint64) (ledger.Held, error) {
 	if !v.WasDropped(finding) {
-		return v.Load(finding)
+		return v.load(finding)
 	}
 	h, err := v.ix.Head(finding)
 	if err != nil {
 		return ledger.Held{}, err
 	}
-	return v.Load(h.Speaker)
+	return v.load(h.Speaker)
 }
 
 // find returns the finding with an id as it stands, or ErrNotFound.
@@ -141,18 +142,18 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 	return f, err
 }
 
-// describe fills in a finding's statement.
+// describe fills in a finding's statement, with copies, which do not keep the rest of the claim in memory.
 func (v *view) describe(f *Finding, finding uint64) error {
 	first, err := v.speakerOf(finding)
 	if err != nil {
 		return err
 	}
-	if f.ID, f.Subject, f.Verdict = first.Finding(), first.Subject, first.Verdict; f.Verdict != "" {
+	if f.ID, f.Subject, f.Verdict = first.Finding(), strings.Clone(first.Subject), strings.Clone(first.Verdict); f.Verdict != "" {
 		return nil
 	}
 	hidden, err := v.hidden()
 	if f.Withheld = hidden.findings[f.ID]; !f.Withheld {
-		f.Body = first.Body
+		f.Body = strings.Clone(first.Body)
 	}
 	return err
 }
@@ -242,8 +243,9 @@ func (v *view) withReckoning(s *stage, fn func(*dossier, *standing.Reckoning) er
 // witnesses names one claim for each origin, in order of name.
 func (v *view) witnesses(seqs map[uint32]uint64) ([]Witness, error) {
 	list := make([]Witness, 0, len(seqs))
-	for origin, seq := range seqs {
-		id, err := v.idOf(seq)
+	inLogOrder := func(a, b uint32) int { return cmp.Compare(seqs[a], seqs[b]) }
+	for _, origin := range slices.SortedFunc(maps.Keys(seqs), inLogOrder) {
+		id, err := v.idOf(seqs[origin])
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -35,8 +36,9 @@ func fallingOf(findings []uint64) tally.Falling {
 	slices.Sort(findings)
 	findings = slices.Compact(findings)
 	return func(from uint64, fn func(uint64) bool) error {
-		for _, finding := range slices.Backward(findings) {
-			if finding <= from && !fn(finding) {
+		end := sort.Search(len(findings), func(i int) bool { return findings[i] > from })
+		for _, finding := range slices.Backward(findings[:end]) {
+			if !fn(finding) {
 				break
 			}
 		}

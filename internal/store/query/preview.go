@@ -3,10 +3,8 @@ package query
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -29,7 +27,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 	return answer(ctx, q, func(v *view) (p Preview, err error) {
 		after := v.state.CensusOf(records)
 		var touched []uint64
-		if touched, p.Claims, err = v.touchedBy(&after); err != nil {
+		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(after.Heeded()-min(after.Heeded(), 1))), &after); err != nil {
 			return p, err
 		}
 		type fall struct {
@@ -65,35 +63,4 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 		}
 		return p, nil
 	})
-}
-
-// touchedBy returns the findings of the claims that another census covers and this one
-// does not, and how many of those claims are observations or derivations.
-func (v *view) touchedBy(after *standing.Census) (findings []uint64, statements int, err error) {
-	before := after.Heeding(after.Heeded() - min(after.Heeded(), 1))
-	for enrolment := range uint32(after.Len()) {
-		revoked := after.Revoked(enrolment)
-		if before.Revoked(enrolment) || !revoked && !after.Voided(enrolment, 0, math.MaxUint64) {
-			continue
-		}
-		read := 0
-		listErr := v.ix.EachBy(enrolment, 0, func(seq uint64) bool {
-			r, rowErr := v.ix.Row(seq)
-			read++
-			covered := r.States() && !before.Voided(enrolment, r.At, r.At) && (revoked || after.Voided(enrolment, r.At, r.At))
-			if covered {
-				statements++
-			}
-			if covered || revoked && r.Role == standing.Retraction {
-				findings = append(findings, r.Finding)
-			}
-			err = cmp.Or(rowErr, v.pace(read))
-			return err == nil
-		})
-		if err = cmp.Or(err, listErr); err != nil {
-			return nil, 0, err
-		}
-	}
-	slices.Sort(findings)
-	return slices.Compact(findings), statements, nil
 }

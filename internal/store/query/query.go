@@ -51,6 +51,7 @@ type Queries struct {
 	dossiers    dossiers
 	filters     filters
 	withholding withholding
+	touched     touched
 }
 
 // New returns the queries of a store. A block leaves the pool only after a moment that holds it is published.
@@ -67,10 +68,13 @@ type view struct {
 	state  *tally.State
 	census *standing.Census // the state's
 	stale  <-chan struct{}
+
+	loaded    ledger.Held // the last that load read
+	loadedSeq uint64
 }
 
 func (q *Queries) viewOf(ctx context.Context, p tally.Pinned) *view {
-	return &view{p.Ledger.Reader(), q, ctx, tally.Read(p), p.State, &p.State.Census, p.Stale}
+	return &view{Reader: p.Ledger.Reader(), Queries: q, ctx: ctx, ix: tally.Read(p), state: p.State, census: &p.State.Census, stale: p.Stale}
 }
 
 func (q *Queries) read(ctx context.Context, fn func(*view) error) error {
@@ -106,6 +110,18 @@ func (v *view) count(set lineage.Origins, census *standing.Census) (int, error) 
 	}
 	members, err := v.ix.Graph.Members(set)
 	return census.Count(members), err
+}
+
+// load is Load, but reads a claim that is asked for twice running only once.
+func (v *view) load(seq uint64) (ledger.Held, error) {
+	if v.loaded.Kind == 0 || v.loadedSeq != seq {
+		h, err := v.Load(seq)
+		if err != nil {
+			return h, err
+		}
+		v.loaded, v.loadedSeq = h, seq
+	}
+	return v.loaded, nil
 }
 
 func (v *view) idOf(seq uint64) (claim.ID, error) {

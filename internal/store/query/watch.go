@@ -100,6 +100,12 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 	if w.wording.hasVerdict && tally.Level(max(w.query.witnesses(), w.query.MinCited)) == 0 {
 		candidates = v.ix.WithVerdict(w.wording.verdict)
 	}
+	// A record changes the count only where its own agents have claims, but cited wherever those are cited.
+	if w.at.scan == scanOfRecords && w.query.MinCited == 0 {
+		if candidates, err = v.touchedBetween(w.at.before, w.at.records, w.at.Claims); err != nil {
+			return err
+		}
+	}
 	examined, finished := 0, true
 	if w.at.below > 0 {
 		listErr := candidates(w.at.below-1, func(finding uint64) bool {
@@ -202,28 +208,46 @@ func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
 	if err := v.describe(&is, s.finding); err != nil || !w.wording.matches(&is) {
 		return err
 	}
-	// The event has the newest numbers that make the same news.
-	newest, err := v.latest(s.finding)
-	if err != nil {
-		return err
-	}
-	e := WatchEvent{Fell: !is.Meets(w.query.Threshold)}
-	if e.Finding, err = v.numbers(&newest, v.census, true); err != nil {
-		return err
-	}
-	if e.Outdated = w.isNews(&is, &e.Finding); e.Outdated {
-		e.Finding, err = v.numbers(s, census, true)
-	} else {
-		s, census = &newest, v.census
-	}
-	e.Finding.ID, e.Finding.Subject, e.Finding.Verdict, e.Finding.Body, e.Finding.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
-	if err == nil {
-		e.OwnEvidence, err = v.ownEvidenceAt(s, census)
-	}
+	e, err := w.event(v, &is, s, census)
 	if err == nil && w.at.scan == noScan {
 		w.at.Mark, err = v.MarkAt(w.at.Claims)
 	}
 	e.EventID = w.Position()
 	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
 	return err
+}
+
+// mostReplayed is the most claims that are gone over again for one Outdated event.
+const mostReplayed = 256
+
+// event tells of a finding that is so at a stage. It has the newest numbers if those
+// make the same news. If not, on a finding with many claims, it still has the newest
+// times and own evidence, or a reader that is behind would fall ever further behind.
+func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
+	newest := *s
+	if s.head.LastStep >= s.end {
+		newest, err = v.latest(s.finding)
+	}
+	if err == nil {
+		e.Finding, err = v.numbers(&newest, v.census, true)
+	}
+	if err != nil {
+		return e, err
+	}
+	e.Fell, e.Outdated = !is.Meets(w.query.Threshold), w.isNews(is, &e.Finding)
+	if e.Outdated && s.head.Claims <= mostReplayed {
+		if e.Finding, err = v.numbers(s, census, true); err == nil {
+			e.OwnEvidence, err = v.ownEvidenceAt(s, census)
+		}
+	} else {
+		e.OwnEvidence, err = v.ownEvidenceAt(&newest, v.census)
+	}
+	f := &e.Finding
+	if f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld; e.Outdated {
+		f.Count, f.Nodes, f.Cited, e.OwnEvidence = is.Count, is.Nodes, is.Cited, min(e.OwnEvidence, is.Count)
+	}
+	if f.Count == 0 {
+		f.FirstAt, f.LastAt = 0, 0
+	}
+	return e, err
 }

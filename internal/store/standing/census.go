@@ -17,6 +17,7 @@ import (
 // Sets of enrolments do not change either: a revocation only makes a new Census.
 type Census struct {
 	members []member
+	nodes   []uint32 // for each enrolment, the first on its node
 	// special is the enrolments that cannot be counted as bits: those that are
 	// revoked, voided or unknown, or that share an origin.
 	special lineage.Set
@@ -26,7 +27,7 @@ type Census struct {
 
 type member struct {
 	identity.Signer
-	origin, node uint32 // the first enrolment with that name, and on that node
+	origin uint32 // the first enrolment with that name
 }
 
 // Enroller makes a Census of ever more enrolments, without copying those before.
@@ -44,7 +45,8 @@ func NewEnroller(withdrawals uint64) *Enroller {
 func (e *Enroller) Add(s identity.Signer) {
 	c := &e.census
 	n := uint32(len(c.members))
-	m := member{s, firstWith(e.origins, s.Origin, n), firstWith(e.nodes, s.Node, n)}
+	m := member{s, firstWith(e.origins, s.Origin, n)}
+	c.nodes = append(c.nodes, firstWith(e.nodes, s.Node, n))
 	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
 	if m.origin != n || s.RevokedAt != 0 || s.Origin == "" || len(s.Voids) > 0 {
 		c.special = slices.Clone(c.special)
@@ -70,7 +72,7 @@ func (c *Census) Heeded() uint64 { return c.heeded }
 
 // Heeding returns the Census as it was after fewer revocations and voids.
 func (c *Census) Heeding(withdrawals uint64) Census {
-	return Census{c.members, c.special, withdrawals, c.voids}
+	return Census{c.members, c.nodes, c.special, withdrawals, c.voids}
 }
 
 // Len returns the number of enrolments.
@@ -105,6 +107,13 @@ func (c *Census) Voided(enrolment uint32, first, last uint64) bool {
 	})
 }
 
+// Differs reports whether another Census of the same records heeds one for an enrolment that this does not.
+func (c *Census) Differs(other *Census, enrolment uint32) bool {
+	return c.Revoked(enrolment) != other.Revoked(enrolment) || slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
+		return c.heeded < v.Position && v.Position <= other.heeded
+	})
+}
+
 // AnyVoided reports whether Voided is true of any member of a set.
 func (c *Census) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
 	c.eachSpecial(set, func(enrolment uint32) { found = found || c.Voided(enrolment, first, last) })
@@ -132,9 +141,12 @@ func (c *Census) Count(set lineage.Set) int {
 // Nodes returns the distinct nodes of a set's unrevoked members.
 func (c *Census) Nodes(set lineage.Set) int {
 	nodes := make(lineage.Set, len(set))
-	for enrolment := range set.All() {
-		if !c.Revoked(enrolment) {
-			nodes.Add(c.members[enrolment].node)
+	for i, word := range set {
+		for ; word != 0; word &= word - 1 {
+			enrolment := uint32(i*64 + bits.TrailingZeros64(word))
+			if node := c.nodes[enrolment]; !c.special.Has(enrolment) || !c.Revoked(enrolment) {
+				nodes[node/64] |= 1 << (node % 64)
+			}
 		}
 	}
 	return nodes.Len()

@@ -219,7 +219,7 @@ func (r *Reckoning) settle(i int32, fate Fate) {
 	if was == Stands {
 		step, edge = -1, 0
 	}
-	o, node := r.originOf(i), r.census.members[r.claims[i].Enrolment].node
+	o, node := r.originOf(i), r.census.nodes[r.claims[i].Enrolment]
 	if o.standing += step; o.standing == edge {
 		r.numbers.Count += int32(step)
 	}

@@ -51,6 +51,13 @@ func (b Block) All(yield func(Listed) bool) {
 
 // AppendFolded appends text with each letter in one case.
 func AppendFolded(b, text []byte) []byte {
+	// Eight ASCII bytes at a time: one sum sets a byte's top bit from 'A' on, and the other from past 'Z'.
+	const ones = 0x0101010101010101
+	for ; len(text) >= 8 && binary.LittleEndian.Uint64(text)&(0x80*ones) == 0; text = text[8:] {
+		word := binary.LittleEndian.Uint64(text)
+		capitals := (word + (0x80-'A')*ones) &^ (word + (0x7f-'Z')*ones) & (0x80 * ones)
+		b = binary.LittleEndian.AppendUint64(b, word|capitals>>2)
+	}
 	for i := 0; i < len(text); {
 		if c := text[i]; c < utf8.RuneSelf {
 			if c-'A' < 26 {
@@ -90,7 +97,7 @@ func (w *Writer) list(finding uint64, filed []byte, verdict string) {
 
 func (w *Writer) closeBlock() {
 	block := Listed(w.tail).Finding()
-	var verdicts []uint32
+	verdicts := make([]uint32, 0, 512)
 	for l := range w.tail.All {
 		verdicts = append(verdicts, l.verdict())
 	}

@@ -25,16 +25,28 @@ func pageOf(seq uint64) uint64 {
 // postPage posts the page that ends before a seq.
 func (w *Writer) postPage(end uint64) error {
 	page := pageOf(end - 1)
-	bySigner := make([][]byte, len(w.signers.ids))
+	// A counting sort: first each signer's claims are counted, and then its places are filled in.
+	signers, places := make([]uint32, 0, end-page), make([]uint16, 0, end-page)
+	ends := make([]int32, len(w.signers.ids)+1)
 	err := w.scanRows(page, end, func(seq uint64, b *rawRow) bool {
-		place := uint16(seq - page)
-		bySigner[b.signer()] = binary.BigEndian.AppendUint16(bySigner[b.signer()], place)
+		signers, places = append(signers, b.signer()), append(places, uint16(seq-page))
+		ends[b.signer()+1] += 2
 		return true
 	})
-	for signer, places := range bySigner {
-		if places != nil {
-			w.post(listOfSigner, uint64(signer), page, places)
+	for i := 1; i < len(ends); i++ {
+		ends[i] += ends[i-1]
+	}
+	sorted := make([]byte, 2*len(places))
+	for i, signer := range signers {
+		binary.BigEndian.PutUint16(sorted[ends[signer]:], places[i])
+		ends[signer] += 2
+	}
+	start := int32(0)
+	for signer, end := range ends {
+		if end > start {
+			w.post(listOfSigner, uint64(signer), page, sorted[start:end])
 		}
+		start = end
 	}
 	return err
 }

@@ -1,0 +1,70 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// touchedBy returns, in order, the findings of the claims that a later census covers and
+// an earlier one does not, and how many of those claims are observations or derivations.
+func (v *view) touchedBy(before, after *standing.Census) (findings []uint64, statements int, err error) {
+	for enrolment := range uint32(after.Len()) {
+		if before.Revoked(enrolment) || !before.Differs(after, enrolment) {
+			continue
+		}
+		revoked, read := after.Revoked(enrolment), 0
+		listErr := v.ix.EachBy(enrolment, 0, func(seq uint64) bool {
+			r, rowErr := v.ix.Row(seq)
+			read++
+			covered := r.States() && !before.Voided(enrolment, r.At, r.At) && (revoked || after.Voided(enrolment, r.At, r.At))
+			if covered {
+				statements++
+			}
+			if covered || revoked && r.Role == standing.Retraction {
+				findings = append(findings, r.Finding)
+			}
+			err = cmp.Or(rowErr, v.pace(read))
+			return err == nil
+		})
+		if err = cmp.Or(err, listErr); err != nil {
+			return nil, 0, err
+		}
+	}
+	slices.Sort(findings)
+	return slices.Compact(findings), statements, nil
+}
+
+// touched is the findings that the latest records touch, which every watch asks for.
+type touched struct {
+	mu     sync.Mutex
+	recent []touch
+}
+
+type touch struct {
+	before, after recordsMark
+	claims        uint64 // among so many
+	findings      tally.Falling
+}
+
+// touchedBetween lists the findings whose count, among so many claims, the records between two marks could change.
+func (v *view) touchedBetween(before, after recordsMark, claims uint64) (tally.Falling, error) {
+	const mostKept = 4
+	c := &v.touched
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.recent {
+		if t.before == before && t.after == after && t.claims >= claims {
+			return t.findings, nil
+		}
+	}
+	findings, _, err := v.touchedBy(v.heeding(before), v.heeding(after))
+	if err != nil {
+		return nil, err
+	}
+	c.recent = slices.Insert(c.recent[:min(len(c.recent), mostKept-1)], 0, touch{before, after, v.Head.Claims, fallingOf(findings)})
+	return c.recent[0].findings, nil
+}

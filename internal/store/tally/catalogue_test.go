@@ -1,0 +1,16 @@
+package tally
+
+import (
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func FuzzFoldingEqualsTheLibrarys(f *testing.F) {
+	f.Add("@AZ[`az{ Pkg:Lib/ÜBERLAUF.C \x7f\x00 ΣΊΣΥΦΟΣ ς")
+	f.Fuzz(func(t *testing.T, text string) {
+		if got, want := string(AppendFolded(nil, []byte(text))), strings.ToLower(strings.ToUpper(text)); utf8.ValidString(text) && got != want {
+			t.Fatalf("%q is folded to %q, not %q", text, got, want)
+		}
+	})
+}
