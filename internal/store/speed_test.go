@@ -111,6 +111,7 @@ func (d *day) timeReads(b *testing.B) {
 		{"claim", func(i int) error { _, err := s.Claim(d.ids[i]); return err }},
 		{"roots", func(i int) error { _, err := s.Roots(ctx, d.ids[i]); return err }},
 		{"finding", func(i int) error { _, _, err := s.Finding(d.findings[i]); return err }},
+		{"explain", func(i int) error { _, err := s.ExplainFinding(ctx, d.findings[i], 1000); return err }},
 		{"subject", func(i int) error { return findings(FindingQuery{Subject: d.subjects[i]}) }},
 		{"newest", func(int) error { return findings(FindingQuery{}) }},
 		{"count 2", func(int) error { return findings(FindingQuery{MinCount: 2}) }},

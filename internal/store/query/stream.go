@@ -22,6 +22,9 @@ func (s *stream[E]) Wait(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Idle reports whether the last Step reached the end of what there was.
+func (s *stream[E]) Idle() bool { return s.idle != nil }
+
 // Step does a bounded amount of work on the newest moment, and returns any events.
 // It never waits. After an error the stream must not be used.
 func (s *stream[E]) Step() ([]E, error) {
