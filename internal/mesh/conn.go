@@ -89,7 +89,8 @@ func (m *Mesh) dialPeer(c *conn, peer identity.Node) {
 		m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 		return
 	}
-	m.input(func(now time.Duration) { m.machine.Connected(now, c.id) })
+	roundTrip := leastRoundTrip(c.socket.TCPConn)
+	m.input(func(now time.Duration) { m.machine.Connected(now, c.id, roundTrip) })
 	m.read(c)
 }
 

@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"math"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +26,16 @@ func rideOutLoss(tcp *net.TCPConn) (refusal error) {
 		})
 	}
 	return refusal
+}
+
+// leastRoundTrip returns the shortest round trip that the kernel has seen on a connection, which load does not lengthen.
+func leastRoundTrip(tcp *net.TCPConn) (least time.Duration) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt != math.MaxUint32 {
+				least = time.Duration(info.Min_rtt) * time.Microsecond
+			}
+		})
+	}
+	return least
 }

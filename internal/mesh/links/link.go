@@ -15,11 +15,12 @@ type ID uint64
 // Link is one connection to a peer. It is connected, then greeted by the peer's Hello, then open once each end has
 // sent the other its records, and last closed.
 type Link struct {
-	id      ID
-	peer    identity.Node
-	purpose wire.Purpose // zero on an accepted link until its Hello
-	dialled bool
-	hello   *wire.Hello // the peer's
+	id        ID
+	peer      identity.Node
+	purpose   wire.Purpose // zero on an accepted link until its Hello
+	dialled   bool
+	hello     *wire.Hello // the peer's
+	roundTrip time.Duration
 
 	connected, summarised, open, closed bool
 	cause                               string // why it closed
@@ -55,6 +56,9 @@ func (l *Link) Dialled() bool { return l.dialled }
 
 // Hello returns the peer's greeting, on a link that has opened.
 func (l *Link) Hello() *wire.Hello { return l.hello }
+
+// RoundTrip returns the least round trip of a link that this node dialled, or 0.
+func (l *Link) RoundTrip() time.Duration { return l.roundTrip }
 
 // Open reports whether the link may carry claims.
 func (l *Link) Open() bool { return l.open }

@@ -13,8 +13,9 @@ import (
 const recordsPerFrame = 1024
 
 // Connected starts the opening exchange.
-func (t *Table) Connected(l *Link) {
+func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 	r := t.roster
+	l.roundTrip = roundTrip
 	l.connected, l.heard, l.shared, l.ranked, l.keys = true, t.now, r.View, r.Hash, r.Keys
 	hello := &wire.Hello{Purpose: l.purpose, Process: t.process, Clock: t.now, Roster: r.Hash, Records: r.View.Digest()}
 	t.Host.Greet(l, hello)

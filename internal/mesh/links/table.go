@@ -145,7 +145,7 @@ func (t *Table) Admit(peer identity.Node) ID {
 		return 0
 	}
 	l := t.add(peer)
-	t.Connected(l)
+	t.Connected(l, 0)
 	return l.id
 }
 

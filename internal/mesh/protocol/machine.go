@@ -206,11 +206,11 @@ func (m *Machine) onJoin(l *links.Link) bool {
 	return true
 }
 
-// Connected reports that a Dial has succeeded.
-func (m *Machine) Connected(now time.Duration, id links.ID) {
+// Connected reports that a Dial has succeeded, over a path with this round trip, or 0 if that is unknown.
+func (m *Machine) Connected(now time.Duration, id links.ID, roundTrip time.Duration) {
 	m.observe(now)
 	if l := m.links.Find(id); l != nil {
-		m.links.Connected(l)
+		m.links.Connected(l, roundTrip)
 	}
 }
 

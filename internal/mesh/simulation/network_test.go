@@ -74,7 +74,7 @@ func (e *end) connect(to *node) {
 		e.lose(errReset)
 		return
 	}
-	e.node.input(func(now time.Duration) { e.node.machine.Connected(now, e.id) })
+	e.node.input(func(now time.Duration) { e.node.machine.Connected(now, e.id, 2*to.w.delay(e.node.rank, to.rank)) })
 }
 
 func (e *end) lose(cause error) {

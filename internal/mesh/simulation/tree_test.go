@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -139,6 +140,42 @@ func TestATenthOfTheNodesFail(t *testing.T) {
 			w.converge(20 * time.Second)
 			w.within(20*time.Second, "one tree", w.oneTree)
 			w.noLapses(failed...)
+		})
+	}
+}
+
+func TestAClaimCrossesToEachSiteOnce(t *testing.T) {
+	for _, sites := range []int{2, 5} {
+		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, setup{rate: 20})
+			site := make([]int, w.nodes)
+			for rank := range site {
+				site[rank] = w.rand.IntN(sites)
+			}
+			w.delay = func(from, to int) time.Duration {
+				if site[from] == site[to] {
+					return 200 * time.Microsecond
+				}
+				return 40 * time.Millisecond
+			}
+			w.startAll(time.Second)
+			w.within(10*time.Second, "one tree", w.oneTree)
+			crossing := func() (links int) {
+				for _, n := range w.all[1:] {
+					if up := n.uplink(); up != nil && site[up.rank] != site[n.rank] {
+						links++
+					}
+				}
+				return links
+			}
+			t.Logf("%d links cross at first", crossing())
+			w.run(time.Minute)
+			t.Logf("%d links cross after a minute, at a depth of %d", crossing(), w.depth())
+			atMost(t, "links between sites", crossing(), 2*(sites-1))
+			spread, _ := w.measure(10 * time.Second)
+			atMost(t, "p99 to spread", spread, 300*time.Millisecond)
+			w.noLapses()
 		})
 	}
 }

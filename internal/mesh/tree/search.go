@@ -15,8 +15,6 @@ const (
 	dialHedge = 50 * time.Millisecond
 	// searchPause separates passes over the lower ranks.
 	searchPause = time.Second
-	// rehomeAfter is how long a node stays under a makeshift uplink before it tries a better one.
-	rehomeAfter = 5 * time.Second
 )
 
 // search is the state of looking for a link up.
@@ -26,7 +24,9 @@ type search struct {
 	// candidates are the ranks left to dial in this pass.
 	candidates         []int
 	nextDial, nextPass time.Duration
-	rehomeAt           time.Duration
+	// rehomeAt is when to look for a better uplink, after so many looks that have found none.
+	rehomeAt time.Duration
+	looks    int
 	// alarmed is set while the uplink is silent.
 	alarmed bool
 	// The uplink's last mark came at heardAt, and promised another frame within beat.
@@ -46,15 +46,16 @@ func (t *Tree) Search(settled bool) {
 		s.nextDial = 0
 	}
 	silent := t.uplink != nil && t.links.Silent(t.uplink.link, t.links.Patience(s.beat+grace))
-	if s.alarmed && !silent {
+	if s.alarmed != silent {
 		t.stopSearch()
 	}
 	if s.alarmed = silent; t.Leads() {
 		t.dialCandidates()
 	} else if t.links.Now() >= s.rehomeAt {
-		if s.rehomeAt = t.links.Now() + t.links.Jitter(rehomeAfter); settled && len(s.joining) == 0 {
-			t.rehome()
+		if settled && len(s.joining) == 0 && t.rehome() {
+			s.looks++
 		}
+		s.rehomeAt = t.links.Now() + t.links.Jitter(rehomeAfter<<min(s.looks/2, maxBackoff))
 	}
 }
 
@@ -116,24 +117,6 @@ func (t *Tree) candidates() []int {
 	return ranks
 }
 
-// rehome undoes what failures and a ragged start do to the tree. A node goes back to its parent in the heap. Failing
-// that, it leaves an uplink that is on its own level or is not ready for another member of its tree.
-func (t *Tree) rehome() {
-	up, parent := t.roster.RankOf(*t.uplink.link.Peer()), heapParent(t.roster.Rank)
-	if t.members.Has(parent) && t.dial(parent) {
-		return
-	}
-	ownLevel, _ := heapLevel(t.roster.Rank)
-	if up < ownLevel && t.search.uplinkReady {
-		return
-	}
-	for _, rank := range t.candidates() {
-		if (!t.search.uplinkReady || rank < ownLevel && t.members.Has(rank)) && t.dial(rank) {
-			return
-		}
-	}
-}
-
 // Suggest has a root try a lower rank that it has just met.
 func (t *Tree) Suggest(l *links.Link) {
 	if rank := t.roster.RankOf(*l.Peer()); t.uplink == nil && rank < t.roster.Rank {
@@ -146,6 +129,8 @@ func (t *Tree) Suggest(l *links.Link) {
 func (t *Tree) Ask(l *links.Link, ready bool) {
 	if ready && !l.Hello().Ready {
 		t.links.Drop(l, "the peer is catching up")
+	} else if !t.Leads() && !t.isBetter(l) {
+		t.links.Drop(l, "it is no better than the uplink")
 	}
 	t.links.Send(l, &wire.Join{}, nil)
 }
