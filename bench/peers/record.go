@@ -35,6 +35,12 @@ func (r record) agent() int               { return int(binary.BigEndian.Uint32(r
 func (r record) hash() [sha256.Size]byte  { return sha256.Sum256(r[:len(r)-signatureSize]) }
 func (r record) signature() sig.Signature { return sig.Signature(r[len(r)-signatureSize:]) }
 
+// message is what is signed: the hash behind a label, as long as a claim's.
+func (r record) message() []byte {
+	hash := r.hash()
+	return append([]byte("peers benchmark\x00"), hash[:]...)
+}
+
 // keyring signs and verifies with the library that echomem uses, expanded keys included.
 type keyring struct {
 	private   []*sig.PrivateKey
@@ -51,25 +57,26 @@ func newKeyring(agents int) *keyring {
 }
 
 func (k *keyring) sign(unsigned record) record {
-	hash := sha256.Sum256(unsigned)
-	signature := k.private[unsigned.agent()].Sign(hash[:])
-	return append(unsigned, signature[:]...)
+	r := append(unsigned, make([]byte, signatureSize)...)
+	signature := k.private[r.agent()].Sign(r.message())
+	return append(r[:len(unsigned)], signature[:]...)
 }
 
 func (k *keyring) verify(r record) bool {
-	hash := r.hash()
-	return k.verifiers[r.agent()].Verify(hash[:], r.signature())
+	return k.verifiers[r.agent()].Verify(r.message(), r.signature())
 }
+
+var batches = sync.Pool{New: func() any { return new(sig.Batch) }}
 
 // verified returns the records whose signatures hold, checked as one batch.
 func (k *keyring) verified(records []record) []record {
 	if len(records) == 1 && k.verify(records[0]) {
 		return records
 	}
-	var batch sig.Batch
+	batch := batches.Get().(*sig.Batch)
+	defer batches.Put(batch)
 	for _, r := range records {
-		hash := r.hash()
-		batch.Add(k.verifiers[r.agent()], hash[:], r.signature())
+		batch.Add(k.verifiers[r.agent()], r.message(), r.signature())
 	}
 	var good []record
 	for i, ok := range batch.Verify() {

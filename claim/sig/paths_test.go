@@ -117,7 +117,7 @@ func TestEveryPairOfEdgePointsGetsOneVerdict(t *testing.T) {
 	points, cofactorless := edges(t), 0
 	for i, key := range points {
 		for j, nonce := range points {
-			message := fmt.Append(nil, i, j)
+			message := messageOf(i, j)
 			hash := sha512.Sum512(slices.Concat(nonce.encoded[:], key.encoded[:], message))
 			k, _ := edwards25519.NewScalar().SetUniformBytes(hash[:])
 			signature := Signature(slices.Concat(nonce.encoded[:], k.MultiplyAdd(k, key.log, nonce.log).Bytes()))
@@ -139,6 +139,7 @@ func FuzzBothPathsAgree(f *testing.F) {
 	f.Add([]byte{}, []byte{}, []byte{0, 0, 1}, uint8(9))
 	f.Fuzz(func(t *testing.T, seed, message, changes []byte, others uint8) {
 		key := NewPrivateKey([32]byte(append(slices.Clip(seed), make([]byte, 32)...)))
+		message = messageOf(string(message))
 		public, signature := key.Public(), key.Sign(message)
 		all := slices.Concat(signature[:], public[:])
 		for i, change := range changes {

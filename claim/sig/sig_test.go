@@ -20,8 +20,15 @@ type sample struct {
 	valid     bool
 }
 
+// messageOf returns some values as text of the length that a batch takes.
+func messageOf(values ...any) []byte {
+	message := make([]byte, BatchMessageSize)
+	copy(message, fmt.Sprint(values...))
+	return message
+}
+
 func honest(i int) sample {
-	key, message := NewPrivateKey([32]byte{byte(i), byte(i >> 8)}), fmt.Append(nil, i)
+	key, message := NewPrivateKey([32]byte{byte(i), byte(i >> 8)}), messageOf(i)
 	return sample{"honest", key.Public(), message, key.Sign(message), true}
 }
 
@@ -33,7 +40,7 @@ func crafted(t *testing.T, a, r uint64, keyTorsion, nonceTorsion int) sample {
 		encoded.SetEdwardsPoint(p.Add(&p, curve.EIGHT_TORSION[torsion]))
 		return encoded
 	}
-	key, nonce, message := point(a, keyTorsion), point(r, nonceTorsion), []byte("crafted")
+	key, nonce, message := point(a, keyTorsion), point(r, nonceTorsion), messageOf("crafted")
 	hash := sha512.Sum512(slices.Concat(nonce[:], key[:], message))
 	s, err := scalar.NewFromBytesModOrderWide(hash[:])
 	var signature Signature

@@ -1,7 +1,6 @@
 package sig
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -55,20 +54,23 @@ type Batch struct {
 
 	checks    []comb.Signature
 	verifiers []*Verifier
-	signed    []byte // holds each check's Signed
 	workspace *comb.Workspace
 	valid     []bool
 }
 
-// Add adds a signature to the batch. It keeps no reference to message.
+// BatchMessageSize is the length of every message in a Batch.
+const BatchMessageSize = comb.MessageSize
+
+// Add adds a signature to the batch. It keeps no reference to message, which must have BatchMessageSize bytes.
 func (b *Batch) Add(v *Verifier, message []byte, signature Signature) {
+	if len(message) != BatchMessageSize {
+		panic("sig: a message in a batch has the wrong length")
+	}
 	if !vector {
 		b.library.AddExpanded(v.tables(), message, signature[:])
 		return
 	}
-	start := len(b.signed)
-	b.signed = append(append(append(b.signed, signature[:32]...), v.key[:]...), message...)
-	b.checks = append(b.checks, comb.Signature{Table: v.comb.Load(), Signed: b.signed[start:], S: [32]byte(signature[32:])})
+	b.checks = append(b.checks, comb.Signature{Message: [BatchMessageSize]byte(message), Signature: signature})
 	b.verifiers = append(b.verifiers, v)
 }
 
@@ -83,20 +85,19 @@ func (b *Batch) Verify() []bool {
 	if b.workspace == nil {
 		b.workspace = new(comb.Workspace)
 	}
+	// In a loop of its own, the misses of the cache overlap.
+	for i, v := range b.verifiers {
+		b.checks[i].Table, b.checks[i].Key = v.comb.Load(), v.key
+	}
 	b.buildTables()
 	b.workspace.Check(b.checks)
 	b.valid = b.valid[:0]
 	for i := range b.checks {
-		b.valid = append(b.valid, b.checks[i].Passed || b.judge(i))
+		check := &b.checks[i]
+		b.valid = append(b.valid, check.Passed || b.verifiers[i].Verify(check.Message[:], check.Signature))
 	}
-	b.checks, b.verifiers, b.signed = b.checks[:0], b.verifiers[:0], b.signed[:0]
+	b.checks, b.verifiers = b.checks[:0], b.verifiers[:0]
 	return b.valid
-}
-
-// judge puts a signature that did not pass to the library.
-func (b *Batch) judge(i int) bool {
-	check := &b.checks[i]
-	return b.verifiers[i].Verify(check.Signed[64:], Signature(slices.Concat(check.Signed[:32], check.S[:])))
 }
 
 // buildTables gives a table to each key that is met for the first time. Batches that race build equal ones.

@@ -9,102 +9,130 @@
 package comb
 
 import (
-	"crypto/sha512"
 	"slices"
 	"unsafe"
-
-	"filippo.io/edwards25519"
 )
+
+// MessageSize is the one length of message that the package takes, which is that of a claim's.
+const MessageSize = 48
 
 const (
 	// sharing is how many groups of eight share one inversion.
 	sharing = 32
 	// abreast is how many groups take each step in turn, so that one has work for the processor while another's results are on their way.
 	abreast = 2
+
+	entryBytes = int(unsafe.Sizeof(entry{}))
 )
 
-// Signature is one check. Signed is what its challenge is a hash of: R, the key and the message.
+// Signature is one check.
 type Signature struct {
-	Table  *Table
-	Signed []byte
-	S      [32]byte
+	Table     *Table // of Key
+	Key       [32]byte
+	Message   [MessageSize]byte
+	Signature [64]byte
 	// Passed is set by Check.
 	Passed bool
 }
 
 // Workspace is the memory for a check. It holds no pointer and is large, so the allocator puts it on a cache line.
 type Workspace struct {
-	keyDigits, baseDigits [sharing]digits
+	hashes                hashes
+	keyDigits, baseDigits [abreast]digits
 	points                [sharing]point
 }
 
 // Check sets Passed in each of the signatures. One with no Table does not pass.
 func (w *Workspace) Check(signatures []Signature) {
-	for some := range slices.Chunk(signatures, sharing*lanes) {
-		var tables [sharing][lanes]*entry
-		base, groups := baseTable(), (len(some)+lanes-1)/lanes
-		prefetch(&base[0], len(base)*int(unsafe.Sizeof(entry{})))
-		for i := range groups * lanes {
-			// A lane with nothing to check adds whatever entries of the base point's table its old digits name.
-			tables[i/lanes][i%lanes] = &base[0]
-			if i < len(some) && w.prepare(i, &some[i]) {
-				tables[i/lanes][i%lanes] = &some[i].Table[0]
-			}
+	const stride = abreast * lanes
+	for i := range min(stride, len(signatures)) {
+		prefetchPart(&signatures[i], 0, len(Table{}))
+	}
+	prefetch(&baseTable()[0], baseShape.entries()*entryBytes)
+	for rest := signatures; len(rest) > 0; {
+		some := rest[:min(sharing*lanes, len(rest))]
+		points := w.points[:(len(some)+lanes-1)/lanes]
+		for groups := range slices.Chunk(points, abreast) {
+			now := rest[:min(stride, len(rest))]
+			rest = rest[len(now):]
+			w.walk(groups, now, rest[:min(stride, len(rest))])
 		}
-		for from := 0; from < groups; from += abreast {
-			w.walk(from, min(from+abreast, groups), &tables)
-		}
-		makeAffine(w.points[:groups])
+		makeAffine(points)
 		for i := range some {
-			some[i].Passed = some[i].Passed && w.points[i/lanes].encoding(i%lanes) == numberOf(some[i].Signed)
+			s := &some[i]
+			s.Passed = s.Table != nil && numberOf(s.Signature[32:]).below(order) && points[i/lanes].encoding(i%lanes) == numberOf(s.Signature[:])
 		}
 	}
 }
 
-// prepare writes a signature's digits, and sets Passed if it may yet pass. Its table loads while it is hashed.
-func (w *Workspace) prepare(i int, s *Signature) bool {
-	var scalar edwards25519.Scalar
-	_, err := scalar.SetCanonicalBytes(s.S[:])
-	if s.Passed = s.Table != nil && err == nil; !s.Passed {
-		return false
+func prefetchPart(s *Signature, from, entries int) {
+	if s.Table != nil {
+		prefetch(&s.Table[from], entries*entryBytes)
 	}
-	prefetch(&s.Table[0], int(unsafe.Sizeof(Table{})))
-	challenge := sha512.Sum512(s.Signed)
-	_, _ = scalar.SetUniformBytes(challenge[:]) // fails only on a wrong length
-	w.keyDigits[i/lanes].set(i%lanes, keyShape, numberOf(scalar.Bytes()))
-	w.baseDigits[i/lanes].set(i%lanes, baseShape, numberOf(s.S[:]))
-	return true
 }
 
-// walk works out sB - kA for some groups. The two combs share their doublings.
-func (w *Workspace) walk(from, to int, tables *[sharing][lanes]*entry) {
-	var base [lanes]*entry
-	for lane := range base {
-		base[lane] = &baseTable()[0]
+// prepare writes a group's digits, and returns its tables. A lane with no table of its own gets the base
+// point's, so that whatever its digits are, it stays on the curve.
+func (w *Workspace) prepare(group int, signatures []Signature) (tables [lanes]*entry) {
+	tables = baseInEveryLane()
+	for lane := range signatures {
+		w.hashes.set(lane, &signatures[lane])
+	}
+	w.hashes.sum()
+	for lane := range signatures {
+		s := &signatures[lane]
+		if s.Table != nil {
+			tables[lane] = &s.Table[0]
+		}
+		w.keyDigits[group].set(lane, keyShape, w.hashes.challenge(lane))
+		w.baseDigits[group].set(lane, baseShape, numberOf(s.Signature[32:]))
+	}
+	return tables
+}
+
+func baseInEveryLane() [lanes]*entry {
+	e := &baseTable()[0]
+	return [lanes]*entry{e, e, e, e, e, e, e, e}
+}
+
+// walk works out sB - kA for some groups. The two combs share their doublings. Meanwhile the
+// next signatures' tables load, a little at each step, because a burst of prefetches is partly dropped.
+func (w *Workspace) walk(points []point, signatures, next []Signature) {
+	var tables [abreast][lanes]*entry
+	base := baseInEveryLane()
+	for g := range points {
+		points[g], tables[g] = identity, w.prepare(g, signatures[g*lanes:min((g+1)*lanes, len(signatures))])
 	}
 	finishAll := func(wantT bool) {
-		for g := from; g < to; g++ {
-			finish(&w.points[g], wantT)
+		for g := range points {
+			finish(&points[g], wantT)
 		}
 	}
-	for g := from; g < to; g++ {
-		w.points[g] = identity
+	const parts = len(Table{}) / 2
+	fetched := 0
+	fetchSome := func() {
+		if fetched < len(next)*parts {
+			prefetchPart(&next[fetched/parts], 2*(fetched%parts), 2)
+			fetched++
+		}
 	}
 	for step := keyShape.steps - 1; step >= 0; step-- {
 		if step < keyShape.steps-1 {
-			for g := from; g < to; g++ {
-				beginDouble(&w.points[g])
+			for g := range points {
+				fetchSome()
+				beginDouble(&points[g])
 			}
 			finishAll(true)
 		}
 		if step < baseShape.steps {
-			for g := from; g < to; g++ {
-				beginAdd(&w.points[g], &base, w.baseDigits[g].at(step), uint64(baseShape.entries()-1))
+			for g := range points {
+				beginAdd(&points[g], &base, w.baseDigits[g].at(step), uint64(baseShape.entries()-1))
 			}
 			finishAll(true)
 		}
-		for g := from; g < to; g++ {
-			beginAdd(&w.points[g], &tables[g], w.keyDigits[g].at(step), uint64(keyShape.entries()-1))
+		for g := range points {
+			fetchSome()
+			beginAdd(&points[g], &tables[g], w.keyDigits[g].at(step), uint64(keyShape.entries()-1))
 		}
 		finishAll(false)
 	}

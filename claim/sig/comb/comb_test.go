@@ -96,14 +96,14 @@ func TestHonestSignaturesPassAndAlteredOnesDoNot(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{3})
 	var keys [][32]byte
 	var all []Signature
-	for i := range 600 {
-		seed, message := make([]byte, 32), make([]byte, i%200)
+	for range 600 {
+		seed, message := make([]byte, 32), make([]byte, MessageSize)
 		_, _ = rng.Read(seed)
 		_, _ = rng.Read(message)
 		key := ed25519.NewKeyFromSeed(seed)
 		signature := ed25519.Sign(key, message)
 		keys = append(keys, [32]byte(key[32:]))
-		all = append(all, Signature{Signed: slices.Concat(signature[:32], key[32:], message), S: [32]byte(signature[32:])})
+		all = append(all, Signature{Key: [32]byte(key[32:]), Message: [MessageSize]byte(message), Signature: [64]byte(signature)})
 	}
 	for i, table := range NewTables(keys) {
 		all[i].Table = table
@@ -113,7 +113,7 @@ func TestHonestSignaturesPassAndAlteredOnesDoNot(t *testing.T) {
 		for _, altered := range []int{-1, 0, n / 2, n - 1} {
 			some := slices.Clone(all[:n])
 			if altered >= 0 {
-				some[altered].S[n%31] ^= 1
+				some[altered].Signature[n%64] ^= 1
 			}
 			w.Check(some)
 			for i, s := range some {

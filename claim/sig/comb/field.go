@@ -1,6 +1,9 @@
 package comb
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const (
 	lanes    = 8
@@ -18,6 +21,14 @@ func numberOf(b []byte) (n number) {
 		n[i] = binary.LittleEndian.Uint64(b[8*i:])
 	}
 	return n
+}
+
+func (n number) below(limit number) bool {
+	var borrow uint64
+	for i := range n {
+		_, borrow = bits.Sub64(n[i], limit[i], borrow)
+	}
+	return borrow == 1
 }
 
 // set ignores the top bit of n.

@@ -50,3 +50,11 @@ func finish(p *point, wantT bool)
 
 //go:noescape
 func prefetch(table *entry, bytes int)
+
+// startHash sets SHA-512's first state in every lane.
+//
+//go:noescape
+func startHash(state *[8][lanes]uint64)
+
+//go:noescape
+func hashBlock(state *[8][lanes]uint64, block *[16][lanes]uint64)

@@ -145,7 +145,7 @@ func curveKernels() {
 	kernel("prefetch", "table *byte, bytes int", func() {
 		table, left := pointer("table"), parameter("bytes")
 		asm.Label("again")
-		asm.PREFETCHT1(table.Idx(left, 1).Offset(-limbBytes))
+		asm.PREFETCHT0(table.Idx(left, 1).Offset(-limbBytes))
 		asm.SUBQ(operand.U8(limbBytes), left)
 		asm.JG(operand.LabelRef("again"))
 	})

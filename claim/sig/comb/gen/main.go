@@ -33,6 +33,7 @@ func generate() ([]byte, error) {
 	start()
 	fieldKernels()
 	curveKernels()
+	hashKernels()
 	file, err := asm.Result()
 	if err == nil {
 		err = pass.Compile.Execute(file)
