@@ -96,13 +96,14 @@ type record struct {
 var (
 	encoding, _ = cbor.CoreDetEncOptions().EncMode() // the options are valid
 
-	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9.:%_-]{0,252}$`)
+	// Lengths are checked apart, because a counted repeat is slow to compile and every command pays for that.
+	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]*$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9.:%_-]*$`)
 )
 
 // CheckName says why name cannot name a node or an agent.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if len(name) > 63 || !namePattern.MatchString(name) {
 		return fmt.Errorf("name %q must be 1 to 63 lower-case letters, digits, dots, dashes or underscores, starting with a letter or digit", name)
 	}
 	return nil
@@ -121,7 +122,7 @@ func CheckAddress(hostPort string) error {
 }
 
 func checkHost(host string) error {
-	if !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
+	if len(host) > 253 || !hostPattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("host %q must be the DNS name or IP address of one machine", host)
 	}
 	return nil
