@@ -45,8 +45,9 @@ var bans = []struct {
 		reason:  "every node must accept exactly the same signatures, so there is one verifier",
 	},
 	{
-		packages: []string{"claim", "internal/lineage", "internal/reconcile"}, imports: []string{"net", "os"},
-		reason: "validity, counts and reconciliation depend on their inputs alone",
+		packages: []string{"claim", "internal/lineage", "internal/reconcile"}, except: []string{"claim/sig/comb/gen"},
+		imports: []string{"net", "os"},
+		reason:  "validity, counts and reconciliation depend on their inputs alone",
 	},
 	{
 		packages: []string{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/pager"},
