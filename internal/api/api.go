@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"runtime"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -27,7 +28,8 @@ import (
 type Mesh interface {
 	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
-	Confirm(ctx context.Context, ids []claim.ID) []bool
+	// It calls meanwhile between asking and waiting.
+	Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool
 	// ConfirmRecords reports whether a peer holds all of this node's records.
 	ConfirmRecords(ctx context.Context) bool
 	// Drain returns the peers that have flushed all that this node holds or, once ctx ends, what is missing.
@@ -53,7 +55,10 @@ type Config struct {
 	Allowances *Allowances
 	// Connections is how many the server takes, if that is limited.
 	Connections int
-	Log         *slog.Logger
+	// Cores is how many processors the process may use, and Widen is called before work that wants them all.
+	Cores int
+	Widen func()
+	Log   *slog.Logger
 	// Page answers every path outside the API.
 	Page http.Handler
 }
@@ -65,6 +70,8 @@ type server struct {
 	limits  limits
 	metrics *metrics
 	singles gatherer
+	// plainPublish serves a publish with no query, which needs neither routing nor the parsing of parameters.
+	plainPublish http.HandlerFunc
 }
 
 // New returns the API's handler. It starts no goroutine. It sets its own
@@ -76,10 +83,13 @@ func newServer(config Config) *server {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	if config.Widen == nil {
+		config.Widen = func() {}
+	}
 	if config.Allowances == nil {
 		config.Allowances = NewAllowances(0, 0)
 	}
-	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt)), metrics: newMetrics(config)}
+	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt), cmp.Or(config.Cores, runtime.GOMAXPROCS(0))), metrics: newMetrics(config)}
 	s.huma = humago.New(s.mux, humaConfig(config.Version))
 	s.routePublishing()
 	s.routeClaims()
@@ -97,6 +107,10 @@ func newServer(config Config) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDeadlines(w, r)
+	if r.RequestURI == publishPath && r.Method == http.MethodPost {
+		s.plainPublish(w, r)
+		return
+	}
 	s.mux.ServeHTTP(w, r)
 }
 

@@ -33,6 +33,9 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 		return err
 	}
 	defer body.release()
+	if length := c.request.ContentLength; length < 0 || length > chunkBytes {
+		s.Widen()
+	}
 	// Items that give no time are a microsecond apart, so equal ones are distinct claims, as they would be if sent singly.
 	var batch []*publication
 	sealer, now := newBatchSealer(s, c), time.Now()
@@ -75,13 +78,14 @@ func (s *server) writeResults(c *call, batch []*publication) error {
 			_ = out.WriteByte(',')
 		}
 		reply, err := s.replyTo(p, &c.peers)
-		var result any = &reply
-		if err != nil {
+		if err == nil {
+			_, err = out.Write(appendClaim(out.AvailableBuffer(), &reply))
+		} else {
 			r := refusalOf(err)
 			s.metrics.refused(r)
-			result = refusedItem{client.Refused, r.problem()}
+			err = writeJSON(out, refusedItem{client.Refused, r.problem()})
 		}
-		if err := writeJSON(out, result); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,7 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
+	s.Widen()
 	c.start(http.StatusOK, linesType)
 	out := bufio.NewWriterSize(c, chunkBytes)
 	err := s.Store.Export(c, func(id claim.ID, b claim.Block) error {

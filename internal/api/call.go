@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
 )
@@ -130,7 +131,9 @@ func (c *call) reply(status int, value any) error { return c.send(status, jsonTy
 func (c *call) send(status int, mediaType string, value any) error {
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
-	if err := writeLine(body, value); err != nil {
+	if held, ok := value.(*client.Claim); ok {
+		body.Write(append(appendClaim(body.AvailableBuffer(), held), '\n'))
+	} else if err := writeLine(body, value); err != nil {
 		return err
 	}
 	if size := int64(body.Len()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {

@@ -28,7 +28,8 @@ type fakeMesh struct {
 	onConfirm                     atomic.Pointer[func(context.Context)]
 }
 
-func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
+func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool {
+	meanwhile()
 	if hook := m.onConfirm.Load(); hook != nil {
 		(*hook)(ctx)
 	}

@@ -43,6 +43,7 @@ func (s *server) importBlocks(c *call, _ *struct{}) error {
 	if err := os.Remove(spool.Name()); err != nil { // at once, so that a crash leaves nothing behind
 		return err
 	}
+	s.Widen()
 	in := blockImport{server: s, call: c, answers: bufio.NewWriterSize(spool, chunkBytes)}
 	if err := in.ingestAll(); err != nil {
 		return err
@@ -174,7 +175,7 @@ func (in *blockImport) spread(results []store.Result) {
 	}
 	ended, cancel := context.WithCancel(in.call)
 	cancel()
-	in.Mesh.Confirm(ended, taken)
+	in.Mesh.Confirm(ended, taken, func() {})
 }
 
 // answerImport sends the answers, a window at a time. A block that was pending

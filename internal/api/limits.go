@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -33,7 +32,7 @@ type limits struct {
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
-func newLimits(connections int) limits {
+func newLimits(connections, cores int) limits {
 	calls := int64(min(1024, connections/8))
 	return limits{
 		bodies:    &budget{of: "publishes", assured: bodyCost(maxClaimBytes), most: bodyCost(maxBatchBytes)},
@@ -41,8 +40,8 @@ func newLimits(connections int) limits {
 		replies:   &budget{of: "large replies", assured: 8 << 20, most: 64 << 20},
 		streams:   &budget{of: "streams", assured: calls / 16, most: calls},
 		transfers: &budget{of: "exports and imports", assured: 1, most: 16},
-		turns:     newTurns(runtime.GOMAXPROCS(0)),
-		steps:     newTurns(runtime.GOMAXPROCS(0)),
+		turns:     newTurns(cores),
+		steps:     newTurns(cores),
 	}
 }
 
@@ -118,6 +117,7 @@ func (t *turns) run(ctx context.Context, agent string, work func() error) error 
 func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
 	return func(c *call, in *I) (out O, err error) {
 		err = s.limits.turns.run(c, c.agent.Name(), func() (err error) {
+			s.Widen()
 			c.cover(s.Mesh.Status()) // the wait may have been long
 			if err = c.mayRead(); err == nil {
 				out, err = handler(c, in)

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
 
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/client"
 )
 
@@ -76,6 +77,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))
 	counter("peer_received_bytes_total", "Bytes received from peers.", float64(peers.BytesReceived))
 
+	out <- prometheus.MustNewConstMetric(verifier, prometheus.GaugeValue, 1, sig.Implementation())
 	n.collectAgents(out)
 	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold.", float64(peers.OneCopy))
 	if self, err := procfs.Self(); err == nil {
@@ -86,6 +88,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 var (
+	verifier       = prometheus.NewDesc("echomem_verifier_info", "Names the code that checks signatures on this processor.", []string{"name"}, nil)
 	agentBytes     = prometheus.NewDesc("echomem_agent_published_bytes_total", "Bytes that each of this node's agents has published.", []string{"agent"}, nil)
 	agentThrottled = prometheus.NewDesc("echomem_agent_throttled_total", "Publishes refused because the agent was past its bytes a second.", []string{"agent"}, nil)
 )

@@ -161,5 +161,5 @@ func TestMetrics(t *testing.T) {
 	n.mesh.alone.Store(true)
 	n.publish(n.ann, observe("secret", "secret"))
 	has("echomem_claims 2", "echomem_pending_claims 1", "echomem_one_copy_claims 7", `echomem_refusals_total{code="422"} 1`,
-		`echomem_published_total{status="stored"} 1`, "echomem_peer_sent_bytes_total 11", "echomem_lag_seconds", "echomem_disk_free_bytes")
+		`echomem_published_total{status="stored"} 1`, "echomem_peer_sent_bytes_total 11", `echomem_verifier_info{name="`, "echomem_lag_seconds", "echomem_disk_free_bytes")
 }

@@ -13,6 +13,8 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
+const publishPath = "/v1/claims"
+
 // confirmDeadline is how long a publish waits for a second copy.
 const confirmDeadline = 2 * time.Second
 
@@ -23,8 +25,8 @@ type publishParams struct {
 func (p *publishParams) refusesMissing() bool { return p.Missing == "refuse" }
 
 func (s *server) routePublishing() {
-	handle(s, route{
-		id: "publish", method: http.MethodPost, path: "/v1/claims",
+	s.plainPublish = handle(s, route{
+		id: "publish", method: http.MethodPost, path: publishPath,
 		summary:   "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
 		publishes: true, takes: jsonOf[client.Request](s),
 		gives: map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
@@ -44,9 +46,11 @@ type publication struct {
 	finding   claim.FindingID // in a batch, of all but a relay
 	kind      claim.Kind
 	status    client.ClaimStatus
-	confirmed bool            // a second node has flushed it, if the lab has one
-	waiting   *store.Resolved // if pending: the claim as it stood before the flush
-	err       error           // if refused: why
+	confirmed bool // a second node has flushed it, if the lab has one
+	// held is the claim as it stood before the flush. A batch keeps only its pending ones, which inherit nothing.
+	held   *store.Resolved
+	single bool
+	err    error // if refused: why
 }
 
 // openClaims opens the body of a publish, unless this node or the lab can take no more claims.
@@ -87,6 +91,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	p := (&sealer{server: s, call: c}).seal(request.Bytes(), time.Now())
+	p.single = true
 	if err := s.charge(c, p); err != nil {
 		return err
 	}
@@ -146,24 +151,24 @@ func (s *server) publish(ctx context.Context, params *publishParams, batch []*pu
 // classify records what ingesting did. It runs before the flush, so the flush covers the state that the reply reports.
 func (s *server) classify(p *publication, result store.Result) {
 	p.block = claim.Block{}
-	switch result.Status {
-	case store.Refused:
+	if result.Status == store.Refused {
 		p.err = refusalOfResult(result)
-	case store.Pending:
-		// Its parents may have come since, perhaps later in the same batch.
-		held, err := s.Store.Claim(p.id)
-		switch {
-		case errors.Is(err, store.ErrNotFound):
-			p.err = refuse(http.StatusServiceUnavailable, "the pending pool was purged while this claim was entering it")
-		case err != nil:
-			p.err = err
-		case held.Pending:
-			p.status, p.waiting = client.Pending, &held
-		default:
-			p.status = client.Local
-		}
-	default:
-		p.status = client.Local
+		return
+	}
+	if p.status = client.Local; result.Status != store.Pending && !p.single {
+		return
+	}
+	// A pending claim's parents may have come since, perhaps later in the same batch.
+	held, err := s.Store.Claim(p.id)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		p.err = refuse(http.StatusServiceUnavailable, "the pending pool was purged while this claim was entering it")
+	case err != nil:
+		p.err = err
+	case held.Pending:
+		p.status, p.held = client.Pending, &held
+	case p.single:
+		p.held = &held
 	}
 }
 
@@ -173,12 +178,11 @@ func (s *server) flushAndConfirm(ctx context.Context, taken []*publication) erro
 	for i, p := range taken {
 		ids[i] = p.id
 	}
-	flushed := make(chan error, 1)
-	go func() { flushed <- s.Store.Sync() }()
 	ctx, cancel := context.WithTimeout(ctx, confirmDeadline)
 	defer cancel()
-	confirmed := s.Mesh.Confirm(ctx, ids)
-	if err := <-flushed; err != nil {
+	var err error
+	confirmed := s.Mesh.Confirm(ctx, ids, func() { err = s.Store.Sync() })
+	if err != nil {
 		return err
 	}
 	for i, p := range taken {
@@ -194,7 +198,7 @@ func (s *server) replyTo(p *publication, peers *mesh.Status) (client.Claim, erro
 	if p.err != nil {
 		return client.Claim{}, p.err
 	}
-	held := p.waiting
+	held := p.held
 	if held == nil {
 		accepted, err := s.Store.Claim(p.id)
 		if err != nil {

@@ -17,6 +17,8 @@ const (
 	lastEventID = "Last-Event-ID"
 	// heartbeat is the longest that a stream stays silent.
 	heartbeat = 15 * time.Second
+	// longestHold is a little longer than the longest wave.
+	longestHold = 160 * time.Millisecond
 	// readyPoll is how often a stream that is held back asks whether the node has caught up.
 	readyPoll = 50 * time.Millisecond
 )
@@ -105,6 +107,7 @@ func refusalOfPosition(err error) error {
 // cursor is a place in the store's history. A slow reader costs no memory beyond it.
 type cursor[E any] interface {
 	Wait(context.Context) error
+	Idle() bool
 	Step() ([]E, error)
 	Position() string
 }
@@ -117,11 +120,16 @@ type stream[E any] struct {
 	// encode is given the mesh's status from just before the event was read.
 	encode func(*bytes.Buffer, *E, *mesh.Status) error
 	out    bytes.Buffer
+	// head is the length of the log at the last step, and grown what it had gained since the one before.
+	head, grown uint64
+	hold        *time.Timer
 }
 
 // run starts with an id and no data, so that a caller can resume without a gap
 // even if the connection breaks before the first event.
 func (s *stream[E]) run() (err error) {
+	s.head, s.hold = s.server.Store.Head(), time.NewTimer(heartbeat)
+	defer s.hold.Stop()
 	s.call.writer.Header().Set("Cache-Control", "no-store")
 	s.call.writer.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until it has a buffer full
 	s.call.start(http.StatusOK, eventsType)
@@ -155,12 +163,17 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 	if err := s.cursor.Wait(ctx); err != nil {
 		return err
 	}
+	if err := s.awaitWorthwhile(ctx); err != nil {
+		return err
+	}
 	heldBack := false
 	err := s.server.limits.steps.run(ctx, s.call.caller(), func() error {
 		peers := s.server.Mesh.Status()
 		if heldBack = !peers.Ready && !s.call.stale; heldBack {
 			return nil
 		}
+		head := s.server.Store.Head()
+		s.head, s.grown = head, head-s.head
 		events, err := s.cursor.Step()
 		for i := 0; i < len(events) && err == nil; i++ {
 			err = s.encode(&s.out, &events[i], &peers)
@@ -174,6 +187,29 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		return err
 	}
 	return s.flush()
+}
+
+// awaitWorthwhile lets the few claims that a busy node takes between two waves go with the next, since
+// a step costs far more than an event. It holds nothing back on a quiet node, nor from a reader that is behind.
+func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
+	worthwhile := s.head + min(s.grown/8, 32)
+	if s.grown < 16 || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
+		return nil
+	}
+	for s.hold.Reset(longestHold); ; {
+		changed := s.server.Store.Changed()
+		if s.server.Store.Head() >= worthwhile {
+			s.hold.Stop()
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-s.hold.C:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // flush sends what has been encoded, unless the caller's token has ended meanwhile.

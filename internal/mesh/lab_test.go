@@ -172,7 +172,7 @@ func (n *node) publish(count, bodyBytes int) []claim.ID {
 func (n *node) confirm(timeout time.Duration, ids []claim.ID) []bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return n.mesh.Confirm(ctx, ids)
+	return n.mesh.Confirm(ctx, ids, nil)
 }
 
 func (n *node) digest() (digest [32]byte) {

@@ -138,8 +138,9 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 // Confirm sends accepted or pending claims on their way, and reports for each whether a second node has flushed it, with
 // all its ancestors if it is accepted. That node is on another host if the roster has one, and is asked afresh. In a lab
 // of one node every answer is true. Confirm keeps asking until all are confirmed or ctx ends, and the rest count in OneCopy.
-func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
-	r, _ := m.await(ctx, func(now time.Duration, done func()) *copies.Request {
+// It calls meanwhile, unless that is nil, between asking and waiting.
+func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool {
+	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
 		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), done)
 	})
 	if r == nil {
@@ -150,7 +151,7 @@ func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID) []bool {
 
 // ConfirmRecords reports whether a second node has stored all of this node's membership records by ctx's end.
 func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
-	_, complete := m.await(ctx, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, done) })
+	_, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, done) })
 	return complete
 }
 
@@ -159,7 +160,7 @@ func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
 func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 	var holders []identity.Node
 	for len(holders) < drainHosts {
-		r, complete := m.await(ctx, func(now time.Duration, done func()) *copies.Request {
+		r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request {
 			return m.machine.Handover(now, holders, done)
 		})
 		if r == nil && m.ctx.Err() == nil {
@@ -174,9 +175,12 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 }
 
 // await starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.
-func (m *Mesh) await(ctx context.Context, start func(now time.Duration, done func()) *copies.Request) (r *copies.Request, complete bool) {
+func (m *Mesh) await(ctx context.Context, meanwhile func(), start func(now time.Duration, done func()) *copies.Request) (r *copies.Request, complete bool) {
 	done := make(chan struct{})
 	m.input(func(now time.Duration) { r = start(now, func() { close(done) }) })
+	if meanwhile != nil {
+		meanwhile()
+	}
 	if r == nil {
 		return nil, false
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/api"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
@@ -30,9 +31,11 @@ type Options struct {
 	// reopened after damage may have lost claims, and always catches up.
 	AssumeReady bool
 	// NoTree leaves all spreading to repair.
-	NoTree  bool
-	Version string
-	Log     *slog.Logger
+	NoTree bool
+	// ScaleCores lets the node change the whole process's GOMAXPROCS, up to what it was.
+	ScaleCores bool
+	Version    string
+	Log        *slog.Logger
 	// FS holds the store. It defaults to the real file system.
 	FS disk.FS
 }
@@ -43,6 +46,7 @@ type node struct {
 	*folder
 	keyring       *identity.Keyring
 	operatorToken string
+	cores         *cores
 	gate          *gate
 	allowances    *api.Allowances
 
@@ -58,7 +62,7 @@ type node struct {
 func Run(ctx context.Context, options Options) (err error) {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	options.FS = cmp.Or(options.FS, disk.OS)
-	n := &node{Options: options}
+	n := &node{Options: options, cores: newCores()}
 	if n.folder, err = openFolder(options.Dir); err != nil {
 		return err
 	}
@@ -129,10 +133,11 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	n.gate.open(api.New(api.Config{
 		Store: s, Registry: n.registry, Keyring: n.keyring, Mesh: m,
 		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
-		Scratch: n.dir, Allowances: n.allowances, Connections: connectionLimit(), Log: n.Log, Page: web.Handler(),
+		Scratch: n.dir, Allowances: n.allowances, Connections: connectionLimit(),
+		Cores: n.cores.all, Widen: n.cores.widen, Log: n.Log, Page: web.Handler(),
 	}))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
-		"claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
+		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
 	return &parts{s, m, time.Now()}, nil
 }
 

@@ -18,6 +18,9 @@ func (n *node) announce() error { return n.registry.Announce(n.key, n.settings.P
 func (n *node) startUpkeep() (stop func()) {
 	done := make(chan struct{})
 	var running sync.WaitGroup
+	if n.ScaleCores {
+		running.Go(func() { n.cores.follow(done) })
+	}
 	running.Go(func() {
 		ticker := time.NewTicker(upkeepEvery)
 		defer ticker.Stop()

@@ -28,7 +28,8 @@ func (*peers) ConfirmRecords(context.Context) bool { return true }
 
 func (*peers) Drain(context.Context) ([]string, error) { return nil, nil }
 
-func (*peers) Confirm(_ context.Context, ids []claim.ID) []bool {
+func (*peers) Confirm(_ context.Context, ids []claim.ID, meanwhile func()) []bool {
+	meanwhile()
 	return slices.Repeat([]bool{true}, len(ids))
 }
 

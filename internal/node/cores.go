@@ -1,0 +1,75 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A node widens once it uses over busyShare of a core for sampleEvery.
+	sampleEvery = 250 * time.Millisecond
+	busyShare   = 0.4
+	// narrowAfter is how long it stays wide after that, or after a call of widen.
+	narrowAfter = time.Second
+)
+
+// cores runs the process on one processor while it has little to do. With a second one idle, Go wakes
+// a thread to look for work each time that a goroutine becomes runnable, which costs a quiet node a tenth of its CPU.
+type cores struct {
+	all int
+
+	mu        sync.Mutex
+	wideUntil time.Time // zero while narrow
+}
+
+func newCores() *cores {
+	return &cores{all: runtime.GOMAXPROCS(0), wideUntil: time.Now().Add(narrowAfter)}
+}
+
+// widen gives the process all of its processors, ahead of work that would hold up the rest on one.
+func (c *cores) widen() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wideUntil.IsZero() {
+		runtime.GOMAXPROCS(c.all)
+	}
+	c.wideUntil = time.Now().Add(narrowAfter)
+}
+
+func (c *cores) narrowIfDue(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.wideUntil.IsZero() && now.After(c.wideUntil) {
+		c.wideUntil = time.Time{}
+		runtime.GOMAXPROCS(1)
+	}
+}
+
+// follow narrows and widens by the process's use of CPU, until done is closed.
+func (c *cores) follow(done <-chan struct{}) {
+	defer c.widen()
+	ticker := time.NewTicker(sampleEvery)
+	defer ticker.Stop()
+	for at, used := time.Now(), usedCPU(); ; {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		lastAt, lastUsed := at, used
+		if at, used = time.Now(), usedCPU(); (used - lastUsed).Seconds() > busyShare*at.Sub(lastAt).Seconds() {
+			c.widen()
+		} else {
+			c.narrowIfDue(at)
+		}
+	}
+}
+
+func usedCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
