@@ -26,6 +26,7 @@ type revokeParams struct {
 func (s *server) routeAgents() {
 	answer(s, route{id: "list-agents", method: http.MethodGet, path: "/v1/agents", summary: "List what each agent has published, busiest first"}, inTurn(s, s.listAgents))
 	dryRun(s, "void", "Say which findings a void would lower", s.previewVoid)
+	dryRun(s, "retain", "Say what a policy of retention would let go", s.previewRetain)
 	dryRun(s, "revoke", "Say which findings a revocation would lower", s.previewRevoke)
 }
 

@@ -60,7 +60,7 @@ func (s *server) lookUp(field, text string) (store.Resolved, error) {
 	}
 	held, err := s.Store.Claim(id)
 	if errors.Is(err, store.ErrNotFound) {
-		return held, refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
+		return held, s.notHeld(field, id)
 	}
 	return held, err
 }

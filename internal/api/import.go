@@ -140,6 +140,7 @@ func (in *blockImport) ingestWindow() error {
 			return err
 		}
 	}
+	in.Store.NoteRestore()
 	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{Vouched: math.MaxUint64})
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
-		DiskFree: stats.DiskFree, DiskFull: stats.Full,
+		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Store.Expiry().Horizon),
 	}, err
 }
 

@@ -106,9 +106,10 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // parts are the store and the mesh that feeds it. They open and close together.
 type parts struct {
-	store  *store.Store
-	mesh   *mesh.Mesh
-	opened time.Time
+	store          *store.Store
+	mesh           *mesh.Mesh
+	opened         time.Time
+	stopCollecting func()
 }
 
 func (n *node) open(ctx context.Context) (*parts, error) {
@@ -119,7 +120,8 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	n.registry.OnChange(s.SignersChanged)
+	collector := n.newCollector(s)
+	n.registry.OnChange(func() { s.SignersChanged(); collector.recordsChanged() })
 	s.SignersChanged() // for any record that came while the store opened
 	m, err := mesh.Start(mesh.Config{
 		Store: s, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
@@ -138,11 +140,12 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	}))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
-	return &parts{s, m, time.Now()}, nil
+	return &parts{s, m, time.Now(), collector.start(m)}, nil
 }
 
 func (n *node) shut(p *parts, reason string) error {
 	n.gate.shut(reason)
+	p.stopCollecting()
 	err := p.mesh.Close()
 	n.registry.OnChange(nil)
 	return errors.Join(err, p.store.Close())

@@ -3,7 +3,9 @@ package store
 import (
 	"container/heap"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/expiry"
@@ -30,6 +32,17 @@ func (s *Store) Expiry() Expiry {
 		e.Collected = *c
 	}
 	return e
+}
+
+// NoteRestore says that a restore has just brought claims.
+func (s *Store) NoteRestore() { s.restoredAt.Store(new(time.Now())) }
+
+// SinceRestore returns the time since the last NoteRestore, or a very long one.
+func (s *Store) SinceRestore() time.Duration {
+	if at := s.restoredAt.Load(); at != nil {
+		return time.Since(*at)
+	}
+	return math.MaxInt64
 }
 
 // Ancestors goes down through some claims and their ancestors, highest id first. It returns up to limit

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
@@ -69,6 +70,7 @@ type Store struct {
 
 	droppedBefore atomic.Uint64
 	collected     atomic.Pointer[expiry.Collection]
+	restoredAt    atomic.Pointer[time.Time]
 	readers       readers
 	collecting    sync.Mutex // held for a Drop or a Reclaim
 

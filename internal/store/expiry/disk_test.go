@@ -118,7 +118,9 @@ func (d *disk) Parents(dst []uint64, seq uint64) ([]uint64, error) {
 	return dst, nil
 }
 
-func (d *disk) Size(finding uint64) (uint64, error) { return uint64(len(d.inFinding(finding))), nil }
+func (d *disk) Size(finding uint64) (most uint64, exact bool, err error) {
+	return uint64(len(d.inFinding(finding))) + finding%2, finding%2 == 0, nil
+}
 
 func (d *disk) CountAtLeast(finding uint64, count int) (bool, error) {
 	return len(d.records.stand(d.inFinding(finding)).agents) >= count, nil

@@ -29,8 +29,8 @@ type Claims interface {
 	EachCiting(set *roaring64.Bitmap, fn func(seq uint64) bool) error
 	Parents(dst []uint64, seq uint64) ([]uint64, error)
 
-	// Size returns how many claims a finding has.
-	Size(finding uint64) (uint64, error)
+	// Size returns at least as many claims as a finding has, and whether it has just so many.
+	Size(finding uint64) (most uint64, exact bool, err error)
 	CountAtLeast(finding uint64, count int) (bool, error)
 	EachInFinding(finding uint64, fn func(Claim) bool) error
 	// Steps returns those of a finding's claims below a seq that have a role in its count.
@@ -69,17 +69,29 @@ type Marking struct {
 	parents []uint64
 }
 
-type mixture struct{ others, lastOld uint64 }
+// mixture is what is known of a finding that may have claims that are not old: at most so many others.
+type mixture struct {
+	others, lastOld uint64
+	exact           bool
+}
 
 // Start marks the claims of one moment. A keepCount of 0 pins nothing.
 func Start(ctx context.Context, claims Claims, old *roaring64.Bitmap, keepCount int) (*Marking, error) {
 	m := &Marking{keepCount: keepCount, old: old, Doomed: old.Clone(), end: claims.End(), mixed: map[uint64]mixture{}}
-	err := each(ctx, func(fn func(Claim) bool) error { return EachIn(claims, old, fn) }, func(c Claim) error { return m.meet(claims, c) })
+	err := each(ctx, func(fn func(Claim) bool) error { return eachIn(claims, old, fn) }, func(c Claim) error { return m.meet(claims, c) })
 	if err != nil {
 		return nil, err
 	}
-	for finding := range m.mixed {
-		m.undecided.Add(finding)
+	for finding, f := range m.mixed {
+		lives := f.exact
+		if !lives {
+			err = claims.EachInFinding(finding, func(c Claim) bool { lives = !old.Contains(c.Seq); return !lives })
+		}
+		if err != nil {
+			return nil, err
+		} else if lives {
+			m.undecided.Add(finding)
+		}
 	}
 	err = each(ctx, func(fn func(uint64) bool) error { return claims.EachCiting(old, fn) }, func(seq uint64) error {
 		return m.keepParents(claims, seq)
@@ -90,8 +102,8 @@ func Start(ctx context.Context, claims Claims, old *roaring64.Bitmap, keepCount 
 	return m, m.Follow(ctx, claims)
 }
 
-// EachIn calls fn for the claims in a set, in order, until it returns false.
-func EachIn(claims Claims, set *roaring64.Bitmap, fn func(Claim) bool) error {
+// eachIn calls fn for the claims in a set, in order, until it returns false.
+func eachIn(claims Claims, set *roaring64.Bitmap, fn func(Claim) bool) error {
 	// Claims this close together are read in one pass.
 	const near = 64
 	seqs, more := make([]uint64, 4096), true
@@ -140,7 +152,7 @@ func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) 
 func (m *Marking) meet(claims Claims, c Claim) error {
 	f, open := m.mixed[c.Finding]
 	if !open && m.seen.CheckedAdd(c.Finding) {
-		size, err := claims.Size(c.Finding)
+		size, exact, err := claims.Size(c.Finding)
 		if err != nil {
 			return err
 		}
@@ -148,7 +160,7 @@ func (m *Marking) meet(claims Claims, c Claim) error {
 		if err != nil {
 			return err
 		}
-		if f.others, open = size, !pinned; size == 1 && !pinned {
+		if f.others, f.exact, open = size, exact, !pinned; size == 1 && !pinned {
 			return nil
 		}
 	}
@@ -159,7 +171,7 @@ func (m *Marking) meet(claims Claims, c Claim) error {
 	if f.others == 1 {
 		delete(m.mixed, c.Finding)
 	} else {
-		m.mixed[c.Finding] = mixture{f.others - 1, c.Seq}
+		m.mixed[c.Finding] = mixture{f.others - 1, c.Seq, f.exact}
 	}
 	if c.Kind == claim.Retract {
 		m.keep(c)

@@ -81,6 +81,9 @@ func (c *Census) Len() int { return len(c.members) }
 // Name returns the name of an enrolment's origin.
 func (c *Census) Name(enrolment uint32) string { return c.members[enrolment].Origin }
 
+// Node returns the name of the node that holds an enrolment's key.
+func (c *Census) Node(enrolment uint32) string { return c.members[enrolment].Node }
+
 // Origin returns a number that all the enrolments of one origin share.
 func (c *Census) Origin(enrolment uint32) uint32 { return c.members[enrolment].origin }
 

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
+)
+
+const (
+	// A node looks at its horizon this many times a step, within these bounds.
+	looksPerStep              = 8
+	leastLookGap, mostLookGap = 100 * time.Millisecond, 5 * time.Second
+	// A restore brings old claims before the later ones that keep them, so a collection
+	// waits until none has come for a step, within these bounds.
+	leastRestorePause, mostRestorePause = 5 * time.Second, time.Minute
+)
+
+// collector lets claims go as the lab's policy says. Without one it sleeps until the records change.
+type collector struct {
+	store    *store.Store
+	mesh     *mesh.Mesh
+	registry *identity.Registry
+	node     string
+	log      *slog.Logger
+	changed  chan struct{}
+
+	// policy is the one that the store's floor follows, and least the last horizon that it gave.
+	policy identity.Retention
+	least  uint64
+	// spread is the seq below which every acknowledged claim has had a second copy.
+	spread uint64
+	// heldBack is set if the last collection left claims that had none.
+	heldBack bool
+	reported string // each fault is logged once, however long it lasts
+}
+
+// newCollector must come before the mesh starts, so that the first pulls bring back nothing that has expired.
+func (n *node) newCollector(s *store.Store) *collector {
+	c := &collector{store: s, registry: n.registry, node: n.key.Name(), log: n.Log, changed: make(chan struct{}, 1)}
+	if _, expires := n.registry.View().Retention(); expires {
+		s.SetFloor(s.Expiry().Horizon)
+	}
+	return c
+}
+
+func (c *collector) recordsChanged() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (c *collector) start(m *mesh.Mesh) (stop func()) {
+	c.mesh = m
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			var due <-chan time.Time
+			if policy, expires := c.registry.View().Retention(); expires {
+				c.report(ctx, c.look(ctx, policy))
+				due = time.After(min(max(policy.Step/looksPerStep, leastLookGap), mostLookGap))
+			} else {
+				c.policy = policy
+				c.store.SetFloor(0)
+			}
+			select {
+			case <-ctx.Done():
+			case <-c.changed:
+			case <-due:
+			}
+		}
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+func (c *collector) report(ctx context.Context, err error) {
+	switch {
+	case err == nil || ctx.Err() != nil || errors.Is(err, store.ErrRecordsChanged):
+		c.reported = ""
+	case err.Error() != c.reported:
+		c.reported = err.Error()
+		c.log.Warn("old claims could not be collected, and will be tried again", "cause", err)
+	}
+}
+
+// now returns the time by which to judge age, if the node may collect. It must be ready, and so know the
+// policy and what cites its old claims, and have heard another's clock. A full disk can wait for neither.
+func (c *collector) now(policy identity.Retention, peers mesh.Status) (now uint64, may bool) {
+	full := errors.Is(c.store.Unwritable(), store.ErrFull)
+	if !full && (!peers.Ready || c.store.SinceRestore() < min(max(policy.Step, leastRestorePause), mostRestorePause)) {
+		return 0, false
+	}
+	clocks := c.mesh.PeerClocks()
+	return expiry.Now(uint64(max(0, time.Now().UnixMicro())), clocks), full || len(clocks) > 0 || peers.Connected == 1
+}
+
+// look collects if the horizon has moved, or the last collection was not complete.
+func (c *collector) look(ctx context.Context, policy identity.Retention) error {
+	head, peers := c.store.Head(), c.mesh.Status()
+	if peers.OneCopy == 0 || peers.Roster == 1 {
+		c.spread, c.heldBack = head, false
+	}
+	sweep := store.Sweep{Policy: policy, Node: c.node, Unspread: c.spread, Holds: func() bool {
+		latest, _ := c.registry.View().Retention()
+		return latest == policy
+	}}
+	now, may := c.now(policy, peers)
+	if !may {
+		return nil
+	}
+	if c.policy != policy {
+		c.policy, c.least, c.heldBack = policy, 0, false
+	}
+	var err error
+	if sweep.Horizon, err = c.store.HorizonOf(policy, now, c.least); err != nil {
+		return err
+	}
+	if sweep.Horizon == 0 {
+		c.store.SetFloor(0)
+		return nil
+	}
+	if done := c.store.Expiry().Collected.Vouches(policy); done == sweep.Horizon || c.heldBack && c.least == sweep.Horizon {
+		return nil
+	}
+	began := time.Now()
+	swept, err := c.store.Collect(ctx, sweep)
+	if c.least, c.heldBack = sweep.Horizon, swept.HeldBack > 0 && err == nil; err == nil && swept.Dropped > 0 {
+		c.log.Info("collected", "horizon", time.UnixMicro(int64(sweep.Horizon)).UTC(), "dropped", swept.Dropped,
+			"older_kept", swept.Kept, "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Reasons for which Collect drops nothing, and may be tried again.
+var (
+	ErrRecordsChanged = errors.New("the lab's records changed during the collection")
+	ErrRecordsMissing = errors.New("some claims' enrolments are not known, so neither are their counts")
+)
+
+// firstPatience is how long the writer first waits for the last of the marking.
+const firstPatience = 10 * time.Millisecond
+
+// Sweep says what to collect.
+type Sweep struct {
+	Policy  identity.Retention
+	Horizon uint64
+	// The claims that were signed on Node, from seq Unspread on, may have no other copy. They stay for now.
+	Node     string
+	Unspread uint64
+	// Holds reports whether Policy is still the lab's. It is asked last, and must be quick.
+	Holds func() bool
+}
+
+// Swept is what a collection did with the claims before its horizon.
+type Swept struct{ Dropped, Kept, HeldBack uint64 }
+
+// HorizonOf is expiry.Horizon for the claims that are held now.
+func (s *Store) HorizonOf(policy identity.Retention, now, least uint64) (horizon uint64, err error) {
+	err = s.WithRanges(func(tree *reconcile.Tree) (err error) {
+		horizon = expiry.Horizon(policy, now, least, func(before uint64) uint64 {
+			_, count, countErr := tree.Digest(before)
+			err = errors.Join(err, countErr)
+			return count
+		})
+		return err
+	})
+	return horizon, err
+}
+
+// SetFloor sets Expiry's Floor. No unvouched block from before it is accepted once this has returned.
+func (s *Store) SetFloor(floor uint64) {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	s.writer.floor.Store(floor)
+}
+
+// Collect drops the claims before a horizon that the policy does not keep, and takes back their room.
+// Claims go on being accepted meanwhile. One Collect runs at a time. It works on a full disk.
+func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err error) {
+	s.SetFloor(sweep.Horizon)
+	var marking *expiry.Marking
+	var edition uint64
+	err = s.survey(func(v survey) error {
+		if edition = v.State.Edition; v.State.Unknown > 0 {
+			return ErrRecordsMissing
+		}
+		old, err := v.between(0, sweep.Horizon)
+		if swept.Kept = old.GetCardinality(); err == nil {
+			swept.HeldBack, err = v.holdBack(old, sweep.Node, sweep.Unspread)
+		}
+		if err == nil {
+			marking, err = expiry.Start(ctx, v, old, int(sweep.Policy.KeepCount))
+		}
+		return err
+	})
+	if err == nil {
+		err = s.dropMarked(ctx, marking, sweep.Horizon, func(v survey) bool { return v.State.Edition == edition && sweep.Holds() })
+	}
+	if err == nil {
+		swept.Dropped = marking.Doomed.GetCardinality()
+		if swept.Kept -= swept.Dropped; swept.HeldBack == 0 {
+			err = s.noteCollected(sweep)
+		}
+	}
+	if err == nil || errors.Is(err, ErrFull) {
+		err = errors.Join(err, s.Reclaim(ctx, tally.Tracer{}))
+	}
+	return swept, err
+}
+
+// holdBack takes out of old the claims that were signed on a node from a seq on, and counts them.
+func (v survey) holdBack(old *roaring64.Bitmap, node string, from uint64) (n uint64, err error) {
+	if old.IsEmpty() || old.Maximum() < from {
+		return 0, nil
+	}
+	err = v.EachRow(from, old.Maximum()+1, func(r *tally.Row) bool {
+		if v.Census().Node(r.Signer) == node && old.CheckedRemove(r.Seq) {
+			n++
+		}
+		return true
+	})
+	return n, err
+}
+
+// dropMarked drops what is still doomed once the marking has caught up with the writer. It catches up
+// as far as it can beforehand, and lets go of the writer again if the rest proves long.
+func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon uint64, valid func(survey) bool) error {
+	doomed := Doomed{Seqs: marking.Doomed, Before: horizon}
+	catchUp := func(v survey) error {
+		if err := s.keepAwaited(v, marking); err != nil {
+			return err
+		}
+		return marking.Follow(ctx, v)
+	}
+	plan, err := s.planDrop(ctx, doomed)
+	for patience := firstPatience; err == nil; patience *= 2 {
+		if err = s.survey(catchUp); err != nil {
+			break
+		}
+		err = s.dropAsPlanned(ctx, plan, doomed, func(now tally.Pinned) error {
+			v := survey{s.Survey(now), now}
+			if !valid(v) {
+				return ErrRecordsChanged
+			}
+			brief, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			return marking.Follow(brief, v)
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+		err = nil
+	}
+	return err
+}
+
+// keepAwaited keeps the parents of the blocks in the pool, which could otherwise never be accepted.
+func (s *Store) keepAwaited(v survey, marking *expiry.Marking) error {
+	reader := s.pool.Reader()
+	for slot := s.pool.Next(0, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
+		waiting, err := s.pool.Read(reader, slot)
+		if err != nil {
+			return err
+		}
+		for i := 0; waiting != nil && i < len(waiting.Claim.Parents); i++ {
+			seq, held, err := v.Ledger.SeqOf(&waiting.Claim.Parents[i])
+			if held && err == nil {
+				err = marking.Keep(v, seq)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) noteCollected(sweep Sweep) error {
+	return s.WithRanges(func(tree *reconcile.Tree) error {
+		digest, _, err := tree.Digest(sweep.Horizon)
+		if err == nil {
+			s.collected.Store(&expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])})
+		}
+		return err
+	})
+}

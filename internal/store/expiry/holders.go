@@ -1,0 +1,46 @@
+package expiry
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Holder is a claim that stays, and how many old claims stay because it rests on them.
+type Holder struct{ Seq, Holds uint64 }
+
+// Holders returns up to so many claims that hold the most old ones, most first. An old claim is put down
+// to one holder only: the first of the later claims that rest on it, or else the last of the old.
+func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders []Holder, err error) {
+	kept := roaring64.AndNot(m.old, m.Doomed)
+	unclaimed := kept.Clone()
+	var stack []uint64
+	credit := func(seq uint64) (err error) {
+		h := Holder{Seq: seq}
+		for stack, err = claims.Parents(stack[:0], seq); len(stack) > 0 && err == nil; {
+			parent := stack[len(stack)-1]
+			if stack = stack[:len(stack)-1]; unclaimed.CheckedRemove(parent) {
+				h.Holds++
+				stack, err = claims.Parents(stack, parent)
+			}
+		}
+		if i, _ := slices.BinarySearchFunc(holders, h.Holds-1, func(o Holder, n uint64) int { return cmp.Compare(n, o.Holds) }); h.Holds > 0 && i < most {
+			holders = slices.Insert(holders, i, h)[:min(len(holders)+1, most)]
+		}
+		return err
+	}
+	if err := each(ctx, func(fn func(uint64) bool) error { return claims.EachCiting(m.old, fn) }, credit); err != nil {
+		return nil, err
+	}
+	for it := kept.ReverseIterator(); it.HasNext() && err == nil; {
+		var c Claim
+		if c, err = claims.Claim(it.Next()); err == nil && c.Kind == claim.Derive && unclaimed.Contains(c.Seq) {
+			err = cmp.Or(credit(c.Seq), ctx.Err())
+		}
+	}
+	return holders, err
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// survey is one moment of a store, as expiry.Claims.
+type survey struct {
+	*query.Survey
+	tally.Pinned
+}
+
+func (s *Store) survey(fn func(survey) error) error {
+	return s.Read(func(p tally.Pinned) error { return fn(survey{s.Survey(p), p}) })
+}
+
+// between returns the seqs of the claims whose clocks are in [from, to).
+func (v survey) between(from, to uint64) (*roaring64.Bitmap, error) {
+	set, seqs := roaring64.New(), make([]uint64, 0, 4096)
+	err := v.Ledger.Scan(binary.BigEndian.AppendUint64(nil, from), binary.BigEndian.AppendUint64(nil, to), func(_ []byte, seq uint64) bool {
+		if seqs = append(seqs, seq); len(seqs) == cap(seqs) {
+			set.AddMany(seqs)
+			seqs = seqs[:0]
+		}
+		return true
+	})
+	set.AddMany(seqs)
+	return set, err
+}
+
+func claimOf(r *tally.Row) expiry.Claim {
+	return expiry.Claim{Seq: r.Seq, Finding: r.Finding, Kind: r.Kind}
+}
+
+func (v survey) End() uint64 { return v.Ledger.Head.Claims }
+
+func (v survey) Claim(seq uint64) (expiry.Claim, error) {
+	r, err := v.Row(seq)
+	return claimOf(&r), err
+}
+
+func (v survey) Each(from, to uint64, fn func(expiry.Claim) bool) error {
+	return v.EachRow(from, to, func(r *tally.Row) bool { return fn(claimOf(r)) })
+}
+
+// EachCiting passes over a claim if no member of the set lies between it and as far back as its parents reach.
+func (v survey) EachCiting(set *roaring64.Bitmap, fn func(seq uint64) bool) error {
+	if set.IsEmpty() {
+		return nil
+	}
+	members, buffer := set.ManyIterator(), make([]uint64, 4096)
+	ahead, last := buffer[:members.NextMany(buffer)], set.Minimum()
+	return v.EachReaching(last, v.End(), func(seq, oldest uint64) bool {
+		for len(ahead) > 0 && ahead[0] <= seq {
+			if last, ahead = ahead[0], ahead[1:]; len(ahead) == 0 {
+				ahead = buffer[:members.NextMany(buffer)]
+			}
+		}
+		return last == seq || last < oldest || fn(seq)
+	})
+}
+
+func (v survey) Size(finding uint64) (most uint64, exact bool, err error) {
+	h, err := v.Head(finding)
+	return h.Claims, !h.Thinned(), err
+}
+
+func (v survey) EachInFinding(finding uint64, fn func(expiry.Claim) bool) error {
+	return v.Survey.EachInFinding(finding, 0, func(r *tally.Row) bool { return fn(claimOf(r)) })
+}
