@@ -241,7 +241,7 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 		"silence": func(*rogue) {},
 		"other blocks": func(r *rogue) {
 			block, _ := r.lab.seal(r.lab.observation(r.agent, 10), r.agent)
-			r.send(&wire.Supply{Blocks: packed(block)})
+			r.send(&wire.Supply{Last: true, Blocks: packed(block)})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -335,11 +335,15 @@ func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 	former, suppliedBefore := fetch()
 	latter, supplied := fetch()
 	for supplied < len(ids) {
+		latter.send(&wire.Taken{})
 		supplied += latter.blocksIn(await[*wire.Supply](latter))
 	}
 	for message, err := former.read(); err == nil; message, err = former.read() {
 		if suppliedBefore += former.blocksIn(message); suppliedBefore == len(ids) {
 			t.Fatal("both pulls were served")
+		}
+		if former.blocksIn(message) > 0 {
+			former.send(&wire.Taken{})
 		}
 	}
 }

@@ -22,6 +22,7 @@ func (t *Tree) Answer(request []byte) ([]byte, error) {
 	if a.view, err = t.view(Window{From: a.in.uvarint(), To: a.in.uvarint()}); err != nil {
 		return nil, err
 	}
+	a.mayList = a.in.upTo(maxWork)
 	for {
 		if err := a.reply(); err != nil {
 			return nil, err
@@ -37,7 +38,9 @@ type answerer struct {
 	salt salt
 	in   reader
 	out  []byte
-	page []byte // scratch space for one list
+	// mayList is how many more ids the puller wants listed.
+	mayList int
+	page    []byte // scratch space for one list
 }
 
 // reply consumes one query and writes its reply.
@@ -99,7 +102,7 @@ func (a *answerer) split(s span) error {
 }
 
 // list writes the ids in s at or after from, but for those whose prints are in
-// leaveOut. If the work runs out it stops, straight after a listed id.
+// leaveOut. If the work or mayList runs out it stops, straight after a listed id.
 func (a *answerer) list(s span, from claim.ID, leaveOut []uint64) error {
 	var listed, leftOut uint64
 	clock, more := from.Clock(), false
@@ -117,7 +120,8 @@ func (a *answerer) list(s span, from claim.ID, leaveOut []uint64) error {
 		clock = id.Clock()
 		listed++
 		a.work += listWork
-		more = listed >= minPage && a.work >= maxWork
+		a.mayList--
+		more = listed >= minPage && (a.work >= maxWork || a.mayList <= 0)
 		return !more
 	})
 	a.out = append(binary.AppendUvarint(a.out, listed), a.page...)

@@ -14,7 +14,7 @@ import (
 
 func requestHeader(skip Window) []byte {
 	b := append([]byte{version}, make([]byte, 8)...)
-	return binary.AppendUvarint(binary.AppendUvarint(b, skip.From), skip.To)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, skip.From), skip.To), maxWork)
 }
 
 func TestNoRequestCausesUnboundedWork(t *testing.T) {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -28,6 +29,10 @@ const (
 // hide ids or invent them, and can make a pull read this node's set once over;
 // beyond that it gets another round only by naming minPage ids.
 type Pull struct {
+	// Pace, unless it is 0, is about the most ids that the next round lists. It doubles after each round that lists any.
+	// A pull that may yet be given up has then cost little.
+	Pace int
+
 	salt      salt
 	skip      Window
 	tasks     []*task // disjoint, in order; the first is open
@@ -67,7 +72,7 @@ func (p *Pull) Request(t *Tree) ([]byte, error) {
 	}
 	b := binary.BigEndian.AppendUint64([]byte{version}, uint64(p.salt))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, p.skip.From), p.skip.To)
-	p.choose()
+	b = binary.AppendUvarint(b, uint64(p.choose()))
 	for _, task := range p.asked {
 		if b, err = p.appendQuery(b, v, task); err != nil {
 			return nil, err
@@ -76,28 +81,33 @@ func (p *Pull) Request(t *Tree) ([]byte, error) {
 	return b, nil
 }
 
-// choose picks the earliest open tasks that one answer is likely to cover.
-func (p *Pull) choose() {
-	p.asked = p.asked[:0]
-	ahead, waiting, work := 0, 0, 0
+// choose picks the earliest open tasks that one answer is likely to cover, and says how many ids it may list.
+func (p *Pull) choose() (most int) {
+	p.asked, most = p.asked[:0], cmp.Or(p.Pace, maxWork)
+	ahead, waiting, work, listed := 0, 0, 0, 0
 	for _, task := range p.tasks {
 		if ahead++; ahead > maxAhead || work >= maxWork {
-			return
+			break
 		}
 		waiting += len(task.missing)
 		switch task.op {
 		case opCompare, opSplit:
 			ahead += fanOut
 		case opList, opListFrom:
-			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting) {
+			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting || listed >= most) {
 				continue
 			}
+			listed += int(min(task.theirs, maxWork))
 		default:
 			continue
 		}
 		work += task.work()
 		p.asked = append(p.asked, task)
 	}
+	if listed > 0 {
+		p.Pace = min(2*p.Pace, maxWork)
+	}
+	return most
 }
 
 // work estimates what the task's query costs the peer.

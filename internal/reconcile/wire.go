@@ -12,7 +12,7 @@ import (
 // The messages. Numbers are unsigned varints, but for a salt and a print,
 // which are 8 bytes, big-endian.
 //
-//	request  = version, salt, skip.From, skip.To, query...
+//	request  = version, salt, skip.From, skip.To, about the most ids to list, query...
 //	query    = opCompare, print of the whole set
 //	         | opSplit, span
 //	         | opList, span, n, n prints of ids to leave out, ascending
@@ -26,7 +26,7 @@ import (
 // A listed id is the rise in clock since the previous one (or since the start
 // of the query), then its hash.
 const (
-	version = 1
+	version = 2
 
 	opCompare  = 1
 	opSplit    = 2

@@ -231,26 +231,38 @@ func (t *Table) Ingest(l *Link, blocks wire.Blocks, o store.IngestOptions, also 
 		if l.unpacked, bad = blocks.Unpack(l.unpacked[:0]); bad == nil && len(blocks) > 0 {
 			results, failure = t.Store.Ingest(l.unpacked, o)
 		}
-		for i := range results {
-			// A sound peer sends only blocks that it has verified, and the records for them first.
-			if err := results[i].Err; results[i].Status == store.Refused && !isBlameless(err) {
-				bad = err
-			}
-		}
-		if bad == nil && failure == nil && also != nil {
+		if bad == nil && failure == nil && also != nil && forgery(results) == nil {
 			failure = also()
 		}
 	}, func() {
-		switch {
-		case failure != nil:
-			t.Drop(l, failure.Error())
-			t.Host.Failed(failure)
-		case bad != nil:
+		if bad != nil {
 			t.Shun(l, bad)
-		default:
+		} else if t.Ingested(l, results, failure) {
 			done(results)
 		}
 	})
+}
+
+// Ingested takes the outcome of ingesting blocks from l, and reports whether l may go on.
+func (t *Table) Ingested(l *Link, results []store.Result, failure error) bool {
+	if failure != nil {
+		t.Drop(l, failure.Error())
+		t.Host.Failed(failure)
+	} else if err := forgery(results); err != nil {
+		t.Shun(l, err)
+	}
+	return !l.closed
+}
+
+// forgery returns why a block was refused, if no sound peer would have sent it. A sound peer sends only blocks that it
+// has verified, and the records for them first.
+func forgery(results []store.Result) error {
+	for i := range results {
+		if err := results[i].Err; results[i].Status == store.Refused && !isBlameless(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func isBlameless(err error) bool {

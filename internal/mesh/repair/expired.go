@@ -72,7 +72,7 @@ func (r *Repair) fetchAncestors(s *session) bool {
 	switch {
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
 		return false
-	case len(p.expected) > 0:
+	case p.expected > 0:
 	case len(o.wanted) > 0:
 		o.wanted = sortedSet(o.wanted)
 		last := max(0, len(o.wanted)-maxTraced)

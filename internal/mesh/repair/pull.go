@@ -2,12 +2,10 @@ package repair
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/links"
-	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
@@ -16,6 +14,8 @@ import (
 const (
 	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
 	catchUpClaims, mendClaims = 64, 4096
+	// firstPace is about how many ids a pull lists before it knows that it has a backlog, and may have to give way to another.
+	firstPace = 256
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 32 << 10
 	maxFetch   = 16 << 10
@@ -43,9 +43,10 @@ type pull struct {
 	// head and mark are from the peer's first answer.
 	head uint64
 	mark links.Heard
-	// missing lists the blocks that are yet to be fetched, and expected those that have been and have not come.
-	missing, expected []claim.ID
-	found             int
+	// missing lists the blocks that are yet to be fetched, and found counts those that have been accepted.
+	missing []claim.ID
+	found   int
+	intake
 	// turnEnds is when the pull must have brought another turnClaims, or turnBytes, of which it has these so far.
 	turnEnds              time.Duration
 	turnClaims, turnBytes int
@@ -73,11 +74,11 @@ func (r *Repair) keepPulling(s *session) {
 		r.links.Shun(l, errors.New("a pull from it neither ends nor brings claims"))
 		return
 	}
-	if patience := r.links.Patience(stall); (p.asked || len(p.expected) > 0) && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
+	if patience := r.links.Patience(stall); (p.asked || p.expected > 0) && len(p.arrived) == 0 && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
 		r.links.Drop(l, "the pull has stalled")
 		return
 	}
-	if p.working || p.asked || r.fetchAncestors(s) {
+	if r.ingest(s); p.working || p.asked || r.fetchAncestors(s) {
 		return
 	}
 	if !p.backlog && r.isBacklog(s) {
@@ -92,12 +93,12 @@ func (r *Repair) keepPulling(s *session) {
 	}
 	switch {
 	case p.comparedAt == 0:
-		if len(p.expected) < fetchAhead {
+		if p.expected < fetchAhead {
 			r.compare(s)
 		}
 	case len(p.missing) > 0:
 		r.audit(s)
-	case len(p.expected) == 0:
+	case p.expected == 0:
 		r.finish(s)
 	}
 }
@@ -116,6 +117,11 @@ func (r *Repair) work(s *session, run func() error, done func()) {
 func (r *Repair) compare(s *session) {
 	p := s.pull
 	request := &wire.Compare{First: p.mark.Mark == nil}
+	if p.backlog {
+		p.exchange.Pace = 0
+	} else if p.exchange.Pace == 0 {
+		p.exchange.Pace = firstPace
+	}
 	r.work(s, func() error {
 		return r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
 			request.Request, err = p.exchange.Request(ranges)
@@ -180,52 +186,6 @@ func (r *Repair) audit(s *session) {
 			r.host.Withheld(peer)
 		}
 	})
-}
-
-func (r *Repair) fetch(s *session) {
-	p := s.pull
-	for chunk := range slices.Chunk(p.missing, maxFetch) {
-		prefixes := make([]wire.Prefix, len(chunk))
-		for i, id := range chunk {
-			prefixes[i] = wire.PrefixOf(id)
-		}
-		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
-		p.waitingSince = r.links.Now()
-	}
-	p.expected, p.missing = append(p.expected, p.missing...), nil
-}
-
-func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
-	p := s.pull
-	if p == nil || len(p.expected) == 0 {
-		return false
-	}
-	source := s.link.Hello().Process
-	if p.backlog {
-		source += spread.Backlog
-	}
-	r.links.Ingest(s.link, msg.Blocks, store.IngestOptions{Source: source, Vouched: p.old.vouches()}, nil, func(results []store.Result) {
-		awaited, found := len(p.expected), p.found
-		r.noteOrphans(p, results)
-		for i := range results {
-			// Any other block shares a prefix with one that was fetched.
-			if len(p.expected) > 0 && p.expected[0] == results[i].ID {
-				p.expected = p.expected[1:]
-			}
-			if results[i].Status == store.Accepted {
-				p.found++
-			}
-		}
-		if p.turnClaims += p.found - found; p.found > found {
-			p.turnBytes += len(msg.Blocks)
-		}
-		if r.repaired += uint64(p.found - found); len(p.expected) == awaited {
-			r.links.Shun(s.link, errors.New("it does not supply the blocks that it listed"))
-		} else if p.backlog && p.found > found {
-			r.host.Progressed()
-		}
-	})
-	return true
 }
 
 func (r *Repair) finish(s *session) {

@@ -27,8 +27,9 @@ const (
 // Store is the part of the store that repair reads.
 type Store interface {
 	WithRanges(func(*reconcile.Tree) error) error
-	IDs(after claim.ID, limit int) ([]claim.ID, error)
-	Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
+	Locate(prefixes []wire.Prefix, limit int) (positions []uint64, err error)
+	ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error)
+	Check([]claim.Block) *store.Checked
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
 	Expiry() store.Expiry
@@ -168,6 +169,8 @@ func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
 		return r.onTraced(s, msg)
 	case *wire.Supply:
 		return r.onSupply(s, msg)
+	case *wire.Taken:
+		return s.onTaken()
 	}
 	return false
 }

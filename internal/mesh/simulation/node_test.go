@@ -203,15 +203,20 @@ func (n *node) carryOut(out links.Output) (told bool) {
 	return told
 }
 
+// spent returns what all of the node's blocks would cost its processor at the present price. Serving costs a quarter of it.
+func (n *node) spent() time.Duration {
+	return n.perBlock*time.Duration(n.store.ingested) + n.perBlock/4*time.Duration(n.store.served)
+}
+
 func (n *node) startJob(job *links.Job) {
 	e := n.ends[job.Holds]
 	if e != nil {
 		e.held = true
 	}
 	n.after(n.w.upTo(time.Millisecond+n.slowness), func() {
-		before, wait := n.store.ingested, time.Duration(0)
-		if job.Run(); n.store.ingested > before {
-			n.busyUntil = max(n.busyUntil, n.w.now) + n.perBlock*time.Duration(n.store.ingested-before)
+		before, wait := n.spent(), time.Duration(0)
+		if job.Run(); n.spent() > before {
+			n.busyUntil = max(n.busyUntil, n.w.now) + n.spent() - before
 			wait = n.busyUntil - n.w.now
 		}
 		n.after(wait, func() {

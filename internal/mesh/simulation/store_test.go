@@ -25,8 +25,8 @@ type memStore struct {
 	pool    map[int32]uint64
 	waiters map[int32][]int32
 	full    bool
-	// ingested counts blocks, and pooled those that had to wait.
-	ingested, pooled int
+	// ingested counts blocks, pooled those that had to wait, and served those read for pulls.
+	ingested, pooled, served int
 }
 
 func newStore(n *node, log []int32) *memStore {
@@ -161,10 +161,6 @@ func (s *memStore) Held(ids []claim.ID) ([]store.Status, error) {
 	return held, nil
 }
 
-func (s *memStore) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
-	return s.AnyBlocks(ids, maxBytes)
-}
-
 func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
 	ids = ids[:min(len(ids), maxBytes/usualBlockBytes)]
 	for _, id := range ids {
@@ -183,15 +179,31 @@ func (s *memStore) PendingIDs() (ids []claim.ID, err error) {
 	return ids, nil
 }
 
-func (s *memStore) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
-	err = s.ids.ScanIDs(after, func(id claim.ID) bool {
-		if id != after {
-			ids = append(ids, id)
-		}
-		return len(ids) < limit
-	})
-	return ids, err
+func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, err error) {
+	for _, prefix := range prefixes {
+		var first claim.ID
+		copy(first[:], prefix[:])
+		s.node.w.must(s.ids.ScanIDs(first, func(id claim.ID) bool {
+			if wire.PrefixOf(id) == prefix {
+				positions = append(positions, uint64(s.place[s.node.w.byID[id]]-1))
+			}
+			return wire.PrefixOf(id) == prefix
+		}))
+	}
+	slices.Sort(positions)
+	return positions, nil
 }
+
+func (s *memStore) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
+	positions = positions[:min(len(positions), maxBytes/usualBlockBytes)]
+	for _, at := range positions {
+		dst, _ = s.ReadLog(dst, at, at+1)
+	}
+	s.served += len(positions)
+	return dst, len(positions), nil
+}
+
+func (*memStore) Check([]claim.Block) *store.Checked { return nil }
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
 

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -37,16 +36,7 @@ func (b Blocks) Unpack(dst []claim.Block) ([]claim.Block, error) {
 }
 
 // Prefix is an id's clock and the start of its hash.
-type Prefix [14]byte
+type Prefix = [14]byte
 
 // PrefixOf returns id's prefix.
 func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
-
-// First returns the lowest id with this prefix.
-func (p Prefix) First() (id claim.ID) {
-	copy(id[:], p[:])
-	return id
-}
-
-// Compare orders prefixes as their ids are ordered.
-func (p Prefix) Compare(q Prefix) int { return bytes.Compare(p[:], q[:]) }

@@ -140,12 +140,18 @@ type Compared struct {
 	Answer []byte
 }
 
-// Fetch asks for every block with one of these prefixes, which rise. They come in order, as Supply.
+// Fetch asks for every block with one of these prefixes, which rise. They come as Supply, in the order of the sender's log.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
 type Fetch struct{ Prefixes []Prefix }
 
-// Supply carries the next blocks that a pull has fetched.
-type Supply struct{ Blocks Blocks }
+// Supply carries the next blocks of the oldest open Fetch, which Last ends.
+type Supply struct {
+	Last   bool
+	Blocks Blocks
+}
+
+// Taken says that the oldest Supply has been ingested, which makes room for another.
+type Taken struct{}
 
 type kind uint8
 
@@ -164,6 +170,7 @@ const (
 	kindSupply
 	kindTrace
 	kindTraced
+	kindTaken
 )
 
 var blank = [...]func() Message{
@@ -181,6 +188,7 @@ var blank = [...]func() Message{
 	kindSupply:    func() Message { return new(Supply) },
 	kindTrace:     func() Message { return new(Trace) },
 	kindTraced:    func() Message { return new(Traced) },
+	kindTaken:     func() Message { return new(Taken) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -195,6 +203,7 @@ func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
 func (*Supply) kind() kind    { return kindSupply }
+func (*Taken) kind() kind     { return kindTaken }
 
 func (m *Hello) fields(c *codec) {
 	c.version()
@@ -268,4 +277,9 @@ func (*Join) fields(*codec)        {}
 func (m *Summary) fields(c *codec) { c.bytes(&m.Buckets) }
 func (m *Ranks) fields(c *codec)   { list(c, &m.Keys, 8, (*codec).uint64) }
 func (m *Fetch) fields(c *codec)   { c.prefixes(&m.Prefixes) }
-func (m *Supply) fields(c *codec)  { c.blocks(&m.Blocks) }
+func (*Taken) fields(*codec)       {}
+
+func (m *Supply) fields(c *codec) {
+	c.flag(&m.Last)
+	c.blocks(&m.Blocks)
+}

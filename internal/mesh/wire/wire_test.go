@@ -34,7 +34,8 @@ func examples() []Message {
 		&Compare{First: true, Request: []byte{1}},
 		&Compared{Head: 9, Mark: mark, Answer: []byte{2}},
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
-		&Supply{Blocks: blocks},
+		&Supply{Last: true, Blocks: blocks},
+		&Taken{},
 		&Trace{From: ids},
 		&Traced{Found: ids, Rest: ids},
 	}

@@ -1,0 +1,141 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/spread"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// intake is the blocks that a pull has fetched. The link's reader hands each Supply to the store's checks and reads on,
+// while a job ingests the oldest. So reading, checking and accepting run side by side.
+type intake struct {
+	// open holds the Fetches that have not ended, oldest first. expected counts their ids.
+	open     []*fetched
+	expected int
+	// arrived holds the Supplies that have yet to be taken. ingesting is set while a job has the first.
+	arrived   []*arrival
+	ingesting bool
+}
+
+// fetched is the ids of one Fetch, which rise, and which of them have come.
+type fetched struct {
+	ids  []claim.ID
+	come []bool
+}
+
+// arrival is one Supply, in memory of its own.
+type arrival struct {
+	last    bool
+	bytes   *[]byte
+	blocks  []claim.Block
+	checked *store.Checked
+}
+
+func (r *Repair) fetch(s *session) {
+	p := s.pull
+	for chunk := range slices.Chunk(p.missing, maxFetch) {
+		prefixes := make([]wire.Prefix, len(chunk))
+		for i, id := range chunk {
+			prefixes[i] = wire.PrefixOf(id)
+		}
+		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
+		p.open, p.waitingSince = append(p.open, &fetched{chunk, make([]bool, len(chunk))}), r.links.Now()
+	}
+	p.expected, p.missing = p.expected+len(p.missing), nil
+}
+
+func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
+	p := s.pull
+	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > 2*supplyBytes {
+		return false
+	}
+	a := &arrival{last: msg.Last, bytes: frames.Get().(*[]byte)}
+	var err error
+	r.links.WorkFor(s.link, func() {
+		*a.bytes = append((*a.bytes)[:0], msg.Blocks...)
+		if a.blocks, err = wire.Blocks(*a.bytes).Unpack(nil); err == nil {
+			a.checked = r.store.Check(a.blocks)
+		}
+	}, func() {
+		if err != nil {
+			r.links.Shun(s.link, err)
+		} else {
+			p.arrived = append(p.arrived, a)
+		}
+	})
+	return true
+}
+
+// ingest gives the store the oldest Supply, unless it still has the one before.
+func (r *Repair) ingest(s *session) {
+	p, l := s.pull, s.link
+	if p.ingesting || len(p.arrived) == 0 {
+		return
+	}
+	if len(p.open) == 0 {
+		r.links.Shun(l, errors.New("it supplies more than was fetched"))
+		return
+	}
+	a, f := p.arrived[0], p.open[0]
+	options := store.IngestOptions{Source: l.Hello().Process, Vouched: p.old.vouches(), Checked: a.checked}
+	if p.backlog {
+		options.Source += spread.Backlog
+	}
+	var results []store.Result
+	var err error
+	p.ingesting = true
+	r.links.Work(func() {
+		results, err = r.links.Store.Ingest(a.blocks, options)
+		f.note(results)
+	}, func() {
+		if r.links.Ingested(l, results, err) {
+			r.ingested(s, results)
+		}
+		frames.Put(a.bytes)
+	})
+}
+
+// note marks the ids that have come. Any other block shares a prefix with one that was fetched.
+func (f *fetched) note(results []store.Result) {
+	at := -1
+	for i := range results {
+		id := results[i].ID
+		if at++; at >= len(f.ids) || f.ids[at] != id {
+			at, _ = slices.BinarySearchFunc(f.ids, id, claim.ID.Compare)
+		}
+		if at < len(f.ids) && f.ids[at] == id {
+			f.come[at] = true
+		}
+	}
+}
+
+func (r *Repair) ingested(s *session, results []store.Result) {
+	p, a, found := s.pull, s.pull.arrived[0], 0
+	p.arrived, p.ingesting, p.waitingSince = slices.Delete(p.arrived, 0, 1), false, r.links.Now()
+	r.links.Send(s.link, &wire.Taken{}, nil)
+	r.noteOrphans(p, results)
+	for i := range results {
+		if results[i].Status == store.Accepted {
+			found++
+		}
+	}
+	if found > 0 {
+		p.found, p.turnClaims, p.turnBytes = p.found+found, p.turnClaims+found, p.turnBytes+len(*a.bytes)
+		if r.repaired += uint64(found); p.backlog {
+			r.host.Progressed()
+		}
+	}
+	if !a.last {
+		return
+	}
+	if slices.Contains(p.open[0].come, false) {
+		r.links.Shun(s.link, errors.New("it does not supply the blocks that it listed"))
+		return
+	}
+	p.expected -= len(p.open[0].ids)
+	p.open = slices.Delete(p.open, 0, 1)
+}

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Prefix is an id's clock and the start of its hash.
+type Prefix = [14]byte
+
+// Locate returns the positions, rising, of up to limit accepted claims whose ids begin with one of some
+// prefixes, which rise. It reads through the ids where the prefixes lie close, and seeks where they are scattered.
+func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err error) {
+	const seekCost = 64 // in ids read
+	positions = make([]uint64, 0, len(prefixes))
+	err = s.Read(func(p tally.Pinned) (err error) {
+		for again := len(prefixes) > 0; again && err == nil; {
+			passed := 0
+			again = false
+			err = p.Ledger.Scan(prefixes[0][:], nil, func(id []byte, seq uint64) bool {
+				for ; len(prefixes) > 0; prefixes, passed = prefixes[1:], 0 {
+					if order := bytes.Compare(prefixes[0][:], id[:len(prefixes[0])]); order == 0 {
+						positions = append(positions, seq)
+						return len(positions) < limit
+					} else if order > 0 {
+						passed++
+						again = passed == seekCost
+						return !again
+					}
+				}
+				return false
+			})
+		}
+		return err
+	})
+	slices.Sort(positions)
+	return positions, err
+}
+
+var errEnough = errors.New("enough has been read")
+
+// ReadAt appends the blocks at some rising positions as ReadLog does, until it has added maxBytes. It says how
+// many it has added, or returns ErrNoSuchPosition if one has expired.
+func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
+	maxBytes += len(dst)
+	add := func(r blocklog.Record) error {
+		if dst, n = pack(dst, &r.Block), n+1; len(dst) >= maxBytes {
+			return errEnough
+		}
+		return nil
+	}
+	err = s.Read(func(p tally.Pinned) error {
+		for n < len(positions) {
+			end := n + 1
+			for end < len(positions) && positions[end] == positions[end-1]+1 {
+				end++
+			}
+			if err := p.Ledger.Each(positions[n], positions[end-1]+1, add); errors.Is(err, errEnough) {
+				return nil
+			} else if err != nil {
+				return err
+			} else if n < end {
+				return ErrNoSuchPosition
+			}
+		}
+		return nil
+	})
+	return dst, n, err
+}
+
+func pack(dst []byte, b *claim.Block) []byte {
+	return append(append(binary.AppendUvarint(dst, uint64(len(b.Payload))), b.Payload...), b.Signature[:]...)
+}
