@@ -43,7 +43,9 @@ type sighting struct {
 func (r *run) openFeeds(ctx context.Context) (closeFeeds func()) {
 	nodes := r.sound()
 	watched := min(r.Watch, len(nodes))
-	if watched == 0 {
+	if r.NoFeeds {
+		watched = 0
+	} else if watched == 0 {
 		if watched = len(nodes); watched > watchAll {
 			watched = watchSample
 		}

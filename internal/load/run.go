@@ -48,6 +48,7 @@ type Options struct {
 	Idle     time.Duration // how long to measure the lab at rest afterwards
 	Settle   time.Duration // how long the nodes may take to agree at the end
 	Watch    int           // how many nodes' feeds to read; 0 chooses by size
+	NoFeeds  bool          // read none, whatever Watch says
 	Findings int           // how many findings to check at the end
 	// Retractions is their share of the claims, and Runs the share of observations that name a run.
 	Retractions, Runs float64
