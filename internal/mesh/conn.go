@@ -168,19 +168,7 @@ func (m *Mesh) read(c *conn) {
 			m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 			return
 		}
-		var expanded *[]byte
-		if stream, ok := message.(*wire.Stream); ok && len(stream.Blocks) > 0 {
-			expanded = borrow(3 * len(stream.Blocks))
-			if *expanded, err = wire.Expand(*expanded, stream.Blocks); err != nil {
-				m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
-				return
-			}
-			stream.Segments, stream.Blocks = stream.Blocks, *expanded
-		}
 		m.input(func(now time.Duration) { m.machine.Receive(now, c.id, message) })
-		if expanded != nil {
-			recycle(expanded)
-		}
 		recycle(frame)
 		frame = nil
 	}

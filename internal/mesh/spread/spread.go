@@ -133,7 +133,7 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 			}
 		}
 		if st.up && len(s.streams) > 1 {
-			s.log.noteFresh(frame.Segments, results)
+			s.log.noteFresh(frame.Blocks, results)
 		}
 		s.received(st, frame)
 	})

@@ -124,7 +124,7 @@ func (t *tail) take(c *cursor, l *links.Link) (bytes int, fill wire.Fill) {
 		for _, s := range spans {
 			if s.blocks != nil {
 				frame = append(frame, s.blocks...)
-			} else if frame, err = wire.Segment(frame, func(b []byte) ([]byte, error) { return t.ReadLog(b, s.from, s.to) }); err != nil {
+			} else if frame, err = t.ReadLog(frame, s.from, s.to); err != nil {
 				return nil, err
 			}
 		}

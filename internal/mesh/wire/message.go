@@ -97,8 +97,6 @@ type Stream struct {
 	Blocks Blocks
 	// Bytes tells the sender about how much a Fill will add. It is not sent.
 	Bytes int
-	// Segments is Blocks as they arrived, before the driver expanded them.
-	Segments []byte
 }
 
 // Confirm asks the receiver to ingest the blocks, flush, and say how it holds the ids.
