@@ -8,32 +8,34 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tallowreach.example/echomem/internal/cluster"
 )
 
-// reading is what one scrape of /metrics says about a node.
-type reading struct {
+// Reading is what one scrape of /metrics says about a node.
+type Reading struct {
 	at                  time.Time
 	started             float64 // of the process; differs after a restart
-	cpuSeconds, claims  float64
-	received, sent      float64
+	CPUSeconds, Claims  float64
+	Received, Sent      float64
 	linkChanges, memory float64
 }
 
-// meter holds a node's readings. A nil reading is one that failed.
+// meter holds a node's readings. One that failed is nil.
 type meter struct {
-	first, last         *reading // around the timed traffic
-	idleFirst, idleLast *reading
+	first, last         *Reading // around the timed traffic
+	idleFirst, idleLast *Reading
 	peakMemory          float64
 }
 
 // between returns how much the counters grew, if one process gave both readings.
-func between(a, b *reading) (grown reading, took time.Duration, ok bool) {
+func between(a, b *Reading) (grown Reading, took time.Duration, ok bool) {
 	if a == nil || b == nil || a.started != b.started {
-		return reading{}, 0, false
+		return Reading{}, 0, false
 	}
-	return reading{
-		cpuSeconds: b.cpuSeconds - a.cpuSeconds, claims: b.claims - a.claims,
-		received: b.received - a.received, sent: b.sent - a.sent, linkChanges: b.linkChanges - a.linkChanges,
+	return Reading{
+		CPUSeconds: b.CPUSeconds - a.CPUSeconds, Claims: b.Claims - a.Claims,
+		Received: b.Received - a.Received, Sent: b.Sent - a.Sent, linkChanges: b.linkChanges - a.linkChanges,
 	}, b.at.Sub(a.at), true
 }
 
@@ -43,7 +45,7 @@ func (r *run) meterAll(ctx context.Context) {
 	const every = 15 * time.Second
 	start := r.start.Add(r.Warmup)
 	if sleepUntil(ctx, start) {
-		r.scrapeAll(ctx, func(m *meter, now *reading) { m.first = now })
+		r.scrapeAll(ctx, func(m *meter, now *Reading) { m.first = now })
 	}
 	for elapsed := time.Duration(0); elapsed < r.Duration; {
 		elapsed = min(elapsed+every, r.Duration)
@@ -52,7 +54,7 @@ func (r *run) meterAll(ctx context.Context) {
 		}
 		r.ledger.forgetStrangers()
 		r.progress("%v: %d claims stored", elapsed, len(r.ledger.storedSoFar()))
-		r.scrapeAll(ctx, func(m *meter, now *reading) { m.last = now })
+		r.scrapeAll(ctx, func(m *meter, now *Reading) { m.last = now })
 	}
 }
 
@@ -62,19 +64,19 @@ func (r *run) meterIdle(ctx context.Context) {
 		return
 	}
 	r.progress("measuring the lab at rest for %v", r.Idle)
-	r.scrapeAll(ctx, func(m *meter, now *reading) { m.idleFirst = now })
+	r.scrapeAll(ctx, func(m *meter, now *Reading) { m.idleFirst = now })
 	if sleepUntil(ctx, time.Now().Add(r.Idle)) {
-		r.scrapeAll(ctx, func(m *meter, now *reading) { m.idleLast = now })
+		r.scrapeAll(ctx, func(m *meter, now *Reading) { m.idleLast = now })
 	}
 }
 
 // scrapeAll spreads its calls, so that a large lab on one machine feels no jolt.
-func (r *run) scrapeAll(ctx context.Context, keep func(*meter, *reading)) {
+func (r *run) scrapeAll(ctx context.Context, keep func(*meter, *Reading)) {
 	const spacing = time.Millisecond
 	start := time.Now()
 	forEach(ctx, r.sound(), func(ctx context.Context, i int, node *member) {
 		sleepUntil(ctx, start.Add(time.Duration(i)*spacing))
-		now, err := r.scrape(ctx, node)
+		now, err := Scrape(ctx, r.http, node.Node)
 		if err == nil {
 			node.meter.peakMemory = max(node.meter.peakMemory, now.memory)
 		}
@@ -82,12 +84,13 @@ func (r *run) scrapeAll(ctx context.Context, keep func(*meter, *reading)) {
 	})
 }
 
-func (r *run) scrape(ctx context.Context, node *member) (*reading, error) {
+// Scrape reads a node's metrics.
+func Scrape(ctx context.Context, h *http.Client, node cluster.Node) (*Reading, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.API+"/metrics", nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := r.http.Do(request)
+	response, err := h.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -95,14 +98,14 @@ func (r *run) scrape(ctx context.Context, node *member) (*reading, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("/metrics answered %s", response.Status)
 	}
-	now := &reading{at: time.Now()}
+	now := &Reading{at: time.Now()}
 	wanted := map[string]*float64{
 		"process_start_time_seconds":        &now.started,
-		"process_cpu_seconds_total":         &now.cpuSeconds,
+		"process_cpu_seconds_total":         &now.CPUSeconds,
 		"echomem_private_memory_bytes":      &now.memory,
-		"echomem_claims":                    &now.claims,
-		"echomem_peer_received_bytes_total": &now.received,
-		"echomem_peer_sent_bytes_total":     &now.sent,
+		"echomem_claims":                    &now.Claims,
+		"echomem_peer_received_bytes_total": &now.Received,
+		"echomem_peer_sent_bytes_total":     &now.Sent,
 		"echomem_link_changes_total":        &now.linkChanges,
 	}
 	lines := bufio.NewScanner(response.Body)

@@ -112,14 +112,14 @@ func (r *Report) addCosts(node *member) {
 	if m.peakMemory > 0 {
 		r.Memory.Add(node.Name, m.peakMemory/(1<<20))
 	}
-	if grown, _, ok := between(m.first, m.last); ok && grown.claims > 0 && r.BlockBytes > 0 {
-		r.CPU.Add(node.Name, grown.cpuSeconds*1e6/grown.claims)
-		r.Received.Add(node.Name, grown.received/grown.claims/r.BlockBytes)
-		r.Sent.Add(node.Name, grown.sent/grown.claims/r.BlockBytes)
+	if grown, _, ok := between(m.first, m.last); ok && grown.Claims > 0 && r.BlockBytes > 0 {
+		r.CPU.Add(node.Name, grown.CPUSeconds*1e6/grown.Claims)
+		r.Received.Add(node.Name, grown.Received/grown.Claims/r.BlockBytes)
+		r.Sent.Add(node.Name, grown.Sent/grown.Claims/r.BlockBytes)
 		r.LinkChanges += int(grown.linkChanges)
 	}
 	if grown, took, ok := between(m.idleFirst, m.idleLast); ok {
-		r.IdleCPU.Add(node.Name, 100*grown.cpuSeconds/took.Seconds())
+		r.IdleCPU.Add(node.Name, 100*grown.CPUSeconds/took.Seconds())
 	}
 }
 
