@@ -105,7 +105,7 @@ type model struct {
 	revoked   map[string]*history.Event   // by agent
 	policies  []*history.Event
 	passed    func(clock history.Time) history.Time // from when some horizon can be past a clock
-	faults    []history.Time                        // when each began
+	faults    []*history.Event
 	agreement *history.Event
 	listed    map[string]int // by node, the length of its whole list
 }
@@ -154,7 +154,7 @@ func (m *model) learn(e *history.Event) {
 	case history.Retained:
 		m.policies = append(m.policies, e)
 	case history.Fault:
-		m.faults = append(m.faults, e.Start)
+		m.faults = append(m.faults, e)
 	case history.Agreement:
 		m.agreement = e
 	}

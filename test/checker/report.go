@@ -51,7 +51,8 @@ type Report struct {
 	Sent, Held, Expired, StillPending, LostWithDisk int
 	HighestCount                                    int
 	AgreedAfter                                     time.Duration
-	Timeline                                        []*Window
+	// Timeline has windows of one length, and Phases one from each fault until the next.
+	Timeline, Phases []*Window
 }
 
 func newReport() *Report {
@@ -105,13 +106,13 @@ func (r *Report) String() string {
 	return strings.Join(lines, "\n")
 }
 
-// TimelineTable gives one line for each window.
-func (r *Report) TimelineTable() string {
-	const row = "%-12v %7v %6v %7v %6v %5v %13v %10v %12v %12v %12v"
-	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "429", "reads refused", "201 p99", "counted p50", "counted p99", "worst node")}
-	for _, w := range r.Timeline {
+// Table gives one line for each window.
+func Table(windows []*Window) string {
+	const row = "%-12v %7v %6v %7v %6v %5v %13v %10v %12v %12v %12v  %v"
+	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "429", "reads refused", "201 p99", "counted p50", "counted p99", "worst node", "after")}
+	for _, w := range windows {
 		clock := time.UnixMicro(int64(w.Start)).UTC().Format("15:04:05.000")
-		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.Overloaded, fmt.Sprint(w.ReadsRefused, " on ", w.NodesRefusing), w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99))
+		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.Overloaded, fmt.Sprint(w.ReadsRefused, " on ", w.NodesRefusing), w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99, w.Fault))
 	}
 	return strings.Join(lines, "\n")
 }

@@ -17,6 +17,8 @@ import (
 // reported and never judged.
 type Window struct {
 	Start history.Time
+	// Fault is the note of a fault that began at Start.
+	Fault string `json:",omitempty"`
 	// The outcomes of first attempts. Failed covers refusals and unknowns.
 	Stored, Local, Pending, Failed int
 	// Overloaded is the publishes that got 429.
@@ -43,11 +45,14 @@ func (k *checker) layWindows() {
 	}
 	length := cmp.Or(k.Window, 10*time.Second)
 	for start, last := k.claims[0].sent, k.claims[len(k.claims)-1].sent; start <= last; {
-		k.timings = append(k.timings, &Window{Start: start, counted: map[string][]time.Duration{}})
+		w := &Window{Start: start, counted: map[string][]time.Duration{}}
+		k.timings = append(k.timings, w)
 		next := start.Add(length)
 		for _, fault := range k.faults {
-			if fault > start {
-				next = min(next, fault)
+			if fault.Start > start {
+				next = min(next, fault.Start)
+			} else if fault.Start == start {
+				w.Fault = cmp.Or(fault.Note, "a fault")
 			}
 		}
 		start = next
@@ -119,11 +124,28 @@ func (k *checker) summarise() {
 	}
 	var windows errgroup.Group
 	windows.SetLimit(runtime.GOMAXPROCS(0))
-	for _, w := range k.timings {
+	k.report.Timeline, k.report.Phases = k.timings, k.timings.phases()
+	for _, w := range slices.Concat(k.report.Phases, k.report.Timeline) {
 		windows.Go(func() error { w.summarise(); return nil })
 	}
 	_ = windows.Wait() // none fails
-	k.report.Timeline = k.timings
+}
+
+// phases merges the windows from each fault until the next.
+func (t timings) phases() (phases []*Window) {
+	for i, w := range t {
+		if i == 0 || w.Fault != "" {
+			phases = append(phases, &Window{Start: w.Start, Fault: w.Fault, counted: map[string][]time.Duration{}})
+		}
+		p := phases[len(phases)-1]
+		p.Stored, p.Local, p.Pending, p.Failed = p.Stored+w.Stored, p.Local+w.Local, p.Pending+w.Pending, p.Failed+w.Failed
+		p.Overloaded, p.ReadsRefused = p.Overloaded+w.Overloaded, p.ReadsRefused+w.ReadsRefused
+		p.refusing, p.stored = append(p.refusing, w.refusing...), append(p.stored, w.stored...)
+		for node, delays := range w.counted {
+			p.counted[node] = append(p.counted[node], delays...)
+		}
+	}
+	return phases
 }
 
 func (w *Window) summarise() {

@@ -1,6 +1,6 @@
 // Labcheck loads a running lab, records what its clients sent and got, audits
 // what the nodes hold, and checks the record against the promises. Faults come
-// from outside; it only needs to reach every node's API. docs/promises.md says
+// from outside; it only needs to reach every node's API. docs/checking.md says
 // how to use it.
 //
 // It exits with 0 if every promise was kept, 1 if one was broken, and 2 if it could not tell.
@@ -60,7 +60,7 @@ func main() {
 		log.Print(err)
 		os.Exit(2)
 	}
-	fmt.Printf("%s\n%v\n", report.TimelineTable(), report)
+	fmt.Printf("%s\n\n%s\n%v\n", checker.Table(report.Timeline), checker.Table(report.Phases), report)
 	if len(report.Violations) > 0 {
 		os.Exit(1)
 	}
