@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
 
@@ -24,7 +25,7 @@ func (k *checker) judgeAudit() {
 				k.report.Expired++
 			}
 		default:
-			k.judgeAbsent(c)
+			k.judgeAbsent(c, horizon)
 		}
 	}
 	for _, f := range k.findings {
@@ -75,7 +76,7 @@ func (k *checker) judgeHeld(c *claim) {
 	}
 }
 
-func (k *checker) judgeAbsent(c *claim) {
+func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 	switch {
 	case c.answered(httpapi.Stored):
 		k.fail(Survives, nil, "%s got a 201 from %s at %v and is lost", c.id, c.node, c.acks[0].end)
@@ -87,7 +88,9 @@ func (k *checker) judgeAbsent(c *claim) {
 		k.report.StillPending++
 	case k.owes(c, never, never, httpapi.Pending):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is neither held nor pending", c.id, c.node, c.acks[0].end)
-	case slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
+	// The second copy of a pending claim goes with the horizon, as the claim would if it had been accepted.
+	case (c.clock >= horizon || c.request.Kind == httpapi.Retract) &&
+		slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
 		k.fail(OrphansWait, nil, "%s got a 202 pending with two copies from %s at %v, and is lost with one disk", c.id, c.node, c.acks[0].end)
 	case len(c.acks) > 0:
 		k.report.LostWithDisk++

@@ -37,6 +37,8 @@ func (k *checker) judgeFeed(e *history.Event) {
 			k.judgeRepeat(e, c, item.Seen)
 			s.position[c.index] = min(s.position[c.index], int32(e.Feed.First+i+1))
 			continue
+		case c.sent <= s.opened && c.expires <= item.Seen && c.mayComeBack():
+			continue // its first event can have come before the stream opened
 		}
 		// The count is from some moment after the claim was sent.
 		moment.Start, moment.End = c.sent, item.Seen

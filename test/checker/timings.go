@@ -76,7 +76,9 @@ func (k *checker) timePublish(c *claim, e *history.Event) {
 		w.Failed++
 	case e.Claims[0].Status == httpapi.Stored:
 		w.Stored++
-		w.stored = append(w.stored, e.End.Sub(e.Start))
+		if !k.Untimed[e.Node] {
+			w.stored = append(w.stored, e.End.Sub(e.Start))
+		}
 	case e.Claims[0].Status == httpapi.Local:
 		w.Local++
 	default:
