@@ -62,6 +62,7 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 		return err
 	}
 	c.cover(s.Mesh.Status()) // the upload may have been long
+	defer s.Store.Publishing().Done()
 	if err := s.publish(c, params, batch); err != nil {
 		return err
 	}

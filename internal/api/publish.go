@@ -95,6 +95,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if err := s.charge(c, p); err != nil {
 		return err
 	}
+	defer s.Store.Publishing().Done()
 	if err := s.publishWithOthers(c, params, p); err != nil {
 		return err
 	}
@@ -201,6 +202,9 @@ func (s *server) replyTo(p *publication, peers *mesh.Status) (client.Claim, erro
 	held := p.held
 	if held == nil {
 		accepted, err := s.Store.Claim(p.id)
+		if errors.Is(err, store.ErrNotFound) { // a retry of one that was about to expire
+			err = s.notHeld("at", p.id)
+		}
 		if err != nil {
 			return client.Claim{}, err
 		}

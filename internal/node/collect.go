@@ -104,14 +104,7 @@ func (c *collector) now(policy identity.Retention, peers mesh.Status) (now uint6
 
 // look collects if the horizon has moved, or the last collection was not complete.
 func (c *collector) look(ctx context.Context, policy identity.Retention) error {
-	head, peers := c.store.Head(), c.mesh.Status()
-	if peers.OneCopy == 0 || peers.Roster == 1 {
-		c.spread, c.heldBack = head, false
-	}
-	sweep := store.Sweep{Policy: policy, Node: c.node, Unspread: c.spread, Holds: func() bool {
-		latest, _ := c.registry.View().Retention()
-		return latest == policy
-	}}
+	peers := c.mesh.Status()
 	now, may := c.now(policy, peers)
 	if !may {
 		return nil
@@ -119,22 +112,40 @@ func (c *collector) look(ctx context.Context, policy identity.Retention) error {
 	if c.policy != policy {
 		c.policy, c.least, c.heldBack = policy, 0, false
 	}
-	var err error
-	if sweep.Horizon, err = c.store.HorizonOf(policy, now, c.least); err != nil {
+	horizon, err := c.store.HorizonOf(policy, now, c.least)
+	switch {
+	case err != nil:
 		return err
-	}
-	if sweep.Horizon == 0 {
+	case horizon == 0:
 		c.store.SetFloor(0)
 		return nil
-	}
-	if done := c.store.Expiry().Collected.Vouches(policy); done == sweep.Horizon || c.heldBack && c.least == sweep.Horizon {
+	case c.store.Expiry().Collected.Vouches(policy) == horizon, c.heldBack && c.least == horizon && !hasSpread(peers):
 		return nil
 	}
+	return c.collect(ctx, policy, horizon)
+}
+
+func hasSpread(peers mesh.Status) bool { return peers.OneCopy == 0 || peers.Roster == 1 }
+
+func (c *collector) collect(ctx context.Context, policy identity.Retention, horizon uint64) error {
+	c.store.SetFloor(horizon)
+	c.least = horizon
+	// A claim counts as having one copy only once its publish has given up on a second.
+	head := c.store.Head()
+	if err := c.store.AwaitPublishes(ctx); err != nil {
+		return err
+	}
+	if hasSpread(c.mesh.Status()) {
+		c.spread = head
+	}
 	began := time.Now()
-	swept, err := c.store.Collect(ctx, sweep)
-	if c.least, c.heldBack = sweep.Horizon, swept.HeldBack > 0 && err == nil; err == nil && swept.Dropped > 0 {
-		c.log.Info("collected", "horizon", time.UnixMicro(int64(sweep.Horizon)).UTC(), "dropped", swept.Dropped,
-			"older_kept", swept.Kept, "took", time.Since(began).Round(time.Millisecond))
+	swept, err := c.store.Collect(ctx, store.Sweep{Policy: policy, Horizon: horizon, Node: c.node, Unspread: c.spread, Holds: func() bool {
+		latest, _ := c.registry.View().Retention()
+		return latest == policy
+	}})
+	if c.heldBack = swept.HeldBack > 0 && err == nil; err == nil && swept.Dropped+uint64(swept.Orphans) > 0 {
+		c.log.Info("collected", "horizon", time.UnixMicro(int64(horizon)).UTC(), "dropped", swept.Dropped, "older_kept", swept.Kept,
+			"pending_dropped", swept.Orphans, "took", time.Since(began).Round(time.Millisecond))
 	}
 	return err
 }

@@ -35,7 +35,10 @@ type Sweep struct {
 }
 
 // Swept is what a collection did with the claims before its horizon.
-type Swept struct{ Dropped, Kept, HeldBack uint64 }
+type Swept struct {
+	Dropped, Kept, HeldBack uint64
+	Orphans                 int // discarded from the pool
+}
 
 // HorizonOf is expiry.Horizon for the claims that are held now.
 func (s *Store) HorizonOf(policy identity.Retention, now, least uint64) (horizon uint64, err error) {
@@ -63,6 +66,9 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 	s.SetFloor(sweep.Horizon)
 	var marking *expiry.Marking
 	var edition uint64
+	if swept.Orphans, err = s.discardOrphans(sweep); err != nil {
+		return swept, err
+	}
 	err = s.survey(func(v survey) error {
 		if edition = v.State.Edition; v.State.Unknown > 0 {
 			return ErrRecordsMissing
@@ -76,6 +82,9 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 		}
 		return err
 	})
+	if err == nil {
+		err = s.forgetReleased(ctx)
+	}
 	if err == nil {
 		err = s.dropMarked(ctx, marking, sweep.Horizon, func(v survey) bool { return v.State.Edition == edition && sweep.Holds() })
 	}
@@ -135,27 +144,6 @@ func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon
 		err = nil
 	}
 	return err
-}
-
-// keepAwaited keeps the parents of the blocks in the pool, which could otherwise never be accepted.
-func (s *Store) keepAwaited(v survey, marking *expiry.Marking) error {
-	reader := s.pool.Reader()
-	for slot := s.pool.Next(0, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
-		waiting, err := s.pool.Read(reader, slot)
-		if err != nil {
-			return err
-		}
-		for i := 0; waiting != nil && i < len(waiting.Claim.Parents); i++ {
-			seq, held, err := v.Ledger.SeqOf(&waiting.Claim.Parents[i])
-			if held && err == nil {
-				err = marking.Keep(v, seq)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (s *Store) noteCollected(sweep Sweep) error {

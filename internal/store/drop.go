@@ -152,19 +152,25 @@ func (s *Store) sieve(ctx context.Context, tracer Tracer) error {
 	return nil
 }
 
-// readers counts the calls of Read that are running, in two eras.
+// Running is a call that a collection may have to wait for.
+type Running struct{ count *atomic.Int64 }
+
+// Done ends the call.
+func (r Running) Done() { r.count.Add(-1) }
+
+// readers counts the calls that are running, in two eras.
 type readers struct {
 	era     atomic.Uint32
 	running [2]atomic.Int64
 }
 
-func (r *readers) enter() (count *atomic.Int64) {
-	count = &r.running[r.era.Load()%2]
+func (r *readers) enter() Running {
+	count := &r.running[r.era.Load()%2]
 	count.Add(1)
-	return count
+	return Running{count}
 }
 
-// awaitEarlier returns once every Read that began before the call has ended.
+// awaitEarlier returns once every call that began before this one has ended.
 func (r *readers) awaitEarlier(ctx context.Context) error {
 	for range r.running {
 		for old := &r.running[(r.era.Add(1)-1)%2]; old.Load() > 0; {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"container/heap"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -44,6 +45,12 @@ func (s *Store) SinceRestore() time.Duration {
 	}
 	return math.MaxInt64
 }
+
+// Publishing is called before a publish ingests its claims, and Done once it has replied.
+func (s *Store) Publishing() Running { return s.publishes.enter() }
+
+// AwaitPublishes returns once every publish that began before the call is done.
+func (s *Store) AwaitPublishes(ctx context.Context) error { return s.publishes.awaitEarlier(ctx) }
 
 // Ancestors goes down through some claims and their ancestors, highest id first. It returns up to limit
 // of them, and the ids from which another call would go on. It passes over ids that are not accepted.

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 // The pool's default budgets hold 2,000,000 blocks of 500 bytes, and 800,000 from one origin.
@@ -51,13 +52,6 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 
 // PendingIDs returns the ids in the pool. Any that it misses were accepted or purged before it returned.
 func (s *Store) PendingIDs() (ids []claim.ID, err error) {
-	reader := s.pool.Reader()
-	for slot := s.pool.Next(0, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
-		if waiting, err := s.pool.Read(reader, slot); err != nil {
-			return nil, cmp.Or(s.Err(), s.health.judgeRead(err))
-		} else if waiting != nil {
-			ids = append(ids, waiting.ID)
-		}
-	}
-	return ids, s.Err()
+	err = s.eachOrphan(func(w *pool.Waiting) error { ids = append(ids, w.ID); return nil })
+	return ids, cmp.Or(s.Err(), err)
 }

@@ -72,6 +72,7 @@ type Store struct {
 	collected     atomic.Pointer[expiry.Collection]
 	restoredAt    atomic.Pointer[time.Time]
 	readers       readers
+	publishes     readers
 	collecting    sync.Mutex // held for a Drop or a Reclaim
 
 	changes  beacon
@@ -100,7 +101,7 @@ func (s *Store) Read(fn func(tally.Pinned) error) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	defer s.readers.enter().Add(-1)
+	defer s.readers.enter().Done()
 	snapshot := s.db.Snapshot()
 	defer snapshot.Release()
 	m := snapshot.Value.(*moment)
