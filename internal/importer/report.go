@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strconv"
 	"unicode/utf8"
 
@@ -20,18 +21,31 @@ import (
 // describe its rules and files after its results.
 const maxReport = 1 << 30
 
-func openSARIF(text io.Reader, options Options) (*Source, error) {
-	data, err := io.ReadAll(io.LimitReader(text, maxReport+1))
-	if err != nil {
+// sizeOf returns the size of a file, and 0 for anything else.
+func sizeOf(file io.Reader) int64 {
+	if file, ok := file.(fs.File); ok {
+		if info, err := file.Stat(); err == nil {
+			return info.Size()
+		}
+	}
+	return 0
+}
+
+func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
+	whole := bytes.NewBuffer(make([]byte, 0, min(size, maxReport)+bytes.MinRead))
+	if _, err := whole.ReadFrom(io.LimitReader(text, maxReport+1)); err != nil {
 		return nil, err
 	}
+	data := whole.Bytes()
 	if len(data) > maxReport {
 		return nil, fmt.Errorf("the report is larger than the limit of %d GiB; split its runs or results", maxReport>>30)
 	}
-	number := 0
-	for line := range bytes.Lines(data) {
-		if number++; !utf8.Valid(line) {
-			return nil, fmt.Errorf("line %d: %w", number, errNotUTF8)
+	if !utf8.Valid(data) {
+		number := 0
+		for line := range bytes.Lines(data) {
+			if number++; !utf8.Valid(line) {
+				return nil, fmt.Errorf("line %d: %w", number, errNotUTF8)
+			}
 		}
 	}
 	report, err := sarif.Parse(data)

@@ -67,7 +67,7 @@ func Open(name string, file io.Reader, options Options) (*Source, error) {
 		return nil, err
 	}
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
-		return openSARIF(text, options)
+		return openSARIF(text, sizeOf(file), options)
 	}
 	hasRequest, hasReport := lineKinds(head)
 	switch {

@@ -1,9 +1,10 @@
 package sanitizer
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // A frame is one line of a stack. It has a function, or else a module and an offset.
@@ -17,23 +18,23 @@ type frame struct {
 }
 
 var (
-	frameLine  = regexp.MustCompile(`#([0-9]+) 0x[0-9a-fA-F]+ (.*?)(?: \(BuildId: \w+\))?$`)
-	inModule   = regexp.MustCompile(`^(?:in (.*) )?\((.+?)(?::\w+)?(\+0x[0-9a-fA-F]+)\)$`)
-	sourceLine = regexp.MustCompile(`^(.+?)(:[0-9]+)(?::[0-9]+)?$`)
+	frameLine  = pattern.Lazy(`#([0-9]+) 0x[0-9a-fA-F]+ (.*?)(?: \(BuildId: \w+\))?$`)
+	inModule   = pattern.Lazy(`^(?:in (.*) )?\((.+?)(?::\w+)?(\+0x[0-9a-fA-F]+)\)$`)
+	sourceLine = pattern.Lazy(`^(.+?)(:[0-9]+)(?::[0-9]+)?$`)
 	// source is the last word if it has a line or an extension, or else all from the start of an absolute path, which may hold spaces.
-	source = regexp.MustCompile(`^in (.+?) ((?:/|[A-Za-z]:\\).*|\S+:[0-9]+|\S+\.\w+)$`)
+	source = pattern.Lazy(`^in (.+?) ((?:/|[A-Za-z]:\\).*|\S+:[0-9]+|\S+\.\w+)$`)
 )
 
 func parseFrame(line string) (f frame, ok bool) {
-	m := find(frameLine, " 0x", line)
+	m := find(frameLine(), " 0x", line)
 	if m == nil {
 		return f, false
 	}
 	f.number, _ = strconv.Atoi(m[1]) // a number too large follows no frame
 	f.text = m[2]
-	if m := inModule.FindStringSubmatch(f.text); m != nil {
+	if m := inModule().FindStringSubmatch(f.text); m != nil {
 		f.function, f.module, f.offset = bareName(m[1]), baseName(m[2]), m[3]
-	} else if m := source.FindStringSubmatch(f.text); m != nil {
+	} else if m := source().FindStringSubmatch(f.text); m != nil {
 		f.function, f.file = bareName(m[1]), m[2]
 		if file, line := splitSource(f.file); line != "" {
 			f.file = file
@@ -46,7 +47,7 @@ func parseFrame(line string) (f frame, ok bool) {
 
 // splitSource returns a location's file and ":LINE", or nothing if it has no line.
 func splitSource(location string) (file, line string) {
-	if m := sourceLine.FindStringSubmatch(location); m != nil {
+	if m := sourceLine().FindStringSubmatch(location); m != nil {
 		return m[1], m[2]
 	}
 	return "", ""
@@ -64,19 +65,19 @@ func (f frame) name() string {
 
 var (
 	// noise is what compilers add to a name: tags of an ABI, an offset, and the suffixes of a function's optimised copies.
-	noise = regexp.MustCompile(`\(anonymous namespace\)::| ?\[[^\]]+\]|\.(part|isra|constprop|cold|llvm|lto_priv)\b[.\w]*| (const|volatile)\b| &&?$|\+0x[0-9a-f]+$`)
+	noise = pattern.Lazy(`\(anonymous namespace\)::| ?\[[^\]]+\]|\.(part|isra|constprop|cold|llvm|lto_priv)\b[.\w]*| (const|volatile)\b| &&?$|\+0x[0-9a-f]+$`)
 	// lambda matches the names that gcc and clang make up for one.
-	lambda   = regexp.MustCompile(`\{lambda[^}]*\}|'lambda[0-9]*'|\$_[0-9]+`)
-	operator = regexp.MustCompile(`\boperator(\(\)|\[\]|[-+*/%^&|~!=<>,]+| [^(]+)`)
+	lambda   = pattern.Lazy(`\{lambda[^}]*\}|'lambda[0-9]*'|\$_[0-9]+`)
+	operator = pattern.Lazy(`\boperator(\(\)|\[\]|[-+*/%^&|~!=<>,]+| [^(]+)`)
 )
 
 // bareName leaves of a C++ signature only the qualified name, which compilers spell alike.
 func bareName(signature string) string {
-	signature = lambda.ReplaceAllString(noise.ReplaceAllString(signature, ""), "lambda")
+	signature = lambda().ReplaceAllString(noise().ReplaceAllString(signature, ""), "lambda")
 	var symbol string
 	var name []rune
 	depth := 0
-	operators := operator.FindAllStringIndex(signature, -1)
+	operators := operator().FindAllStringIndex(signature, -1)
 	for i, r := range signature {
 		if len(operators) > 0 && i >= operators[0][0] { // whose brackets are no brackets
 			if depth == 0 {
@@ -105,9 +106,9 @@ func bareName(signature string) string {
 // The sanitizer, the fuzzer and the C and C++ libraries are on the stacks of all
 // bugs alike. Which of these marks their frames depends on the symbols at hand.
 var (
-	foreignModule   = regexp.MustCompile(`^(lib(asan|ubsan|lsan|clang_rt|c|m|pthread|gcc_s|stdc\+\+|c\+\+(abi)?|system_\w+|dyld)[.-]|ld-|clang_rt\.|linux-vdso)`)
-	foreignFile     = regexp.MustCompile(`(^|[/\\])(libsanitizer|compiler-rt|sanitizer_common|sysdeps|nptl|csu|libio|stdio-common|libstdc\+\+-v3)[/\\]`)
-	foreignFunction = regexp.MustCompile(`^(__+(asan|lsan|ubsan|sanitizer|interceptor|interception|libc|GI|pthread|assert|cxa|cxxabiv1|gnu_cxx|isoc[0-9]+)(_|::)` +
+	foreignModule   = pattern.Lazy(`^(lib(asan|ubsan|lsan|clang_rt|c|m|pthread|gcc_s|stdc\+\+|c\+\+(abi)?|system_\w+|dyld)[.-]|ld-|clang_rt\.|linux-vdso)`)
+	foreignFile     = pattern.Lazy(`(^|[/\\])(libsanitizer|compiler-rt|sanitizer_common|sysdeps|nptl|csu|libio|stdio-common|libstdc\+\+-v3)[/\\]`)
+	foreignFunction = pattern.Lazy(`^(__+(asan|lsan|ubsan|sanitizer|interceptor|interception|libc|GI|pthread|assert|cxa|cxxabiv1|gnu_cxx|isoc[0-9]+)(_|::)` +
 		`|std::|fuzzer::|_IO_|operator (new|delete)` +
 		`|(wrap_)?(_start|start_thread|asan_thread_start|_*clone3?|abort|raise|gsignal|pthread_kill|printf_common|scanf_common|MemcmpInterceptorCommon` +
 		`|malloc|calloc|realloc|reallocarray|free|cfree|posix_memalign|aligned_alloc|bcmp|bcopy|bzero|mem(cpy|move|set|cmp|chr|rchr|mem)` +
@@ -117,5 +118,5 @@ var (
 
 // foreign reports a frame that is not the program's own, or says nothing.
 func (f frame) foreign() bool {
-	return f.name() == "" || foreignModule.MatchString(f.module) || foreignFile.MatchString(f.file) || foreignFunction.MatchString(f.function)
+	return f.name() == "" || foreignModule().MatchString(f.module) || foreignFile().MatchString(f.file) || foreignFunction().MatchString(f.function)
 }

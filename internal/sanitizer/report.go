@@ -3,9 +3,10 @@ package sanitizer
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 const (
@@ -35,9 +36,9 @@ func (r *report) take(line string) bool {
 		}
 		r.frames = append(r.frames, f)
 	} else if r.access == "" && len(r.frames) == 0 && r.site == "" {
-		r.access = accessLine.FindString(line)
+		r.access = accessLine().FindString(line)
 	}
-	return !afterStack.MatchString(line)
+	return !afterStack().MatchString(line)
 }
 
 // own returns the program's own frames, down to where it was entered.
@@ -112,9 +113,9 @@ func (r *report) text() string {
 
 var (
 	// values are what a message says of this run: types and names in quotes, and numbers.
-	values = regexp.MustCompile(`'[^']*'?|\S*[0-9]\S*|-?\b(nan|inf)\b`)
+	values = pattern.Lazy(`'[^']*'?|\S*[0-9]\S*|-?\b(nan|inf)\b`)
 	// particulars start the part of a message that only gives those values.
-	particulars = regexp.MustCompile(`[:;,(]| on | which | (of|for|in|to|with) (\S+-bit )?type\b`)
+	particulars = pattern.Lazy(`[:;,(]| on | which | (of|for|in|to|with) (\S+-bit )?type\b`)
 	// shortKinds are the names by which the sanitizer's summary calls its wordiest faults.
 	shortKinds = map[string]string{
 		"attempting-double-free":    "double-free",
@@ -125,10 +126,10 @@ var (
 
 // kindOf takes the kind of fault from the first line of its report, which every log has.
 func kindOf(message string) string {
-	if at := particulars.FindStringIndex(message); at != nil {
+	if at := particulars().FindStringIndex(message); at != nil {
 		message = message[:at[0]]
 	}
-	kind := strings.Join(strings.Fields(values.ReplaceAllString(message, "")), "-")
+	kind := strings.Join(strings.Fields(values().ReplaceAllString(message, "")), "-")
 	if short, ok := shortKinds[kind]; ok {
 		return short
 	}

@@ -17,6 +17,8 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // maxLine is the most of a line that is read as one. A program's own output may have no line ends.
@@ -41,19 +43,19 @@ type Log struct {
 
 // Patterns may match anywhere in a line, since CI systems and containers put a prefix on each.
 var (
-	colour      = regexp.MustCompile(`\x1b\[[0-9;]*[mK]`)
-	errorLine   = regexp.MustCompile(`(?:ERROR|WARNING): ?(\w+Sanitizer): (.+)`)
-	runtimeLine = regexp.MustCompile(`([^\s:]+:[0-9]+(?::[0-9]+)?|<unknown>|\(\S+\+0x[0-9a-f]+\)): runtime error: (.+)`)
-	leakLine    = regexp.MustCompile(`(Direct|Indirect) leak of [0-9]+ byte.*`)
-	accessLine  = regexp.MustCompile(`(READ|WRITE) of size [0-9]+`)
+	colour      = pattern.Lazy(`\x1b\[[0-9;]*[mK]`)
+	errorLine   = pattern.Lazy(`(?:ERROR|WARNING): ?(\w+Sanitizer): (.+)`)
+	runtimeLine = pattern.Lazy(`([^\s:]+:[0-9]+(?::[0-9]+)?|<unknown>|\(\S+\+0x[0-9a-f]+\)): runtime error: (.+)`)
+	leakLine    = pattern.Lazy(`(Direct|Indirect) leak of [0-9]+ byte.*`)
+	accessLine  = pattern.Lazy(`(READ|WRITE) of size [0-9]+`)
 	// afterStack starts a later part of a report, whose stack is not the fault's.
-	afterStack = regexp.MustCompile(`SUMMARY: |(allocated|freed) by thread|is located |created by `)
+	afterStack = pattern.Lazy(`SUMMARY: |(allocated|freed) by thread|is located |created by `)
 )
 
 // Starts reports whether a line starts a sanitizer's report.
 func Starts(line []byte) bool {
-	line = bytes.TrimSpace(colour.ReplaceAll(line, nil))
-	return !isObject(line) && (errorLine.Match(line) || runtimeLine.Match(line))
+	line = bytes.TrimSpace(colour().ReplaceAll(line, nil))
+	return !isObject(line) && (errorLine().Match(line) || runtimeLine().Match(line))
 }
 
 // isObject reports a line of JSON, which can only quote a report.
@@ -71,7 +73,7 @@ func Read(log io.Reader) (*Log, error) {
 	for number := 1; lines.Scan(); number++ {
 		line := lines.Bytes()
 		if bytes.IndexByte(line, '\x1b') >= 0 {
-			line = colour.ReplaceAll(line, nil)
+			line = colour().ReplaceAll(line, nil)
 		}
 		if line = bytes.Join(bytes.Fields(norm.NFC.Bytes(line)), []byte(" ")); len(line) > 0 {
 			hash.Write(append(line, '\n'))
@@ -121,13 +123,13 @@ type reader struct {
 }
 
 func (r *reader) take(number int, line string) {
-	if m := find(errorLine, "Sanitizer: ", line); m != nil {
+	if m := find(errorLine(), "Sanitizer: ", line); m != nil {
 		r.close()
 		r.startError(number, m[1], m[2])
-	} else if m := find(runtimeLine, ": runtime error: ", line); m != nil {
+	} else if m := find(runtimeLine(), ": runtime error: ", line); m != nil {
 		r.close()
 		r.open = &report{line: number, kind: kindOf(m[2]), site: m[1], heading: "UndefinedBehaviorSanitizer: " + m[0]}
-	} else if m := find(leakLine, " leak of ", line); m != nil {
+	} else if m := find(leakLine(), " leak of ", line); m != nil {
 		r.close()
 		// An indirect leak follows from a direct one, and those are listed first. Only a cycle has none.
 		if r.directLeak = r.directLeak || m[1] == "Direct"; m[1] == "Direct" || !r.directLeak {

@@ -3,13 +3,14 @@ package sarif
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // rootName matches the names that tools give to the base of the sources.
-var rootName = regexp.MustCompile(`^%((SRC|SOURCES?|REPO|REPOSITORY|PROJECT|WORKSPACE|WORK|CHECKOUT)?[_-]?(ROOT|DIR|PATH|ROOTPATH|ROOTDIR)?|[PC]WD)%$`)
+var rootName = pattern.Lazy(`^%((SRC|SOURCES?|REPO|REPOSITORY|PROJECT|WORKSPACE|WORK|CHECKOUT)?[_-]?(ROOT|DIR|PATH|ROOTPATH|ROOTDIR)?|[PC]WD)%$`)
 
 // A folder is a path that is written as name in a place.
 type folder struct{ path, name string }
@@ -34,7 +35,7 @@ func newBases(r *run) *bases {
 		if err != nil || base.URIBaseID != "" || remote(path) {
 			continue // a loop is reported by each result that uses it
 		}
-		if all = append(all, path); rootName.MatchString(baseName(id)) {
+		if all = append(all, path); rootName().MatchString(baseName(id)) {
 			named = append(named, path)
 		}
 		if absolute(path) {
@@ -109,7 +110,7 @@ func (b *bases) folder(id string, depth int) (string, error) {
 
 func (b *bases) resolve(loc artifactLocation, depth int) (string, error) {
 	path := normalPath(loc.URI)
-	if loc.URIBaseID == "" || scheme.MatchString(loc.URI) || onWindows(path) {
+	if loc.URIBaseID == "" || scheme().MatchString(loc.URI) || onWindows(path) {
 		return path, nil
 	}
 	folder, err := b.folder(loc.URIBaseID, depth)

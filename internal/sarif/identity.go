@@ -1,12 +1,13 @@
 package sarif
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"path"
 	"regexp"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // An identity is what makes a result one finding and not another.
@@ -62,15 +63,18 @@ func portable(file string) string {
 // details in which they differ. Those that differ in none stay one finding.
 func separate(ids []*identity) {
 	for detail := range len(identity{}.details) {
-		groups := make(map[string][]*identity, len(ids))
+		firsts := make(map[string]*identity, len(ids))
+		groups := map[*identity][]*identity{} // the later ones with a subject, by the first
 		for _, id := range ids {
-			groups[id.subject] = append(groups[id.subject], id)
+			if first := firsts[id.subject]; first != nil {
+				groups[first] = append(groups[first], id)
+			} else {
+				firsts[id.subject] = id
+			}
 		}
 		ids = nil
-		for _, group := range groups {
-			if len(group) == 1 {
-				continue
-			}
+		for first, group := range groups {
+			group = append(group, first)
 			ids = append(ids, group...)
 			if differ(group, detail) {
 				for _, id := range group {
@@ -105,29 +109,29 @@ func shortHash(text string) string {
 
 // toolAliases are the names that carry a language's dialect or a product's edition.
 var toolAliases = []struct {
-	pattern *regexp.Regexp
+	pattern func() *regexp.Regexp
 	name    string
 }{
-	{regexp.MustCompile(`^gnu-(c(\+\+)?|objective-c(\+\+)?|fortran)([0-9][0-9a-z]*)?$`), "gcc"},
-	{regexp.MustCompile(`^semgrep-(oss|ce|pro)$`), "semgrep"},
+	{pattern.Lazy(`^gnu-(c(\+\+)?|objective-c(\+\+)?|fortran)([0-9][0-9a-z]*)?$`), "gcc"},
+	{pattern.Lazy(`^semgrep-(oss|ce|pro)$`), "semgrep"},
 }
 
 // toolName is in lower case, and is one word.
 func toolName(name string) string {
 	name = strings.Join(strings.Fields(strings.ToLower(name)), "-")
 	for _, alias := range toolAliases {
-		if alias.pattern.MatchString(name) {
+		if alias.pattern().MatchString(name) {
 			return alias.name
 		}
 	}
 	return name
 }
 
-var cveID = regexp.MustCompile(`^(?i:CVE)-[0-9]{4}-[0-9]{4,}`)
+var cveID = pattern.Lazy(`^(?i:CVE)-[0-9]{4}-[0-9]{4,}`)
 
 // cveOf returns the CVE id that a rule is, if it is one. Grype adds the package's name, which is the rest.
 func cveOf(tool, rule string) (cve, rest string) {
-	cve = cveID.FindString(rule)
+	cve = cveID().FindString(rule)
 	if rest = rule[len(cve):]; rest != "" && tool != "grype" {
 		return "", ""
 	}
@@ -145,13 +149,17 @@ func fingerprint(tool string, res *result) string {
 		return ""
 	}
 	var name, value string
-	for n, v := range res.Fingerprints {
-		if hash := asHash(v); hash != "" && (value == "" || n < name) {
-			name, value = n, hash
+	for _, f := range res.Fingerprints {
+		if isHash(f.text) && (value == "" || f.name < name) {
+			name, value = f.name, f.text
 		}
 	}
-	for _, n := range stablePartials {
-		value = cmp.Or(value, asHash(res.PartialFingerprints[n]))
+	for _, stable := range stablePartials {
+		for _, f := range res.PartialFingerprints {
+			if value == "" && f.name == stable && isHash(f.text) {
+				value = f.text
+			}
+		}
 	}
 	if value == "" {
 		return ""
@@ -159,10 +167,5 @@ func fingerprint(tool string, res *result) string {
 	return shortHash(value)
 }
 
-// asHash returns "" for a path, for a notice such as Semgrep's "requires login", and for what is no text.
-func asHash(value any) string {
-	if text, _ := value.(string); !strings.ContainsAny(text, ` /\`) {
-		return text
-	}
-	return ""
-}
+// isHash is false for a path, and for a notice such as Semgrep's "requires login".
+func isHash(text string) bool { return text != "" && !strings.ContainsAny(text, ` /\`) }

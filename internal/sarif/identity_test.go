@@ -227,6 +227,16 @@ func TestRuns(t *testing.T) {
 	if a, b := runOf(saved, project), runOf(resaved, project); a != b || !strings.HasPrefix(a, "sha256:") {
 		t.Errorf("saved again, run %q became %q", a, b)
 	}
+	long := strings.Repeat(`"0123456789",`, 5000) // which is hashed in parts
+	seen := map[string]string{}
+	for _, value := range []string{`["a","b"]`, `["b","a"]`, `["ab"]`, `[["a"],"b"]`, `[["a","b"]]`, `{"a":"b"}`, `{"b":"a"}`, `{"a":{"b":1},"c":2}`,
+		`{"a":{"b":1,"c":2}}`, `1`, `"1"`, `true`, `false`, `null`, `[]`, `{}`, `[1,` + long + `1]`, `[2,` + long + `1]`, `[1,` + long + `2]`} {
+		run := runOf(saved+`,"other":`+value, project)
+		if earlier, ok := seen[run]; ok {
+			t.Errorf("%.20s and %.20s give the same run", earlier, value)
+		}
+		seen[run] = value
+	}
 	ended := func(at string) string { return runOf(saved+`,"invocations":[{"endTimeUtc":"`+at+`"}]`, project) }
 	if ended("2031-03-04T10:00:00Z") == ended("2031-03-04T10:00:01Z") {
 		t.Error("a later scan has the same run")

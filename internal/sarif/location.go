@@ -27,8 +27,8 @@ func (f *files) spots(locations []location) ([]spot, error) {
 			return nil, err
 		}
 		s := spot{file: file, position: physical.Region.position()}
-		if s.position == "" {
-			if s.position, err = f.run.position(physical.Address); err != nil {
+		if s.position == "" && physical.Address != nil {
+			if s.position, err = f.run.position(*physical.Address); err != nil {
 				return nil, err
 			}
 		}

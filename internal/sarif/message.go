@@ -3,9 +3,10 @@ package sarif
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // maxMessage stops a small template with many placeholders from growing without
@@ -13,7 +14,7 @@ import (
 const maxMessage = 1 << 20
 
 // escapes matches what a message string does not mean literally (SARIF §3.11.5).
-var escapes = regexp.MustCompile(`\{\{|\}\}|\{[0-9]+\}`)
+var escapes = pattern.Lazy(`\{\{|\}\}|\{[0-9]+\}`)
 
 // resolve returns the message's plain text. Line breaks become "\n", since SARIF
 // allows any convention. An empty message takes the rule's description.
@@ -57,7 +58,7 @@ func (m message) fill(template string) (string, error) {
 	plain := m.Text != "" && len(m.Arguments) == 0
 	var text strings.Builder
 	done := 0
-	for _, span := range escapes.FindAllStringIndex(template, -1) {
+	for _, span := range escapes().FindAllStringIndex(template, -1) {
 		escape := template[span[0]:span[1]]
 		text.WriteString(template[done:span[0]])
 		done = span[1]

@@ -3,12 +3,13 @@ package sarif
 import (
 	"fmt"
 	"net/url"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // A path in this package has one of these forms, and never ends in a slash:
@@ -20,12 +21,12 @@ import (
 
 var (
 	// A scheme has two letters or more, since one is a drive.
-	scheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+:`)
-	drive  = regexp.MustCompile(`^[A-Za-z]:$`)
+	scheme = pattern.Lazy(`^[A-Za-z][A-Za-z0-9+.-]+:`)
+	drive  = pattern.Lazy(`^[A-Za-z]:$`)
 )
 
 func absolute(path string) bool { return strings.HasPrefix(path, "/") }
-func remote(path string) bool   { return scheme.MatchString(path) }
+func remote(path string) bool   { return scheme().MatchString(path) }
 func relative(path string) bool { return !absolute(path) && !remote(path) }
 
 // onWindows reports a path on a drive or a share, where letter case does not matter.
@@ -37,7 +38,7 @@ func onWindows(path string) bool {
 // It keeps "..", as SARIF §3.10.2 demands: past a symbolic link, x/../a.c is not a.c.
 func normalPath(text string) string {
 	text = slashes.Replace(text)
-	if name := scheme.FindString(text); strings.EqualFold(name, "file:") {
+	if name := scheme().FindString(text); strings.EqualFold(name, "file:") {
 		text = text[len(name):]
 		if rest, local := strings.CutPrefix(text, "//localhost/"); local {
 			text = "/" + rest
@@ -53,7 +54,7 @@ func normalPath(text string) string {
 	}
 	var start string
 	switch {
-	case len(segments) > 0 && drive.MatchString(segments[0]):
+	case len(segments) > 0 && drive().MatchString(segments[0]):
 		start, segments[0] = "/", strings.ToUpper(segments[0])
 	case strings.HasPrefix(text, "//") && !strings.HasPrefix(text, "///"):
 		start = "//"

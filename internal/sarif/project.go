@@ -3,9 +3,10 @@ package sarif
 import (
 	"cmp"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // ProjectName spells a project that a user names as a report's own repository or
@@ -13,20 +14,20 @@ import (
 func ProjectName(name string) string {
 	name = strings.TrimSpace(name)
 	host, _, isPath := strings.Cut(name, "/")
-	if isAddress := isPath && strings.ContainsAny(host, ".:") || strings.Contains(host, "@") && scpAddress.MatchString(name); !isAddress {
+	if isAddress := isPath && strings.ContainsAny(host, ".:") || strings.Contains(host, "@") && scpAddress().MatchString(name); !isAddress {
 		return name
 	}
 	return cmp.Or(imageName(repositoryName(name)), name)
 }
 
 var (
-	scpAddress = regexp.MustCompile(`^([\w.-]+@[\w.-]+|[\w-]+\.[\w.-]+):/?([^/]+.*)$`)
-	portFirst  = regexp.MustCompile(`^[0-9]+/`)
-	azureSSH   = regexp.MustCompile(`^ssh\.(dev\.azure\.com)/v3/`)
+	scpAddress = pattern.Lazy(`^([\w.-]+@[\w.-]+|[\w-]+\.[\w.-]+):/?([^/]+.*)$`)
+	portFirst  = pattern.Lazy(`^[0-9]+/`)
+	azureSSH   = pattern.Lazy(`^ssh\.(dev\.azure\.com)/v3/`)
 	// An archive or an id says where an image was or what it held, and not whose it is.
-	unnamedImage = regexp.MustCompile(`^$|^[/.]|\.(tar|tar\.gz|tgz)$|^(sha256:)?[0-9a-f]{12,64}$`)
-	tagOrDigest  = regexp.MustCompile(`(:[^/@]*)?(@sha256:.*)?$`)
-	dockerHub    = regexp.MustCompile(`^((index\.|registry-1\.)?docker\.io/)?(library/)?`)
+	unnamedImage = pattern.Lazy(`^$|^[/.]|\.(tar|tar\.gz|tgz)$|^(sha256:)?[0-9a-f]{12,64}$`)
+	tagOrDigest  = pattern.Lazy(`(:[^/@]*)?(@sha256:.*)?$`)
+	dockerHub    = pattern.Lazy(`^((index\.|registry-1\.)?docker\.io/)?(library/)?`)
 )
 
 // repositoryName drops what differs between clones of a repository: the
@@ -35,7 +36,7 @@ var (
 func repositoryName(address string) string {
 	address = strings.ToLower(strings.TrimSpace(address))
 	if !strings.Contains(address, "://") {
-		if scp := scpAddress.FindStringSubmatch(address); scp != nil && (strings.Contains(scp[1], "@") || !portFirst.MatchString(scp[2])) {
+		if scp := scpAddress().FindStringSubmatch(address); scp != nil && (strings.Contains(scp[1], "@") || !portFirst().MatchString(scp[2])) {
 			address = scp[1] + "/" + scp[2]
 		}
 		address = "//" + address
@@ -49,17 +50,17 @@ func repositoryName(address string) string {
 		host = parsed.Hostname()
 	}
 	name := strings.TrimPrefix(host, "www.") + strings.TrimSuffix(strings.TrimRight(parsed.Path, "/"), ".git")
-	return azureSSH.ReplaceAllString(strings.Replace(name, "/_git/", "/", 1), "$1/")
+	return azureSSH().ReplaceAllString(strings.Replace(name, "/_git/", "/", 1), "$1/")
 }
 
 // imageName drops the tag and digest, which name a build as a commit does, and
 // the parts of an address that Docker Hub makes optional.
 func imageName(reference string) string {
 	reference = strings.ToLower(strings.TrimSpace(reference))
-	if unnamedImage.MatchString(reference) {
+	if unnamedImage().MatchString(reference) {
 		return ""
 	}
-	return dockerHub.ReplaceAllString(tagOrDigest.ReplaceAllString(reference, ""), "")
+	return dockerHub().ReplaceAllString(tagOrDigest().ReplaceAllString(reference, ""), "")
 }
 
 // image returns the name of the image that the run scanned, if it gives one.

@@ -36,7 +36,7 @@ type Place struct {
 	SHA256 string // of the file, in hex, if the report gives it
 }
 
-// Results returns every result in order, and warnings about the whole. A fault in
+// Results uses the report up. It returns every result in order, and warnings about the whole. A fault in
 // one result is that result's Err. It is an error for all of them if a project or a
 // root is unknown, since a guess would join different bugs or split one.
 func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
@@ -51,7 +51,12 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 		if err != nil {
 			return nil, nil, err
 		}
-		if results = append(results, read...); run.failed() {
+		if results == nil {
+			results = read
+		} else {
+			results = append(results, read...)
+		}
+		if run.failed() {
 			warnings = append(warnings, fmt.Sprintf("runs[%d]: the tool did not finish, so results may be missing", i))
 		}
 	}
@@ -83,7 +88,8 @@ func (r *runReader) results(where string) ([]Result, error) {
 	var present []*identity
 	name := cmp.Or(r.options.Run, r.run.name())
 	for i := range results {
-		out, res := &results[i], &r.run.Results[i]
+		out, res := &results[i], r.run.Results[i]
+		r.run.Results[i] = nil // so that a large report is not held twice
 		out.Where, out.Run = where+".results["+strconv.Itoa(i)+"]", name
 		skip, skipErr := res.skip()
 		first, err := r.read(res, out, &ids[i])

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -67,6 +68,9 @@ func Parse(data []byte) (*Report, error) {
 		run.hash = hashes[i]
 		if strings.TrimSpace(run.Tool.Driver.Name) == "" {
 			return nil, fmt.Errorf("runs[%d]: tool.driver.name is missing", i)
+		}
+		if j := slices.Index(run.Results, nil); j >= 0 {
+			return nil, fmt.Errorf("runs[%d].results[%d] is null", i, j)
 		}
 		if len(run.ExternalPropertyFileReferences.Results) > 0 {
 			return nil, fmt.Errorf("runs[%d]: results kept in external property files are not supported; merge them into the report", i)

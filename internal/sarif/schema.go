@@ -1,6 +1,11 @@
 package sarif
 
-import "math/big"
+import (
+	"math/big"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
 
 // The types below are the parts of SARIF 2.1.0 that decide what a result says.
 // An array index is a pointer because both its absence and -1 mean "none".
@@ -38,7 +43,7 @@ type run struct {
 	Artifacts        []artifact        `json:"artifacts"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
 	WebRequests      []webRequest      `json:"webRequests"`
-	Results          []result          `json:"results"`
+	Results          []*result         `json:"results"`
 
 	hash contentHash
 }
@@ -83,8 +88,37 @@ type result struct {
 	Locations           []location       `json:"locations"`
 	AnalysisTarget      artifactLocation `json:"analysisTarget"`
 	WebRequest          webRequest       `json:"webRequest"`
-	Fingerprints        map[string]any   `json:"fingerprints"`
-	PartialFingerprints map[string]any   `json:"partialFingerprints"`
+	Fingerprints        fingerprints     `json:"fingerprints"`
+	PartialFingerprints fingerprints     `json:"partialFingerprints"`
+}
+
+// fingerprints are an object's members. They are a list because a map for each result doubles a report's memory.
+type fingerprints []namedText
+
+type namedText struct{ name, text string }
+
+// UnmarshalJSONFrom keeps the members that are text.
+func (f *fingerprints) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '{' {
+		return json.UnmarshalDecode(decoder, new(struct{})) // which takes only a null
+	}
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != '}' {
+		var member namedText
+		if err = json.UnmarshalDecode(decoder, &member.name); err != nil {
+			return err
+		}
+		if decoder.PeekKind() == '"' {
+			err = json.UnmarshalDecode(decoder, &member.text)
+			*f = append(*f, member)
+		} else {
+			err = decoder.SkipValue()
+		}
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
 }
 
 type webRequest struct {
@@ -110,7 +144,7 @@ type location struct {
 	PhysicalLocation struct {
 		ArtifactLocation artifactLocation `json:"artifactLocation"`
 		Region           region           `json:"region"`
-		Address          address          `json:"address"`
+		Address          *address         `json:"address"`
 	} `json:"physicalLocation"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
 }

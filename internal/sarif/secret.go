@@ -1,11 +1,12 @@
 package sarif
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"tallowreach.example/echomem/internal/pattern"
 )
 
 // masked stands in for a value.
@@ -13,23 +14,23 @@ const masked = "***"
 
 var (
 	// Token and key count only as words of their own: api_key and apiKey, but not monkey or keyword.
-	secretWord = regexp.MustCompile(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b)` +
+	secretWord = pattern.Lazy(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b)` +
 		`|(^|[^A-Za-z]|(?i:api|auth|access|private))(?i:tokens?|keys?|pwd)($|[^A-Za-z])|[a-z](Tokens?|Keys?)($|[^A-Za-z])`)
 	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd"}
-	wordStart   = regexp.MustCompile(`([a-z0-9])([A-Z])`)
-	advisoryID  = regexp.MustCompile(`^(?i:CVE|GHSA)-`)
+	wordStart   = pattern.Lazy(`([a-z0-9])([A-Z])`)
+	advisoryID  = pattern.Lazy(`^(?i:CVE|GHSA)-`)
 )
 
 func namesSecret(text string) bool {
 	lower := strings.ToLower(text) // the stems spare most messages the slower pattern
-	return slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) && secretWord.MatchString(text)
+	return slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) && secretWord().MatchString(text)
 }
 
 // findsSecrets reports whether a rule is about secrets, whatever its messages say.
 // The description of an advisory tells of a package, and nothing in it is the user's.
 func findsSecrets(tool string, rule resolvedRule) bool {
 	names := []string{tool, rule.id}
-	if d := rule.descriptor; d != nil && !advisoryID.MatchString(rule.id) {
+	if d := rule.descriptor; d != nil && !advisoryID().MatchString(rule.id) {
 		names = append(names, d.Name, d.ShortDescription.Text)
 		tags, _ := d.Properties["tags"].([]any)
 		for _, tag := range tags {
@@ -37,32 +38,32 @@ func findsSecrets(tool string, rule resolvedRule) bool {
 			names = append(names, name)
 		}
 	}
-	return namesSecret(wordStart.ReplaceAllString(strings.Join(names, " "), "$1 $2"))
+	return namesSecret(wordStart().ReplaceAllString(strings.Join(names, " "), "$1 $2"))
 }
 
 var (
-	pemBlock = regexp.MustCompile(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
+	pemBlock = pattern.Lazy(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
 	// labelled is what follows "=", or a label such as "Password found:".
-	labelled = regexp.MustCompile(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
+	labelled = pattern.Lazy(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
 	// introduced is the word after "password", which is the value unless it is prose.
-	introduced = regexp.MustCompile(`(?i)(\b(?:password|passphrase|secret) (?:is |was |of )?)(\pL[-\pL]{3,})\b`)
-	prose      = regexp.MustCompile(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)
+	introduced = pattern.Lazy(`(?i)(\b(?:password|passphrase|secret) (?:is |was |of )?)(\pL[-\pL]{3,})\b`)
+	prose      = pattern.Lazy(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)
 	// assigned finds the values in a line of code.
-	assigned = regexp.MustCompile(`"([^"]+)"|'([^']+)'|[=:>][ \t]*([^\s"'=;,<]+)`)
+	assigned = pattern.Lazy(`"([^"]+)"|'([^']+)'|[=:>][ \t]*([^\s"'=;,<]+)`)
 	// harmless is a word of prose, a name from code, a version or a public id.
-	harmless = regexp.MustCompile(`^(\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
+	harmless = pattern.Lazy(`^(\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
 
-	userPassword = regexp.MustCompile(`(://[^\s/:@]*:)[^\s/]+@`)
-	secretQuery  = regexp.MustCompile(`(?i)([?&][\w.-]*(?:password|passwd|pwd|secret|credential|token|key)=)[^&#\s]+`)
+	userPassword = pattern.Lazy(`(://[^\s/:@]*:)[^\s/]+@`)
+	secretQuery  = pattern.Lazy(`(?i)([?&][\w.-]*(?:password|passwd|pwd|secret|credential|token|key)=)[^&#\s]+`)
 )
 
 // maskAddresses masks the password and the secret parameters of every URL in text.
 func maskAddresses(text string) string {
 	if strings.Contains(text, "://") {
-		text = userPassword.ReplaceAllString(text, "${1}"+masked+"@")
+		text = userPassword().ReplaceAllString(text, "${1}"+masked+"@")
 	}
 	if strings.Contains(text, "?") {
-		text = secretQuery.ReplaceAllString(text, "${1}"+masked)
+		text = secretQuery().ReplaceAllString(text, "${1}"+masked)
 	}
 	return text
 }
@@ -71,20 +72,20 @@ func maskAddresses(text string) string {
 // marks the value, and a claim cannot be unsaid, so it errs towards masking.
 // The result's own rule and files, given as public, are left readable.
 func maskSecret(text string, res *result, public []string) string {
-	text = pemBlock.ReplaceAllString(text, masked)
+	text = pemBlock().ReplaceAllString(text, masked)
 	for _, value := range res.values() {
 		if len(value) >= 4 && !slices.Contains(public, value) && !isSecretWord(value) {
 			text = strings.ReplaceAll(text, value, masked)
 		}
 	}
 	if strings.ContainsAny(text, ":=") {
-		text = labelled.ReplaceAllString(text, "${1}"+masked)
+		text = labelled().ReplaceAllString(text, "${1}"+masked)
 	}
 	if text = maskOddWords(maskQuoted(text), public); !namesSecret(text) {
 		return text
 	}
-	return introduced.ReplaceAllStringFunc(text, func(match string) string {
-		if parts := introduced.FindStringSubmatch(match); !prose.MatchString(parts[2]) {
+	return introduced().ReplaceAllStringFunc(text, func(match string) string {
+		if parts := introduced().FindStringSubmatch(match); !prose().MatchString(parts[2]) {
 			return parts[1] + masked
 		}
 		return match
@@ -98,7 +99,9 @@ var closingQuote = map[rune]string{'\'': "'", '"': `"`, '`': "`", '‘': "’", 
 func maskQuoted(text string) string {
 	var done strings.Builder
 	for {
-		at := strings.IndexAny(text, "'\"`‘“«")
+		at := strings.IndexFunc(text, func(r rune) bool {
+			return (r == '\'' || r == '"' || r == '`' || r >= utf8.RuneSelf) && closingQuote[r] != ""
+		})
 		if at < 0 {
 			return done.String() + text
 		}
@@ -121,25 +124,33 @@ func maskQuoted(text string) string {
 // maskOddWords masks each word that is neither harmless nor public.
 func maskOddWords(text string, public []string) string {
 	var done strings.Builder
+	done.Grow(len(text))
 	for text != "" {
-		end := strings.IndexAny(text, " \t\n") + 1
+		end := strings.IndexFunc(text, func(r rune) bool { return r == ' ' || r == '\t' || r == '\n' }) + 1
 		if end == 0 {
 			end = len(text)
 		}
 		token := text[:end]
-		word := strings.Trim(token, " \t\n.,;:?()[]{}<>'\"`‘’“”«»")
-		if bare := strings.TrimRight(word, "=:*'\"`"); !isShortOrPlain(bare) && !slices.Contains(public, word) && !harmless.MatchString(bare) {
-			token = strings.Replace(token, word, masked, 1)
+		if text = text[end:]; !isShortOrPlain(strings.TrimSuffix(token, " ")) {
+			word := strings.Trim(token, " \t\n.,;:?()[]{}<>'\"`‘’“”«»")
+			if bare := strings.TrimRight(word, "=:*'\"`"); !slices.Contains(public, word) && !isHarmless(bare) {
+				token = strings.Replace(token, word, masked, 1)
+			}
 		}
 		done.WriteString(token)
-		text = text[end:]
 	}
 	return done.String()
 }
 
-// isShortOrPlain spares most words the slower pattern.
+// isHarmless spares most words the slower pattern, in which only a version or an id has a digit.
+func isHarmless(word string) bool {
+	return isShortOrPlain(word) || (strings.ContainsAny(word, ".-") || !strings.ContainsFunc(word, unicode.IsDigit)) && harmless().MatchString(word)
+}
+
+// isShortOrPlain reports up to three bytes, or a word of ASCII letters with no capital but the first.
 func isShortOrPlain(word string) bool {
-	return len(word) <= 3 || len(word) < 20 && strings.Trim(word, "abcdefghijklmnopqrstuvwxyz") == ""
+	return len(word) <= 3 || len(word) < 20 && 'a' <= word[0]|0x20 && word[0]|0x20 <= 'z' &&
+		!strings.ContainsFunc(word[1:], func(r rune) bool { return r < 'a' || r > 'z' })
 }
 
 // isSecretWord reports a bare word such as "password", which names a secret and is none.
@@ -153,7 +164,10 @@ func (r *result) values() []string {
 	for i := range r.Locations {
 		code := r.Locations[i].PhysicalLocation.Region.Snippet.Text
 		values = append(values, strings.TrimSpace(code))
-		for _, match := range assigned.FindAllStringSubmatch(code, 64) {
+		if !strings.ContainsAny(code, `"'=:>`) {
+			continue
+		}
+		for _, match := range assigned().FindAllStringSubmatch(code, 64) {
 			values = append(values, match[1]+match[2]+match[3])
 		}
 	}
