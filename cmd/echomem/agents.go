@@ -32,7 +32,7 @@ func newAgentsCommand() *cobra.Command {
 				table.Row(name, a.Node, a.RecentClaims, terminal.Bytes(a.RecentBytes), a.Claims, terminal.Bytes(a.Bytes))
 			}
 			table.Print(s.out)
-			s.note("Recent means in about the last %v.", time.Duration(usage.RecentSeconds)*time.Second)
+			s.note("Recent means in about the last %s.", lengthText(time.Duration(usage.RecentSeconds)*time.Second))
 			if usage.More {
 				s.note("There are more: raise --limit.")
 			}

@@ -66,6 +66,9 @@ func idToExplain(s *session, args []string) (string, error) {
 	if sort == pasted.Finding && len(args) == 1 {
 		return id, nil
 	}
+	if _, _, short := pasted.ShortID(args[0]); short && len(args) == 1 {
+		return s.wholeID(args[0])
+	}
 	return "", codedError{fmt.Errorf("no finding matches %q; `echomem findings --search` finds a subject by any words in it", strings.Join(args, " ")), exitNotHeld}
 }
 

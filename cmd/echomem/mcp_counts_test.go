@@ -100,6 +100,7 @@ func TestMCPSearchesByWordsAndFilters(t *testing.T) {
 	for _, none := range []object{{"q": "foo bar"}, {"min_nodes": 2}, {"since": time.Now().Add(time.Minute).Format(time.RFC3339)}} {
 		ann.call("search", none, "No finding matches")
 	}
+	ann.call("search", object{"since": "1d"}, "Count 2", "Count 1")
 	ann.refused("search", object{"since": "yesterday"}, "since")
 	ann.refused("search", object{"sort": "size"}, "sort")
 }

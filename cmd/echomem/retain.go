@@ -24,12 +24,12 @@ func newRetainCommand() *cobra.Command {
 		Example: "  echomem retain --claims 200000000 --dry-run\n  echomem retain --all --authority lab/authority.key",
 		Args:    arguments(0, 0),
 	}
-	var policy client.Retention
+	policy := client.Retention{AtLeast: 24 * time.Hour, Step: time.Hour}
 	flags := cmd.Flags()
 	flags.IntVar(&policy.Claims, "claims", 0, "keep this many of the newest claims")
-	flags.DurationVar(&policy.AtLeast, "at-least", 24*time.Hour, "and all that are younger than this")
+	lengthFlag(cmd, "at-least", &policy.AtLeast, "and all that are younger than this")
 	flags.IntVar(&policy.KeepCount, "keep-count", 2, "and the findings with at least this count; 0 keeps none for its count")
-	flags.DurationVar(&policy.Step, "step", time.Hour, "let claims go in spans of this length")
+	lengthFlag(cmd, "step", &policy.Step, "let claims go in spans of this much")
 	all := flags.Bool("all", false, "keep everything from now on")
 	cmd.MarkFlagsOneRequired("claims", "all")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -63,11 +63,11 @@ func newRetainCommand() *cobra.Command {
 }
 
 func (s *session) printPolicy(policy client.Retention) {
-	s.print("The lab keeps its newest %s, and all younger than %v.", terminal.Plural(policy.Claims, "claim"), policy.AtLeast)
+	s.print("The lab keeps its newest %s, and all younger than %v.", terminal.Plural(policy.Claims, "claim"), lengthText(policy.AtLeast))
 	if policy.KeepCount > 0 {
 		s.print("Findings with a count of %d or more stay too.", policy.KeepCount)
 	}
-	s.print("The rest expire in steps of %v; `echomem status` shows a node's horizon.", policy.Step)
+	s.print("The rest expire in steps of %v; `echomem status` shows a node's horizon.", lengthText(policy.Step))
 }
 
 func (s *session) printExpiry(e client.Expiry) {

@@ -22,7 +22,11 @@ func newShowCommand() *cobra.Command {
 	var query client.ClaimQuery
 	pageFlags(cmd, &query.Limit, &query.After)
 	return withReadSession(cmd, func(s *session, args []string) error {
-		id, sort, err := pasted.ID(args[0])
+		text, err := s.wholeID(args[0])
+		if err != nil {
+			return err
+		}
+		id, sort, err := pasted.ID(text)
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,11 @@ func timeText(t time.Time) string {
 	return t.UTC().Format(time.RFC3339)
 }
 
+// lengthText writes 24h where Go writes 24h0m0s.
+func lengthText(length time.Duration) string {
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(length.String())
+}
+
 func confidenceText(confidence *float64) string {
 	if confidence == nil {
 		return ""

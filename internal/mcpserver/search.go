@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 )
 
 const searchDescription = `Look up what the lab already knows about a subject. Use it before you investigate or publish.
@@ -29,7 +30,7 @@ type searchInput struct {
 	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
 	MinCount int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
 	MinNodes int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
-	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this time, such as 2031-05-01T00:00:00Z."`
+	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this: an age such as 2h or 7d, or a time such as 2031-05-01T00:00:00Z."`
 	Sort     string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
 	Limit    int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
 	After    string `json:"after,omitempty" jsonschema:"The next value of the page before."`
@@ -43,7 +44,7 @@ func (in searchInput) query() (q client.FindingQuery, err error) {
 		return q, fmt.Errorf("sort: must be count or left out, not %q", in.Sort)
 	}
 	if in.Since != "" {
-		if q.Since, err = client.ParseTime(in.Since); err != nil {
+		if q.Since, err = pasted.Moment(in.Since, client.ParseTime); err != nil {
 			return q, fmt.Errorf("since: %w", err)
 		}
 	}

@@ -1,6 +1,6 @@
-// Package pasted reads ids as people and models hand them over: with spaces or
-// quotes around them, in either case, or of the wrong sort. The HTTP API takes
-// only the canonical form.
+// Package pasted reads ids and times as people and models hand them over: an id with
+// spaces or quotes around it, in either case, or of the wrong sort, and a time as an
+// age. The HTTP API takes only the canonical forms.
 package pasted
 
 import (
@@ -41,7 +41,7 @@ func (e *SortError) Error() string {
 
 // ID returns the canonical form of a claim's or a finding's id.
 func ID(text string) (string, Sort, error) {
-	id := strings.ToLower(strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("\"'`", r) }))
+	id := tidy(text)
 	if _, err := claim.ParseID(id); err == nil {
 		return id, Claim, nil
 	}
@@ -49,6 +49,20 @@ func ID(text string) (string, Sort, error) {
 		return id, Finding, nil
 	}
 	return "", Neither, &SortError{text, Neither}
+}
+
+func tidy(text string) string {
+	return strings.ToLower(strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("\"'`", r) }))
+}
+
+// ShortID reads the start of a claim's id, as the page prints it: the clock and some of the
+// hash. It also returns the lowest whole id that starts so.
+func ShortID(text string) (start, lowest string, ok bool) {
+	const clock, whole = len("0123456789abcdef-"), len("0123456789abcdef-") + 64
+	start = tidy(text)
+	lowest = start + strings.Repeat("0", max(whole-len(start), 0))
+	_, err := claim.ParseID(lowest)
+	return start, lowest, err == nil && len(start) > clock && len(start) < whole
 }
 
 // FindingID returns the canonical form of text, which must be a finding's id.

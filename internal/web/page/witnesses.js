@@ -95,7 +95,7 @@ export function witnesses(e) {
       "witnesses",
       `Why the count is ${number(count)}`,
       [
-        `${number(e.echoes)} of ${plural(claims, "message")} added no origin.`,
+        e.echoes > 0 && `${number(e.echoes)} of ${plural(claims, "message")} added no origin.`,
         count > 0 &&
           ` ${number(e.own_evidence)} of ${plural(count, "witness", "witnesses")} gave evidence of their own.`,
         e.witnesses.length < count && ` Only ${number(e.witnesses.length)} are listed, and compared.`,
