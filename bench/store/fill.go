@@ -35,6 +35,7 @@ type fillReport struct {
 	CPU, Ingesting time.Duration
 	PeakPrivate    int64
 	Stats          store.Stats
+	Keeping        keepReport
 }
 
 // fill sends claims to a new child until the store holds upTo, then kills it.
@@ -162,6 +163,7 @@ func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
 	}
 	waves, cpuBefore, threadBefore := waveReader{in: in}, cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	var threadInStore time.Duration
+	keeper := newKeeper(s)
 	for {
 		blocks, err := waves.next()
 		if err != nil {
@@ -170,6 +172,11 @@ func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
 		if len(blocks) == 0 {
 			break
 		}
+		thread := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+		if blocks, err = keeper.pace(blocks); err != nil {
+			return report, err
+		}
+		threadInStore += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - thread
 		for blocks := range slices.Chunk(blocks, *batch) {
 			for i := 0; i < len(other); i += 64 {
 				other[i]++
@@ -188,7 +195,8 @@ func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
 		report.PeakPrivate = max(report.PeakPrivate, private)
 	}
 	notTheStores := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadBefore - threadInStore
-	err = s.Sync()
+	report.Keeping, err = keeper.finish()
+	err = errors.Join(err, s.Sync())
 	report.CPU, report.Stats = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore-notTheStores, s.Stats()
 	return report, err
 }

@@ -6,6 +6,8 @@
 //
 //	go run ./bench/store -dir /tmp/full -millions 1,10,100,200
 //
+// With -keep it collects as a node does, and -millions counts all that it has taken in.
+//
 // A later run with the same folder and workload carries on from the last stage.
 // A small claim takes about 300 bytes of disk, and 40 more in the ledger.
 package main
@@ -67,10 +69,10 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	a, err := newAuthor(l, workload{seed: *seed, agents: len(l.agents), large: *large, summaries: *summaries}, ids)
+	a, err := newAuthor(l, workload{seed: *seed, agents: len(l.agents), large: *large, summaries: *summaries, kept: kept()}, ids)
 	for _, upTo := range stages {
 		if err == nil && upTo >= ids.claims() {
-			err = runStage(l, a, upTo)
+			err = runStage(l, a, upTo, upTo == slices.Max(stages))
 		}
 	}
 	return err
@@ -87,7 +89,7 @@ func parseStages(list string) (stages []int, err error) {
 	return stages, nil
 }
 
-func runStage(l *lab, a *author, upTo int) error {
+func runStage(l *lab, a *author, upTo int, last bool) error {
 	if added := float64(upTo - a.ledger.claims()); added > 0 {
 		r, err := a.fill(upTo)
 		if err != nil {
@@ -97,6 +99,10 @@ func runStage(l *lab, a *author, upTo int) error {
 		fmt.Printf("%d claims, %d findings: a claim took %.2f µs of CPU and %.2f in Ingest; it has %.1f bytes of index and %.1f of log; private memory peaked at %d MiB\n",
 			r.Stats.Claims, r.Stats.Findings, 1e6*r.CPU.Seconds()/added, 1e6*r.Ingesting.Seconds()/added,
 			float64(r.Stats.IndexBytes)/held, float64(r.Stats.LogBytes)/held, r.PeakPrivate>>20)
+		r.Keeping.print(added)
+	}
+	if kept() > 0 {
+		return probeKept(l, a, last)
 	}
 	if *samples == 0 {
 		return nil

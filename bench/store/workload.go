@@ -19,6 +19,7 @@ type workload struct {
 	agents    int
 	large     bool // about 700 bytes a block
 	summaries int  // in 10,000 claims, derivations with 32 to 255 parents
+	kept      int  // if not 0, no claim cites one that is so many before it
 }
 
 const (
@@ -75,8 +76,8 @@ func (d *dice) logUniform(floor, n int) int {
 
 // earlier picks a claim for n to cite. At 200 million, two in five are over a
 // million claims old.
-func (d *dice) earlier(n int) int {
-	cited := n - 1 - d.logUniform(200, n)
+func (d *dice) earlier(n, reach int) int {
+	cited := n - 1 - d.logUniform(200, reach)
 	if cited/waveSize == n/waveSize && cited/laneSize != n/laneSize {
 		cited -= waveSize
 	}
@@ -98,7 +99,11 @@ func (w workload) plan(n int) plan {
 	if n < waveSize || choice < 0.34 {
 		return p
 	}
-	p.source, p.sameSubject, p.sameVerdict = d.earlier(n), true, true
+	reach := n
+	if w.kept > 0 && n > w.kept {
+		reach = w.kept - 2*waveSize
+	}
+	p.source, p.sameSubject, p.sameVerdict = d.earlier(n, reach), true, true
 	switch {
 	case choice < 0.40:
 		return p
@@ -111,7 +116,7 @@ func (w workload) plan(n int) plan {
 	}
 	p.parents = append(make([]int, 0, parents), p.source)
 	for len(p.parents) < parents {
-		p.parents = append(p.parents, d.earlier(n))
+		p.parents = append(p.parents, d.earlier(n, reach))
 	}
 	return p
 }

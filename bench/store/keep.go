@@ -1,0 +1,173 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+var (
+	keep      = flag.Float64("keep", 0, "millions of claims to retain; the rest are collected, and no longer cited")
+	steps     = flag.Int("steps", 42, "with -keep, the collections in the time that a claim is kept")
+	keepCount = flag.Int("keep-count", 2, "with -keep, the count from which a finding stays")
+	copyDir   = flag.String("copy", "", "with -keep, compare the disk at the end with a new store of the same claims, made in this folder")
+)
+
+func kept() int { return int(*keep * 1e6) }
+
+// While a collection runs, claims come at the lab's peak rate, so many at a time.
+const peakBatch = 32
+
+// keepReport is what collecting cost.
+type keepReport struct {
+	Collections int
+	// CPU is all that the process used while they ran.
+	CPU, Longest, WorstIngest time.Duration
+	MostDisk                  int64
+}
+
+// keeper collects at each step of the workload's own time.
+type keeper struct {
+	store   *store.Store
+	policy  identity.Retention
+	horizon uint64
+	due     uint64     // the time of the next step
+	ended   chan error // nil unless a collection is running
+	keepReport
+}
+
+func newKeeper(s *store.Store) *keeper {
+	step := max(time.Second, (time.Duration(kept()*claimGap / *steps) * time.Microsecond).Round(time.Second))
+	return &keeper{store: s, policy: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}}
+}
+
+// pace takes as many of some blocks as come while a collection runs, and returns the rest. It starts one if that is due.
+func (k *keeper) pace(blocks []claim.Block) (rest []claim.Block, err error) {
+	if now := firstAt + k.store.Head()*claimGap; kept() > 0 && k.ended == nil && now >= k.due {
+		err = k.start(now)
+	}
+	for k.ended != nil && len(blocks) > 0 && err == nil {
+		select {
+		case err = <-k.ended:
+			k.ended = nil
+		case <-time.After(peakBatch * claimGap * time.Microsecond):
+			n, began := min(peakBatch, len(blocks)), time.Now()
+			err = errors.Join(ingest(k.store, blocks[:n]), k.store.Sync())
+			blocks, k.WorstIngest = blocks[n:], max(k.WorstIngest, time.Since(began))
+			k.noteDisk()
+		}
+	}
+	return blocks, err
+}
+
+func (k *keeper) noteDisk() {
+	stats := k.store.Stats()
+	k.MostDisk = max(k.MostDisk, stats.LogBytes+stats.IndexBytes)
+}
+
+func (k *keeper) start(now uint64) error {
+	step := uint64(k.policy.Step.Microseconds())
+	k.due = now + step
+	horizon, err := k.store.HorizonOf(k.policy, now, k.horizon)
+	if err != nil || horizon == k.horizon {
+		return err
+	}
+	k.horizon, k.ended = horizon, make(chan error, 1)
+	k.noteDisk()
+	go pprof.Do(context.Background(), pprof.Labels("work", "collecting"), func(ctx context.Context) {
+		began, cpu := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		_, err := k.store.Collect(ctx, store.Sweep{Policy: k.policy, Horizon: horizon, Unspread: math.MaxUint64, Holds: func() bool { return true }})
+		k.Collections++
+		k.CPU, k.Longest = k.CPU+cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpu, max(k.Longest, time.Since(began))
+		k.ended <- err
+	})
+	return nil
+}
+
+func (k *keeper) finish() (_ keepReport, err error) {
+	if k.ended != nil {
+		err = <-k.ended
+	}
+	return k.keepReport, err
+}
+
+func (r keepReport) print(added float64) {
+	if r.Collections > 0 {
+		fmt.Printf("  %d collections took %.2f µs of that CPU, and at most %.1f s; a flushed batch took at most %d ms meanwhile; the disk peaked at %d MB\n",
+			r.Collections, 1e6*r.CPU.Seconds()/added, r.Longest.Seconds(), r.WorstIngest.Milliseconds(), r.MostDisk/1e6)
+	}
+}
+
+// probeKept restarts the killed store. Each sampled claim must have its count, unless it is old and gone.
+func probeKept(l *lab, a *author, last bool) (err error) {
+	s, err := l.openStore(disk.OS)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	n, held := a.ledger.claims(), 0
+	for range *samples {
+		sample, origins := rand.IntN(n), map[int]bool{}
+		got, err := s.Claim(*a.ledger.id(sample))
+		if errors.Is(err, store.ErrNotFound) && sample < n-kept() {
+			continue
+		}
+		if a.origins(sample, origins); err != nil || got.Count != len(origins) {
+			return fmt.Errorf("claim %d counts %d, not %d (error: %v)", sample, got.Count, len(origins), err)
+		}
+		held++
+	}
+	fmt.Printf("  %d of %d sampled claims are held, with the counts of a plain walk\n", held, *samples)
+	if last && *copyDir != "" {
+		return compareWithCopy(l, s)
+	}
+	return nil
+}
+
+// compareWithCopy finds what the kept claims need, and that each has its ancestors.
+func compareWithCopy(l *lab, s *store.Store) (err error) {
+	dir, err := os.MkdirTemp(*copyDir, "copy-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	fresh, err := store.Open(store.Options{Dir: dir, Signers: l.registry})
+	if err != nil {
+		return err
+	}
+	var blocks []claim.Block
+	flush := func() error { defer func() { blocks = blocks[:0] }(); return ingest(fresh, blocks) }
+	err = s.Export(context.Background(), func(_ claim.ID, b claim.Block) error {
+		if blocks = append(blocks, claim.Block{Signature: b.Signature, Payload: slices.Clone(b.Payload)}); len(blocks) < waveSize {
+			return nil
+		}
+		return flush()
+	})
+	if err = errors.Join(err, flush(), fresh.Close()); err == nil {
+		fresh, err = store.Open(store.Options{Dir: dir, Signers: l.registry})
+	}
+	if err != nil {
+		return err
+	}
+	has, needs := s.Stats(), fresh.Stats()
+	fmt.Printf("  the log has %d MB and the index %d; a new store of the same claims has %d and %d, so the disk is %.2f times what they need\n",
+		has.LogBytes/1e6, has.IndexBytes/1e6, needs.LogBytes/1e6, needs.IndexBytes/1e6,
+		float64(has.LogBytes+has.IndexBytes)/float64(needs.LogBytes+needs.IndexBytes))
+	return fresh.Close()
+}
