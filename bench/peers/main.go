@@ -34,7 +34,7 @@ const (
 	broker          = "broker"
 
 	// libraryOnly hides from a process the instructions that the vector verifier needs.
-	libraryOnly = "GODEBUG=cpu.avx512ifma=off"
+	libraryOnly = "GODEBUG=cpu.fma=off"
 
 	childArgument = "child"
 	agentsPerNode = cluster.DefaultAgentsPerNode

@@ -16,10 +16,10 @@ import (
 	"tallowreach.example/echomem/claim/sig/comb"
 )
 
-// eachPath runs a test with the library alone and, where the processor has it, with the vector verifier.
+// eachPath runs a test with the library alone and then with each kind of vector that the processor has.
 func eachPath(run func(name string)) {
-	defer func() { vector = comb.Available }()
-	for _, vector = range slices.Compact([]bool{false, comb.Available}) {
+	for _, path := range slices.Compact([][2]bool{{false, false}, {comb.Available, false}, {comb.Available, comb.IFMA}}) {
+		vector, comb.IFMA = path[0], path[1]
 		run(Implementation())
 	}
 }

@@ -14,10 +14,13 @@ var vector = comb.Available
 
 // Implementation names what checks batches on this processor.
 func Implementation() string {
-	if vector {
+	switch {
+	case !vector:
+		return "library"
+	case comb.IFMA:
 		return "avx512-ifma"
 	}
-	return "library"
+	return "avx2"
 }
 
 // Verifier checks one key's signatures. It is safe for concurrent use, and

@@ -25,21 +25,30 @@ func (h *hashes) set(lane int, s *Signature) {
 	}
 }
 
-var (
-	endOfText = [lanes]uint64{1 << 63, 1 << 63, 1 << 63, 1 << 63, 1 << 63, 1 << 63, 1 << 63, 1 << 63}
-	lastBlock = func() (block [16][lanes]uint64) {
-		for lane := range lanes {
-			block[15][lane] = 8 * textBytes
-		}
-		return block
-	}()
-)
-
 func (h *hashes) sum() {
-	h.block[14], h.block[15] = endOfText, [lanes]uint64{}
+	for lane := range lanes {
+		h.block[14][lane], h.block[15][lane] = 1<<63, 0
+	}
 	startHash(&h.state)
-	hashBlock(&h.state, &h.block)
-	hashBlock(&h.state, &lastBlock)
+	h.addBlock()
+	clear(h.block[:])
+	for lane := range lanes {
+		h.block[15][lane] = 8 * textBytes
+	}
+	h.addBlock()
+}
+
+// addBlock spoils the block.
+func (h *hashes) addBlock() {
+	before := h.state
+	for first := 0; first < 80; first += 16 {
+		sixteenRounds(&h.state, &h.block, first)
+	}
+	for i := range before {
+		for lane, word := range &before[i] {
+			h.state[i][lane] += word
+		}
+	}
 }
 
 // challenge returns a lane's hash modulo the order.

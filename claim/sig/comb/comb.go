@@ -1,4 +1,4 @@
-// Package comb checks Ed25519 signatures eight at a time, with AVX-512 IFMA.
+// Package comb checks Ed25519 signatures eight at a time, with AVX-512 IFMA or with AVX2.
 //
 // Each lane works out sB - kA for one signature, and compares its encoding with R. There is no batch equation, so
 // one signature's verdict never depends on another's. A signature that passes meets the cofactored equation of

@@ -8,9 +8,13 @@ import (
 	"testing"
 )
 
-func needsProcessor(t testing.TB) {
+// onEachProcessor runs a test with each set of instructions that this processor has.
+func onEachProcessor(t *testing.T, test func(*testing.T)) {
 	if !Available {
-		t.Skip("needs AVX-512 IFMA")
+		t.Skip("needs AVX2")
+	}
+	for _, IFMA = range slices.Compact([]bool{false, IFMA}) {
+		t.Run(map[bool]string{false: "avx2", true: "ifma"}[IFMA], test)
 	}
 }
 
@@ -24,8 +28,9 @@ func (e *element) value(lane int) *big.Int {
 	return v
 }
 
-func TestTheFieldEqualsBigIntegersAtItsBounds(t *testing.T) {
-	needsProcessor(t)
+func TestTheFieldEqualsBigIntegersAtItsBounds(t *testing.T) { onEachProcessor(t, testField) }
+
+func testField(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	draw := func() (e element) {
 		for i := range 5 * lanes {
@@ -91,8 +96,9 @@ func TestDigitsSumToTheScalar(t *testing.T) {
 }
 
 // A verifier that passed nothing would be safe, and would make no test of its callers fail.
-func TestHonestSignaturesPassAndAlteredOnesDoNot(t *testing.T) {
-	needsProcessor(t)
+func TestHonestSignaturesPassAndAlteredOnesDoNot(t *testing.T) { onEachProcessor(t, testSignatures) }
+
+func testSignatures(t *testing.T) {
 	rng := rand.NewChaCha8([32]byte{3})
 	var keys [][32]byte
 	var all []Signature

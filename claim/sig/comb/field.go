@@ -55,6 +55,13 @@ func inEveryLane(n number) (e element) {
 	return e
 }
 
+// squareRepeatedly raises a to the power 2^n, for n above 0.
+func squareRepeatedly(r, a *element, n int) {
+	for square(r, a); n > 1; n-- {
+		square(r, r)
+	}
+}
+
 // invert raises a to the power p - 2, by way of the powers 2^n - 1.
 func invert(a *element) {
 	var t, p2, p5, p10, p50, r element

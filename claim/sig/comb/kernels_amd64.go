@@ -4,8 +4,11 @@ import "golang.org/x/sys/cpu"
 
 //go:generate go run ./gen
 
-// Available reports whether this processor runs the package. GODEBUG=cpu.avx512ifma=off makes it false.
-var Available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2
+// Available reports whether this processor runs the package. GODEBUG=cpu.fma=off makes it false.
+var Available = cpu.X86.HasAVX2 && cpu.X86.HasFMA
+
+// IFMA reports whether the kernels use AVX-512 IFMA, and not AVX2. GODEBUG=cpu.avx512ifma=off makes it false.
+var IFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2
 
 // The result of each kernel may be one of its operands.
 
@@ -22,10 +25,8 @@ func subtract(r, a, b *element)
 //go:noescape
 func multiply(r, a, b *element)
 
-// squareRepeatedly raises a to the power 2^n, for n above 0.
-//
 //go:noescape
-func squareRepeatedly(r, a *element, n int)
+func square(r, a *element)
 
 // reduce brings each lane below p, and each limb below 2^51.
 //
@@ -56,5 +57,7 @@ func prefetch(table *entry, bytes int)
 //go:noescape
 func startHash(state *[8][lanes]uint64)
 
+// sixteenRounds does those of SHA-512 from the first on, and leaves in schedule the words for the next sixteen.
+//
 //go:noescape
-func hashBlock(state *[8][lanes]uint64, block *[16][lanes]uint64)
+func sixteenRounds(state *[8][lanes]uint64, schedule *[16][lanes]uint64, first int)

@@ -62,56 +62,44 @@ func finish(p point, wantT reg.Register) {
 	h := p.h.load()
 	p.y.store(g.times(h))
 	asm.TESTB(wantT, wantT)
-	asm.JZ(operand.LabelRef("done"))
+	done := cpu.name() + "Done"
+	asm.JZ(operand.LabelRef(done))
 	p.t.store(e.times(h))
-	asm.Label("done")
+	asm.Label(done)
 }
 
 // lanes is the address of a table's entry for each lane.
-type lanes [8]operand.Mem
+type lanes []operand.Mem
 
-// words is eight numbers below 2^255, in four words each.
+// words is a register of numbers below 2^255, in four words each.
 type words [4]limb
 
 const (
 	numberBytes = 32
-	signBit     = 0x80
+	signBit     = 7
 )
 
 // findEntries reads each lane's digit, which lie 8 bytes apart. The mask keeps every address within its table.
 func findEntries(tables, digits operand.Mem, mask reg.Register) (entries lanes, negative reg.Register) {
-	for lane := range entries {
+	for lane := range cpu.width() {
 		r := asm.GP64()
 		asm.MOVBQZX(digits.Offset(8*lane), r)
 		asm.ANDQ(mask, r)
 		asm.IMUL3Q(operand.U8(3*numberBytes), r, r)
 		asm.ADDQ(tables.Offset(8*lane), r)
-		entries[lane] = operand.Mem{Base: r}
+		entries = append(entries, operand.Mem{Base: r})
 	}
-	negative = asm.K()
-	asm.VPTESTMQ(digits, constant(signBit), negative)
-	return entries, negative
+	return entries, cpu.testBit(digits, signBit)
 }
 
-// load transposes one number of each lane's entry. Loads and shuffles are faster than a gather.
+// load transposes one number of each lane's entry.
 func (entries lanes) load(number int) (w words) {
-	var pairs, even, odd [2]limb
-	for half := range 2 {
-		for i := range pairs { // each holds the numbers of two lanes that are two apart
-			lane := 4*half + i
-			pairs[i] = newLimb(math.MaxUint64)
-			asm.VBROADCASTI64X4(entries[lane].Offset(number*numberBytes), pairs[i])
-			asm.VINSERTI64X4(operand.U8(1), entries[lane+2].Offset(number*numberBytes), pairs[i], pairs[i])
-		}
-		even[half], odd[half] = newLimb(math.MaxUint64), newLimb(math.MaxUint64)
-		asm.VPUNPCKLQDQ(pairs[1], pairs[0], even[half])
-		asm.VPUNPCKHQDQ(pairs[1], pairs[0], odd[half])
+	var from []operand.Mem
+	for _, entry := range entries {
+		from = append(from, entry.Offset(number*numberBytes))
 	}
-	const evenQuarters, oddQuarters = 0b10_00_10_00, 0b11_01_11_01
-	for i := range w {
-		from, quarters := [2][2]limb{even, odd}[i%2], [2]operand.U8{evenQuarters, oddQuarters}[i/2]
-		w[i] = newLimb(math.MaxUint64)
-		asm.VSHUFI64X2(quarters, from[1], from[0], w[i])
+	for i, r := range cpu.transpose(from) {
+		w[i] = limb{r, math.MaxUint64}
 	}
 	w[3].most = math.MaxInt64
 	return w
@@ -126,9 +114,7 @@ func (w words) unpack() element {
 		case 4:
 			return w[3].shiftedDown(shift)
 		default:
-			straddling := newLimb(math.MaxUint64)
-			asm.VPSHRDQ(operand.U8(shift), w[i], w[i-1], straddling)
-			return straddling.masked(mask)
+			return limb{cpu.straddle(w[i].VecVirtual, w[i-1].VecVirtual, shift), math.MaxUint64}.masked(mask)
 		}
 	})
 }
@@ -142,11 +128,12 @@ func curveKernels() {
 	kernel("finish", "p *byte, wantT bool", func() {
 		finish(pointAt(pointer("p")), asm.Load(asm.Param("wantT"), asm.GP8()))
 	})
-	kernel("prefetch", "table *byte, bytes int", func() {
-		table, left := pointer("table"), parameter("bytes")
+	function("prefetch", "table *byte, bytes int", func() {
+		table, left := operand.Mem{Base: parameter("table")}, parameter("bytes")
 		asm.Label("again")
 		asm.PREFETCHT0(table.Idx(left, 1).Offset(-limbBytes))
 		asm.SUBQ(operand.U8(limbBytes), left)
 		asm.JG(operand.LabelRef("again"))
+		asm.RET()
 	})
 }

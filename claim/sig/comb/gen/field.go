@@ -2,7 +2,7 @@ package main
 
 import "github.com/mmcloughlin/avo/operand"
 
-// element is eight numbers modulo p = 2^255 - 19, in five limbs of weight 2^51.
+// element is a register of numbers modulo p = 2^255 - 19, in five limbs of weight 2^51.
 type element [5]limb
 
 // Every limb in memory has one of two bounds. Only a carried one can be multiplied.
@@ -30,17 +30,13 @@ type slot struct {
 }
 
 func (s slot) load() element {
-	return eachLimb(func(i int) limb {
-		r := newLimb(s.most)
-		asm.VMOVDQU64(s.Offset(i*limbBytes), r)
-		return r
-	})
+	return eachLimb(func(i int) limb { return limb{load(s.Offset(i * limbBytes)), s.most} })
 }
 
 func (s slot) store(a element) {
 	for i, l := range a {
 		prove(l.most <= s.most, "a stored limb is within its bound")
-		asm.VMOVDQU64(l, s.Offset(i*limbBytes))
+		cpu.move(l.VecVirtual, s.Offset(i*limbBytes))
 	}
 }
 
@@ -70,75 +66,13 @@ func (a element) carry() element {
 		if i > 0 {
 			return r.plus(a[i-1].shiftedDown(limbBits))
 		}
-		r.addProduct(a[4].shiftedDown(limbBits), constant(19))
-		return r
+		return cpu.addSmallProduct(r, a[4].shiftedDown(limbBits), constant(19))
 	})
 }
 
-// product is the ten columns of a multiplication. The high half of a product of
-// limbs has weight 2^52, so it counts twice in the next column.
-type product [10]*limb
+func (a element) times(b element) element { return cpu.times(a, b) }
 
-func (z *product) column(k int) *limb {
-	if z[k] == nil {
-		z[k] = new(zero())
-	}
-	return z[k]
-}
-
-func (z *product) double() {
-	for k, column := range z {
-		if column != nil {
-			z[k] = new(column.plus(*column))
-		}
-	}
-}
-
-// fold uses 2^255 = 19.
-func (z *product) fold() element {
-	nineteen := constant(19)
-	return eachLimb(func(i int) limb { return z[i].plus(z[i+5].times(nineteen)) })
-}
-
-// eachPair starts from the top, whose columns have the longer way to go.
-func eachPair(do func(i, j int)) {
-	for i := 4; i >= 0; i-- {
-		for j := 4; j >= 0; j-- {
-			do(i, j)
-		}
-	}
-}
-
-func (a element) times(b element) element {
-	var z product
-	eachPair(func(i, j int) { z.column(i+j+1).addHigh(a[i], b[j]) })
-	z.double()
-	eachPair(func(i, j int) { z.column(i+j).addLow(a[i], b[j]) })
-	return z.fold()
-}
-
-// squared takes each pair of limbs once. It adds the terms that count four times, then twice, then once.
-func (a element) squared() element {
-	var z product
-	eachPair(func(i, j int) {
-		if i < j {
-			z.column(i+j+1).addHigh(a[i], a[j])
-		}
-	})
-	z.double()
-	eachPair(func(i, j int) {
-		if i < j {
-			z.column(i+j).addLow(a[i], a[j])
-		} else if i == j {
-			z.column(2*i+1).addHigh(a[i], a[i])
-		}
-	})
-	z.double()
-	for i := range a {
-		z.column(2*i).addLow(a[i], a[i])
-	}
-	return z.fold()
-}
+func (a element) squared() element { return cpu.squared(a) }
 
 // reduced returns the one representative below p, with every limb below 2^51.
 func (a element) reduced() element {
@@ -150,7 +84,7 @@ func (a element) reduced() element {
 	for _, l := range a {
 		atLeastP = l.plus(atLeastP).shiftedDown(limbBits)
 	}
-	a[0].addProduct(atLeastP, constant(19))
+	a[0] = cpu.addSmallProduct(a[0], atLeastP, constant(19))
 	for i := range 4 {
 		a[i+1] = a[i+1].plus(a[i].shiftedDown(limbBits))
 	}
@@ -170,15 +104,5 @@ func fieldKernels() {
 		r := argument("r")
 		r.store(r.load().reduced())
 	})
-	kernel("squareRepeatedly", "r, a *byte, n int", func() {
-		a, n := argument("a").load(), parameter("n")
-		asm.Label("again")
-		for i, l := range a.carry().squared() {
-			prove(l.most <= a[i].most, "a square can be squared")
-			asm.VMOVDQA64(l, a[i])
-		}
-		asm.DECQ(n)
-		asm.JG(operand.LabelRef("again"))
-		argument("r").store(a)
-	})
+	kernel("square", "r, a *byte", func() { argument("r").store(argument("a").load().carry().squared()) })
 }

@@ -24,7 +24,7 @@ func TestAMissingCarryStopsTheGenerator(t *testing.T) {
 		"a loose factor":         func(a element, _ operand.Mem) { a.times(a.carry()) },
 		"a sum of carried limbs": func(a element, _ operand.Mem) { a.carry().plus(a.carry()).squared() },
 		"a loose limb, stored":   func(a element, to operand.Mem) { slot{to, carried}.store(a) },
-		"a sum that overflows":   func(a element, _ operand.Mem) { a[0].times(constant(8)).plus(a[0].times(constant(8))) },
+		"a sum that overflows":   func(a element, _ operand.Mem) { a[0].shiftedUp(3).plus(a[0].shiftedUp(3)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {

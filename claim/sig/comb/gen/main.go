@@ -8,6 +8,7 @@ import (
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/ir"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/pass"
 	"github.com/mmcloughlin/avo/printer"
@@ -35,27 +36,85 @@ func generate() ([]byte, error) {
 	curveKernels()
 	hashKernels()
 	file, err := asm.Result()
-	if err == nil {
-		err = pass.Compile.Execute(file)
-	}
 	if err != nil {
+		return nil, err
+	}
+	for _, f := range file.Functions() {
+		if allocate := unallocated[f.Name]; allocate != nil {
+			allocate(f)
+		}
+	}
+	if err := pass.Compile.Execute(file); err != nil {
 		return nil, err
 	}
 	return printer.NewGoAsm(printer.Config{Name: "gen"}).Print(file)
 }
 
-func start() { asm, constants = build.NewContext(), map[uint64]operand.Mem{} }
+// unallocated gives registers to each kernel's AVX2 body, once the file is whole.
+var unallocated map[string]func(*ir.Function)
 
-// kernel writes a function. kernels_amd64.go declares it, and says what it does.
-func kernel(name, parameters string, body func()) {
+var stored map[string]operand.Mem
+
+func start() {
+	asm, stored, unallocated = build.NewContext(), map[string]operand.Mem{}, map[string]func(*ir.Function){}
+}
+
+// data returns the address of some constants.
+func data(name string, values ...uint64) operand.Mem {
+	if _, known := stored[name]; !known {
+		stored[name] = asm.StaticGlobal(name)
+		asm.DataAttributes(attr.RODATA | attr.NOPTR)
+		for _, value := range values {
+			asm.AppendDatum(operand.U64(value))
+		}
+	}
+	return stored[name]
+}
+
+// function starts a function. kernels_amd64.go declares it, and says what it does.
+func function(name, parameters string, body func()) {
 	asm.Function(name)
-	asm.Attributes(attr.NOSPLIT)
 	asm.SignatureExpr("func(" + parameters + ")")
 	body()
-	asm.VZEROUPPER()
-	asm.RET()
+}
+
+// firstLane is how many bytes into each row of eight lanes a register's lanes start. It is nil if that is always 0.
+var firstLane reg.Register
+
+// kernel writes a function with a body for each processor. AVX2 goes through it twice, for four lanes each time.
+func kernel(name, parameters string, body func()) {
+	function(name, parameters, func() {
+		asm.CMPB(operand.NewDataAddr(operand.Symbol{Name: "·IFMA"}, 0), operand.U8(0))
+		asm.JE(operand.LabelRef("avx2"))
+		cpu, firstLane = ifma{}, nil
+		body()
+		asm.VZEROUPPER()
+		asm.RET()
+
+		asm.Label("avx2")
+		narrow, stack := avx2{homes: map[reg.ID]operand.Mem{}}, operand.Mem{Base: asm.GP64()}
+		cpu, firstLane = narrow, asm.GP64()
+		asm.MOVQ(reg.RSP, stack.Base)
+		asm.ADDQ(operand.U8(registerBytes-1), stack.Base)
+		asm.ANDQ(operand.I8(-registerBytes), stack.Base)
+		asm.MOVQ(operand.U32(0), firstLane)
+		asm.Label("fourLanes")
+		body()
+		asm.XORQ(operand.U8(registerBytes), firstLane)
+		asm.JNZ(operand.LabelRef("fourLanes"))
+		asm.VZEROUPPER()
+		asm.RET()
+		unallocated[name] = func(f *ir.Function) { allocate(f, narrow.homes, stack) }
+	})
 }
 
 func parameter(name string) reg.Register { return asm.Load(asm.Param(name), asm.GP64()) }
 
-func pointer(name string) operand.Mem { return operand.Mem{Base: parameter(name)} }
+// pointer returns a parameter that points to rows of eight lanes.
+func pointer(name string) operand.Mem {
+	r := parameter(name)
+	if firstLane != nil {
+		asm.ADDQ(firstLane, r)
+	}
+	return operand.Mem{Base: r}
+}

@@ -3,7 +3,6 @@ package main
 import (
 	"math/big"
 
-	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
 )
@@ -21,91 +20,67 @@ func rootFraction(n int64, degree uint) uint64 {
 	return root.Mod(root, new(big.Int).Lsh(big.NewInt(1), 64)).Uint64()
 }
 
-// rootsOfPrimes stores rootFraction of each of the first primes.
-func rootsOfPrimes(name string, count int, degree uint) operand.Mem {
-	table := asm.StaticGlobal(name)
-	asm.DataAttributes(attr.RODATA | attr.NOPTR)
-	for n := int64(2); count > 0; n++ {
+// rootsOfPrimes returns rootFraction of each of the first primes.
+func rootsOfPrimes(count int, degree uint) (roots []uint64) {
+	for n := int64(2); len(roots) < count; n++ {
 		if big.NewInt(n).ProbablyPrime(0) {
-			asm.AppendDatum(operand.U64(rootFraction(n, degree)))
-			count--
+			roots = append(roots, rootFraction(n, degree))
 		}
 	}
-	return table
+	return roots
 }
 
-// Functions of three bits, as truth tables.
-const (
-	parity   operand.U8 = 0x96
-	choice   operand.U8 = 0xca
-	majority operand.U8 = 0xe8
-)
+func rotated(x reg.Register, n uint8) reg.Register { return cpu.straddle(x, x, n) }
 
-func bitwise(function operand.U8, x, y, z reg.Register) reg.Register {
-	r := asm.ZMM()
-	asm.VMOVDQA64(x, r)
-	asm.VPTERNLOGQ(function, z, y, r)
-	return r
-}
+func shifted(x reg.Register, n uint8) reg.Register { return apply(asm.VPSRLQ, operand.U8(n), x) }
 
 // sigma mixes two rotations of x with a third move, which is a rotation or a shift.
-func sigma(x reg.Register, first, second operand.U8, move func(...operand.Op), third operand.U8) reg.Register {
-	a, b, c := asm.ZMM(), asm.ZMM(), asm.ZMM()
-	asm.VPRORQ(first, x, a)
-	asm.VPRORQ(second, x, b)
-	move(third, x, c)
-	asm.VPTERNLOGQ(parity, c, b, a)
-	return a
+func sigma(x reg.Register, first, second uint8, move func(reg.Register, uint8) reg.Register, third uint8) reg.Register {
+	return cpu.bitwise(parity, rotated(x, first), rotated(x, second), move(x, third))
 }
 
-func accumulate(sum reg.Register, terms ...operand.Op) {
+func sum(first reg.Register, terms ...reg.Register) reg.Register {
 	for _, term := range terms {
-		asm.VPADDQ(term, sum, sum)
+		first = apply(asm.VPADDQ, term, first)
+	}
+	return first
+}
+
+func loadAll(from operand.Mem, count int) (all []reg.Register) {
+	for i := range count {
+		all = append(all, load(from.Offset(i*limbBytes)))
+	}
+	return all
+}
+
+func storeAll(all []reg.Register, to operand.Mem) {
+	for i, r := range all {
+		cpu.move(r, to.Offset(i*limbBytes))
 	}
 }
 
-// hashKernels keeps the rounds in a loop of 16. Unrolled they would be 14 kB, which is slow to fetch after a sleep.
+// hashKernels writes 16 rounds. All 80 would be 14 kB or more, which is slow to fetch after a sleep.
 func hashKernels() {
-	initial, rounds := rootsOfPrimes("initial", 8, 2), rootsOfPrimes("rounds", 80, 3)
 	kernel("startHash", "state *byte", func() {
-		state := pointer("state")
-		for i := range 8 {
-			r := asm.ZMM()
-			asm.VPBROADCASTQ(initial.Offset(8*i), r)
-			asm.VMOVDQU64(r, state.Offset(i*limbBytes))
+		var initial []reg.Register
+		for _, root := range rootsOfPrimes(8, 2) {
+			initial = append(initial, cpu.broadcast(root))
 		}
+		storeAll(initial, pointer("state"))
 	})
-	kernel("hashBlock", "state, block *byte", func() {
-		state, block, k, left := pointer("state"), pointer("block"), operand.Mem{Base: asm.GP64()}, asm.GP64()
-		load := func(from operand.Mem, into []reg.Register) {
-			for i := range into {
-				into[i] = asm.ZMM()
-				asm.VMOVDQU64(from.Offset(i*limbBytes), into[i])
-			}
-		}
-		var v [8]reg.Register
-		var w [16]reg.Register
-		load(state, v[:])
-		load(block, w[:])
-		asm.LEAQ(rounds, k.Base)
-		asm.MOVQ(operand.U32(80/16), left)
-		asm.Label("again")
+	kernel("sixteenRounds", "state, schedule *byte, first int", func() {
+		state, schedule, k := pointer("state"), pointer("schedule"), operand.Mem{Base: asm.GP64()}
+		asm.LEAQ(data("rounds", rootsOfPrimes(80, 3)...), k.Base)
+		asm.LEAQ(k.Idx(parameter("first"), 8), k.Base)
+		v, w := loadAll(state, 8), loadAll(schedule, 16)
 		for t := range w {
 			a, b, c, d, e, f, g, h := v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]
-			asm.VPADDQ_BCST(k.Offset(8*t), h, h)
-			accumulate(h, w[t], bitwise(choice, e, f, g), sigma(e, 14, 18, asm.VPRORQ, 41))
-			accumulate(d, h)
-			accumulate(h, bitwise(majority, a, b, c), sigma(a, 28, 34, asm.VPRORQ, 39))
-			v = [8]reg.Register{h, a, b, c, d, e, f, g}
+			t1 := sum(apply(asm.VPBROADCASTQ, k.Offset(8*t)), w[t], h, cpu.bitwise(choice, e, f, g), sigma(e, 14, 18, rotated, 41))
+			v = []reg.Register{sum(cpu.bitwise(majority, a, b, c), sigma(a, 28, 34, rotated, 39), t1), a, b, c, sum(t1, d), e, f, g}
 			// The word for 16 rounds later.
-			accumulate(w[t], w[(t+9)%16], sigma(w[(t+1)%16], 1, 8, asm.VPSRLQ, 7), sigma(w[(t+14)%16], 19, 61, asm.VPSRLQ, 6))
+			w[t] = sum(sigma(w[(t+1)%16], 1, 8, shifted, 7), w[t], w[(t+9)%16], sigma(w[(t+14)%16], 19, 61, shifted, 6))
 		}
-		asm.ADDQ(operand.U32(8*16), k.Base)
-		asm.DECQ(left)
-		asm.JG(operand.LabelRef("again"))
-		for i, r := range v {
-			accumulate(r, state.Offset(i*limbBytes))
-			asm.VMOVDQU64(r, state.Offset(i*limbBytes))
-		}
+		storeAll(v, state)
+		storeAll(w, schedule)
 	})
 }
