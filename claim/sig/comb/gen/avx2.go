@@ -69,9 +69,7 @@ func (avx2) bitwise(function truthTable, x, y, z reg.Register) reg.VecVirtual {
 	}
 }
 
-func smallProduct(a, b limb) limb {
+func (avx2) addSmallProduct(sum, a, b limb) limb {
 	prove(max(a.most, b.most) < 1<<32, "the multiplier reads all of its operands")
-	return limb{apply(asm.VPMULUDQ, b.VecVirtual, a.VecVirtual), productOfBounds(a.most, b.most)}
+	return sum.plus(limb{apply(asm.VPMULUDQ, b.VecVirtual, a.VecVirtual), productOfBounds(a.most, b.most)})
 }
-
-func (avx2) addSmallProduct(sum, a, b limb) limb { return sum.plus(smallProduct(a, b)) }

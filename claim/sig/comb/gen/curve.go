@@ -33,7 +33,7 @@ func beginDouble(p point) {
 	p.f.store(zz.plus(zz).plus(g).carry())
 }
 
-// beginAdd adds a table's entry. The negative of an entry has its first two numbers swapped and its third negated.
+// beginAdd adds a table's entry. The negative of an entry has its first two numbers swapped, and negates the product with its third.
 func beginAdd(p point, entries lanes, negative reg.Register) {
 	first, second := entries.load(0), entries.load(1)
 	var sum, difference words
@@ -45,9 +45,9 @@ func beginAdd(p point, entries lanes, negative reg.Register) {
 	p.e.store(b.minus(a).carry())
 	p.h.store(b.plus(a).carry())
 
-	third := entries.load(2).unpack()
-	opposite := third.negated()
-	c := eachLimb(func(i int) limb { return choose(negative, opposite[i], third[i]) }).times(p.t.load().carry())
+	t := p.t.load()
+	opposite := t.negated()
+	c := eachLimb(func(i int) limb { return choose(negative, opposite[i], t[i]) }).carry().times(entries.load(2).unpack())
 	z := p.z.load()
 	d := z.plus(z)
 	p.f.store(d.minus(c).carry())
