@@ -131,7 +131,8 @@ func (s *stream[E]) run() (err error) {
 	s.head, s.hold = s.server.Store.Head(), time.NewTimer(heartbeat)
 	defer s.hold.Stop()
 	s.call.writer.Header().Set("Cache-Control", "no-store")
-	s.call.writer.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until it has a buffer full
+	s.call.writer.Header().Set("X-Accel-Buffering", "no")       // or nginx holds events back until it has a buffer full
+	s.call.writer.Header().Set("Transfer-Encoding", "identity") // a chunk takes three writes; a blank line shows that an event is whole
 	s.call.start(http.StatusOK, eventsType)
 	s.out.WriteString("id: " + s.cursor.Position() + "\n\n")
 	for err == nil {
