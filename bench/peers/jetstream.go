@@ -68,9 +68,7 @@ func (c *streamClient) join(addresses []string) (err error) {
 	if c.js, err = connect(addresses[0]); err != nil {
 		return err
 	}
-	consumer, err := c.js.CreateConsumer(context.Background(), streamName, jetstream.ConsumerConfig{
-		AckPolicy: jetstream.AckNonePolicy, MemoryStorage: true, InactiveThreshold: time.Minute,
-	})
+	consumer, err := c.consumerFrom(1)
 	if err != nil {
 		return err
 	}
@@ -84,8 +82,19 @@ func (c *streamClient) join(addresses []string) (err error) {
 	return err
 }
 
+func (c *streamClient) consumerFrom(sequence uint64) (jetstream.Consumer, error) {
+	return c.js.CreateConsumer(context.Background(), streamName, jetstream.ConsumerConfig{
+		AckPolicy: jetstream.AckNonePolicy, MemoryStorage: true, InactiveThreshold: time.Minute,
+		DeliverPolicy: jetstream.DeliverByStartSequencePolicy, OptStartSeq: sequence,
+	})
+}
+
+// poll starts a new consumer after a fetch that the library may have given up on, whose rest would be lost.
 func (c *streamClient) poll(consumer jetstream.Consumer) {
+	const fetchPatience = time.Second
+	next := uint64(1)
 	for range time.Tick(pollEvery) {
+		began := time.Now()
 		batch, err := consumer.FetchNoWait(2048)
 		if err != nil {
 			log.Fatal(err)
@@ -93,6 +102,11 @@ func (c *streamClient) poll(consumer jetstream.Consumer) {
 		var records []record
 		for m := range batch.Messages() {
 			records = append(records, m.Data())
+		}
+		if next += uint64(len(records)); time.Since(began) >= fetchPatience {
+			if consumer, err = c.consumerFrom(next); err != nil {
+				log.Fatal(err)
+			}
 		}
 		c.keep(records)
 	}
