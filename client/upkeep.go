@@ -13,7 +13,7 @@ type Drained struct {
 	Reason  string   `json:"reason,omitempty" doc:"If not: what it waits for."`
 }
 
-// Drain waits a few seconds for the node's whole log and pool to be flushed on
+// Drain waits a while for the node's whole log and pool to be flushed on
 // other hosts. Call it again until the answer is Drained.
 func (c *Client) Drain(ctx context.Context) (d Drained, err error) {
 	err = c.call(ctx, http.MethodPost, "/v1/drain", nil, nil, &d)

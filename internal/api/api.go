@@ -99,6 +99,7 @@ func newServer(config Config) *server {
 	s.routeStreams()
 	s.routeBlocks()
 	s.routeNode()
+	s.routeDrain()
 	s.routeAgents()
 	s.routePublic()
 	s.mux.HandleFunc(anyPath, s.unrouted)

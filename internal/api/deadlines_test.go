@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -141,5 +143,20 @@ func TestListsWaitTheirTurnAndOtherReadsDoNot(t *testing.T) {
 		equal(t, "the status", n.call("GET /v1/status", "").status, 200)
 		time.AfterFunc(time.Second, func() { n.server.limits.turns.common.Release(1) })
 		equal(t, "once one ends", n.call("GET /v1/claims", "").status, 200)
+	})
+}
+
+func TestADrainMayTakeLongerWithALargerPool(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		n.mesh.drainTakes = heartbeat + time.Second
+		wantFields(t, n.call("POST /v1/drain", ""), 200, `{"drained":false}`)
+		orphans := toJSON(batchRequest{slices.Repeat([]client.Request{relay(absentID(1))}, client.MaxBatch)})
+		for range 48 {
+			time.Sleep(time.Second) // or the claims would be the same
+			equal(t, "a batch", n.call("POST /v1/claims/batch", orphans).status, 200)
+		}
+		reply := n.call("POST /v1/drain", "")
+		wantFields(t, reply, 200, `{"drained":true}`)
+		equal(t, "the reply's start", reply.text[:2], " {")
 	})
 }

@@ -25,6 +25,7 @@ import (
 // fakeMesh is a ready node whose peer confirms everything, until a test says otherwise.
 type fakeMesh struct {
 	catchingUp, alone, overloaded atomic.Bool
+	drainTakes                    time.Duration
 	onConfirm                     atomic.Pointer[func(context.Context)]
 }
 
@@ -38,8 +39,8 @@ func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()
 
 func (m *fakeMesh) ConfirmRecords(context.Context) bool { return !m.alone.Load() }
 
-func (m *fakeMesh) Drain(context.Context) ([]string, error) {
-	if m.alone.Load() {
+func (m *fakeMesh) Drain(ctx context.Context) ([]string, error) {
+	if m.alone.Load() || sleep(ctx, m.drainTakes) != nil {
 		return nil, errors.New("no peer answers")
 	}
 	return []string{"n1", "n2"}, nil

@@ -31,10 +31,6 @@ func (s *server) routeNode() {
 		id: "add-records", method: http.MethodPost, path: "/v1/records",
 		summary: "Add signed enrolments, revocations or retirements", takes: jsonOf[client.Records](s),
 	}, s.addRecords)
-	answer(s, route{
-		id: "drain", method: http.MethodPost, path: "/v1/drain", operator: true,
-		summary: "Wait a few seconds for all that this node holds to be flushed on other hosts",
-	}, s.drain)
 	answer(s, route{id: "purge-pending", method: http.MethodDelete, path: "/v1/pending", summary: "Delete pending claims from this node"}, s.purgePending)
 }
 
@@ -69,14 +65,6 @@ func (s *server) digestClaims(before uint64) (ids [sha256.Size]byte, claims uint
 		return err
 	})
 	return ids, claims, err
-}
-
-func (s *server) drain(c *call, _ *OperatorParams) (client.Drained, error) {
-	holders, err := s.Mesh.Drain(c)
-	if err != nil {
-		return client.Drained{Reason: err.Error()}, nil
-	}
-	return client.Drained{Drained: true, Holders: holders}, nil
 }
 
 // purgePending deletes claims that were acknowledged, so an agent's token is not enough.
