@@ -14,27 +14,54 @@ import (
 // Every node decodes every claim, and a general CBOR decoder can tell that its
 // input was canonical only by encoding it again. So this reads the one shape
 // that a payload has, and the tests hold it equal to the library's round trip.
-func Decode(payload []byte) (Claim, ID, error) { return decode(reader{rest: payload}) }
+func Decode(payload []byte) (Claim, ID, error) { return DecodeInPlace(slices.Clone(payload)) }
 
-// DecodeInPlace is Decode without the copying. The claim's text and evidence
-// point into the payload, which must never change afterwards.
-func DecodeInPlace(payload []byte) (Claim, ID, error) {
-	return decode(reader{rest: payload, inPlace: true})
-}
-
-func decode(r reader) (Claim, ID, error) {
-	payload := r.rest
-	if len(payload) > MaxPayload {
-		return Claim{}, ID{}, fieldErrorf("payload", "is %d bytes; the limit is %d", len(payload), MaxPayload)
-	}
-	c := r.claim()
-	if r.err != nil {
-		return Claim{}, ID{}, r.err
-	}
-	if err := c.validate(); err != nil {
+// DecodeInPlace is Decode without the copying. The claim's text, parents and
+// evidence point into the payload, which must never change afterwards.
+func DecodeInPlace(payload []byte) (c Claim, id ID, err error) {
+	var d Decoder
+	if err := d.Decode(payload, &c, &id); err != nil {
 		return Claim{}, ID{}, err
 	}
-	return c, MakeID(c.clock(), sha256.Sum256(payload)), nil
+	return c, id, nil
+}
+
+// Decoder is DecodeInPlace for many payloads, with no allocation once it has grown. The zero value is ready.
+type Decoder struct {
+	evidence    []Evidence
+	confidences []uint16
+}
+
+// Reset takes back the memory of the claims decoded so far, which must no longer be used.
+func (d *Decoder) Reset() {
+	clear(d.evidence)
+	d.evidence, d.confidences = d.evidence[:0], d.confidences[:0]
+}
+
+// Decode fills in a claim and its id. After an error both are meaningless.
+func (d *Decoder) Decode(payload []byte, c *Claim, id *ID) error {
+	if len(payload) > MaxPayload {
+		return fieldErrorf("payload", "is %d bytes; the limit is %d", len(payload), MaxPayload)
+	}
+	r := reader{payload: payload}
+	if r.claim(c, d); r.err != nil {
+		return r.err
+	}
+	if err := c.validate(); err != nil {
+		return err
+	}
+	*id = MakeID(c.clock(), sha256.Sum256(payload))
+	return nil
+}
+
+// carve returns n more items from the end of a slab, which moves if it is full.
+func carve[T any](slab *[]T, n int) []T {
+	used := len(*slab)
+	if used+n > cap(*slab) {
+		*slab, used = make([]T, 0, 2*cap(*slab)+n), 0
+	}
+	*slab = (*slab)[:used+n]
+	return (*slab)[used : used+n : used+n]
 }
 
 // The parts of CBOR (RFC 8949) that a payload uses.
@@ -49,28 +76,31 @@ const (
 // The number of fields in wire and in wireEvidence.
 const wireItems, evidenceItems = 13, 2
 
-// reader takes canonical CBOR items from rest. After its first error, rest is
-// empty and every further item is zero.
+// reader takes canonical CBOR items from a payload. After its first error it is
+// at the end, and every further item is zero.
 type reader struct {
-	rest    []byte
-	inPlace bool
+	payload []byte
+	at      int
 	err     error
 }
 
 func (r *reader) fail(format string, args ...any) {
 	if r.err == nil {
-		r.rest, r.err = nil, fieldErrorf("payload", format, args...)
+		r.at, r.err = len(r.payload), fieldErrorf("payload", format, args...)
 	}
 }
 
+//go:noinline
+func (r *reader) reject(cause string) { r.fail("is not a claim: %s", cause) }
+
 func (r *reader) expect(ok bool, otherwise string) {
 	if !ok {
-		r.fail("is not a claim: %s", otherwise)
+		r.reject(otherwise)
 	}
 }
 
 // claim reads the fields of wire, in order.
-func (r *reader) claim() (c Claim) {
+func (r *reader) claim(c *Claim, d *Decoder) {
 	items := r.head(majorArray, math.MaxUint64)
 	version := r.head(majorUint, math.MaxUint64)
 	if version != 1 && version != 2 {
@@ -83,11 +113,12 @@ func (r *reader) claim() (c Claim) {
 	c.At = r.head(majorUint, math.MaxUint64)
 	c.Parents = r.parents()
 	c.Subject, c.Verdict, c.Body = r.text(), r.text(), r.text()
-	c.Evidence = r.evidence()
-	if len(r.rest) > 0 && r.rest[0] == null {
-		r.rest = r.rest[1:]
+	c.Evidence, c.Confidence, c.Run = r.evidence(d), nil, ""
+	if r.at < len(r.payload) && r.payload[r.at] == null {
+		r.at++
 	} else {
-		c.Confidence = new(uint16(r.head(majorUint, math.MaxUint16)))
+		c.Confidence = &carve(&d.confidences, 1)[0]
+		*c.Confidence = uint16(r.head(majorUint, math.MaxUint16))
 	}
 	flags := uint8(r.head(majorUint, math.MaxUint8))
 	c.Drop = dropOf(flags, r.head(majorUint, math.MaxUint64))
@@ -96,32 +127,28 @@ func (r *reader) claim() (c Claim) {
 		c.Run = r.text()
 	}
 	r.expect(version == c.version(), "its version is not the lowest that can express it")
-	r.expect(len(r.rest) == 0, "bytes follow its last item")
-	return c
+	r.expect(r.at == len(r.payload), "bytes follow its last item")
 }
 
-func (r *reader) parents() (parents []ID) {
+func (r *reader) parents() []ID {
 	ids := r.content(majorBytes)
 	r.expect(len(ids)%IDSize == 0, "its parents are not whole ids")
-	if n := len(ids) / IDSize; n > 0 {
-		parents = make([]ID, n)
+	if len(ids) < IDSize {
+		return nil
 	}
-	for i := range parents {
-		parents[i] = ID(ids[i*IDSize:])
-	}
-	return parents
+	return unsafe.Slice((*ID)(ids), len(ids)/IDSize)
 }
 
-func (r *reader) evidence() (list []Evidence) {
+func (r *reader) evidence(d *Decoder) (list []Evidence) {
 	// A list that is somewhat too long gets validate's clearer message.
 	if n := r.head(majorArray, 2*MaxEvidence); n > 0 {
-		list = make([]Evidence, n)
+		list = carve(&d.evidence, int(n))
 	}
 	for i := range list {
 		r.expect(r.head(majorArray, evidenceItems) == evidenceItems, "a piece of evidence is incomplete")
 		list[i].URI = r.text()
 		if hash := r.content(majorBytes); len(hash) > 0 {
-			list[i].SHA256 = r.keep(hash)
+			list[i].SHA256 = hash
 		}
 	}
 	return list
@@ -135,47 +162,54 @@ func (r *reader) exactly(into []byte) {
 
 func (r *reader) text() string {
 	content := r.content(majorText)
+	if len(content) == 0 {
+		return ""
+	}
 	r.expect(utf8.Valid(content), "its text is not UTF-8")
-	return unsafe.String(unsafe.SliceData(r.keep(content)), len(content))
+	return unsafe.String(unsafe.SliceData(content), len(content))
 }
 
-// keep returns content in memory that nobody will change.
-func (r *reader) keep(content []byte) []byte {
-	if r.inPlace {
-		return slices.Clip(content)
+func (r *reader) content(major byte) []byte {
+	n := int(r.head(major, MaxPayload))
+	end := r.at + n
+	if end > len(r.payload) {
+		r.reject(cutShort)
+		return nil
 	}
-	return slices.Clone(content)
+	r.at = end
+	return r.payload[end-n : end : end]
 }
 
-func (r *reader) content(major byte) []byte { return r.take(r.head(major, MaxPayload)) }
-
-func (r *reader) take(n uint64) (taken []byte) {
-	if r.expect(n <= uint64(len(r.rest)), "it ends inside an item"); r.err == nil {
-		taken, r.rest = r.rest[:n], r.rest[n:]
-	}
-	return taken
-}
+const cutShort = "it ends inside an item"
 
 // head reads the number that starts an item: its value, or its length.
 func (r *reader) head(major byte, most uint64) uint64 {
 	const oneByte, eightBytes = 24, 27 // below oneByte, the first byte holds the number itself
-	first := r.take(1)
-	if first == nil {
+	if r.at >= len(r.payload) {
+		r.reject(cutShort)
 		return 0
 	}
-	n := uint64(first[0] & 0x1f)
-	r.expect(first[0]>>5 == major && n <= eightBytes, "an item has the wrong type")
-	if n >= oneByte {
-		width := uint64(1) << (n - oneByte)
+	n := uint64(r.payload[r.at] ^ major<<5)
+	if r.at++; n > eightBytes {
+		r.reject("an item has the wrong type")
+		return 0
+	} else if n >= oneByte {
+		width := 1 << (n - oneByte)
+		if r.at+width > len(r.payload) {
+			r.reject(cutShort)
+			return 0
+		}
 		n = 0
-		for _, b := range r.take(width) {
+		for _, b := range r.payload[r.at : r.at+width] {
 			n = n<<8 | uint64(b)
 		}
-		if n < oneByte || n>>(4*width) == 0 { // it fits in half the width
+		if r.at += width; n < oneByte || n>>(4*width) == 0 { // it fits in half the width
 			r.fail("is not in canonical form")
+			return 0
 		}
 	}
-	if r.expect(n <= most, "a number is too large"); r.err != nil {
+	if n > most {
+		r.reject("a number is too large")
 		return 0
 	}
 	return n

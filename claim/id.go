@@ -86,7 +86,7 @@ func FindingOf(subject, verdict, body string) FindingID {
 	if verdict == "" {
 		domain, statement = "echomem finding by body 1\n", body
 	}
-	b := append(make([]byte, 0, 1024), domain...)
+	b := append(make([]byte, 0, 512), domain...)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(subject)))
 	return sha256.Sum256(append(append(b, subject...), statement...))
 }

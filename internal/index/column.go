@@ -28,6 +28,8 @@ type Column struct {
 	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
 	chunks     []*[chunkSize]byte
 	firstChunk uint64
+	// writtenAt is how many pages were in files at each of the last few Freezes, oldest first.
+	writtenAt []uint64
 }
 
 // First returns the offset from which the column holds every byte.
@@ -48,6 +50,10 @@ func (c *Column) StartAt(offset uint64) {
 func (c *Column) Append(b []byte) (offset uint64) {
 	offset = c.length
 	c.db.unflushed += len(b)
+	if room := c.inMemory(offset); len(b) <= len(room) {
+		c.length += uint64(copy(room, b))
+		return offset
+	}
 	for len(b) > 0 {
 		i := c.length/chunkSize - c.firstChunk
 		if i == uint64(len(c.chunks)) {
@@ -59,11 +65,23 @@ func (c *Column) Append(b []byte) (offset uint64) {
 	return offset
 }
 
-// Prefetch starts to load the bytes at an offset, if they are in memory.
-func (c *Column) Prefetch(offset uint64) {
+// inMemory returns a chunk from an offset on, or nil.
+func (c *Column) inMemory(offset uint64) []byte {
 	if i := offset/chunkSize - c.firstChunk; i < uint64(len(c.chunks)) {
-		prefetch(unsafe.Pointer(&c.chunks[i][offset%chunkSize]))
+		return c.chunks[i][offset%chunkSize:]
 	}
+	return nil
+}
+
+// Prefetch starts to load the row at an offset, or half a cache line's worth of a column without rows.
+// It reports whether that is in memory. If not, reading it takes a system call.
+func (c *Column) Prefetch(offset uint64) (inMemory bool) {
+	b := c.inMemory(offset)
+	if len(b) > 0 {
+		prefetch(unsafe.Pointer(&b[0]))
+		prefetch(unsafe.Pointer(&b[min(len(b), max(c.spec.Row, cacheLine/2))-1]))
+	}
+	return len(b) > 0
 }
 
 // ReadAt fills p from offset. Offsets come from the index itself, so a range
@@ -71,6 +89,10 @@ func (c *Column) Prefetch(offset uint64) {
 func (c *Column) ReadAt(p []byte, offset uint64) error {
 	if offset > c.length || uint64(len(p)) > c.length-offset {
 		return fmt.Errorf("%w: %d bytes at %d lie outside column %s", ErrCorrupt, len(p), offset, c.spec.Name)
+	}
+	if b := c.inMemory(offset); len(p) <= len(b) && offset >= c.first {
+		copy(p, b)
+		return nil
 	}
 	if offset < c.first && len(p) > 0 {
 		n := min(uint64(len(p)), c.first-offset)
@@ -147,9 +169,10 @@ func (c *Column) page(number uint64) []byte {
 	return c.chunks[number/chunkPages-c.firstChunk][number%chunkPages*pageContent:][:size]
 }
 
-// forget drops from memory all but the last of the pages that are in files.
+// forget drops from memory the pages that are in files, but for those of the last few commits.
 func (c *Column) forget(written uint64) {
-	if keep := (written - min(written, c.db.geometry.keptPages)) / chunkPages; keep > c.firstChunk {
+	c.writtenAt = append(c.writtenAt[max(len(c.writtenAt)-c.db.geometry.olderCommits, 0):], written)
+	if keep := c.writtenAt[0] / chunkPages; keep > c.firstChunk {
 		c.chunks, c.firstChunk = append([]*[chunkSize]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
 	}
 }

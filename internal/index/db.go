@@ -53,13 +53,13 @@ type geometry struct {
 	partBlocks     int    // blocks that share one list of fences and one filter
 	smallRun       int64  // runs under this size count as equal when merging
 	largeMerge     int64  // merges over this size have a goroutine of their own
-	keptPages      uint64 // a column's newest pages, which are read most, stay in memory
+	olderCommits   int    // that stay in memory beside the newest, since new claims mostly cite recent ones
 	leastFilePages uint64 // before a column starts a new file
 }
 
 var defaultGeometry = geometry{
 	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
-	keptPages: 1024, leastFilePages: 256,
+	olderCommits: 2, leastFilePages: 256,
 }
 
 // DB is a set of tables and columns that are committed together.
@@ -108,7 +108,7 @@ func open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec, g ge
 	tables = append(slices.Clip(tables), TableSpec{Name: Carried})
 	db := &DB{fs: fs, dir: dir, geometry: g, specs: tables, cache: new(cache), files: map[uint64]*file{}, committed: make([]columnState, len(columns))}
 	for i, spec := range tables {
-		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: memtable{order: new(order)}})
+		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: newMemtable(1)})
 	}
 	for i, spec := range columns {
 		db.columns = append(db.columns, Column{db: db, number: i, spec: &spec, carried: db.Table(Carried)})

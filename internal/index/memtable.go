@@ -3,7 +3,8 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"unsafe"
 )
@@ -37,9 +38,12 @@ func (a arena) key(at uint32) []byte {
 func (a arena) previous(at uint32) uint32 { return binary.LittleEndian.Uint32(a[at+6:]) }
 
 // tagSeed is secret, so that nobody can choose keys that crowd one cell.
-var tagSeed = maphash.MakeSeed()
+var tagSeed = rand.Uint64()
 
-func tagOf(key []byte) uint32 { return uint32(maphash.Bytes(tagSeed, key)) }
+func tagOf(hash uint64) uint32 {
+	hash = (hash ^ tagSeed) * goldenRatio
+	return uint32((hash ^ hash>>32) * goldenRatio >> 32)
+}
 
 // memtable is a table's writes since a Freeze. A write only appends, so a copy of
 // this struct is an unchanging view, which may be read while the writer goes on:
@@ -51,15 +55,34 @@ type memtable struct {
 	// when the arena moves, so do they.
 	cells []atomic.Uint64
 	keys  int // in cells
-	// top is the greatest head. Most lookups of a new id end at it.
-	top   uint64
+	// bottom and top are the least and greatest heads. Where keys rise, they spare most lookups the cells.
+	bottom, top uint64
+	// epoch counts a table's memtables, from 1.
+	epoch uint32
 	order *order
+}
+
+func newMemtable(epoch uint32) memtable {
+	return memtable{bottom: math.MaxUint64, epoch: epoch, order: new(order)}
+}
+
+// spans reports whether a key with a head could be in the memtable.
+func (m *memtable) spans(head uint64) bool { return head >= m.bottom && head <= m.top }
+
+// home returns the first cell in which to look for a tag.
+func (m *memtable) home(tag uint32) int { return int(uint64(tag) * uint64(len(m.cells)) >> 32) }
+
+func (m *memtable) after(cell int) int {
+	if cell+1 == len(m.cells) {
+		return 0
+	}
+	return cell + 1
 }
 
 // find returns the key's cell and its newest entry or, with 0, the empty cell where it would go.
 func (m *memtable) find(key []byte, tag uint32) (cell *atomic.Uint64, at uint32) {
-	all, mask := m.arena[:cap(m.arena)], uint32(len(m.cells)-1)
-	for i := tag & mask; ; i = (i + 1) & mask {
+	all := m.arena[:cap(m.arena)]
+	for i := m.home(tag); ; i = m.after(i) {
 		c := m.cells[i].Load()
 		if c == 0 || uint32(c>>32) == tag && bytes.Equal(all.key(uint32(c)), key) {
 			return &m.cells[i], uint32(c)
@@ -69,7 +92,7 @@ func (m *memtable) find(key []byte, tag uint32) (cell *atomic.Uint64, at uint32)
 
 // get needs cells, unless the memtable is empty.
 func (m *memtable) get(key []byte, head uint64, tag uint32) (value []byte, ok bool) {
-	if m.keys == 0 || head > m.top {
+	if !m.spans(head) {
 		return nil, false
 	}
 	_, at := m.find(key, tag)
@@ -85,7 +108,22 @@ func (m *memtable) get(key []byte, head uint64, tag uint32) (value []byte, ok bo
 
 func (m *memtable) prefetch(tag uint32) {
 	if len(m.cells) > 0 {
-		prefetch(unsafe.Pointer(&m.cells[tag&uint32(len(m.cells)-1)]))
+		prefetch(unsafe.Pointer(&m.cells[m.home(tag)]))
+	}
+}
+
+// prefetchEntry starts to load the first entry with a tag, and reports whether there is one.
+func (m *memtable) prefetchEntry(tag uint32) bool {
+	for i := m.home(tag); ; i = m.after(i) {
+		c := m.cells[i].Load()
+		if c == 0 {
+			return false
+		} else if uint32(c>>32) == tag {
+			entry := m.arena[uint32(c):cap(m.arena)]
+			prefetch(unsafe.Pointer(&entry[0]))
+			prefetch(unsafe.Pointer(&entry[min(len(entry), cacheLine)-1]))
+			return true
+		}
 	}
 }
 
@@ -98,16 +136,16 @@ func (m *memtable) put(key, value []byte, previous uint32) uint32 {
 	binary.LittleEndian.PutUint32(b[2:], uint32(len(value)))
 	binary.LittleEndian.PutUint32(b[6:], previous)
 	copy(b[entryHeader+copy(b[entryHeader:], key):], value)
-	m.top = max(m.top, headOf(key))
+	head := headOf(key)
+	m.bottom, m.top = min(m.bottom, head), max(m.top, head)
 	return uint32(at)
 }
 
 // putHashed is put for a table with Lookups. Entries from unseen on are in no view yet, and may be overwritten.
-func (m *memtable) putHashed(key, value []byte, unseen int) {
-	if 2*m.keys >= len(m.cells) {
+func (m *memtable) putHashed(key, value []byte, tag uint32, unseen int) {
+	if 3*m.keys >= 2*len(m.cells) {
 		m.rehash(max(2*len(m.cells), leastCells))
 	}
-	tag := tagOf(key)
 	cell, at := m.find(key, tag)
 	if at == 0 {
 		m.keys++
@@ -120,7 +158,7 @@ func (m *memtable) putHashed(key, value []byte, unseen int) {
 	cell.Store(uint64(tag)<<32 | uint64(m.put(key, value, at)))
 }
 
-const leastArena, leastCells = 4 << 10, 64
+const leastArena, leastCells, cacheLine = 4 << 10, 64, 64
 
 // reserve makes room for an entry.
 func (m *memtable) reserve(size int) {
@@ -136,13 +174,13 @@ func (m *memtable) reserve(size int) {
 
 // rehash moves the cells to new memory, so that views keep the old.
 func (m *memtable) rehash(size int) {
-	old, mask := m.cells, uint32(size-1)
+	old := m.cells
 	m.cells = make([]atomic.Uint64, size)
 	for i := range old {
 		if c := old[i].Load(); c != 0 {
-			j := uint32(c>>32) & mask
+			j := m.home(uint32(c >> 32))
 			for m.cells[j].Load() != 0 {
-				j = (j + 1) & mask
+				j = m.after(j)
 			}
 			m.cells[j].Store(c)
 		}
@@ -151,10 +189,12 @@ func (m *memtable) rehash(size int) {
 
 // successor returns an empty memtable with room for a little more than this one holds.
 func (m *memtable) successor() memtable {
-	return memtable{
-		arena: make(arena, firstEntry, len(m.arena)+len(m.arena)/8+leastArena),
-		cells: make([]atomic.Uint64, len(m.cells)), order: new(order),
+	next := newMemtable(m.epoch + 1)
+	next.arena = make(arena, firstEntry, len(m.arena)+len(m.arena)/8+leastArena)
+	if m.keys > 0 {
+		next.cells = make([]atomic.Uint64, max(2*m.keys, leastCells))
 	}
+	return next
 }
 
 func (m *memtable) empty() bool { return len(m.arena) <= firstEntry }

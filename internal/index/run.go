@@ -112,12 +112,16 @@ func (r *run) noteMiss(p *part) error {
 	return nil
 }
 
-// get appends key's value to buf[:0]. head and hash are key's.
-func (r *run) get(c *cache, key []byte, head, hash uint64, buf []byte) (value []byte, ok bool, err error) {
-	p := &r.parts[r.bounds.floor(key, head)]
-	if f := p.filter.Load(); f != nil && !f.mayHold(hash) {
-		return nil, false, nil
-	}
+// spans reports whether a key with a head could be in the run.
+func (r *run) spans(head uint64) bool { return head >= r.firstHead && head <= r.lastHead }
+
+func (p *part) mayHold(hash uint64) bool {
+	f := p.filter.Load()
+	return f == nil || f.mayHold(hash)
+}
+
+// search appends to buf[:0] the value of a key that belongs in a part.
+func (r *run) search(c *cache, p *part, key []byte, head uint64, buf []byte) (value []byte, ok bool, err error) {
 	list, err := r.blocksOf(p)
 	if err != nil {
 		return nil, false, err

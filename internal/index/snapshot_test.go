@@ -13,7 +13,7 @@ import (
 // A snapshot is read with no lock, while writes, commits and merges go on.
 func TestASnapshotHoldsWhatWasPublished(t *testing.T) {
 	g := tinyGeometry
-	g.keptPages = 2
+	g.olderCommits = 1
 	db, err := open(disktest.New(), testDir, testTables, testColumns, g)
 	must(t, err)
 	m, rng := newModel(), rand.New(rand.NewPCG(4, 4))

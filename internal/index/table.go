@@ -31,35 +31,33 @@ func (t *Table) settled() *settledTable {
 // Put copies an entry into the table. The last write to a key wins. It panics if
 // the key is longer than MaxKey.
 func (t *Table) Put(key, value []byte) {
+	if t.reserve(key, value); t.spec.Lookups {
+		t.active.putHashed(key, value, tagOf(hashKey(key)), t.published)
+	} else {
+		t.active.put(key, value, 0)
+	}
+}
+
+func (t *Table) reserve(key, value []byte) {
 	if len(key) > MaxKey {
 		panic(fmt.Sprintf("index: a key of %d bytes for table %s", len(key), t.spec.Name))
 	}
 	size := entryHeader + len(key) + len(value)
 	t.active.reserve(size)
 	t.db.unflushed += size + entryOverhead
-	if t.spec.Lookups {
-		t.active.putHashed(key, value, t.published)
-	} else {
-		t.active.put(key, value, 0)
-	}
 }
 
 // Prefetch starts to load the memory that a Get or Put of key will look at first.
 // Called for each key of a batch beforehand, it lets their cache misses overlap.
-func (t *Table) Prefetch(key []byte) {
-	tag := tagOf(key)
-	t.active.prefetch(tag)
-	for _, m := range t.settled().memtables {
-		m.prefetch(tag)
-	}
-}
+func (t *Table) Prefetch(key []byte) { t.active.prefetch(tagOf(hashKey(key))) }
 
 // Get appends the key's value to buf[:0].
 func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 	if !t.spec.Lookups {
 		return t.getByScan(key, buf)
 	}
-	head, tag := headOf(key), tagOf(key)
+	head, hash := headOf(key), hashKey(key)
+	tag := tagOf(hash)
 	if value, ok := t.active.get(key, head, tag); ok {
 		return append(buf[:0], value...), true, nil
 	}
@@ -69,13 +67,14 @@ func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 			return append(buf[:0], value...), true, nil
 		}
 	}
-	hash := hashKey(key)
 	for _, r := range settled.runs {
-		if head < r.firstHead || head > r.lastHead {
+		if !r.spans(head) {
 			continue
 		}
-		if value, ok, err = r.get(t.db.cache, key, head, hash, buf); ok || err != nil {
-			return value, ok, err
+		if p := &r.parts[r.bounds.floor(key, head)]; p.mayHold(hash) {
+			if value, ok, err = r.search(t.db.cache, p, key, head, buf); ok || err != nil {
+				return value, ok, err
+			}
 		}
 	}
 	return nil, false, nil

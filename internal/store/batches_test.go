@@ -16,7 +16,7 @@ func TestLargeBatchesSideBySide(t *testing.T) {
 	w := newWorld(t, 3, 20)
 	s := w.open(disktest.New())
 	ingest(t, s, w.grow(300)...)
-	claims := w.grow(2 * leastCheckBatch)
+	claims := w.grow(2 * pieceBlocks)
 	var senders sync.WaitGroup
 	for range 3 {
 		order := w.deliveries(claims)

@@ -4,172 +4,182 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
-	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
-
-// candidate is a block on its way in. Its Status is 0 until it has an outcome.
-type candidate struct {
-	result *Result
-	block  claim.Block
-	source uint64
-	origin string
-	key    *sig.Verifier
-	tally.Entry
-}
-
-func (c *candidate) refuse(err error) { c.result.Status, c.result.Err = Refused, err }
 
 // batch is the blocks of one Ingest. All but its results is used again.
 type batch struct {
 	results []Result
-	all     []candidate
+	pieces  []*piece
 	sound   []*candidate // those that the checks gave no outcome, in id order
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var (
+	batches = sync.Pool{New: func() any { return new(batch) }}
+	pieces  = sync.Pool{New: func() any { return new(piece) }}
+)
 
 func (b *batch) recycle() {
-	clear(b.all) // they point into the caller's memory
-	b.results = nil
+	for _, p := range b.pieces {
+		p.clear()
+		pieces.Put(p)
+	}
+	clear(b.pieces)
+	clear(b.sound)
+	b.results, b.pieces, b.sound = nil, b.pieces[:0], b.sound[:0]
 	batches.Put(b)
 }
 
-// checker decodes and verifies blocks. It changes nothing, and is safe for concurrent use.
+// checker does all that blocks need which needs no writer. It changes nothing, and is safe for concurrent use.
 type checker struct {
 	signers Signers
 	prepare func(*tally.Entry)
-	read    func(func(ledger.Reader) error) error
+	read    func(func(tally.Pinned) error) error
 	// cores holds a token for each piece of a large batch that is being checked.
 	cores chan struct{}
+	// fromDisk is set while lookups are as slow as a disk. They are then made side by side.
+	fromDisk atomic.Bool
+
+	mu   sync.RWMutex
+	keys map[claim.EnrolmentID]*sig.Verifier // of the enrolments met so far; a key never changes
 }
 
-// sharedCores returns how many cores large batches may be checked on. Accepting
-// is serial and sets the pace, so where there are many it is left its own.
-func sharedCores() int {
+func newChecker(signers Signers, prepare func(*tally.Entry), read func(func(tally.Pinned) error) error) *checker {
+	// The writer sets the pace, so where there are many cores it is left its own.
 	cores := runtime.GOMAXPROCS(0)
 	if cores > 4 {
-		return cores - 1
+		cores--
 	}
-	return cores
+	return &checker{signers: signers, prepare: prepare, read: read, cores: make(chan struct{}, cores), keys: map[claim.EnrolmentID]*sig.Verifier{}}
 }
 
-// A signature costs less in a larger batch, so work is shared out only in pieces of these sizes.
-const leastCheckBatch, mostCheckBatch = 256, 4096
+const (
+	// pieceBlocks is enough for signatures to cost their least, and few enough to stay in a core's cache.
+	pieceBlocks = 256
+
+	// Lookups wait for the disk if they take so long a block in a store so large. The system's cache
+	// holds a smaller one, and slowness then means a crowded machine, which more threads would not help.
+	diskLookup, leastOnDisk = 20 * time.Microsecond, 2_000_000
+	// So many pieces of this size then read at once.
+	diskReaders, diskPieceBlocks = 16, 16
+)
+
+// provenance is where blocks come from, which says what is left to check.
+type provenance uint8
+
+const (
+	foreign provenance = iota
+	signedHere
+	// A block in the log was checked before it was written. An enrolment that is unknown for now is merely uncounted.
+	stored
+)
 
 // check refuses the blocks that are malformed, foreign or forged. It judges no parent.
-func (k *checker) check(blocks []claim.Block, signedHere bool) (*batch, error) {
-	b := batches.Get().(*batch)
-	b.results, b.all, b.sound = make([]Result, len(blocks)), slices.Grow(b.all[:0], len(blocks))[:len(blocks)], b.sound[:0]
-	for i := range b.all {
-		b.all[i].result, b.all[i].block = &b.results[i], blocks[i]
+func (k *checker) check(blocks []claim.Block, from provenance) (*batch, error) {
+	b, size, limit := batches.Get().(*batch), pieceBlocks, k.cores
+	if k.fromDisk.Load() {
+		size, limit = diskPieceBlocks, make(chan struct{}, diskReaders)
 	}
-	if err := k.checkAll(b.all, signedHere); err != nil {
+	b.results = make([]Result, len(blocks))
+	for i, n := 0, max(len(blocks)/size, min(len(blocks), 1)); i < n; i++ {
+		p, start, end := pieces.Get().(*piece), i*len(blocks)/n, (i+1)*len(blocks)/n
+		p.fill(blocks[start:end], b.results[start:end])
+		b.pieces = append(b.pieces, p)
+	}
+	if err := k.checkPieces(b.pieces, limit, from); err != nil {
 		return b, err
 	}
-	for i := range b.all {
-		if b.results[i].Status == 0 {
-			b.sound = append(b.sound, &b.all[i])
-		}
+	for _, p := range b.pieces {
+		b.sound = append(b.sound, p.open...)
 	}
-	slices.SortFunc(b.sound, func(a, b *candidate) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(b.sound, func(a, b *candidate) int { return compareIDs(&a.ID, &b.ID) })
 	return b, nil
 }
 
-// checkAll checks blocks on as many cores as it can use.
-func (k *checker) checkAll(all []candidate, signedHere bool) error {
-	if len(all) < 2*leastCheckBatch {
-		return k.checkPiece(all, signedHere)
+func compareIDs(a, b *claim.ID) int {
+	if x, y := a.Clock(), b.Clock(); x < y {
+		return -1
+	} else if x > y {
+		return 1
 	}
-	pieces := max(min(cap(k.cores), len(all)/leastCheckBatch), (len(all)-1)/mostCheckBatch+1)
+	return a.Compare(*b)
+}
+
+// checkPieces checks as many at once as limit has room for.
+func (k *checker) checkPieces(all []*piece, limit chan struct{}, from provenance) (err error) {
+	if len(all) <= 1 || cap(limit) == 1 {
+		for i := 0; i < len(all) && err == nil; i++ {
+			err = k.checkPiece(all[i], from)
+		}
+		return err
+	}
 	var group errgroup.Group
-	for piece := range slices.Chunk(all, (len(all)-1)/pieces+1) {
-		k.cores <- struct{}{}
+	for _, p := range all {
+		limit <- struct{}{}
 		group.Go(func() error {
-			defer func() { <-k.cores }()
-			return k.checkPiece(piece, signedHere)
+			defer func() { <-limit }()
+			return k.checkPiece(p, from)
 		})
 	}
 	return group.Wait()
 }
 
-func (k *checker) checkPiece(piece []candidate, signedHere bool) error {
-	for i := range piece {
-		if err := k.decode(&piece[i]); err != nil {
-			piece[i].refuse(err)
-		}
+func (k *checker) checkPiece(p *piece, from provenance) error {
+	if p.decode(k.prepare); from != stored {
+		k.findKeys(p)
 	}
-	if signedHere {
-		return nil
-	}
-	err := k.read(func(r ledger.Reader) error { return markDuplicates(r, piece) })
-	if err == nil {
-		checkSignatures(piece)
-	}
-	return err
-}
-
-// decode reads a candidate's block, and finds its signer.
-func (k *checker) decode(c *candidate) (err error) {
-	if c.Claim, c.ID, err = claim.DecodeInPlace(c.block.Payload); err != nil {
-		return err
-	}
-	c.result.ID, c.Size = c.ID, c.block.Size()
-	k.prepare(&c.Entry)
-	if c.Claim.Lab != k.signers.Lab() {
-		return ErrOtherLab
-	}
-	signer, known := k.signers.Signer(c.Claim.Enrolment)
-	if c.origin, c.key = signer.Origin, signer.Key; !known {
-		return ErrUnknownEnrolment
-	}
-	return nil
-}
-
-// markDuplicates spares a signature check for each block that is held with that very signature.
-func markDuplicates(r ledger.Reader, piece []candidate) error {
-	for i := range piece {
-		c := &piece[i]
-		if c.result.Status != 0 {
-			continue
-		}
-		seq, held, err := r.SeqOf(&c.ID)
-		if err != nil {
+	return k.read(func(now tally.Pinned) error {
+		began := time.Now()
+		if err := p.lookUp(now.Ledger); err != nil {
 			return err
-		} else if !held {
-			continue
 		}
-		if record, err := r.Record(seq); err != nil {
-			return err
-		} else if record.Signature == c.block.Signature {
-			c.result.Status, c.result.Seq = Duplicate, seq
+		if n := len(p.open); n >= diskPieceBlocks {
+			k.fromDisk.Store(now.Ledger.Held() >= leastOnDisk && time.Since(began) > time.Duration(n)*diskLookup)
 		}
-	}
-	return nil
+		if from == foreign {
+			p.checkSignatures()
+		}
+		return p.lookAhead(now)
+	})
 }
 
-var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
+// findKeys gives each block its signer's key, or refuses it. In a loop of its own, the cache misses overlap.
+func (k *checker) findKeys(p *piece) {
+	k.mu.RLock()
+	for _, c := range p.open {
+		c.key = k.keys[c.Claim.Enrolment]
+	}
+	k.mu.RUnlock()
+	lab := k.signers.Lab()
+	for _, c := range p.open {
+		if c.Claim.Lab != lab {
+			c.refuse(ErrOtherLab)
+		} else if c.key != nil {
+			continue
+		} else if signer, known := k.signers.Signer(c.Claim.Enrolment); known {
+			k.mu.Lock()
+			c.key, k.keys[c.Claim.Enrolment] = signer.Key, signer.Key
+			k.mu.Unlock()
+		} else {
+			c.refuse(ErrUnknownEnrolment)
+		}
+	}
+	p.dropSettled()
+}
 
-func checkSignatures(piece []candidate) {
-	batch := signatureBatches.Get().(*sig.Batch)
-	defer signatureBatches.Put(batch)
-	for i := range piece {
-		if c := &piece[i]; c.result.Status == 0 {
-			batch.Add(c.key, c.ID.SignedMessage(), c.block.Signature)
-		}
+// isSigned reports whether a block is a sound claim of this lab, with a good signature.
+func (k *checker) isSigned(block claim.Block) bool {
+	c, id, err := claim.DecodeInPlace(block.Payload)
+	if err != nil || c.Lab != k.signers.Lab() {
+		return false
 	}
-	valid := batch.Verify()
-	for i := range piece {
-		if c := &piece[i]; c.result.Status == 0 {
-			if !valid[0] {
-				c.refuse(ErrBadSignature)
-			}
-			valid = valid[1:]
-		}
-	}
+	signer, known := k.signers.Signer(c.Enrolment)
+	return known && signer.Key.Verify(id.SignedMessage(), block.Signature)
 }

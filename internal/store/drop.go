@@ -124,8 +124,7 @@ func (s *Store) Reclaim(ctx context.Context, tracer Tracer) error {
 }
 
 func (s *Store) isSigned(r blocklog.Record) bool {
-	c := &candidate{result: new(Result), block: r.Block}
-	return s.checker.decode(c) == nil && c.key.Verify(c.ID.SignedMessage(), r.Signature)
+	return s.checker.isSigned(r.Block)
 }
 
 func (s *Store) sieve(ctx context.Context, tracer Tracer) error {

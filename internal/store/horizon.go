@@ -103,7 +103,7 @@ func (w *writer) refuseExpired(c *candidate, vouched uint64) (refused bool, err 
 	if max(c.ID.Clock(), vouched) >= w.floor.Load() {
 		return false, nil
 	}
-	_, held, err := w.find(&c.ID)
+	_, held, err := w.find(&c.ID, &c.hints[0])
 	if !held && err == nil {
 		c.refuse(ErrExpired)
 	}

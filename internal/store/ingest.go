@@ -61,12 +61,12 @@ type Checked struct {
 
 // Check starts to decode and verify blocks for a later Ingest, and returns at
 // once. It changes nothing. A caller with a stream of batches reads and checks
-// the next ones while the last is being accepted.
+// the next ones while the last is being accepted. The slice must not change until that Ingest returns.
 func (s *Store) Check(blocks []claim.Block) *Checked {
 	c := &Checked{done: make(chan struct{})}
 	go func() {
 		defer close(c.done)
-		c.batch, c.err = s.checker.check(blocks, false)
+		c.batch, c.err = s.checker.check(blocks, foreign)
 	}()
 	return c
 }
@@ -79,17 +79,20 @@ func (s *Store) Check(blocks []claim.Block) *Checked {
 // them again is safe. It keeps no reference to the blocks.
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
 	var b *batch
-	if o.Checked == nil {
-		b, err = s.checker.check(blocks, o.SignedHere)
-	} else {
+	switch {
+	case o.Checked != nil:
 		<-o.Checked.done
 		b, err = o.Checked.batch, o.Checked.err
+	case o.SignedHere:
+		b, err = s.checker.check(blocks, signedHere)
+	default:
+		b, err = s.checker.check(blocks, foreign)
 	}
 	defer b.recycle()
 	for sound := b.sound; len(sound) > 0 && err == nil; {
 		n, bytes := 0, 0
 		for ; n < min(len(sound), admitBlocks) && bytes < admitBytes; n++ {
-			bytes += sound[n].block.Size()
+			bytes += sound[n].Size
 		}
 		err = s.write(func(w *writer) error { return w.admit(sound[:n], o) })
 		sound = sound[n:]

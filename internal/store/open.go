@@ -131,7 +131,7 @@ func (s *Store) assemble() error {
 	s.health = newHealth(*o, s.changes.signal, s.log.Bytes)
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
-		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db,
+		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
 		generation: h.Generation,
 	}
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
@@ -140,7 +140,7 @@ func (s *Store) assemble() error {
 	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers, s.writer.ledger); err != nil {
 		return err
 	}
-	s.checker = &checker{o.Signers, s.writer.tally.Prepare, s.readLedger, make(chan struct{}, sharedCores())}
+	s.checker = newChecker(o.Signers, s.writer.tally.Prepare, s.Read)
 	s.ranges = &ranges{read: s.Read, folded: folded{claims: h.Folded}}
 	s.checkpoints = &checkpoints{
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,

@@ -5,17 +5,19 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// plan is the blocks that one write to the log will accept, parents first: at most
-// admitBlocks. Nothing is indexed until that write has succeeded.
+// plan is the blocks that one turn of the writer will accept, parents first: at most
+// admitBlocks. Nothing is indexed until it is in the log.
 type plan struct {
 	first   uint64 // the seq that the first block will get
 	entries []*tally.Entry
+	hints   []*index.Hint // of their ids
 	records []blocklog.Record
 	sources []uint64
-	parents []uint64 // the memory of the entries' Parents
+	ends    []int
 	// cells is a hash table of positions in entries, counted from 1. Ids end in
 	// a hash, and a plan is too short for crowding the table to be worth anything.
 	cells [4 * admitBlocks]uint16
@@ -29,17 +31,8 @@ func (p *plan) start(first uint64) {
 	}
 	clear(p.entries)
 	clear(p.records)
-	p.sources = p.sources[:0]
-	p.first, p.entries, p.records, p.parents, p.used = first, p.entries[:0], p.records[:0], p.parents[:0], p.used[:0]
-}
-
-// seqs returns room for so many seqs, until the next start.
-func (p *plan) seqs(n int) []uint64 {
-	if len(p.parents)+n > cap(p.parents) {
-		p.parents = make([]uint64, 0, 2*(cap(p.parents)+n))
-	}
-	p.parents = p.parents[:len(p.parents)+n]
-	return p.parents[len(p.parents)-n:]
+	clear(p.hints)
+	p.first, p.entries, p.hints, p.records, p.sources, p.used = first, p.entries[:0], p.hints[:0], p.records[:0], p.sources[:0], p.used[:0]
 }
 
 // cell returns the cell that holds id, or the empty one where it would go.
@@ -56,9 +49,20 @@ func (p *plan) add(c *candidate) {
 	c.Seq = p.first + uint64(len(p.entries))
 	c.result.Status, c.result.Seq = Accepted, c.Seq
 	cell := p.cell(&c.ID)
-	p.sources = append(p.sources, c.source)
-	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: c.block})
+	p.sources, p.hints = append(p.sources, c.source), append(p.hints, &c.hints[0])
+	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: *c.block})
 	*cell, p.used = uint16(len(p.entries)), append(p.used, cell)
+}
+
+// stretches cuts the plan into ranges of about a number of bytes, and returns where each ends.
+func (p *plan) stretches(size int) []int {
+	p.ends = p.ends[:0]
+	for i, bytes := 0, 0; i < len(p.entries); i++ {
+		if bytes += p.entries[i].Size; bytes >= size || i+1 == len(p.entries) {
+			p.ends, bytes = append(p.ends, i+1), 0
+		}
+	}
+	return p.ends
 }
 
 // seqOf returns the seq that a block will get.

@@ -27,13 +27,18 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 		report(problem)
 	}
 	err = s.readLedger(func(accepted ledger.Reader) error {
-		return s.scanRecords(s.poolLog, 0, reportGap, func(c *candidate, r blocklog.Record) error {
+		return s.scanRecords(s.poolLog, 0, reportGap, func(r blocklog.Record) error {
+			decoded, id, err := claim.DecodeInPlace(r.Payload)
+			if err != nil {
+				return unknownRecord(s.poolLog, &r, err)
+			}
+			c := unchecked(r.Block, id, decoded)
 			_, held, err := accepted.SeqOf(&c.ID)
 			if held || err != nil {
 				return err
 			}
 			c.result.Missing, err = accepted.Missing(c.Claim.Parents)
-			s.pool.Restore(new(c.orphan()), r.Position)
+			s.pool.Restore(new(c.orphan(s.options.Signers)), r.Position)
 			return err
 		})
 	})
@@ -45,8 +50,8 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 // is appended again once the ancestor is back, so the log is never rewritten.
 func (s *Store) replay(report func(problem string)) error {
 	var batch replayBatch
-	err := s.scanRecords(s.log, s.now().ledger.End, report, func(c *candidate, r blocklog.Record) error {
-		batch.candidates, batch.records = append(batch.candidates, c), append(batch.records, r)
+	err := s.scanRecords(s.log, s.now().ledger.End, report, func(r blocklog.Record) error {
+		batch.blocks, batch.records = append(batch.blocks, r.Block), append(batch.records, r)
 		if batch.bytes += r.Size(); batch.bytes < admitBytes && len(batch.records) < admitBlocks {
 			return nil
 		}
@@ -68,15 +73,25 @@ func (s *Store) replay(report func(problem string)) error {
 }
 
 type replayBatch struct {
-	candidates []*candidate
-	records    []blocklog.Record
-	bytes      int
-	leftOut    int // of all the batches so far
+	blocks  []claim.Block
+	records []blocklog.Record
+	bytes   int
+	leftOut int // of all the batches so far
 }
 
 // replayAll indexes a batch and empties it.
 func (s *Store) replayAll(batch *replayBatch) error {
-	leftOut, err := s.writer.replay(batch.candidates, batch.records)
+	b, err := s.checker.check(batch.blocks, stored)
+	defer b.recycle()
+	for i := range b.results {
+		if r := &b.results[i]; r.Status == Refused && err == nil {
+			err = unknownRecord(s.log, &batch.records[i], r.Err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	leftOut, err := s.writer.replay(b.pieces, batch.records)
 	if *batch = (replayBatch{leftOut: batch.leftOut + leftOut}); err != nil || !s.checkpoints.due(1) {
 		return err
 	}
@@ -87,10 +102,16 @@ func (s *Store) replayAll(batch *replayBatch) error {
 }
 
 // replay indexes records that are in the log, and returns how many found no place.
-func (w *writer) replay(candidates []*candidate, records []blocklog.Record) (leftOut int, err error) {
+func (w *writer) replay(pieces []*piece, records []blocklog.Record) (leftOut int, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.plan.start(w.ledger.Claims())
+	var candidates []*candidate
+	for _, p := range pieces {
+		for i := range p.all {
+			candidates = append(candidates, &p.all[i])
+		}
+	}
 	for i, c := range candidates {
 		orphan, err := w.enter(c)
 		if orphan {
@@ -106,28 +127,31 @@ func (w *writer) replay(candidates []*candidate, records []blocklog.Record) (lef
 		}
 	}
 	w.plan.sources = w.plan.sources[:0] // not known, so there are no runs
-	return leftOut, w.index()
+	if err := w.index(0, len(w.plan.entries)); err != nil {
+		return leftOut, err
+	}
+	w.show(len(w.plan.entries))
+	return leftOut, nil
 }
 
 // scanRecords calls fn for each sound record of a log from a position on, and reports each gap.
 func (s *Store) scanRecords(
-	log *blocklog.Log, from blocklog.Position, report func(problem string), fn func(*candidate, blocklog.Record) error,
+	log *blocklog.Log, from blocklog.Position, report func(problem string), fn func(blocklog.Record) error,
 ) error {
 	return log.Scan(from, func(r blocklog.Record, afterDamage bool) error {
 		if afterDamage && r.Position != from {
 			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position))
 		}
 		from = r.End()
-		r.Payload = slices.Clone(r.Payload) // the scan reuses its buffer
-		c := &candidate{result: new(Result), block: r.Block}
-		// The record was checked before it was written. An enrolment that is unknown for now is merely uncounted.
-		switch err := s.checker.decode(c); {
-		case afterDamage && (err != nil || !c.key.Verify(c.ID.SignedMessage(), r.Signature)):
+		if afterDamage && !s.checker.isSigned(r.Block) {
 			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position))
 			return nil
-		case c.ID == (claim.ID{}):
-			return fmt.Errorf("%s: %v is %w: %w", log.Dir(), r.Position, ErrUnknownRecord, err)
 		}
-		return fn(c, r)
+		r.Payload = slices.Clone(r.Payload) // the scan reuses its buffer
+		return fn(r)
 	})
+}
+
+func unknownRecord(log *blocklog.Log, r *blocklog.Record, cause error) error {
+	return fmt.Errorf("%s: %v is %w: %w", log.Dir(), r.Position, ErrUnknownRecord, cause)
 }

@@ -74,7 +74,7 @@ func (a *audit) checkClaims(ctx context.Context, progress func(done, total uint6
 	defer a.checkSignatures()
 	a.Claims = a.reader.Held()
 	for done, seq := uint64(0), a.reader.Next(0); done < a.Claims; done, seq = done+1, a.reader.Next(seq+1) {
-		if progress != nil && (done%mostCheckBatch == 0 || done+1 == a.Claims) {
+		if progress != nil && (done%verifyBatch == 0 || done+1 == a.Claims) {
 			progress(done+1, a.Claims)
 		}
 		if len(a.Problems) >= mostProblems {
@@ -104,7 +104,7 @@ func (a *audit) checkClaim(seq uint64) error {
 	a.expect(h.Lab == a.signers.Lab(), h.ID, ErrOtherLab.Error())
 	if known {
 		a.signatures.Add(signer.Key, h.ID.SignedMessage(), h.Record.Signature)
-		if a.signed = append(a.signed, h.ID); len(a.signed) == mostCheckBatch {
+		if a.signed = append(a.signed, h.ID); len(a.signed) == verifyBatch {
 			a.checkSignatures()
 		}
 	}
@@ -175,3 +175,6 @@ func (g *growingSource) Node(key []byte) ([]byte, bool, error) {
 }
 
 func (g *growingSource) PutNode(key, value []byte) { g.nodes[string(key)] = slices.Clone(value) }
+
+// verifyBatch is how many signatures Verify checks together.
+const verifyBatch = 4096

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -14,11 +15,15 @@ import (
 )
 
 // One turn of the writer takes about this much.
-const admitBlocks, admitBytes = 512, 1 << 20
+const admitBlocks, admitBytes = 2048, 1 << 20
+
+// stretchBytes is how much of a turn is written to the log at once.
+const stretchBytes = 192 << 10
 
 // writer is the one part that changes what a store holds. Callers take turns at being it.
 type writer struct {
 	health  *health
+	signers Signers
 	changed func()
 
 	mu         sync.Mutex // held for a turn; guards the rest, but for the atomics
@@ -69,7 +74,10 @@ func (w *writer) signersChanged() {
 func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	w.plan.start(w.ledger.Claims())
 	var orphans []*candidate
-	for _, c := range candidates {
+	for i, c := range candidates {
+		if i+prefetchDistance < len(candidates) {
+			w.prefetch(candidates[i+prefetchDistance])
+		}
 		c.source = o.Source
 		if refused, err := w.refuseExpired(c, o.Vouched); err != nil {
 			return err
@@ -100,16 +108,30 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	return holdErr
 }
 
+// prefetchDistance is how many blocks ahead the writer asks for memory.
+const prefetchDistance = 8
+
+// prefetch starts to load what entering a block's parents will need.
+func (w *writer) prefetch(c *candidate) {
+	for i, seq := range c.Parents {
+		if seq == ledger.Unknown {
+			w.ledger.Prefetch(&c.hints[1+i])
+		}
+	}
+}
+
 // enter adds a block to the plan, unless it is a duplicate or an orphan.
 func (w *writer) enter(c *candidate) (orphan bool, err error) {
-	seq, held, err := w.find(&c.ID)
+	seq, held, err := w.find(&c.ID, &c.hints[0])
 	if held || err != nil {
 		c.result.Status, c.result.Seq = Duplicate, seq
 		return false, err
 	}
-	c.result.Missing, c.Parents = nil, w.plan.seqs(len(c.Claim.Parents))
-	for i := range c.Parents {
-		if c.Parents[i], held, err = w.find(&c.Claim.Parents[i]); err != nil {
+	for i, seq := range c.Parents {
+		if w.ledger.Holds(seq) {
+			continue
+		}
+		if c.Parents[i], held, err = w.find(&c.Claim.Parents[i], &c.hints[1+i]); err != nil {
 			return false, err
 		} else if !held {
 			c.result.Missing = append(c.result.Missing, c.Claim.Parents[i])
@@ -123,43 +145,85 @@ func (w *writer) enter(c *candidate) (orphan bool, err error) {
 }
 
 // find looks among the planned and the accepted.
-func (w *writer) find(id *claim.ID) (seq uint64, held bool, err error) {
+func (w *writer) find(id *claim.ID, h *index.Hint) (seq uint64, held bool, err error) {
 	if seq, planned := w.plan.seqOf(id); planned {
 		return seq, true, nil
 	}
-	return w.ledger.SeqOf(id)
+	return w.ledger.SeqOf(id, h)
 }
 
-// accept carries out the plan: the log first, then the index.
-func (w *writer) accept() error {
+// accept carries out the plan, a stretch at a time: the log first, then the index.
+// Given a second core, each stretch is written while the one before is indexed.
+func (w *writer) accept() (err error) {
 	p := &w.plan
-	if len(p.entries) == 0 {
-		return nil
+	ends := p.stretches(stretchBytes)
+	write := func(from, to int) error { return w.log.Append(p.records[from:to]) }
+	if len(ends) > 1 && runtime.GOMAXPROCS(0) > 1 {
+		written := w.writeAhead(ends)
+		write = func(int, int) error { return <-written }
+		defer func() {
+			for range written { // the records are the caller's, so the writing must have ended
+			}
+		}()
 	}
-	if err := w.log.Append(p.records); err != nil {
-		return err
+	done := 0
+	for _, end := range ends {
+		if err = write(done, end); err != nil {
+			break
+		}
+		if err := w.index(done, end); err != nil {
+			return err
+		}
+		done = end
 	}
-	return w.index()
+	w.show(done)
+	return err
 }
 
-// index enters and publishes a plan whose records are in the log.
-func (w *writer) index() error {
+// writeAhead writes the plan's stretches until one fails, and yields the outcome of each.
+func (w *writer) writeAhead(ends []int) <-chan error {
+	written := make(chan error, len(ends))
+	go func() {
+		defer close(written)
+		var err error
+		for i, from := 0, 0; i < len(ends) && err == nil; i, from = i+1, ends[i] {
+			err = w.log.Append(w.plan.records[from:ends[i]])
+			written <- err
+		}
+	}()
+	return written
+}
+
+// index enters a range of the plan whose records are in the log.
+func (w *writer) index(from, to int) error {
 	p, bytes := &w.plan, 0
-	for i, e := range p.entries {
-		w.ledger.Enter(&e.ID, &p.records[i])
+	for i, asked := from, from; i < to; i++ {
+		for ; asked < min(i+2*prefetchDistance, to); asked++ {
+			w.ledger.Prefetch(p.hints[asked])
+		}
+		w.ledger.Enter(&p.entries[i].ID, p.hints[i], &p.records[i])
 		bytes += p.records[i].Size()
 	}
-	if err := w.tally.Apply(p.entries); err != nil {
+	if err := w.tally.Apply(p.entries[from:to]); err != nil {
 		return w.health.fail(err)
 	}
 	w.uncovered.Add(int64(bytes))
+	return nil
+}
+
+// show publishes the first n blocks of the plan, which have been indexed.
+func (w *writer) show(n int) {
+	if n == 0 {
+		return
+	}
+	p := &w.plan
+	p.sources = p.sources[:min(n, len(p.sources))]
 	w.runs.add(p, w.publish)
 	if w.pool.Size().Blocks > 0 {
-		for _, e := range p.entries {
+		for _, e := range p.entries[:n] {
 			w.pool.Arrived(&e.ID)
 		}
 	}
-	return nil
 }
 
 // hold puts blocks with missing parents in the pool, or refuses them if it is at a budget.
@@ -169,7 +233,7 @@ func (w *writer) hold(candidates []*candidate) error {
 	}
 	orphans := make([]pool.Orphan, len(candidates))
 	for i, c := range candidates {
-		orphans[i] = c.orphan()
+		orphans[i] = c.orphan(w.signers)
 	}
 	if err := w.pool.Hold(orphans); err != nil {
 		return err
@@ -182,8 +246,9 @@ func (w *writer) hold(candidates []*candidate) error {
 	return nil
 }
 
-func (c *candidate) orphan() pool.Orphan {
-	return pool.Orphan{ID: c.ID, Block: c.block, Origin: c.origin, Source: c.source, Missing: c.result.Missing}
+func (c *candidate) orphan(signers Signers) pool.Orphan {
+	signer, _ := signers.Signer(c.Claim.Enrolment) // one that is unknown for now has no origin
+	return pool.Orphan{ID: c.ID, Block: *c.block, Origin: signer.Origin, Source: c.source, Missing: c.result.Missing}
 }
 
 // release accepts one bounded batch of the blocks whose parent has come. It
@@ -211,8 +276,8 @@ func (w *writer) release() (err error) {
 		if err != nil {
 			return err
 		}
-		c := &candidate{result: new(Result), block: waiting.Block, source: w.pool.Source(slot)}
-		c.ID, c.Claim, c.Size = waiting.ID, waiting.Claim, waiting.Block.Size()
+		c := unchecked(waiting.Block, waiting.ID, waiting.Claim)
+		c.source = w.pool.Source(slot)
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
 		if orphan, err := w.enter(c); err != nil {

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -86,19 +87,25 @@ func (w *Writer) Tip() Tip { return w.tip }
 // Claims returns the seq that the next claim will get.
 func (w *Writer) Claims() uint64 { return w.tip.Head.Claims }
 
-// Prefetch starts to load what a SeqOf or Enter of an id will look at.
-func (w *Writer) Prefetch(id *claim.ID) { w.ids.Prefetch(id[:]) }
+// Prefetch starts to load what SeqOf or Enter will look at first.
+func (w *Writer) Prefetch(h *index.Hint) { w.ids.PrefetchHinted(h) }
 
-// SeqOf finds a claim among all that have been entered.
-func (w *Writer) SeqOf(id *claim.ID) (seq uint64, held bool, err error) {
-	return w.tip.seqOf(w.ids, id)
+// SeqOf finds a claim among all that have been entered. The hint is what Look gave for it, or is zero.
+func (w *Writer) SeqOf(id *claim.ID, h *index.Hint) (seq uint64, held bool, err error) {
+	var buffer [binary.MaxVarintLen64]byte
+	value, held, err := w.ids.GetHinted(id[:], h, buffer[:0])
+	seq = seqIn(value)
+	return seq, held && !w.tip.WasDropped(seq), err
 }
 
+// Holds reports whether a seq, which may be Unknown, is that of a held claim.
+func (w *Writer) Holds(seq uint64) bool { return w.tip.Holds(seq) }
+
 // Enter gives the next seq to a record of the log.
-func (w *Writer) Enter(id *claim.ID, record *blocklog.Record) {
+func (w *Writer) Enter(id *claim.ID, h *index.Hint, record *blocklog.Record) {
 	seq := w.tip.Head.Claims
 	var b [placeSize]byte
-	w.ids.Put(id[:], binary.AppendUvarint(b[:0], seq))
+	w.ids.PutHinted(id[:], binary.AppendUvarint(b[:0], seq), h)
 	binary.LittleEndian.PutUint64(b[:], uint64(record.Position))
 	binary.LittleEndian.PutUint32(b[8:], uint32(record.Size()))
 	binary.LittleEndian.PutUint32(b[12:], record.Stamp)
@@ -110,13 +117,6 @@ func (w *Writer) Enter(id *claim.ID, record *blocklog.Record) {
 // KeepBriefs lets go of the memory for claims below a seq, but for the latest few.
 func (w *Writer) KeepBriefs(from uint64) {
 	w.tip.recent.forget(min(from, w.Claims()-min(w.Claims(), leastRecent)))
-}
-
-func (t *Tip) seqOf(ids *index.Table, id *claim.ID) (seq uint64, held bool, err error) {
-	var buffer [binary.MaxVarintLen64]byte
-	value, held, err := ids.Get(id[:], buffer[:0])
-	seq = seqIn(value)
-	return seq, held && !t.WasDropped(seq), err
 }
 
 func seqIn(value []byte) uint64 {
@@ -140,7 +140,27 @@ func (t *Tip) On(snapshot *index.Snapshot) State {
 func (s State) First() uint64 { return s.places.First() / placeSize }
 
 // SeqOf finds an accepted claim.
-func (s State) SeqOf(id *claim.ID) (seq uint64, held bool, err error) { return s.seqOf(s.ids, id) }
+func (s State) SeqOf(id *claim.ID) (seq uint64, held bool, err error) {
+	var buffer [binary.MaxVarintLen64]byte
+	value, held, err := s.ids.Get(id[:], buffer[:0])
+	seq = seqIn(value)
+	return seq, held && !s.WasDropped(seq), err
+}
+
+// Unknown stands for the seq of a claim that is not accepted.
+const Unknown = math.MaxUint64
+
+// Look is SeqOf for many ids. It fills in each one's seq or Unknown, and a hint that spares the Writer the disk.
+func (s State) Look(ids []*claim.ID, hints []index.Hint, seqs []uint64) error {
+	err := s.ids.Look(len(ids), func(i int) ([]byte, *index.Hint) { return ids[i][:], &hints[i] })
+	for i := range seqs {
+		value, found, _ := hints[i].Value()
+		if seqs[i] = seqIn(value); !found || s.WasDropped(seqs[i]) {
+			seqs[i] = Unknown
+		}
+	}
+	return err
+}
 
 // ScanIDs calls fn for each id at or after from, in order, until fn returns false.
 func (s State) ScanIDs(from claim.ID, fn func(claim.ID) bool) error {
