@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"sync"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -70,6 +71,7 @@ type View struct {
 	lastIssued  uint64 // among the authority's records
 	roster      []Node
 	digests     digests
+	signers     func() map[claim.EnrolmentID]Signer
 	stale       chan struct{}
 }
 
@@ -107,7 +109,7 @@ func newView(records []*record) *View {
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
 	})
-	v.digests = digestsOf(v.records)
+	v.digests, v.signers = digestsOf(v.records), sync.OnceValue(v.allSigners)
 	return v
 }
 
@@ -239,14 +241,19 @@ func (v *View) Admits(id claim.EnrolmentID) bool {
 
 // Signer finds an agent enrolment, superseded and revoked ones included.
 func (v *View) Signer(id claim.EnrolmentID) (Signer, bool) {
-	enrolment := v.byID[id]
-	if enrolment == nil || enrolment.Kind != agentEnrolment {
-		return Signer{}, false
+	signer, known := v.signers()[id]
+	return signer, known
+}
+
+// allSigners spares each claim the misses of the cache that lie between its enrolment's id and its key.
+func (v *View) allSigners() map[claim.EnrolmentID]Signer {
+	signers := make(map[claim.EnrolmentID]Signer, len(v.agents))
+	for _, r := range v.records {
+		if r.Kind == agentEnrolment {
+			signers[r.id] = Signer{Origin: r.Name, Node: r.Node, Key: r.verifier, RevokedAt: v.revokedAt(r), Voids: v.voids[r.Name]}
+		}
 	}
-	return Signer{
-		Origin: enrolment.Name, Node: enrolment.Node, Key: enrolment.verifier,
-		RevokedAt: v.revokedAt(enrolment), Voids: v.voids[enrolment.Name],
-	}, true
+	return signers
 }
 
 // Records returns every record. Each follows those that it depends on.
