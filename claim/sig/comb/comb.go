@@ -103,9 +103,10 @@ func (w *Workspace) walk(points []point, signatures, next []Signature) {
 	for g := range points {
 		points[g], tables[g] = identity, w.prepare(g, signatures[g*lanes:min((g+1)*lanes, len(signatures))])
 	}
+	used := func(group int) int { return len(signatures) - group*lanes }
 	finishAll := func(wantT bool) {
 		for g := range points {
-			finish(&points[g], wantT)
+			finish(&points[g], wantT, used(g))
 		}
 	}
 	const parts = len(Table{}) / 2
@@ -120,19 +121,19 @@ func (w *Workspace) walk(points []point, signatures, next []Signature) {
 		if step < keyShape.steps-1 {
 			for g := range points {
 				fetchSome()
-				beginDouble(&points[g])
+				beginDouble(&points[g], used(g))
 			}
 			finishAll(true)
 		}
 		if step < baseShape.steps {
 			for g := range points {
-				beginAdd(&points[g], &base, w.baseDigits[g].at(step), uint64(baseShape.entries()-1))
+				beginAdd(&points[g], &base, w.baseDigits[g].at(step), uint64(baseShape.entries()-1), used(g))
 			}
 			finishAll(true)
 		}
 		for g := range points {
 			fetchSome()
-			beginAdd(&points[g], &tables[g], w.keyDigits[g].at(step), uint64(keyShape.entries()-1))
+			beginAdd(&points[g], &tables[g], w.keyDigits[g].at(step), uint64(keyShape.entries()-1), used(g))
 		}
 		finishAll(false)
 	}

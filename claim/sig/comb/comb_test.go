@@ -115,7 +115,7 @@ func testSignatures(t *testing.T) {
 		all[i].Table = table
 	}
 	w := new(Workspace)
-	for _, n := range []int{600, 1, 2, 7, 8, 9, 16, 17, 24, 255, 256, 257} {
+	for _, n := range []int{600, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 17, 24, 255, 256, 257} {
 		for _, altered := range []int{-1, 0, n / 2, n - 1} {
 			some := slices.Clone(all[:n])
 			if altered >= 0 {

@@ -10,7 +10,7 @@ var Available = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 // IFMA reports whether the kernels use AVX-512 IFMA, and not AVX2. GODEBUG=cpu.avx512ifma=off makes it false.
 var IFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2
 
-// The result of each kernel may be one of its operands.
+// The result of each kernel may be one of its operands. One that takes used may leave the lanes from there on as they are.
 
 // add leaves r carried.
 //
@@ -36,18 +36,18 @@ func reduce(r *element)
 // beginDouble does the first half of a doubling. It does not read t.
 //
 //go:noescape
-func beginDouble(p *point)
+func beginDouble(p *point, used int)
 
 // beginAdd does the first half of adding an entry of each lane's table. The lanes' digits lie 8 bytes apart, and the
 // 7 bytes after the last must be readable. A digit's bits within mask choose the entry, and its top bit negates it.
 //
 //go:noescape
-func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64)
+func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64, used int)
 
 // finish does the second half of a doubling or an addition. Only an addition needs t.
 //
 //go:noescape
-func finish(p *point, wantT bool)
+func finish(p *point, wantT bool, used int)
 
 //go:noescape
 func prefetch(table *entry, bytes int)

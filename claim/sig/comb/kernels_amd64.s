@@ -54,7 +54,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, AX
+	MOVQ $0x00000020, AX
 
 fourLanes:
 	MOVQ     r+0(FP), CX
@@ -99,8 +99,8 @@ fourLanes:
 	VMOVDQU  Y1, 128(CX)
 	VMOVDQU  Y2, 192(CX)
 	VMOVDQU  Y3, 256(CX)
-	XORQ     $0x20, AX
-	JNZ      fourLanes
+	SUBQ     $0x20, AX
+	JZ       fourLanes
 	VZEROUPPER
 	RET
 
@@ -184,7 +184,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, AX
+	MOVQ $0x00000020, AX
 
 fourLanes:
 	MOVQ     r+0(FP), CX
@@ -239,8 +239,8 @@ fourLanes:
 	VMOVDQU  Y1, 128(CX)
 	VMOVDQU  Y2, 192(CX)
 	VMOVDQU  Y3, 256(CX)
-	XORQ     $0x20, AX
-	JNZ      fourLanes
+	SUBQ     $0x20, AX
+	JZ       fourLanes
 	VZEROUPPER
 	RET
 
@@ -406,7 +406,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, CX
+	MOVQ $0x00000020, CX
 
 fourLanes:
 	MOVQ        r+0(FP), DX
@@ -653,8 +653,8 @@ fourLanes:
 	VMOVDQU     Y1, 128(DX)
 	VMOVDQU     Y2, 192(DX)
 	VMOVDQU     Y3, 256(DX)
-	XORQ        $0x20, CX
-	JNZ         fourLanes
+	SUBQ        $0x20, CX
+	JZ          fourLanes
 	VZEROUPPER
 	RET
 
@@ -773,7 +773,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, AX
+	MOVQ $0x00000020, AX
 
 fourLanes:
 	MOVQ     r+0(FP), CX
@@ -829,8 +829,8 @@ fourLanes:
 	VMOVDQU  Y1, 128(CX)
 	VMOVDQU  Y2, 192(CX)
 	VMOVDQU  Y3, 256(CX)
-	XORQ     $0x20, AX
-	JNZ      fourLanes
+	SUBQ     $0x20, AX
+	JZ       fourLanes
 	VZEROUPPER
 	RET
 
@@ -942,7 +942,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, AX
+	MOVQ $0x00000020, AX
 
 fourLanes:
 	MOVQ        r+0(FP), CX
@@ -1103,14 +1103,14 @@ fourLanes:
 	VMOVDQU     Y0, 128(CX)
 	VMOVDQU     Y1, 192(CX)
 	VMOVDQU     Y2, 256(CX)
-	XORQ        $0x20, AX
-	JNZ         fourLanes
+	SUBQ        $0x20, AX
+	JZ          fourLanes
 	VZEROUPPER
 	RET
 
-// func beginDouble(p *byte)
+// func beginDouble(p *byte, used int)
 // Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA, FMA3
-TEXT ·beginDouble(SB), $256-8
+TEXT ·beginDouble(SB), $256-16
 	CMPB         ·IFMA+0(SB), $0x00
 	JE           avx2
 	MOVQ         p+0(FP), AX
@@ -1610,6 +1610,10 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
+	MOVQ $0x00000020, CX
+	MOVQ used+8(FP), DX
+	CMPQ DX, $0x04
+	JG   fourLanes
 	MOVQ $0x00000000, CX
 
 fourLanes:
@@ -2386,8 +2390,8 @@ fourLanes:
 	VMOVDQU     Y2, 768(DX)
 	VMOVDQU     Y0, 832(DX)
 	VMOVDQU     Y3, 896(DX)
-	XORQ        $0x20, CX
-	JNZ         fourLanes
+	SUBQ        $0x20, CX
+	JZ          fourLanes
 	VZEROUPPER
 	RET
 
@@ -2409,9 +2413,9 @@ DATA v7ffffffffffff00<>+16(SB)/8, $0x07ffffffffffff00
 DATA v7ffffffffffff00<>+24(SB)/8, $0x07ffffffffffff00
 GLOBL v7ffffffffffff00<>(SB), RODATA|NOPTR, $32
 
-// func beginAdd(p *byte, tables *byte, digits *byte, mask uint64)
+// func beginAdd(p *byte, tables *byte, digits *byte, mask uint64, used int)
 // Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA, AVX512VBMI2, FMA3
-TEXT ·beginAdd(SB), $256-32
+TEXT ·beginAdd(SB), $256-40
 	CMPB            ·IFMA+0(SB), $0x00
 	JE              avx2
 	MOVQ            tables+8(FP), AX
@@ -3031,6 +3035,10 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
+	MOVQ $0x00000020, CX
+	MOVQ used+32(FP), DX
+	CMPQ DX, $0x04
+	JG   fourLanes
 	MOVQ $0x00000000, CX
 
 fourLanes:
@@ -3979,17 +3987,17 @@ fourLanes:
 	VMOVDQU        Y1, 1088(DX)
 	VMOVDQU        Y2, 1152(DX)
 	VMOVDQU        Y3, 1216(DX)
-	XORQ           $0x20, CX
-	JNZ            fourLanes
+	SUBQ           $0x20, CX
+	JZ             fourLanes
 	VZEROUPPER
 	RET
 
 DATA c80<>+0(SB)/8, $0x0000000000000080
 GLOBL c80<>(SB), RODATA|NOPTR, $8
 
-// func finish(p *byte, wantT bool)
+// func finish(p *byte, wantT bool, used int)
 // Requires: AVX, AVX2, AVX512DQ, AVX512F, AVX512IFMA, FMA3
-TEXT ·finish(SB), $384-9
+TEXT ·finish(SB), $384-24
 	CMPB         ·IFMA+0(SB), $0x00
 	JE           avx2
 	MOVQ         p+0(FP), AX
@@ -4365,6 +4373,10 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
+	MOVQ $0x00000020, CX
+	MOVQ used+16(FP), DX
+	CMPQ DX, $0x04
+	JG   fourLanes
 	MOVQ $0x00000000, CX
 
 fourLanes:
@@ -5298,8 +5310,8 @@ fourLanes:
 	VMOVDQU     Y4, 1216(DX)
 
 avx2Done:
-	XORQ $0x20, CX
-	JNZ  fourLanes
+	SUBQ $0x20, CX
+	JZ   fourLanes
 	VZEROUPPER
 	RET
 
@@ -5344,7 +5356,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, AX
+	MOVQ $0x00000020, AX
 
 fourLanes:
 	MOVQ    state+0(FP), CX
@@ -5365,8 +5377,8 @@ fourLanes:
 	VMOVDQU Y0, 384(CX)
 	VMOVDQU v5be0cd19137e2179<>+0(SB), Y0
 	VMOVDQU Y0, 448(CX)
-	XORQ    $0x20, AX
-	JNZ     fourLanes
+	SUBQ    $0x20, AX
+	JZ      fourLanes
 	VZEROUPPER
 	RET
 
@@ -6067,7 +6079,7 @@ avx2:
 	MOVQ SP, AX
 	ADDQ $0x1f, AX
 	ANDQ $-32, AX
-	MOVQ $0x00000000, CX
+	MOVQ $0x00000020, CX
 
 fourLanes:
 	MOVQ         state+0(FP), DX
@@ -7270,8 +7282,8 @@ fourLanes:
 	VMOVDQU      256(AX), Y0
 	VMOVDQU      Y0, 896(BX)
 	VMOVDQU      Y6, 960(BX)
-	XORQ         $0x20, CX
-	JNZ          fourLanes
+	SUBQ         $0x20, CX
+	JZ           fourLanes
 	VZEROUPPER
 	RET
 

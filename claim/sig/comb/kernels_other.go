@@ -15,9 +15,9 @@ func subtract(_, _, _ *element)                                { panic(unavailab
 func multiply(_, _, _ *element)                                { panic(unavailable) }
 func square(_, _ *element)                                     { panic(unavailable) }
 func reduce(*element)                                          { panic(unavailable) }
-func beginDouble(*point)                                       { panic(unavailable) }
-func beginAdd(*point, *[lanes]*entry, *byte, uint64)           { panic(unavailable) }
-func finish(*point, bool)                                      { panic(unavailable) }
+func beginDouble(*point, int)                                  { panic(unavailable) }
+func beginAdd(*point, *[lanes]*entry, *byte, uint64, int)      { panic(unavailable) }
+func finish(*point, bool, int)                                 { panic(unavailable) }
 func prefetch(*entry, int)                                     { panic(unavailable) }
 func startHash(*[8][lanes]uint64)                              { panic(unavailable) }
 func sixteenRounds(*[8][lanes]uint64, *[16][lanes]uint64, int) { panic(unavailable) }

@@ -13,8 +13,8 @@ var (
 // shift multiplies p by 2^n, for n above 0.
 func (p *point) shift(n int) {
 	for ; n > 0; n-- {
-		beginDouble(p)
-		finish(p, n == 1)
+		beginDouble(p, lanes)
+		finish(p, n == 1, lanes)
 	}
 }
 
@@ -40,7 +40,7 @@ func (p *point) add(q *point) {
 	add(&p.y, &b, &a)
 	subtract(&p.z, &d, &c)
 	add(&p.t, &d, &c)
-	finish(p, true)
+	finish(p, true, lanes)
 }
 
 // makeAffine divides each x and y by its z, with one inversion for all, and reduces them. It spoils z and t.

@@ -120,12 +120,12 @@ func (w words) unpack() element {
 }
 
 func curveKernels() {
-	kernel("beginDouble", "p *byte", func() { beginDouble(pointAt(pointer("p"))) })
-	kernel("beginAdd", "p, tables, digits *byte, mask uint64", func() {
+	kernel("beginDouble", "p *byte, used int", func() { beginDouble(pointAt(pointer("p"))) })
+	kernel("beginAdd", "p, tables, digits *byte, mask uint64, used int", func() {
 		entries, negative := findEntries(pointer("tables"), pointer("digits"), parameter("mask"))
 		beginAdd(pointAt(pointer("p")), entries, negative)
 	})
-	kernel("finish", "p *byte, wantT bool", func() {
+	kernel("finish", "p *byte, wantT bool, used int", func() {
 		finish(pointAt(pointer("p")), asm.Load(asm.Param("wantT"), asm.GP8()))
 	})
 	function("prefetch", "table *byte, bytes int", func() {

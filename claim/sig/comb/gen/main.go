@@ -5,6 +5,7 @@ package main
 import (
 	"log"
 	"os"
+	"strings"
 
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
@@ -81,7 +82,8 @@ func function(name, parameters string, body func()) {
 // firstLane is how many bytes into each row of eight lanes a register's lanes start. It is nil if that is always 0.
 var firstLane reg.Register
 
-// kernel writes a function with a body for each processor. AVX2 goes through it twice, for four lanes each time.
+// kernel writes a function with a body for each processor. AVX2 goes through it twice, for four lanes each time, or
+// once if the last parameter is "used" and is at most four.
 func kernel(name, parameters string, body func()) {
 	function(name, parameters, func() {
 		asm.CMPB(operand.NewDataAddr(operand.Symbol{Name: "·IFMA"}, 0), operand.U8(0))
@@ -97,11 +99,16 @@ func kernel(name, parameters string, body func()) {
 		asm.MOVQ(reg.RSP, stack.Base)
 		asm.ADDQ(operand.U8(registerBytes-1), stack.Base)
 		asm.ANDQ(operand.I8(-registerBytes), stack.Base)
-		asm.MOVQ(operand.U32(0), firstLane)
+		asm.MOVQ(operand.U32(registerBytes), firstLane)
+		if strings.HasSuffix(parameters, "used int") {
+			asm.CMPQ(parameter("used"), operand.U8(narrow.width()))
+			asm.JG(operand.LabelRef("fourLanes"))
+			asm.MOVQ(operand.U32(0), firstLane)
+		}
 		asm.Label("fourLanes")
 		body()
-		asm.XORQ(operand.U8(registerBytes), firstLane)
-		asm.JNZ(operand.LabelRef("fourLanes"))
+		asm.SUBQ(operand.U8(registerBytes), firstLane)
+		asm.JZ(operand.LabelRef("fourLanes"))
 		asm.VZEROUPPER()
 		asm.RET()
 		unallocated[name] = func(f *ir.Function) { allocate(f, narrow.homes, stack) }
