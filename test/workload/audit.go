@@ -26,6 +26,9 @@ type Audit struct {
 	Since history.Time
 	// Patience is how long to wait for agreement before auditing all the same.
 	Patience time.Duration
+	// Settle is how long equal digests must last, a second by default. A collection in the middle
+	// of the audit would spoil it, so in a lab that expires claims it should be longer than a step.
+	Settle time.Duration
 	// Whole is how many nodes list all their claims, at least one. Every node
 	// lists its pool and a page of claims, and answers some rounds of reads.
 	Whole int
@@ -37,7 +40,7 @@ type Audit struct {
 // claim, so it cannot repair anything.
 func (r *Run) Audit(audit Audit) {
 	nodes := without(r.Nodes, audit.Gone)
-	r.awaitAgreement(nodes, audit.Since, audit.Patience)
+	r.awaitAgreement(nodes, audit)
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
