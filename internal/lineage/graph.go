@@ -24,6 +24,8 @@ type Column interface {
 	Append(b []byte) (offset uint64)
 	Len() uint64
 	ReadAt(p []byte, offset uint64) error
+	// Prefetch starts to load the bytes at an offset, if they are in memory.
+	Prefetch(offset uint64) (inMemory bool)
 }
 
 // Graph keeps sets and anchors in a Column. Records never change, so a
@@ -33,7 +35,9 @@ type Graph struct {
 	column Column
 
 	// Scratch space of the writer.
+	shelf   *Shelf
 	union   Set
+	few     []uint32
 	sets    []Origins
 	anchors []Anchor
 	in, out []byte
@@ -82,6 +86,8 @@ func inline(n uint64) uint64 { return n<<1 | 1 }
 
 func isInline(ref uint64) bool { return ref&1 == 1 }
 
+func offsetOf(ref uint64) uint64 { return ref>>1 - 1 }
+
 // write appends a record and returns its reference, which is even and not 0.
 func (g *Graph) write(record []byte) uint64 {
 	g.out = append(binary.AppendUvarint(g.out[:0], uint64(len(record))), record...)
@@ -91,7 +97,10 @@ func (g *Graph) write(record []byte) uint64 {
 // read returns the record that write gave ref for. It keeps its space in *buffer.
 func (g *Graph) read(ref uint64, buffer *[]byte) ([]byte, error) {
 	const usual = 48 // most records take one read
-	offset := ref>>1 - 1
+	if record, ok := g.shelf.get(ref); ok {
+		return record, nil
+	}
+	offset := offsetOf(ref)
 	if offset >= g.column.Len() {
 		return nil, ErrMalformed
 	}
@@ -122,7 +131,7 @@ func (g *Graph) Extent(ref uint64) (offset, size uint64, err error) {
 		return 0, 0, nil
 	}
 	record, err := g.read(ref, new([]byte))
-	return ref>>1 - 1, uint64(len(binary.AppendUvarint(nil, uint64(len(record)))) + len(record)), err
+	return offsetOf(ref), uint64(len(binary.AppendUvarint(nil, uint64(len(record)))) + len(record)), err
 }
 
 // IsMerge reports whether s is a right summary for a claim with these parents. It writes nothing.

@@ -12,6 +12,8 @@ type memoryColumn []byte
 
 func (c *memoryColumn) Len() uint64 { return uint64(len(*c)) }
 
+func (*memoryColumn) Prefetch(uint64) bool { return true }
+
 func (c *memoryColumn) Append(b []byte) uint64 {
 	*c = append(*c, b...)
 	return uint64(len(*c) - len(b))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a set of small numbers, as a bitmap.
@@ -58,7 +59,7 @@ func One(enrolment uint32) Origins { return Origins{inline(uint64(enrolment)), 1
 // Only returns the set's enrolment, if it has exactly one.
 func (o Origins) Only() (enrolment uint32, ok bool) { return uint32(o.Ref >> 1), isInline(o.Ref) }
 
-// A set's record is one of these bytes, then the members in that form.
+// A set's record is one of these bytes, then the members in that form. Up to mostFew are always a list.
 const (
 	formList   = 0
 	formBitmap = 1
@@ -66,20 +67,54 @@ const (
 
 // Union returns the union of sets. Where one of them holds the rest, it is returned and nothing is written.
 func (g *Graph) Union(sets ...Origins) (Origins, error) {
-	g.union = g.union[:0]
 	var largest Origins
+	total := 0
+	for _, set := range sets {
+		if total += int(set.Size); set.Size > largest.Size {
+			largest = set
+		}
+	}
+	if total <= mostFew {
+		return g.unionOfFew(sets, largest)
+	}
+	g.union = g.union[:0]
 	for _, set := range sets {
 		if err := g.addTo(&g.union, set, &g.in); err != nil {
 			return Origins{}, err
-		}
-		if set.Size > largest.Size {
-			largest = set
 		}
 	}
 	if g.union.Len() == int(largest.Size) {
 		return largest, nil
 	}
 	return g.Keep(g.union), nil
+}
+
+// mostFew is the most members that cost less to sort than a bitmap of a whole lab does to go over.
+const mostFew = 24
+
+func (g *Graph) unionOfFew(sets []Origins, largest Origins) (Origins, error) {
+	g.few = g.few[:0]
+	for _, set := range sets {
+		if enrolment, ok := set.Only(); ok {
+			g.few = append(g.few, enrolment)
+		} else if set.Size > 1 {
+			record, err := g.read(set.Ref, &g.in)
+			if err == nil && record[0] != formList {
+				err = ErrMalformed
+			} else if err == nil {
+				err = eachAscending(record[1:], func(n uint64) { g.few = append(g.few, uint32(n)) })
+			}
+			if err != nil {
+				return Origins{}, err
+			}
+		}
+	}
+	slices.Sort(g.few)
+	if g.few = slices.Compact(g.few); len(g.few) == int(largest.Size) {
+		return largest, nil
+	}
+	g.in = appendAscending(append(g.in[:0], formList), slices.Values(g.few))
+	return Origins{g.write(g.in), uint32(len(g.few))}, nil
 }
 
 // Keep stores a set anew.
@@ -91,7 +126,7 @@ func (g *Graph) Keep(set Set) Origins {
 			return One(enrolment)
 		}
 		return Origins{}
-	case size < 8*len(set):
+	case size <= mostFew || size < 8*len(set):
 		g.in = appendAscending(append(g.in[:0], formList), set.All())
 	default:
 		g.in = append(g.in[:0], formBitmap)

@@ -1,8 +1,183 @@
 package tally
 
+import (
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/lineage"
+)
+
 // Ahead does the reading for some entries that need not wait for the writer. Its memory is used again.
-type Ahead struct{}
+//
+// What a claim needs is a chain of cache misses or disk reads: a parent's row, its finding's
+// head, that finding's last step, its sets. So each link is taken for all the entries
+// together, and asks for the memory of the next.
+type Ahead struct {
+	readings []reading
+	parents  []Row
+	steps    []Step
+	filings  []byte
+	sets     lineage.Shelf
+}
+
+// reading is what was read for one entry. The store may have changed since, so Apply
+// uses a part only if it is of the claim or the finding that Apply has come to.
+type reading struct {
+	parents   []Row       // one that has not been read has no Kind
+	inherited Inheritance // a relay's parent's, if that has been read
+	finding   index.Hint
+	// joins is the key of the finding that head is a hint for, if hasHead.
+	joins   [8]byte
+	hasHead bool
+	head    index.Hint
+	last    *Step
+	filing  filing // if it may start a finding
+	sets    *lineage.Shelf
+}
 
 // Look prepares verified entries for Apply, from any earlier moment of the store. Their
 // Seq is not set yet, and a parent that is not accepted at that moment is ledger.Unknown.
-func (*Ahead) Look(Pinned, []*Entry) error { return nil }
+func (a *Ahead) Look(p Pinned, entries []*Entry) error {
+	ix := Read(p)
+	return a.look(&ix, entries)
+}
+
+func (a *Ahead) look(ix *Index, entries []*Entry) error {
+	a.start(ix, entries)
+	err := ix.findings.Look(len(entries), func(i int) ([]byte, *index.Hint) {
+		if e := entries[i]; e.states() {
+			return e.finding[:], &e.read.finding
+		}
+		return nil, nil
+	})
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = a.place(ix, entries[i])
+	}
+	if err == nil {
+		err = ix.heads.Look(len(entries), func(i int) ([]byte, *index.Hint) {
+			if r := &a.readings[i]; r.hasHead {
+				return r.joins[:], &r.head
+			}
+			return nil, nil
+		})
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = a.follow(ix, entries[i])
+	}
+	if err != nil {
+		return err
+	}
+	return a.readSteps(ix)
+}
+
+// start gives each entry an empty reading.
+func (a *Ahead) start(ix *Index, entries []*Entry) {
+	parents := 0
+	for _, e := range entries {
+		for _, seq := range e.Parents {
+			if seq < ix.Claims() {
+				ix.rows.Prefetch(seq * rowSize)
+			}
+		}
+		parents += len(e.Parents)
+	}
+	a.readings, a.parents = slices.Grow(a.readings[:0], len(entries))[:len(entries)], slices.Grow(a.parents[:0], parents)[:parents]
+	a.steps, a.filings = slices.Grow(a.steps[:0], len(entries)), a.filings[:0]
+	a.sets.Clear()
+	clear(a.readings)
+	rows := a.parents
+	for i, e := range entries {
+		e.read = &a.readings[i]
+		e.read.parents, e.read.sets, rows = rows[:len(e.Parents)], &a.sets, rows[len(e.Parents):]
+	}
+}
+
+// place reads an entry's parents, and notes the finding that it joins or prepares the one that it starts.
+func (a *Ahead) place(ix *Index, e *Entry) error {
+	r := e.read
+	for i, seq := range e.Parents {
+		if parent := &r.parents[i]; seq >= ix.Claims() {
+			parent.Kind = 0
+		} else if err := ix.readRow(seq, parent); err != nil {
+			return err
+		} else if len(e.Parents) > 1 {
+			if err := ix.Graph.Fetch(parent.Origins, &a.sets); err != nil {
+				return err
+			}
+		}
+	}
+	if !e.states() {
+		if parent := &r.parents[0]; parent.Kind != 0 {
+			if r.join(parent.Finding); parent.Kind == claim.Relay || parent.hasRun {
+				ix.notes.Prefetch(parent.note.offset())
+			}
+		}
+	} else if value, found, _ := r.finding.Value(); found {
+		r.join(findingIn(value))
+	} else {
+		start := len(a.filings)
+		a.filings = appendFiling(a.filings, &e.Claim)
+		r.filing = a.filings[start:]
+	}
+	return nil
+}
+
+func (r *reading) join(finding uint64) {
+	seqKey(r.joins[:0], finding)
+	r.hasHead = true
+}
+
+// follow reads what a relay inherits, or notes the step that another claim will follow.
+func (a *Ahead) follow(ix *Index, e *Entry) (err error) {
+	r := e.read
+	if !r.hasHead {
+		return nil
+	}
+	if e.Claim.Kind == claim.Relay {
+		r.inherited, err = ix.Inheritance(&r.parents[0])
+		return err
+	}
+	value, found, known := r.head.Value()
+	h, err := parseHead(seqOfKey(r.joins[:]), value, found)
+	if err == nil && known && h.LastStep >= h.Floor && !ix.held.WasDropped(h.LastStep) {
+		a.steps = a.steps[:len(a.steps)+1]
+		r.last = &a.steps[len(a.steps)-1]
+		r.last.Seq = h.LastStep
+		ix.rows.Prefetch(h.LastStep * rowSize)
+	}
+	return err
+}
+
+func (a *Ahead) readSteps(ix *Index) (err error) {
+	var rows [32]Row
+	for steps := range slices.Chunk(a.steps, len(rows)) {
+		for i := range steps {
+			if err := ix.readRow(steps[i].Seq, &rows[i]); err != nil {
+				return err
+			} else if rows[i].note != 0 {
+				ix.notes.Prefetch(rows[i].note.offset())
+			}
+		}
+		for i := 0; i < len(steps) && err == nil; i++ {
+			if steps[i], err = ix.StepOf(&rows[i]); err == nil {
+				err = ix.Graph.Fetch(steps[i].Cited, &a.sets)
+			}
+			if err == nil && steps[i].Own != steps[i].Cited {
+				err = ix.Graph.Fetch(steps[i].Own, &a.sets)
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// headHint returns the hint for a finding's head, which may know nothing.
+func (r *reading) headHint(finding uint64) *index.Hint {
+	if !r.hasHead || seqOfKey(r.joins[:]) != finding {
+		r.hasHead, r.head = false, index.Hint{}
+	}
+	return &r.head
+}

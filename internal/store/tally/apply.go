@@ -2,7 +2,6 @@ package tally
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/claim"
@@ -12,13 +11,19 @@ import (
 
 // apply indexes one claim, in time linear in the number of its parents.
 func (w *Writer) apply(e *Entry) (err error) {
-	w.parents = slices.Grow(w.parents[:0], len(e.Parents))[:len(e.Parents)]
+	parents := e.read.parents
 	for i, seq := range e.Parents {
-		if err := w.readRow(seq, &w.parents[i]); err != nil {
+		if parents[i].Kind != 0 && parents[i].Seq == seq {
+			continue
+		}
+		if err = w.readRow(seq, &parents[i]); err == nil && e.Claim.Kind == claim.Relay {
+			e.read.inherited, err = w.Inheritance(&parents[i])
+		}
+		if err != nil {
 			return err
 		}
 	}
-	e.signer = w.signers.number(e.Claim.Enrolment)
+	w.Graph.Use(e.read.sets)
 	r := Row{Seq: e.Seq, At: e.Claim.At, Signer: e.signer, Kind: e.Claim.Kind}
 	switch r.Kind {
 	case claim.Observe:
@@ -27,9 +32,9 @@ func (w *Writer) apply(e *Entry) (err error) {
 	case claim.Derive:
 		err = w.derive(e, &r)
 	case claim.Relay:
-		err = w.relay(e, &r, &w.parents[0])
+		err = w.relay(e, &r, &parents[0])
 	case claim.Retract:
-		err = w.retract(e, &r, &w.parents[0])
+		err = w.retract(e, &r, &parents[0])
 	}
 	if err != nil {
 		return err
@@ -62,14 +67,15 @@ func (w *Writer) storeRun(signer uint32, text string) RunRef {
 
 func (w *Writer) derive(e *Entry, r *Row) (err error) {
 	w.summaries = w.summaries[:0]
-	for i := range w.parents {
-		w.summaries = append(w.summaries, w.parents[i].Summary)
+	parents := e.read.parents
+	for i := range parents {
+		w.summaries = append(w.summaries, parents[i].Summary)
 	}
 	if r.Summary, err = w.Graph.Merge(w.summaries); err != nil {
 		return err
 	}
-	r.Role = roleOf(r, w.parents)
-	run, err := w.leastRun(r, w.parents)
+	r.Role = roleOf(r, parents)
+	run, err := w.leastRun(r, parents)
 	if err != nil {
 		return err
 	}
@@ -125,19 +131,15 @@ func (ix *Index) lesserRun(a, b RunRef) (RunRef, error) {
 
 // relay adds a message to the parent's finding, and never an origin.
 func (w *Writer) relay(e *Entry, r, parent *Row) error {
-	inherited, err := w.Inheritance(parent)
-	if err != nil {
-		return err
-	}
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
-	r.note = w.appendInheritance(r.Seq, inherited.relayedBy(&e.Claim))
+	r.note = w.appendInheritance(r.Seq, e.read.inherited.relayedBy(&e.Claim))
 	return w.standBy(r)
 }
 
 // standBy adds a Bystander to its finding.
 func (w *Writer) standBy(r *Row) error {
-	h, err := w.Head(r.Finding)
-	w.join(r, h)
+	h, err := w.head(r.Finding, w.entry.read.headHint(r.Finding))
+	w.join(r, &h)
 	return err
 }
 
@@ -150,7 +152,7 @@ func (w *Writer) retract(e *Entry, r, parent *Row) error {
 	}
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
 	w.signers.retracts(r.Signer)
-	if r.Role = roleOf(r, w.parents); r.Role == standing.Bystander {
+	if r.Role = roleOf(r, e.read.parents); r.Role == standing.Bystander {
 		r.note = w.appendNote(uint64(run))
 		return w.standBy(r)
 	}
@@ -165,7 +167,7 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock, r.hasRun = e.ID.Clock(), run != 0
 	var joins bool
-	if r.Finding, joins, err = w.Find(&e.finding); err != nil {
+	if r.Finding, joins, err = w.find(&e.finding, &e.read.finding); err != nil {
 		return err
 	} else if joins {
 		return w.addStep(r, &s)
@@ -173,8 +175,11 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 	s.start(r.Origins)
 	r.Finding, r.note = r.Seq, w.appendStep(&s)
 	w.scratch = appendNumbers(w.scratch[:0], r.Seq)
-	w.findings.Put(e.finding[:], w.scratch)
-	w.file(&e.Claim, r.Seq)
+	w.findings.PutHinted(e.finding[:], w.scratch, &e.read.finding)
+	if e.read.filing == nil { // the finding that it was to join has gone
+		e.read.filing = appendFiling(nil, &e.Claim)
+	}
+	w.file(e.read.filing, r.Seq)
 	if s.Cited.Size > 1 {
 		w.postLevels(r.Seq, &Sum{}, &s.Sum)
 	}
@@ -183,20 +188,23 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 }
 
 func (w *Writer) addStep(r *Row, s *Step) error {
-	h, err := w.Head(r.Finding)
+	h, err := w.head(r.Finding, w.entry.read.headHint(r.Finding))
 	if err != nil {
 		return err
 	}
-	before, err := w.lastStep(r.Finding, &h)
-	if err == nil {
-		err = s.follow(&before, r.Origins, w.union)
+	before := w.entry.read.last
+	if before == nil || before.Seq != h.LastStep || h.LastStep < h.Floor {
+		last, err := w.lastStep(r.Finding, &h)
+		if before = &last; err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := s.follow(before, r.Origins, w.union); err != nil {
 		return err
 	}
 	r.note, h.LastStep = w.appendStep(s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)
-	w.join(r, h)
+	w.join(r, &h)
 	return nil
 }
 

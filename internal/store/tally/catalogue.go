@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -38,10 +37,12 @@ func (l Listed) verdict() uint32 { return binary.LittleEndian.Uint32(l[10:]) }
 // Subject returns the finding's folded subject.
 func (l Listed) Subject() []byte { return l[entryHeader:] }
 
+func sizeOfListed(b []byte) int { return entryHeader + int(binary.LittleEndian.Uint16(b)) }
+
 // All yields the block's entries, oldest first.
 func (b Block) All(yield func(Listed) bool) {
 	for len(b) >= entryHeader {
-		end := min(entryHeader+int(binary.LittleEndian.Uint16(b)), len(b))
+		end := min(sizeOfListed(b), len(b))
 		if !yield(Listed(b[:end])) {
 			return
 		}
@@ -52,7 +53,6 @@ func (b Block) All(yield func(Listed) bool) {
 // AppendFolded appends text with each letter in one case.
 func AppendFolded(b, text []byte) []byte {
 	// Eight ASCII bytes at a time: one sum sets a byte's top bit from 'A' on, and the other from past 'Z'.
-	const ones = 0x0101010101010101
 	for ; len(text) >= 8 && binary.LittleEndian.Uint64(text)&(0x80*ones) == 0; text = text[8:] {
 		word := binary.LittleEndian.Uint64(text)
 		capitals := (word + (0x80-'A')*ones) &^ (word + (0x7f-'Z')*ones) & (0x80 * ones)
@@ -74,25 +74,31 @@ func AppendFolded(b, text []byte) []byte {
 
 // verdictNumber names a verdict, however it is spelt. Verdicts may share one, so readers check.
 func verdictNumber(verdict string) uint32 {
-	if !isTrimmedASCII(verdict) || strings.ContainsFunc(verdict, func(r rune) bool { return 'A' <= r && r <= 'Z' }) {
-		verdict = claim.NormalVerdict(verdict)
+	if !isTrimmedASCII(verdict) {
+		return uint32(xxhash.Sum64String(claim.NormalVerdict(verdict)))
 	}
-	return uint32(xxhash.Sum64String(verdict))
+	return uint32(xxhash.Sum64(AppendFolded(make([]byte, 0, 64), []byte(verdict))))
+}
+
+// appendListed appends an entry whose finding is left 0.
+func appendListed(b, filed []byte, verdict string) []byte {
+	start := len(b)
+	b = AppendFolded(binary.LittleEndian.AppendUint32(append(b, make([]byte, 2+8)...), verdictNumber(verdict)), filed)
+	binary.LittleEndian.PutUint16(b[start:], uint16(len(b)-start-entryHeader))
+	return b
 }
 
 // list adds a new finding to the catalogue.
-func (w *Writer) list(finding uint64, filed []byte, verdict string) {
+func (w *Writer) list(entry Listed, finding uint64) {
 	size := int(min(max(leastBlock, 8*w.findingCount), MostBlock))
-	if len(w.tail) > 0 && len(w.tail)+entryHeader+len(filed) > size {
+	if len(w.tail) > 0 && len(w.tail)+len(entry) > size {
 		w.closeBlock()
 	}
 	if w.tail == nil {
 		w.tail = make(Block, 0, size)
 	}
-	start := len(w.tail)
-	b := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(append(w.tail, 0, 0), finding), verdictNumber(verdict))
-	w.tail = AppendFolded(b, filed)
-	binary.LittleEndian.PutUint16(w.tail[start:], uint16(len(w.tail)-start-entryHeader))
+	w.tail = append(w.tail, entry...)
+	binary.LittleEndian.PutUint64(w.tail[len(w.tail)-len(entry)+2:], finding)
 }
 
 func (w *Writer) closeBlock() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
 )
 
@@ -114,7 +115,7 @@ func (w *Writer) thin(t thinning) error {
 		w.heads.Put(baseKey(t.finding), appendSet(appendSet(nil, own), cited))
 	}
 	h.Speaker, h.Floor = t.speaker, w.Claims()
-	w.putHead(t.finding, h)
+	w.putHead(t.finding, &h, &index.Hint{})
 	return nil
 }
 

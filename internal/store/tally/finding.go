@@ -6,24 +6,32 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
 )
 
 // Find returns the finding with an id.
 func (ix *Index) Find(id *claim.FindingID) (finding uint64, found bool, err error) {
+	return ix.find(id, &index.Hint{})
+}
+
+func (ix *Index) find(id *claim.FindingID, hint *index.Hint) (finding uint64, found bool, err error) {
 	var buffer [binary.MaxVarintLen64]byte
-	value, found, err := ix.findings.Get(id[:], buffer[:0])
-	finding, _ = binary.Uvarint(value)
+	value, found, err := ix.findings.GetHinted(id[:], hint, buffer[:0])
+	finding = findingIn(value)
 	found = found && ix.lives(finding, &err)
 	return finding, found, err
+}
+
+// findingIn reads a value of the findings table.
+func findingIn(value []byte) uint64 {
+	finding, _ := binary.Uvarint(value)
+	return finding
 }
 
 // EachFindingFrom calls fn for the findings in the order of their ids, from an id
 // on, until it returns false.
 func (ix *Index) EachFindingFrom(id []byte, fn func(id []byte, finding uint64) bool) error {
-	return ix.findings.Scan(id, nil, func(key, value []byte) bool {
-		finding, _ := binary.Uvarint(value)
-		return fn(key, finding)
-	})
+	return ix.findings.Scan(id, nil, func(key, value []byte) bool { return fn(key, findingIn(value)) })
 }
 
 // Head is the part of a finding that changes with each claim.
@@ -41,20 +49,33 @@ type Head struct {
 func (h *Head) Thinned() bool { return h.Floor != 0 }
 
 // Head returns a finding's head.
-func (ix *Index) Head(finding uint64) (Head, error) {
-	var n [6]uint64
-	var buffer [8 + len(n)*binary.MaxVarintLen64]byte
-	value, found, err := ix.heads.Get(seqKey(buffer[:0:8], finding), buffer[8:8])
-	if !found || err != nil {
-		return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}, err
+func (ix *Index) Head(finding uint64) (Head, error) { return ix.head(finding, &index.Hint{}) }
+
+const headNumbers = 6
+
+func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
+	var buffer [8 + headNumbers*binary.MaxVarintLen64]byte
+	value, found, err := ix.heads.GetHinted(seqKey(buffer[:0:8], finding), hint, buffer[8:8])
+	h, parseErr := parseHead(finding, value, found)
+	if err == nil {
+		err = parseErr
 	}
-	_, err = readNumbers(value, n[:])
+	return h, err
+}
+
+// parseHead reads a value of the heads table. A finding has none until its second claim.
+func parseHead(finding uint64, value []byte, found bool) (Head, error) {
+	if !found {
+		return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}, nil
+	}
+	var n [headNumbers]uint64
+	_, err := readNumbers(value, n[:])
 	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5]}, err
 }
 
-func (w *Writer) putHead(finding uint64, h Head) {
+func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
 	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor)
-	w.heads.Put(w.scratch[:8], w.scratch[8:])
+	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
 
 // lives reports whether any of a finding's claims is held. It leaves any error in *err.
@@ -72,7 +93,7 @@ func (ix *Index) lives(finding uint64, err *error) bool {
 const markEvery = 64
 
 // join makes a claim the last of the finding whose head is h.
-func (w *Writer) join(r *Row, h Head) {
+func (w *Writer) join(r *Row, h *Head) {
 	r.link, h.Last = h.Last, r.Seq
 	if r.Kind == claim.Relay {
 		h.Relays++
@@ -80,7 +101,7 @@ func (w *Writer) join(r *Row, h Head) {
 	if h.Claims++; h.Claims%markEvery == 0 {
 		w.post(listOfMarks, r.Finding, r.Seq, nil)
 	}
-	w.putHead(r.Finding, h)
+	w.putHead(r.Finding, h, w.entry.read.headHint(r.Finding))
 }
 
 // EachInFinding calls fn for a finding's claims from a seq on, in order, until it returns false.

@@ -20,7 +20,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 6
+const Version = 7
 
 // Tables and Columns are what the index must be opened with.
 var (
@@ -80,6 +80,8 @@ func indexOf(parts Parts, tail Block, held *ledger.Tip) Index {
 }
 
 func seqKey(key []byte, seq uint64) []byte { return binary.BigEndian.AppendUint64(key, seq) }
+
+func seqOfKey(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
 
 // Claims returns the seq that the next claim will get.
 func (ix *Index) Claims() uint64 { return ix.rows.Len() / rowSize }

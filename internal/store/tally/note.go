@@ -11,6 +11,8 @@ import (
 // noteRef refers to a few numbers, or to the text of a run, in the notes column. 0 is none.
 type noteRef uint64
 
+func (r noteRef) offset() uint64 { return uint64(r) - 1 }
+
 // RunRef refers to the text of a run. 0 is none. Equal texts may have different references.
 type RunRef noteRef
 
@@ -25,7 +27,7 @@ func (w *Writer) appendNote(numbers ...uint64) noteRef {
 
 // noteBytes fills b from the start of a note, as far as the column goes.
 func (ix *Index) noteBytes(ref noteRef, b []byte) ([]byte, error) {
-	offset := uint64(ref) - 1
+	offset := ref.offset()
 	if offset >= ix.notes.Len() {
 		return nil, fmt.Errorf("%w: no note %d", ledger.ErrInconsistent, ref)
 	}

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -56,6 +57,7 @@ type signerTable struct {
 	records   Records
 	column    *index.Column
 	numbers   map[claim.EnrolmentID]uint32
+	guesses   [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
 	enroller  *standing.Enroller
 	retracted []uint32
 }
@@ -104,8 +106,25 @@ func (t *signerTable) stale() bool {
 	})
 }
 
-// number returns an enrolment's number, giving it the next if it has none.
-func (t *signerTable) number(id claim.EnrolmentID) uint32 {
+// number gives each entry its enrolment's number. The guesses come first, in a loop so short that their cache misses overlap.
+func (t *signerTable) number(entries []*Entry) {
+	for _, e := range entries {
+		e.signer = uint32(*t.guess(&e.Claim.Enrolment))
+	}
+	for _, e := range entries {
+		if id := &e.Claim.Enrolment; int(e.signer) >= len(t.ids) || t.ids[e.signer] != *id {
+			e.signer = t.numberOf(*id)
+			*t.guess(id) = uint16(e.signer)
+		}
+	}
+}
+
+func (t *signerTable) guess(id *claim.EnrolmentID) *uint16 {
+	return &t.guesses[int(binary.LittleEndian.Uint16(id[:]))%len(t.guesses)]
+}
+
+// numberOf returns an enrolment's number, giving it the next if it has none.
+func (t *signerTable) numberOf(id claim.EnrolmentID) uint32 {
 	n, ok := t.numbers[id]
 	if !ok {
 		n = uint32(len(t.ids))

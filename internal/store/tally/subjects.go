@@ -33,19 +33,30 @@ func appendFiled(b []byte, subject string) []byte {
 	}
 }
 
+// ones has a 1 in each byte.
+const ones = 0x0101010101010101
+
 func isTrimmedASCII(s string) bool {
-	var all byte
-	for i := range len(s) {
-		all |= s[i]
+	var all uint64
+	rest := s
+	for ; len(rest) >= 8; rest = rest[8:] {
+		all |= binary.LittleEndian.Uint64([]byte(rest[:8]))
 	}
-	return all < utf8.RuneSelf && s != "" && s[0] > ' ' && s[len(s)-1] > ' '
+	for i := range len(rest) {
+		all |= uint64(rest[i])
+	}
+	return all&(utf8.RuneSelf*ones) == 0 && s != "" && s[0] > ' ' && s[len(s)-1] > ' '
 }
 
 // A subject's key is its filed spelling with one added to each byte, a 0, and then
 // the finding, newest first. UTF-8 has no byte 255, so this keeps the order.
 func shifted(filed []byte) []byte {
-	for i := range filed {
-		filed[i]++
+	rest := filed
+	for ; len(rest) >= 8; rest = rest[8:] {
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)+ones)
+	}
+	for i := range rest {
+		rest[i]++
 	}
 	return filed
 }
@@ -56,12 +67,20 @@ func appendKeyEnd(key []byte, finding uint64) []byte {
 
 func findingOfSubjectKey(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) }
 
+// filing is a new finding's entry in the catalogue and then its subject's key, but for the finding itself.
+type filing []byte
+
+func appendFiling(b []byte, c *claim.Claim) filing {
+	filed := appendFiled(make([]byte, 0, 256), c.Subject)
+	return append(appendListed(b, filed, c.Verdict), shifted(filed)...)
+}
+
 // file makes a new finding findable by its subject and verdict.
-func (w *Writer) file(c *claim.Claim, finding uint64) {
-	w.filed = appendFiled(w.filed[:0], c.Subject)
-	w.list(finding, w.filed, c.Verdict)
-	w.filed = appendKeyEnd(shifted(w.filed), finding)
-	w.subjects.Put(w.filed, nil)
+func (w *Writer) file(f filing, finding uint64) {
+	size := sizeOfListed(f)
+	w.list(Listed(f[:size]), finding)
+	w.scratch = appendKeyEnd(append(w.scratch[:0], f[size:]...), finding)
+	w.subjects.Put(w.scratch, nil)
 }
 
 // scanSubjects calls fn for the keys that start with prefix, from a key on.

@@ -28,9 +28,9 @@ func (Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	}
 	switch table {
 	case "findings":
-		return func(_, value []byte) bool { finding, _ := binary.Uvarint(value); return dead(finding) }
+		return func(_, value []byte) bool { return dead(findingIn(value)) }
 	case "heads":
-		return func(key, _ []byte) bool { return dead(binary.BigEndian.Uint64(key)) }
+		return func(key, _ []byte) bool { return dead(seqOfKey(key)) }
 	case "subjects":
 		return func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) }
 	case "catalogue":
@@ -73,7 +73,7 @@ func (Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, siz
 	}
 	if r.note != 0 {
 		_, size, err := ix.readParents(nil, &r)
-		if keep("notes", uint64(r.note)-1, uint64(size)); err != nil {
+		if keep("notes", r.note.offset(), uint64(size)); err != nil {
 			return err
 		}
 	}

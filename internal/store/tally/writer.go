@@ -19,11 +19,14 @@ type Entry struct {
 
 	finding claim.FindingID // of an observation or derivation
 	signer  uint32
+	read    *reading // see Ahead
 }
+
+func (e *Entry) states() bool { return e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive }
 
 // Prepare does the part of Apply that needs no index. It may run on any goroutine, and needs only Claim.
 func (*Writer) Prepare(e *Entry) {
-	if e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive {
+	if e.states() {
 		e.finding = e.Claim.Finding()
 	}
 }
@@ -43,10 +46,11 @@ type Writer struct {
 	lastRuns map[uint32]storedRun
 
 	// Scratch space.
-	entry          *Entry
-	scratch, filed []byte
-	parents        []Row
-	summaries      []lineage.Summary
+	entry     *Entry
+	scratch   []byte
+	summaries []lineage.Summary
+	unread    []*Entry
+	ahead     Ahead // for those
 }
 
 // Open returns the Writer of an index whose last commit had this Meta, or none.
@@ -110,10 +114,18 @@ func (w *Writer) SignersChanged() bool {
 // Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.
 func (w *Writer) Apply(entries []*Entry) error {
 	w.look()
-	for _, e := range entries {
+	if err := w.lookAhead(entries); err != nil {
+		return err
+	}
+	w.signers.number(entries)
+	const distance = 8
+	for _, e := range entries[:min(distance, len(entries))] {
 		w.prefetch(e)
 	}
-	for _, e := range entries {
+	for i, e := range entries {
+		if i+distance < len(entries) {
+			w.prefetch(entries[i+distance])
+		}
 		if e.Seq != w.Claims() {
 			return fmt.Errorf("%w: claim %d comes after %d rows", ledger.ErrInconsistent, e.Seq, w.Claims())
 		}
@@ -123,16 +135,39 @@ func (w *Writer) Apply(entries []*Entry) error {
 		}
 	}
 	w.entry = nil
+	w.Graph.Use(nil)
 	w.appendTags(entries)
 	w.Meter.add(time.Now(), entries)
 	return nil
 }
 
-func (w *Writer) prefetch(e *Entry) {
-	if e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive {
-		w.findings.Prefetch(e.finding[:])
+// lookAhead reads for the entries that no Ahead has looked at.
+func (w *Writer) lookAhead(entries []*Entry) error {
+	w.unread = w.unread[:0]
+	for _, e := range entries {
+		if e.read == nil {
+			w.unread = append(w.unread, e)
+		}
 	}
-	for _, parent := range e.Parents {
-		w.rows.Prefetch(parent * rowSize)
+	if len(w.unread) == 0 {
+		return nil
+	}
+	defer clear(w.unread)
+	return w.ahead.look(&w.Index, w.unread)
+}
+
+// prefetch starts to load what has been written since an entry was looked at.
+func (w *Writer) prefetch(e *Entry) {
+	r := e.read
+	if e.states() {
+		w.findings.PrefetchHinted(&r.finding)
+	}
+	if r.hasHead {
+		w.heads.PrefetchHinted(&r.head)
+	}
+	for i, seq := range e.Parents {
+		if r.parents[i].Kind == 0 {
+			w.rows.Prefetch(seq * rowSize)
+		}
 	}
 }
