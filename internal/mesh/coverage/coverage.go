@@ -21,6 +21,8 @@ const (
 	// An age is a byte: 0 for none, or else 1 more than its length in ageUnit, with untrustedBit if need be.
 	ageUnit      = 40 * time.Millisecond
 	untrustedBit = 0x80
+	// Every hop adds to an age, so of two watermarks within blur of each other, either may be the later.
+	blur = time.Second
 )
 
 type entry struct {
@@ -123,7 +125,11 @@ func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderR
 			continue
 		}
 		if e, mark := &t.entries[rank], at-time.Duration(age&^untrustedBit-1)*ageUnit; mark > e.at {
-			e.at, e.untrusted = mark, age&untrustedBit != 0
+			untrusted := age&untrustedBit != 0
+			if untrusted && !e.untrusted && mark < e.at+blur {
+				continue
+			}
+			e.at, e.untrusted = mark, untrusted
 			e.excused = e.excused && e.untrusted
 		}
 	}

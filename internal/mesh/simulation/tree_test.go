@@ -299,7 +299,7 @@ func TestTheRootsChildrenTakeTurns(t *testing.T) {
 	w.run(10 * time.Second)
 	last, closest := w.now, time.Hour
 	w.all[0].tamper = func(message wire.Message) wire.Message {
-		if stream, ok := message.(*wire.Stream); ok && blocksIn(stream) > 100 {
+		if stream, ok := message.(*wire.Stream); ok && stream.Mark != nil && blocksIn(stream) > 100 {
 			last, closest = w.now, min(closest, w.now-last+1)
 		}
 		return message

@@ -55,8 +55,8 @@ func (s *Spread) markIsDue(st *stream, leads bool) bool {
 		return news || s.links.Due(st.markedAt+s.markGap())
 	}
 	// Even claims that came from this child call for a wave, because its own children wait for one.
-	claims := leads && st.goal < s.log.head && s.links.Due(st.markedAt+s.waveLength())
-	return s.links.Due(st.sentAt+st.beat) || (news || claims) && s.links.Due(s.nextTurn)
+	claims := leads && st.markedHead < s.log.head && s.links.Due(st.markedAt+s.waveLength())
+	return s.links.Due(st.markedAt+st.beat) || (news || claims) && s.links.Due(s.nextTurn)
 }
 
 // tookTurn notes that a wave has left a root.

@@ -30,8 +30,9 @@ type stream struct {
 	toldGap uint64
 	// mark waits until the cursor has reached its goal.
 	mark *wire.Mark
-	// sentAt is when the last wave or push began, and markedAt when the last mark was made.
+	// sentAt is when the last wave or push began. The last mark was made at markedAt, when the log ended at markedHead.
 	sentAt, markedAt time.Duration
+	markedHead       uint64
 	// beat is what the last wave promised. due is set when the next must not wait for it, and news when it may wait a little.
 	beat      time.Duration
 	due, news bool
@@ -147,7 +148,8 @@ func (s *Spread) received(st *stream, frame *wire.Stream) {
 		s.noteLag(st, mark)
 		s.host.Heard(st.link, mark)
 	}
-	if !st.up {
+	// A small frame with no mark is part of no wave: it has been sent ahead for a second copy.
+	if !st.up || frame.Mark == nil && len(frame.Blocks) < frameBytes/2 {
 		return
 	}
 	// Pass the wave on, and answer it now if a mark will soon be due, to save a wake-up.
@@ -193,8 +195,8 @@ func (s *Spread) begin(st *stream, marked bool) {
 	if !st.sending() {
 		now := s.links.Now()
 		st.goal, st.sentAt = s.log.head, now
-		if marked || s.markIsNear(st) {
-			st.mark, st.markedAt, st.due, st.news = s.host.Mark(st.link), now, false, false
+		if marked || st.up && s.markIsNear(st) {
+			st.mark, st.markedAt, st.markedHead, st.due, st.news = s.host.Mark(st.link), now, st.goal, false, false
 			st.mark.Next, st.mark.Lag = st.beat, s.lagFor(st)
 		}
 	}
