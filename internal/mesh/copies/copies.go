@@ -30,8 +30,9 @@ type Host interface {
 	Head() uint64
 	// Flush sends a tree link the log before a position, and reports whether all of that has been sent.
 	Flush(l *links.Link, position uint64) bool
-	// Members is this node's tree.
+	// Members and IsSibling are those of package tree.
 	Members() roster.Set
+	IsSibling(rank int) bool
 }
 
 // Request is one request for second copies.

@@ -6,6 +6,7 @@ import (
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -100,13 +101,15 @@ func (p *peer) has(r *Request) bool {
 	return slices.Contains(p.waiting, r) || slices.ContainsFunc(p.asked, func(q *question) bool { return q.about(r) })
 }
 
-// cost prefers a peer that has not refused, then the one that a handover has begun with, then the uplink.
+// cost prefers a peer that has not refused, then the one that a handover has begun with, then the uplink, then a child.
 func (p *peer) cost(r *Request, uplink *links.Link) int {
-	cost := 4 * p.refused
+	cost := 8 * p.refused
 	if p.link.Hello().Process != r.process {
-		cost += 2
+		cost += 4
 	}
-	if p.link != uplink {
+	if p.link.Purpose() == wire.Copy {
+		cost += 2
+	} else if p.link != uplink {
 		cost++
 	}
 	return cost
@@ -122,7 +125,19 @@ func (c *Copies) unresponsive(p *peer) bool {
 	return c.links.Now() >= since+c.links.Patience(hedge)
 }
 
-// dial dials a random peer that suits r, from this node's tree if it has one there.
+// worth prefers a node in this one's tree, and of those a sibling. Both holders send a claim up, so the node at which
+// their paths meet gets it twice, and that should not always be the root.
+func (c *Copies) worth(rank int, members roster.Set) int {
+	switch {
+	case !members.Has(rank) || c.links.Shuns(&c.links.Roster().Nodes[rank]):
+		return 0
+	case c.host.IsSibling(rank):
+		return 2
+	}
+	return 1
+}
+
+// dial dials a random one of the best peers that suit r.
 func (c *Copies) dial(r *Request) {
 	gap := c.links.Patience(dialEvery)
 	if r.handover {
@@ -134,12 +149,13 @@ func (c *Copies) dial(r *Request) {
 	c.dialledAt = c.links.Now()
 	nodes, members := c.links.Roster().Nodes, c.host.Members()
 	var choice *identity.Node
+	best := -1
 	for _, rank := range c.links.Rand.Perm(len(nodes)) {
 		n := &nodes[rank]
 		linked := func(p *peer) bool { return p.link.Peer().Name == n.Name }
 		if c.suits(n, r.excluded) && !slices.ContainsFunc(c.peers, linked) {
-			if choice = n; members.Has(rank) && !c.links.Shuns(n) {
-				break
+			if worth := c.worth(rank, members); worth > best {
+				choice, best = n, worth
 			}
 		}
 	}

@@ -18,6 +18,8 @@ type host struct{ *Machine }
 func (h host) Head() uint64        { return h.spread.Head() }
 func (h host) Members() roster.Set { return h.tree.Members() }
 
+func (h host) IsSibling(rank int) bool { return h.tree.IsSibling(rank) }
+
 func (h host) Flush(l *links.Link, position uint64) bool { return h.spread.Flush(l, position) }
 
 func (h host) Watermark(peer *identity.Node) time.Duration {

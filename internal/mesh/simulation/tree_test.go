@@ -297,9 +297,9 @@ func TestTheRootsChildrenTakeTurns(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 11, rate: 2000})
 	w.run(10 * time.Second)
-	last, closest := w.now, time.Hour
+	last, closest := time.Duration(0), time.Hour
 	w.all[0].tamper = func(message wire.Message) wire.Message {
-		if stream, ok := message.(*wire.Stream); ok && stream.Mark != nil && blocksIn(stream) > 100 {
+		if stream, ok := message.(*wire.Stream); ok && blocksIn(stream) > 100 {
 			last, closest = w.now, min(closest, w.now-last+1)
 		}
 		return message

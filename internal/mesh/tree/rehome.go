@@ -9,8 +9,8 @@ import (
 const (
 	// rehomeAfter is how long a node stays under a makeshift uplink before it looks for a better one. The wait doubles
 	// with every other look, maxBackoff times.
-	rehomeAfter = 5 * time.Second
-	maxBackoff  = 4
+	rehomeAfter = time.Second
+	maxBackoff  = 6
 	// A path is far if its round trip is over farTrip. A node under a far uplink tries farLooks others in each look.
 	farTrip  = 5 * time.Millisecond
 	farLooks = 4

@@ -80,6 +80,9 @@ func (t *Tree) Members() roster.Set { return t.members }
 // Subtree is described with Members.
 func (t *Tree) Subtree() roster.Set { return t.subtree }
 
+// IsSibling reports whether a rank has the same parent in the heap as this node.
+func (t *Tree) IsSibling(rank int) bool { return heapParent(rank) == heapParent(t.roster.Rank) }
+
 func (t *Tree) mayAdopt(l *links.Link) bool { return t.roster.RankOf(*l.Peer()) > t.roster.Rank }
 
 // Adopt answers a Join, and reports whether the peer is now a child.
