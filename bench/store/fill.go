@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -130,6 +131,7 @@ func (r *waveReader) next() ([]claim.Block, error) {
 
 // runChild ingests what it is sent, reports, and waits to be killed.
 func runChild(l *lab) error {
+	node.PaceCollector()
 	s, err := l.openStore(disk.OS)
 	if err != nil {
 		return err

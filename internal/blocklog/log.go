@@ -63,6 +63,7 @@ type Log struct {
 	torn       bool       // a failed write may have left bytes beyond the end
 	lastNumber uint32
 	buffer     []byte
+	runway     runway
 
 	tailMu sync.Mutex // guards tail and end, for Sync
 	tail   *segment
@@ -168,6 +169,7 @@ func (l *Log) Append(records []Record) error {
 	s.size.Add(int64(len(b)))
 	l.bytes.Add(int64(len(b)))
 	l.setTail(s)
+	l.runway.extend(s, int64(len(b)), l.targetSize())
 	return nil
 }
 
@@ -176,11 +178,14 @@ func (l *Log) cutTorn() error {
 		return nil
 	}
 	err := l.tail.file.Truncate(l.tail.size.Load())
-	l.torn = err != nil
+	if l.torn = err != nil; !l.torn {
+		l.runway.end = 0
+	}
 	return err
 }
 
 func (l *Log) roll() (err error) {
+	l.runway.cut(l.tail)
 	if err := l.Sync(); err != nil {
 		return err
 	}
@@ -215,6 +220,7 @@ func (l *Log) Sync() error {
 		return l.syncErr
 	}
 	l.synced = end
+	l.runway.flushes.Add(1)
 	return nil
 }
 
@@ -223,6 +229,7 @@ func (l *Log) Seal() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sealed = true
+	l.runway.cut(l.tail)
 	return positionOf(l.lastNumber+1, 0)
 }
 
@@ -262,6 +269,9 @@ func (l *Log) segmentAt(p Position) *segment {
 
 // Close closes the files. It flushes nothing.
 func (l *Log) Close() (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.runway.cut(l.tail)
 	for _, s := range l.segments() {
 		err = errors.Join(err, s.file.Close())
 	}

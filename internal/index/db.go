@@ -59,7 +59,7 @@ type geometry struct {
 
 var defaultGeometry = geometry{
 	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
-	olderCommits: 2, leastFilePages: 256,
+	olderCommits: 1, leastFilePages: 256,
 }
 
 // DB is a set of tables and columns that are committed together.

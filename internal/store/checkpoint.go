@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -48,16 +50,15 @@ func (w *writer) freeze(tree folded) (commit func() error, err error) {
 }
 
 // The index is committed when its writes take so much memory, or when so much log
-// would have to be replayed after a crash. Larger commits cost less for each
-// claim, so the memory grows with the store, less what the pool has taken.
+// would have to be replayed after a crash. Larger commits are merged less often and keep
+// more claims in memory, so they grow with the square root of the store, less what the pool has taken.
 const (
-	checkpointBytesPerClaim = 32
-	leastCheckpointBytes    = 2 << 20
-	mostCheckpointBytes     = 16 << 20
-	mostUncoveredLog        = 256 << 20
+	leastCheckpointBytes, leastUpToClaims = 4 << 20, 128_000
+	mostCheckpointBytes                   = 64 << 20
+	mostUncoveredLog                      = 256 << 20
 
 	// Ingest waits for a checkpoint that is this many times overdue.
-	overdue = 3
+	overdue = 2
 )
 
 // checkpoints commits the index, each time after the log that it covers.
@@ -73,17 +74,22 @@ type checkpoints struct {
 	unlogged *Doomed    // a Drop that the log has yet to hear of
 	wanted   chan struct{}
 	failed   atomic.Bool // the last one
+	// jitter is a percentage to add to the next one's size. Nodes take the same claims, and would else all flush at once.
+	jitter atomic.Int64
 }
 
 // due reports whether that many checkpoints' worth has gathered.
 func (c *checkpoints) due(times int64) bool {
 	limit := int64(c.bytes)
 	if limit == 0 {
-		limit = checkpointBytesPerClaim*int64(c.writer.published().ledger.Held()) - c.pool.Size().Memory
-		limit = min(max(limit, leastCheckpointBytes), mostCheckpointBytes)
+		grown := leastCheckpointBytes * math.Sqrt(float64(c.writer.published().ledger.Held())/leastUpToClaims)
+		limit = max(min(int64(grown), mostCheckpointBytes)-c.pool.Size().Memory, leastCheckpointBytes)
+		limit += limit * c.jitter.Load() / 100
 	}
 	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
 }
+
+func (c *checkpoints) drawJitter() { c.jitter.Store(rand.Int64N(51) - 25) }
 
 // takeIfDue takes a checkpoint if that many are due, and the disk is thought to take it.
 func (c *checkpoints) takeIfDue(times int64) error {
@@ -104,6 +110,7 @@ func (c *checkpoints) take() error {
 }
 
 func (c *checkpoints) takeLocked() error {
+	c.drawJitter()
 	var commit func() error
 	var tree folded
 	err := c.logDrop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -65,6 +66,9 @@ func (s *Store) Sync() error {
 		return err
 	}
 	head := s.Head()
+	if head > s.Flushed() {
+		runtime.Gosched() // on one processor, so that whoever is about to append shares this flush
+	}
 	if err := s.health.judgeWrite(errors.Join(s.log.Sync(), s.poolLog.Sync())); err != nil {
 		return err
 	}

@@ -146,6 +146,7 @@ func (s *Store) assemble() error {
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
 		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}
+	s.checkpoints.drawJitter()
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.droppedBefore.Store(s.log.Horizon())
 	s.flushed.Store(h.Head.Claims)
