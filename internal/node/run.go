@@ -62,6 +62,7 @@ type node struct {
 func Run(ctx context.Context, options Options) (err error) {
 	options.Log = cmp.Or(options.Log, slog.Default())
 	options.FS = cmp.Or(options.FS, disk.OS)
+	PaceCollector()
 	n := &node{Options: options, cores: newCores()}
 	if n.folder, err = openFolder(options.Dir); err != nil {
 		return err
