@@ -66,7 +66,7 @@ func (s *sealer) sealInto(p *publication, data []byte, now time.Time) error {
 	if p.block, p.id, err = seal(c, s.call.agent.Key); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEvidence(&c), s.checkCitations(c.Parents), s.checkHorizon(p.id, &c)); err != nil {
+	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(c.Parents), s.checkHorizon(p.id, &c)); err != nil {
 		return err
 	}
 	after, err := s.follows(p, &c, r.Finding != nil)
@@ -178,12 +178,12 @@ func (s *sealer) checkSecrets(c *claim.Claim) error {
 }
 
 // checkEvidence refuses an observation that rests only on what this memory says, which is an echo.
-func (s *sealer) checkEvidence(c *claim.Claim) error {
+func (s *sealer) checkEvidence(c *claim.Claim, asSpelt bool) error {
 	if c.Kind != claim.Observe || len(c.Evidence) == 0 {
 		return nil
 	}
 	for _, e := range c.Evidence {
-		if ours, err := s.isOwnID(e); err != nil || !ours {
+		if ours, err := s.isOwnID(e, c, asSpelt); err != nil || !ours {
 			return err
 		}
 	}
@@ -195,8 +195,9 @@ func (s *sealer) checkEvidence(c *claim.Claim) error {
 var idInURI = regexp.MustCompile(`(?:^|[^0-9a-f])([0-9a-f]{16}-)?([0-9a-f]{64})(?:/(?:block|roots|explain|lineage|evidence)?)?(?:\?stale=\w+)?$`)
 
 // isOwnID reports whether a piece of evidence names a claim or a finding, and nothing else.
-// A claim's id shows by its form, held here or not; a bare hash must be a known finding's.
-func (s *sealer) isOwnID(e claim.Evidence) (bool, error) {
+// A claim's id shows by its form, held here or not; a bare hash must be a known finding's, or that
+// of a claim in the finding that c joins.
+func (s *sealer) isOwnID(e claim.Evidence, c *claim.Claim, asSpelt bool) (bool, error) {
 	const hashDigits = 64
 	hash := evidenceOf(e).SHA256
 	if e.URI != "" {
@@ -215,5 +216,12 @@ func (s *sealer) isOwnID(e claim.Evidence) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return s.Store.HasFinding(finding)
+	if ours, err := s.Store.HasFinding(finding); ours || err != nil {
+		return ours, err
+	}
+	subject, verdict := c.Subject, c.Verdict
+	if !asSpelt {
+		subject, verdict = claim.NormalSubject(subject), claim.NormalVerdict(verdict)
+	}
+	return s.Store.HasHash(claim.FindingOf(subject, verdict, c.Body), finding)
 }

@@ -34,6 +34,7 @@ func TestEvidenceThatIsOnlyIDsIsNoObservation(t *testing.T) {
 	}
 	for _, evidence := range []string{
 		`{"uri":"CLAIM"}`, `{"uri":" CAPITALS "}`, `{"uri":"echomem:ABSENT"}`, `{"uri":"CLAIM","sha256":"HASH"}`, `{"sha256":"FINDING"}`,
+		`{"sha256":"HASH"}`, `{"uri":"sha256:HASH"}`,
 		`{"uri":"http://127.0.0.1:7400/v1/claims/CLAIM/explain"},{"uri":"http://node/#/findings/FINDING"}`,
 	} {
 		reply := post(`"kind":"observe"`, evidence)
