@@ -62,7 +62,7 @@ func nodeToDrain(dir string) (*client.Client, error) {
 
 func drain(s *session) error {
 	const betweenCalls = 100 * time.Millisecond
-	for reason := "the node has not answered"; ; time.Sleep(betweenCalls) {
+	for reason := "the time ran out before the node answered, which it does within seconds"; ; time.Sleep(betweenCalls) {
 		answer, err := s.node.Drain(s.ctx)
 		switch {
 		case err == nil && answer.Drained:

@@ -40,6 +40,9 @@ func newRestoreCommand() *cobra.Command {
 		err = s.answer(r, s.view(), func() {
 			s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
 		})
+		if status, err := s.node.Status(s.ctx); err == nil && status.Horizon != nil {
+			s.note("warning: if the lab still has a policy, restored claims from before %s will expire again; `echomem retain --all` ends it", timeText(*status.Horizon))
+		}
 		if err == nil && r.Refused+r.Pending > 0 {
 			return fmt.Errorf("the export is not wholly restored: %d refused, %d waiting for parents", r.Refused, r.Pending)
 		}

@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ func withReadSession(cmd *cobra.Command, run func(s *session, args []string) err
 		}
 		err := run(s, args)
 		if !*stale && isCatchingUp(err) {
-			return fmt.Errorf("%w\nwhile a node catches up, --stale reads what it holds so far", err)
+			return codedError{errors.New(strings.Replace(err.Error(), "stale=true", "--stale", 1)), exitTemporary}
 		}
 		return err
 	})

@@ -83,8 +83,7 @@ func advise(err error) error {
 	case ok && problem.Status == http.StatusNotFound && problem.View != nil && problem.View.Partial():
 		return fmt.Errorf("%w; but %s", err, problem.View.Caveat())
 	case ok && problem.Status == http.StatusServiceUnavailable && strings.Contains(problem.Detail, "stale=true"):
-		return fmt.Errorf("the node is catching up; repeat the call later, or now with stale set to true, "+
-			"for counts that may be too high or too low: %w", err)
+		return errors.New(strings.Replace(problem.Detail, "pass stale=true", "call now with stale set to true", 1))
 	case client.Temporary(err):
 		return fmt.Errorf("the node cannot answer now; repeating the same call later is safe: %w", err)
 	case ok && problem.Status == http.StatusConflict && len(problem.Missing) > 0:
