@@ -41,6 +41,7 @@ type Graph struct {
 	sets    []Origins
 	anchors []Anchor
 	in, out []byte
+	grown   []byte
 }
 
 // NewGraph returns the Graph kept in column.

@@ -131,6 +131,28 @@ func TestSummariesEqualAPlainWalk(t *testing.T) {
 	}
 }
 
+func TestUnionsEqualThoseOfMaps(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	for _, enrolments := range []uint32{3, 70, 4000, 100_000} {
+		g, sets, want := NewGraph(new(memoryColumn)), []Origins{{}}, []map[uint32]bool{{}}
+		for range 1500 {
+			n := rng.Uint32N(enrolments)
+			parts, members := []Origins{One(n)}, map[uint32]bool{n: true}
+			for range rng.IntN(4) {
+				i := len(sets) - 1 - rng.IntN(min(len(sets), 1+rng.IntN(30)))
+				parts = append(parts, sets[i])
+				maps.Copy(members, want[i])
+			}
+			union, err := g.Union(parts...)
+			got, _ := g.Members(union)
+			if err != nil || int(union.Size) != len(members) || !slices.Equal(slices.Collect(got.All()), slices.Sorted(maps.Keys(members))) {
+				t.Fatalf("of %d enrolments, a union of %v has %d, not %d (%v)", enrolments, parts, union.Size, len(members), err)
+			}
+			sets, want = append(sets, union), append(want, members)
+		}
+	}
+}
+
 func TestDiamondsOverOneRootStoreNothing(t *testing.T) {
 	if d := build(t, "diamonds", 3000); len(d.column) != 0 {
 		t.Fatalf("%d bytes", len(d.column))

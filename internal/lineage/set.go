@@ -74,8 +74,8 @@ func (g *Graph) Union(sets ...Origins) (Origins, error) {
 			largest = set
 		}
 	}
-	if total <= mostFew {
-		return g.unionOfFew(sets, largest)
+	if total-int(largest.Size) <= mostFew {
+		return g.extend(largest, sets)
 	}
 	g.union = g.union[:0]
 	for _, set := range sets {
@@ -89,32 +89,69 @@ func (g *Graph) Union(sets ...Origins) (Origins, error) {
 	return g.Keep(g.union), nil
 }
 
-// mostFew is the most members that cost less to sort than a bitmap of a whole lab does to go over.
+// mostFew is the most members that cost less to sort, and to put into a copy of
+// another set, than a bitmap of the whole lab does to go over.
 const mostFew = 24
 
-func (g *Graph) unionOfFew(sets []Origins, largest Origins) (Origins, error) {
+// extend is Union where the other sets add few members to the largest.
+func (g *Graph) extend(largest Origins, sets []Origins) (Origins, error) {
 	g.few = g.few[:0]
 	for _, set := range sets {
-		if enrolment, ok := set.Only(); ok {
-			g.few = append(g.few, enrolment)
-		} else if set.Size > 1 {
-			record, err := g.read(set.Ref, &g.in)
-			if err == nil && record[0] != formList {
-				err = ErrMalformed
-			} else if err == nil {
-				err = eachAscending(record[1:], func(n uint64) { g.few = append(g.few, uint32(n)) })
-			}
-			if err != nil {
-				return Origins{}, err
-			}
+		if set == largest {
+			continue
+		}
+		record, err := g.recordOf(set, &g.in)
+		if err == nil {
+			err = eachAscending(record[1:], func(n uint64) { g.few = append(g.few, uint32(n)) })
+		}
+		if err != nil {
+			return Origins{}, err
 		}
 	}
 	slices.Sort(g.few)
-	if g.few = slices.Compact(g.few); len(g.few) == int(largest.Size) {
-		return largest, nil
+	record, err := g.recordOf(largest, &g.in)
+	if err != nil {
+		return Origins{}, err
 	}
-	g.in = appendAscending(append(g.in[:0], formList), slices.Values(g.few))
-	return Origins{g.write(g.in), uint32(len(g.few))}, nil
+	insert, added := insertAscending, 0
+	if record[0] == formBitmap {
+		insert = insertBits
+	}
+	if g.grown, added, err = insert(append(g.grown[:0], record[0]), record[1:], slices.Compact(g.few)); added == 0 || err != nil {
+		return largest, err
+	}
+	size := int(largest.Size) + added
+	if record[0] == formList && size%mostFew < added { // now and then, see whether it has become dense
+		g.union = g.union[:0]
+		err = g.union.addRecord(g.grown)
+		return g.Keep(g.union), err
+	}
+	return Origins{g.write(g.grown), uint32(size)}, nil
+}
+
+// insertBits is insertAscending for a bitmap.
+func insertBits(dst, bitmap []byte, numbers []uint32) (_ []byte, added int, err error) {
+	start := len(dst)
+	dst = append(dst, bitmap...)
+	for _, n := range numbers {
+		dst = append(dst, make([]byte, max(0, start+int(n/64+1)*8-len(dst)))...)
+		if b, bit := &dst[start+int(n/8)], byte(1)<<(n%8); *b&bit == 0 {
+			*b, added = *b|bit, added+1
+		}
+	}
+	return dst, added, nil
+}
+
+// recordOf returns a set's record, or one that it could have. It keeps its space in *buffer.
+func (g *Graph) recordOf(set Origins, buffer *[]byte) ([]byte, error) {
+	if set.Size > 1 {
+		return g.read(set.Ref, buffer)
+	}
+	*buffer = append((*buffer)[:0], formList)
+	if enrolment, ok := set.Only(); ok {
+		*buffer = binary.AppendUvarint(*buffer, uint64(enrolment))
+	}
+	return *buffer, nil
 }
 
 // Keep stores a set anew.
@@ -126,7 +163,7 @@ func (g *Graph) Keep(set Set) Origins {
 			return One(enrolment)
 		}
 		return Origins{}
-	case size <= mostFew || size < 8*len(set):
+	case size <= mostFew || size < 4*len(set):
 		g.in = appendAscending(append(g.in[:0], formList), set.All())
 	default:
 		g.in = append(g.in[:0], formBitmap)
@@ -160,13 +197,17 @@ func (g *Graph) addTo(members *Set, set Origins, buffer *[]byte) error {
 	if err != nil {
 		return err
 	}
+	return members.addRecord(record)
+}
+
+func (s *Set) addRecord(record []byte) error {
 	form, body := record[0], record[1:]
 	if form == formList {
-		return eachAscending(body, func(n uint64) { members.Add(uint32(n)) })
+		return eachAscending(body, func(n uint64) { s.Add(uint32(n)) })
 	}
-	members.grow(len(body) / 8)
-	for i := range len(body) / 8 {
-		(*members)[i] |= binary.LittleEndian.Uint64(body[8*i:])
+	s.grow(len(body) / 8)
+	for i := range (*s)[:len(body)/8] {
+		(*s)[i] |= binary.LittleEndian.Uint64(body[8*i:])
 	}
 	return nil
 }
