@@ -179,10 +179,7 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 	if e.read.filing == nil { // the finding that it was to join has gone
 		e.read.filing = appendFiling(nil, &e.Claim)
 	}
-	w.file(e.read.filing, r.Seq)
-	if s.Cited.Size > 1 {
-		w.postLevels(r.Seq, &Sum{}, &s.Sum)
-	}
+	w.file(e.read.filing, r.Seq, Level(int(s.Cited.Size)))
 	w.findingCount++
 	return nil
 }

@@ -17,7 +17,8 @@ import (
 // It is cut into blocks, each known by the finding that it first started with. The
 // last block is in the State, and goes into the table when it is full.
 
-// Block is entries end to end: the subject's length (2 bytes), the finding (8), the verdict (4), the subject.
+// Block is entries end to end: the subject's length (2 bytes), the finding (7), the Level
+// of its first claim's origins (1), the verdict (4), the subject.
 type Block []byte
 
 const (
@@ -30,7 +31,9 @@ const (
 type Listed []byte
 
 // Finding returns the entry's finding, which may have been dropped.
-func (l Listed) Finding() uint64 { return binary.LittleEndian.Uint64(l[2:]) }
+func (l Listed) Finding() uint64 { return binary.LittleEndian.Uint64(l[2:]) & (1<<56 - 1) }
+
+func (l Listed) level() int { return int(l[9]) }
 
 func (l Listed) verdict() uint32 { return binary.LittleEndian.Uint32(l[10:]) }
 
@@ -89,7 +92,7 @@ func appendListed(b, filed []byte, verdict string) []byte {
 }
 
 // list adds a new finding to the catalogue.
-func (w *Writer) list(entry Listed, finding uint64) {
+func (w *Writer) list(entry Listed, finding uint64, level int) {
 	size := int(min(max(leastBlock, 8*w.findingCount), MostBlock))
 	if len(w.tail) > 0 && len(w.tail)+len(entry) > size {
 		w.closeBlock()
@@ -98,14 +101,17 @@ func (w *Writer) list(entry Listed, finding uint64) {
 		w.tail = make(Block, 0, size)
 	}
 	w.tail = append(w.tail, entry...)
-	binary.LittleEndian.PutUint64(w.tail[len(w.tail)-len(entry)+2:], finding)
+	binary.LittleEndian.PutUint64(w.tail[len(w.tail)-len(entry)+2:], finding|uint64(level)<<56)
 }
 
 func (w *Writer) closeBlock() {
 	block := Listed(w.tail).Finding()
-	verdicts := make([]uint32, 0, 512)
+	verdicts, top := make([]uint32, 0, 512), 0
 	for l := range w.tail.All {
-		verdicts = append(verdicts, l.verdict())
+		verdicts, top = append(verdicts, l.verdict()), max(top, l.level())
+	}
+	for level, room := 1, make([]byte, 0, 1024); level <= top; level++ {
+		w.post(listOfFirstLevel, uint64(level), block, w.tail.appendAtLevel(room, level))
 	}
 	slices.Sort(verdicts)
 	for _, verdict := range slices.Compact(verdicts) {
@@ -114,6 +120,42 @@ func (w *Writer) closeBlock() {
 	w.post(listOfBlocks, 0, block, nil)
 	w.catalogue.Put(seqKey(nil, block), w.tail)
 	w.tail = nil
+}
+
+// appendAtLevel appends how far each finding that started at a level or above lies from the last such, or from the block's first.
+func (b Block) appendAtLevel(gaps []byte, level int) []byte {
+	last := Listed(b).Finding()
+	for l := range b.All {
+		if l.level() >= level {
+			gaps, last = binary.AppendUvarint(gaps, l.Finding()-last), l.Finding()
+		}
+	}
+	return gaps
+}
+
+// findingsAfter undoes appendAtLevel.
+func findingsAfter(dst []uint64, block uint64, gaps []byte) []uint64 {
+	for gap, n := binary.Uvarint(gaps); n > 0; gap, n = binary.Uvarint(gaps) {
+		block, gaps = block+gap, gaps[n:]
+		dst = append(dst, block)
+	}
+	return dst
+}
+
+// startedAt lists the findings whose first claim has origins of a level or above.
+func (ix *Index) startedAt(level int) Falling {
+	return func(from uint64, fn func(uint64) bool) error {
+		var findings []uint64
+		inBlock := func(block uint64, gaps []byte) bool {
+			findings = findingsAfter(findings[:0], block, gaps)
+			slices.Reverse(findings)
+			return !slices.ContainsFunc(findings, func(finding uint64) bool { return finding <= from && !fn(finding) })
+		}
+		if len(ix.tail) > 0 && !inBlock(Listed(ix.tail).Finding(), ix.tail.appendAtLevel(nil, level)) {
+			return nil
+		}
+		return ix.eachPosting(listOfFirstLevel, uint64(level), from, inBlock)
+	}
 }
 
 // Closed reports whether a block will get no more entries.

@@ -20,7 +20,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 7
+const Version = 8
 
 // Tables and Columns are what the index must be opened with.
 var (

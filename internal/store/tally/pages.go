@@ -4,15 +4,18 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // A posting for each claim's signer would cost as much as all the counting. So
 // those lists are written a page of seqs at a time, from the rows: one posting for
-// each signer, which holds its places in the page. Readers scan the rows of the
-// last page, which is not full yet.
+// each group of signers, which holds each one's places in the page, after their
+// size. Readers scan the rows of the last page, which is not full yet.
 //
 // Pages double in length from the least to the most, so that a small store has some too.
 const leastPage, mostPage = 1 << 6, 1 << 15
+
+const signersInGroup = 16
 
 // pageOf returns the first seq of a seq's page.
 func pageOf(seq uint64) uint64 {
@@ -41,19 +44,34 @@ func (w *Writer) postPage(end uint64) error {
 		binary.BigEndian.PutUint16(sorted[ends[signer]:], places[i])
 		ends[signer] += 2
 	}
-	start := int32(0)
-	for signer, end := range ends {
-		if end > start {
-			w.post(listOfSigner, uint64(signer), page, sorted[start:end])
+	var value []byte
+	first, start := 0, int32(0)
+	for ends := range slices.Chunk(ends[:len(w.signers.ids)], signersInGroup) {
+		if value = value[:0]; ends[len(ends)-1] > start {
+			for _, end := range ends {
+				value, start = append(appendNumbers(value, uint64(end-start)), sorted[start:end]...), end
+			}
+			w.post(listOfSigners, uint64(first/signersInGroup), page, value)
 		}
-		start = end
+		first += len(ends)
 	}
 	return err
 }
 
-func placesIn(page uint64, places []byte) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for b := places; len(b) > 1 && yield(page+uint64(binary.BigEndian.Uint16(b))); b = b[2:] {
+// placesIn yields the claims in a page's posting, each after its signer's place in the group.
+func placesIn(page uint64, value []byte) iter.Seq2[uint32, uint64] {
+	return func(yield func(uint32, uint64) bool) {
+		for signer := uint32(0); len(value) > 0; signer++ {
+			size, n := binary.Uvarint(value)
+			if n <= 0 || size > uint64(len(value)-n) {
+				return
+			}
+			for b := value[n:][:size]; len(b) > 1; b = b[2:] {
+				if !yield(signer, page+uint64(binary.BigEndian.Uint16(b))) {
+					return
+				}
+			}
+			value = value[n+int(size):]
 		}
 	}
 }
@@ -61,9 +79,9 @@ func placesIn(page uint64, places []byte) iter.Seq[uint64] {
 // EachBy calls fn for an enrolment's claims from a seq on, in order, until it returns false.
 func (ix *Index) EachBy(enrolment uint32, from uint64, fn func(seq uint64) bool) error {
 	more := true
-	err := ix.eachPosting(listOfSigner, uint64(enrolment), pageOf(from), func(page uint64, places []byte) bool {
-		for seq := range placesIn(page, places) {
-			more = more && (seq < from || ix.held.WasDropped(seq) || fn(seq))
+	err := ix.eachPosting(listOfSigners, uint64(enrolment/signersInGroup), pageOf(from), func(page uint64, value []byte) bool {
+		for signer, seq := range placesIn(page, value) {
+			more = more && (signer != enrolment%signersInGroup || seq < from || ix.held.WasDropped(seq) || fn(seq))
 		}
 		return more
 	})

@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
+	"iter"
 	"math/bits"
 )
 
@@ -10,14 +12,15 @@ type listKind byte
 
 const (
 	// These lists rise.
-	listOfMarks  listKind = iota // some of a finding's claims, from which links lead to all the rest
-	listOfSigner                 // the pages in which an enrolment has claims
+	listOfMarks   listKind = iota // some of a finding's claims, from which links lead to all the rest
+	listOfSigners                 // the pages in which a group of enrolments has claims
 
 	// These fall.
 	listOfBlocks     // the catalogue's blocks
 	listOfVerdict    // those that have a verdictNumber
 	listOfOwnLevel   // the findings whose Own has reached a level
-	listOfCitedLevel // the findings whose Cited has
+	listOfCitedLevel // the findings whose Cited has, after their first claim
+	listOfFirstLevel // the blocks with findings whose Cited had with their first claim; the value lists them
 )
 
 // A posting's key is its list's kind and number, and then a seq.
@@ -80,14 +83,39 @@ type Falling func(from uint64, fn func(finding uint64) bool) error
 
 // Reaching lists every finding that could have such a count and cited.
 func (ix *Index) Reaching(count, cited int) Falling {
-	kind, level := listOfOwnLevel, Level(count)
-	if level == 0 {
-		kind, level = listOfCitedLevel, Level(cited)
+	switch {
+	case Level(count) > 0:
+		return ix.posted(listOfOwnLevel, Level(count))
+	case Level(cited) > 0:
+		return either(ix.startedAt(Level(cited)), ix.posted(listOfCitedLevel, Level(cited)))
 	}
-	if level == 0 {
-		return ix.All()
-	}
+	return ix.All()
+}
+
+func (ix *Index) posted(kind listKind, level int) Falling {
 	return func(from uint64, fn func(uint64) bool) error {
 		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, _ []byte) bool { return fn(finding) })
+	}
+}
+
+// either merges two lists that have no finding in common.
+func either(a, b Falling) Falling {
+	return func(from uint64, fn func(uint64) bool) error {
+		var errB error
+		next, stop := iter.Pull(func(yield func(uint64) bool) { errB = b(from, yield) })
+		defer stop()
+		other, some := next()
+		more := true
+		errA := a(from, func(finding uint64) bool {
+			for ; more && some && other > finding; other, some = next() {
+				more = fn(other)
+			}
+			more = more && errB == nil && fn(finding)
+			return more
+		})
+		for ; more && some && errA == nil; other, some = next() {
+			more = fn(other)
+		}
+		return cmp.Or(errA, errB)
 	}
 }

@@ -75,10 +75,10 @@ func appendFiling(b []byte, c *claim.Claim) filing {
 	return append(appendListed(b, filed, c.Verdict), shifted(filed)...)
 }
 
-// file makes a new finding findable by its subject and verdict.
-func (w *Writer) file(f filing, finding uint64) {
+// file makes a new finding findable by its subject, its verdict and the level of its Cited.
+func (w *Writer) file(f filing, finding uint64, level int) {
 	size := sizeOfListed(f)
-	w.list(Listed(f[:size]), finding)
+	w.list(Listed(f[:size]), finding, level)
 	w.scratch = appendKeyEnd(append(w.scratch[:0], f[size:]...), finding)
 	w.subjects.Put(w.scratch, nil)
 }

@@ -42,8 +42,15 @@ func (Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 			switch kind {
 			case listOfMarks:
 				return ix.held.WasDropped(seq)
-			case listOfSigner:
-				return !slices.ContainsFunc(slices.Collect(placesIn(seq, value)), func(seq uint64) bool { return !ix.held.WasDropped(seq) })
+			case listOfSigners:
+				for _, seq := range placesIn(seq, value) {
+					if !ix.held.WasDropped(seq) {
+						return false
+					}
+				}
+				return true
+			case listOfFirstLevel:
+				return !slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:
 				return ix.held.WasDropped(seq) && ix.lacks(seq, kind, uint32(binary.BigEndian.Uint64(key[1:])))
 			}
