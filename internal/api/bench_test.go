@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -52,7 +51,7 @@ func BenchmarkHandlers(b *testing.B) {
 }
 
 func BenchmarkFeedEvent(b *testing.B) {
-	event := store.FeedEvent{EventID: fmt.Sprintf("%032d", 1), Count: 3}
+	event := store.FeedEvent{Count: 3}
 	var out bytes.Buffer
 	b.Run("by-hand", func(b *testing.B) {
 		for b.Loop() {
@@ -63,7 +62,7 @@ func BenchmarkFeedEvent(b *testing.B) {
 	b.Run("by-reflection", func(b *testing.B) {
 		for b.Loop() {
 			out.Reset()
-			out.WriteString("id: " + event.EventID + "\ndata: ")
+			out.WriteString("id: " + string(event.AppendEventID(nil)) + "\ndata: ")
 			must(0, writeLine(&out, client.FeedEvent{ID: event.ID.String(), Count: event.Count}))
 		}
 	})

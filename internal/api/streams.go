@@ -61,7 +61,7 @@ func (s *server) feed(c *call, params *feedParams) error {
 
 // encodeFeedEvent spells client.FeedEvent by hand, because it runs for every claim on every open feed.
 func encodeFeedEvent(out *bytes.Buffer, e *store.FeedEvent, _ *mesh.Status) error {
-	b := append(append(out.AvailableBuffer(), "id: "...), e.EventID...)
+	b := e.AppendEventID(append(out.AvailableBuffer(), "id: "...))
 	b, _ = e.ID.AppendText(append(b, "\ndata: {\"id\":\""...))
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
 	out.Write(append(b, "}\n\n"...))

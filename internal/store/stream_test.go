@@ -53,7 +53,7 @@ func TestTheFeedResumesWithoutAGap(t *testing.T) {
 				}
 				for _, e := range events[:1+w.rng.IntN(len(events))] {
 					w.equal("count", e.Count, len(originsOf(rootsOf(w.byID[e.ID]))))
-					fed, last = append(fed, e.ID), e.EventID
+					fed, last = append(fed, e.ID), string(e.AppendEventID(nil))
 				}
 			}
 		}

@@ -11,10 +11,13 @@ import (
 
 // FeedEvent says that a claim was accepted here.
 type FeedEvent struct {
-	EventID string
-	ID      claim.ID
-	Count   int
+	ID    claim.ID
+	Count int
+	after ledger.Mark
 }
+
+// AppendEventID appends the id from which a feed goes on after this event.
+func (e *FeedEvent) AppendEventID(b []byte) []byte { return appendToken(b, e.after, nil) }
 
 // Feed follows the order of acceptance.
 type Feed struct {
@@ -48,8 +51,10 @@ func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	rowErr := v.ix.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
 		brief, briefErr := v.Brief(r.Seq)
 		count, countErr := v.count(r.Origins, v.census)
-		f.at, err = ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}, cmp.Or(briefErr, countErr)
-		events = append(events, FeedEvent{f.Position(), brief.ID, count})
+		if f.at = (ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}); briefErr != nil || countErr != nil {
+			err = cmp.Or(briefErr, countErr)
+		}
+		events = append(events, FeedEvent{brief.ID, count, f.at})
 		return err == nil
 	})
 	if err = cmp.Or(err, rowErr); err == nil && f.at.Claims != end {

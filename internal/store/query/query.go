@@ -131,7 +131,11 @@ func (v *view) idOf(seq uint64) (claim.ID, error) {
 
 // token spells a cursor or an event id: a mark and what follows it.
 func token(m ledger.Mark, rest []byte) string {
-	return base64.RawURLEncoding.EncodeToString(append(m.Append(make([]byte, 0, 64)), rest...))
+	return string(appendToken(make([]byte, 0, 96), m, rest))
+}
+
+func appendToken(b []byte, m ledger.Mark, rest []byte) []byte {
+	return base64.RawURLEncoding.AppendEncode(b, append(m.Append(make([]byte, 0, 64)), rest...))
 }
 
 // resume is parseToken for a stream. It is also ErrGone if claims that the stream would have gone on to have been dropped.

@@ -61,7 +61,7 @@ type Index struct {
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
 	tags  *index.Column // the start of each claim's hash, and its Reach
-	Graph *lineage.Graph
+	Graph lineage.Graph
 
 	tail Block // the catalogue's last
 	held *ledger.Tip
@@ -75,7 +75,7 @@ func indexOf(parts Parts, tail Block, held *ledger.Tip) Index {
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
-		Graph: lineage.NewGraph(parts.Column("lineage")), tail: tail, held: held,
+		Graph: *lineage.NewGraph(parts.Column("lineage")), tail: tail, held: held,
 	}
 }
 

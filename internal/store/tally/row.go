@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
@@ -87,17 +88,20 @@ func (ix *Index) readRow(seq uint64, r *Row) error {
 	return err
 }
 
+var scanBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // scan calls fn with a column's rows for [from, to), up to step at a time, until it
 // returns false. It gives those of all the held claims, and perhaps some of others.
 func (ix *Index) scan(column *index.Column, size, from, to, step uint64, fn func(first uint64, rows []byte) bool) error {
-	var buffer []byte
+	buffer := scanBuffers.Get().(*[]byte)
+	defer scanBuffers.Put(buffer)
 	for from = ix.held.Next(from); from < to; {
 		n := min(to-from, step)
 		if from*size < column.First() {
 			n = 1 // a survivor of a generation that has gone
 		}
-		buffer = slices.Grow(buffer[:0], int(n*size))[:n*size]
-		if err := column.ReadAt(buffer, from*size); err != nil || !fn(from, buffer) {
+		*buffer = slices.Grow((*buffer)[:0], int(n*size))[:n*size]
+		if err := column.ReadAt(*buffer, from*size); err != nil || !fn(from, *buffer) {
 			return err
 		}
 		from = ix.held.Next(from + n)
