@@ -40,6 +40,19 @@ type Swept struct {
 	Orphans                 int // discarded from the pool
 }
 
+// knownPins is what the last collection found pinned, under an edition of the records.
+type knownPins struct {
+	pins    *expiry.Pins
+	edition uint64
+}
+
+func (k knownPins) under(edition uint64) *expiry.Pins {
+	if k.edition != edition {
+		return nil
+	}
+	return k.pins
+}
+
 // HorizonOf is expiry.Horizon for the claims that are held now.
 func (s *Store) HorizonOf(policy identity.Retention, now, least uint64) (horizon uint64, err error) {
 	err = s.WithRanges(func(tree *reconcile.Tree) (err error) {
@@ -74,11 +87,15 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 			return ErrRecordsMissing
 		}
 		old, err := v.between(0, sweep.Horizon)
-		if swept.Kept = old.GetCardinality(); err == nil {
-			swept.HeldBack, err = v.holdBack(old, sweep.Node, sweep.Unspread)
+		if err != nil {
+			return err
+		}
+		heldBack, err := v.signedOn(old, sweep.Node, sweep.Unspread)
+		if swept.Kept, swept.HeldBack = old.GetCardinality(), heldBack.GetCardinality(); err == nil {
+			marking, err = expiry.Start(ctx, v, expiry.Task{Old: old, Spared: heldBack, KeepCount: int(sweep.Policy.KeepCount), Known: s.pins.under(edition)})
 		}
 		if err == nil {
-			marking, err = expiry.Start(ctx, v, old, int(sweep.Policy.KeepCount))
+			s.pins = knownPins{marking.Pins, edition}
 		}
 		return err
 	})
@@ -100,18 +117,18 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 	return swept, err
 }
 
-// holdBack takes out of old the claims that were signed on a node from a seq on, and counts them.
-func (v survey) holdBack(old *roaring64.Bitmap, node string, from uint64) (n uint64, err error) {
-	if old.IsEmpty() || old.Maximum() < from {
-		return 0, nil
+// signedOn returns the claims of a set, from a seq on, that were signed on a node.
+func (v survey) signedOn(set *roaring64.Bitmap, node string, from uint64) (*roaring64.Bitmap, error) {
+	found := roaring64.New()
+	if set.IsEmpty() || set.Maximum() < from {
+		return found, nil
 	}
-	err = v.EachRow(from, old.Maximum()+1, func(r *tally.Row) bool {
-		if v.Census().Node(r.Signer) == node && old.CheckedRemove(r.Seq) {
-			n++
+	return found, v.EachRow(from, set.Maximum()+1, func(r *tally.Row) bool {
+		if v.Census().Node(r.Signer) == node && set.Contains(r.Seq) {
+			found.Add(r.Seq)
 		}
 		return true
 	})
-	return n, err
 }
 
 // dropMarked drops what is still doomed once the marking has caught up with the writer. It catches up

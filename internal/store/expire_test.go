@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -121,23 +122,30 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 
 func (w *world) checkSurvey(t *testing.T, s *Store) {
 	must(t, s.Read(func(p tally.Pinned) error {
-		survey, o, reaches := s.Survey(p), w.oracle(w.claims), map[uint64]uint64{}
-		must(t, survey.EachReaching(0, survey.Claims(), func(seq, oldest uint64) bool { reaches[seq] = oldest; return true }))
+		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]tally.Swept{}
+		must(t, survey.EachBack(func(c *tally.Swept) bool {
+			swept[c.Seq] = tally.Swept{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Parents: append([]uint64(nil), c.Parents...)}
+			return true
+		}))
+		w.equal("the claims swept", len(swept), len(w.claims))
 		for _, m := range w.claims {
 			seq := seqOf(t, p, m)
 			parents, err := survey.Parents(nil, seq)
 			must(t, err)
-			oldest, reaching := reaches[seq]
-			w.equal("parents", []any{len(parents), reaching}, []any{len(m.Parents), len(m.Parents) > 0})
+			w.equal("parents", []any{len(parents), slices.Equal(swept[seq].Parents, parents)}, []any{len(m.Parents), true})
 			for i, parent := range parents {
-				w.equal("a parent, within reach", parent == seqOf(t, p, w.byID[m.Parents[i]]) && parent >= oldest, true)
+				w.equal("a parent", parent, seqOf(t, p, w.byID[m.Parents[i]]))
 			}
 			row, rowErr := survey.Row(seq)
 			atLeast, countErr := survey.CountAtLeast(row.Finding, 2)
-			steps, err := survey.Steps(row.Finding, seq+1)
+			steps, err := survey.Steps(row.Finding)
 			must(t, errors.Join(rowErr, countErr, err))
 			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
-			w.equal("the last step", !states(m) || steps[len(steps)-1].Seq == seq, true)
+			i := slices.IndexFunc(steps, func(c standing.Claim) bool { return c.Seq == seq })
+			if w.equal("a step", !states(m) || i >= 0, true); i >= 0 {
+				steps[i].Run = min(steps[i].Run, 1)
+				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, steps[i].Clock}, []any{steps[i], row.Finding, m.id.Clock()})
+			}
 		}
 		return nil
 	}))

@@ -37,7 +37,7 @@ func (s *Store) Forecast(ctx context.Context, policy identity.Retention, now uin
 		if err != nil {
 			return err
 		}
-		marking, err := expiry.Start(ctx, v, old, int(policy.KeepCount))
+		marking, err := expiry.Start(ctx, v, expiry.Task{Old: old, KeepCount: int(policy.KeepCount)})
 		if err != nil {
 			return err
 		}

@@ -73,6 +73,7 @@ type Store struct {
 	restoredAt    atomic.Pointer[time.Time]
 	readers       readers
 	publishes     readers
+	pins          knownPins  // Collect's alone
 	collecting    sync.Mutex // held for a Drop or a Reclaim
 
 	changes  beacon

@@ -49,26 +49,8 @@ func (v survey) Each(from, to uint64, fn func(expiry.Claim) bool) error {
 	return v.EachRow(from, to, func(r *tally.Row) bool { return fn(claimOf(r)) })
 }
 
-// EachCiting passes over a claim if no member of the set lies between it and as far back as its parents reach.
-func (v survey) EachCiting(set *roaring64.Bitmap, fn func(seq uint64) bool) error {
-	if set.IsEmpty() {
-		return nil
-	}
-	members, buffer := set.ManyIterator(), make([]uint64, 4096)
-	ahead, last := buffer[:members.NextMany(buffer)], set.Minimum()
-	return v.EachReaching(last, v.End(), func(seq, oldest uint64) bool {
-		for len(ahead) > 0 && ahead[0] <= seq {
-			if last, ahead = ahead[0], ahead[1:]; len(ahead) == 0 {
-				ahead = buffer[:members.NextMany(buffer)]
-			}
-		}
-		return last == seq || last < oldest || fn(seq)
-	})
-}
-
-func (v survey) Size(finding uint64) (most uint64, exact bool, err error) {
-	h, err := v.Head(finding)
-	return h.Claims, !h.Thinned(), err
+func (v survey) EachBack(fn func(*expiry.Swept) bool) error {
+	return v.Survey.EachBack(func(c *tally.Swept) bool { return fn((*expiry.Swept)(c)) })
 }
 
 func (v survey) EachInFinding(finding uint64, fn func(expiry.Claim) bool) error {

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -42,22 +40,30 @@ type disk struct {
 	log      []*block // by seq; nil once dropped
 	seqs     map[*block]uint64
 	findings map[uint64][]*block
-	dropped  map[*block]bool
-	records  records
-	horizon  uint64
+	// A finding's number is the seq of the claim that started it.
+	numbers, names map[uint64]uint64
+	dropped        map[*block]bool
+	records        records
+	horizon        uint64
 }
 
 func newDisk(r records) *disk {
-	return &disk{seqs: map[*block]uint64{}, findings: map[uint64][]*block{}, dropped: map[*block]bool{}, records: r}
+	return &disk{
+		seqs: map[*block]uint64{}, findings: map[uint64][]*block{}, dropped: map[*block]bool{}, records: r,
+		numbers: map[uint64]uint64{}, names: map[uint64]uint64{},
+	}
 }
 
 func (d *disk) clone() *disk {
-	return &disk{slices.Clone(d.log), maps.Clone(d.seqs), maps.Clone(d.findings), maps.Clone(d.dropped), d.records, d.horizon}
+	return &disk{slices.Clone(d.log), maps.Clone(d.seqs), maps.Clone(d.findings), maps.Clone(d.numbers), maps.Clone(d.names), maps.Clone(d.dropped), d.records, d.horizon}
 }
 
 func (d *disk) holds(b *block) bool { _, held := d.seqs[b]; return held }
 
 func (d *disk) add(b *block) {
+	if len(d.findings[b.finding]) == 0 {
+		d.numbers[b.finding], d.names[d.End()] = d.End(), b.finding
+	}
 	d.seqs[b], d.log = uint64(len(d.log)), append(d.log, b)
 	d.findings[b.finding] = append(slices.Clip(d.findings[b.finding]), b)
 }
@@ -93,12 +99,12 @@ func (d *disk) inFinding(finding uint64) []*block {
 func (d *disk) End() uint64 { return uint64(len(d.log)) }
 
 func (d *disk) Claim(seq uint64) (Claim, error) {
-	return Claim{seq, d.log[seq].finding, d.log[seq].kind}, nil
+	return Claim{seq, d.numbers[d.log[seq].finding], d.log[seq].kind}, nil
 }
 
 func (d *disk) list(blocks []*block, fn func(Claim) bool) error {
 	for _, b := range blocks {
-		if b != nil && !fn(Claim{d.seqs[b], b.finding, b.kind}) {
+		if b != nil && !fn(Claim{d.seqs[b], d.numbers[b.finding], b.kind}) {
 			break
 		}
 	}
@@ -107,8 +113,18 @@ func (d *disk) list(blocks []*block, fn func(Claim) bool) error {
 
 func (d *disk) Each(from, to uint64, fn func(Claim) bool) error { return d.list(d.log[from:to], fn) }
 
-func (d *disk) EachCiting(set *roaring64.Bitmap, fn func(uint64) bool) error {
-	return d.list(d.log, func(c Claim) bool { return set.Contains(c.Seq) || fn(c.Seq) })
+func (d *disk) EachBack(fn func(*Swept) bool) error {
+	for seq, b := range slices.Backward(d.log) {
+		if b == nil {
+			continue
+		}
+		c := Swept{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b)}
+		c.Run = min(c.Run, 1)
+		if c.Parents, _ = d.Parents(nil, uint64(seq)); !fn(&c) {
+			break
+		}
+	}
+	return nil
 }
 
 func (d *disk) Parents(dst []uint64, seq uint64) ([]uint64, error) {
@@ -118,28 +134,33 @@ func (d *disk) Parents(dst []uint64, seq uint64) ([]uint64, error) {
 	return dst, nil
 }
 
-func (d *disk) Size(finding uint64) (most uint64, exact bool, err error) {
-	return uint64(len(d.inFinding(finding))) + finding%2, finding%2 == 0, nil
+func (d *disk) CountAtLeast(number uint64, count int) (bool, error) {
+	return len(d.records.stand(d.numbered(number)).agents) >= count, nil
 }
 
-func (d *disk) CountAtLeast(finding uint64, count int) (bool, error) {
-	return len(d.records.stand(d.inFinding(finding)).agents) >= count, nil
+func (d *disk) numbered(number uint64) []*block { return d.inFinding(d.names[number]) }
+
+func (d *disk) EachInFinding(number uint64, fn func(Claim) bool) error {
+	return d.list(d.numbered(number), fn)
 }
 
-func (d *disk) EachInFinding(finding uint64, fn func(Claim) bool) error {
-	return d.list(d.inFinding(finding), fn)
+func (d *disk) stepOf(b *block) standing.Claim {
+	step := standing.Claim{Seq: d.seqs[b], Clock: b.clock, At: b.at, Enrolment: b.agent, Role: standing.Borrowed}
+	switch {
+	case b.kind == claim.Relay:
+		step.Role = standing.Bystander
+	case b.kind == claim.Retract:
+		step.Role, step.Target = standing.Retraction, b.parents[0].agent
+	case b.own:
+		step.Role, step.Run = standing.Own, b.run
+	}
+	return step
 }
 
-func (d *disk) Steps(finding, below uint64) (steps []standing.Claim, err error) {
-	for _, b := range d.inFinding(finding) {
-		step := standing.Claim{Seq: d.seqs[b], Clock: b.clock, At: b.at, Enrolment: b.agent, Role: standing.Borrowed}
-		if b.kind == claim.Retract {
-			step.Role, step.Target = standing.Retraction, b.parents[0].agent
-		} else if b.own {
-			step.Role, step.Run = standing.Own, b.run
-		}
-		if b.kind != claim.Relay && step.Seq < below {
-			steps = append(steps, step)
+func (d *disk) Steps(number uint64) (steps []standing.Claim, err error) {
+	for _, b := range d.numbered(number) {
+		if b.kind != claim.Relay {
+			steps = append(steps, d.stepOf(b))
 		}
 	}
 	return steps, nil

@@ -14,10 +14,9 @@ import (
 type Holder struct{ Seq, Holds uint64 }
 
 // Holders returns up to so many claims that hold the most old ones, most first. An old claim is put down
-// to one holder only: the first of the later claims that rest on it, or else the last of the old.
+// to one holder only: the last to be accepted of the claims that rest on it directly, or through old ones.
 func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders []Holder, err error) {
-	kept := roaring64.AndNot(m.old, m.Doomed)
-	unclaimed := kept.Clone()
+	unclaimed := roaring64.AndNot(m.old, m.Doomed)
 	var stack []uint64
 	credit := func(seq uint64) (err error) {
 		h := Holder{Seq: seq}
@@ -33,14 +32,11 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 		}
 		return err
 	}
-	if err := each(ctx, func(fn func(uint64) bool) error { return claims.EachCiting(m.old, fn) }, credit); err != nil {
-		return nil, err
-	}
-	for it := kept.ReverseIterator(); it.HasNext() && err == nil; {
-		var c Claim
-		if c, err = claims.Claim(it.Next()); err == nil && c.Kind == claim.Derive && unclaimed.Contains(c.Seq) {
-			err = cmp.Or(credit(c.Seq), ctx.Err())
+	err = each(ctx, claims.EachBack, func(c *Swept) error {
+		if slices.ContainsFunc(c.Parents, unclaimed.Contains) && (!m.old.Contains(c.Seq) || c.Kind == claim.Derive && unclaimed.Contains(c.Seq)) {
+			return credit(c.Seq)
 		}
-	}
+		return nil
+	})
 	return holders, err
 }

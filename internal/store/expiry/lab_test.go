@@ -29,6 +29,7 @@ const (
 	followArrivals  = "claims that come during a collection are heeded"
 	holdOwn         = "an own claim stays until it has spread"
 	silentWhileHeld = "a node that holds its own claims back vouches for nothing"
+	pinsForgotten   = "what was pinned is counted again under new records"
 	onlyWhileReady  = "a node collects only while it is ready"
 )
 
@@ -42,11 +43,14 @@ type node struct {
 	policy        identity.Retention
 	floor, spread uint64
 	collected     Collection
+	pins          *Pins
+	pinsVersion   int
 }
 
 type lab struct {
 	rng     *rand.Rand
 	without string
+	exact   bool // each marking is compared with a plain one
 	now     uint64
 	nodes   []*node
 	records records
@@ -68,7 +72,7 @@ func (l *lab) fail(format string, args ...any) {
 }
 
 func newLab(seed uint64, without string) *lab {
-	l := &lab{rng: rand.New(rand.NewPCG(seed, 13)), without: without, now: 10_000 * second, sizes: map[uint64]int{}, unspread: map[*block]bool{}}
+	l := &lab{rng: rand.New(rand.NewPCG(seed, 13)), without: without, exact: without == "" || without == pinsForgotten, now: 10_000 * second, sizes: map[uint64]int{}, unspread: map[*block]bool{}}
 	for a := range agents {
 		l.records.signers = append(l.records.signers, identity.Signer{Origin: fmt.Sprint(a), Node: fmt.Sprint(a / 2)})
 	}
@@ -236,16 +240,21 @@ func (l *lab) collect(n *node, meanwhile func()) {
 	if l.follows(floorFirst) {
 		n.floor = horizon
 	}
-	old, heldBack := roaring64.New(), false
+	old, own := roaring64.New(), roaring64.New()
 	for _, b := range n.before(horizon) {
-		if seq := n.seqs[b]; l.follows(holdOwn) && int(b.agent/2) == n.number && seq >= n.spread {
-			heldBack = true
-		} else {
-			old.Add(seq)
+		if old.Add(n.seqs[b]); l.follows(holdOwn) && int(b.agent/2) == n.number && n.seqs[b] >= n.spread {
+			own.Add(n.seqs[b])
 		}
 	}
-	m, err := Start(context.Background(), n.disk, old, int(n.policy.KeepCount))
-	version := n.records.version
+	heldBack := !own.IsEmpty()
+	task, version := Task{Old: old, Spared: own, KeepCount: int(n.policy.KeepCount)}, n.records.version
+	if n.pinsVersion == version || !l.follows(pinsForgotten) {
+		task.Known = n.pins
+	}
+	m, err := Start(context.Background(), n.disk, task)
+	if n.pins, n.pinsVersion = m.Pins, version; l.exact && !m.Doomed.Equals(n.plainlyDoomed(task)) {
+		l.fail("the marking differs from a plain one")
+	}
 	if meanwhile(); err == nil && l.follows(followArrivals) {
 		err = m.Follow(context.Background(), n.disk)
 	}

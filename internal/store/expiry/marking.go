@@ -2,7 +2,6 @@ package expiry
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
@@ -11,30 +10,36 @@ import (
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// Claim is what marking needs to know of every claim. A claim is known by its seq, which
-// is above its parents', and a finding by any number that does not change.
+// Claim is what marking needs to know of every claim. A claim is known by its seq, which is above its
+// parents'. A finding is known by a number that does not change, and is above none of its claims' seqs.
 type Claim struct {
 	Seq, Finding uint64
 	Kind         claim.Kind
+}
+
+// Swept is a claim with its parents, and its part in its finding's count. Any Run but 0 stands for some run.
+type Swept struct {
+	Finding uint64
+	Kind    claim.Kind
+	standing.Claim
+	Parents []uint64
 }
 
 // Claims is a node's claims at one moment.
 type Claims interface {
 	// End returns a seq above every claim's.
 	End() uint64
-	Claim(seq uint64) (Claim, error)
+	// EachBack calls fn for every claim, last first, until it returns false. It is far cheaper, for a claim, than the rest.
+	EachBack(fn func(*Swept) bool) error
 	// Each calls fn for the claims with seqs in [from, to), in order, until it returns false.
 	Each(from, to uint64, fn func(Claim) bool) error
-	// EachCiting is Each for the seqs of at least those claims that have a parent in a set and are not in it.
-	EachCiting(set *roaring64.Bitmap, fn func(seq uint64) bool) error
+	Claim(seq uint64) (Claim, error)
 	Parents(dst []uint64, seq uint64) ([]uint64, error)
 
-	// Size returns at least as many claims as a finding has, and whether it has just so many.
-	Size(finding uint64) (most uint64, exact bool, err error)
 	CountAtLeast(finding uint64, count int) (bool, error)
 	EachInFinding(finding uint64, fn func(Claim) bool) error
-	// Steps returns those of a finding's claims below a seq that have a role in its count.
-	Steps(finding, below uint64) ([]standing.Claim, error)
+	// Steps returns those of a finding's claims that have a role in its count.
+	Steps(finding uint64) ([]standing.Claim, error)
 	Census() *standing.Census
 	// Order leaves any error in *err.
 	Order(err *error) standing.Order
@@ -51,16 +56,17 @@ type Claims interface {
 type Marking struct {
 	keepCount int
 	old       *roaring64.Bitmap
+	lastOld   uint64
 	// Doomed is the old claims that nothing has kept so far.
 	Doomed *roaring64.Bitmap
-	// end is the seq below which every claim has been heeded.
-	end uint64
+	// The claims from swept up to end have been heeded. Start has yet to come to those below.
+	swept, end uint64
 
-	// Of the findings with old claims: seen is all, pinned those that stay whole, and settled those that have
-	// nothing more to keep unless they come to be pinned.
-	seen, pinned, settled roaring64.Bitmap
-	// mixed holds those with other claims too.
-	mixed map[uint64]mixture
+	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
+	// more, the settled have nothing more to keep unless they come to be pinned. The young have no old claim.
+	several, settled, pinned, young roaring64.Bitmap
+	// Pins is for the next Start.
+	Pins *Pins
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children  []uint64
@@ -69,37 +75,48 @@ type Marking struct {
 	parents []uint64
 }
 
-// mixture is what is known of a finding that may have claims that are not old: at most so many others.
-type mixture struct {
-	others, lastOld uint64
-	exact           bool
+// Pins is the findings that a marking found pinned. While the records stay as they are, only a retraction
+// or a run that comes later can lower a count, so the next marking need not count the others again.
+type Pins struct {
+	keepCount int
+	findings  *roaring64.Bitmap
+	end       uint64
 }
 
-// Start marks the claims of one moment. A keepCount of 0 pins nothing.
-func Start(ctx context.Context, claims Claims, old *roaring64.Bitmap, keepCount int) (*Marking, error) {
-	m := &Marking{keepCount: keepCount, old: old, Doomed: old.Clone(), end: claims.End(), mixed: map[uint64]mixture{}}
-	err := each(ctx, func(fn func(Claim) bool) error { return eachIn(claims, old, fn) }, func(c Claim) error { return m.meet(claims, c) })
-	if err != nil {
-		return nil, err
+// Task is what a marking is to judge.
+type Task struct {
+	// Old must include its own ancestors. The Spared among them stay whatever the policy says.
+	Old, Spared *roaring64.Bitmap
+	// KeepCount is the policy's.
+	KeepCount int
+	// Known is nil, or from an earlier marking of the same store under the same records.
+	Known *Pins
+}
+
+// Start marks the claims of one moment.
+func Start(ctx context.Context, claims Claims, t Task) (*Marking, error) {
+	m := &Marking{keepCount: t.KeepCount, old: t.Old, Doomed: t.Old.Clone(), end: claims.End()}
+	if t.Old.IsEmpty() {
+		return m, nil
 	}
-	for finding, f := range m.mixed {
-		lives := f.exact
-		if !lives {
-			err = claims.EachInFinding(finding, func(c Claim) bool { lives = !old.Contains(c.Seq); return !lives })
-		}
-		if err != nil {
-			return nil, err
-		} else if lives {
-			m.undecided.Add(finding)
-		}
+	if m.lastOld = t.Old.Maximum(); t.Spared != nil {
+		m.Doomed.AndNot(t.Spared)
 	}
-	err = each(ctx, func(fn func(uint64) bool) error { return claims.EachCiting(old, fn) }, func(seq uint64) error {
-		return m.keepParents(claims, seq)
+	var knownEnd uint64
+	if t.Known != nil && t.Known.keepCount == t.KeepCount {
+		m.pinned, knownEnd = *t.Known.findings.Clone(), t.Known.end
+	}
+	if err := m.sweep(ctx, claims, knownEnd); err != nil || m.pinned.IsEmpty() {
+		return m, err
+	}
+	m.Pins = &Pins{t.KeepCount, m.pinned.Clone(), m.end}
+	// The relays of a finding are passed before it proves to be pinned.
+	return m, each(ctx, func(fn func(Claim) bool) error { return eachIn(claims, m.Doomed.Clone(), fn) }, func(c Claim) error {
+		if c.Kind == claim.Relay && m.pinned.Contains(c.Finding) {
+			m.Doomed.Remove(c.Seq)
+		}
+		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return m, m.Follow(ctx, claims)
 }
 
 // eachIn calls fn for the claims in a set, in order, until it returns false.
@@ -148,73 +165,17 @@ func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) 
 	return listErr
 }
 
-// meet takes the next old claim. A finding is in mixed from its first until it proves to have only old ones.
-func (m *Marking) meet(claims Claims, c Claim) error {
-	f, open := m.mixed[c.Finding]
-	if !open && m.seen.CheckedAdd(c.Finding) {
-		size, exact, err := claims.Size(c.Finding)
-		if err != nil {
-			return err
-		}
-		pinned, err := m.pins(claims, c.Finding, size)
-		if err != nil {
-			return err
-		}
-		if f.others, f.exact, open = size, exact, !pinned; size == 1 && !pinned {
-			return nil
-		}
-	}
-	if !open {
-		m.keepPinned(c)
-		return nil
-	}
-	if f.others == 1 {
-		delete(m.mixed, c.Finding)
-	} else {
-		m.mixed[c.Finding] = mixture{f.others - 1, c.Seq, f.exact}
-	}
-	if c.Kind == claim.Retract {
-		m.keep(c)
-	}
-	return nil
-}
-
-func (m *Marking) pins(claims Claims, finding, size uint64) (pinned bool, err error) {
-	if m.keepCount > 0 && size >= uint64(m.keepCount) {
-		if pinned, err = claims.CountAtLeast(finding, m.keepCount); pinned {
-			m.pinned.Add(finding)
-		}
-	}
-	return pinned, err
-}
-
-// keepPinned is keep for a claim whose whole finding stays. Only a derivation has parents outside its finding.
-func (m *Marking) keepPinned(c Claim) {
-	if m.Doomed.CheckedRemove(c.Seq) && c.Kind == claim.Derive {
-		m.children = append(m.children, c.Seq)
-	}
-}
-
-func (m *Marking) keep(c Claim) {
-	if m.keepDecider(c); !m.settled.Contains(c.Finding) {
-		m.undecided.Add(c.Finding)
-	}
-}
-
-func (m *Marking) keepDecider(c Claim) {
-	if m.Doomed.CheckedRemove(c.Seq) && c.Kind != claim.Observe {
-		m.children = append(m.children, c.Seq)
-	}
-}
-
 // Keep makes a claim stay, and all that it needs by the end of the next Follow.
 func (m *Marking) Keep(claims Claims, seq uint64) error {
-	if !m.Doomed.Contains(seq) {
+	if !m.Doomed.CheckedRemove(seq) || seq < m.swept {
 		return nil
 	}
 	c, err := claims.Claim(seq)
-	if err == nil {
-		m.keep(c)
+	if c.Kind != claim.Observe {
+		m.children = append(m.children, seq)
+	}
+	if c.Kind != claim.Relay && m.several.Contains(c.Finding) && !m.settled.Contains(c.Finding) {
+		m.undecided.Add(c.Finding)
 	}
 	return err
 }
@@ -230,10 +191,20 @@ func (m *Marking) keepParents(claims Claims, seq uint64) (err error) {
 // Follow keeps what the claims that have come since need, and finishes all work. The records must
 // be those that Start saw. If the context ends first, a later call carries on.
 func (m *Marking) Follow(ctx context.Context, claims Claims) error {
+	if m.Doomed.IsEmpty() {
+		return nil
+	}
 	err := each(ctx, func(fn func(Claim) bool) error { return claims.Each(m.end, claims.End(), fn) }, func(c Claim) error {
 		m.end = c.Seq + 1
 		return m.greet(claims, c)
 	})
+	if err != nil {
+		return err
+	}
+	return m.finishWork(ctx, claims)
+}
+
+func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
 	for err == nil && (len(m.children) > 0 || !m.undecided.IsEmpty()) {
 		if last := len(m.children) - 1; last >= 0 {
 			seq := m.children[last]
@@ -242,7 +213,10 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 		} else {
 			finding := m.undecided.Maximum()
 			m.undecided.Remove(finding)
-			err = m.decide(claims, finding)
+			var steps []standing.Claim
+			if steps, err = claims.Steps(finding); err == nil {
+				err = m.decide(claims, finding, steps, nil)
+			}
 		}
 		if err == nil {
 			err = ctx.Err()
@@ -256,44 +230,51 @@ func (m *Marking) greet(claims Claims, c Claim) error {
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, c.Seq)
 	}
-	if !m.seen.Contains(c.Finding) || m.pinned.Contains(c.Finding) {
+	if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) || m.young.Contains(c.Finding) {
 		return nil
 	}
-	m.keep(c)
-	if c.Kind == claim.Relay {
+	if m.several.Add(c.Finding); !m.settled.Contains(c.Finding) {
+		m.undecided.Add(c.Finding)
+	}
+	if m.keepCount == 0 {
 		return nil
 	}
-	if pinned, err := m.pins(claims, c.Finding, math.MaxUint64); !pinned {
+	if pinned, err := claims.CountAtLeast(c.Finding, m.keepCount); !pinned {
 		return err
 	}
-	return claims.EachInFinding(c.Finding, func(c Claim) bool { m.keepPinned(c); return true })
+	m.pinned.Add(c.Finding)
+	return claims.EachInFinding(c.Finding, func(c Claim) bool {
+		// Only a derivation has parents outside its finding.
+		if m.Doomed.CheckedRemove(c.Seq) && c.Kind == claim.Derive {
+			m.children = append(m.children, c.Seq)
+		}
+		return true
+	})
 }
 
-// decide keeps a finding's deciders. Where no old claim has a run, the others are not read: all
-// that they can do to an old claim is to retract it, and then it does no harm.
-func (m *Marking) decide(claims Claims, finding uint64) (err error) {
-	below := uint64(math.MaxUint64)
-	if f, mixed := m.mixed[finding]; mixed {
-		below = f.lastOld + 1
+// keepStep keeps one of the steps of a finding that is being decided. The roots, which are sorted, are known to have no parents.
+func (m *Marking) keepStep(seq uint64, roots []uint64) {
+	if m.Doomed.CheckedRemove(seq) {
+		if _, root := slices.BinarySearch(roots, seq); !root {
+			m.children = append(m.children, seq)
+		}
 	}
-	steps, err := claims.Steps(finding, below)
+}
+
+// decide keeps a finding's deciders. Where no old claim has a run, the others are left out: all
+// that they can do to an old claim is to retract it, and then it does no harm.
+func (m *Marking) decide(claims Claims, finding uint64, steps []standing.Claim, roots []uint64) (err error) {
 	old := func(c *standing.Claim) bool { return m.old.Contains(c.Seq) }
 	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Run != 0 && old(&c) }) {
 		steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !old(&c) })
 		m.settled.Add(finding)
-	} else if below != math.MaxUint64 && err == nil {
-		steps, err = claims.Steps(finding, math.MaxUint64)
 	}
 	stays := func(c *standing.Claim) bool { return !m.Doomed.Contains(c.Seq) }
-	if err != nil || !slices.ContainsFunc(steps, func(c standing.Claim) bool { return !stays(&c) }) {
-		return err
+	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Role == standing.Own && !stays(&c) }) {
+		return nil
 	}
 	for _, step := range deciders(steps, claims.Census(), claims.Order(&err), old, stays) {
-		if err == nil && !stays(step) {
-			var c Claim
-			c, err = claims.Claim(step.Seq)
-			m.keepDecider(c)
-		}
+		m.keepStep(step.Seq, roots)
 	}
 	return err
 }

@@ -34,6 +34,7 @@ func TestTheModelKeepsItsPromises(t *testing.T) {
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, rule := range []string{
 		medianClock, floorOnPulls, floorFirst, floorFalls, takeWhatOthers, fetchAncestors, followArrivals, holdOwn, silentWhileHeld, onlyWhileReady,
+		pinsForgotten,
 	} {
 		t.Run(rule, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
@@ -42,6 +43,23 @@ func (t *Tip) Next(seq uint64) uint64 {
 		return i.Next()
 	}
 	return t.Whole
+}
+
+// Each yields the held seqs of [from, to), in order.
+func (t *Tip) Each(from, to uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if from < t.Whole {
+			i := t.survivors.Iterator()
+			for i.AdvanceIfNeeded(from); i.HasNext(); {
+				if seq := i.Next(); seq >= to || !yield(seq) {
+					return
+				}
+			}
+		}
+		for seq := max(from, t.Whole); seq < min(to, t.Head.Claims) && yield(seq); {
+			seq++
+		}
+	}
 }
 
 // Prev returns the last held seq below one.

@@ -37,15 +37,16 @@ func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	return f.Count >= count, err
 }
 
-// Steps returns those of a finding's held claims below a seq that have a role in its
-// count, in order of acceptance. It reads few later ones, and leaves nothing in memory.
-func (s *Survey) Steps(finding, below uint64) (steps []standing.Claim, err error) {
+// Steps returns those of a finding's held claims that have a role in its count, in order of acceptance. It leaves nothing in memory.
+func (s *Survey) Steps(finding uint64) (steps []standing.Claim, err error) {
 	var d dossier
 	listErr := s.EachInFinding(finding, 0, func(r *tally.Row) bool {
-		if r.Seq < below && r.Role != standing.Bystander {
-			err = d.add(s.v, r)
+		if r.Role != standing.Bystander {
+			step, stepErr := s.StepOf(r)
+			step.Run, err = d.runNumber(s.v, step.Text)
+			steps, err = append(steps, step.Claim), cmp.Or(stepErr, err)
 		}
-		return err == nil && r.Seq < below
+		return err == nil
 	})
-	return d.claims, cmp.Or(err, listErr)
+	return steps, cmp.Or(err, listErr)
 }

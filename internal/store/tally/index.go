@@ -20,7 +20,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 8
+const Version = 9
 
 // Tables and Columns are what the index must be opened with.
 var (
@@ -30,7 +30,7 @@ var (
 	}
 	Columns = []index.ColumnSpec{
 		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"},
-		{Name: "tags", Row: tagRow}, {Name: "signers", Whole: true},
+		{Name: "tags", Row: TagSize}, {Name: "signers", Whole: true},
 	}
 )
 
@@ -60,7 +60,7 @@ type Index struct {
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
-	tags  *index.Column // the start of each claim's hash, and its Reach
+	tags  *index.Column // the start of each claim's hash
 	Graph lineage.Graph
 
 	tail Block // the catalogue's last

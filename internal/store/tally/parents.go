@@ -2,7 +2,6 @@ package tally
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -65,37 +64,4 @@ func (r *Row) noteNumbers() int {
 		return firstStepNumbers
 	}
 	return stepNumbers
-}
-
-// Reach bounds how far back a claim's oldest parent lies, to within a quarter. It is 0 without parents.
-type Reach byte
-
-// reachOf keeps a distance's length in bits, and the two bits after its first.
-func reachOf(distance uint64) Reach {
-	if distance < 8 {
-		return Reach(distance)
-	}
-	shift := bits.Len64(distance) - 3
-	return Reach(uint64(shift)<<2 + distance>>shift)
-}
-
-// Most returns the greatest distance with this Reach.
-func (r Reach) Most() uint64 {
-	if r < 8 {
-		return uint64(r)
-	}
-	return uint64(r&3+5)<<(r>>2-1) - 1
-}
-
-// EachReaching calls fn for the held claims of [from, to) that have parents, with a seq
-// below which none of those lies, until it returns false. It reads 3 bytes a claim.
-func (ix *Index) EachReaching(from, to uint64, fn func(seq, oldest uint64) bool) error {
-	return ix.scan(ix.tags, tagRow, from, to, tagsInRead, func(seq uint64, tags []byte) bool {
-		for ; len(tags) >= tagRow; seq, tags = seq+1, tags[tagRow:] {
-			if reach := Reach(tags[TagSize]); reach != 0 && !ix.held.WasDropped(seq) && !fn(seq, seq-min(seq, reach.Most())) {
-				return false
-			}
-		}
-		return true
-	})
 }

@@ -97,9 +97,6 @@ func (ix *Index) scan(column *index.Column, size, from, to, step uint64, fn func
 	defer scanBuffers.Put(buffer)
 	for from = ix.held.Next(from); from < to; {
 		n := min(to-from, step)
-		if from*size < column.First() {
-			n = 1 // a survivor of a generation that has gone
-		}
 		*buffer = slices.Grow((*buffer)[:0], int(n*size))[:n*size]
 		if err := column.ReadAt(*buffer, from*size); err != nil || !fn(from, *buffer) {
 			return err

@@ -10,32 +10,26 @@ import (
 // shorten an id to the start of its hash, by which the table of ids is not sorted.
 const TagSize = 2
 
-// A row of that column is a tag and a Reach.
-const tagRow, tagsInRead = TagSize + 1, 64 << 10
+const tagsInRead = 64 << 10
 
 func (w *Writer) appendTags(entries []*Entry) {
 	w.scratch = w.scratch[:0]
 	for _, e := range entries {
 		w.scratch = append(w.scratch, e.ID[claim.IDSize-len(e.ID.Hash()):][:TagSize]...)
-		oldest := e.Seq
-		for _, parent := range e.Parents {
-			oldest = min(oldest, parent)
-		}
-		w.scratch = append(w.scratch, byte(reachOf(e.Seq-oldest)))
 	}
 	w.tags.Append(w.scratch)
 }
 
 // EachTagged calls fn for the claims whose hash starts with a tag, until it returns false.
 func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
-	return ix.scan(ix.tags, tagRow, 0, ix.Claims(), tagsInRead, func(first uint64, tags []byte) bool {
+	return ix.scan(ix.tags, TagSize, 0, ix.Claims(), tagsInRead, func(first uint64, tags []byte) bool {
 		for at := 0; ; at++ {
 			i := bytes.Index(tags[at:], tag[:])
 			if i < 0 {
 				return true
 			}
 			at += i
-			if seq := first + uint64(at/tagRow); at%tagRow == 0 && !ix.held.WasDropped(seq) && !fn(seq) {
+			if seq := first + uint64(at/TagSize); at%TagSize == 0 && !ix.held.WasDropped(seq) && !fn(seq) {
 				return false
 			}
 		}

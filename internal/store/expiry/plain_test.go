@@ -1,0 +1,46 @@
+package expiry
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// plainlyDoomed applies Marking's four rules to every claim, again and again until they keep no more.
+func (d *disk) plainlyDoomed(t Task) *roaring64.Bitmap {
+	doomed, census, heeded := roaring64.AndNot(t.Old, t.Spared), d.Census(), map[uint64]bool{}
+	old := func(c *standing.Claim) bool { return t.Old.Contains(c.Seq) }
+	stays := func(c *standing.Claim) bool { return !doomed.Contains(c.Seq) }
+	for _, b := range d.all() {
+		if t.Old.Contains(d.seqs[b]) &&
+			(b.kind == claim.Retract || t.KeepCount > 0 && len(d.records.stand(d.inFinding(b.finding)).agents) >= t.KeepCount) {
+			doomed.Remove(d.seqs[b])
+		}
+	}
+	for size := uint64(0); size != doomed.GetCardinality(); clear(heeded) {
+		size = doomed.GetCardinality()
+		for _, b := range slices.Backward(d.all()) {
+			if doomed.Contains(d.seqs[b]) {
+				continue
+			}
+			for _, parent := range b.parents {
+				doomed.Remove(d.seqs[parent])
+			}
+			if heeded[b.finding] || !slices.ContainsFunc(d.inFinding(b.finding), func(o *block) bool { return doomed.Contains(d.seqs[o]) }) {
+				continue
+			}
+			heeded[b.finding] = true
+			steps, _ := d.Steps(d.numbers[b.finding])
+			if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Run != 0 && old(&c) }) {
+				steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !old(&c) })
+			}
+			for _, step := range deciders(steps, census, d.Order(nil), old, stays) {
+				doomed.Remove(step.Seq)
+			}
+		}
+	}
+	return doomed
+}
