@@ -125,19 +125,16 @@ func (a *allocator) take(id reg.ID, keep []reg.ID) reg.Register {
 	return registers[best]
 }
 
-// nextNeed is the instruction at which a value must be in a register. Past all of those come values that can be
-// read from memory, then such values that are there already, then values that are never read again.
+// nextNeed is the instruction at which a value is next missed. One that is in memory too is missed only where it must be in a register.
 func (a *allocator) nextNeed(id reg.ID) int {
 	if len(a.uses[id]) == 0 {
 		return math.MaxInt
 	}
-	if n := slices.IndexFunc(a.uses[id], func(u use) bool { return u.needsRegister }); n >= 0 {
+	_, saved := a.homes[id]
+	if n := slices.IndexFunc(a.uses[id], func(u use) bool { return u.needsRegister || !saved }); n >= 0 {
 		return a.uses[id][n].at
 	}
-	if _, saved := a.homes[id]; saved {
-		return math.MaxInt - 1
-	}
-	return math.MaxInt32 + a.uses[id][0].at
+	return math.MaxInt - 1
 }
 
 func (a *allocator) newSlot(id reg.ID) operand.Mem {

@@ -11,6 +11,8 @@ import (
 type avx2 struct {
 	// homes is where a register's value is in memory.
 	homes map[reg.ID]operand.Mem
+	// floats holds the limbs that have been converted, none of which is ever overwritten.
+	floats map[reg.ID]reg.VecVirtual
 }
 
 func (avx2) name() string             { return "avx2" }

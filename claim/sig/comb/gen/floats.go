@@ -28,11 +28,14 @@ func float(value float64) reg.VecVirtual { return cpu.broadcast(math.Float64bits
 // factor is a limb as floats.
 type factor limb
 
-func asFloats(a element) (f [5]factor) {
+func (p avx2) asFloats(a element) (f [5]factor) {
 	base := float(lowBase)
 	for i, l := range a {
 		prove(l.most < lowBase, "a limb fits in a float's fraction")
-		f[i] = factor{apply(asm.VSUBPD, base, op(asm.VPOR, base, l.VecVirtual)), l.most}
+		if p.floats[l.ID()] == nil {
+			p.floats[l.ID()] = apply(asm.VSUBPD, base, op(asm.VPOR, base, l.VecVirtual))
+		}
+		f[i] = factor{p.floats[l.ID()], l.most}
 	}
 	return f
 }
@@ -72,12 +75,9 @@ func (a term) timesNineteen() term {
 	return a.plus(a).plus(a).plus(term{a.shiftedUp(4), a.bias << 4, a.lows << 4})
 }
 
-func (avx2) times(a, b element) element { return multiplyFloats(asFloats(a), asFloats(b), false) }
+func (p avx2) times(a, b element) element { return multiplyFloats(p.asFloats(a), p.asFloats(b), false) }
 
-func (avx2) squared(a element) element {
-	f := asFloats(a)
-	return multiplyFloats(f, f, true)
-}
+func (p avx2) squared(a element) element { return multiplyFloats(p.asFloats(a), p.asFloats(a), true) }
 
 // multiplyFloats goes column by column, from the top. A square takes each pair of limbs once.
 func multiplyFloats(a, b [5]factor, square bool) element {

@@ -94,7 +94,7 @@ func kernel(name, parameters string, body func()) {
 		asm.RET()
 
 		asm.Label("avx2")
-		narrow, stack := avx2{homes: map[reg.ID]operand.Mem{}}, operand.Mem{Base: asm.GP64()}
+		narrow, stack := avx2{map[reg.ID]operand.Mem{}, map[reg.ID]reg.VecVirtual{}}, operand.Mem{Base: asm.GP64()}
 		cpu, firstLane = narrow, asm.GP64()
 		asm.MOVQ(reg.RSP, stack.Base)
 		asm.ADDQ(operand.U8(registerBytes-1), stack.Base)
