@@ -66,7 +66,7 @@ func roomFor(sends []links.Send) (size int) {
 		case *wire.Stream:
 			size += m.Bytes + m.Bytes/64 + 2048
 		case *wire.Supply:
-			size += wire.MaxFrame - 1<<20
+			size += len(m.Blocks) + 16
 		}
 	}
 	return size

@@ -31,14 +31,11 @@ func leafSummary(ids []claim.ID) summary {
 	if len(ids) == 0 {
 		return summary{}
 	}
-	s := summary{count: uint64(len(ids))}
-	h := sha256.New()
-	h.Write([]byte{leafFormat})
+	b := append(make([]byte, 0, 1+maxLeaf*claim.IDSize), leafFormat) // one long write hashes twice as fast as many short
 	for i := range ids {
-		h.Write(ids[i][:])
+		b = append(b, ids[i][:]...)
 	}
-	h.Sum(s.hash[:0])
-	return s
+	return summary{count: uint64(len(ids)), hash: sha256.Sum256(b)}
 }
 
 // A node has the summary of each child of a span.

@@ -16,6 +16,8 @@ const (
 	maxWaiting = 1 << 15
 	// maxListWork leaves part of each answer to splits, which prepare the next round's lists.
 	maxListWork = maxWork * 7 / 8
+	// Each missing id that is found pays for reading creditPerID of the peer's, up to maxCredit.
+	creditPerID, maxCredit = 3, 1 << 16
 )
 
 // A Pull finds the ids that one peer holds and this node lacks. Call Request,
@@ -38,6 +40,9 @@ type Pull struct {
 	tasks     []*task // disjoint, in order; the first is open
 	asked     []*task // those in the last request, in order
 	peerLacks bool
+	// credit is how many ids may be listed with none left out. It is high where most of the peer's ids have lately proved
+	// new, as after a split. One long scan on each side then costs far less than splits, prints and many short ones.
+	credit int
 }
 
 // A task is a span in which the two sets differ.
@@ -46,6 +51,7 @@ type task struct {
 	op           byte       // the query to send next; 0 once the task is closed
 	ours, theirs uint64     // ids in the span when its parent was split
 	from         claim.ID   // where its list goes on
+	whole        bool       // its list leaves nothing out
 	shared       uint64     // ids that its list has shown both sides to hold
 	missing      []claim.ID // found, but not yet returned
 	parts        []*task    // what a split has put in its place
@@ -90,14 +96,17 @@ func (p *Pull) choose() (most int) {
 			break
 		}
 		waiting += len(task.missing)
-		switch task.op {
-		case opCompare, opSplit:
-			ahead += fanOut
-		case opList, opListFrom:
-			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting || listed >= most) {
+		whole := (task.op == opSplit || task.op == opList) && task.theirs < uint64(p.credit)
+		switch {
+		case whole || task.op == opList || task.op == opListFrom:
+			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting || listed >= most || whole && listed >= p.credit) {
 				continue
 			}
-			listed += int(min(task.theirs, maxWork))
+			if listed += int(min(task.theirs, maxWork)); whole {
+				task.op, task.whole = opList, true
+			}
+		case task.op == opCompare || task.op == opSplit:
+			ahead += fanOut
 		default:
 			continue
 		}
@@ -127,7 +136,7 @@ func (t *task) work() int {
 // leave out: all of them, if that is likely to be the shorter way.
 func (t *task) prints() int {
 	const printsPerID = 4 // a print is about a quarter of a listed id
-	if t.op != opList || t.ours > maxLeaf || t.ours/printsPerID > t.theirs {
+	if t.op != opList || t.whole || t.ours > maxLeaf || t.ours/printsPerID > t.theirs {
 		return 0
 	}
 	return int(t.ours)

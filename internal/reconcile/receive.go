@@ -105,6 +105,7 @@ func (p *Pull) receiveList(v *view, in *reader, t *task) error {
 	}
 	missing, err := v.lacking(t.span, ids)
 	t.missing = append(t.missing, missing...)
+	p.credit = min(max(p.credit+creditPerID*len(missing)-len(ids)-leftOut, 0), maxCredit)
 	t.shared += uint64(leftOut + len(ids) - len(missing))
 	p.peerLacks = p.peerLacks || t.op == 0 && t.shared < t.ours
 	return err

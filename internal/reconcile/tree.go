@@ -92,15 +92,22 @@ func (v *view) fold(s span, added []claim.ID) (summary, error) {
 	if !stored {
 		return v.refold(s)
 	}
+	var changed [fanOut + 1]bool // leaves
 	for i, share := range s.shares(added) {
-		if n[i].count <= maxLeaf {
-			n[i], err = v.refold(s.child(i))
-		} else {
-			n[i], err = v.fold(s.child(i), share)
+		if changed[i] = n[i].count <= maxLeaf; !changed[i] {
+			if n[i], err = v.fold(s.child(i), share); err != nil {
+				return summary{}, err
+			}
 		}
-		if err != nil {
+	}
+	for first, i := 0, 0; i <= fanOut; i++ {
+		if changed[i] {
+			continue
+		}
+		if err := v.refoldChildren(s, &n, first, i); err != nil {
 			return summary{}, err
 		}
+		first = i + 1
 	}
 	if n.count() <= maxLeaf {
 		v.source.PutNode(s.appendTo(nil), nil)
@@ -116,6 +123,29 @@ func (v *view) refold(s span) (summary, error) {
 		return summary{}, err
 	}
 	return v.build(s, ids), nil
+}
+
+// refoldChildren is refold for the children of s from first up to end, in one scan.
+func (v *view) refoldChildren(s span, n *node, first, end int) error {
+	if first == end {
+		return nil
+	}
+	v.buffer = v.buffer[:0]
+	err := v.scan(s, s.child(first).first, func(id claim.ID) bool {
+		if s.childOf(id) >= end {
+			return false
+		}
+		v.buffer = append(v.buffer, id)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	clear(n[first:end])
+	for i, share := range s.shares(v.buffer) {
+		n[i] = v.build(s.child(i), share)
+	}
+	return nil
 }
 
 // build stores the nodes for all of the sorted ids in s.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"runtime"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -42,6 +43,10 @@ func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err er
 	slices.Sort(positions)
 	return positions, err
 }
+
+// ChecksAhead returns how many batches of a stream are worth a Check while an earlier one is being ingested. On one core
+// that is none: a batch would leave the cache between the two, and other work would wait behind more goroutines.
+func (*Store) ChecksAhead() int { return 2 * (runtime.GOMAXPROCS(0) - 1) }
 
 var errEnough = errors.New("enough has been read")
 

@@ -10,8 +10,8 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-// intake is the blocks that a pull has fetched. The link's reader hands each Supply to the store's checks and reads on,
-// while a job ingests the oldest. So reading, checking and accepting run side by side.
+// intake is the blocks that a pull has fetched. The link's reader sets each Supply aside and reads on, while a job
+// ingests the oldest and the store checks the next few. So reading, checking and accepting run side by side.
 type intake struct {
 	// open holds the Fetches that have not ended, oldest first. expected counts their ids.
 	open     []*fetched
@@ -50,16 +50,14 @@ func (r *Repair) fetch(s *session) {
 
 func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	p := s.pull
-	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > 2*supplyBytes {
+	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
 		return false
 	}
 	a := &arrival{last: msg.Last, bytes: frames.Get().(*[]byte)}
 	var err error
 	r.links.WorkFor(s.link, func() {
 		*a.bytes = append((*a.bytes)[:0], msg.Blocks...)
-		if a.blocks, err = wire.Blocks(*a.bytes).Unpack(nil); err == nil {
-			a.checked = r.store.Check(a.blocks)
-		}
+		a.blocks, err = wire.Blocks(*a.bytes).Unpack(make([]claim.Block, 0, len(msg.Blocks)/512))
 	}, func() {
 		if err != nil {
 			r.links.Shun(s.link, err)
@@ -73,7 +71,15 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 // ingest gives the store the oldest Supply, unless it still has the one before.
 func (r *Repair) ingest(s *session) {
 	p, l := s.pull, s.link
-	if p.ingesting || len(p.arrived) == 0 {
+	if len(p.arrived) == 0 {
+		return
+	}
+	for _, a := range p.arrived[1:min(len(p.arrived), 1+r.store.ChecksAhead())] {
+		if a.checked == nil {
+			a.checked = r.store.Check(a.blocks)
+		}
+	}
+	if p.ingesting {
 		return
 	}
 	if len(p.open) == 0 {

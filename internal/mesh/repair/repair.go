@@ -30,6 +30,7 @@ type Store interface {
 	Locate(prefixes []wire.Prefix, limit int) (positions []uint64, err error)
 	ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error)
 	Check([]claim.Block) *store.Checked
+	ChecksAhead() int
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
 	Expiry() store.Expiry

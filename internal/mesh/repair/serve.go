@@ -9,16 +9,17 @@ import (
 )
 
 const (
-	supplyBytes = 1 << 20
+	// supplyBytes keeps a frame, and each copy that is made of it, in the processor's cache.
+	supplyBytes = 256 << 10
 	// window is how many Supplies may be on their way or waiting to be ingested. The puller thus has room for all that
 	// comes, so it never stops reading, and no other message on the link waits for a backlog.
-	window = 8
+	window = 32
 	// maxRequested caps the blocks queued for one link. It leaves room for fetchAhead and one more answer.
 	maxRequested = 128 << 10
 )
 
 // frames holds room for the blocks of one Supply.
-var frames = sync.Pool{New: func() any { return new([]byte) }}
+var frames = sync.Pool{New: func() any { return new(make([]byte, 0, supplyBytes+supplyBytes/8)) }}
 
 // supply is the state of serving a peer's pull.
 type supply struct {
@@ -28,6 +29,9 @@ type supply struct {
 	// reading is set while a job reads the next Supply, and untaken counts those that the peer has yet to ingest.
 	reading bool
 	untaken int
+	// next has been read, into buffer, and waits for the last to be written.
+	next   *wire.Supply
+	buffer *[]byte
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {
@@ -77,29 +81,32 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 	return true
 }
 
-// serve reads and sends the next frame of requested blocks, once the last has been written and the peer has room.
+// serve sends a frame of requested blocks once the last has been written, and meanwhile reads the next.
 func (r *Repair) serve(s *session) {
-	if len(s.fetches) == 0 || s.reading || s.untaken == window || s.link.Writing() {
+	if s.next != nil && s.untaken < window && !s.link.Writing() {
+		buffer := s.buffer
+		r.links.Send(s.link, s.next, func(frame []byte) ([]byte, error) {
+			frames.Put(buffer) // the frame has its own copy by now
+			return frame, nil
+		})
+		s.next, s.buffer, s.untaken = nil, nil, s.untaken+1
+	}
+	if len(s.fetches) == 0 || s.reading || s.next != nil {
 		return
 	}
-	positions, blocks := s.fetches[0], frames.Get().(*[]byte)
+	positions, buffer := s.fetches[0], frames.Get().(*[]byte)
 	var n int
 	var err error
 	s.reading = true
-	r.links.Work(func() { *blocks, n, err = r.store.ReadAt((*blocks)[:0], positions, supplyBytes) }, func() {
+	r.links.Work(func() { *buffer, n, err = r.store.ReadAt((*buffer)[:0], positions, supplyBytes) }, func() {
 		if err != nil {
 			r.links.Drop(s.link, err.Error())
 			return
 		}
 		s.reading, s.fetches[0], s.requested = false, positions[n:], s.requested-n
-		last := n == len(positions)
-		if s.untaken++; last {
+		if s.next, s.buffer = (&wire.Supply{Last: n == len(positions), Blocks: *buffer}), buffer; s.next.Last {
 			s.fetches = s.fetches[1:]
 		}
-		r.links.Send(s.link, &wire.Supply{Last: last}, func(frame []byte) ([]byte, error) {
-			defer frames.Put(blocks)
-			return append(frame, *blocks...), nil
-		})
 	})
 }
 

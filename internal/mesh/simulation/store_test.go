@@ -203,6 +203,8 @@ func (s *memStore) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byt
 	return dst, len(positions), nil
 }
 
+func (*memStore) ChecksAhead() int { return 0 }
+
 func (*memStore) Check([]claim.Block) *store.Checked { return nil }
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
