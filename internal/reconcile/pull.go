@@ -66,6 +66,16 @@ func NewPull(randomSalt uint64, skip Window) *Pull {
 // Done reports whether every missing id has been returned.
 func (p *Pull) Done() bool { return len(p.tasks) == 0 }
 
+// Left returns how many ids, at least, have yet to be returned, by the peer's own counts.
+func (p *Pull) Left() (ids int) {
+	for _, t := range p.tasks {
+		if ids += len(t.missing); t.op != 0 && t.theirs > t.ours {
+			ids += int(min(t.theirs-t.ours, maxWork))
+		}
+	}
+	return ids
+}
+
 // PeerLacks reports whether the peer has so far seemed to lack an id that this
 // node holds. Once Done, it is exact if neither set grew by other means.
 func (p *Pull) PeerLacks() bool { return p.peerLacks }

@@ -128,7 +128,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Settled: settled})
 		m.levelLinks()
 	}
-	m.repair.Advance(m.disk.writable())
+	m.repair.Advance(m.disk.writable(), m.verdict.Ready)
 	m.copies.Advance(m.tree.Uplink())
 	m.spread.Advance(m.tree.Leads())
 	m.links.Advance()
@@ -158,7 +158,7 @@ func (m *Machine) judge() {
 }
 
 // levelLinks pulls from each peer whose link has left something out. While the peer is pulling a backlog itself,
-// another comparison would be out of date at once.
+// another comparison would be out of date at once, so a ready node waits.
 func (m *Machine) levelLinks() {
 	for _, l := range m.links.All() {
 		if !l.Open() || l.Level() {
@@ -166,7 +166,7 @@ func (m *Machine) levelLinks() {
 		}
 		if skipped, busy := m.spread.Backlog(l); !skipped {
 			m.repair.Pull(l.Peer(), repair.Mend)
-		} else if !busy {
+		} else if !busy || !m.verdict.Ready {
 			m.repair.Pull(l.Peer(), repair.CatchUp)
 		}
 	}

@@ -129,7 +129,7 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 			case held[i] == store.Accepted:
 			case i < len(msg.Found):
 				p.old.traced = append(p.old.traced, id)
-				p.turnClaims++
+				p.termClaims++
 			default:
 				p.old.wanted = append(p.old.wanted, id)
 			}

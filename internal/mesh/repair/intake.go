@@ -36,22 +36,33 @@ type arrival struct {
 }
 
 func (r *Repair) fetch(s *session) {
-	p := s.pull
-	for chunk := range slices.Chunk(p.missing, maxFetch) {
-		prefixes := make([]wire.Prefix, len(chunk))
-		for i, id := range chunk {
-			prefixes[i] = wire.PrefixOf(id)
-		}
-		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
-		p.open, p.waitingSince = append(p.open, &fetched{chunk, make([]bool, len(chunk))}), r.links.Now()
+	for len(s.pull.missing) > 0 {
+		r.fetchNext(s, 0)
 	}
-	p.expected, p.missing = p.expected+len(p.missing), nil
+}
+
+// fetchNext sends one Fetch, of the first missing ids.
+func (r *Repair) fetchNext(s *session, share uint8) {
+	p := s.pull
+	ids := p.missing[:min(len(p.missing), maxFetch)]
+	prefixes := make([]wire.Prefix, len(ids))
+	for i := range ids {
+		prefixes[i] = wire.PrefixOf(ids[i])
+	}
+	r.links.Send(s.link, &wire.Fetch{Share: share, Prefixes: prefixes}, nil)
+	p.open, p.waitingSince = append(p.open, &fetched{ids, make([]bool, len(ids))}), r.links.Now()
+	p.expected, p.missing = p.expected+len(ids), p.missing[len(ids):]
 }
 
 func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	p := s.pull
 	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
 		return false
+	}
+	if msg.Declined {
+		return r.onDeclined(s)
+	} else if p.turn == asked {
+		p.turn = granted
 	}
 	a := &arrival{last: msg.Last, bytes: frames.Get().(*[]byte)}
 	var err error
@@ -130,7 +141,7 @@ func (r *Repair) ingested(s *session, results []store.Result) {
 		}
 	}
 	if found > 0 {
-		p.found, p.turnClaims, p.turnBytes = p.found+found, p.turnClaims+found, p.turnBytes+len(*a.bytes)
+		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+len(*a.bytes)
 		if r.repaired += uint64(found); p.backlog {
 			r.host.Progressed()
 		}

@@ -14,17 +14,17 @@ import (
 const (
 	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
 	catchUpClaims, mendClaims = 64, 4096
-	// firstPace is about how many ids a pull lists before it knows that it has a backlog, and may have to give way to another.
+	// firstPace is about how many ids a pull lists at first. It may yet have to give way to another, or be declined.
 	firstPace = 256
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 32 << 10
 	maxFetch   = 16 << 10
 	// stall is how long a pull waits for the peer's next frame.
 	stall = 3 * time.Second
-	// In each turn a pull must end, or bring turnClaims or turnBytes. A lie could otherwise keep all others waiting.
-	turn       = 20 * time.Second
-	turnClaims = 1000
-	turnBytes  = 1 << 20
+	// In each term a pull must end, or bring termClaims or termBytes. A lie could otherwise keep all others waiting.
+	term       = 20 * time.Second
+	termClaims = 1000
+	termBytes  = 1 << 20
 )
 
 // pull is one exchange that ends with this node holding all that the peer held as it began.
@@ -34,6 +34,7 @@ const (
 type pull struct {
 	kind     Kind
 	backlog  bool
+	turn     turnState
 	exchange *reconcile.Pull
 	// waitingSince is when the pull last asked the peer for something.
 	began, waitingSince time.Duration
@@ -47,20 +48,20 @@ type pull struct {
 	missing []claim.ID
 	found   int
 	intake
-	// turnEnds is when the pull must have brought another turnClaims, or turnBytes, of which it has these so far.
-	turnEnds              time.Duration
-	turnClaims, turnBytes int
+	// termEnds is when the pull must have brought another termClaims, or termBytes, of which it has these so far.
+	termEnds              time.Duration
+	termClaims, termBytes int
 	old                   old
 }
 
 func (r *Repair) start(s *session) {
 	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
-	s.pull.turnEnds, s.due = r.links.Now()+turn, 0
+	s.pull.termEnds, s.due = r.links.Now()+term, 0
 }
 
 // isBacklog reports whether a pull has found too much to send on to the neighbours.
 func (r *Repair) isBacklog(s *session) bool {
-	if s.pull.kind == CatchUp || r.noTree || s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
+	if s.pull.kind == CatchUp || r.noTree || !r.ready || s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
 		return len(s.pull.missing) > catchUpClaims
 	}
 	return len(s.pull.missing) > mendClaims
@@ -68,9 +69,9 @@ func (r *Repair) isBacklog(s *session) bool {
 
 func (r *Repair) keepPulling(s *session) {
 	p, l := s.pull, s.link
-	if p.turnClaims >= turnClaims || p.turnBytes >= turnBytes {
-		p.turnEnds, p.turnClaims, p.turnBytes = r.links.Now()+turn, 0, 0
-	} else if r.links.Now() > p.turnEnds {
+	if p.termClaims >= termClaims || p.termBytes >= termBytes {
+		p.termEnds, p.termClaims, p.termBytes = r.links.Now()+term, 0, 0
+	} else if r.links.Now() > p.termEnds {
 		r.links.Shun(l, errors.New("a pull from it neither ends nor brings claims"))
 		return
 	}
@@ -78,7 +79,7 @@ func (r *Repair) keepPulling(s *session) {
 		r.links.Drop(l, "the pull has stalled")
 		return
 	}
-	if r.ingest(s); p.working || p.asked || r.fetchAncestors(s) {
+	if r.ingest(s); p.working || p.asked || p.turn == asked || r.fetchAncestors(s) {
 		return
 	}
 	if !p.backlog && r.isBacklog(s) {
@@ -88,7 +89,11 @@ func (r *Repair) keepPulling(s *session) {
 		}
 		p.backlog = true
 	}
-	if p.backlog || p.kind != Audit && p.comparedAt != 0 {
+	if p.backlog && p.turn == unasked && len(p.missing)+p.exchange.Left() > mendClaims {
+		r.askTurn(s)
+		return
+	}
+	if p.turn == granted || p.comparedAt != 0 && (p.backlog || p.kind != Audit) {
 		r.fetch(s)
 	}
 	switch {
@@ -117,7 +122,7 @@ func (r *Repair) work(s *session, run func() error, done func()) {
 func (r *Repair) compare(s *session) {
 	p := s.pull
 	request := &wire.Compare{First: p.mark.Mark == nil}
-	if p.backlog {
+	if p.turn == granted {
 		p.exchange.Pace = 0
 	} else if p.exchange.Pace == 0 {
 		p.exchange.Pace = firstPace
@@ -193,6 +198,9 @@ func (r *Repair) finish(s *session) {
 	s.pull = nil
 	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
+	}
+	if p.turn == granted {
+		r.endTurn(s, p.mark.Busy)
 	}
 	r.links.NotePulled(l, p.head)
 	p.mark.Order = r.links.Roster().OrderOf(p.mark.Keys)

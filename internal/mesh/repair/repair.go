@@ -1,6 +1,7 @@
 // Package repair pulls from a peer all that it holds and this node lacks, and serves such pulls.
 //
-// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once.
+// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once. A large
+// backlog also needs a turn at the peer, which serves few at once, so that the work is shared among all who can do it.
 package repair
 
 import (
@@ -72,6 +73,8 @@ type session struct {
 	// due is the kind of pull to make next, if any.
 	due  Kind
 	pull *pull
+	// restUntil is when to pull again from a peer that has declined.
+	restUntil time.Duration
 	supply
 }
 
@@ -85,6 +88,8 @@ type Repair struct {
 	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
 	redialAt map[string]time.Duration
 	repaired uint64
+	search   search
+	ready    bool
 }
 
 // New returns a Repair with no links. With no tree, every pull is a CatchUp.
@@ -171,13 +176,16 @@ func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
 	case *wire.Supply:
 		return r.onSupply(s, msg)
 	case *wire.Taken:
-		return s.onTaken()
+		return s.onTaken(r.links.Now())
 	}
 	return false
 }
 
 // Advance does what is due. A node that cannot write only serves.
-func (r *Repair) Advance(writable bool) {
+func (r *Repair) Advance(writable, ready bool) {
+	if r.ready = ready; r.seeking() && r.Busy() { // this pull may break, or bring only a part
+		r.search.until = r.links.Now() + seekFor
+	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool {
 		if s.link.Closed() && (s.due != 0 || s.pull != nil) {
 			r.redialAt[s.link.Peer().Name] = r.links.After(redialAfter)
@@ -191,7 +199,7 @@ func (r *Repair) Advance(writable bool) {
 		switch {
 		case s.pull != nil && !writable:
 			r.links.Drop(s.link, "this node cannot write")
-		case s.due == 0 || s.pull != nil || r.Busy():
+		case s.due == 0 || s.pull != nil || r.Busy() || !r.links.Due(s.restUntil):
 		case !writable || r.links.Shuns(s.link.Peer()) || r.pulling(s.link.Peer()) != nil:
 			s.due = 0
 		default:

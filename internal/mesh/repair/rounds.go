@@ -18,8 +18,9 @@ const (
 	// step is the least time between two looks at the roster.
 	step       = 250 * time.Millisecond
 	auditEvery = 15 * time.Second
-	// partnerWait is how long a node tries to reach its partner in a heal.
-	partnerWait = 3 * time.Second
+	// A node that seeks a turn asks the stalest of seekAmong random peers, every seekEvery.
+	seekAmong = 4
+	seekEvery = 100 * time.Millisecond
 )
 
 // Standing is what Rounds needs to know of its node.
@@ -31,16 +32,15 @@ type Standing struct {
 	Ready, Settled bool
 }
 
-// Rounds chooses the pulls that no link calls for: from nodes that the tree does not reach, from a partner in a heal,
-// and now and then from any node, as a check.
+// Rounds chooses the pulls that no link calls for: from nodes that the tree does not reach, from any that may
+// have a turn free, and now and then from any node, as a check.
 type Rounds struct {
 	repair *Repair
 	// sweep is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
 	sweep, contacts                []uint64
 	nextStep, nextSweep, nextAudit time.Duration
 	auditsUplink                   bool
-	partner                        identity.Node
-	partnerUntil                   time.Duration
+	nextSeek                       time.Duration
 }
 
 // NewRounds returns the rounds of a node that has just started.
@@ -54,21 +54,15 @@ func (r *Rounds) Met(peer *identity.Node) {
 	if key := roster.Key(*peer); !slices.Contains(r.contacts, key) {
 		r.contacts = append(r.contacts, key)
 	}
-	if peer.Name == r.partner.Name {
-		r.partnerUntil = 0
-	}
 }
 
 // Advance asks for the pulls that are due.
 func (r *Rounds) Advance(s Standing) {
 	t := r.repair.links
 	if r.repair.Busy() {
-		r.partnerUntil = 0
 		return
 	}
-	if t.Now() < r.partnerUntil {
-		r.repair.Pull(&r.partner, CatchUp)
-	}
+	r.keepSeeking()
 	if whole := s.Members.Len() == t.Roster().Len(); whole {
 		r.contacts = r.contacts[:0]
 	} else if t.Due(r.nextStep) {
@@ -133,33 +127,51 @@ func (r *Rounds) audit(s Standing) {
 	t := r.repair.links
 	if r.auditsUplink = !r.auditsUplink; r.auditsUplink && s.Uplink != nil {
 		r.repair.Pull(s.Uplink.Peer(), Audit)
-	} else if others := t.Roster().Len() - 1; others > 0 {
-		rank := (t.Roster().Rank + 1 + t.Rand.IntN(others)) % t.Roster().Len()
-		if s.Members.Has(rank) {
-			r.repair.Pull(&t.Roster().Nodes[rank], Audit)
-		}
+	} else if peer := r.randomPeer(); peer != nil && s.Members.Has(t.Roster().RankOf(*peer)) {
+		r.repair.Pull(peer, Audit)
 	}
 }
 
-// Joined sees a split heal, and turns to a partner on the other side. That shares out the work of serving: through the
-// tree, each inner node would serve everything to each of its children while it was itself behind.
-//
-// The nodes of this side are dealt, in turn, to those that have joined it, from the highest rank down. The lowest
-// quarter is spared, for it has children to serve.
-func (r *Rounds) Joined(before, members roster.Set) {
-	t := r.repair.links
-	var joined []*identity.Node
-	turn := 0
-	for rank := range t.Roster().Nodes {
-		switch peer := &t.Roster().Nodes[rank]; {
-		case before.Has(rank) && rank < t.Roster().Rank:
-			turn++
-		case !before.Has(rank) && members.Has(rank) && !peer.Joining && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence:
-			joined = append(joined, peer)
+// keepSeeking asks one peer after another for a turn, favouring those that this node has been longest without.
+func (r *Rounds) keepSeeking() {
+	t, host := r.repair.links, r.repair.host
+	if !r.repair.seeking() || !t.Due(r.nextSeek) {
+		return
+	}
+	r.nextSeek = t.After(t.Jitter(seekEvery))
+	var stalest *identity.Node
+	for range seekAmong {
+		if peer := r.randomPeer(); peer != nil && (stalest == nil || host.Watermark(peer) < host.Watermark(stalest)) {
+			stalest = peer
 		}
 	}
-	if len(joined) > 1 && 4*len(joined) >= members.Len() {
-		joined = joined[len(joined)/4:]
-		r.partner, r.partnerUntil = *joined[len(joined)-1-turn%len(joined)], t.Now()+partnerWait
+	if stalest != nil && t.Now() > host.Watermark(stalest)+refresh {
+		r.repair.Pull(stalest, CatchUp)
+	}
+}
+
+// randomPeer returns nil if the roster has no other node.
+func (r *Rounds) randomPeer() *identity.Node {
+	t := r.repair.links
+	others := t.Roster().Len() - 1
+	if others <= 0 {
+		return nil
+	}
+	return &t.Roster().Nodes[(t.Roster().Rank+1+t.Rand.IntN(others))%t.Roster().Len()]
+}
+
+// Joined sees a split heal, and looks for a peer on the other side. Through the tree, each node would have to wait
+// until its uplink had pulled everything.
+func (r *Rounds) Joined(before, members roster.Set) {
+	t := r.repair.links
+	stale, joined := 0, false
+	for rank := range t.Roster().Nodes {
+		peer := &t.Roster().Nodes[rank]
+		if members.Has(rank) && rank != t.Roster().Rank && !peer.Joining && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
+			stale, joined = stale+1, joined || !before.Has(rank)
+		}
+	}
+	if joined && stale > 1 && 4*stale >= members.Len() {
+		r.repair.seek()
 	}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
@@ -32,6 +33,9 @@ type supply struct {
 	// next has been read, into buffer, and waits for the last to be written.
 	next   *wire.Supply
 	buffer *[]byte
+	// hasTurn is set once the peer has been given a turn. activeAt is when it last fetched or took anything.
+	hasTurn  bool
+	activeAt time.Duration
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {
@@ -56,6 +60,11 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 	if len(msg.Prefixes) > maxFetch {
 		return false
 	}
+	if msg.Share > 0 && !r.grantTurn(s, int(msg.Share)) {
+		r.links.Send(s.link, &wire.Supply{Declined: true}, nil)
+		return true
+	}
+	s.activeAt = r.links.Now()
 	// A node makes one pull at a time from a peer, so it has given up any other. A peer that never reads thus costs
 	// one queue of positions and two frames, however many links it makes.
 	for _, o := range r.sessions {
@@ -110,7 +119,7 @@ func (r *Repair) serve(s *session) {
 	})
 }
 
-func (s *supply) onTaken() bool {
-	s.untaken--
+func (s *supply) onTaken(now time.Duration) bool {
+	s.untaken, s.activeAt = s.untaken-1, now
 	return s.untaken >= 0
 }

@@ -142,12 +142,18 @@ type Compared struct {
 
 // Fetch asks for every block with one of these prefixes, which rise. They come as Supply, in the order of the sender's log.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
-type Fetch struct{ Prefixes []Prefix }
+type Fetch struct {
+	// Share, unless it is 0, asks for a turn at a large backlog: the receiver declines if it serves so many already.
+	Share    uint8
+	Prefixes []Prefix
+}
 
 // Supply carries the next blocks of the oldest open Fetch, which Last ends.
 type Supply struct {
-	Last   bool
-	Blocks Blocks
+	Last bool
+	// Declined refuses a turn, and has no blocks.
+	Declined bool
+	Blocks   Blocks
 }
 
 // Taken says that the oldest Supply has been ingested, which makes room for another.
@@ -276,10 +282,15 @@ func (m *Compared) fields(c *codec) {
 func (*Join) fields(*codec)        {}
 func (m *Summary) fields(c *codec) { c.bytes(&m.Buckets) }
 func (m *Ranks) fields(c *codec)   { list(c, &m.Keys, 8, (*codec).uint64) }
-func (m *Fetch) fields(c *codec)   { c.prefixes(&m.Prefixes) }
 func (*Taken) fields(*codec)       {}
+
+func (m *Fetch) fields(c *codec) {
+	c.byte(&m.Share)
+	c.prefixes(&m.Prefixes)
+}
 
 func (m *Supply) fields(c *codec) {
 	c.flag(&m.Last)
+	c.flag(&m.Declined)
 	c.blocks(&m.Blocks)
 }

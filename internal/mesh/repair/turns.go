@@ -1,0 +1,91 @@
+package repair
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A node seeks a turn for seekFor after each sign that there is a large backlog to be had.
+	seekFor = 3 * time.Second
+	// For aloneFor it asks only for a peer that serves no other, and then for one that serves one. It puts up with one
+	// more for each shareEvery that it has sought, so slow or lying pullers cannot keep it out.
+	aloneFor   = 500 * time.Millisecond
+	shareEvery = 10 * time.Second
+	// rest is how long a peer that has declined is left alone.
+	rest = time.Second
+	// turnKept is how long a turn outlasts its last frame, which is time for its holder to compare again.
+	turnKept = 250 * time.Millisecond
+)
+
+// turnState says whether a pull may fetch a large backlog. From asking until the answer, it sends nothing.
+type turnState uint8
+
+const (
+	unasked turnState = iota
+	asked
+	granted
+)
+
+// search is when this node began to seek a turn, and when it will give up.
+type search struct{ since, until time.Duration }
+
+func (r *Repair) seeking() bool { return r.links.Now() < r.search.until }
+
+func (r *Repair) seek() {
+	now := r.links.Now()
+	if !r.seeking() {
+		r.search.since = now
+	}
+	r.search.until = now + seekFor
+	r.links.After(1)
+}
+
+func (r *Repair) askTurn(s *session) {
+	r.seek()
+	share := 1
+	if sought := r.links.Now() - r.search.since; sought >= aloneFor {
+		share = 2 + int(sought/shareEvery)
+	}
+	s.pull.turn = asked
+	r.fetchNext(s, uint8(min(share, math.MaxUint8)))
+}
+
+func (r *Repair) onDeclined(s *session) bool {
+	if s.pull.turn != asked {
+		return false
+	}
+	s.pull, s.restUntil = nil, r.links.Now()+r.links.Jitter(rest)
+	r.seek()
+	return true
+}
+
+// endTurn follows a complete pull. A peer that was itself pulling a backlog has more by now.
+func (r *Repair) endTurn(s *session, peerWasBusy bool) {
+	if r.search = (search{}); peerWasBusy {
+		s.due = CatchUp
+		r.seek()
+	}
+}
+
+// grantTurn gives the peer of s a turn, unless so many others have one.
+func (r *Repair) grantTurn(s *session, share int) bool {
+	if r.usesTurn(s) {
+		return true
+	}
+	for _, o := range r.sessions {
+		if r.usesTurn(o) {
+			share--
+		}
+	}
+	s.hasTurn = share > 0
+	return s.hasTurn
+}
+
+func (r *Repair) usesTurn(s *session) bool {
+	kept := turnKept
+	if s.requested > 0 || s.untaken > 0 {
+		kept = stall
+	}
+	return s.hasTurn && !s.link.Closed() && r.links.Now() < s.activeAt+kept
+}
