@@ -19,6 +19,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // DefaultRetryFor is how long a call keeps retrying, unless RetryFor says otherwise.
@@ -152,7 +154,7 @@ func (c *Client) call(ctx context.Context, method, path string, query params, bo
 		if err != nil {
 			return unreachable{err}
 		}
-		if err := json.Unmarshal(reply, out); err != nil {
+		if err := jsonv2.Unmarshal(reply, out); err != nil {
 			return fmt.Errorf("the reply of %s is not from an echomem node: %w", c.api, err)
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -121,6 +122,27 @@ func TestRawBatchIsPinnedAndOtherwiseUntouched(t *testing.T) {
 	results, err := c.PublishBatchJSON(t.Context(), []json.RawMessage{[]byte(`{"odd":"\ud800"}`), []byte(`{"at":"then"}`), []byte("7")})
 	if err != nil || results[2].Status != client.Refused || results[2].Error.Status != 422 {
 		t.Errorf("got %+v, %v", results, err)
+	}
+}
+
+func TestRawBatchPinsOnlyWhatHasNoTime(t *testing.T) {
+	pin := regexp.MustCompile(`"default_at":"2[^"]*"`)
+	for request, want := range map[string]string{
+		`{}`: `{PIN}`,
+		` { "at": null, "a": {"at": 1}, "default_at": null } `: `{"a":{"at":1},PIN}`,
+		`{"a":1,"default_at":"then"}`:                          `{"a":1,"default_at":"then"}`,
+		`{"\u0061t":"then"}`:                                   `{"\u0061t":"then"}`,
+	} {
+		c := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			var sent struct{ Claims []json.RawMessage }
+			if err := json.NewDecoder(r.Body).Decode(&sent); err != nil || pin.ReplaceAllString(string(sent.Claims[0]), "PIN") != want {
+				t.Errorf("%s was sent as %s, %v", request, sent.Claims, err)
+			}
+			say(200, `{"results":[{}]}`)(w, r)
+		})
+		if _, err := c.PublishBatchJSON(t.Context(), []json.RawMessage{[]byte(request)}); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,23 +46,44 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 // the lines of a file, so that the node judges them as they were written.
 func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
 	now := time.Now().UTC()
-	pinned := make([]any, len(requests))
+	pinned := make([]json.RawMessage, len(requests))
 	for i, r := range requests {
-		var fields map[string]json.RawMessage
-		if !jsontext.Value(r).IsValid(jsontext.AllowInvalidUTF8(true)) || json.Unmarshal(r, &fields) != nil || fields == nil {
-			// No object, or one with a repeated name, which a map would hide. The node will refuse it, and say why.
-			pinned[i] = r
-			continue
-		}
-		if isAbsent(fields["at"]) && isAbsent(fields["default_at"]) {
-			fields["default_at"] = json.RawMessage(itemTime(now, i).Format(`"` + time.RFC3339Nano + `"`))
-		}
-		pinned[i] = fields
+		pinned[i] = pinnedJSON(r, itemTime(now, i))
 	}
 	return publishBatch(ctx, c, pinned)
 }
 
-func isAbsent(field json.RawMessage) bool { return field == nil || string(field) == "null" }
+// pinnedJSON gives a request that has no time a default_at. What is no object, or has a
+// repeated name, stays as it is: the node will refuse it, and say why.
+func pinnedJSON(r json.RawMessage, now time.Time) json.RawMessage {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(r), jsontext.AllowInvalidUTF8(true))
+	if open, _ := decoder.ReadToken(); open.Kind() != '{' {
+		return r
+	}
+	pinned := append(make([]byte, 0, len(r)+64), '{')
+	for decoder.PeekKind() != '}' {
+		start := len(pinned)
+		name, err := decoder.ReadValue()
+		if err != nil {
+			return r
+		}
+		pinned = append(append(pinned, name...), ':')
+		name, _ = jsontext.AppendUnquote(make([]byte, 0, 16), name) // an odd name is the node's to refuse
+		value, err := decoder.ReadValue()
+		switch isTime := string(name) == "at" || string(name) == "default_at"; {
+		case err != nil || isTime && value.Kind() != 'n':
+			return r
+		case isTime:
+			pinned = pinned[:start]
+		default:
+			pinned = append(append(pinned, value...), ',')
+		}
+	}
+	if string(bytes.TrimSpace(r[decoder.InputOffset():])) != "}" {
+		return r
+	}
+	return append(now.AppendFormat(append(pinned, `"default_at":"`...), time.RFC3339Nano), `"}`...)
+}
 
 // itemTime sets the items of a batch a microsecond apart, so that equal ones are distinct claims.
 func itemTime(now time.Time, position int) time.Time {
