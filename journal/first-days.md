@@ -66,8 +66,42 @@ its threshold past the 50th count that it had seen. With many findings at each c
 and then bisecting takes 7 calls, and 104, 105 and 102 ms (062a4b7). A narrow search, where counts are low, pays one call more: 63 to
 70 ms became 76 to 89.
 
+## The second round
+
+Retractions, expiry, search and the pager came later, so another model went through the days again, on 0687aee and the commits after it. It
+used the commands, MCP and both clients before it read their source. It worked as root, with the Python package from a release archive and the
+program built from the checkout, both in another folder. Machines were again folders with 127.x addresses.
+
+These held:
+
+- The analyst's day, the Go and Python examples, and enrol, drain, wipe, retire, revoke, void, withhold, export and restore.
+- `retain`: the dry run said that 51,572 of 104,051 claims would stay, and that many did, with one digest on three nodes.
+- The webhook recipe, with the receiver failing, the pager killed, and a move to another node behind nginx. Three rises and two falls were each taken once.
+- The page at 1,280 and 375 pixels, and by keyboard while its list reordered and its node was frozen.
+- Beside one agent's 1,100 watches, two stalled uploads or 200 readers of a wide merge, another's slowest publish took 58, 9 and 6 ms (5 when idle).
+
+| What was hit | Change |
+| --- | --- |
+| The half of a claim's id after the dash passed as a file's hash, so an echo could count. | Refused, if it is one of the first 256 claims of the finding that is joined. An index by hash would be exact, but every claim on every node would pay for it, and an echo raises only the finding that it joins. |
+| `--since 2d` and `--at-least 7d` were refused. MCP's `since` took only a time, and a model has no clock. | Days are a unit, and MCP takes an age. A date alone is still refused: `void` cannot be undone, and a date has no zone. |
+| The page's short ids opened nothing on the command line. | `show` and `explain` take them. |
+| `--claims 200,000,000`, as the docs print it, gave `strconv.ParseInt`. A node that was catching up told commands to "pass stale=true", and then to pass `--stale`. | Each says once what to type. |
+| An archive restored under a policy loads whole, and the collector is then free to drop it again. Nothing said so. | `restore` warns. |
+| `http://` to a node with TLS gave "not from an echomem node". | It names `https://`. |
+| A relay of a retracted claim was listed as if its own agent had retracted. | It says `source retracted`. |
+| Commands took 8.5 ms to start, against 7.2 at 9f18561, with 1 ms in the importers' patterns. | Compiled on first use. Three pairs of 150 runs: 8.7, 10.2 and 9.1 ms against 9.0, 10.2 and 10.2. |
+
+### Upgrading
+
+9f18561 made three nodes and 102,682 claims, with a revocation, a moved agent and a pending claim. All were stopped, and started on the new program.
+Every field of every claim was as before. Of 46,048 findings 266 had a higher count, as the new rule for derivations would have it, and nothing else
+in any differed. The old commands, MCP server and Python client worked against the new nodes, and the new commands' JSON had every old key.
+
+Nobody had listed that saved event ids and page cursors end at the upgrade, or that a Go module needs `go mod tidy`. The changelog now does.
+
 ## Left as it is
 
 - `cluster up` on an existing lab ignores `--port`, and says only that it uses the lab as it was made.
 - `verify` on a node whose `data/` is missing finds 0 claims, and calls that sound.
+- When the focused finding leaves the page's list, the focus goes to the heading and the window stays, so it may be out of sight until the next key.
 - Subjects match by case. An empty result now says so.

@@ -65,16 +65,33 @@ loses the name. A quote runs to the last such mark, because Bandit does not esca
 
 ## Speed
 
-Generated reports of 100,000 results (88 MB) were imported into one node, three times alternately, on a machine that others were using.
+Generated reports of 100,000 results (83 to 88 MB) were imported into one node, three times alternately, on a machine that others were using.
 
-| Results about secrets | 9f18561 | Now |
-| --- | --- | --- |
-| Few | 5.2 to 6.0 s | 4.6 to 5.3 s |
-| All | 5.5 to 6.1 s | 6.1 to 6.2 s |
+The first version hashed a run by reformatting it as RFC 8785, in a second pass beside the parser. It took 4.6 to 5.3 s against 9f18561's 5.2 to 6.0
+with few results about secrets, and 6.1 to 6.2 against 5.5 to 6.1 with all. But it used 5 to 20% more CPU, and 619 MB against 377. Its first mask was all
+regular expressions, and took a dry run of the second report from 3 s to 8.5 s. Scanning for quotes and plain words without them made that 3.7 s.
 
-The run's hash is a second pass over the file. It runs beside the parser, which is now the faster JSON library, so it costs no time but 5 to 20% more CPU.
-Peak memory rose from 377 to 619 MB, since every result is now resolved before the first is published. The first mask was all regular expressions, and took a
-dry run of the second report from 3 s to 8.5 s. Scanning for quotes and plain words without them made that 3.7 s. `BenchmarkSARIF` times the reading alone.
+Two more steps followed, on other generated reports. The figures are the command's own, without the node's.
+
+| Step | Secrets | CPU, s | 9f18561's | Time, s | 9f18561's | MB | 9f18561's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before; dry run, twice | Few | 2.4 to 2.5 | 1.9 to 2.1 | 1.5 to 1.7 | 1.5 to 1.7 | 554 to 703 | 267 to 268 |
+| | All | 2.9 to 3.2 | 1.6 | 2.1 to 2.2 | 1.4 | 688 to 690 | 360 to 361 |
+| Hash in one walk of the tokens, and free results as they are read (0d2f013) | Few | 3.7 to 4.3 | 3.4 to 4.1 | 2.5 to 3.3 | 2.9 to 3.6 | 317 to 321 | 267 to 360 |
+| | All | 4.3 to 4.4 | 3.8 to 4.5 | 2.9 to 3.0 | 3.1 to 3.5 | 324 to 325 | 270 to 272 |
+| The client pins a time without decoding, and reads replies with the faster library | Few | 2.7 to 3.1 | 3.4 to 3.7 | 2.2 to 2.7 | 2.8 to 3.4 | 317 to 320 | 267 to 360 |
+| | All | 3.1 to 3.2 | 3.4 to 3.6 | 2.4 to 2.8 | 3.0 to 3.3 | 322 to 326 | 360 to 362 |
+
+The wrong guess was that the report's reader was the whole cost. After the first step a dry run was level with 9f18561's, and a real import
+still was not. A profile put 47% of it in the client, which decoded each request into a map to add one member, and encoded it again.
+`BenchmarkSARIF` times the reading alone.
+
+## Two real scanners
+
+Flawfinder 2.0.19 and Trivy (secrets and Dockerfile checks, with no database) scanned two checkouts of a small tree, one with a line added.
+Trivy's six results met. Two of Flawfinder's four met. The other two are equal lines with one fingerprint, which are parted by position and so
+split when they move: the price named above. With an absolute path Flawfinder's report needs `--root`, and says so. Trivy's token was masked, and so
+were the word `GitHub` and a link. Semgrep was not to be had, and Grype needs its database, so only its public sample was read.
 
 ## Where the specification and real files part
 
