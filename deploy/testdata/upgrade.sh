@@ -5,6 +5,7 @@ blocks() { as "$1" "$2" export - --stale | sed '1d' | sort | sha256sum; }
 claim_counts() { as "$1" "$2" findings --stale --limit 1000000 --json | jq -c '.findings[] | [.id, .subject, .cited, .claims, .relays]' | sort | sha256sum; }
 finding_counts() { as "$1" "$2" findings --stale --limit 1000000 --json | jq -c '.findings | map({(.id): .count}) | add'; }
 versions() { echomem roster --json | jq -r '[.nodes[].version] | unique | join(" ")'; }
+held_on_rack4() { as rack4 fuzz-4 show "$1" --json | jq -r .id; }
 waiting() { as rack3 fuzz-3 pending list --json | jq -r '.claims[].id'; }
 
 # The lab gets traffic, a pending claim, and a claim that only one node has.
@@ -14,7 +15,7 @@ before_upgrade_1() {
 	echomem load --dir loaded --preload 20000 --duration 2s --warmup 0s --rate 300
 	pending_id=$(as rack3 fuzz-3 relay --allow-pending "$(printf '%016x-%064x' 2 2)" --json | jq -r .id)
 	same_id=$(echomem observe again seen --at 2026-01-02T03:04:05Z --json | jq -r .id)
-
+	becomes "$same_id" held_on_rack4 "$same_id" # rack4's claims are taken as the whole lab's
 	local node
 	for node in rack1 rack2 rack3; do ssh "root@$node" systemctl stop echomem; done
 	as rack4 fuzz-4 observe alone seen
