@@ -80,7 +80,7 @@ func (b *bench) spawn(ctx context.Context, procs int, s settings) (*process, err
 func startWithSlack(cmd *exec.Cmd) error {
 	runtime.LockOSThread() // a child inherits the slack of the thread that starts it
 	defer runtime.UnlockOSThread()
-	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0, 0, 0); err != nil {
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(10*time.Millisecond), 0, 0, 0); err != nil {
 		return err
 	}
 	return errors.Join(cmd.Start(), unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(50*time.Microsecond), 0, 0, 0))

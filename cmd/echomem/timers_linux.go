@@ -9,7 +9,7 @@ import (
 // A timer's slack is how late Linux may fire it, in nanoseconds.
 const (
 	defaultSlack = 50_000
-	nodeSlack    = 1_000_000
+	nodeSlack    = 10_000_000
 )
 
 // init gives a node's timers more slack, unless whoever started it chose some.

@@ -10,8 +10,8 @@ import (
 
 const (
 	// A node widens once it uses over busyShare of a core for sampleEvery.
-	sampleEvery = 250 * time.Millisecond
-	busyShare   = 0.4
+	sampleEvery = 500 * time.Millisecond
+	busyShare   = 0.25
 	// narrowAfter is how long it stays wide after that, or after a call of widen.
 	narrowAfter = time.Second
 )

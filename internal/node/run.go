@@ -116,7 +116,7 @@ type parts struct {
 func (n *node) open(ctx context.Context) (*parts, error) {
 	started := time.Now()
 	options := n.storeOptions(n.FS, n.Log)
-	options.Abort = ctx.Done()
+	options.Abort, options.Widen = ctx.Done(), n.cores.widen
 	s, err := store.Open(options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)

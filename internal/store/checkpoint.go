@@ -68,6 +68,7 @@ type checkpoints struct {
 	pool   *pool.Pool
 	health *health
 	sync   func() error
+	widen  func()
 	bytes  int // of memory between checkpoints, or 0 for the default
 
 	mu       sync.Mutex // held for a checkpoint
@@ -110,6 +111,7 @@ func (c *checkpoints) take() error {
 }
 
 func (c *checkpoints) takeLocked() error {
+	c.widen()
 	c.drawJitter()
 	var commit func() error
 	var tree folded

@@ -78,6 +78,9 @@ func (s *Store) Check(blocks []claim.Block) *Checked {
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
 // them again is safe. It keeps no reference to the blocks.
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
+	if len(blocks) > 4*admitBlocks {
+		s.options.Widen()
+	}
 	var b *batch
 	switch {
 	case o.Checked != nil:

@@ -59,6 +59,9 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.FS = cmp.Or(o.FS, disk.OS)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.segmentSize = cmp.Or(o.segmentSize, blocklog.DefaultSegmentSize)
+	if o.Widen == nil {
+		o.Widen = func() {}
+	}
 	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
@@ -143,6 +146,7 @@ func (s *Store) assemble() error {
 	s.checker = newChecker(o.Signers, s.writer.tally.Prepare, s.Read)
 	s.ranges = &ranges{read: s.Read, folded: folded{claims: h.Folded}}
 	s.checkpoints = &checkpoints{
+		widen:  o.Widen,
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
 		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
 	}

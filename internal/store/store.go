@@ -43,6 +43,8 @@ type Options struct {
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
+	// Widen, if set, is called around work that keeps a processor for long: a checkpoint, a large batch or a slow flush.
+	Widen func()
 
 	// The pool's budgets, overall and for each origin. 0 means the default.
 	PendingBytes, PendingBytesPerAgent int64
