@@ -49,6 +49,13 @@ type File interface {
 	Sync() error
 }
 
+// Mapper is a File that can also be read as memory.
+type Mapper interface {
+	// Map returns the first size bytes of the file, for reading at random, until Close.
+	// Touching a byte that lies past the file's end, or that the disk cannot give, is a fault.
+	Map(size int64) ([]byte, error)
+}
+
 // IsFull reports whether err means that the disk or the user's quota is full.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,7 +15,11 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	mu   sync.Mutex
+	maps [][]byte
+}
 
 func (osFS) OpenFile(path string, create bool) (File, error) {
 	flags := os.O_RDWR
@@ -25,7 +30,7 @@ func (osFS) OpenFile(path string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 func (osFS) Remove(path string) error { return os.Remove(path) }
@@ -72,7 +77,27 @@ func (osFS) Free(dir string) (uint64, error) {
 	return stat.Bavail * uint64(stat.Bsize), nil
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Map(size int64) (m []byte, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m, err = unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
+	}
+	f.maps = append(f.maps, m)
+	return m, unix.Madvise(m, unix.MADV_RANDOM)
+}
+
+func (f *osFile) Close() (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, m := range f.maps {
+		err = errors.Join(err, unix.Munmap(m))
+	}
+	f.maps = nil
+	return errors.Join(err, f.File.Close())
+}
+
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

@@ -8,7 +8,7 @@ import (
 
 // Sync uses fdatasync, which covers the length but spares the journal commit
 // for a changed timestamp. Other systems keep os.File's Sync.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return err

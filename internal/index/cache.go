@@ -22,10 +22,20 @@ type cache [1 << cacheBits]struct {
 var slotBuffers = sync.Pool{New: func() any { return new([slotSize]byte) }}
 
 // with calls use with a unit's content, which is valid during the call. use must
-// not call the cache.
-func (c *cache) with(f *file, e extent, use func(content []byte) error) error {
-	if e.Size > slotSize {
-		content, err := f.load(e)
+// not call the cache. If mapped, it tries a map of the file first.
+func (c *cache) with(f *file, e extent, mapped bool, use func(content []byte) error) error {
+	var unit []byte
+	if mapped {
+		unit = f.mapped(e)
+	}
+	if unit != nil || e.Size > slotSize {
+		var content []byte
+		var err error
+		if unit != nil {
+			content, err = f.verify(unit, e.Offset)
+		} else {
+			content, err = f.load(e)
+		}
 		if err != nil {
 			return err
 		}

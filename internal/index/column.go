@@ -23,6 +23,7 @@ type Column struct {
 	version *version // nil in the writer's column, which uses the DB's
 
 	carried *Table
+	mapped  bool // see Snapshot.Mapped
 
 	first, length uint64
 	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
@@ -74,12 +75,15 @@ func (c *Column) inMemory(offset uint64) []byte {
 }
 
 // Prefetch starts to load the row at an offset, or half a cache line's worth of a column without rows.
-// It reports whether that is in memory. If not, reading it takes a system call.
+// It reports whether that is in the column's own memory, and not in a file.
 func (c *Column) Prefetch(offset uint64) (inMemory bool) {
 	b := c.inMemory(offset)
 	if len(b) > 0 {
 		prefetch(unsafe.Pointer(&b[0]))
 		prefetch(unsafe.Pointer(&b[min(len(b), max(c.spec.Row, cacheLine/2))-1]))
+	} else if c.mapped && offset >= c.first && offset < c.length {
+		files, next := c.filesAround(offset / pageContent)
+		PrefetchBytes(files[next-1].file.mapped(files[next-1].unitAt(offset)))
 	}
 	return len(b) > 0
 }
@@ -119,14 +123,25 @@ const leastBulkRead = 4 * pageSize
 
 var bulkBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// readPages copies from offset on, out of one file.
-func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
-	v, page := c.version, offset/pageContent
+// filesAround returns the column's files, and the first of them that starts after a page.
+func (c *Column) filesAround(page uint64) (files []columnFile, next int) {
+	v := c.version
 	if v == nil {
 		v = c.db.writerVersion()
 	}
-	files, end := v.columns[c.number], c.firstChunk*chunkPages
-	next := sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })
+	files = v.columns[c.number]
+	return files, sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })
+}
+
+// unitAt returns where the page with a column's offset lies in the file.
+func (f columnFile) unitAt(offset uint64) extent {
+	return extent{Offset: int64(offset/pageContent-f.firstPage) * pageSize, Size: pageSize}
+}
+
+// readPages copies from offset on, out of one file.
+func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
+	page, end := offset/pageContent, c.firstChunk*chunkPages
+	files, next := c.filesAround(page)
 	if next < len(files) {
 		end = min(end, files[next].firstPage)
 	}
@@ -152,8 +167,7 @@ func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
 
 // readPage copies from offset to the end of its page, at most.
 func (c *Column) readPage(f columnFile, p []byte, offset uint64) (n int, err error) {
-	page := offset / pageContent
-	err = c.db.cache.with(f.file, extent{Offset: int64(page-f.firstPage) * pageSize, Size: pageSize}, func(content []byte) error {
+	err = c.db.cache.with(f.file, f.unitAt(offset), c.mapped, func(content []byte) error {
 		n = copy(p, content[offset%pageContent:])
 		return nil
 	})

@@ -10,6 +10,9 @@ type fences struct {
 	heads []uint64
 	ends  []uint32 // of each key in keys
 	keys  []byte
+	// least is the first head, and density the fences for each step of head from there. compact sets them.
+	least   uint64
+	density float64
 }
 
 func (f *fences) add(key []byte) {
@@ -19,7 +22,15 @@ func (f *fences) add(key []byte) {
 
 // compact gives back the spare room that add leaves.
 func (f *fences) compact() {
-	*f = fences{slices.Clone(f.heads), slices.Clone(f.ends), slices.Clone(f.keys)}
+	last := len(f.heads) - 1
+	*f = fences{slices.Clone(f.heads), slices.Clone(f.ends), slices.Clone(f.keys), f.heads[0], float64(last) / (float64(f.heads[last]-f.heads[0]) + 1)}
+}
+
+// nearGuess is how far from its guess a fence is first looked for.
+const nearGuess = 8
+
+func (f *fences) guess(head uint64) int {
+	return int(min(float64(head-min(head, f.least))*f.density, float64(len(f.heads)-1)))
 }
 
 func (f *fences) key(i int) []byte {
@@ -32,5 +43,13 @@ func (f *fences) key(i int) []byte {
 // floor returns the last fence that is not above key, or 0 if all are. f must
 // not be empty.
 func (f *fences) floor(key []byte, head uint64) int {
-	return floorKey(f.heads, head, func(i int) bool { return bytes.Compare(f.key(i), key) <= 0 })
+	guess := f.guess(head)
+	from, to := max(guess-nearGuess, 0), min(guess+nearGuess, len(f.heads))
+	if from > 0 && f.heads[from] >= head {
+		from = 0
+	}
+	if to < len(f.heads) && f.heads[to-1] <= head {
+		to = len(f.heads)
+	}
+	return from + floorKey(f.heads[from:to], head, func(i int) bool { return bytes.Compare(f.key(from+i), key) <= 0 })
 }

@@ -39,6 +39,9 @@ type file struct {
 	size int64
 	sum  uint32
 	refs atomic.Int32
+
+	mapping    atomic.Pointer[[]byte]
+	unmappable atomic.Bool
 }
 
 // extent is a unit's place in a file, checksum included.

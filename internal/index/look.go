@@ -1,6 +1,9 @@
 package index
 
-import "unsafe"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 // Hint is what Look found for a key. With it the writer need search only what has
 // been written since, which is in memory. The zero Hint knows nothing.
@@ -62,10 +65,10 @@ func (t *Table) PutHinted(key, value []byte, h *Hint) {
 // PrefetchHinted starts to load the memory that GetHinted or PutHinted will look at first.
 func (t *Table) PrefetchHinted(h *Hint) { t.active.prefetch(tagOf(h.hash)) }
 
-// PrefetchBytes starts to load some bytes, or the first kilobyte of many.
+// PrefetchBytes starts to load some bytes, or the first two kilobytes of many.
 func PrefetchBytes(b []byte) {
-	for i := 0; i < min(len(b), 1<<10); i += cacheLine {
-		prefetch(unsafe.Pointer(&b[i]))
+	if len(b) > 0 {
+		prefetchLines(unsafe.Pointer(&b[0]), min(len(b), 2<<10))
 	}
 }
 
@@ -78,104 +81,125 @@ type sought struct {
 	hint *Hint
 	head uint64
 	tag  uint32
+	// run is the first that may still have the key. Once its filter has agreed, part and then block say where.
+	run   int
+	part  *part
+	block extent
 }
 
 // Look fills in the hints of n keys of a table with Lookups, and passes over any nil key. A lookup
 // is a chain of cache misses, so it takes each step for many keys, whose misses then overlap.
 func (t *Table) Look(n int, at func(i int) (key []byte, h *Hint)) (err error) {
-	var group [lookGroup]sought
 	settled := t.settled()
+	var g group
 	for i := 0; i < n && err == nil; {
-		rest := group[:0]
-		for ; i < n && len(rest) < lookGroup; i++ {
+		for g.n = 0; i < n && g.n < lookGroup; i++ {
 			if key, h := at(i); key != nil {
 				*h = Hint{hash: hashKey(key), epoch: t.active.epoch}
-				rest = append(rest, sought{key, h, headOf(key), tagOf(h.hash)})
+				g.keys[g.n], g.n = sought{key: key, hint: h, head: headOf(key), tag: tagOf(h.hash)}, g.n+1
 			}
 		}
-		rest = t.active.look(rest)
+		open := keySet(1)<<g.n - 1
+		open &^= g.lookIn(&t.active, open)
 		for _, m := range settled.memtables {
-			rest = m.look(rest)
+			open &^= g.lookIn(m, open)
 		}
-		for j := 0; j < len(settled.runs) && len(rest) > 0 && err == nil; j++ {
-			rest, err = settled.runs[j].look(t.db.cache, rest)
+		for open != 0 && err == nil {
+			open, err = g.search(t, settled.runs, g.sift(settled.runs, open))
 		}
-		for _, s := range rest {
-			if err != nil {
-				*s.hint = Hint{}
-			}
+		for s := open; s != 0; s = s.rest() {
+			*g.keys[s.first()].hint = Hint{}
 		}
 	}
 	return err
 }
 
-// look settles the keys that the memtable has, and returns the rest.
-func (m *memtable) look(keys []sought) []sought {
-	var places [lookGroup]uint8
-	n := 0
-	for i := range keys {
-		if m.spans(keys[i].head) {
-			m.prefetch(keys[i].tag)
-			places[n], n = uint8(i), n+1
-		}
-	}
-	tagged := places[:0]
-	for _, i := range places[:n] {
-		if m.prefetchEntry(keys[i].tag) {
-			tagged = append(tagged, i)
-		}
-	}
-	for _, i := range tagged {
-		s := &keys[i]
-		if value, ok := m.get(s.key, s.head, s.tag); ok {
-			s.hint.keep(value)
-			s.hint = nil
-		}
-	}
-	return unsettled(keys, tagged)
+// group is the keys that go through the steps together.
+type group struct {
+	keys [lookGroup]sought
+	n    int
 }
 
-// look settles the keys that the run has, and returns the rest.
-func (r *run) look(c *cache, keys []sought) (_ []sought, err error) {
-	var parts [lookGroup]*part
-	var places [lookGroup]uint8
-	n := 0
-	for i := range keys {
-		if s := &keys[i]; r.spans(s.head) {
-			parts[i] = &r.parts[r.bounds.floor(s.key, s.head)]
-			if f := parts[i].filter.Load(); f != nil {
-				line, _ := f.locate(s.hint.hash)
-				prefetch(unsafe.Pointer(line))
-			}
-			places[n], n = uint8(i), n+1
+// keySet has a bit for each of some keys of a group.
+type keySet uint64
+
+func (s keySet) first() int   { return bits.TrailingZeros64(uint64(s)) % lookGroup }
+func (s keySet) only() keySet { return s & -s }
+func (s keySet) rest() keySet { return s & (s - 1) }
+
+// lookIn settles the keys that a memtable has.
+func (g *group) lookIn(m *memtable, open keySet) (found keySet) {
+	var spanned, tagged keySet
+	for s := open; s != 0; s = s.rest() {
+		if k := &g.keys[s.first()]; m.spans(k.head) {
+			m.prefetch(k.tag)
+			spanned |= s.only()
 		}
 	}
-	passed := places[:0]
-	for _, i := range places[:n] {
-		if parts[i].mayHold(keys[i].hint.hash) {
-			passed = append(passed, i)
+	for s := spanned; s != 0; s = s.rest() {
+		if m.prefetchEntry(g.keys[s.first()].tag) {
+			tagged |= s.only()
+		}
+	}
+	for s := tagged; s != 0; s = s.rest() {
+		k := &g.keys[s.first()]
+		if value, ok := m.get(k.key, k.head, k.tag); ok {
+			k.hint.keep(value)
+			found |= s.only()
+		}
+	}
+	return found
+}
+
+// sift moves each key on to the next run whose filter does not deny it, and returns those that come to one.
+func (g *group) sift(runs []*run, open keySet) (likely keySet) {
+	for i, r := range runs {
+		var spanned keySet
+		for s := open &^ likely; s != 0; s = s.rest() {
+			if k := &g.keys[s.first()]; k.run <= i && r.spans(k.head) {
+				k.part, spanned = &r.parts[r.bounds.floor(k.key, k.head)], spanned|s.only()
+				if f := k.part.filter.Load(); f != nil {
+					line, _ := f.locate(k.hint.hash)
+					prefetch(unsafe.Pointer(line))
+				}
+			}
+		}
+		for s := spanned; s != 0; s = s.rest() {
+			if k := &g.keys[s.first()]; k.part.mayHold(k.hint.hash) {
+				k.run, likely = i, likely|s.only()
+			}
+		}
+	}
+	return likely
+}
+
+// search settles the keys that are in the run which they have come to, and returns the others.
+func (g *group) search(t *Table, runs []*run, likely keySet) (open keySet, err error) {
+	for s := likely; s != 0; s = s.rest() {
+		k := &g.keys[s.first()]
+		if list := k.part.blocks.Load(); list != nil {
+			list.prefetch(k.head)
+		}
+	}
+	for s := likely; s != 0; s = s.rest() {
+		k := &g.keys[s.first()]
+		if k.block, err = runs[k.run].blockFor(k.part, k.key, k.head); err != nil {
+			return likely, err
+		} else if t.mapped {
+			PrefetchBytes(runs[k.run].file.mapped(k.block))
 		}
 	}
 	var buffer [2 * len(Hint{}.value)]byte
-	for _, i := range passed {
-		s := &keys[i]
-		value, ok, readErr := r.search(c, parts[i], s.key, s.head, buffer[:0])
-		if err = readErr; err != nil {
-			break
+	for s := likely; s != 0; s = s.rest() {
+		k := &g.keys[s.first()]
+		value, ok, err := t.searchBlock(runs[k.run], k.part, k.block, k.key, buffer[:0])
+		if k.run++; err != nil {
+			return likely, err
 		} else if ok {
-			s.hint.keep(value)
-			s.hint = nil
+			k.hint.keep(value)
+		} else {
+			open |= s.only()
 		}
 	}
-	return unsettled(keys, passed), err
-}
-
-// unsettled takes out the keys that have no hint any more, all of which are at some rising places.
-func unsettled(keys []sought, places []uint8) []sought {
-	for i := len(places) - 1; i >= 0; i-- {
-		if last := len(keys) - 1; keys[places[i]].hint == nil {
-			keys[places[i]], keys = keys[last], keys[:last]
-		}
-	}
-	return keys
+	return open, nil
 }

@@ -1,9 +1,14 @@
 package index
 
 import (
+	"errors"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"testing"
 
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -62,4 +67,54 @@ func TestAHintNeverGivesAStaleValue(t *testing.T) {
 	db.Publish(nil)
 	must(t, m.compare(rng, db))
 	must(t, db.Close())
+}
+
+// Through memory maps the answers are the same, and damage is ErrCorrupt and never a crash.
+func TestMappedReadsAreCheckedToo(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"none":      nil,
+		"cut short": func(path string) error { return os.Truncate(path, 0) },
+		"overwritten": func(path string) error {
+			content, err := os.ReadFile(path)
+			for i := 0; i < len(content); i += 50 {
+				content[i] ^= 1
+			}
+			return errors.Join(err, os.WriteFile(path, content, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, m, rng := t.TempDir(), newModel(), rand.New(rand.NewPCG(9, 9))
+			db, err := open(disk.OS, dir, testTables, testColumns, tinyGeometry)
+			must(t, err)
+			defer db.Close()
+			read := func(check func(*Snapshot) error) error {
+				snapshot := db.Snapshot()
+				defer snapshot.Release()
+				return snapshot.Mapped(new(Snapshot), check)
+			}
+			for range 8 { // the columns' files outgrow their maps
+				m.write(rng, db, 1500)
+				_, commit := m.freeze(rng, db)
+				must(t, commit())
+				must(t, read(func(s *Snapshot) error { return m.compareContent(rng, s) }))
+			}
+			if db.merges.Wait(); damage == nil {
+				return
+			}
+			for _, f := range db.files {
+				must(t, damage(f.path))
+			}
+			oldest := []byte(slices.Min(slices.Collect(maps.Keys(m.tables["rising"]))))
+			for _, check := range []func(*Snapshot) error{
+				func(s *Snapshot) error { return s.Column("rows").ReadAt(make([]byte, 9), 0) },
+				func(s *Snapshot) error {
+					return s.Table("rising").Look(1, func(int) ([]byte, *Hint) { return oldest, new(Hint) })
+				},
+			} {
+				if err := read(check); !errors.Is(err, ErrCorrupt) {
+					t.Errorf("got %v", err)
+				}
+			}
+		})
+	}
 }

@@ -6,3 +6,8 @@ import "unsafe"
 //
 //go:noescape
 func prefetch(p unsafe.Pointer)
+
+// prefetchLines does so for each line of n bytes, where n > 0.
+//
+//go:noescape
+func prefetchLines(p unsafe.Pointer, n int)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 )
 
 // missesBeforeFilter is how many lookups must read a block of a part in vain
@@ -59,6 +60,7 @@ func openRun(f *file, record runRecord) (*run, error) {
 	if err != nil || len(r.parts) == 0 {
 		return nil, errBadBlock
 	}
+	r.bounds.compact()
 	r.firstHead = r.bounds.heads[0]
 	return r, nil
 }
@@ -95,6 +97,13 @@ func (l *blockList) span(p *part, first, end int) extent {
 	return extent{Offset: p.start + int64(l.offsets[first]), Size: int64(l.offsets[end] - l.offsets[first])}
 }
 
+// prefetch starts to load the fences around where a head would be if heads were spread evenly, as hashes and clocks nearly are.
+func (l *blockList) prefetch(head uint64) {
+	i := l.guess(head)
+	prefetch(unsafe.Pointer(&l.offsets[i]))
+	prefetchLines(unsafe.Pointer(&l.heads[max(i-nearGuess, 0)]), 2*nearGuess*headSize)
+}
+
 // noteMiss records a block read in vain, and loads the part's filter once it
 // would pay.
 func (r *run) noteMiss(p *part) error {
@@ -120,24 +129,14 @@ func (p *part) mayHold(hash uint64) bool {
 	return f == nil || f.mayHold(hash)
 }
 
-// search appends to buf[:0] the value of a key that belongs in a part.
-func (r *run) search(c *cache, p *part, key []byte, head uint64, buf []byte) (value []byte, ok bool, err error) {
+// blockFor returns the block of a part in which a key belongs.
+func (r *run) blockFor(p *part, key []byte, head uint64) (extent, error) {
 	list, err := r.blocksOf(p)
 	if err != nil {
-		return nil, false, err
+		return extent{}, err
 	}
 	i := list.floor(key, head)
-	err = c.with(r.file, list.span(p, i, i+1), func(block []byte) error {
-		reader := blockReader{block: block}
-		if _, ok = reader.seek(key); ok {
-			value = append(buf[:0], reader.value()...)
-		}
-		return reader.err()
-	})
-	if err == nil && !ok {
-		err = r.noteMiss(p)
-	}
-	return value, ok, err
+	return list.span(p, i, i+1), nil
 }
 
 // overlaps reports whether the run may have a key in [from, to).

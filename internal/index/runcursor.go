@@ -66,7 +66,7 @@ func (c *runCursor) start() (found bool, err error) {
 		return false, err
 	}
 	first := c.list.floor(c.from, head)
-	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), func(block []byte) error {
+	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), false, func(block []byte) error {
 		c.buf = append(c.buf[:0], block...)
 		return nil
 	})

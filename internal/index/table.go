@@ -19,6 +19,7 @@ type Table struct {
 	version *version
 	// published is the length of the active arena that snapshots may see.
 	published int
+	mapped    bool // see Snapshot.Mapped
 }
 
 func (t *Table) settled() *settledTable {
@@ -72,12 +73,35 @@ func (t *Table) Get(key, buf []byte) (value []byte, ok bool, err error) {
 			continue
 		}
 		if p := &r.parts[r.bounds.floor(key, head)]; p.mayHold(hash) {
-			if value, ok, err = r.search(t.db.cache, p, key, head, buf); ok || err != nil {
+			if value, ok, err = t.search(r, p, key, head, buf); ok || err != nil {
 				return value, ok, err
 			}
 		}
 	}
 	return nil, false, nil
+}
+
+// search appends to buf[:0] the value of a key that belongs in a part of a run.
+func (t *Table) search(r *run, p *part, key []byte, head uint64, buf []byte) (value []byte, ok bool, err error) {
+	block, err := r.blockFor(p, key, head)
+	if err != nil {
+		return nil, false, err
+	}
+	return t.searchBlock(r, p, block, key, buf)
+}
+
+func (t *Table) searchBlock(r *run, p *part, block extent, key, buf []byte) (value []byte, ok bool, err error) {
+	err = t.db.cache.with(r.file, block, t.mapped, func(block []byte) error {
+		reader := blockReader{block: block}
+		if _, ok = reader.seek(key); ok {
+			value = append(buf[:0], reader.value()...)
+		}
+		return reader.err()
+	})
+	if err == nil && !ok {
+		err = r.noteMiss(p)
+	}
+	return value, ok, err
 }
 
 // getByScan copies its arguments, so that Get's can stay on the caller's stack.

@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -44,7 +45,7 @@ type checker struct {
 	read    func(func(tally.Pinned) error) error
 	// cores holds a token for each piece of a large batch that is being checked.
 	cores chan struct{}
-	// fromDisk is set while lookups are as slow as a disk. They are then made side by side.
+	// fromDisk is set while lookups are as slow as a disk. They are then made side by side, and not through memory maps.
 	fromDisk atomic.Bool
 
 	mu   sync.RWMutex
@@ -64,9 +65,9 @@ const (
 	// pieceBlocks is enough for signatures to cost their least, and few enough to stay in a core's cache.
 	pieceBlocks = 256
 
-	// Lookups wait for the disk if they take so long a block in a store so large. The system's cache
+	// Lookups wait for the disk if they take so long an id in a store so large. The system's cache
 	// holds a smaller one, and slowness then means a crowded machine, which more threads would not help.
-	diskLookup, leastOnDisk = 20 * time.Microsecond, 2_000_000
+	diskLookup, leastOnDisk = 10 * time.Microsecond, 2_000_000
 	// So many pieces of this size then read at once.
 	diskReaders, diskPieceBlocks = 16, 16
 )
@@ -136,18 +137,31 @@ func (k *checker) checkPiece(p *piece, from provenance) error {
 		k.findKeys(p)
 	}
 	return k.read(func(now tally.Pinned) error {
-		began := time.Now()
-		if err := p.lookUp(now.Ledger); err != nil {
-			return err
+		if k.fromDisk.Load() {
+			return k.lookAndVerify(p, from, now)
 		}
-		if n := len(p.open); n >= diskPieceBlocks {
-			k.fromDisk.Store(now.Ledger.Held() >= leastOnDisk && time.Since(began) > time.Duration(n)*diskLookup)
-		}
-		if from == foreign {
-			p.checkSignatures()
-		}
-		return p.lookAhead(now)
+		return now.Index.Mapped(&p.view, func(mapped *index.Snapshot) error {
+			now.Index, now.Ledger = mapped, now.Ledger.On(mapped)
+			return k.lookAndVerify(p, from, now)
+		})
 	})
+}
+
+func (k *checker) lookAndVerify(p *piece, from provenance, now tally.Pinned) error {
+	began := time.Now()
+	if err := p.lookUp(now.Ledger); err != nil {
+		return err
+	}
+	looking := time.Since(began)
+	if from == foreign {
+		p.checkSignatures()
+	}
+	began = time.Now()
+	err := p.lookAhead(now)
+	if n := len(p.ids); n >= diskPieceBlocks {
+		k.fromDisk.Store(now.Ledger.Held() >= leastOnDisk && looking+time.Since(began) > time.Duration(n)*diskLookup)
+	}
+	return err
 }
 
 // findKeys gives each block its signer's key, or refuses it. In a loop of its own, the cache misses overlap.

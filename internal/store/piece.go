@@ -34,6 +34,7 @@ type piece struct {
 	seqs    []uint64
 	entries []*tally.Entry
 	ahead   tally.Ahead
+	view    index.Snapshot
 }
 
 func (p *piece) fill(blocks []claim.Block, results []Result) {

@@ -1,0 +1,63 @@
+package index
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+// Mapped calls fn with a view of the snapshot that reads files through memory maps, and spares
+// each read a system call and a copy. The view lives in room, and must stay on fn's goroutine.
+//
+// A page that the system has to fetch holds up a whole processor of the Go runtime, and not
+// one goroutine. So this is for work that all else waits for anyway, on files that are cached.
+func (s *Snapshot) Mapped(room *Snapshot, fn func(*Snapshot) error) (err error) {
+	*room = Snapshot{s.Value, s.version, append(room.tables[:0], s.tables...), append(room.columns[:0], s.columns...)}
+	for i := range room.tables {
+		room.tables[i].mapped = true
+	}
+	for i := range room.columns {
+		room.columns[i].mapped = true
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		clear(room.tables)
+		clear(room.columns)
+		room.Value, room.version = nil, nil
+		// A file that is cut short or unreadable gives a fault, where a read would give an error.
+		if problem := recover(); problem != nil {
+			if _, isFault := problem.(interface{ Addr() uintptr }); !isFault {
+				panic(problem)
+			}
+			err = fmt.Errorf("%w: a file cannot be read: %v", ErrCorrupt, problem)
+		}
+	}()
+	return fn(room)
+}
+
+// mapped returns a unit as it lies in a map of its file, unverified, or nil if the file cannot be mapped.
+func (f *file) mapped(e extent) []byte {
+	end := e.Offset + e.Size
+	if m := f.mapping.Load(); m != nil && end <= int64(len(*m)) {
+		return (*m)[e.Offset:end]
+	}
+	mapper, ok := f.File.(disk.Mapper)
+	if !ok || f.unmappable.Load() {
+		return nil
+	}
+	size, err := f.Size()
+	if f.pages {
+		size *= 2 // it may grow
+	}
+	var m []byte
+	if err == nil {
+		m, err = mapper.Map(max(size, end))
+	}
+	if err != nil {
+		f.unmappable.Store(true)
+		return nil
+	}
+	f.mapping.Store(&m)
+	return m[e.Offset:end]
+}
