@@ -36,7 +36,7 @@ func (w *blockWriter) add(key, value []byte) {
 		w.buf = binary.AppendUvarint(w.buf, uint64(len(value)))
 	}
 	w.buf = append(append(w.buf, key[shared:]...), value...)
-	w.key, w.valueLen = append(w.key[:0], key...), len(value)
+	w.key, w.valueLen = append(w.key[:shared], key[shared:]...), len(value)
 	w.entries++
 }
 

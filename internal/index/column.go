@@ -27,7 +27,7 @@ type Column struct {
 
 	first, length uint64
 	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
-	chunks     []*[chunkSize]byte
+	chunks     [][]byte
 	firstChunk uint64
 	// writtenAt is how many pages were in files at each of the last few Freezes, oldest first.
 	writtenAt []uint64
@@ -41,7 +41,7 @@ func (c *Column) Len() uint64 { return c.length }
 
 // StartAt makes an empty column start at an offset, as if so much had been dropped from it.
 func (c *Column) StartAt(offset uint64) {
-	c.first, c.length, c.firstChunk, c.chunks = offset, offset, offset/chunkSize, []*[chunkSize]byte{new([chunkSize]byte)}
+	c.first, c.length, c.firstChunk, c.chunks = offset, offset, offset/chunkSize, [][]byte{make([]byte, chunkSize)}
 	c.db.mu.Lock()
 	defer c.db.mu.Unlock()
 	c.db.committed[c.number] = columnState{First: offset, Pages: offset / pageContent, Tail: make([]byte, offset%pageContent)}
@@ -58,7 +58,7 @@ func (c *Column) Append(b []byte) (offset uint64) {
 	for len(b) > 0 {
 		i := c.length/chunkSize - c.firstChunk
 		if i == uint64(len(c.chunks)) {
-			c.chunks = append(c.chunks, new([chunkSize]byte))
+			c.chunks = append(c.chunks, make([]byte, chunkSize))
 		}
 		n := copy(c.chunks[i][c.length%chunkSize:], b)
 		b, c.length = b[n:], c.length+uint64(n)
@@ -187,6 +187,6 @@ func (c *Column) page(number uint64) []byte {
 func (c *Column) forget(written uint64) {
 	c.writtenAt = append(c.writtenAt[max(len(c.writtenAt)-c.db.geometry.olderCommits, 0):], written)
 	if keep := c.writtenAt[0] / chunkPages; keep > c.firstChunk {
-		c.chunks, c.firstChunk = append([]*[chunkSize]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
+		c.chunks, c.firstChunk = append([][]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
 	}
 }

@@ -91,7 +91,7 @@ func (c *Column) load(record columnRecord) (files []columnFile, err error) {
 	c.db.committed[c.number] = state
 
 	// The chunk that holds the tail starts with pages from the files.
-	chunk, start := new([chunkSize]byte), state.Pages/chunkPages*chunkSize
+	chunk, start := make([]byte, chunkSize), state.Pages/chunkPages*chunkSize
 	onDisk := *c
 	onDisk.version, onDisk.firstChunk = &version{columns: make([][]columnFile, c.number+1)}, start/chunkSize+1
 	onDisk.version.columns[c.number] = files
@@ -101,6 +101,6 @@ func (c *Column) load(record columnRecord) (files []columnFile, err error) {
 		}
 	}
 	copy(chunk[state.Pages*pageContent-start:], state.Tail)
-	c.chunks, c.firstChunk = []*[chunkSize]byte{chunk}, start/chunkSize
+	c.chunks, c.firstChunk = [][]byte{chunk}, start/chunkSize
 	return files, nil
 }

@@ -26,6 +26,14 @@ import (
 // folder and rebuild it.
 var ErrCorrupt = errors.New("index is corrupt")
 
+// ErrOtherFormat means that another release made the index. It matches ErrCorrupt, since the cure is the same.
+var ErrOtherFormat = error(formatError{})
+
+type formatError struct{}
+
+func (formatError) Error() string        { return "the index has another release's format" }
+func (formatError) Is(target error) bool { return target == ErrCorrupt }
+
 // TableSpec describes a table.
 type TableSpec struct {
 	Name string

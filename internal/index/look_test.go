@@ -86,7 +86,7 @@ func TestMappedReadsAreCheckedToo(t *testing.T) {
 			dir, m, rng := t.TempDir(), newModel(), rand.New(rand.NewPCG(9, 9))
 			db, err := open(disk.OS, dir, testTables, testColumns, tinyGeometry)
 			must(t, err)
-			defer db.Close()
+			defer func() { must(t, db.Close()) }()
 			read := func(check func(*Snapshot) error) error {
 				snapshot := db.Snapshot()
 				defer snapshot.Release()

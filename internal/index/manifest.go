@@ -64,12 +64,13 @@ func (m *manifest) encode() ([]byte, error) {
 
 func decodeManifest(b []byte) (*manifest, error) {
 	format, body, _ := bytes.Cut(b, []byte("\n"))
-	if string(format) != formatName {
-		return nil, fmt.Errorf("%w: its format is %.40q, and this program reads %q", ErrCorrupt, format, formatName)
-	}
 	end := len(b) - sumSize
-	if len(body) < sumSize || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil, fmt.Errorf("%w: bad checksum of the manifest", ErrCorrupt)
+	whole := len(body) >= sumSize && crc32.Checksum(b[:end], castagnoli) == binary.LittleEndian.Uint32(b[end:])
+	switch {
+	case whole && string(format) != formatName:
+		return nil, fmt.Errorf("%w: it is %.40q, and this program reads %q", ErrOtherFormat, format, formatName)
+	case !whole:
+		return nil, fmt.Errorf("%w: bad checksum of the manifest, which starts with %.40q; this program reads %q", ErrCorrupt, format, formatName)
 	}
 	m := &manifest{}
 	if err := cbor.Unmarshal(body[:len(body)-sumSize], m); err != nil {
@@ -179,7 +180,7 @@ func (db *DB) load(m *manifest) (err error) {
 	sameTable := func(r tableRecord, t Table) bool { return r.Name == t.spec.Name }
 	sameColumn := func(r columnRecord, c Column) bool { return r.Name == c.spec.Name }
 	if !slices.EqualFunc(m.Tables, db.tables, sameTable) || !slices.EqualFunc(m.Columns, db.columns, sameColumn) {
-		return fmt.Errorf("%w: it has other tables or columns", ErrCorrupt)
+		return fmt.Errorf("%w: it has other tables or columns", ErrOtherFormat)
 	}
 	db.meta, db.nextFile = m.Meta, m.NextFile
 	for number, record := range m.Files {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"unsafe"
 )
 
 // order is a memtable's entries by key. The writer spends nothing on it: whoever
@@ -101,9 +102,16 @@ type memCursor struct {
 	rest  []entryRef
 }
 
+// cursorLead is how many entries ahead a cursor asks for memory. In order of key they lie anywhere.
+const cursorLead = 12
+
 func (c *memCursor) next() (key, value []byte, ok bool, err error) {
 	for len(c.rest) > 0 {
 		ref := c.rest[0]
+		if len(c.rest) > cursorLead && int(c.rest[cursorLead].at) < len(c.arena) {
+			entry := c.arena[c.rest[cursorLead].at:]
+			prefetchLines(unsafe.Pointer(&entry[0]), cacheLine)
+		}
 		if c.rest = c.rest[1:]; int(ref.at) >= len(c.arena) {
 			continue
 		}

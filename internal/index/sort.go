@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -17,13 +18,15 @@ func (a arena) sortRefs(refs, spare []entryRef, depth int) {
 		a.sortByComparing(refs)
 		return
 	}
-	sortByHead(refs, spare)
+	unsorted := sortByHead(refs, spare)
 	for len(refs) > 0 {
 		n := 1
-		for n < len(refs) && refs[n].head == refs[0].head {
+		for n < len(refs) && (refs[n].head^refs[0].head)&^unsorted == 0 {
 			n++
 		}
-		if n > 1 {
+		if n > 1 && unsorted != 0 {
+			a.sortRefs(refs[:n], spare[:n], depth)
+		} else if n > 1 {
 			a.sortTies(refs[:n], spare[:n], depth+headSize)
 		}
 		refs = refs[n:]
@@ -57,14 +60,21 @@ func (a arena) sortByComparing(refs []entryRef) {
 }
 
 // sortByHead is a stable radix sort, with one pass for each byte in which the heads differ.
-func sortByHead(refs, spare []entryRef) {
+// It stops at the first few of those, which tell most hashes apart, and returns the bits of any others.
+func sortByHead(refs, spare []entryRef) (unsorted uint64) {
 	differing, sorted := uint64(0), true
 	for i, ref := range refs[1:] {
 		differing, sorted = differing|(ref.head^refs[i].head), sorted && refs[i].head <= ref.head
 	}
 	if sorted {
-		return
+		return 0
 	}
+	const mostPasses = 3
+	unsorted = differing
+	for passes := 0; passes < mostPasses && unsorted != 0; passes++ {
+		unsorted &^= 0xff << ((bits.Len64(unsorted) - 1) &^ 7)
+	}
+	differing &^= unsorted
 	from, to := refs, spare[:len(refs)]
 	for shift := 0; shift < 64; shift += 8 {
 		if byte(differing>>shift) == 0 {
@@ -86,4 +96,5 @@ func sortByHead(refs, spare []entryRef) {
 		from, to = to, from
 	}
 	copy(refs, from)
+	return unsorted
 }

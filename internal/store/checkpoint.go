@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -30,7 +30,7 @@ type head struct {
 func parseHead(meta []byte) (h head, rest []byte, err error) {
 	n, err := binary.Decode(meta, binary.BigEndian, &h)
 	if err != nil || h.Version != indexVersion || h.TallyVersion != tally.Version {
-		return h, nil, fmt.Errorf("%w: it is of another version", ledger.ErrInconsistent)
+		return h, nil, index.ErrOtherFormat
 	}
 	return h, meta[n:], nil
 }

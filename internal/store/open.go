@@ -66,7 +66,11 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
 	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
-		report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
+		if errors.Is(err, index.ErrOtherFormat) {
+			o.Log.Info("the index has another release's format, and is being rebuilt from the log")
+		} else {
+			report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
+		}
 		if err := removeIndex(o); err != nil {
 			return nil, false, err
 		}
