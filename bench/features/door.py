@@ -36,6 +36,15 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
             return [result.status for result in results if isinstance(result, Claim)]
         case "show":
             return node.claim(a).finding
+        case "roots":
+            return {"witnesses": len(node.roots(a).witnesses)}
+        case "finding":
+            return node.finding(given["finding"]).id
+        case "claims":
+            claims = node.claims(finding=given["finding"] or None, agent=given["agent"] or None)
+            return [[claim.finding, claim.agent] for claim in islice(claims, PAGE_SIZE)]
+        case "explain claim":
+            return node.explain(a).finding.id
         case "findings":
             found = node.findings(
                 subject or None,

@@ -83,6 +83,14 @@ func httpCall(feature string, in input) (method, path string, body []byte) {
 		return http.MethodPost, "/v1/claims/batch", []byte(encode(map[string]any{"claims": batch(in)}))
 	case "show":
 		path = "/v1/claims/" + in.A
+	case "roots":
+		path = "/v1/claims/" + in.A + "/roots"
+	case "finding":
+		path = "/v1/findings/" + in.Finding
+	case "claims":
+		path = fmt.Sprint("/v1/claims?limit=", pageSize, "&finding=", in.Finding, "&agent=", in.Agent)
+	case "explain claim":
+		path = "/v1/claims/" + in.A + "/explain"
 	case "findings":
 		query := url.Values{}
 		for name, value := range findingFilters(in) {
@@ -125,6 +133,14 @@ func goDoor(node *client.Client) door {
 			return storedAnswer(results), err
 		case "show":
 			return encoded(node.Claim(ctx, in.A))
+		case "roots":
+			return encoded(node.Roots(ctx, in.A))
+		case "finding":
+			return encoded(node.Finding(ctx, in.Finding))
+		case "claims":
+			return encoded(node.Claims(ctx, client.ClaimQuery{Finding: in.Finding, Agent: in.Agent, Limit: pageSize}))
+		case "explain claim":
+			return encoded(node.ExplainClaim(ctx, in.A))
 		case "findings":
 			return encoded(node.FirstFindings(ctx, client.FindingQuery{Search: in.Search, Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Limit: pageSize}))
 		case "explain":

@@ -27,6 +27,7 @@ type input struct {
 	Search   string `json:"search"`
 	MinCount int    `json:"min_count"`
 	Finding  string `json:"finding"`
+	Agent    string `json:"agent"`
 	// want is text that a right answer contains.
 	want string
 }
@@ -49,6 +50,10 @@ var features = []feature{
 		return input{Subject: s.statement().Subject, want: `"stored":1000`}
 	}},
 	{"read a claim", "show", func(_ *sampler, a, _ client.Claim) input { return input{A: a.ID, want: a.Finding} }},
+	{"roots", "roots", func(_ *sampler, a, _ client.Claim) input { return input{A: a.ID, want: `"witnesses"`} }},
+	{"read a finding", "finding", func(_ *sampler, a, _ client.Claim) input { return input{Finding: a.Finding, want: a.Finding} }},
+	{"the hottest's claims", "claims", func(s *sampler, _, _ client.Claim) input { return input{Finding: s.hot.ID, want: s.hot.ID} }},
+	{"an agent's claims", "claims", func(_ *sampler, a, _ client.Claim) input { return input{Agent: a.Agent, want: a.Agent} }},
 	{"findings by subject", "findings", func(_ *sampler, a, _ client.Claim) input { return input{Subject: a.Subject, want: `"cited"`} }},
 	{"findings by prefix", "findings", func(_ *sampler, a, _ client.Claim) input {
 		subject := []rune(a.Subject)
@@ -64,6 +69,7 @@ var features = []feature{
 	{"findings by count", "findings", func(*sampler, client.Claim, client.Claim) input { return input{MinCount: 2, want: `"cited"`} }},
 	{"the highest count", "findings", func(s *sampler, _, _ client.Claim) input { return input{MinCount: s.hot.Count, want: s.hot.ID} }},
 	{"explain", "explain", func(_ *sampler, a, _ client.Claim) input { return input{Finding: a.Finding, want: a.Finding} }},
+	{"explain a claim", "explain claim", func(_ *sampler, a, _ client.Claim) input { return input{A: a.ID, want: a.Finding} }},
 	{"explain the hottest", "explain", func(s *sampler, _, _ client.Claim) input { return input{Finding: s.hot.ID, want: s.hot.ID} }},
 	{"compare", "compare", func(_ *sampler, a, b client.Claim) input { return input{A: a.ID, B: b.ID, want: `"relation"`} }},
 	{"watch, first event", "watch", func(s *sampler, _, _ client.Claim) input { return input{MinCount: s.hot.Count, want: `"cited"`} }},

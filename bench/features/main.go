@@ -38,14 +38,15 @@ func main() {
 	python := flag.String("python", "python3", "the Python interpreter")
 	runs := flag.Int("runs", 21, "calls of each feature through each interface")
 	seed := flag.Uint64("seed", 1, "chooses the claims to read")
+	only := flag.String("only", "", "time only the features whose names hold this text")
 	flag.Parse()
-	if err := run(context.Background(), *binary, *python, *runs, *seed); err != nil {
+	if err := run(context.Background(), *binary, *python, *only, *runs, *seed); err != nil {
 		fmt.Fprintln(os.Stderr, "features:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, binary, python string, runs int, seed uint64) (err error) {
+func run(ctx context.Context, binary, python, only string, runs int, seed uint64) (err error) {
 	node, err := client.FromEnv()
 	if err != nil {
 		return err
@@ -76,6 +77,9 @@ func run(ctx context.Context, binary, python string, runs int, seed uint64) (err
 	}
 	table.Row(heading...)
 	for _, f := range features {
+		if !strings.Contains(f.name, only) {
+			continue
+		}
 		cells, err := timeFeature(ctx, f, doors, store, runs)
 		if err != nil {
 			return err
@@ -112,7 +116,7 @@ func timeFeature(ctx context.Context, f feature, doors []door, store *sampler, r
 	for i, taken := range times {
 		cells[i] = "-"
 		if slices.Sort(taken); len(taken) > 0 {
-			cells[i] = fmt.Sprintf("%.1f / %.1f", 1e3*taken[len(taken)/2].Seconds(), 1e3*taken[len(taken)-1].Seconds())
+			cells[i] = fmt.Sprintf("%.2f / %.1f", 1e3*taken[len(taken)/2].Seconds(), 1e3*taken[len(taken)-1].Seconds())
 		}
 	}
 	return cells, nil

@@ -15,6 +15,9 @@ import (
 // commandDoor starts a process for each call, as a user would.
 func commandDoor(binary string) door {
 	return door{name: "command", call: func(ctx context.Context, feature string, in input) (string, error) {
+		if feature == "roots" || feature == "finding" || feature == "claims" {
+			return "", errNotOffered // or only with much else
+		}
 		cmd := exec.CommandContext(ctx, binary, append(commandArgs(feature, in), "--json")...)
 		cmd.Stderr = os.Stderr
 		if feature == "batch" {
@@ -46,6 +49,8 @@ func commandArgs(feature string, in input) []string {
 		}
 	case "explain":
 		return append(args, in.Finding)
+	case "explain claim":
+		return []string{"explain", in.A}
 	case "compare":
 		return append(args, in.A, in.B)
 	case "watch":
