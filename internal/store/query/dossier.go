@@ -29,10 +29,14 @@ type dossier struct {
 	spanned     int
 
 	// pieces is the evidence of the first pieced claims.
-	pieces []piece
-	pieced int
-	givers givers
-	// own is what ownEvidenceAt last found, for so many claims under an edition and its withdrawals.
+	pieces  []piece
+	pieced  int
+	digests map[uint64]int32 // the first piece with each
+	givers  givers
+	// shared is what sharedEvidence last found, for so many claims under an edition and with so many hidden.
+	shared      []*sharing
+	sharedAsked [3]uint64
+	// own is what ownEvidence last found, for so many claims under an edition and its withdrawals.
 	own      int
 	ownAsked [3]uint64
 
@@ -72,7 +76,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 32*len(d.givers.first) + 8*len(d.citations)
+	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 24*len(d.digests) + 128*len(d.shared) + 32*len(d.givers.first) + 8*len(d.citations)
 }
 
 // get returns a finding's dossier, or a private one for a reader from before the last drop.

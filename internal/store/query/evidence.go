@@ -22,6 +22,7 @@ import (
 type piece struct {
 	uri, hash    uint64
 	claim, place int32 // in the dossier, and in the claim's list
+	repeated     bool  // another piece has its URI or its hash
 }
 
 var pieceSeed = maphash.MakeSeed()
@@ -38,6 +39,9 @@ func pieceOf(e claim.Evidence) (p piece) {
 
 // evidence returns the pieces of the first n claims. What it has read is kept, even if it gives up.
 func (d *dossier) evidence(v *view, n int) ([]piece, error) {
+	if d.digests == nil {
+		d.digests = map[uint64]int32{}
+	}
 	for ; d.pieced < n; d.pieced++ {
 		h, err := v.load(d.claims[d.pieced].Seq)
 		if err = cmp.Or(err, v.pace(d.pieced)); err != nil {
@@ -47,9 +51,24 @@ func (d *dossier) evidence(v *view, n int) ([]piece, error) {
 			p := pieceOf(e)
 			p.claim, p.place = int32(d.pieced), int32(place)
 			d.pieces = append(d.pieces, p)
+			d.noteRepeats(p.uri)
+			d.noteRepeats(p.hash)
 		}
 	}
 	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= n })], nil
+}
+
+// noteRepeats is told a digest of the last piece. Most are given once, and so need no more thought.
+func (d *dossier) noteRepeats(digest uint64) {
+	if digest == 0 {
+		return
+	}
+	last := len(d.pieces) - 1
+	if first, seen := d.digests[digest]; seen {
+		d.pieces[first].repeated, d.pieces[last].repeated = true, true
+	} else {
+		d.digests[digest] = int32(last)
+	}
 }
 
 // likeness names some pieces that are all the same as some other.
@@ -97,7 +116,19 @@ type givers struct {
 }
 
 // ownEvidence counts the origins that have, in a claim that counts, a piece which no other origin gave before.
-func (d *dossier) ownEvidence(v *view, n int, counts func(i int) bool) (int, error) {
+// Which claims count must follow from n and the census.
+func (d *dossier) ownEvidence(v *view, n int, census *standing.Census, counts func(i int) bool) (int, error) {
+	if asked := [3]uint64{uint64(n), v.state.Edition, census.Heeded()}; d.ownAsked != asked {
+		own, err := d.countOwnEvidence(v, n, counts)
+		if err != nil {
+			return 0, err
+		}
+		d.own, d.ownAsked = own, asked
+	}
+	return d.own, nil
+}
+
+func (d *dossier) countOwnEvidence(v *view, n int, counts func(i int) bool) (int, error) {
 	pieces, err := d.evidence(v, n)
 	if err != nil || len(pieces) == 0 {
 		return 0, err
@@ -224,11 +255,17 @@ func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bo
 		return nil, false, err
 	}
 	hidden, err := v.hidden()
-	pieces = slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool {
-		return !isWitness(int(p.claim)) || hidden.seqs[d.claims[p.claim].Seq]
-	})
+	if asked := [3]uint64{uint64(n), v.state.Edition, uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
+		var repeated []piece
+		for _, p := range pieces {
+			if p.repeated && isWitness(int(p.claim)) && !hidden.seqs[d.claims[p.claim].Seq] {
+				repeated = append(repeated, p)
+			}
+		}
+		d.shared, d.sharedAsked = d.sharings(v, repeated), asked
+	}
 	bytes := 0
-	for _, s := range d.sharings(v, pieces) {
+	for _, s := range d.shared {
 		if err != nil || len(list) == limit || bytes > mostBytes {
 			return list, true, err
 		}
@@ -261,18 +298,11 @@ func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err er
 		return min(len(h.Evidence), 1), err
 	}
 	err = v.withDossier(s, func(d *dossier, n int) error {
-		if asked := [3]uint64{uint64(n), v.state.Edition, census.Heeded()}; d.ownAsked != asked {
-			r, err := d.reckon(v, n, census, true)
-			if err == nil {
-				own, err = d.ownEvidence(v, n, func(i int) bool { return r.Fate(i) == standing.Stands })
-			}
-			if err != nil {
-				return err
-			}
-			d.own, d.ownAsked = own, asked
+		r, err := d.reckon(v, n, census, true)
+		if err == nil {
+			own, err = d.ownEvidence(v, n, census, func(i int) bool { return r.Fate(i) == standing.Stands })
 		}
-		own = d.own
-		return nil
+		return err
 	})
 	return own, err
 }

@@ -4,21 +4,17 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
-	"slices"
-	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/standing"
-	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Explanation says why a finding or a claim has its count. That of a claim is about
 // the roots beneath it, but for Finding, Changed, Rivals and Similar.
 type Explanation struct {
 	Finding   Finding
-	Witnesses []Witness // one for each counted origin
+	Witnesses []Witness // one for each counted origin; those past the limit have no ID
 	// Standing is those of them with a claim that is not withdrawn, and OwnEvidence
 	// those that gave some evidence which no earlier origin gave.
 	Standing, OwnEvidence int
@@ -64,7 +60,7 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 		if err != nil {
 			return e, err
 		}
-		if e.Witnesses, err = v.witnessesOf(&s); err != nil {
+		if e.Witnesses, err = v.witnessesOf(&s, limit); err != nil {
 			return e, err
 		}
 		e.Standing = len(e.Witnesses)
@@ -94,7 +90,7 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 		if err != nil {
 			return e, err
 		}
-		roots, sweep, err := v.roots(&row)
+		roots, sweep, err := v.roots(&row, limit)
 		if err != nil {
 			return e, err
 		}
@@ -153,14 +149,16 @@ func (e *Explanation) weigh(
 		if counts(i) {
 			counted.Add(origin)
 		}
-		if held, seen := latest[origin]; fate == standing.Stands {
+		if fate == standing.Stands {
 			stands.Add(origin)
-		} else if fate != standing.Inert && (!seen || order(&d.claims[i], &d.claims[held]) > 0) {
+		} else if fate == standing.Inert {
+			continue
+		} else if held, seen := latest[origin]; !seen || order(&d.claims[i], &d.claims[held]) > 0 {
 			latest[origin] = i
 		}
 	}
 	maps.DeleteFunc(latest, func(origin uint32, _ int) bool { return stands.Has(origin) })
-	for _, origin := range cut(e, v.byName(latest), limit) {
+	for _, origin := range cut(e, byName(v, latest), limit) {
 		i := latest[origin]
 		u := Uncounted{Witness: Witness{Origin: v.census.Name(origin)}, Reason: reasons[fates[i]]}
 		if err == nil {
@@ -174,7 +172,7 @@ func (e *Explanation) weigh(
 	if err != nil {
 		return err
 	}
-	if e.OwnEvidence, err = d.ownEvidence(v, len(fates), counts); err != nil {
+	if e.OwnEvidence, err = d.ownEvidence(v, len(fates), v.census, counts); err != nil {
 		return err
 	}
 	var more bool
@@ -185,96 +183,8 @@ func (e *Explanation) weigh(
 	return err
 }
 
-func (v *view) byName(origins map[uint32]int) []uint32 {
-	return slices.SortedFunc(maps.Keys(origins), func(a, b uint32) int { return strings.Compare(v.census.Name(a), v.census.Name(b)) })
-}
-
 // cut shortens a list of an explanation.
 func cut[T any](e *Explanation, list []T, limit int) []T {
 	e.More = e.More || len(list) > limit
 	return list[:min(len(list), limit)]
-}
-
-// kin is another finding whose subject is the same but for letter case.
-type kin struct {
-	Finding
-	stage
-}
-
-// compare fills in the finding, and what other findings say of its subject.
-func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
-	const mostKin = 1000
-	if e.Finding, err = v.whole(s); err != nil {
-		return err
-	}
-	own, filed := &e.Finding, tally.Filed(e.Finding.Subject)
-	var all []kin
-	add := func(finding uint64) bool {
-		var k kin
-		if k.stage, err = v.latest(finding); err == nil && !k.dead && finding != s.finding {
-			k.Finding, err = v.whole(&k.stage)
-			all = append(all, k)
-		}
-		e.More = e.More || len(all) == mostKin
-		return err == nil && len(all) < mostKin
-	}
-	listErr := cmp.Or(v.ix.FiledUnder(filed)(math.MaxUint64, add), err)
-	if listErr == nil && len(all) < mostKin {
-		listErr = v.ix.EachInOtherCase(filed, add)
-	}
-	if err = cmp.Or(err, listErr); err != nil {
-		return err
-	}
-	slices.SortStableFunc(all, func(a, b kin) int { return cmp.Compare(b.Count, a.Count) })
-	var dissent []kin
-	for _, k := range all {
-		sameVerdict := claim.NormalVerdict(k.Verdict) == claim.NormalVerdict(own.Verdict)
-		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
-			e.Similar = append(e.Similar, k.Finding)
-		} else if claim.NormalSubject(k.Subject) == claim.NormalSubject(own.Subject) {
-			if e.Rivals = append(e.Rivals, k.Finding); !sameVerdict && k.Verdict != "" && k.Count > 0 {
-				dissent = append(dissent, k)
-			}
-		}
-	}
-	e.Rivals, e.Similar = cut(e, e.Rivals, min(limit, mostRivals)), cut(e, e.Similar, min(limit, mostRivals))
-	if len(dissent) > 0 {
-		err = e.findChanged(v, s, cut(e, dissent, mostRivals), limit)
-	}
-	return err
-}
-
-// findChanged finds the witnesses whose latest standing claim, among this finding's and some others', is in another.
-func (e *Explanation) findChanged(v *view, s *stage, others []kin, limit int) (err error) {
-	type word struct {
-		standing.Claim
-		in *kin // nil for this finding
-	}
-	latest, order := map[string]word{}, v.order(&err)
-	hear := func(s *stage, in *kin) error {
-		return v.withReckoning(s, func(d *dossier, r *standing.Reckoning) error {
-			for i, c := range d.claims[:r.Len()] {
-				if r.Fate(i) != standing.Stands {
-					continue
-				}
-				name := v.census.Name(c.Enrolment)
-				if held, seen := latest[name]; !seen && in == nil || seen && order(&c, &held.Claim) > 0 {
-					latest[name] = word{c, in}
-				}
-			}
-			return nil
-		})
-	}
-	readErr := hear(s, nil)
-	for i := 0; i < len(others) && readErr == nil; i++ {
-		readErr = hear(&others[i].stage, &others[i])
-	}
-	for _, w := range e.Witnesses {
-		if last := latest[w.Origin]; last.in != nil && readErr == nil {
-			w.ID, readErr = v.idOf(last.Seq)
-			e.Changed = append(e.Changed, Changed{w, last.At, last.in.ID, last.in.Verdict})
-		}
-	}
-	e.Changed = cut(e, e.Changed, limit)
-	return cmp.Or(err, readErr)
 }

@@ -181,7 +181,7 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 			f, err = v.whole(&s)
 		}
 		if err == nil {
-			witnesses, err = v.witnessesOf(&s)
+			witnesses, err = v.witnessesOf(&s, math.MaxInt)
 		}
 		return err
 	})
@@ -189,7 +189,7 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 }
 
 // witnessesOf returns each counted origin's standing claim that was accepted first.
-func (v *view) witnessesOf(s *stage) ([]Witness, error) {
+func (v *view) witnessesOf(s *stage, limit int) ([]Witness, error) {
 	first := map[uint32]uint64{} // by origin
 	summed, err := v.summed(new(Finding), s, v.census)
 	if summed && err == nil {
@@ -211,7 +211,7 @@ func (v *view) witnessesOf(s *stage) ([]Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.witnesses(first)
+	return v.witnesses(first, limit)
 }
 
 // eachGrowth calls fn, newest first, for the first step and each that added to Own.
@@ -240,17 +240,25 @@ func (v *view) withReckoning(s *stage, fn func(*dossier, *standing.Reckoning) er
 	})
 }
 
-// witnesses names one claim for each origin, in order of name.
-func (v *view) witnesses(seqs map[uint32]uint64) ([]Witness, error) {
-	list := make([]Witness, 0, len(seqs))
-	inLogOrder := func(a, b uint32) int { return cmp.Compare(seqs[a], seqs[b]) }
-	for _, origin := range slices.SortedFunc(maps.Keys(seqs), inLogOrder) {
-		id, err := v.idOf(seqs[origin])
-		if err != nil {
+// witnesses lists some origins in order of name. The first limit of them get the id of their claim.
+func (v *view) witnesses(seqs map[uint32]uint64, limit int) (list []Witness, err error) {
+	origins := byName(v, seqs)
+	list = make([]Witness, len(origins))
+	inLogOrder := make([]int, min(len(origins), limit))
+	for i, origin := range origins {
+		if list[i].Origin = v.census.Name(origin); i < limit {
+			inLogOrder[i] = i
+		}
+	}
+	slices.SortFunc(inLogOrder, func(i, j int) int { return cmp.Compare(seqs[origins[i]], seqs[origins[j]]) })
+	for _, i := range inLogOrder {
+		if list[i].ID, err = v.idOf(seqs[origins[i]]); err != nil {
 			return nil, err
 		}
-		list = append(list, Witness{v.census.Name(origin), id})
 	}
-	slices.SortFunc(list, func(a, b Witness) int { return strings.Compare(a.Origin, b.Origin) })
 	return list, nil
+}
+
+func byName[V any](v *view, origins map[uint32]V) []uint32 {
+	return slices.SortedFunc(maps.Keys(origins), func(a, b uint32) int { return strings.Compare(v.census.Name(a), v.census.Name(b)) })
 }

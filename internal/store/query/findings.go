@@ -52,7 +52,12 @@ type selection struct {
 // source returns the narrowest list that holds every match.
 func (s *selection) source() list {
 	if s.hasSubject {
-		return newestFirst(s.ix.FiledUnder(tally.Filed(s.subject)))
+		wanted := tally.TagOf(s.verdict)
+		return newestFirst(func(from uint64, fn func(uint64) bool) error {
+			return s.ix.EachFiledUnder(tally.Filed(s.subject), from, func(finding uint64, tag tally.VerdictTag) bool {
+				return s.hasVerdict && tag != wanted || fn(finding)
+			})
+		})
 	}
 	var lists []list
 	dear := 0

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -58,13 +59,13 @@ func (q *Queries) Roots(ctx context.Context, id claim.ID) (Roots, error) {
 		if err != nil {
 			return Roots{}, err
 		}
-		roots, _, err := v.roots(&row)
+		roots, _, err := v.roots(&row, math.MaxInt)
 		return roots, err
 	})
 }
 
 // roots reads roots until each origin has one that stands.
-func (v *view) roots(of *tally.Row) (r Roots, sweep *lineage.Sweep, err error) {
+func (v *view) roots(of *tally.Row, limit int) (r Roots, sweep *lineage.Sweep, err error) {
 	if sweep, err = v.ix.Graph.Sweep(v.ctx, of.Anchor, of.Anchor); err != nil {
 		return r, nil, err
 	}
@@ -98,6 +99,6 @@ func (v *view) roots(of *tally.Row) (r Roots, sweep *lineage.Sweep, err error) {
 			r.Standing++
 		}
 	}
-	r.Witnesses, err = v.witnesses(witnesses)
+	r.Witnesses, err = v.witnesses(witnesses, limit)
 	return r, sweep, err
 }

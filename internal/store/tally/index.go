@@ -20,7 +20,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 9
+const Version = 10
 
 // Tables and Columns are what the index must be opened with.
 var (
@@ -54,7 +54,7 @@ type Index struct {
 	findings    *index.Table // a finding's id → finding
 	heads       *index.Table // finding → Head, once it has a second claim
 	catalogue   *index.Table // the finding that a Block is known by → the Block
-	subjects    *index.Table // subjectKey
+	subjects    *index.Table // subjectKey → VerdictTag
 	postings    *index.Table // postingKey
 	retractions *index.Table // retractionKey → the enrolment that signed its parent
 

@@ -80,11 +80,17 @@ func (w *Writer) file(f filing, finding uint64, level int) {
 	size := sizeOfListed(f)
 	w.list(Listed(f[:size]), finding, level)
 	w.scratch = appendKeyEnd(append(w.scratch[:0], f[size:]...), finding)
-	w.subjects.Put(w.scratch, nil)
+	w.subjects.Put(w.scratch, []byte{byte(Listed(f).verdict())})
 }
 
+// VerdictTag is the value of a subject's key. Findings whose tags differ have different verdicts.
+type VerdictTag byte
+
+// TagOf returns the tag of a verdict, however it is spelt.
+func TagOf(verdict string) VerdictTag { return VerdictTag(verdictNumber(verdict)) }
+
 // scanSubjects calls fn for the keys that start with prefix, from a key on.
-func (ix *Index) scanSubjects(prefix, from []byte, fn func(key []byte, finding uint64) bool) error {
+func (ix *Index) scanSubjects(prefix, from []byte, fn func(key, tag []byte) bool) error {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
@@ -92,27 +98,25 @@ func (ix *Index) scanSubjects(prefix, from []byte, fn func(key []byte, finding u
 	if bytes.Compare(from, end) >= 0 {
 		return nil
 	}
-	return ix.subjects.Scan(from, end, func(key, _ []byte) bool { return fn(key, findingOfSubjectKey(key)) })
+	return ix.subjects.Scan(from, end, fn)
 }
 
 // EachWithPrefix calls fn, in the order of their keys and from one on, for the
 // findings whose filed subject has a prefix, until it returns false.
 func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, finding uint64) bool) error {
-	return ix.scanSubjects(shifted([]byte(filed)), from, fn)
+	return ix.scanSubjects(shifted([]byte(filed)), from, func(key, _ []byte) bool { return fn(key, findingOfSubjectKey(key)) })
 }
 
-// FiledUnder lists the findings with a filed subject.
-func (ix *Index) FiledUnder(filed string) Falling {
-	return func(from uint64, fn func(uint64) bool) error {
-		first := appendKeyEnd(shifted([]byte(filed)), from)
-		return ix.scanSubjects(first[:len(filed)+1], first, func(_ []byte, finding uint64) bool { return fn(finding) })
-	}
+// EachFiledUnder calls fn, newest first, for the findings with a filed subject that are not above from, until it returns false.
+func (ix *Index) EachFiledUnder(filed string, from uint64, fn func(finding uint64, tag VerdictTag) bool) error {
+	first := appendKeyEnd(shifted([]byte(filed)), from)
+	return ix.scanSubjects(first[:len(filed)+1], first, func(key, tag []byte) bool { return fn(findingOfSubjectKey(key), VerdictTag(tag[0])) })
 }
 
 // EachInOtherCase calls fn for the findings whose filed subject differs from this one
 // only in letter case, until it returns false. It needs no index of its own: it tries
 // each case of each letter in turn, and goes on only where some subject starts so.
-func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64) bool) (err error) {
+func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64, tag VerdictTag) bool) (err error) {
 	const mostSpellings = 256
 	starts := []string{""}
 	for _, letter := range filed {
@@ -135,7 +139,7 @@ func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64) bool) (er
 	}
 	starts, more := slices.DeleteFunc(starts, func(s string) bool { return s == filed }), true
 	for i := 0; i < len(starts) && more && err == nil; i++ {
-		err = ix.FiledUnder(starts[i])(math.MaxUint64, func(finding uint64) bool { more = fn(finding); return more })
+		err = ix.EachFiledUnder(starts[i], math.MaxUint64, func(finding uint64, tag VerdictTag) bool { more = fn(finding, tag); return more })
 	}
 	return err
 }
