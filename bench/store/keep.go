@@ -24,7 +24,7 @@ import (
 
 var (
 	keep      = flag.Float64("keep", 0, "millions of claims to retain; the rest are collected, and no longer cited")
-	steps     = flag.Int("steps", 42, "with -keep, the collections in the time that a claim is kept")
+	steps     = flag.Int("steps", 42, "with -keep, the steps in the time that a claim is kept")
 	keepCount = flag.Int("keep-count", 2, "with -keep, the count from which a finding stays")
 	copyDir   = flag.String("copy", "", "with -keep, compare the disk at the end with a new store of the same claims, made in this folder")
 )
@@ -42,7 +42,7 @@ type keepReport struct {
 	MostDisk                  int64
 }
 
-// keeper collects at each step of the workload's own time.
+// keeper looks at the horizon at each step of the workload's own time.
 type keeper struct {
 	store   *store.Store
 	policy  identity.Retention
@@ -84,7 +84,7 @@ func (k *keeper) noteDisk() {
 func (k *keeper) start(now uint64) error {
 	step := uint64(k.policy.Step.Microseconds())
 	k.due = now + step
-	horizon, err := k.store.HorizonOf(k.policy, now, k.horizon)
+	horizon, err := k.store.NextHorizon(k.policy, now, k.horizon, nil)
 	if err != nil || horizon == k.horizon {
 		return err
 	}

@@ -63,6 +63,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_free_bytes", "Space left on the store's disk.", float64(stats.DiskFree))
 	gauge("disk_full", "1 while the store refuses claims for lack of space.", oneIf(stats.Full))
 	gauge("horizon_seconds", "The time before which claims may be gone, in seconds since 1970, or 0.", float64(n.Store.Expiry().Horizon)/1e6)
+	counter("accepted_claims_total", "Claims accepted since the store was made, those that have expired too.", float64(n.Store.Head()))
 	counter("store_reopens_total", "Times that the store was reopened after damage or a failed flush.", float64(n.Reopens))
 	counter("duplicate_blocks_total", "Blocks received that were already held.", float64(stats.Duplicates))
 	counter("refused_blocks_total", "Blocks that the store refused, from peers or callers.", float64(stats.Refused))

@@ -20,7 +20,8 @@ type Agreement struct {
 	Pending uint64   `json:"pending"`
 	Down    []string `json:"down"`
 
-	up []*member
+	up       []*member
+	expiring bool // some node has a horizon
 }
 
 // awaitAgreement waits, for Settle at most, until the nodes agree and their
@@ -40,7 +41,7 @@ func (r *run) awaitAgreement(ctx context.Context) Agreement {
 				unseen[node] = c
 			}
 		}
-		settled := a.Agreed && len(unseen) == 0 && a.Claims >= uint64(len(stored))
+		settled := a.Agreed && len(unseen) == 0 && (a.expiring || a.Claims >= uint64(len(stored)))
 		if settled || time.Since(start) >= r.Settle || !sleepUntil(ctx, time.Now().Add(pause)) {
 			r.judge(a, len(stored), unseen)
 			return a
@@ -66,7 +67,7 @@ func (r *run) agreement(ctx context.Context) Agreement {
 		}
 		a.up = append(a.up, r.nodes[i])
 		a.Agreed = a.Agreed && status.Digest == a.Digest && status.State == client.Ready
-		a.Pending += status.Pending
+		a.Pending, a.expiring = a.Pending+status.Pending, a.expiring || status.Horizon != nil
 	}
 	return a
 }
@@ -79,7 +80,7 @@ func (r *run) judge(a Agreement, stored int, unseen map[*member]*traffic.Claim) 
 		r.faults.add("after %.0f s the nodes are not all ready with the same digest", a.Seconds)
 	case stored == 0:
 		r.faults.add("no claim was stored")
-	case a.Claims < uint64(stored):
+	case a.Claims < uint64(stored) && !a.expiring:
 		r.faults.add("the lab holds %d claims, but acknowledged %d as stored", a.Claims, stored)
 	}
 	if len(a.Down) > 0 && !r.AllowDown {
@@ -108,7 +109,13 @@ func (r *run) checkFindings(ctx context.Context, a Agreement) int {
 		}
 		checked.Add(1)
 		got := traffic.Tally{Count: reply.Count, Cited: reply.Cited, Claims: reply.Claims}
-		if least, most := f.Bounds(); !least.AtMost(got) || !got.AtMost(most) {
+		least, most := f.Bounds()
+		if a.expiring && got.Claims > 0 && f.Span() < r.Episode {
+			least = traffic.Tally{Count: least.Count}
+		} else if a.expiring { // it may have gone whole, and been observed afresh
+			least = traffic.Tally{}
+		}
+		if !least.AtMost(got) || !got.AtMost(most) {
 			r.faults.add("%s gives %+v for %q, %q; right is from %+v to %+v", node.Name, got, f.Subject, f.Verdict, least, most)
 		}
 	})

@@ -14,11 +14,12 @@ import (
 
 // Reading is what one scrape of /metrics says about a node.
 type Reading struct {
-	at                  time.Time
-	started             float64 // of the process; differs after a restart
-	CPUSeconds, Claims  float64
-	Received, Sent      float64
-	linkChanges, memory float64
+	at                 time.Time
+	started            float64 // of the process; differs after a restart
+	CPUSeconds, Claims float64
+	Received, Sent     float64
+	Held, Memory       float64
+	linkChanges        float64
 }
 
 // meter holds a node's readings. One that failed is nil.
@@ -78,7 +79,7 @@ func (r *run) scrapeAll(ctx context.Context, keep func(*meter, *Reading)) {
 		sleepUntil(ctx, start.Add(time.Duration(i)*spacing))
 		now, err := Scrape(ctx, r.http, node.Node)
 		if err == nil {
-			node.meter.peakMemory = max(node.meter.peakMemory, now.memory)
+			node.meter.peakMemory = max(node.meter.peakMemory, now.Memory)
 		}
 		keep(&node.meter, now)
 	})
@@ -102,8 +103,9 @@ func Scrape(ctx context.Context, h *http.Client, node cluster.Node) (*Reading, e
 	wanted := map[string]*float64{
 		"process_start_time_seconds":        &now.started,
 		"process_cpu_seconds_total":         &now.CPUSeconds,
-		"echomem_private_memory_bytes":      &now.memory,
-		"echomem_claims":                    &now.Claims,
+		"echomem_private_memory_bytes":      &now.Memory,
+		"echomem_claims":                    &now.Held,
+		"echomem_accepted_claims_total":     &now.Claims,
 		"echomem_peer_received_bytes_total": &now.Received,
 		"echomem_peer_sent_bytes_total":     &now.Sent,
 		"echomem_link_changes_total":        &now.linkChanges,
@@ -120,5 +122,6 @@ func Scrape(ctx context.Context, h *http.Client, node cluster.Node) (*Reading, e
 	if err := lines.Err(); err != nil {
 		return nil, err
 	}
+	now.Claims = max(now.Claims, now.Held) // a release that is measured for comparison has no such total
 	return now, nil
 }

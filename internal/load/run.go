@@ -52,6 +52,8 @@ type Options struct {
 	Findings int           // how many findings to check at the end
 	// Retractions is their share of the claims, and Runs the share of observations that name a run.
 	Retractions, Runs float64
+	// Episode is that of traffic.Options.
+	Episode int
 	// Faulty names nodes that will be killed, frozen or cut off. They get their
 	// share of traffic and are checked, but are left out of costs and latencies.
 	Faulty []string
@@ -98,7 +100,7 @@ func (o *Options) Validate() error {
 func (o *Options) Traffic(nodeOf []int) (*traffic.Generator, error) {
 	return traffic.New(traffic.Options{
 		Seed: o.Seed, Shape: o.Shape, Rate: o.Rate, Burst: o.Burst, Ramp: o.Warmup, Duration: o.Duration, Batch: o.Batch,
-		Retractions: o.Retractions, Runs: o.Runs, NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
+		Retractions: o.Retractions, Runs: o.Runs, Episode: o.Episode, NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/horizons"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 )
 
@@ -55,11 +56,10 @@ func (m *Mesh) Status() Status {
 	return status
 }
 
-// PeerClocks returns what the wall clocks of the peers that this node has heard lately read now, in microseconds
-// since 1970. Peers tell them only in a lab that lets claims expire.
-func (m *Mesh) PeerClocks() (clocks []uint64) {
-	m.input(func(now time.Duration) { clocks = m.machine.PeerClocks(now) })
-	return clocks
+// Horizons returns what peers have lately told of their clocks and collections.
+func (m *Mesh) Horizons() (heard horizons.Heard) {
+	m.input(func(now time.Duration) { heard = m.machine.Horizons(now) })
+	return heard
 }
 
 // maxJump is how far the wall clock may run ahead of the monotonic one before the machine is taken to have been suspended.

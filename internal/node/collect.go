@@ -20,6 +20,10 @@ const (
 	// A restore brings old claims before the later ones that keep them, so a collection
 	// waits until none has come for a step, within these bounds.
 	leastRestorePause, mostRestorePause = 5 * time.Second, time.Minute
+	// A store of fewer claims than this is collected at every step.
+	smallStore = 10_000
+	// So is one that has gained no claim for a step, with this much rest between for each claim that it holds.
+	restPerClaim = 50 * time.Microsecond
 )
 
 // collector lets claims go as the lab's policy says. Without one it sleeps until the records change.
@@ -38,7 +42,10 @@ type collector struct {
 	spread uint64
 	// heldBack is set if the last collection left claims that had none.
 	heldBack bool
-	reported string // each fault is logged once, however long it lasts
+	// head is the store's as of grewAt, and collectedAt when the last collection ended.
+	head                uint64
+	grewAt, collectedAt time.Time
+	reported            string // each fault is logged once, however long it lasts
 }
 
 // newCollector must come before the mesh starts, so that the first pulls bring back nothing that has expired.
@@ -91,28 +98,36 @@ func (c *collector) report(ctx context.Context, err error) {
 	}
 }
 
-// now returns the time by which to judge age, if the node may collect. It must be ready, and so know the
-// policy and what cites its old claims, and have heard another's clock. A full disk can wait for neither.
-func (c *collector) now(policy identity.Retention, peers mesh.Status) (now uint64, may bool) {
-	full := errors.Is(c.store.Unwritable(), store.ErrFull)
-	if !full && (!peers.Ready || c.store.SinceRestore() < min(max(policy.Step, leastRestorePause), mostRestorePause)) {
-		return 0, false
-	}
-	clocks := c.mesh.PeerClocks()
-	return expiry.Now(uint64(max(0, time.Now().UnixMicro())), clocks), full || len(clocks) > 0 || peers.Connected == 1
+// mayCollect wants the node to be ready, and so to know the policy and what cites its old claims, and to have heard another's clock.
+func (c *collector) mayCollect(policy identity.Retention, peers mesh.Status, clocks []uint64) bool {
+	restoring := c.store.SinceRestore() < min(max(policy.Step, leastRestorePause), mostRestorePause)
+	return peers.Ready && !restoring && (len(clocks) > 0 || peers.Connected == 1)
 }
 
-// look collects if the horizon has moved, or the last collection was not complete.
-func (c *collector) look(ctx context.Context, policy identity.Retention) error {
-	peers := c.mesh.Status()
-	now, may := c.now(policy, peers)
-	if !may {
+// hasLeisure reports whether a collection costs too little to be worth putting off.
+func (c *collector) hasLeisure(policy identity.Retention) bool {
+	if head := c.store.Head(); head != c.head {
+		c.head, c.grewAt = head, time.Now()
+	}
+	held := c.store.Stats().Claims
+	return held < smallStore || time.Since(c.grewAt) >= policy.Step && time.Since(c.collectedAt) >= time.Duration(held)*restPerClaim
+}
+
+// look collects if the horizon has moved, or the last collection was not complete. A full disk waits for nothing.
+func (c *collector) look(ctx context.Context, policy identity.Retention) (err error) {
+	peers, heard, full := c.mesh.Status(), c.mesh.Horizons(), errors.Is(c.store.Unwritable(), store.ErrFull)
+	if !full && !c.mayCollect(policy, peers, heard.Clocks) {
 		return nil
 	}
 	if c.policy != policy {
 		c.policy, c.least, c.heldBack = policy, 0, false
 	}
-	horizon, err := c.store.HorizonOf(policy, now, c.least)
+	var horizon uint64
+	if now := expiry.Now(uint64(max(0, time.Now().UnixMicro())), heard.Clocks); c.hasLeisure(policy) || full {
+		horizon, err = c.store.HorizonOf(policy, now, c.least)
+	} else {
+		horizon, err = c.store.NextHorizon(policy, now, c.least, heard.Collections)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -143,6 +158,7 @@ func (c *collector) collect(ctx context.Context, policy identity.Retention, hori
 		latest, _ := c.registry.View().Retention()
 		return latest == policy
 	}})
+	c.collectedAt = time.Now()
 	if c.heldBack = swept.HeldBack > 0 && err == nil; err == nil && swept.Dropped+uint64(swept.Orphans) > 0 {
 		c.log.Info("collected", "horizon", time.UnixMicro(int64(horizon)).UTC(), "dropped", swept.Dropped, "older_kept", swept.Kept,
 			"pending_dropped", swept.Orphans, "took", time.Since(began).Round(time.Millisecond))

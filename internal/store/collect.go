@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
@@ -55,15 +56,30 @@ func (k knownPins) under(edition uint64) *expiry.Pins {
 
 // HorizonOf is expiry.Horizon for the claims that are held now.
 func (s *Store) HorizonOf(policy identity.Retention, now, least uint64) (horizon uint64, err error) {
-	err = s.WithRanges(func(tree *reconcile.Tree) (err error) {
-		horizon = expiry.Horizon(policy, now, least, func(before uint64) uint64 {
+	err = s.withCounter(func(count expiry.Counter) { horizon = expiry.Horizon(policy, now, least, count) })
+	return horizon, err
+}
+
+// NextHorizon is expiry.Next for the claims that are held now.
+func (s *Store) NextHorizon(policy identity.Retention, now, last uint64, peers []expiry.Collection) (horizon uint64, err error) {
+	if before := s.DroppedBefore(); before%uint64(policy.Step.Microseconds()) == 0 { // it may be from before a restart
+		peers = append(slices.Clip(peers), expiry.Collection{Policy: policy, Horizon: before})
+	}
+	err = s.withCounter(func(count expiry.Counter) {
+		horizon = expiry.Next(policy, last, expiry.Horizon(policy, now, last, count), count(now+1), peers, count)
+	})
+	return horizon, err
+}
+
+func (s *Store) withCounter(fn func(expiry.Counter)) error {
+	return s.WithRanges(func(tree *reconcile.Tree) (err error) {
+		fn(func(before uint64) uint64 {
 			_, count, countErr := tree.Digest(before)
 			err = errors.Join(err, countErr)
 			return count
 		})
 		return err
 	})
-	return horizon, err
 }
 
 // SetFloor sets Expiry's Floor. No unvouched block from before it is accepted once this has returned.

@@ -15,6 +15,9 @@ type Finding struct {
 	claims []*Claim
 }
 
+// Span returns how many claims were planned from its first to its last.
+func (f *Finding) Span() int { return f.claims[len(f.claims)-1].Seq - f.claims[0].Seq }
+
 // Tally holds a finding's three numbers.
 type Tally struct{ Count, Cited, Claims int }
 

@@ -33,7 +33,10 @@ type Options struct {
 	Retractions float64
 	// Runs is the share of observations that name a run. Half of those that repeat a finding then copy a run.
 	Runs float64
-	Tag  string // in every subject, to keep the findings of two runs apart
+	// Episode, unless it is 0, makes each so many claims cite none before them. Otherwise some chain of
+	// citations reaches from the latest claims back to the first, and a lab can let little of them go.
+	Episode int
+	Tag     string // in every subject, to keep the findings of two runs apart
 }
 
 // Generator plans requests in order of time. It is not safe for concurrent use.
@@ -151,16 +154,23 @@ func (g *Generator) authorNear(c *Claim) {
 	}
 }
 
-// failed reports whether c cannot be cited: it is a retraction, has not reached the lab at large, or is overdue.
+// failed reports whether c cannot be cited: it is a retraction or of an earlier episode, has not reached the lab at large, or is overdue.
 // Citing an overdue claim would make the load wait for the lab that it tests.
 func (g *Generator) failed(c *Claim) bool {
-	if c.Kind == claim.Retract {
+	if c.Kind == claim.Retract || c.Seq < g.episodeStart() {
 		return true
 	}
 	if fate := c.Fate(); fate != InFlight {
 		return fate != Stored
 	}
 	return c.Due <= g.sent-overdue
+}
+
+func (g *Generator) episodeStart() int {
+	if g.opts.Episode == 0 {
+		return 0
+	}
+	return len(g.history) / g.opts.Episode * g.opts.Episode
 }
 
 // seen reports whether the request's agent can have seen c by now.
@@ -176,7 +186,7 @@ func (g *Generator) seen(c *Claim) bool {
 // log-uniform: most are seconds old, and some go back to the start.
 func (g *Generator) recent() *Claim {
 	const newest = 200
-	back := newest*math.Pow(1+float64(g.spread)/newest, g.rng.Float64()) - newest
+	back := newest*math.Pow(1+float64(max(0, g.spread-g.episodeStart()))/newest, g.rng.Float64()) - newest
 	return g.citable(g.spread - 1 - int(back))
 }
 

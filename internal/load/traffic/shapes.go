@@ -111,7 +111,7 @@ func (g *Generator) echo(paths int) *Claim {
 		m.finished = m.finished[1:]
 		return g.derive(relays, true)
 	}
-	if len(m.rumour) == 0 {
+	if len(m.rumour) == 0 || m.rumour[0].Seq < g.episodeStart() {
 		// The next rumour is observed well before it is relayed.
 		if g.spread > 0 {
 			m.rumour = g.lastObservation()

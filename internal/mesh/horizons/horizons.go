@@ -19,8 +19,9 @@ type Store interface{ Expiry() store.Expiry }
 
 type peer struct {
 	// clock is the peer's wall clock at the moment heard.
-	clock uint64
-	heard time.Duration
+	clock     uint64
+	heard     time.Duration
+	collected expiry.Collection
 	// taken is the peer's last collection of which this node has pulled all that was left.
 	taken expiry.Collection
 }
@@ -55,7 +56,7 @@ func (t *Table) Hear(l *links.Link, told *wire.Expiry) (pull bool) {
 		return false
 	}
 	p := t.peers[l.Peer().Name]
-	p.clock, p.heard = told.Clock, t.links.Now()
+	p.clock, p.heard, p.collected = told.Clock, t.links.Now(), told.Collected
 	t.peers[l.Peer().Name], t.highest = p, max(t.highest, told.Collected.Horizon)
 	return p.taken != told.Collected && t.store.Expiry().Collected.Differs(told.Collected)
 }
@@ -89,12 +90,19 @@ func (t *Table) Doubtful() uint64 {
 // Forget is for after a pause, of which this node's own clock may not tell the length.
 func (t *Table) Forget() { clear(t.peers) }
 
-// Clocks returns what the wall clock of each peer that has been heard lately reads now, in microseconds since 1970.
-func (t *Table) Clocks() (clocks []uint64) {
+// Heard is what the peers that have been heard lately have told.
+type Heard struct {
+	// Clocks is what their wall clocks read now, in microseconds since 1970.
+	Clocks      []uint64
+	Collections []expiry.Collection
+}
+
+// Heard is empty in a lab without a policy.
+func (t *Table) Heard() (h Heard) {
 	now := t.links.Now()
 	maps.DeleteFunc(t.peers, func(_ string, p peer) bool { return now > p.heard+clockLife })
 	for _, p := range t.peers {
-		clocks = append(clocks, p.clock+uint64((now-p.heard).Microseconds()))
+		h.Clocks, h.Collections = append(h.Clocks, p.clock+uint64((now-p.heard).Microseconds())), append(h.Collections, p.collected)
 	}
-	return clocks
+	return h
 }

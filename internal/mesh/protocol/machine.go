@@ -259,10 +259,10 @@ func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func
 // Cancel gives up on a Confirm or a Handover.
 func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 
-// PeerClocks is horizons.Clocks.
-func (m *Machine) PeerClocks(now time.Duration) []uint64 {
+// Horizons is horizons.Heard.
+func (m *Machine) Horizons(now time.Duration) horizons.Heard {
 	m.observe(now)
-	return m.horizons.Clocks()
+	return m.horizons.Heard()
 }
 
 // Stop returns the state to save as the node stops.

@@ -36,6 +36,23 @@ func Horizon(p identity.Retention, now, least uint64, count Counter) uint64 {
 	return least + step*uint64(sort.Search(int((latest-least)/step), func(i int) bool { return !allows(i + 1) }))
 }
 
+// A collection goes over all that a node holds, so it waits until one claim in this many has come of age.
+const worthShare = 10
+
+// Next returns the horizon to collect to, which may be the last again. Allowed is what Horizon gave, and held is how many claims
+// it counted. A node goes as far as a peer has, so that all are soon alike, and further only if that is worth its while.
+func Next(p identity.Retention, last, allowed, held uint64, peers []Collection, count Counter) uint64 {
+	for _, peer := range peers {
+		if theirs := peer.Vouches(p); theirs <= allowed {
+			last = max(last, theirs)
+		}
+	}
+	if last == 0 || last < allowed && (count(allowed)-count(last))*worthShare >= held {
+		return allowed
+	}
+	return last
+}
+
 // Collection is the last that a node has completed. The zero value is none.
 type Collection struct {
 	Policy  identity.Retention

@@ -51,6 +51,7 @@ type lab struct {
 	rng     *rand.Rand
 	without string
 	exact   bool // each marking is compared with a plain one
+	quiet   bool
 	now     uint64
 	nodes   []*node
 	records records
@@ -223,6 +224,13 @@ func (l *lab) plan(n *node) uint64 {
 	}
 	step := uint64(policy.Step.Microseconds())
 	horizon := Horizon(policy, now, n.floor/step*step, n.count)
+	if l.rng.IntN(2) == 0 && !l.quiet {
+		var others []Collection
+		for _, p := range l.peers(n) {
+			others = append(others, p.collected)
+		}
+		horizon = Next(policy, n.floor/step*step, horizon, n.count(now+1), others, n.count)
+	}
 	if horizon > l.now-uint64(policy.AtLeast.Microseconds()) {
 		l.fail("the horizon is later than the policy's least age allows")
 	}
@@ -380,7 +388,7 @@ func (l *lab) run(ticks int) {
 
 // settle ends every fault, and wants the nodes to agree on all that the policy keeps.
 func (l *lab) settle() {
-	l.nodes[0].records = l.records
+	l.nodes[0].records, l.quiet = l.records, true
 	for _, n := range l.nodes {
 		n.side, n.down, n.level, n.skew = 0, false, false, 0
 	}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+var lastWeek = time.Now().Add(-7 * 24 * time.Hour).Truncate(time.Hour).UTC()
+
+func dated(r client.Request, at time.Time) client.Request {
+	r.At = at
+	return r
+}
+
+func (n *testNode) collectTo(horizon time.Time) {
+	must(n.store.Collect(n.t.Context(), store.Sweep{
+		Policy: identity.Retention{Claims: 1, Step: time.Hour, KeepCount: 2}, Horizon: uint64(horizon.UnixMicro()),
+		Unspread: math.MaxUint64, Holds: func() bool { return true },
+	}))
+}
+
+func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
+	n, horizon := newTestNode(t), lastWeek.Add(time.Hour)
+	gone, cited := n.publish(n.ann, dated(observe("gone", "v"), lastWeek)), n.publish(n.ann, dated(observe("cited", "v"), lastWeek))
+	holder := n.publish(n.bob, relay(cited.ID))
+
+	preview := must(n.ann.PreviewRetain(t.Context(), client.Retention{Claims: 1, AtLeast: 24 * time.Hour, Step: time.Hour}))
+	equal(t, "the preview", fmt.Sprint(preview.Claims, preview.Kept, preview.KeptOld, preview.Holders),
+		fmt.Sprint(1, 2, 1, []client.Holder{{ID: holder.ID, Agent: "bob", Subject: "cited", Holds: 1}}))
+	wantProblem(t, n.get("/v1/preview/retain?claims=1&step=soon"), http.StatusUnprocessableEntity, "step")
+	equal(t, "the horizon at first", strings.Contains(n.get("/v1/status").text, `"horizon":null`), true)
+
+	n.collectTo(horizon)
+	wantFields(t, n.get("/v1/status"), http.StatusOK, fmt.Sprintf(`{"claims":2,"horizon":%q}`, horizon.Format(time.RFC3339)))
+	for _, part := range []string{"", "/block", "/roots", "/explain", "/lineage"} {
+		wantProblem(t, n.get("/v1/claims/"+gone.ID+part), http.StatusGone, "id")
+		equal(t, "a kept claim's "+part, n.get("/v1/claims/"+cited.ID+part).status, http.StatusOK)
+	}
+	wantProblem(t, n.get("/v1/claims/"+holder.ID[:17]+gone.ID[17:]), http.StatusNotFound, "id")
+	wantProblem(t, n.post("/v1/claims", toJSON(relay(gone.ID))), http.StatusGone, "parents")
+	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("gone", "v"), lastWeek))), http.StatusGone, "at")
+	equal(t, "a retry of a kept claim", n.publish(n.ann, dated(observe("cited", "v"), lastWeek)).ID, cited.ID)
+	n.publish(n.cat, relay(cited.ID))
+	n.publish(n.cat, dated(observe("at the horizon", "v"), horizon))
+	results := must(n.ann.PublishBatch(t.Context(), []client.Request{relay(gone.ID), observe("new", "v")}))
+	equal(t, "a batch", fmt.Sprint(results[0].Error.Status, results[1].Error == nil), "410 true")
+}
+
+// A list that is paged through across a collection shows every kept claim and finding once.
+func TestPageCursorsCrossAHorizon(t *testing.T) {
+	n, cursors, seen := newTestNode(t), map[string]string{}, map[string]int{}
+	for i := range 60 {
+		n.publish(n.ann, dated(observe(fmt.Sprint("bug ", i), "v"), lastWeek.Add(time.Duration(i)*2*time.Minute)))
+	}
+	turn := func(list string) (more bool) {
+		page := n.get(list + "limit=7" + cursors[list])
+		equal(t, list, page.status, http.StatusOK)
+		for i := 30; i < 60; i++ {
+			seen[fmt.Sprint(list, i)] += strings.Count(page.text, fmt.Sprintf(`"subject":"bug %d"`, i))
+		}
+		next, _ := page.json["next"].(string)
+		cursors[list] = "&after=" + next
+		return next != ""
+	}
+	lists := []string{
+		"/v1/claims?", "/v1/claims?agent=ann&", "/v1/findings?", "/v1/findings?prefix=bug&", "/v1/findings?q=bug&",
+		"/v1/findings?sort=count&", "/v1/findings?min_count=1&",
+	}
+	for _, list := range lists {
+		turn(list)
+	}
+	n.collectTo(lastWeek.Add(time.Hour))
+	for _, list := range lists {
+		for turn(list) {
+		}
+	}
+	for item, times := range seen {
+		equal(t, item, times, 1)
+	}
+}
+
+func TestAPublishHoldsUpTheCollector(t *testing.T) {
+	n := newTestNode(t)
+	waits := 0
+	n.mesh.onConfirm.Store(new(func(ctx context.Context) {
+		brief, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
+		defer cancel()
+		if n.store.AwaitPublishes(brief) != nil {
+			waits++
+		}
+	}))
+	n.publish(n.ann, observe("single", "v"))
+	must(n.ann.PublishBatch(t.Context(), []client.Request{observe("batch", "v")}))
+	equal(t, "afterwards", n.store.AwaitPublishes(t.Context()), nil)
+	equal(t, "the publishes that it waited for", waits, 2)
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+func sweepTo(horizon uint64, keepCount uint32) Sweep {
+	return Sweep{
+		Policy: identity.Retention{Claims: 1, Step: time.Second, KeepCount: keepCount}, Horizon: horizon,
+		Node: "node-0", Unspread: math.MaxUint64, Holds: func() bool { return true },
+	}
+}
+
+func collect(t *testing.T, s *Store, sweep Sweep) Swept {
+	t.Helper()
+	swept, err := s.Collect(t.Context(), sweep)
+	must(t, err)
+	return swept
+}
+
+func (w *world) now() uint64 { return 1_800_000_000_000_000 + uint64(w.elapsed+len(w.claims))*700 }
+
+// judgeCollection wants a store to hold all that a sweep's policy keeps of the world, with the same
+// counts. The world then forgets the rest.
+func (w *world) judgeCollection(s *Store, sweep Sweep) (gone int) {
+	before, held := w.oracle(w.claims), claimSet{}
+	for _, m := range w.claims {
+		has, err := s.Has(m.id)
+		must(w.t, err)
+		pinned := sweep.Policy.KeepCount > 0 && before.findings[findingOf(m)].Count >= int(sweep.Policy.KeepCount)
+		if has {
+			held[m] = true
+		} else if gone++; m.id.Clock() >= sweep.Horizon || m.Kind == claim.Retract || pinned {
+			w.t.Fatalf("%v is lost, though the policy keeps it", m.id)
+		}
+	}
+	w.equal("the held claims, with their ancestors", len(withAncestors(maps.Clone(held))), len(held))
+	w.claims = slices.DeleteFunc(w.claims, func(m *made) bool { return !held[m] })
+	maps.DeleteFunc(w.byID, func(_ claim.ID, m *made) bool { return !held[m] })
+	for id, is := range w.oracle(w.claims).findings {
+		was := before.findings[id]
+		w.equal("a kept finding", []any{is.Count, is.Nodes, is.FirstAt, is.LastAt}, []any{was.Count, was.Nodes, was.FirstAt, was.LastAt})
+	}
+	w.check(s, w.claims)
+	return gone
+}
+
+// A store that has collected again and again must keep just what a new one keeps of the same claims, in another order.
+func TestACollectionKeepsWhatThePolicySays(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, gone := newWorld(t, seed, []int{3, 12, 80}[seed%3]), 0
+		s, keepCount := w.open(disktest.New()), uint32(seed%4)
+		for range 5 {
+			sweep := sweepTo(w.now(), keepCount)
+			for range 10 {
+				_, err := s.Ingest(blocksOf(w.episode(25)...), IngestOptions{Vouched: math.MaxUint64})
+				must(t, err)
+				must(t, s.checkpoints.take())
+			}
+			fresh := w.open(disktest.New())
+			ingest(t, fresh, w.claims...)
+			forecast, swept := collect(t, fresh, sweep), collect(t, s, sweep)
+			w.equal("the new store's collection", forecast, swept)
+			w.equal("what it left", fresh.Expiry(), s.Expiry())
+			if gone += w.judgeCollection(s, sweep); w.rng.IntN(3) == 0 {
+				w.withdraw()
+				s.SignersChanged()
+			}
+		}
+		w.equal("some went", gone > 0, true)
+		w.verify(s)
+	})
+}
+
+func TestAPowerCutInCollectKeepsWhatThePolicySays(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, fs := newWorld(t, seed, 12), disktest.New()
+		s := w.open(fs)
+		for range 20 {
+			ingest(t, s, w.episode(25)...)
+			must(t, s.checkpoints.take())
+		}
+		sweep := sweepTo(w.now(), 3)
+		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 20, 200)), seed)
+		collect(t, s, sweep)
+		after := w.open(cmp.Or(cut.happened(), fs.Crash(nil)))
+		w.judgeCollection(after, sweep)
+		collect(t, after, sweep)
+		w.equal("what is left", after.Expiry(), s.Expiry())
+		w.judgeCollection(after, sweep)
+		w.verify(after)
+	})
+}
+
+func (w *world) holds(s *Store, what string, want bool, claims ...*made) {
+	w.t.Helper()
+	for _, m := range claims {
+		has, err := s.Has(m.id)
+		w.equal(what, []any{has, err}, []any{want, nil})
+	}
+}
+
+func TestAnOwnClaimStaysUntilItHasSpread(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, others := w.open(disktest.New()), w.observe(1, "x")
+	spread, own := w.observe(0, "y"), w.relay(0, others)
+	ingest(t, s, others, spread, own)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Unspread = 2
+	w.equal("the first", collect(t, s, sweep), Swept{Dropped: 1, Kept: 2, HeldBack: 1})
+	w.equal("it vouches for nothing", s.Expiry().Collected.Horizon, uint64(0))
+	w.holds(s, "it and its parent", true, own, others)
+	sweep.Unspread = 3
+	w.equal("the second", collect(t, s, sweep), Swept{Dropped: 2})
+}
+
+func TestANewPolicyStopsACollection(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, old := w.open(disktest.New()), w.observe(1, "x")
+	ingest(t, s, old)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Holds = func() bool { return false }
+	_, err := s.Collect(t.Context(), sweep)
+	w.equal("the error, and the horizon", []any{err, s.Expiry().Horizon}, []any{ErrRecordsChanged, uint64(0)})
+	w.holds(s, "the claim", true, old)
+}
+
+func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, absent, awaited := w.open(disktest.New()), w.observe(1, "absent"), w.observe(1, "awaited")
+	others, own, retraction := w.relay(1, absent), w.relay(0, absent), w.retract(1, absent)
+	sweep := sweepTo(w.now(), 2)
+	recent := w.derive(1, "recent", absent, awaited)
+	ingest(t, s, awaited, others, own, retraction, recent)
+	w.equal("the collection", collect(t, s, sweep), Swept{Kept: 1, Orphans: 1})
+	_, err := s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
+	must(t, err)
+	settle(t, s)
+	w.holds(s, "what waited", true, own, retraction, recent)
+	w.holds(s, "another's copy", false, others)
+}
+
+func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, root := w.open(fs), w.observe(1, "x")
+	echo := w.relay(0, root)
+	sweep := sweepTo(w.now(), 2)
+	ingest(t, s, echo)
+	ingest(t, s, root, w.relay(2, root))
+	w.equal("the collection", collect(t, s, sweep), Swept{Dropped: 1, Kept: 1})
+	s = w.open(fs.Kill())
+	settle(t, s)
+	w.holds(s, "the echo", false, echo)
+}
