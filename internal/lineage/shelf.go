@@ -4,6 +4,7 @@ package lineage
 // earlier state of a Graph can spare its writer the disk. The zero value is empty.
 type Shelf struct {
 	records       map[uint64][]byte
+	wanted        []uint64
 	bytes, buffer []byte
 }
 
@@ -13,7 +14,7 @@ const mostShelved = 256 << 10
 // Clear empties the shelf, and keeps its memory.
 func (s *Shelf) Clear() {
 	clear(s.records)
-	s.bytes = s.bytes[:0]
+	s.wanted, s.bytes = s.wanted[:0], s.bytes[:0]
 }
 
 func (s *Shelf) get(ref uint64) (record []byte, ok bool) {
@@ -23,20 +24,29 @@ func (s *Shelf) get(ref uint64) (record []byte, ok bool) {
 	return record, ok
 }
 
-// Fetch starts to load a set if it is in memory, and otherwise puts it on a shelf.
-func (g *Graph) Fetch(set Origins, s *Shelf) error {
-	if set.Size <= 1 || g.column.Prefetch(offsetOf(set.Ref)) || len(s.bytes) > mostShelved || s.records[set.Ref] != nil {
-		return nil
+// Want starts to load a set, and notes it for Shelve unless it is in memory.
+func (g *Graph) Want(set Origins, s *Shelf) {
+	if set.Size > 1 && !g.column.Prefetch(offsetOf(set.Ref)) {
+		s.wanted = append(s.wanted, set.Ref)
 	}
-	record, err := g.read(set.Ref, &s.buffer)
-	if err != nil {
-		return err
-	}
+}
+
+// Shelve puts the wanted sets on a shelf.
+func (g *Graph) Shelve(s *Shelf) error {
 	if s.records == nil {
 		s.records = map[uint64][]byte{}
 	}
-	s.bytes = append(s.bytes, record...)
-	s.records[set.Ref] = s.bytes[len(s.bytes)-len(record):]
+	for _, ref := range s.wanted {
+		if len(s.bytes) > mostShelved || s.records[ref] != nil {
+			continue
+		}
+		record, err := g.read(ref, &s.buffer)
+		if err != nil {
+			return err
+		}
+		s.bytes = append(s.bytes, record...)
+		s.records[ref] = s.bytes[len(s.bytes)-len(record):]
+	}
 	return nil
 }
 

@@ -65,10 +65,13 @@ func (a *Ahead) look(ix *Index, entries []*Entry) error {
 	for i := 0; i < len(entries) && err == nil; i++ {
 		err = a.follow(ix, entries[i])
 	}
+	if err == nil {
+		err = a.readSteps(ix)
+	}
 	if err != nil {
 		return err
 	}
-	return a.readSteps(ix)
+	return ix.Graph.Shelve(&a.sets)
 }
 
 // start gives each entry an empty reading.
@@ -102,9 +105,7 @@ func (a *Ahead) place(ix *Index, e *Entry) error {
 		} else if err := ix.readRow(seq, parent); err != nil {
 			return err
 		} else if len(e.Parents) > 1 {
-			if err := ix.Graph.Fetch(parent.Origins, &a.sets); err != nil {
-				return err
-			}
+			ix.Graph.Want(parent.Origins, &a.sets)
 		}
 	}
 	if !e.states() {
@@ -159,19 +160,16 @@ func (a *Ahead) readSteps(ix *Index) (err error) {
 				ix.notes.Prefetch(rows[i].note.offset())
 			}
 		}
-		for i := 0; i < len(steps) && err == nil; i++ {
-			if steps[i], err = ix.StepOf(&rows[i]); err == nil {
-				err = ix.Graph.Fetch(steps[i].Cited, &a.sets)
+		for i := range steps {
+			if steps[i], err = ix.StepOf(&rows[i]); err != nil {
+				return err
 			}
-			if err == nil && steps[i].Own != steps[i].Cited {
-				err = ix.Graph.Fetch(steps[i].Own, &a.sets)
+			if ix.Graph.Want(steps[i].Cited, &a.sets); steps[i].Own != steps[i].Cited {
+				ix.Graph.Want(steps[i].Own, &a.sets)
 			}
-		}
-		if err != nil {
-			break
 		}
 	}
-	return err
+	return nil
 }
 
 // headHint returns the hint for a finding's head, which may know nothing.

@@ -32,12 +32,14 @@ func must(tb testing.TB, err error) {
 }
 
 // entriesOf returns some of a lab's traffic. Nothing is signed, and an id has no real hash.
-func entriesOf(tb testing.TB, shape string, claims int) (entries []Entry) {
+func entriesOf(tb testing.TB, shape string, claims int, runs, retractions float64) (entries []Entry) {
 	nodes := make([]int, 4000)
 	for i := range nodes {
 		nodes[i] = i / 5
 	}
-	g, err := traffic.New(traffic.Options{Seed: 7, Shape: shape, Rate: 1333, Burst: 1, Duration: time.Hour, Batch: 1, NodeOf: nodes})
+	g, err := traffic.New(traffic.Options{
+		Seed: 7, Shape: shape, Rate: 1333, Burst: 1, Duration: time.Hour, Batch: 1, NodeOf: nodes, Runs: runs, Retractions: retractions,
+	})
 	must(tb, err)
 	for start := time.Unix(1_800_000_000, 0); len(entries) < claims; {
 		planned := g.Next().Claims[0]
@@ -62,8 +64,8 @@ type bare struct {
 	looking, applying, committing time.Duration
 }
 
-func newBare(tb testing.TB) *bare {
-	db, err := index.Open(disk.OS, tb.TempDir(), slices.Concat(Tables, ledger.Tables), slices.Concat(Columns, ledger.Columns))
+func newBare(tb testing.TB, fs disk.FS) *bare {
+	db, err := index.Open(fs, tb.TempDir(), slices.Concat(Tables, ledger.Tables), slices.Concat(Columns, ledger.Columns))
 	must(tb, err)
 	l, err := ledger.NewWriter(db, nil, ledger.Extent{})
 	must(tb, err)
@@ -78,6 +80,7 @@ type wave struct {
 	room    []Entry
 	entries []*Entry
 	ahead   Ahead
+	view    index.Snapshot
 }
 
 func (t *bare) lookAt(tb testing.TB, w *wave, entries []Entry) {
@@ -96,7 +99,7 @@ func (t *bare) lookAt(tb testing.TB, w *wave, entries []Entry) {
 	snapshot := t.db.Snapshot()
 	defer snapshot.Release()
 	now, began := Pinned{Ledger: new(t.ledger.Tip()).On(snapshot), Index: snapshot, State: new(t.State())}, time.Now()
-	must(tb, w.ahead.Look(now, w.entries))
+	must(tb, snapshot.Mapped(&w.view, func(mapped *index.Snapshot) error { now.Index = mapped; return w.ahead.Look(now, w.entries) }))
 	t.looking += time.Since(began)
 }
 
@@ -128,10 +131,10 @@ func BenchmarkApply(b *testing.B) {
 		{"summaries", "summaries", 20_000, 256, 1, 0, 2 << 20},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			all, other := slices.Collect(slices.Chunk(entriesOf(b, c.shape, c.claims), c.wave)), make([]byte, c.sweep)
+			all, other := slices.Collect(slices.Chunk(entriesOf(b, c.shape, c.claims, 0, 0), c.wave)), make([]byte, c.sweep)
 			var looking, applying, committing time.Duration
 			for b.Loop() {
-				t, waves, looked := newBare(b), make([]wave, c.ahead), 0
+				t, waves, looked := newBare(b, disk.OS), make([]wave, c.ahead), 0
 				for i := range all {
 					for j := 0; j < len(other); j += 64 {
 						other[j]++
