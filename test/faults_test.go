@@ -66,7 +66,7 @@ func TestAllFaultsTogether(t *testing.T) {
 	}
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: 16, Binary: lab.SkewableBinary(t)})
+		l := lab.Up(t, lab.Plan{Nodes: 16, Binary: lab.SkewableBinary(t), MixedVerifiers: true})
 		run := record(t, l)
 		faults := slices.Concat(lab.Crashes, lab.Splits, lab.Skews)
 		l.Inflict(*seed, *rounds, faults)

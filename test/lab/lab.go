@@ -36,6 +36,8 @@ type Plan struct {
 	Serve []string
 	// Env holds further variables for the nodes, as NAME=VALUE.
 	Env []string
+	// MixedVerifiers hides processor features from two nodes in three, so that each way to check a signature is in use.
+	MixedVerifiers bool
 }
 
 // Lab is a cluster that a test owns. Its methods belong to the test's goroutine.

@@ -33,6 +33,9 @@ func (l *Lab) Start(nodes ...int) {
 		p := &process{cmd: exec.Command(l.Binary, append([]string{"serve", "--dir", l.NodeDir(node)}, l.Serve...)...), exited: make(chan struct{})}
 		// The nodes share this machine, so each gets the threads of a small one.
 		p.cmd.Env = slices.Concat(os.Environ(), l.Env, []string{"GOMAXPROCS=2", skewVariable + "=" + l.skewFile(node)})
+		if l.MixedVerifiers {
+			p.cmd.Env = append(p.cmd.Env, "GODEBUG="+[]string{"", "cpu.avx512ifma=off", "cpu.avx512ifma=off,cpu.fma=off"}[node%3])
+		}
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		l.must(p.cmd.Start())
