@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // IDSize is the length of an ID in bytes.
@@ -86,10 +87,17 @@ func FindingOf(subject, verdict, body string) FindingID {
 	if verdict == "" {
 		domain, statement = "echomem finding by body 1\n", body
 	}
-	b := append(make([]byte, 0, 512), domain...)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(subject)))
-	return sha256.Sum256(append(append(b, subject...), statement...))
+	var room [64]byte
+	b := binary.BigEndian.AppendUint32(append(room[:0], domain...), uint32(len(subject)))
+	hash := sha256.New()
+	for _, part := range [][]byte{b, bytesOf(subject), bytesOf(statement)} {
+		hash.Write(part)
+	}
+	return FindingID(hash.Sum(room[:0]))
 }
+
+// bytesOf returns a string's bytes, which must not be changed.
+func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 
 // ParseFindingID reads 64 hex digits.
 func ParseFindingID(text string) (FindingID, error) {

@@ -1,6 +1,7 @@
 package sig
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -70,7 +71,7 @@ func (b *Batch) Add(v *Verifier, message []byte, signature Signature) {
 		panic("sig: a message in a batch has the wrong length")
 	}
 	if !vector {
-		b.library.AddExpanded(v.tables(), message, signature[:])
+		b.library.AddExpanded(v.tables(), slices.Clone(message), slices.Clone(signature[:])) // so that neither escapes on the other path
 		return
 	}
 	b.checks = append(b.checks, comb.Signature{Message: [BatchMessageSize]byte(message), Signature: signature})

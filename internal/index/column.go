@@ -29,8 +29,6 @@ type Column struct {
 	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
 	chunks     [][]byte
 	firstChunk uint64
-	// writtenAt is how many pages were in files at each of the last few Freezes, oldest first.
-	writtenAt []uint64
 }
 
 // First returns the offset from which the column holds every byte.
@@ -183,10 +181,9 @@ func (c *Column) page(number uint64) []byte {
 	return c.chunks[number/chunkPages-c.firstChunk][number%chunkPages*pageContent:][:size]
 }
 
-// forget drops from memory the pages that are in files, but for those of the last few commits.
+// forget drops from memory the pages that are in files. So a commit's pages stay until the next Freeze.
 func (c *Column) forget(written uint64) {
-	c.writtenAt = append(c.writtenAt[max(len(c.writtenAt)-c.db.geometry.olderCommits, 0):], written)
-	if keep := c.writtenAt[0] / chunkPages; keep > c.firstChunk {
+	if keep := written / chunkPages; keep > c.firstChunk {
 		c.chunks, c.firstChunk = append([][]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
 	}
 }

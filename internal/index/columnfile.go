@@ -48,7 +48,9 @@ func (c *Column) write(before columnState, files []columnFile) (w columnWrite, e
 	} else {
 		w.last.firstPage, w.fresh = before.Pages, true
 	}
-	f, buf := w.last.file, make([]byte, 0, min(bufferSize, (w.state.Pages-before.Pages)*pageSize))
+	room := bulkBuffers.Get().(*[bufferSize]byte)
+	defer bulkBuffers.Put(room)
+	f, buf := w.last.file, room[:0]
 	for page := before.Pages; page < w.state.Pages; {
 		start := int64(page-w.last.firstPage) * pageSize
 		for buf = buf[:0]; len(buf) < bufferSize && page < w.state.Pages; page++ {

@@ -17,7 +17,7 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 	for i := range db.tables {
 		if t, settled := &db.tables[i], &v.tables[i]; !t.active.empty() {
 			frozen := t.active
-			settled.memtables = append([]*memtable{&frozen}, settled.memtables[:min(len(settled.memtables), settled.frozen+db.geometry.olderCommits)]...)
+			settled.memtables = append([]*memtable{&frozen}, settled.memtables[:settled.frozen]...)
 			settled.frozen++
 			t.active = frozen.successor()
 		}
@@ -129,12 +129,11 @@ func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 		}
 		t := &v.tables[i]
 		t.frozen = slices.Index(t.memtables, s.tables[i][0])
-		committed := t.memtables[t.frozen:]
 		t.memtables = slices.Clone(t.memtables[:t.frozen])
-		for j := 0; db.specs[i].Lookups && j < min(len(committed), 1+db.geometry.olderCommits); j++ {
-			kept := *committed[j]
-			kept.order = nil
-			t.memtables = append(t.memtables, &kept)
+		if db.specs[i].Lookups {
+			newest := *s.tables[i][0]
+			newest.order = nil
+			t.memtables = append(t.memtables, &newest)
 		}
 		db.files[r.File], t.runs = r.file, append([]*run{r}, t.runs...)
 	}

@@ -61,13 +61,12 @@ type geometry struct {
 	partBlocks     int    // blocks that share one list of fences and one filter
 	smallRun       int64  // runs under this size count as equal when merging
 	largeMerge     int64  // merges over this size have a goroutine of their own
-	olderCommits   int    // that stay in memory beside the newest, since new claims mostly cite recent ones
 	leastFilePages uint64 // before a column starts a new file
 }
 
 var defaultGeometry = geometry{
 	blockBytes: 2048, lookupEntries: 64, partBlocks: 1024, smallRun: 64 << 10, largeMerge: 64 << 20,
-	olderCommits: 1, leastFilePages: 256,
+	leastFilePages: 256,
 }
 
 // DB is a set of tables and columns that are committed together.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -196,7 +197,10 @@ type fileWriter struct {
 	buf    []byte
 	synced int64
 	err    error
+	hashes []uint64 // of the keys in the part that is being written
 }
+
+var fileWriters = sync.Pool{New: func() any { return &fileWriter{buf: make([]byte, 0, bufferSize+2*slotSize)} }}
 
 // writeRunFile makes a run file, lets write fill it, and syncs it. It leaves
 // nothing behind if that fails.
@@ -205,7 +209,12 @@ func (db *DB) writeRunFile(write func(*fileWriter) error) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &fileWriter{file: f}
+	w := fileWriters.Get().(*fileWriter)
+	defer func() {
+		*w = fileWriter{buf: w.buf[:0], hashes: w.hashes[:0]}
+		fileWriters.Put(w)
+	}()
+	w.file = f
 	if err = write(w); err == nil {
 		w.flush(true)
 		err = w.err

@@ -14,10 +14,7 @@ import (
 
 // A hint tells what its snapshot held, and gives the writer the present value however many commits have followed.
 func TestAHintNeverGivesAStaleValue(t *testing.T) {
-	g := tinyGeometry
-	g.olderCommits = 1
-	db, err := open(disktest.New(), testDir, testTables, testColumns, g)
-	must(t, err)
+	db := openTest(t, disktest.New())
 	m, rng := newModel(), rand.New(rand.NewPCG(8, 8))
 	type hinted struct {
 		key  []byte

@@ -166,7 +166,11 @@ func (m *memtable) reserve(size int) {
 		return
 	}
 	used := max(len(m.arena), firstEntry)
-	grown := make(arena, used, max(2*used+size, leastArena))
+	spare := used
+	if m.epoch > 1 { // it was sized by the one before, so it is likely to need little more
+		spare /= 4
+	}
+	grown := make(arena, used, max(used+spare+size, leastArena))
 	copy(grown, m.arena)
 	m.arena = grown
 	m.rehash(len(m.cells))

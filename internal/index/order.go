@@ -25,6 +25,8 @@ type entryRef struct {
 	at   uint32
 }
 
+var spareRefs = sync.Pool{New: func() any { return new([]entryRef) }}
+
 // cover returns pieces that cover at least a, and the arena that they cover.
 func (o *order) cover(a arena) ([][]entryRef, arena) {
 	o.mu.Lock()
@@ -53,7 +55,10 @@ func (a arena) sorted(from int) []entryRef {
 		refs[i] = entryRef{headOf(key), uint32(from)}
 		from += entryHeader + len(key) + len(value)
 	}
-	a.sortRefs(refs, make([]entryRef, n), 0)
+	spare := spareRefs.Get().(*[]entryRef)
+	defer spareRefs.Put(spare)
+	*spare = slices.Grow(*spare, n)
+	a.sortRefs(refs, (*spare)[:n], 0)
 	return refs
 }
 

@@ -1,6 +1,9 @@
 package index
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // A run is a sequence of parts, then a directory. Each of these is a unit:
 //
@@ -23,13 +26,15 @@ type runWriter struct {
 	last                []byte // the last key of the last finished block
 	blockLow, partLow   []byte
 	runStart, partStart int64
-	hashes              []uint64
 }
 
 // writeRun writes the merged entries of cursors, which are ordered newest first
 // and describes the result. It leaves out dead entries, and writes nothing if all are.
 func (db *DB) writeRun(out *fileWriter, spec TableSpec, cursors []cursor, dead func(key, value []byte) bool) (runRecord, error) {
 	w := &runWriter{out: out, geometry: db.geometry, lookups: spec.Lookups}
+	if w.lookups {
+		out.hashes = slices.Grow(out.hashes, db.geometry.partBlocks*db.geometry.lookupEntries/8)
+	}
 	w.runStart, w.partStart = out.offset(), out.offset()
 	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
 		if (dead != nil && dead(key, value) || w.add(key, value)) && db.closing.Load() {
@@ -47,7 +52,7 @@ func (w *runWriter) add(key, value []byte) bool {
 	}
 	w.block.add(key, value)
 	if w.lookups {
-		w.hashes = append(w.hashes, hashKey(key))
+		w.out.hashes = append(w.out.hashes, hashKey(key))
 	}
 	full := len(w.block.buf) >= w.geometry.blockBytes || w.lookups && w.block.entries == w.geometry.lookupEntries
 	if full {
@@ -82,11 +87,11 @@ func (w *runWriter) endPart() {
 	fences := w.out.writeUnit(w.fences.buf)
 	var filter extent
 	if w.lookups {
-		filter = w.out.writeUnit(newFilter(w.hashes))
+		filter = w.out.writeUnit(newFilter(w.out.hashes))
 	}
 	w.directory.add(w.partLow, appendSizes(nil, w.partStart, fences.Offset-w.partStart, fences.Size, filter.Size))
 	w.fences.reset()
-	w.hashes, w.partStart = w.hashes[:0], w.out.offset()
+	w.out.hashes, w.partStart = w.out.hashes[:0], w.out.offset()
 }
 
 func (w *runWriter) finish() runRecord {

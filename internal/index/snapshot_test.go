@@ -12,10 +12,7 @@ import (
 
 // A snapshot is read with no lock, while writes, commits and merges go on.
 func TestASnapshotHoldsWhatWasPublished(t *testing.T) {
-	g := tinyGeometry
-	g.olderCommits = 1
-	db, err := open(disktest.New(), testDir, testTables, testColumns, g)
-	must(t, err)
+	db := openTest(t, disktest.New())
 	m, rng := newModel(), rand.New(rand.NewPCG(4, 4))
 	var readers errgroup.Group
 	for round := range uint64(12) {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -75,8 +74,8 @@ type checkpoints struct {
 	unlogged *Doomed    // a Drop that the log has yet to hear of
 	wanted   chan struct{}
 	failed   atomic.Bool // the last one
-	// jitter is a percentage to add to the next one's size. Nodes take the same claims, and would else all flush at once.
-	jitter atomic.Int64
+	// jitter is a percentage to add to their size. Nodes take the same claims, and would else all flush at once.
+	jitter int64
 }
 
 // due reports whether that many checkpoints' worth has gathered.
@@ -85,12 +84,10 @@ func (c *checkpoints) due(times int64) bool {
 	if limit == 0 {
 		grown := leastCheckpointBytes * math.Sqrt(float64(c.writer.published().ledger.Held())/leastUpToClaims)
 		limit = max(min(int64(grown), mostCheckpointBytes)-c.pool.Size().Memory, leastCheckpointBytes)
-		limit += limit * c.jitter.Load() / 100
+		limit += limit * c.jitter / 100
 	}
 	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
 }
-
-func (c *checkpoints) drawJitter() { c.jitter.Store(rand.Int64N(51) - 25) }
 
 // takeIfDue takes a checkpoint if that many are due, and the disk is thought to take it.
 func (c *checkpoints) takeIfDue(times int64) error {
@@ -112,7 +109,6 @@ func (c *checkpoints) take() error {
 
 func (c *checkpoints) takeLocked() error {
 	c.widen()
-	c.drawJitter()
 	var commit func() error
 	var tree folded
 	err := c.logDrop()

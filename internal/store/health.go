@@ -130,7 +130,7 @@ func (h *health) judgeWrite(err error) error {
 	}
 	if errors.Is(err, blocklog.ErrSync) {
 		_ = h.block(err)
-		if h.lostFlush.CompareAndSwap(nil, &err) {
+		if h.lostFlush.CompareAndSwap(nil, new(err)) {
 			_ = h.probe() // writeErr has the outcome
 		}
 		return h.writeErr()

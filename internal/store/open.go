@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 
@@ -152,9 +153,8 @@ func (s *Store) assemble() error {
 	s.checkpoints = &checkpoints{
 		widen:  o.Widen,
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
-		bytes: o.checkpointBytes, wanted: make(chan struct{}, 1),
+		bytes: o.checkpointBytes, jitter: rand.Int64N(41) - 25, wanted: make(chan struct{}, 1),
 	}
-	s.checkpoints.drawJitter()
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.droppedBefore.Store(s.log.Horizon())
 	s.flushed.Store(h.Head.Claims)
