@@ -16,6 +16,8 @@ const (
 	maxWaiting = 1 << 15
 	// maxListWork leaves part of each answer to splits, which prepare the next round's lists.
 	maxListWork = maxWork * 7 / 8
+	// workPerPace bounds the rest of a round's work by its Pace.
+	workPerPace = 32
 	// Each missing id that is found pays for reading creditPerID of the peer's, up to maxCredit.
 	creditPerID, maxCredit = 3, 1 << 16
 )
@@ -102,7 +104,7 @@ func (p *Pull) choose() (most int) {
 	p.asked, most = p.asked[:0], cmp.Or(p.Pace, maxWork)
 	ahead, waiting, work, listed := 0, 0, 0, 0
 	for _, task := range p.tasks {
-		if ahead++; ahead > maxAhead || work >= maxWork {
+		if ahead++; ahead > maxAhead || work >= min(maxWork, workPerPace*most) {
 			break
 		}
 		waiting += len(task.missing)

@@ -36,33 +36,22 @@ type arrival struct {
 }
 
 func (r *Repair) fetch(s *session) {
-	for len(s.pull.missing) > 0 {
-		r.fetchNext(s, 0)
-	}
-}
-
-// fetchNext sends one Fetch, of the first missing ids.
-func (r *Repair) fetchNext(s *session, share uint8) {
 	p := s.pull
-	ids := p.missing[:min(len(p.missing), maxFetch)]
-	prefixes := make([]wire.Prefix, len(ids))
-	for i := range ids {
-		prefixes[i] = wire.PrefixOf(ids[i])
+	for ids := range slices.Chunk(p.missing, maxFetch) {
+		prefixes := make([]wire.Prefix, len(ids))
+		for i := range ids {
+			prefixes[i] = wire.PrefixOf(ids[i])
+		}
+		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
+		p.open, p.waitingSince = append(p.open, &fetched{ids, make([]bool, len(ids))}), r.links.Now()
 	}
-	r.links.Send(s.link, &wire.Fetch{Share: share, Prefixes: prefixes}, nil)
-	p.open, p.waitingSince = append(p.open, &fetched{ids, make([]bool, len(ids))}), r.links.Now()
-	p.expected, p.missing = p.expected+len(ids), p.missing[len(ids):]
+	p.expected, p.missing = p.expected+len(p.missing), nil
 }
 
 func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	p := s.pull
 	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
 		return false
-	}
-	if msg.Declined {
-		return r.onDeclined(s)
-	} else if p.turn == asked {
-		p.turn = granted
 	}
 	a := &arrival{last: msg.Last, bytes: frames.Get().(*[]byte)}
 	var err error

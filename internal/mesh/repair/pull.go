@@ -14,6 +14,8 @@ import (
 const (
 	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
 	catchUpClaims, mendClaims = 64, 4096
+	// A comparison is dear once it has cost so many bytes, beside listedBytes for each missing id.
+	dearBytes, listedBytes = 32 << 10, 40
 	// firstPace is about how many ids a pull lists at first. It may yet have to give way to another, or be declined.
 	firstPace = 256
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
@@ -32,9 +34,12 @@ const (
 // Missing ids are found, and so come, parents first. A block that must wait for a parent all the same was accepted by
 // the peer after the pull began, so the pull is complete without it.
 type pull struct {
-	kind     Kind
-	backlog  bool
-	turn     turnState
+	kind    Kind
+	backlog bool
+	// turn is set once the pull asks for a turn at the peer, and granted when it has one.
+	turn, granted bool
+	// cost is the bytes of the comparison that no missing id accounts for.
+	cost     int
 	exchange *reconcile.Pull
 	// waitingSince is when the pull last asked the peer for something.
 	began, waitingSince time.Duration
@@ -59,10 +64,11 @@ func (r *Repair) start(s *session) {
 	s.pull.termEnds, s.due = r.links.Now()+term, 0
 }
 
-// isBacklog reports whether a pull has found too much to send on to the neighbours.
+// isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long
+// break, is dear before it has found anything: so it is with a peer that has since collected.
 func (r *Repair) isBacklog(s *session) bool {
 	if s.pull.kind == CatchUp || r.noTree || !r.ready || s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
-		return len(s.pull.missing) > catchUpClaims
+		return len(s.pull.missing) > catchUpClaims || s.pull.cost > dearBytes
 	}
 	return len(s.pull.missing) > mendClaims
 }
@@ -79,21 +85,20 @@ func (r *Repair) keepPulling(s *session) {
 		r.links.Drop(l, "the pull has stalled")
 		return
 	}
-	if r.ingest(s); p.working || p.asked || p.turn == asked || r.fetchAncestors(s) {
+	if r.ingest(s); p.working || p.asked || r.fetchAncestors(s) {
 		return
 	}
-	if !p.backlog && r.isBacklog(s) {
+	if !p.backlog && p.expected == 0 && r.isBacklog(s) {
 		if r.Busy() {
 			s.pull, s.due = nil, p.kind
 			return
 		}
 		p.backlog = true
 	}
-	if p.backlog && p.turn == unasked && len(p.missing)+p.exchange.Left() > mendClaims {
-		r.askTurn(s)
-		return
+	if p.backlog && !p.turn {
+		r.considerTurn(p)
 	}
-	if p.turn == granted || p.comparedAt != 0 && (p.backlog || p.kind != Audit) {
+	if p.granted || p.comparedAt != 0 && (p.backlog || p.kind != Audit) {
 		r.fetch(s)
 	}
 	switch {
@@ -122,8 +127,10 @@ func (r *Repair) work(s *session, run func() error, done func()) {
 func (r *Repair) compare(s *session) {
 	p := s.pull
 	request := &wire.Compare{First: p.mark.Mark == nil}
-	if p.turn == granted {
-		p.exchange.Pace = 0
+	if p.turn {
+		if p.exchange.Pace = 0; !p.granted {
+			request.Share = r.share()
+		}
 	} else if p.exchange.Pace == 0 {
 		p.exchange.Pace = firstPace
 	}
@@ -133,7 +140,7 @@ func (r *Repair) compare(s *session) {
 			return err
 		})
 	}, func() {
-		p.asked, p.waitingSince = true, r.links.Now()
+		p.asked, p.waitingSince, p.cost = true, r.links.Now(), p.cost+len(request.Request)
 		r.links.Send(s.link, request, nil)
 	})
 }
@@ -143,7 +150,11 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	if p == nil || !p.asked || p.old.tracing != nil || (msg.Mark == nil) == (p.mark.Mark == nil) {
 		return false
 	}
-	if msg.Mark != nil {
+	if p.turn && !p.granted && len(msg.Answer) == 0 {
+		r.declined(s)
+		return true
+	}
+	if p.granted = p.turn; msg.Mark != nil {
 		p.head, p.mark = msg.Head, r.links.Hear(s.link, msg.Mark)
 		p.old.vouched = r.host.Vouched(msg.Mark.Expiry)
 	}
@@ -159,6 +170,7 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 		})
 	}, func() {
 		if r.rangesRead(s.link, err) {
+			p.cost += len(msg.Answer) - listedBytes*len(missing)
 			if p.asked, p.missing = false, append(p.missing, missing...); p.exchange.Done() {
 				p.comparedAt = r.links.Now()
 			}
@@ -173,6 +185,7 @@ func (r *Repair) audit(s *session) {
 	if r.host.Watermark(peer) < p.comparedAt {
 		if r.links.Due(p.comparedAt + links.MaxSilence) {
 			s.pull = nil
+			r.links.After(1)
 		}
 		return
 	}
@@ -199,7 +212,7 @@ func (r *Repair) finish(s *session) {
 	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
 	}
-	if p.turn == granted {
+	if p.granted {
 		r.endTurn(s, p.mark.Busy)
 	}
 	r.links.NotePulled(l, p.head)

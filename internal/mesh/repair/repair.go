@@ -1,7 +1,7 @@
 // Package repair pulls from a peer all that it holds and this node lacks, and serves such pulls.
 //
-// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once. A large
-// backlog also needs a turn at the peer, which serves few at once, so that the work is shared among all who can do it.
+// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once. A dear
+// one also needs a turn at the peer, which serves few at once, so that the work is shared among all who can do it.
 package repair
 
 import (
@@ -23,6 +23,8 @@ const (
 	// redialAfter separates dials to a peer whose last link failed.
 	redialAfter = 500 * time.Millisecond
 	maxDials    = 64
+	// maxPulls run side by side. A node that comes back is dialled by the whole lab, and all have the same to give it.
+	maxPulls = 8
 )
 
 // Store is the part of the store that repair reads.
@@ -131,7 +133,7 @@ func (r *Repair) Pull(peer *identity.Node, kind Kind) {
 	if s == nil {
 		s = r.find(toPeer)
 	}
-	if s == nil && !r.Busy() && !r.links.Shuns(peer) && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
+	if s == nil && !r.crowded() && !r.links.Shuns(peer) && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
 		delete(r.redialAt, peer.Name)
 		s = &session{link: r.links.Dial(*peer, wire.Repair)}
 		r.sessions = append(r.sessions, s)
@@ -152,7 +154,21 @@ func (r *Repair) dials() (n int) {
 
 // Accept takes a link that a peer has made. This end pulls too, since it may be unable to dial that peer itself.
 func (r *Repair) Accept(l *links.Link, kind Kind) {
+	if r.crowded() {
+		kind = 0
+	}
 	r.sessions = append(r.sessions, &session{link: l, due: kind})
+}
+
+// crowded reports whether no further pull may start.
+func (r *Repair) crowded() bool {
+	pulls := 0
+	return r.find(func(s *session) bool {
+		if s.pull != nil {
+			pulls++
+		}
+		return s.pull != nil && (s.pull.backlog || pulls == maxPulls)
+	}) != nil
 }
 
 // Receive takes a message, and reports whether l's state allows it.
@@ -192,6 +208,7 @@ func (r *Repair) Advance(writable, ready bool) {
 		}
 		return s.link.Closed()
 	})
+	crowded := r.crowded()
 	for _, s := range r.sessions {
 		if !s.link.Open() {
 			continue
@@ -199,11 +216,12 @@ func (r *Repair) Advance(writable, ready bool) {
 		switch {
 		case s.pull != nil && !writable:
 			r.links.Drop(s.link, "this node cannot write")
-		case s.due == 0 || s.pull != nil || r.Busy() || !r.links.Due(s.restUntil):
+		case s.due == 0 || s.pull != nil || crowded || !r.links.Due(s.restUntil):
 		case !writable || r.links.Shuns(s.link.Peer()) || r.pulling(s.link.Peer()) != nil:
 			s.due = 0
 		default:
 			r.start(s)
+			crowded = r.crowded()
 		}
 		if r.serve(s); s.pull != nil {
 			r.keepPulling(s)

@@ -59,7 +59,7 @@ func (r *Rounds) Met(peer *identity.Node) {
 // Advance asks for the pulls that are due.
 func (r *Rounds) Advance(s Standing) {
 	t := r.repair.links
-	if r.repair.Busy() {
+	if r.repair.crowded() {
 		return
 	}
 	r.keepSeeking()

@@ -33,14 +33,18 @@ type supply struct {
 	// next has been read, into buffer, and waits for the last to be written.
 	next   *wire.Supply
 	buffer *[]byte
-	// hasTurn is set once the peer has been given a turn. activeAt is when it last fetched or took anything.
+	// hasTurn is set once the peer has been given a turn. activeAt is when it last asked for or took anything.
 	hasTurn  bool
 	activeAt time.Duration
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {
 	answer := new(wire.Compared)
-	if msg.First {
+	if msg.Share > 0 && !r.grantTurn(s, int(msg.Share)) {
+		r.links.Send(s.link, answer, nil)
+		return
+	}
+	if s.activeAt = r.links.Now(); msg.First {
 		answer.Head, answer.Mark = r.host.Head(), r.host.Mark(s.link)
 	}
 	var err error
@@ -51,6 +55,7 @@ func (r *Repair) answer(s *session, msg *wire.Compare) {
 		})
 	}, func() {
 		if r.rangesRead(s.link, err) {
+			s.activeAt = r.links.Now()
 			r.links.Send(s.link, answer, nil)
 		}
 	})
@@ -59,10 +64,6 @@ func (r *Repair) answer(s *session, msg *wire.Compare) {
 func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 	if len(msg.Prefixes) > maxFetch {
 		return false
-	}
-	if msg.Share > 0 && !r.grantTurn(s, int(msg.Share)) {
-		r.links.Send(s.link, &wire.Supply{Declined: true}, nil)
-		return true
 	}
 	s.activeAt = r.links.Now()
 	// A node makes one pull at a time from a peer, so it has given up any other. A peer that never reads thus costs

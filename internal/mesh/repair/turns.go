@@ -18,15 +18,6 @@ const (
 	turnKept = 250 * time.Millisecond
 )
 
-// turnState says whether a pull may fetch a large backlog. From asking until the answer, it sends nothing.
-type turnState uint8
-
-const (
-	unasked turnState = iota
-	asked
-	granted
-)
-
 // search is when this node began to seek a turn, and when it will give up.
 type search struct{ since, until time.Duration }
 
@@ -41,23 +32,26 @@ func (r *Repair) seek() {
 	r.links.After(1)
 }
 
-func (r *Repair) askTurn(s *session) {
-	r.seek()
-	share := 1
-	if sought := r.links.Now() - r.search.since; sought >= aloneFor {
-		share = 2 + int(sought/shareEvery)
+// considerTurn has a pull ask for a turn if it is large or dear. Should that be declined, other peers are worth asking
+// only if this node is known to be behind.
+func (r *Repair) considerTurn(p *pull) {
+	large := len(p.missing)+p.exchange.Left() > mendClaims
+	if p.turn = large || p.cost > dearBytes; large || p.turn && !r.ready {
+		r.seek()
 	}
-	s.pull.turn = asked
-	r.fetchNext(s, uint8(min(share, math.MaxUint8)))
 }
 
-func (r *Repair) onDeclined(s *session) bool {
-	if s.pull.turn != asked {
-		return false
+// share returns the Share to ask for.
+func (r *Repair) share() uint8 {
+	if sought := r.links.Now() - r.search.since; r.seeking() && sought >= aloneFor {
+		return uint8(min(2+sought/shareEvery, math.MaxUint8))
 	}
+	return 1
+}
+
+func (r *Repair) declined(s *session) {
 	s.pull, s.restUntil = nil, r.links.Now()+r.links.Jitter(rest)
-	r.seek()
-	return true
+	r.links.After(1) // other pulls may have waited for this one
 }
 
 // endTurn follows a complete pull. A peer that was itself pulling a backlog has more by now.
@@ -84,7 +78,7 @@ func (r *Repair) grantTurn(s *session, share int) bool {
 
 func (r *Repair) usesTurn(s *session) bool {
 	kept := turnKept
-	if s.requested > 0 || s.untaken > 0 {
+	if s.requested > 0 || s.untaken > 0 || s.link.Held() {
 		kept = stall
 	}
 	return s.hasTurn && !s.link.Closed() && r.links.Now() < s.activeAt+kept

@@ -128,11 +128,13 @@ type Confirmed struct {
 
 // Compare carries one request of a range reconciliation.
 type Compare struct {
-	First   bool
+	First bool
+	// Share, unless it is 0, asks for a turn at a dear pull. The receiver declines if it serves so many already.
+	Share   uint8
 	Request []byte
 }
 
-// Compared answers Compare.
+// Compared answers Compare. With no Answer, it declines a turn.
 type Compared struct {
 	// The first answer of a pull has the length of the sender's log and a mark, both from before the ranges were read.
 	Head   uint64
@@ -142,18 +144,12 @@ type Compared struct {
 
 // Fetch asks for every block with one of these prefixes, which rise. They come as Supply, in the order of the sender's log.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
-type Fetch struct {
-	// Share, unless it is 0, asks for a turn at a large backlog: the receiver declines if it serves so many already.
-	Share    uint8
-	Prefixes []Prefix
-}
+type Fetch struct{ Prefixes []Prefix }
 
 // Supply carries the next blocks of the oldest open Fetch, which Last ends.
 type Supply struct {
-	Last bool
-	// Declined refuses a turn, and has no blocks.
-	Declined bool
-	Blocks   Blocks
+	Last   bool
+	Blocks Blocks
 }
 
 // Taken says that the oldest Supply has been ingested, which makes room for another.
@@ -270,6 +266,7 @@ func (m *Confirmed) fields(c *codec) {
 
 func (m *Compare) fields(c *codec) {
 	c.flag(&m.First)
+	c.byte(&m.Share)
 	c.bytes(&m.Request)
 }
 
@@ -284,13 +281,9 @@ func (m *Summary) fields(c *codec) { c.bytes(&m.Buckets) }
 func (m *Ranks) fields(c *codec)   { list(c, &m.Keys, 8, (*codec).uint64) }
 func (*Taken) fields(*codec)       {}
 
-func (m *Fetch) fields(c *codec) {
-	c.byte(&m.Share)
-	c.prefixes(&m.Prefixes)
-}
+func (m *Fetch) fields(c *codec) { c.prefixes(&m.Prefixes) }
 
 func (m *Supply) fields(c *codec) {
 	c.flag(&m.Last)
-	c.flag(&m.Declined)
 	c.blocks(&m.Blocks)
 }
