@@ -55,10 +55,12 @@ type Record struct {
 	// their history up to it; a restored or refilled log does not.
 	Stamp uint32
 	claim.Block
+	codec  codec
+	packed []byte
 }
 
 // Size returns the bytes that the record takes.
-func (r *Record) Size() int { return recordHeaderSize + len(r.Payload) }
+func (r *Record) Size() int { return recordHeaderSize + len(r.stored()) }
 
 // End returns the position after the record.
 func (r *Record) End() Position { return r.Position + Position(r.Size()) }
@@ -82,9 +84,9 @@ func checkVersion(header []byte) error {
 func appendRecord(b []byte, r *Record) []byte {
 	start := len(b)
 	b = binary.LittleEndian.AppendUint32(b, 0)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Payload)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.stored()))|uint32(r.codec)<<codecShift)
 	b = binary.LittleEndian.AppendUint32(b, r.Stamp)
-	b = append(append(b, r.Signature[:]...), r.Payload...)
+	b = append(append(b, r.Signature[:]...), r.stored()...)
 	binary.LittleEndian.PutUint32(b[start:], crc32.Update(uint32(r.Position), castagnoli, b[start+4:]))
 	return b
 }
@@ -94,7 +96,7 @@ func recordSize(b []byte) (size int, plausible bool) {
 	if len(b) < recordHeaderSize {
 		return 0, false
 	}
-	payload := binary.LittleEndian.Uint32(b[4:])
+	payload := binary.LittleEndian.Uint32(b[4:]) & (1<<codecShift - 1)
 	return recordHeaderSize + int(payload), payload > 0 && payload <= claim.MaxPayload
 }
 
@@ -105,5 +107,7 @@ func parseRecord(b []byte, at Position) (r Record, ok bool) {
 		return Record{}, false
 	}
 	block := claim.Block{Payload: b[recordHeaderSize:size:size], Signature: sig.Signature(b[12:])}
-	return Record{at, binary.LittleEndian.Uint32(b[8:]), block}, true
+	r = Record{Position: at, Stamp: binary.LittleEndian.Uint32(b[8:]), Block: block, codec: codec(binary.LittleEndian.Uint32(b[4:]) >> codecShift)}
+	err := r.unpack()
+	return r, err == nil
 }
