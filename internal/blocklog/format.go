@@ -55,12 +55,10 @@ type Record struct {
 	// their history up to it; a restored or refilled log does not.
 	Stamp uint32
 	claim.Block
-	codec  codec
-	packed []byte
 }
 
 // Size returns the bytes that the record takes.
-func (r *Record) Size() int { return recordHeaderSize + len(r.stored()) }
+func (r *Record) Size() int { return recordHeaderSize + len(r.Payload) }
 
 // End returns the position after the record.
 func (r *Record) End() Position { return r.Position + Position(r.Size()) }
@@ -84,9 +82,9 @@ func checkVersion(header []byte) error {
 func appendRecord(b []byte, r *Record) []byte {
 	start := len(b)
 	b = binary.LittleEndian.AppendUint32(b, 0)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.stored()))|uint32(r.codec)<<codecShift)
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(r.Payload)))
 	b = binary.LittleEndian.AppendUint32(b, r.Stamp)
-	b = append(append(b, r.Signature[:]...), r.stored()...)
+	b = append(append(b, r.Signature[:]...), r.Payload...)
 	binary.LittleEndian.PutUint32(b[start:], crc32.Update(uint32(r.Position), castagnoli, b[start+4:]))
 	return b
 }
@@ -96,7 +94,7 @@ func recordSize(b []byte) (size int, plausible bool) {
 	if len(b) < recordHeaderSize {
 		return 0, false
 	}
-	payload := binary.LittleEndian.Uint32(b[4:]) & (1<<codecShift - 1)
+	payload := binary.LittleEndian.Uint32(b[4:])
 	return recordHeaderSize + int(payload), payload > 0 && payload <= claim.MaxPayload
 }
 
@@ -107,7 +105,5 @@ func parseRecord(b []byte, at Position) (r Record, ok bool) {
 		return Record{}, false
 	}
 	block := claim.Block{Payload: b[recordHeaderSize:size:size], Signature: sig.Signature(b[12:])}
-	r = Record{Position: at, Stamp: binary.LittleEndian.Uint32(b[8:]), Block: block, codec: codec(binary.LittleEndian.Uint32(b[4:]) >> codecShift)}
-	err := r.unpack()
-	return r, err == nil
+	return Record{at, binary.LittleEndian.Uint32(b[8:]), block}, true
 }

@@ -58,12 +58,12 @@ type Log struct {
 	dropped   atomic.Pointer[dropped]
 	unsettled bool
 
-	mu             sync.Mutex // held for an Append; guards the next few
-	sealed         bool       // the next record starts a new segment
-	torn           bool       // a failed write may have left bytes beyond the end
-	lastNumber     uint32
-	buffer, packed []byte
-	runway         runway
+	mu         sync.Mutex // held for an Append; guards the next few
+	sealed     bool       // the next record starts a new segment
+	torn       bool       // a failed write may have left bytes beyond the end
+	lastNumber uint32
+	buffer     []byte
+	runway     runway
 
 	tailMu sync.Mutex // guards tail and end, for Sync
 	tail   *segment
@@ -154,7 +154,6 @@ func (l *Log) Append(records []Record) error {
 	for i := range records {
 		r := &records[i]
 		r.Position, r.Stamp = s.From+Position(size)+Position(len(b)), rand.Uint32()
-		l.packed = r.pack(l.packed[:0])
 		b = appendRecord(b, r)
 	}
 	if len(b) > maxAppend {
