@@ -31,13 +31,10 @@ func (s *server) notHeld(field string, id claim.ID) error {
 	return refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
 }
 
-// checkHorizon refuses a new claim that is dated before the horizon, or cites an id from then that is not held.
-func (s *sealer) checkHorizon(id claim.ID, c *claim.Claim) error {
+// checkHorizon refuses a claim that is dated before the horizon, or cites an id from then that is not held.
+func (s *sealer) checkHorizon(c *claim.Claim) error {
 	horizon := s.Store.Expiry().Horizon
 	if c.At < horizon {
-		if held, err := s.Store.Has(id); held || err != nil { // a retry
-			return err
-		}
 		return refuseExpired("at", horizon, "the claim")
 	}
 	for _, parent := range c.Parents {

@@ -48,7 +48,6 @@ func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
 	wantProblem(t, n.get("/v1/claims/"+holder.ID[:17]+gone.ID[17:]), http.StatusNotFound, "id")
 	wantProblem(t, n.post("/v1/claims", toJSON(relay(gone.ID))), http.StatusGone, "parents")
 	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("gone", "v"), lastWeek))), http.StatusGone, "at")
-	equal(t, "a retry of a kept claim", n.publish(n.ann, dated(observe("cited", "v"), lastWeek)).ID, cited.ID)
 	n.publish(n.cat, relay(cited.ID))
 	n.publish(n.cat, dated(observe("at the horizon", "v"), horizon))
 	results := must(n.ann.PublishBatch(t.Context(), []client.Request{relay(gone.ID), observe("new", "v")}))

@@ -66,7 +66,7 @@ func (s *sealer) sealInto(p *publication, data []byte, now time.Time) error {
 	if p.block, p.id, err = seal(c, s.call.agent.Key); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(c.Parents), s.checkHorizon(p.id, &c)); err != nil {
+	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(c.Parents), s.checkHorizon(&c)); err != nil {
 		return err
 	}
 	after, err := s.follows(p, &c, r.Finding != nil)

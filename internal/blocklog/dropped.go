@@ -18,7 +18,8 @@ import (
 // The file of dropped records is a segment's header, varints, and a CRC-32C of
 // all that. The varints are the serial, the horizon, the log's end, and then each span's
 // distance from the one before and its length.
-const droppedName = "dropped"
+// The next such file waits beside it until the caller has committed to it.
+const droppedName, proposedName = "dropped", "dropped.next"
 
 // Span is whole records, from a position up to another.
 type Span struct{ From, To Position }
@@ -40,15 +41,68 @@ func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
 // them, but they can be read until Reclaim. Other records keep their positions.
 // After an error, the drop may yet show when the log is opened again.
 func (l *Log) Drop(spans []Span, horizon uint64) error {
+	if _, err := l.Propose(spans, horizon); err != nil {
+		return err
+	}
+	return l.Adopt()
+}
+
+// Propose is the first half of Drop, and returns the Serial that is to be. It changes nothing until Adopt or, after a crash,
+// Settle. So a caller can commit a state of its own in between, and have both or neither. Do not Reclaim meanwhile.
+func (l *Log) Propose(spans []Span, horizon uint64) (serial uint64, err error) {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
+	d, err := l.with(spans, horizon)
+	if err == nil {
+		err = l.writeDropped(proposedName, d)
+	}
+	if err != nil {
+		return 0, err
+	}
+	l.proposed = d
+	return d.serial, nil
+}
+
+// Adopt is the second half of Drop. It needs no room, and may be repeated after an error.
+func (l *Log) Adopt() error {
+	l.dropping.Lock()
+	defer l.dropping.Unlock()
+	if l.proposed != nil {
+		if err := l.fs.Rename(filepath.Join(l.dir, proposedName), filepath.Join(l.dir, droppedName)); err != nil {
+			return err
+		}
+		l.dropped.Store(l.proposed)
+		l.proposed = nil
+	}
+	return l.fs.SyncDir(l.dir)
+}
+
+// Settle adopts what was proposed before a crash, if it has this serial. Call it straight after Open.
+func (l *Log) Settle(serial uint64) error {
+	if serial == l.Serial() {
+		return nil
+	}
+	d, err := l.readDropped(proposedName)
+	if err != nil || d.serial != serial || serial == 0 {
+		return err
+	}
+	l.dropped.Store(d)
+	l.proposed, l.lastNumber = d, max(l.lastNumber, d.end.segment())
+	if err := l.Adopt(); !disk.IsUnwritable(err) {
+		return err
+	}
+	return nil
+}
+
+// with returns the dropped records and some more, once the log is flushed beyond them.
+func (l *Log) with(spans []Span, horizon uint64) (*dropped, error) {
 	old := l.dropped.Load()
 	if horizon = max(horizon, old.horizon); len(spans) == 0 {
-		return l.saveDropped(&dropped{old.serial, horizon, old.end, old.spans})
+		return &dropped{old.serial, horizon, old.end, old.spans}, nil
 	}
 	_, end := l.tailAndEnd()
 	if err := l.Sync(); err != nil {
-		return err
+		return nil, err
 	}
 	all := slices.Concat(old.spans, spans)
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
@@ -60,10 +114,10 @@ func (l *Log) Drop(spans []Span, horizon uint64) error {
 			joined = append(joined, s)
 		}
 	}
-	return l.saveDropped(&dropped{rand.Uint64() | 1, horizon, end, joined})
+	return &dropped{rand.Uint64() | 1, horizon, end, joined}, nil
 }
 
-func (l *Log) saveDropped(d *dropped) error {
+func (l *Log) writeDropped(name string, d *dropped) error {
 	b := binary.AppendUvarint(binary.AppendUvarint(segmentHeader(), d.serial), d.horizon)
 	b = binary.AppendUvarint(b, uint64(d.end))
 	var last Position
@@ -71,29 +125,30 @@ func (l *Log) saveDropped(d *dropped) error {
 		b, last = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.From-last)), uint64(s.To-s.From)), s.To
 	}
 	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
-	if err := disk.WriteAtomic(l.fs, filepath.Join(l.dir, droppedName), b); err != nil {
-		return err
-	}
-	l.dropped.Store(d)
-	return nil
+	return disk.WriteAtomic(l.fs, filepath.Join(l.dir, name), b)
 }
 
-// loadDropped takes a damaged file for none: the records in it come back, which loses nothing.
 func (l *Log) loadDropped() error {
-	d := new(dropped)
+	d, err := l.readDropped(droppedName)
 	l.dropped.Store(d)
-	b, err := disk.ReadFile(l.fs, filepath.Join(l.dir, droppedName))
+	return err
+}
+
+// readDropped takes a damaged file for none: the records in it come back, which loses nothing.
+func (l *Log) readDropped(name string) (*dropped, error) {
+	d := new(dropped)
+	b, err := disk.ReadFile(l.fs, filepath.Join(l.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return d, nil
 	} else if err != nil {
-		return err
+		return d, err
 	}
 	end := len(b) - 4
 	if end < segmentHeaderSize || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil
+		return d, nil
 	}
 	if err := checkVersion(b); err != nil {
-		return fmt.Errorf("%s: %w", filepath.Join(l.dir, droppedName), err)
+		return d, fmt.Errorf("%s: %w", filepath.Join(l.dir, name), err)
 	}
 	b = b[segmentHeaderSize:end]
 	next := func() uint64 {
@@ -107,7 +162,7 @@ func (l *Log) loadDropped() error {
 		last = from + Position(next())
 		d.spans = append(d.spans, Span{from, last})
 	}
-	return nil
+	return d, nil
 }
 
 // within returns the spans that reach into a range.

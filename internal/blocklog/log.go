@@ -57,6 +57,7 @@ type Log struct {
 	dropping  sync.Mutex // held for a Drop or a Reclaim
 	dropped   atomic.Pointer[dropped]
 	unsettled bool
+	proposed  *dropped
 
 	mu         sync.Mutex // held for an Append; guards the next few
 	sealed     bool       // the next record starts a new segment

@@ -49,7 +49,7 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 		}
 	}
 	if d := l.dropped.Load(); d != before {
-		return errors.Join(full, l.saveDropped(d))
+		return errors.Join(full, l.writeDropped(droppedName, d))
 	}
 	return full
 }

@@ -82,10 +82,17 @@ func Fill(fsys FS, path string, size int64) error {
 		return err
 	}
 	had, err := file.Size()
-	if err == nil && had != size {
-		noise := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // which no file system can compress
-		err = overwrite(file, noise)
+	if err == nil && had > size {
+		err = file.Truncate(size)
+	} else if err == nil && had < size {
+		noise, source := make([]byte, min(size-had, 1<<20)), rand.NewChaCha8([32]byte{byte(had >> 20), byte(had >> 28)})
+		for ; had < size && err == nil; had += int64(len(noise)) {
+			_, _ = source.Read(noise) // which no file system can compress
+			_, err = file.WriteAt(noise[:min(int64(len(noise)), size-had)], had)
+		}
+		if err == nil {
+			err = file.Sync()
+		}
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, fsys.Remove(path))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // Carried names the table that holds the bytes which outlive a column's prefix.
@@ -35,26 +36,30 @@ func (c *Column) DropBefore(offset uint64) { c.first = max(c.first, offset) }
 
 // readCarried fills p from below the column's start. Its first byte must have been carried; any other that was not is 0.
 func (c *Column) readCarried(p []byte, offset uint64) error {
-	clear(p)
 	// The scan has its own memory, so that the caller's can stay on the stack.
-	from, to, found := carriedKey(c.number, offset+1, 0), []byte{byte(c.number + 1)}, []byte(nil)
+	scratch := carriedBuffers.Get().(*[]byte)
+	defer carriedBuffers.Put(scratch)
+	*scratch = slices.Grow((*scratch)[:0], len(p))[:len(p)]
+	clear(*scratch)
+	from, to, found := carriedKey(c.number, offset+1, 0), []byte{byte(c.number + 1)}, false
 	end := offset + uint64(len(p))
 	err := c.carried.Scan(bytes.Clone(from[:]), to, func(key, value []byte) bool {
 		after := binary.BigEndian.Uint64(key[1:])
 		start := after - uint64(len(value))
-		if start >= end || found == nil && start > offset {
+		if start >= end || !found && start > offset {
 			return false
 		}
-		size := min(after, end) - offset
-		found = append(found, make([]byte, size-min(size, uint64(len(found))))...)
-		copy(found[max(start, offset)-offset:], value[max(start, offset)-start:])
+		found = true
+		copy((*scratch)[max(start, offset)-offset:], value[max(start, offset)-start:])
 		return after < end
 	})
-	if copy(p, found) == 0 && err == nil {
+	if copy(p, *scratch); !found && err == nil {
 		err = fmt.Errorf("%w: column %s has dropped offset %d", ErrCorrupt, c.spec.Name, offset)
 	}
 	return err
 }
+
+var carriedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // withoutFilesBefore returns a column's files but for those that lie wholly below a page.
 func withoutFilesBefore(files []columnFile, page uint64) []columnFile {

@@ -9,7 +9,8 @@ import (
 const (
 	// A run is rewritten once this share of a sample of its entries is dead.
 	worthSieving = 0.25
-	sampleBlocks = 32
+	// The sample is so many entries from each of so many blocks.
+	sampleEntries, sampleBlocks = 8, 32
 )
 
 // Sieve takes back the room of a table's dead entries, in the runs that have
@@ -59,6 +60,8 @@ func (db *DB) worthMerging(table int, runs []*run, dead func(key, value []byte) 
 	return nil, nil
 }
 
+var errEnough = errors.New("the sample is large enough")
+
 // shareOf estimates the share of a run's entries that match, from blocks spread over it.
 func (r *run) shareOf(matches func(key, value []byte) bool) (float64, error) {
 	var seen, matched float64
@@ -72,14 +75,18 @@ func (r *run) shareOf(matches func(key, value []byte) bool) (float64, error) {
 		n := int((at - float64(int(at))) * float64(len(list.heads)))
 		block, err := r.file.load(list.span(p, n, n+1))
 		if err == nil {
+			left := sampleEntries
 			err = eachEntry(block, func(key, value []byte) error {
+				if left--; left < 0 {
+					return errEnough
+				}
 				if seen++; matches(key, value) {
 					matched++
 				}
 				return nil
 			})
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errEnough) {
 			return 0, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -14,9 +15,8 @@ import (
 )
 
 const (
-	// A node looks at its horizon this many times a step, within these bounds.
-	looksPerStep              = 8
-	leastLookGap, mostLookGap = 100 * time.Millisecond, 5 * time.Second
+	// A node looks at its horizon about twice a step, and at least this often. The gaps vary, so that nodes do not all collect at once.
+	mostLookGap = 10 * time.Second
 	// A restore brings old claims before the later ones that keep them, so a collection
 	// waits until none has come for a step, within these bounds.
 	leastRestorePause, mostRestorePause = 5 * time.Second, time.Minute
@@ -73,7 +73,8 @@ func (c *collector) start(m *mesh.Mesh) (stop func()) {
 			var due <-chan time.Time
 			if policy, expires := c.registry.View().Retention(); expires {
 				c.report(ctx, c.look(ctx, policy))
-				due = time.After(min(max(policy.Step/looksPerStep, leastLookGap), mostLookGap))
+				gap := min(policy.Step*2/3, mostLookGap)
+				due = time.After(gap/2 + rand.N(gap/2))
 			} else {
 				c.policy = policy
 				c.store.SetFloor(0)

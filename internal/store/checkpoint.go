@@ -35,13 +35,13 @@ func parseHead(meta []byte) (h head, rest []byte, err error) {
 }
 
 // freeze starts a commit of all that is indexed, with a range tree that may lag behind.
-func (w *writer) freeze(tree folded) (commit func() error, err error) {
+func (w *writer) freeze(tree folded, logSerial uint64) (commit func() error, err error) {
 	table, tip := w.db.Table(rangesTable.Name), w.ledger.Tip()
 	for key, node := range tree.nodes {
 		table.Put([]byte(key), node)
 	}
 	w.endGeneration()
-	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims, w.generation, w.log.Serial()})
+	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims, w.generation, logSerial})
 	w.ledger.KeepBriefs(tree.claims)
 	w.unflushed.Store(0)
 	w.uncovered.Store(0)
@@ -72,6 +72,7 @@ type checkpoints struct {
 
 	mu       sync.Mutex // held for a checkpoint
 	unlogged *Doomed    // a Drop that the log has yet to hear of
+	proposed *uint64    // its serial, once the log has it ready
 	wanted   chan struct{}
 	failed   atomic.Bool // the last one
 	// jitter is a percentage to add to their size. Nodes take the same claims, and would else all flush at once.
@@ -111,12 +112,12 @@ func (c *checkpoints) takeLocked() error {
 	c.widen()
 	var commit func() error
 	var tree folded
-	err := c.logDrop()
+	serial, err := c.proposeDrop()
 	if err == nil {
 		tree, err = c.ranges.refresh()
 	}
 	if err == nil {
-		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(tree); return err })
+		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(tree, serial); return err })
 	}
 	if err == nil {
 		c.ranges.stored(tree)
@@ -124,6 +125,9 @@ func (c *checkpoints) takeLocked() error {
 	}
 	if err == nil {
 		err = c.health.judgeWrite(commit())
+	}
+	if err == nil {
+		err = c.logDrop()
 	}
 	if c.failed.Store(err != nil); err != nil && !errors.Is(err, ErrUnwritable) {
 		return c.health.fail(err)

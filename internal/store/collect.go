@@ -93,6 +93,7 @@ func (s *Store) SetFloor(floor uint64) {
 // Claims go on being accepted meanwhile. One Collect runs at a time. It works on a full disk.
 func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err error) {
 	s.SetFloor(sweep.Horizon)
+	s.checkpoints.widen()
 	var marking *expiry.Marking
 	var edition uint64
 	if swept.Orphans, err = s.discardOrphans(sweep); err != nil {
@@ -128,7 +129,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 		}
 	}
 	if err == nil || errors.Is(err, ErrFull) {
-		err = errors.Join(err, s.Reclaim(ctx, tally.Tracer{}))
+		err = errors.Join(err, s.Reclaim(ctx, new(tally.Tracer)))
 	}
 	return swept, err
 }

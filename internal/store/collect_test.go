@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"log/slog"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,9 +93,13 @@ func TestAPowerCutInCollectKeepsWhatThePolicySays(t *testing.T) {
 			must(t, s.checkpoints.take())
 		}
 		sweep := sweepTo(w.now(), 3)
-		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 20, 200)), seed)
+		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 20, 60, 200)), seed)
 		collect(t, s, sweep)
-		after := w.open(cmp.Or(cut.happened(), fs.Crash(nil)))
+		var logged bytes.Buffer
+		o := w.options(cmp.Or(cut.happened(), fs.Crash(nil)))
+		o.Log = slog.New(slog.NewTextHandler(&logged, nil))
+		after := open(t, o)
+		w.equal("a rebuild, and the head", []any{strings.Contains(logged.String(), "rebuilt"), after.Head()}, []any{false, s.Head()})
 		w.judgeCollection(after, sweep)
 		collect(t, after, sweep)
 		w.equal("what is left", after.Expiry(), s.Expiry())

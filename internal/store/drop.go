@@ -66,22 +66,40 @@ func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, err
 // DroppedBefore returns the greatest Before of any Drop, even one that took nothing. It outlives the index.
 func (s *Store) DroppedBefore() uint64 { return s.droppedBefore.Load() }
 
-// logDrop tells the log of the last Drop, if it has yet to hear. An index that was
-// committed before that does not match the log, and is rebuilt after a crash. It needs mu.
-func (c *checkpoints) logDrop() error {
+// proposeDrop prepares the log for the last Drop, if it has yet to hear, and returns the serial that an index must be committed with.
+// After a crash, the log then follows the index. It needs mu.
+func (c *checkpoints) proposeDrop() (serial uint64, err error) {
 	if c.unlogged == nil {
-		return nil
+		return c.writer.log.Serial(), nil
+	} else if c.proposed != nil {
+		return *c.proposed, nil
 	}
 	var spans []blocklog.Span
-	_, err := c.ranges.refresh() // while the ids are still in their table
+	_, err = c.ranges.refresh() // while the ids are still in their table
 	if err == nil {
 		err = c.ranges.read(func(p tally.Pinned) (err error) { spans, err = p.Ledger.Spans(c.unlogged.Seqs); return err })
 	}
 	if err == nil {
-		err = c.health.judgeWrite(c.writer.log.Drop(spans, c.unlogged.Before))
+		serial, err = c.writer.log.Propose(spans, c.unlogged.Before)
 	}
 	if err == nil {
-		c.unlogged = nil
+		c.proposed = &serial
+	}
+	return serial, c.health.judgeWrite(err)
+}
+
+// logDrop carries out the last Drop in the log, if that is yet to be done. It comes after the index's commit, unless
+// the disk has no room for that. A crash then costs a rebuild. It needs mu.
+func (c *checkpoints) logDrop() error {
+	if c.unlogged == nil {
+		return nil
+	}
+	_, err := c.proposeDrop()
+	if err == nil {
+		err = c.health.judgeWrite(c.writer.log.Adopt())
+	}
+	if err == nil {
+		c.unlogged, c.proposed = nil, nil
 	}
 	return err
 }

@@ -173,7 +173,7 @@ func TestACollectionMakesRoomOnADiskThatHasNone(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()
 	s, claims := open(t, Options{FS: fs, Dir: "data", Signers: w}), w.loners(1500, 30_000)
 	ingest(t, s, claims...)
-	eventually(t, s.health.reserved.Load)
+	eventually(t, func() bool { return s.health.reserved.Load() > 0 })
 	fs.SetCapacity(fs.Used())
 	late := w.loners(1, 10)
 	for range 2 { // the reserve is not for claims

@@ -100,7 +100,7 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 			}
 			w.expire(t, s, withAncestors(kept), func() []*made { return w.episode(10) })
 			w.check(s, w.claims)
-			must(t, s.Reclaim(t.Context(), tally.Tracer{}))
+			must(t, s.Reclaim(t.Context(), new(tally.Tracer)))
 			w.check(s, w.claims)
 			w.checkSurvey(t, s)
 			w.equal("findings", int(s.Stats().Findings), len(w.oracle(w.claims).findings))
@@ -241,7 +241,7 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 					}
 				}
 				w.expire(t, s, before.deciders(kept), func() []*made { return nil })
-				must(t, s.Reclaim(t.Context(), tally.Tracer{}))
+				must(t, s.Reclaim(t.Context(), new(tally.Tracer)))
 				after := w.oracle(w.claims)
 				for id, was := range before.findings {
 					is, _, err := s.Finding(id)

@@ -71,7 +71,7 @@ type health struct {
 
 	logBytes  func() int64
 	reserving sync.Mutex
-	reserved  atomic.Bool
+	reserved  atomic.Int64 // bytes
 
 	probing sync.Mutex
 }

@@ -133,6 +133,9 @@ func (s *Store) openFiles() (err error) {
 func (s *Store) assemble() error {
 	o := &s.options
 	h, tallyMeta, err := s.loadHead()
+	if err == nil {
+		err = s.log.Settle(h.LogSerial)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,9 +12,10 @@ import (
 // fills. It then takes no claims until it has the reserve back, so the room serves
 // for the records that end the trouble, and for collecting.
 const (
-	reserveName   = "reserve"
-	reserveBytes  = 2 << 20
-	leastReserved = 1 << 20 // bytes of log
+	reserveName = "reserve"
+	// The reserve grows in pieces, by one for each so many of log. The list of dropped records takes less than that.
+	reserveBytes, logPerReserve = 2 << 20, 128
+	leastReserved               = 1 << 20 // bytes of log
 
 	probeName = "probe.tmp"
 	// probeBytes is more than the writer appends at once.
@@ -28,26 +29,34 @@ func (h *health) keepReserve() error {
 	if !h.wantsReserve() {
 		return nil
 	}
-	err := disk.Fill(h.fs, filepath.Join(h.dir, reserveName), reserveBytes)
-	h.reserved.Store(err == nil)
+	size := h.reserveWanted()
+	err := disk.Fill(h.fs, filepath.Join(h.dir, reserveName), size)
+	if err != nil {
+		size = 0
+	}
+	h.reserved.Store(size)
 	return err
 }
 
-func (h *health) wantsReserve() bool { return !h.reserved.Load() && h.logBytes() >= leastReserved }
+func (h *health) reserveWanted() int64 {
+	if log := h.logBytes(); log >= leastReserved {
+		return (1 + log/logPerReserve/reserveBytes) * reserveBytes
+	}
+	return 0
+}
+
+func (h *health) wantsReserve() bool { return h.reserved.Load() < h.reserveWanted() }
 
 func (h *health) giveUpReserve() {
 	h.reserving.Lock()
 	defer h.reserving.Unlock()
-	h.reserved.Store(false)
+	h.reserved.Store(0)
 	_ = h.fs.Remove(filepath.Join(h.dir, reserveName)) // there may be none
 }
 
 // tryDisk returns why the disk would not take the writes of a working store, or nil.
 func (h *health) tryDisk() error {
-	needed := uint64(probeBytes)
-	if h.wantsReserve() {
-		needed += reserveBytes
-	}
+	needed := uint64(probeBytes + max(0, h.reserveWanted()-h.reserved.Load()))
 	if free, err := h.fs.Free(h.dir); err == nil && free < needed {
 		return syscall.ENOSPC // without taking the little that there is
 	}

@@ -55,11 +55,14 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *roaring64.Bitmap) (*DropP
 		}
 		return true
 	})
-	for i := touched.Iterator(); i.HasNext() && err == nil; {
-		finding := i.Next()
-		h, headErr := ix.Head(finding)
-		if err = cmp.Or(headErr, ctx.Err()); err != nil {
-			break
+	if err != nil {
+		return nil, err
+	}
+	// A finding without a head has one claim.
+	p.dead = touched
+	listErr := ix.eachHead(touched.Minimum(), touched.Maximum()+1, func(finding uint64, h *Head) bool {
+		if !touched.Contains(finding) {
+			return true
 		}
 		speaker, lives := h.Speaker, stays(h.Speaker)
 		if !lives && (h.Thinned() || stays(h.Last) || marked.Contains(finding)) {
@@ -67,11 +70,25 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *roaring64.Bitmap) (*DropP
 		}
 		if lives {
 			p.thin = append(p.thin, thinning{finding, speaker})
-		} else {
-			p.dead.Add(finding)
+			p.dead.Remove(finding)
 		}
-	}
-	return p, err
+		err = cmp.Or(err, ctx.Err())
+		return err == nil
+	})
+	return p, cmp.Or(err, listErr)
+}
+
+// eachHead calls fn for the findings of [from, to) that have had several claims, until it returns false.
+func (ix *Index) eachHead(from, to uint64, fn func(finding uint64, h *Head) bool) (err error) {
+	var h Head
+	scanErr := ix.heads.Scan(seqKey(nil, from), seqKey(nil, to), func(key, value []byte) bool {
+		if len(key) != 8 { // a base
+			return true
+		}
+		h, err = parseHead(seqOfKey(key), value, true)
+		return err == nil && fn(seqOfKey(key), &h)
+	})
+	return cmp.Or(err, scanErr)
 }
 
 // speaker returns a finding's first observation or derivation that is not doomed.

@@ -4,20 +4,35 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Tracer says what the index keeps for whom, so that the room of dropped claims can be taken back.
-type Tracer struct{}
+// One serves one Reclaim, during which nothing is dropped.
+type Tracer struct {
+	// outliving is the findings that live though their first claim has gone. It spares a look at each one's head.
+	outliving *roaring64.Bitmap
+}
 
 // Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
-func (Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
+func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	ix := Read(p)
-	dead := func(finding uint64) bool {
-		var err error
-		return !ix.lives(finding, &err) && err == nil
+	if t.outliving == nil {
+		outliving := roaring64.New()
+		if ix.eachHead(0, ix.held.Whole, func(finding uint64, h *Head) bool {
+			if h.Speaker != finding && !ix.held.WasDropped(h.Speaker) {
+				outliving.Add(finding)
+			}
+			return true
+		}) != nil {
+			return nil
+		}
+		t.outliving = outliving
 	}
+	dead := func(finding uint64) bool { return ix.held.WasDropped(finding) && !t.outliving.Contains(finding) }
 	allDead := func(b Block) bool {
 		for l := range b.All {
 			if !dead(l.Finding()) {
@@ -72,7 +87,7 @@ func (ix *Index) lacks(block uint64, kind listKind, verdict uint32) bool {
 }
 
 // Extents names the notes and lineage records that a claim wrote or refers to.
-func (Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, size uint64)) error {
+func (*Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, size uint64)) error {
 	ix := Read(p)
 	r, err := ix.Row(seq)
 	if err != nil {
