@@ -89,9 +89,13 @@ still was not. A profile put 47% of it in the client, which decoded each request
 ## Two real scanners
 
 Flawfinder 2.0.19 and Trivy (secrets and Dockerfile checks, with no database) scanned two checkouts of a small tree, one with a line added.
-Trivy's six results met. Two of Flawfinder's four met. The other two are equal lines with one fingerprint, which are parted by position and so
-split when they move: the price named above. With an absolute path Flawfinder's report needs `--root`, and says so. Trivy's token was masked, and so
+Trivy's six results met. Two of Flawfinder's four met. The other two are equal lines with one fingerprint, which were parted by position and so
+split when they moved. With an absolute path Flawfinder's report needs `--root`, and says so. Trivy's token was masked, and so
 were the word `GitHub` and a link. Semgrep was not to be had, and Grype needs its database, so only its public sample was read.
+
+That split was a wrong count, so a fingerprint's twins are now parted by their order and their total, as `1/2` and `2/2`. The total answers the
+objection to order alone: when one is fixed the rest are renamed, and none inherits its count. What is left is one twin fixed and another added
+between two scans, which no report can tell from a move. This is held by a test on made-up reports; Flawfinder was not run again.
 
 ## Where the specification and real files part
 

@@ -1,10 +1,13 @@
 package sarif
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -16,7 +19,12 @@ type identity struct {
 	// details are left out of the subject because they change while the bug stays
 	// the same. They are added only to part two results of one run.
 	details [4]string
+	// fingerprinted is set if the subject follows the code when its lines move.
+	fingerprinted bool
 }
+
+// positionDetail is the place of a result's position among its details.
+const positionDetail = 0
 
 // identify names a result by its project, tool, rule and place. With no location,
 // the place is the result's target.
@@ -42,7 +50,7 @@ func identify(tool, rule string, res *result, spots []spot, target file, request
 			position, logical = "", ""
 		}
 	} else if hash := fingerprint(tool, res); hash != "" {
-		position = "#" + hash
+		position, id.fingerprinted = "#"+hash, true
 	}
 	if first.path != "" && position != "" {
 		logical = ""
@@ -76,13 +84,44 @@ func separate(ids []*identity) {
 		for first, group := range groups {
 			group = append(group, first)
 			ids = append(ids, group...)
-			if differ(group, detail) {
-				for _, id := range group {
-					id.subject = words(id.subject, brief(id.details[detail]))
-				}
+			if !differ(group, detail) {
+				continue
+			}
+			if detail == positionDetail && first.fingerprinted {
+				numberPositions(group)
+			}
+			for _, id := range group {
+				id.subject = words(id.subject, brief(id.details[detail]))
 			}
 		}
 	}
+}
+
+// numberPositions replaces each position by its order among the group's, such as 2/3, which stays the same when
+// the lines move. The total is there so that no result takes over the count of one that has been fixed.
+func numberPositions(group []*identity) {
+	slices.SortFunc(group, func(a, b *identity) int {
+		return comparePositions(a.details[positionDetail], b.details[positionDetail])
+	})
+	order := map[string]int{}
+	for _, id := range group {
+		if position := id.details[positionDetail]; order[position] == 0 {
+			order[position] = len(order) + 1
+		}
+	}
+	for _, id := range group {
+		id.details[positionDetail] = fmt.Sprintf("%d/%d", order[id.details[positionDetail]], len(order))
+	}
+}
+
+// comparePositions goes number by number, and takes a longer one to be greater.
+func comparePositions(a, b string) int {
+	numbers := func(position string) []string {
+		return strings.FieldsFunc(position, func(r rune) bool { return strings.ContainsRune(":-+@", r) })
+	}
+	return cmp.Or(slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {
+		return cmp.Or(cmp.Compare(len(x), len(y)), strings.Compare(x, y))
+	}), strings.Compare(a, b))
 }
 
 func differ(group []*identity, detail int) bool {

@@ -163,6 +163,28 @@ func TestDifferentBugsHaveDifferentSubjects(t *testing.T) {
 	}
 }
 
+func TestResultsWithOneFingerprintFollowTheirLines(t *testing.T) {
+	on := func(lines ...string) []string {
+		var results []string
+		for _, line := range lines {
+			results = append(results, hit("R", "a.c", `"startLine": `+line, `"fingerprints": {"context/v1": "f00d"}`))
+		}
+		return of(results...).subjects(t)
+	}
+	before := on("7", "9", "80")
+	if moved := on("9", "11", "100"); !slices.Equal(moved, before) {
+		t.Errorf("moving the lines makes %q of %q", moved, before)
+	}
+	if mixed := on("80", "7", "9", "7"); !slices.Equal(mixed, []string{before[2], before[0], before[1], before[0]}) {
+		t.Errorf("another order and a repeat make %q of %q", mixed, before)
+	}
+	for i, subject := range on("7", "78") { // the first was fixed
+		if at := slices.Index(before, subject); at >= 0 && at != i+1 {
+			t.Errorf("%q has passed from one bug to another", subject)
+		}
+	}
+}
+
 func TestAmbiguousReportsNameTheFlag(t *testing.T) {
 	good := hit("R", "a.c", line7)
 	for flag, scans := range map[string][]scan{
