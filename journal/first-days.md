@@ -82,7 +82,7 @@ These held:
 
 | What was hit | Change |
 | --- | --- |
-| The half of a claim's id after the dash passed as a file's hash, so an echo could count. | Refused, if it is one of the first 256 claims of the finding that is joined. An index by hash would be exact, but every claim on every node would pay for it, and an echo raises only the finding that it joins. |
+| The half of a claim's id after the dash passed as a file's hash, so an echo could count. | Refused, if it is that of any claim in the finding that is joined. An index by hash would cost every claim on every node, and an echo raises only the finding that it joins. A first fix tried the hash with the times of the first 256 claims, and so missed later ones and any whose clock had been moved. Now the node goes over the two bytes of each hash that search keeps, and remembers them for the next publish. |
 | `--since 2d` and `--at-least 7d` were refused. MCP's `since` took only a time, and a model has no clock. | Days are a unit, and MCP takes an age. A date alone is still refused: `void` cannot be undone, and a date has no zone. |
 | The page's short ids opened nothing on the command line. | `show` and `explain` take them. |
 | `--claims 200,000,000`, as the docs print it, gave `strconv.ParseInt`. A node that was catching up told commands to "pass stale=true", and then to pass `--stale`. | Each says once what to type. |

@@ -2,8 +2,11 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"tallowreach.example/echomem/client"
 )
 
 func TestATokenInAnyTextIsRefusedAndNotRepeated(t *testing.T) {
@@ -47,5 +50,24 @@ func TestEvidenceThatIsOnlyIDsIsNoObservation(t *testing.T) {
 		`{"sha256":"OWN"}`, `{"uri":"s3://by-hash/OWN"}`,
 	} {
 		equal(t, evidence, post(`"kind":"observe"`, evidence).status, 201)
+	}
+}
+
+func TestTheHashOfAnyClaimInTheFindingIsNoEvidence(t *testing.T) {
+	n := newTestNode(t)
+	first := n.publish(n.bob, observe("s", "v"))
+	cite := func(id string) rawReply {
+		_, hash, _ := strings.Cut(id, "-")
+		return n.post("/v1/claims", `{"kind":"observe","subject":"s","verdict":"v","evidence":[{"sha256":"`+hash+`"}]}`)
+	}
+	for range 2 { // the second time, the node has to notice the claims that came since
+		equal(t, "a batch", n.post("/v1/claims/batch", toJSON(batchRequest{slices.Repeat([]client.Request{relay(first.ID)}, 300)})).status, 200)
+		late := n.publish(n.cat, observe("s", "v"))
+		backdated := relay(late.ID)
+		backdated.At = first.At // so its id's clock is not its time
+		for _, id := range []string{first.ID, late.ID, n.publish(n.cat, backdated).ID} {
+			wantProblem(t, cite(id), 422, "evidence")
+		}
+		equal(t, "a hash that only starts alike", cite(late.ID[:21]+strings.Repeat("0", 60)).status, 201)
 	}
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -81,28 +80,6 @@ func (q *Queries) HasFinding(id claim.FindingID) (bool, error) {
 	return answer(context.Background(), q, func(v *view) (bool, error) {
 		_, found, err := v.ix.Find(&id)
 		return found, err
-	})
-}
-
-// hashesTried bounds HasHash. An echo matters while a count is low, which is among a finding's first claims.
-const hashesTried = 256
-
-// HasHash reports whether one of a finding's first claims has a hash, the half of its id after the dash.
-// No index goes by hashes alone, so it tries the hash with each claim's time.
-func (q *Queries) HasHash(id claim.FindingID, hash [sha256.Size]byte) (bool, error) {
-	return answer(context.Background(), q, func(v *view) (held bool, err error) {
-		finding, found, err := v.ix.Find(&id)
-		if !found || err != nil {
-			return false, err
-		}
-		tried := 0
-		walkErr := v.ix.EachInFinding(finding, 0, func(r *tally.Row) bool {
-			candidate := claim.MakeID(r.At, hash)
-			_, held, err = v.SeqOf(&candidate)
-			tried++
-			return !held && err == nil && tried < hashesTried
-		})
-		return held, cmp.Or(err, walkErr)
 	})
 }
 

@@ -50,6 +50,7 @@ type Queries struct {
 	// What readers work out for each other. The writer knows nothing of these.
 	dossiers    dossiers
 	filters     filters
+	tagLists    tagLists
 	withholding withholding
 	touched     touched
 }

@@ -20,6 +20,12 @@ func (w *Writer) appendTags(entries []*Entry) {
 	w.tags.Append(w.scratch)
 }
 
+// Tag returns the start of a held claim's hash.
+func (ix *Index) Tag(seq uint64) (tag [TagSize]byte, err error) {
+	err = ix.tags.ReadAt(tag[:], seq*TagSize)
+	return tag, err
+}
+
 // EachTagged calls fn for the claims whose hash starts with a tag, until it returns false.
 func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
 	return ix.scan(ix.tags, TagSize, 0, ix.Claims(), tagsInRead, func(first uint64, tags []byte) bool {
