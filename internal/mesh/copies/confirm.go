@@ -156,7 +156,7 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	p := c.peers[i]
 	q, held := p.asked[0], msg.Held
 	p.asked = slices.Delete(p.asked, 0, 1)
-	c.links.NoteLate(c.links.Now() - q.at)
+	c.slowest.Note(c.links.Now(), c.links.Now()-q.at)
 	c.holders[l.Peer().Name] = l.Hello().Process
 	stuck := false
 	for _, part := range q.parts {

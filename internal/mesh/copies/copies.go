@@ -72,6 +72,8 @@ type Copies struct {
 	requests  []*Request
 	peers     []*peer
 	dialledAt time.Duration
+	// slowest is how long recent answers took. A slow disk lengthens that, and says nothing of how soon waves come.
+	slowest links.Lateness
 	// manyHosts is set if the roster of hostsOf has a node on another host.
 	manyHosts bool
 	hostsOf   *roster.Roster

@@ -84,7 +84,7 @@ func (c *Copies) ask(r *Request, uplink *links.Link) {
 	if best == nil || best.refused > 1 {
 		c.dial(r)
 	}
-	if r.dueAt = c.links.After(c.links.Patience(hedge)); best == nil {
+	if r.dueAt = c.links.After(c.patience(hedge)); best == nil {
 		r.dueAt = c.links.After(retryAfter)
 		return
 	}
@@ -122,7 +122,12 @@ func (c *Copies) unresponsive(p *peer) bool {
 	} else if len(p.waiting) == 0 {
 		return false
 	}
-	return c.links.Now() >= since+c.links.Patience(hedge)
+	return c.links.Now() >= since+c.patience(hedge)
+}
+
+// patience stretches a wait, so that a slow peer is not taken for a silent one.
+func (c *Copies) patience(usual time.Duration) time.Duration {
+	return max(c.links.Patience(usual), usual+2*c.slowest.At(c.links.Now()))
 }
 
 // worth prefers a node in this one's tree, and of those a sibling. Both holders send a claim up, so the node at which
@@ -139,7 +144,7 @@ func (c *Copies) worth(rank int, members roster.Set) int {
 
 // dial dials a random one of the best peers that suit r.
 func (c *Copies) dial(r *Request) {
-	gap := c.links.Patience(dialEvery)
+	gap := c.patience(dialEvery)
 	if r.handover {
 		gap *= 10
 	}

@@ -3,9 +3,9 @@ package links
 import "time"
 
 const (
-	// maxLate caps how late the lab is taken to be, which halves every lateHalfLife.
+	// maxLate caps a Lateness, which halves every lateHalfLife.
 	maxLate      = time.Second
-	lateHalfLife = 5 * time.Second
+	lateHalfLife = 3 * time.Second
 	// maxDrift is the most that two nodes' monotonic clocks differ in rate, as one part in so many.
 	maxDrift = 2000
 )
@@ -47,15 +47,24 @@ func (t *Table) Jitter(d time.Duration) time.Duration {
 	return d*3/4 + time.Duration(t.Rand.Int64N(int64(d/2)+1))
 }
 
-// NoteLate records that something which did come was late by d.
-func (t *Table) NoteLate(d time.Duration) {
-	if d = min(d, maxLate); d > t.Late() {
-		t.late, t.lateAt = d, t.now
+// Lateness is the worst of some recent delays.
+type Lateness struct{ worst, at time.Duration }
+
+// Note records that something which did come was late by d.
+func (l *Lateness) Note(now, d time.Duration) {
+	if d = min(d, maxLate); d > l.At(now) {
+		*l = Lateness{d, now}
 	}
 }
 
-// Late returns the worst recent lateness.
-func (t *Table) Late() time.Duration { return t.late >> ((t.now - t.lateAt) / lateHalfLife) }
+// At returns what is left of it at a moment.
+func (l *Lateness) At(now time.Duration) time.Duration { return l.worst >> ((now - l.at) / lateHalfLife) }
+
+// NoteLate records that a timer or a frame was late by d.
+func (t *Table) NoteLate(d time.Duration) { t.late.Note(t.now, d) }
+
+// Late returns the worst recent lateness of either.
+func (t *Table) Late() time.Duration { return t.late.At(t.now) }
 
 // Patience stretches a wait by the recent lateness, so that a slow peer is not taken for a silent one.
 func (t *Table) Patience(usual time.Duration) time.Duration { return usual + 2*t.Late() }

@@ -68,8 +68,8 @@ type Table struct {
 
 	out Output
 	// wake is the Wake of the last Output.
-	now, wake    time.Duration
-	late, lateAt time.Duration
+	now, wake time.Duration
+	late      Lateness
 }
 
 // New returns a Table with no links.

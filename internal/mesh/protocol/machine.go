@@ -96,13 +96,14 @@ func New(now time.Duration, c Config) *Machine {
 // observe starts every input, so nothing is answered after a pause before the pause is seen. It reads the log before
 // the records, which then include those that its claims need.
 func (m *Machine) observe(now time.Duration) {
-	if gap := m.links.Tick(now); gap > Pause {
+	gap := m.links.Tick(now)
+	if gap > Pause {
 		m.links.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
 		m.links.DropAll("this node was paused")
 		m.disk.restart()
 		m.horizons.Forget()
 	}
-	if m.spread.Follow(); m.links.Follow() {
+	if m.spread.Follow(gap); m.links.Follow() {
 		m.tree.Follow()
 		m.coverage.Follow(now, m.links.Roster())
 	}
@@ -120,7 +121,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	if m.disk.advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
-	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.links.Late() < spread.LagGoal/2
+	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.refuse == 0 && m.links.Late() < spread.MaxLag/2
 	if m.inTree() {
 		m.tree.Search(settled)
 	}

@@ -25,14 +25,12 @@ type linkLag struct {
 	nodes int
 }
 
-// noteFrame sees a link come out of a stall. A queue grows no faster than time passes, so the frames which waited out
-// the stall, and are now read at once, add little.
-func (s *Spread) noteFrame(st *stream) {
-	now := s.links.Now()
-	if now > st.frameAt+stalled {
+// forgiveStall starts a link's lag afresh if the link, or this node, has stood still since a moment. A queue grows no
+// faster than time passes, so the frames which waited out the stall, and are now read at once, add little.
+func (s *Spread) forgiveStall(st *stream, since time.Duration) {
+	if now := s.links.Now(); now > since+stalled {
 		st.lag = linkLag{heardAt: now, nodes: st.lag.nodes}
 	}
-	st.frameAt = now
 }
 
 func (s *Spread) noteLag(st *stream, mark links.Heard) {
@@ -70,11 +68,11 @@ func (s *Spread) lagFor(st *stream) time.Duration {
 	return s.Lag()
 }
 
-// Lag returns the lab's lag, or this node's own if that is more.
+// Lag returns the lab's lag, and what news of it has queued on the way here. That part tells of a growing queue soonest.
 func (s *Spread) Lag() time.Duration {
 	for _, st := range s.streams {
 		if st.up && s.measured(st) {
-			return max(st.lag.told, st.lag.waited)
+			return st.lag.told + st.lag.waited
 		}
 	}
 	return s.lagBelow()

@@ -60,8 +60,14 @@ func New(t *links.Table, log Log, host Host) *Spread {
 	return &Spread{links: t, host: host, log: tail{Log: log, head: log.Head()}}
 }
 
-// Follow takes up what the log has gained.
-func (s *Spread) Follow() { s.log.follow(s.links.Now()) }
+// Follow takes up what the log has gained in the time since the last input.
+func (s *Spread) Follow(elapsed time.Duration) {
+	now := s.links.Now()
+	s.log.follow(now)
+	for _, st := range s.streams {
+		s.forgiveStall(st, now-elapsed)
+	}
+}
 
 // Head returns the log's length as of the present input.
 func (s *Spread) Head() uint64 { return s.log.head }
@@ -119,8 +125,8 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 	if st.frameAt == 0 {
 		st.peerStart = frame.Gap
 	}
-	s.noteFrame(st)
-	st.peerGap = frame.Gap
+	s.forgiveStall(st, st.frameAt)
+	st.frameAt, st.peerGap = s.links.Now(), frame.Gap
 	l.Need(frame.Gap)
 	if len(frame.Blocks) == 0 {
 		s.received(st, frame)

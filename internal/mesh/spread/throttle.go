@@ -6,17 +6,20 @@ import (
 )
 
 const (
-	// LagGoal is the lag at which an overloaded lab is held.
-	LagGoal = 500 * time.Millisecond
+	// A lab is overloaded from a lag of MaxLag, and is then held at lagGoal until it takes all publishes again.
+	MaxLag  = 500 * time.Millisecond
+	lagGoal = 350 * time.Millisecond
+	// steepness is the power of the lag by which the share falls. A queue is longer than those who leave it have waited.
+	steepness = 1.5
 	// settling is how long the throttle takes to follow a change in the load.
-	settling = 5 * time.Second
+	settling = 8 * time.Second
 	// leastShare keeps enough claims flowing for the lag to be measured, and bounds the time to recover.
 	leastShare = 0.02
 )
 
 // Throttle works out the share of publishes to take. News of the lag comes through the very queues that it measures,
 // a second or two late. So taking all below some lag and none above it would swing between too many and too few.
-// The share falls at once in proportion to the lag, and beneath that moves slowly to what the lab can bear.
+// The share falls at once as the lag grows, and beneath that moves slowly to what the lab can bear.
 type Throttle struct {
 	// cut is the slow part, as the logarithm of the share that it takes.
 	cut float64
@@ -26,10 +29,10 @@ type Throttle struct {
 // Share returns the share to take at a lag.
 func (t *Throttle) Share(now, lag time.Duration) float64 {
 	elapsed := min(now-t.at, time.Second)
-	if t.at = now; lag <= LagGoal && t.cut == 0 {
+	if t.at = now; lag <= MaxLag && t.cut == 0 {
 		return 1
 	}
-	excess := math.Log(float64(max(lag, LagGoal/10)) / float64(LagGoal))
+	excess := math.Log(float64(max(lag, lagGoal/10)) / float64(lagGoal))
 	t.cut = min(0, max(t.cut-excess*elapsed.Seconds()/settling.Seconds(), math.Log(leastShare)))
-	return max(leastShare, math.Exp(t.cut-max(0, excess)))
+	return max(leastShare, math.Exp(t.cut-steepness*max(0, excess)))
 }

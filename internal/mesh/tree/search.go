@@ -10,7 +10,7 @@ import (
 
 const (
 	// grace is how long after its next frame was due an uplink is taken to be silent.
-	grace = 200 * time.Millisecond
+	grace = 120 * time.Millisecond
 	// dialHedge is how long one dial may go unanswered before another peer is dialled beside it.
 	dialHedge = 50 * time.Millisecond
 	// searchPause separates passes over the lower ranks.
@@ -76,7 +76,7 @@ func (t *Tree) dialCandidates() {
 	}
 	for len(s.candidates) > 0 && t.links.Due(s.nextDial) {
 		if t.dial(s.candidates[0]) {
-			s.nextDial = t.links.After(t.links.Patience(dialHedge))
+			s.nextDial = t.links.After(dialHedge + t.links.Late()/2)
 		}
 		if s.candidates = s.candidates[1:]; len(s.candidates) == 0 {
 			s.nextPass = t.links.After(t.links.Jitter(searchPause))
