@@ -54,6 +54,7 @@ type Table struct {
 	failure error
 	// healUntil is when the last sign of a heal's progress gets too old.
 	healUntil time.Duration
+	members   roster.Set
 
 	verdict Verdict
 	stale   bool

@@ -62,13 +62,16 @@ type tally struct {
 	members int
 }
 
-// Judge returns the present verdict. Members is this node's tree.
-func (t *Table) Judge(now time.Duration, members roster.Set) *Verdict {
+// SetMembers takes the nodes in this one's tree.
+func (t *Table) SetMembers(members roster.Set) { t.members, t.stale = members, true }
+
+// Judge returns the present verdict.
+func (t *Table) Judge(now time.Duration) *Verdict {
 	if !t.stale && now < t.verdict.Until {
 		return &t.verdict
 	}
 	v := Verdict{Until: now + Lifetime}
-	n := t.count(now, members, &v)
+	n := t.count(now, &v)
 	wasReady := t.verdict.Ready
 	switch {
 	case t.failure != nil:
@@ -93,7 +96,7 @@ func (t *Table) Judge(now time.Duration, members roster.Set) *Verdict {
 func enough(some, all int) bool { return 100*some >= readyPercent*all }
 
 // count fills in what v says of watermarks.
-func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tally) {
+func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 	for rank := range t.entries {
 		e, self := &t.entries[rank], rank == t.roster.Rank
 		covered := self || e.covered(now)
@@ -117,7 +120,7 @@ func (t *Table) count(now time.Duration, members roster.Set, v *Verdict) (n tall
 		} else if !self && e.at < t.since {
 			n.unmet++
 		}
-		if members.Has(rank) {
+		if t.members.Has(rank) {
 			n.members++
 		}
 	}

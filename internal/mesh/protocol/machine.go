@@ -113,6 +113,7 @@ func (m *Machine) observe(now time.Duration) {
 func (m *Machine) Advance(now time.Duration) links.Output {
 	m.observe(now)
 	if before := m.tree.Members(); m.tree.Count() {
+		m.coverage.SetMembers(m.tree.Members())
 		if m.spread.Announce(); m.coverage.Admitted() {
 			m.rounds.Joined(before, m.tree.Members())
 		}
@@ -133,11 +134,11 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	m.copies.Advance(m.tree.Uplink())
 	m.spread.Advance(m.tree.Leads())
 	m.links.Advance()
-	lag := m.spread.Lag()
+	lag, queued := m.spread.Lag()
 	if m.coverage.Healing(now) > 0 || m.repair.Busy() {
-		lag = 0 // a backlog slows every node, and fewer publishes would hardly help
+		lag, queued = 0, 0 // a backlog slows every node, and fewer publishes would hardly help
 	}
-	m.refuse = 1 - m.throttle.Share(now, lag)
+	m.refuse = 1 - m.throttle.Share(now, lag, queued)
 	m.links.Due(min(m.verdict.Until, now+Pause/5)) // so that any long gap between inputs is a pause
 	return m.links.Output()
 }
@@ -146,7 +147,7 @@ func (m *Machine) inTree() bool { return !m.noTree && m.disk.writable() }
 
 // judge brings the verdict up to date.
 func (m *Machine) judge() {
-	v, was := m.coverage.Judge(m.links.Now(), m.tree.Members()), &m.verdict
+	v, was := m.coverage.Judge(m.links.Now()), &m.verdict
 	if v.Ready && !was.Ready {
 		m.links.Log.Info("ready", "connected", v.Connected)
 	} else if !v.Ready && was.Ready {

@@ -19,8 +19,8 @@ const (
 )
 
 type linkLag struct {
-	// waited is how long the peer's last mark queued, and told the lag that it gave. It came at heardAt.
-	waited, told, heardAt time.Duration
+	// waited is how long the peer's last mark queued, and told and above its Lag and Queued. It came at heardAt.
+	waited, told, above, heardAt time.Duration
 	// nodes is the size of a child's subtree.
 	nodes int
 }
@@ -36,7 +36,7 @@ func (s *Spread) forgiveStall(st *stream, since time.Duration) {
 func (s *Spread) noteLag(st *stream, mark links.Heard) {
 	now, last := s.links.Now(), st.lag
 	waited := min(mark.Waited, last.waited+now-last.heardAt)
-	st.lag = linkLag{waited, mark.Lag, now, max(1, roster.Set(mark.Members).Len())}
+	st.lag = linkLag{waited, mark.Lag, mark.Queued, now, max(1, roster.Set(mark.Members).Len())}
 	s.links.NoteLate(waited)
 }
 
@@ -61,19 +61,19 @@ func (s *Spread) lagBelow() time.Duration {
 }
 
 // lagFor returns what a mark on st says of lag.
-func (s *Spread) lagFor(st *stream) time.Duration {
+func (s *Spread) lagFor(st *stream) (lag, queued time.Duration) {
 	if st.up {
-		return st.lag.waited + s.lagBelow()
+		return st.lag.waited + s.lagBelow(), 0
 	}
 	return s.Lag()
 }
 
-// Lag returns the lab's lag, and what news of it has queued on the way here. That part tells of a growing queue soonest.
-func (s *Spread) Lag() time.Duration {
+// Lag returns the lab's lag, and how long the news of it has queued on the way here.
+func (s *Spread) Lag() (lag, queued time.Duration) {
 	for _, st := range s.streams {
 		if st.up && s.measured(st) {
-			return st.lag.told + st.lag.waited
+			return st.lag.told, st.lag.above + st.lag.waited
 		}
 	}
-	return s.lagBelow()
+	return s.lagBelow(), 0
 }

@@ -203,7 +203,8 @@ func (s *Spread) begin(st *stream, marked bool) {
 		st.goal, st.sentAt = s.log.head, now
 		if marked || st.up && s.markIsNear(st) {
 			st.mark, st.markedAt, st.markedHead, st.due, st.news = s.host.Mark(st.link), now, st.goal, false, false
-			st.mark.Next, st.mark.Lag = st.beat, s.lagFor(st)
+			st.mark.Next = st.beat
+			st.mark.Lag, st.mark.Queued = s.lagFor(st)
 		}
 	}
 	s.sendFrame(st)

@@ -8,7 +8,7 @@ import (
 const (
 	// A lab is overloaded from a lag of MaxLag, and is then held at lagGoal until it takes all publishes again.
 	MaxLag  = 500 * time.Millisecond
-	lagGoal = 350 * time.Millisecond
+	lagGoal = 300 * time.Millisecond
 	// steepness is the power of the lag by which the share falls. A queue is longer than those who leave it have waited.
 	steepness = 1.5
 	// settling is how long the throttle takes to follow a change in the load.
@@ -26,13 +26,17 @@ type Throttle struct {
 	at  time.Duration
 }
 
-// Share returns the share to take at a lag.
-func (t *Throttle) Share(now, lag time.Duration) float64 {
+// Share returns the share to take at the lab's lag. How long that news has queued tells of a growing queue sooner. But
+// it differs from node to node, so it is kept out of the slow part, or some would come to refuse for all the others.
+func (t *Throttle) Share(now, lag, queued time.Duration) float64 {
 	elapsed := min(now-t.at, time.Second)
-	if t.at = now; lag <= MaxLag && t.cut == 0 {
+	if t.at = now; lag+queued <= MaxLag && t.cut == 0 {
 		return 1
 	}
-	excess := math.Log(float64(max(lag, lagGoal/10)) / float64(lagGoal))
-	t.cut = min(0, max(t.cut-excess*elapsed.Seconds()/settling.Seconds(), math.Log(leastShare)))
-	return max(leastShare, math.Exp(t.cut-steepness*max(0, excess)))
+	t.cut = min(0, max(t.cut-excess(lag)*elapsed.Seconds()/settling.Seconds(), math.Log(leastShare)))
+	return max(leastShare, math.Exp(t.cut-steepness*max(0, excess(lag+queued))))
+}
+
+func excess(lag time.Duration) float64 {
+	return math.Log(float64(max(lag, lagGoal/10)) / float64(lagGoal))
 }

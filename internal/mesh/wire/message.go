@@ -72,7 +72,8 @@ type Mark struct {
 	// Next is the longest that an uplink will leave its child without a frame.
 	Next time.Duration
 	// Lag is how long claims queue: in the sender's subtree going up, and in the whole lab going down.
-	Lag time.Duration
+	// Queued is how long the last wave queued on its way from the root to the sender.
+	Lag, Queued time.Duration
 	// Members has a bit for each node: of the sender's subtree going up, and of its whole tree going down.
 	Members []byte
 	// Ages has a byte for each node: how long before this moment the sender last held that node's whole log.
@@ -234,6 +235,7 @@ func (m *Mark) fields(c *codec) {
 	c.duration(&m.Healing)
 	c.duration(&m.Next)
 	c.duration(&m.Lag)
+	c.duration(&m.Queued)
 	c.bytes(&m.Members)
 	c.bytes(&m.Ages)
 	c.number(&m.Assumed)
