@@ -14,11 +14,7 @@ const (
 func (t *Table) Tick(now time.Duration) (elapsed time.Duration) {
 	elapsed, t.now = now-t.now, now
 	if stall := now - t.wake; stall > 0 {
-		// This node is late itself, so what its peers have sent meanwhile may be unread.
-		t.NoteLate(stall)
-		for _, l := range t.links {
-			l.heard = min(l.heard+stall, now)
-		}
+		t.NoteLate(stall) // what its peers have sent meanwhile may be unread
 		t.wake = now
 	}
 	return elapsed
@@ -58,7 +54,9 @@ func (l *Lateness) Note(now, d time.Duration) {
 }
 
 // At returns what is left of it at a moment.
-func (l *Lateness) At(now time.Duration) time.Duration { return l.worst >> ((now - l.at) / lateHalfLife) }
+func (l *Lateness) At(now time.Duration) time.Duration {
+	return l.worst >> ((now - l.at) / lateHalfLife)
+}
 
 // NoteLate records that a timer or a frame was late by d.
 func (t *Table) NoteLate(d time.Duration) { t.late.Note(t.now, d) }

@@ -51,9 +51,6 @@ func (h host) Opened(l *links.Link) {
 		}
 		h.repair.Accept(l, kind)
 	}
-	if l.Purpose() == wire.Repair && h.inTree() && (l.Hello().Ready || !h.ready()) {
-		h.tree.Suggest(l)
-	}
 }
 
 // takes reports whether this node can play its part on a link. One that cannot write still serves pulls, and hands over.

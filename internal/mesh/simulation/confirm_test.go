@@ -244,3 +244,39 @@ func TestAHandoverGoesToANewHostEachTime(t *testing.T) {
 		t.Error("a third handover began, with no host left")
 	}
 }
+
+func TestAHolderThatLacksWhatItIsSentIsPassedOver(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20})
+	leaf := w.all[19]
+	leaf.uplink().tamper = func(message wire.Message) wire.Message {
+		if answer, ok := message.(*wire.Confirmed); ok {
+			clear(answer.Held)
+		}
+		return message
+	}
+	w.storedWithin(500*time.Millisecond, leaf.publish())
+}
+
+// The first holder takes the pool, and stops before it has the log.
+func TestAHandoverStartsAgainWithAnotherHolder(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	n, first, second := w.all[2], w.all[0], w.all[1]
+	orphan, done, asked := w.newClaim(n, []int32{w.newClaim(first, nil)}), false, false
+	n.ingest(orphan)
+	first.tamper = func(message wire.Message) wire.Message {
+		if answer, ok := message.(*wire.Confirmed); ok {
+			answer.Level, asked = false, asked || slices.Contains(answer.Held, wire.Pooled)
+		}
+		return message
+	}
+	n.input(func(now time.Duration) { n.machine.Handover(now, nil, func() { done = true }) })
+	w.within(time.Second, "asked", func() error { return unless(asked) })
+	w.run(100 * time.Millisecond)
+	first.kill()
+	w.within(5*time.Second, "handed over", func() error { return unless(done) })
+	if !second.store.waits(orphan) {
+		t.Error("the holder lacks the pool")
+	}
+}

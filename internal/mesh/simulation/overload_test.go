@@ -67,3 +67,46 @@ func TestDistanceIsNotLag(t *testing.T) {
 	atMost(t, "publishes refused", w.refused, 0)
 	w.within(0, "one tree", w.oneTree)
 }
+
+func TestClocksThatDriftAreNotLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 1})
+	for range 3600 {
+		w.all[1].zero += 300 * time.Microsecond
+		w.run(time.Second)
+	}
+	atMost(t, "publishes refused", w.refused, 0)
+}
+
+func TestAnOverloadEndsWithASplit(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	w.all[0].perBlock, w.all[1].perBlock, w.rate = 10*time.Millisecond, 10*time.Millisecond, 400
+	w.within(10*time.Second, "overloaded", func() error { return unless(w.all[1].status().Refuse > 0.7) })
+	w.split(w.isolate(w.all[:1]))
+	w.run(4 * time.Second)
+	atMost(t, "the share refused", w.all[1].status().Refuse, 0.2)
+}
+
+func TestALongOverloadIsHeldAtAShortLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 15})
+	for _, n := range w.all {
+		n.perBlock = 5 * time.Millisecond
+	}
+	w.rate = 800
+	w.run(30 * time.Second)
+	spread, _ := w.measure(20 * time.Second)
+	atMost(t, "p99 to spread", spread, 900*time.Millisecond)
+}
+
+func TestTheBacklogOfAPauseIsNotLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 500})
+	w.all[1].perBlock = 100 * time.Microsecond
+	w.all[1].pause()
+	w.run(3 * time.Second)
+	w.all[1].resume()
+	w.run(3 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
+}

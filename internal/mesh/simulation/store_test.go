@@ -25,6 +25,8 @@ type memStore struct {
 	pool    map[int32]uint64
 	waiters map[int32][]int32
 	full    bool
+	// reads counts the calls of ReadLog.
+	reads int
 	// ingested counts blocks, pooled those that had to wait, and served those read for pulls.
 	ingested, pooled, served int
 }
@@ -143,6 +145,7 @@ func (s *memStore) Runs(dst []store.Run, from uint64) []store.Run {
 }
 
 func (s *memStore) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
+	s.reads++
 	for _, c := range s.log[from:to] {
 		dst = wire.Pack(dst, []claim.Block{s.claim(c).block})
 	}

@@ -45,6 +45,7 @@ type world struct {
 	// trace is a hash of every message delivered, and when.
 	trace uint64
 
+	lab      *identitytest.Lab
 	registry *identity.Registry
 	all      []*node
 	byName   map[string]*node
@@ -113,7 +114,7 @@ func (w *world) enrol() {
 		name := fmt.Sprintf("n%04d", i)
 		keys[name] = lab.AddNode(name, "")
 	}
-	w.registry = lab.Registry()
+	w.lab, w.registry = lab, lab.Registry()
 	byRank := w.registry.View().Nodes()
 	slices.SortFunc(byRank, func(a, b identity.Node) int { return bytes.Compare(a.Rank[:], b.Rank[:]) })
 	var addresses [][]byte

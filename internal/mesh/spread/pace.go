@@ -8,6 +8,10 @@ const (
 	minWave      = time.Millisecond
 	maxWave      = 150 * time.Millisecond
 	fullWaveLoad = 20_000
+	// In a burst a wave leaves once it has about fullWave claims, but no sooner than burstWave. More would save little,
+	// and take longer at every hop.
+	fullWave  = 320
+	burstWave = 60 * time.Millisecond
 	// pushesPerWave limits how often a node passes on its children's claims.
 	pushesPerWave = 5
 
@@ -24,11 +28,16 @@ const (
 	innerMarks = 250 * time.Millisecond
 )
 
-// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
+// usualWave follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
 // little when nodes are few, for then publishing is most of the cost.
-func (s *Spread) waveLength() time.Duration {
+func (s *Spread) usualWave() time.Duration {
 	load := time.Duration(s.log.rate.perSecond() * s.links.Roster().Len())
 	return max(minWave, maxWave*min(load, fullWaveLoad)/fullWaveLoad)
+}
+
+// waveLength is the usual wave, cut short in a burst.
+func (s *Spread) waveLength() time.Duration {
+	return min(s.usualWave(), max(burstWave, fullWave*time.Second/time.Duration(1+s.log.burst.perSecond())))
 }
 
 // newsGap is the least time between marks that only bring news. A larger lab has more news, and more nodes to wake.
@@ -68,7 +77,7 @@ func (s *Spread) tookTurn() {
 
 // pushIsDue has claims go up a few times in a wave, because each frame costs both ends a wake-up.
 func (s *Spread) pushIsDue(st *stream) bool {
-	return st.next < s.log.head && s.links.Due(st.sentAt+s.waveLength()/pushesPerWave)
+	return st.next < s.log.head && s.links.Due(st.sentAt+s.usualWave()/pushesPerWave)
 }
 
 func (s *Spread) markGap() time.Duration {
@@ -83,21 +92,21 @@ func (s *Spread) markIsNear(st *stream) bool {
 	return s.links.Now()-st.markedAt >= s.markGap()*2/3
 }
 
-// rate counts claims over the last whole second and the present one.
+// rate counts claims over the last whole period and the present one.
 type rate struct {
-	second        time.Duration
-	last, present int
+	period, number time.Duration
+	last, present  int
 }
 
 func (r *rate) add(now time.Duration, claims int) {
-	switch second := now / time.Second; second {
-	case r.second:
-	case r.second + 1:
-		*r = rate{second: second, last: r.present}
+	switch number := now / r.period; number {
+	case r.number:
+	case r.number + 1:
+		r.number, r.last, r.present = number, r.present, 0
 	default:
-		*r = rate{second: second}
+		r.number, r.last, r.present = number, 0, 0
 	}
 	r.present += claims
 }
 
-func (r *rate) perSecond() int { return max(r.last, r.present) }
+func (r *rate) perSecond() int { return max(r.last, r.present) * int(time.Second/r.period) }

@@ -57,7 +57,7 @@ type Spread struct {
 
 // New returns a Spread with no links.
 func New(t *links.Table, log Log, host Host) *Spread {
-	return &Spread{links: t, host: host, log: tail{Log: log, head: log.Head()}}
+	return &Spread{links: t, host: host, log: newTail(log)}
 }
 
 // Follow takes up what the log has gained in the time since the last input.

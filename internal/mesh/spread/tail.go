@@ -31,7 +31,8 @@ type tail struct {
 	Log
 	head uint64
 	runs []store.Run
-	rate rate
+	// rate and burst count live claims, over a second and over a tenth of one.
+	rate, burst rate
 	// fresh is the wave that the present input has brought. Its buffer is good until that input's frames are written, so
 	// the children get it from there.
 	fresh span
@@ -39,6 +40,10 @@ type tail struct {
 
 // cursor is a link's place in the log. The claims from next up to goal are due, and gap ends the last that it skipped.
 type cursor struct{ next, goal, gap uint64 }
+
+func newTail(log Log) tail {
+	return tail{Log: log, head: log.Head(), rate: rate{period: time.Second}, burst: rate{period: time.Second / 10}}
+}
 
 func (t *tail) follow(now time.Duration) {
 	live := 0
@@ -52,6 +57,7 @@ func (t *tail) follow(now time.Duration) {
 		}
 	}
 	t.rate.add(now, live)
+	t.burst.add(now, live)
 }
 
 // index returns that of the first run at or after a position.

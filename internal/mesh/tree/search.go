@@ -117,13 +117,6 @@ func (t *Tree) candidates() []int {
 	return ranks
 }
 
-// Suggest has a root try a lower rank that it has just met.
-func (t *Tree) Suggest(l *links.Link) {
-	if rank := t.roster.RankOf(*l.Peer()); t.uplink == nil && rank < t.roster.Rank {
-		t.dial(rank)
-	}
-}
-
 // Ask asks to be adopted, on a link that this node dialled. A ready node never goes beneath one that is catching up,
 // which would hold back every claim whose ancestors it lacks.
 func (t *Tree) Ask(l *links.Link, ready bool) {

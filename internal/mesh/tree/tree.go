@@ -91,11 +91,6 @@ func (t *Tree) Adopt(l *links.Link) bool {
 		t.links.Drop(l, "this node cannot take the child")
 		return false
 	}
-	for _, c := range t.children {
-		if c.link.Peer().Name == l.Peer().Name {
-			t.links.Drop(c.link, "the child has joined again")
-		}
-	}
 	t.forgetClosed()
 	if t.children = append(t.children, &neighbour{link: l}); len(t.children) > maxChildren {
 		t.links.Drop(t.leastNeedy(), "this node has too many children")

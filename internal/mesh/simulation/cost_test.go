@@ -1,0 +1,199 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// streamsFrom counts, for each rank, the Streams that it sends from now on.
+func (w *world) streamsFrom() []int {
+	sent := make([]int, w.nodes)
+	for _, n := range w.all {
+		n.tamper = func(message wire.Message) wire.Message {
+			if _, ok := message.(*wire.Stream); ok {
+				sent[n.rank]++
+			}
+			return message
+		}
+	}
+	return sent
+}
+
+// countConfirmed counts the Confirms that n answers from now on.
+func (n *node) countConfirmed() *int {
+	answers := 0
+	n.tamper = func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Confirmed); ok {
+			answers++
+		}
+		return message
+	}
+	return &answers
+}
+
+// Each frame wakes a node, which costs as much as several claims do.
+func TestABusyLabWakesEachNodeSeldom(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 111, hosts: 111, rate: 1000})
+	w.run(2 * time.Second)
+	sent := w.streamsFrom()
+	w.run(3 * time.Second)
+	for _, n := range w.all[1:11] {
+		// 67 waves to its children, and about 40 frames up.
+		atMost(t, fmt.Sprint("frames a second from rank ", n.rank), sent[n.rank]/3, 115)
+	}
+}
+
+func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30, rate: 1000})
+	for _, n := range w.all {
+		n.perBlock = 30 * time.Microsecond
+	}
+	w.run(time.Second)
+	w.rate = 4000
+	w.after(time.Second, func() { w.rate = 0 })
+	spread, _ := w.measure(time.Second)
+	atMost(t, "p99 to spread", spread, 140*time.Millisecond)
+}
+
+func TestAWaveIsPassedOnWithoutReadingTheLog(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 21, hosts: 21})
+	w.run(5 * time.Second)
+	for range 10 {
+		w.all[0].confirm(w.batch(w.all[0], 200)...)
+		w.run(200 * time.Millisecond)
+	}
+	readers := slices.DeleteFunc(slices.Clone(w.all[1:]), func(n *node) bool { return n.store.reads == 0 })
+	atMost(t, "nodes beside the root that read their logs", len(readers), 1) // its holder of second copies
+}
+
+func TestConfirmsShareAFlush(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 100, hosts: 100, rate: 200})
+	n := w.all[99]
+	n.uplink().slowness, w.window = 2*time.Millisecond, 1000
+	flushes := n.uplink().countConfirmed()
+	var last int32
+	for range 1000 {
+		last = n.publish()
+		w.run(time.Millisecond)
+	}
+	w.storedWithin(100*time.Millisecond, last)
+	atMost(t, "flushes for 1,000 claims", *flushes, 400)
+}
+
+func TestAFirstStartIsQuickAndQuiet(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 300})
+	sent := w.streamsFrom()
+	w.startAll(50 * time.Millisecond)
+	w.within(2200*time.Millisecond, "one tree", w.oneTree)
+	total := 0
+	for _, frames := range sent {
+		total += frames
+	}
+	atMost(t, "frames a node", total/w.nodes, 40)
+}
+
+func TestAFirstStartDoesNotFlap(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := newWorld(t, setup{nodes: 60, seed: *seedFlag + seed})
+		w.delay = func(from, to int) time.Duration { return time.Duration(1+(from+to)%2*40) * time.Millisecond }
+		w.startAll(time.Second)
+		w.within(10*time.Second, "one tree", w.oneTree)
+		w.noLapses()
+	}
+}
+
+func TestWatermarksAreYoungInADeepTree(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 300})
+	oldest := time.Duration(0)
+	for range 50 {
+		w.run(100 * time.Millisecond)
+		for _, n := range w.all {
+			oldest = max(oldest, n.clock()-n.status().Oldest)
+		}
+	}
+	atMost(t, "the oldest watermark", oldest, 1800*time.Millisecond)
+}
+
+func TestAnIdleCopyLinkIsDropped(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4, hosts: 2})
+	n := w.all[2] // its uplink is on its own host
+	w.storedWithin(time.Second, n.publish())
+	w.run(40 * time.Second)
+	w.within(30*time.Second, "left with its uplink alone", func() error { return unless(len(n.ends) == 1) })
+}
+
+func TestASlowChildSkipsAFloodAndPullsIt(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	w.batch(w.all[0], 210_000)
+	w.within(20*time.Second, "agreed", w.agreeOn(len(w.claims)))
+	if w.repaired() == 0 {
+		t.Error("the flood went along the tree, ahead of every live claim")
+	}
+}
+
+func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 21, hosts: 21, rate: 1000})
+	w.delay = func(from, _ int) time.Duration {
+		if from == 0 {
+			return w.upTo(40 * time.Millisecond)
+		}
+		return time.Millisecond
+	}
+	waves := 0
+	w.all[2].tamper = func(message wire.Message) wire.Message {
+		if stream, ok := message.(*wire.Stream); ok && stream.Mark != nil && stream.Mark.Next > 0 {
+			waves++
+		}
+		return message
+	}
+	w.run(6 * time.Second)
+	atMost(t, "waves passed on in 6 s", waves, 42)
+}
+
+func TestAnIdleLeafWakesOnlyForItsUplink(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	w.run(5 * time.Second)
+	inputs := w.inputs
+	w.run(time.Minute)
+	atMost(t, "inputs a minute", w.inputs-inputs, 545)
+}
+
+// A claim goes up anyway, so asking the uplink costs no frame of its own.
+func TestLeavesHoldNoSecondCopies(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 60, hosts: 60})
+	w.run(5 * time.Second)
+	for _, n := range w.all[11:] {
+		answers := n.countConfirmed()
+		defer func() { atMost(t, fmt.Sprint("Confirms answered by rank ", n.rank), *answers, 0) }()
+	}
+	for _, n := range w.all {
+		w.storedWithin(25*time.Millisecond, n.publish())
+	}
+}
+
+func TestLiveClaimsDoNotPileUpInThePoolOfANodeThatIsFilling(t *testing.T) {
+	t.Parallel()
+	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
+	tip := int32(0)
+	for range 1000 {
+		tip = w.all[1].publish(tip)
+		w.run(2 * time.Millisecond)
+	}
+	atMost(t, "claims pooled", n.store.pooled, 100)
+}

@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// callInSilence has n take a connection on which a peer then says nothing.
+func (n *node) callInSilence(peer *node) *end {
+	e := &end{node: n, other: &end{closed: true}}
+	n.input(func(now time.Duration) {
+		e.id = n.machine.Admit(now, peer.peer)
+		n.ends[e.id] = e
+	})
+	return e
+}
+
+func (w *world) retire(n *node) {
+	_, err := w.registry.Add(w.lab.Retire(n.peer.Name))
+	w.must(err)
+}
+
+func TestALinkThatNeverOpensIsDropped(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	e := w.all[0].callInSilence(w.all[1])
+	w.within(6*time.Second, "dropped", func() error { return unless(e.closed) })
+}
+
+func TestOnePeerCannotTakeAllOfANodesLinks(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	for range 100 {
+		w.all[0].callInSilence(w.all[1])
+	}
+	atMost(t, "links", len(w.all[0].ends), 10)
+}
+
+func TestARecordLeavesBeforeAClaimOfTheSameMoment(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	n, told := w.all[1], false
+	n.tamper = func(message wire.Message) wire.Message {
+		if _, records := message.(*wire.Records); records {
+			told = true
+		} else if blocksIn(message) > 0 && !told {
+			t.Error("the claim has overtaken the record")
+		}
+		return message
+	}
+	w.retire(w.all[2])
+	w.storedWithin(time.Second, n.publish())
+}
+
+func TestAShortPauseOfItsOwnMakesNoNodeDial(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 100})
+	dials := w.dials
+	w.rate = 0
+	w.all[4].pause()
+	w.run(900 * time.Millisecond)
+	w.all[4].resume()
+	w.run(time.Second)
+	atMost(t, "dials", w.dials-dials, 0)
+}
+
+// Its orphans find most of the other uplinks frozen too.
+func TestAFrozenUplinkIsSoonLeft(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 41, rate: 500})
+	w.run(3 * time.Second)
+	frozen, orphans := w.all[1:6], []*node{w.all[11], w.all[12], w.all[13], w.all[21], w.all[22], w.all[23]}
+	each(frozen, (*node).pause)
+	w.within(600*time.Millisecond, "left", func() error {
+		return unless(!slices.ContainsFunc(orphans, func(n *node) bool { return n.uplink().paused }))
+	})
+}
+
+func TestARetiredNodeKeepsNoChildren(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 50})
+	w.retire(w.all[0])
+	w.run(3 * time.Second)
+	atMost(t, "children", w.all[0].status().Children, 0)
+	w.converge(5 * time.Second)
+}
+
+func TestAFullLeafGetsNoClaims(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4, rate: 100})
+	n := w.all[3]
+	n.store.full = true
+	w.run(2 * time.Second)
+	received := n.blocksReceived
+	w.run(10 * time.Second)
+	atMost(t, "blocks sent to it", n.blocksReceived-received, 0)
+}
+
+func TestACopyLinkThatNeverAnswersIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, noTree: true})
+	n, holder := w.all[1], w.all[0]
+	holder.tamper = func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Confirmed); ok {
+			return &wire.Records{}
+		}
+		return message
+	}
+	n.publish()
+	w.run(time.Second)
+	holder.tamper = nil
+	w.run(6 * time.Second)
+	w.storedWithin(time.Second, n.publish())
+}
+
+// Their records say that they have joined before their watermarks say that they are trusted.
+func TestManyJoinAtOnceAndTheFoundersAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 60, rate: 500, newcomer: func(rank int) bool { return rank%20 != 17 }})
+	each([]*node{w.all[17], w.all[37], w.all[57]}, (*node).start)
+	w.within(5*time.Second, "ready", w.allReady)
+	w.startAll(10 * time.Millisecond)
+	w.within(20*time.Second, "ready", w.allReady)
+	w.run(5 * time.Second)
+	w.noLapses()
+}

@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var rulesFlag = flag.Bool("rules", false, "switch off each of the protocol's rules, and see its scenario fail")
+
+// rule is one rule of the protocol. Replacing old by off in file, where OFF is true, switches it off.
+type rule struct{ name, scenario, file, old, off string }
+
+func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
+	if !*rulesFlag {
+		t.Skip("pass -rules")
+	}
+	dir := t.TempDir()
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayOfRules(t, dir), "-o", dir+"/", ".", "..")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	for _, r := range rules {
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			for _, program := range []string{"simulation.test", "mesh.test"} {
+				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "2m", "-test.run", "^Test"+r.scenario)
+				run.Env = append(os.Environ(), "RULE_OFF="+r.name)
+				if output, err := run.CombinedOutput(); err != nil {
+					t.Logf("%s", regexp.MustCompile(`(?m)FAIL: \S+|^panic: .*`).FindAll(output, 3))
+					return
+				}
+			}
+			t.Errorf("Test%s passes without it", r.scenario)
+		})
+	}
+}
+
+// overlayOfRules writes the sources with a switch at every rule, and returns the name of their overlay.
+func overlayOfRules(t *testing.T, dir string) string {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	sources := map[string]string{}
+	for _, r := range rules {
+		file, err := filepath.Abs(filepath.Join("..", r.file))
+		must(err)
+		if sources[file] == "" {
+			content, err := os.ReadFile(file)
+			must(err)
+			sources[file] = string(content)
+			sources[filepath.Join(filepath.Dir(file), "rule_off.go")] = fmt.Sprintf(
+				"package %s\nimport \"os\"\nvar ruleOff = os.Getenv(\"RULE_OFF\")\n", filepath.Base(filepath.Dir(file)))
+		}
+		if n := strings.Count(sources[file], r.old); n != 1 {
+			t.Errorf("%s: %s has %q %d times", r.name, r.file, r.old, n)
+			continue
+		}
+		off := strings.NewReplacer("OFF", "(ruleOff == "+strconv.Quote(r.name)+")", "OLD", r.old).Replace(r.off)
+		sources[file] = strings.Replace(sources[file], r.old, off, 1)
+	}
+	replace := map[string]string{}
+	for file, source := range sources {
+		replace[file] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
+		must(os.WriteFile(replace[file], []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(err)
+	must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
+	return filepath.Join(dir, "overlay.json")
+}
