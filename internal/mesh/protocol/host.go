@@ -32,11 +32,11 @@ func (h host) ready() bool { return h.verdict.Ready && h.coverage.Admitted() }
 func (h host) Greet(l *links.Link, hello *wire.Hello) {
 	hello.Ready, hello.Trusted = h.ready(), h.coverage.Trusted()
 	hello.Expiry = h.horizons.Tell()
-	h.disk.greet(l, hello)
+	h.disk.Greet(l, hello)
 }
 
 func (h host) Opened(l *links.Link) {
-	h.disk.greeted(l)
+	h.disk.Greeted(l)
 	h.horizons.Hear(l, l.Hello().Expiry)
 	h.copies.Opened(l)
 	switch {
@@ -58,11 +58,11 @@ func (h host) takes(l *links.Link) bool {
 	if l.Purpose() == wire.Tree {
 		return h.inTree()
 	}
-	return h.disk.writable() || l.Purpose() != wire.Copy || l.Dialled()
+	return h.disk.Writable() || l.Purpose() != wire.Copy || l.Dialled()
 }
 
 func (h host) Failed(err error) {
-	h.disk.fail(err)
+	h.disk.Fail(err)
 	for _, l := range h.links.All() {
 		if !h.takes(l) {
 			h.links.Drop(l, "this node cannot write")
@@ -79,7 +79,7 @@ func (h host) Mark(l *links.Link) *wire.Mark {
 		if mark.Members = h.tree.Members(); l.Dialled() {
 			mark.Members = h.tree.Subtree()
 		}
-		mark.Healing, mark.Epochs = h.coverage.Healing(now), h.disk.epochsFor(l)
+		mark.Healing, mark.Epochs = h.coverage.Healing(now), h.disk.EpochsFor(l)
 	}
 	return mark
 }
@@ -89,7 +89,7 @@ func (h host) Heard(l *links.Link, mark links.Heard) {
 	if h.horizons.Hear(l, mark.Expiry) {
 		h.repair.Pull(l.Peer(), repair.Mend)
 	}
-	h.disk.learn(mark.Epochs...)
+	h.disk.Learn(mark.Epochs...)
 	h.coverage.Heal(mark.At + min(mark.Healing, coverage.Lifetime))
 	if l.Level() {
 		h.merge(mark)

@@ -1,9 +1,16 @@
 // Package protocol is the peer protocol as a state machine, with no socket, clock or goroutine of its own.
 //
-// Its parts each own their state, in packages of their own: links, tree, spread, repair, copies and coverage. The
-// Machine routes between them. A driver tells it what has happened (Receive, Closed and so on), then calls Advance and
-// carries out the Output. Advance compares the facts with the time and decides what is due, so no rule depends on which
-// input came last. Whatever touches the disk is handed out as a job.
+// Its parts each own their state, in packages of their own: links, tree, spread, repair, copies, coverage, volume and
+// horizons. The Machine routes between them. A driver tells it what has happened (Receive, Closed and so on), then calls
+// Advance and carries out the Output. Advance compares the facts with the time and decides what is due, so no rule
+// depends on which input came last. Whatever touches the disk is handed out as a job.
+//
+// Four words recur in all the parts:
+//
+//   - A wave is a batch of claims on its way down the tree.
+//   - A mark is a node's report of how it stood at one moment. It travels behind the claims that the node then held.
+//   - A beat is the longest gap between two marks that an uplink promises its child.
+//   - A node is level with a peer when it holds all of the peer's log up to the peer's last mark.
 package protocol
 
 import (
@@ -22,6 +29,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/repair"
 	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/tree"
+	"tallowreach.example/echomem/internal/mesh/volume"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -37,6 +45,9 @@ type Store interface {
 	// Writable says why the store could not take more claims.
 	Writable() error
 }
+
+// State is what a node must remember across a restart.
+type State = volume.State
 
 // Config is what a Machine is made from.
 type Config struct {
@@ -67,7 +78,7 @@ type Machine struct {
 	rounds   *repair.Rounds
 	copies   *copies.Copies
 	coverage *coverage.Table
-	disk     *disk
+	disk     *volume.Disk
 	horizons *horizons.Table
 	throttle spread.Throttle
 	// refuse is the share of publishes to refuse.
@@ -89,7 +100,9 @@ func New(now time.Duration, c Config) *Machine {
 	m.rounds = repair.NewRounds(m.repair)
 	m.copies = copies.New(m.links, c.Store, h, c.State.Lone)
 	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
-	m.disk = newDisk(m.links, m.coverage, c)
+	m.disk = volume.New(m.links, m.coverage, c.Store.Head(), volume.Config{
+		State: c.State, Save: c.Save, Writable: c.Store.Writable, Join: c.Join, AssumeReady: c.AssumeReady, Wall: c.Wall,
+	})
 	return m
 }
 
@@ -100,7 +113,7 @@ func (m *Machine) observe(now time.Duration) {
 	if gap > Pause {
 		m.links.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
 		m.links.DropAll("this node was paused")
-		m.disk.restart()
+		m.disk.Restart()
 		m.horizons.Forget()
 	}
 	if m.spread.Follow(gap); m.links.Follow() {
@@ -119,18 +132,18 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 		}
 	}
 	m.judge()
-	if m.disk.advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
+	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
 	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.refuse == 0 && m.links.Late() < spread.MaxLag/2
 	if m.inTree() {
 		m.tree.Search(settled)
 	}
-	if m.disk.writable() {
+	if m.disk.Writable() {
 		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Settled: settled})
 		m.levelLinks()
 	}
-	m.repair.Advance(m.disk.writable(), m.verdict.Ready)
+	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)
 	m.copies.Advance(m.tree.Uplink())
 	m.spread.Advance(m.tree.Leads())
 	m.links.Advance()
@@ -143,7 +156,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	return m.links.Output()
 }
 
-func (m *Machine) inTree() bool { return !m.noTree && m.disk.writable() }
+func (m *Machine) inTree() bool { return !m.noTree && m.disk.Writable() }
 
 // judge brings the verdict up to date.
 func (m *Machine) judge() {
@@ -268,4 +281,4 @@ func (m *Machine) Horizons(now time.Duration) horizons.Heard {
 }
 
 // Stop returns the state to save as the node stops.
-func (m *Machine) Stop() State { return m.disk.last(m.spread.Head(), m.copies.Stop()) }
+func (m *Machine) Stop() State { return m.disk.Last(m.spread.Head(), m.copies.Stop()) }

@@ -77,9 +77,9 @@ var rules = []rule{
 	{"and 5 s after that", "ManyJoinAtOnce", "coverage/verdict.go", "now < e.countsAt", negated},
 	{"a heal keeps a node ready", "ALongHeal", "coverage/verdict.go", "wasReady && now < t.healUntil", negated},
 	{"peers follow an assumed node", "PeersFollow", "protocol/host.go", "mark.Assumed != 0", negated},
-	{"a greeting shows an old disk", "ALostDisk", "protocol/host.go", "h.disk.greeted(l)", skipped},
-	{"epochs spread along the tree", "ALostDiskMakesNo", "protocol/host.go", "h.disk.learn(mark.Epochs...)", skipped},
-	{"an epoch rises as the log grows", "ALostDisk", "protocol/disk.go", "head > d.raisedHead && now >", negated},
+	{"a greeting shows an old disk", "ALostDisk", "protocol/host.go", "h.disk.Greeted(l)", skipped},
+	{"epochs spread along the tree", "ALostDiskMakesNo", "protocol/host.go", "h.disk.Learn(mark.Epochs...)", skipped},
+	{"an epoch rises as the log grows", "ALostDisk", "volume/volume.go", "head > d.raisedHead && now >", negated},
 	{"a paused node starts again", "OnlyOneOfTwo", "protocol/machine.go", "gap > Pause", negated},
-	{"a node that cannot write leaves the tree", "AFullLeaf", "protocol/machine.go", "!m.noTree && m.disk.writable()", "!m.noTree && (OFF || m.disk.writable())"},
+	{"a node that cannot write leaves the tree", "AFullLeaf", "protocol/machine.go", "!m.noTree && m.disk.Writable()", "!m.noTree && (OFF || m.disk.Writable())"},
 }

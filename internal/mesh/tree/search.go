@@ -124,8 +124,9 @@ func (t *Tree) Ask(l *links.Link, ready bool) {
 		t.links.Drop(l, "the peer is catching up")
 	} else if !t.Leads() && !t.isBetter(l) {
 		t.links.Drop(l, "it is no better than the uplink")
+	} else {
+		t.links.Send(l, &wire.Join{}, nil)
 	}
-	t.links.Send(l, &wire.Join{}, nil)
 }
 
 // Granted makes l the uplink, and reports whether this node had asked for that.

@@ -74,10 +74,10 @@ func (t *Tree) Children() int { return len(t.children) }
 // Changes counts the uplinks that the node has taken.
 func (t *Tree) Changes() uint64 { return t.changes }
 
-// Members returns the nodes in this node's tree, and Subtree those at or beneath it.
+// Members returns the nodes in this node's tree.
 func (t *Tree) Members() roster.Set { return t.members }
 
-// Subtree is described with Members.
+// Subtree returns this node and those beneath it.
 func (t *Tree) Subtree() roster.Set { return t.subtree }
 
 // IsSibling reports whether a rank has the same parent in the heap as this node.

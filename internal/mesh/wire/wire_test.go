@@ -17,7 +17,7 @@ func examples() []Message {
 	blocks := Blocks(Pack(nil, []claim.Block{{Payload: []byte("one"), Signature: [64]byte{1}}, {Payload: bytes.Repeat([]byte{2}, 300)}}))
 	ids := []claim.ID{{1}, {39: 2}}
 	mark := &Mark{
-		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Healing: 3, Next: 4, Lag: 5,
+		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Healing: 3, Next: 4, Lag: 5, Queued: 6,
 		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Expiry: &Expiry{Clock: 9},
 	}
 	kept := &mark.Expiry.Collected
@@ -31,9 +31,8 @@ func examples() []Message {
 		&Stream{Through: 9, Gap: 3, Mark: mark, Blocks: blocks},
 		&Confirm{Through: 9, IDs: ids, Blocks: blocks},
 		&Confirmed{Level: true, Held: []Holding{Pooled, Accepted}, Missing: ids},
-		&Compare{First: true, Request: []byte{1}},
+		&Compare{First: true, Share: 2, Request: []byte{1}},
 		&Compared{Head: 9, Mark: mark, Answer: []byte{2}},
-		&Compare{Share: 2, Request: []byte{1}},
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
@@ -102,7 +101,7 @@ func TestOnlyBlocksLieInTheFrame(t *testing.T) {
 // The frame is the example in docs/protocol.md.
 func TestTheLayoutIsAsDocumented(t *testing.T) {
 	frame := frameOf(&Stream{Through: 300, Mark: &Mark{Clock: 9, Echo: 7, Ready: true, Members: []byte{5}, Ages: []byte{1, 0, 4}}})
-	const want = "00000016" + "06" + "ac02" + "00" + "01" + "09" + "07" + "01" + "00" + "000000" + "0105" + "03010004" + "00000000"
+	const want = "00000017" + "06" + "ac02" + "00" + "01" + "09" + "07" + "01" + "00" + "00000000" + "0105" + "03010004" + "00000000"
 	if got := hex.EncodeToString(frame); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -1,4 +1,6 @@
-package protocol
+// Package volume looks after a node's own disk: it tells whether the disk is an old copy, tries it again after a failed
+// write, and saves what must outlast a restart.
+package volume
 
 import (
 	"maps"
@@ -30,13 +32,27 @@ type State struct {
 	Lone uint64
 }
 
-// disk is what the node knows of its own disk: whether it takes writes, and what it has been told to remember.
-type disk struct {
+// Config is what a Disk is made from.
+type Config struct {
+	// State is what the disk remembers. Save flushes the store and then replaces it.
+	State State
+	Save  func(State) error
+	// Writable says why the store could not take more claims.
+	Writable func() error
+	// Join records that this node, a newcomer, has been level with the lab.
+	Join        func() error
+	AssumeReady bool
+	// Wall reads the wall clock, which names epochs and an --assume-ready.
+	Wall func() time.Time
+}
+
+// Disk is what the node knows of its own disk.
+type Disk struct {
 	links    *links.Table
 	coverage *coverage.Table
 	config   Config
 	self     uint64
-	epochs   *coverage.Epochs
+	epochs   *epochs
 	// sent holds the version of epochs that each tree link has been sent, and told the version when all last were told to.
 	sent map[*links.Link]int
 	told int
@@ -56,27 +72,31 @@ type disk struct {
 	probeAt, probeGap time.Duration
 }
 
-func newDisk(t *links.Table, cov *coverage.Table, c Config) *disk {
+// New returns the Disk of a node that starts with a log of this length.
+func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
 	self := roster.Key(t.Roster().Self)
-	d := &disk{
-		links: t, coverage: cov, config: c, self: self, epochs: coverage.NewEpochs(self, c.State.Epochs),
-		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, raisedHead: c.Store.Head(),
+	d := &Disk{
+		links: t, coverage: cov, config: c, self: self, epochs: newEpochs(self, c.State.Epochs),
+		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, raisedHead: head,
 	}
-	if d.savedEpochs = d.epochs.Version(); c.AssumeReady {
+	if d.savedEpochs = d.epochs.version(); c.AssumeReady {
 		cov.Assume(uint64(c.Wall().UnixMicro()))
-		d.epochs.Settle()
+		d.epochs.settle()
 	}
 	return d
 }
 
-func (d *disk) writable() bool { return d.failure == nil }
+// Writable reports whether the disk takes writes, as far as is known.
+func (d *Disk) Writable() bool { return d.failure == nil }
 
-func (d *disk) restart() {
+// Restart has the node get level with the lab again before it answers.
+func (d *Disk) Restart() {
 	d.restarts++
 	d.coverage.Restart(d.links.Now(), d.failure)
 }
 
-func (d *disk) fail(err error) {
+// Fail notes a write that the disk has refused.
+func (d *Disk) Fail(err error) {
 	if d.failure != nil {
 		return
 	}
@@ -85,21 +105,23 @@ func (d *disk) fail(err error) {
 		d.probeGap = firstProbe
 	}
 	d.failure, d.probeAt = err, d.links.After(d.probeGap)
-	d.restart()
+	d.Restart()
 }
 
-func (d *disk) greet(l *links.Link, hello *wire.Hello) {
-	hello.Epoch, hello.YourEpoch = d.epochs.Of(d.self), d.epochs.Of(roster.Key(*l.Peer()))
+// Greet puts both ends' epochs in a Hello.
+func (d *Disk) Greet(l *links.Link, hello *wire.Hello) {
+	hello.Epoch, hello.YourEpoch = d.epochs.of(d.self), d.epochs.of(roster.Key(*l.Peer()))
 }
 
-// greeted runs before any mark crosses l, so an old disk never counts with a peer that knows better.
-func (d *disk) greeted(l *links.Link) {
-	d.learn(wire.Epoch{Key: d.self, Epoch: l.Hello().YourEpoch}, wire.Epoch{Key: roster.Key(*l.Peer()), Epoch: l.Hello().Epoch})
+// Greeted takes the epochs in the peer's Hello. If they show this disk to be old, it is distrusted before it sends a mark.
+func (d *Disk) Greeted(l *links.Link) {
+	d.Learn(wire.Epoch{Key: d.self, Epoch: l.Hello().YourEpoch}, wire.Epoch{Key: roster.Key(*l.Peer()), Epoch: l.Hello().Epoch})
 }
 
-func (d *disk) learn(epochs ...wire.Epoch) {
+// Learn takes epochs that a peer has told.
+func (d *Disk) Learn(epochs ...wire.Epoch) {
 	for _, e := range epochs {
-		if _, listed := slices.BinarySearch(d.links.Roster().Keys, e.Key); listed && d.epochs.Learn(e.Key, e.Epoch) && d.coverage.Trusted() {
+		if _, listed := slices.BinarySearch(d.links.Roster().Keys, e.Key); listed && d.epochs.learn(e.Key, e.Epoch) && d.coverage.Trusted() {
 			d.links.Log.Warn("this node's disk is older than it was: a peer has seen a later state of it")
 			d.restarts++
 			d.coverage.Distrust(d.links.Now())
@@ -107,19 +129,20 @@ func (d *disk) learn(epochs ...wire.Epoch) {
 	}
 }
 
-func (d *disk) epochsFor(l *links.Link) []wire.Epoch {
+// EpochsFor returns the epochs that l has yet to be sent.
+func (d *Disk) EpochsFor(l *links.Link) []wire.Epoch {
 	version, known := d.sent[l]
 	if !known {
 		maps.DeleteFunc(d.sent, func(l *links.Link, _ int) bool { return l.Closed() })
 	}
-	d.sent[l] = d.epochs.Version()
-	return d.epochs.Since(version)
+	d.sent[l] = d.epochs.version()
+	return d.epochs.since(version)
 }
 
-// advance does any write that is due. It reports whether there are epochs for the neighbours to hear.
-func (d *disk) advance(v *coverage.Verdict, head, lone uint64) (news bool) {
+// Advance does any write that is due. It reports whether there are epochs for the neighbours to hear.
+func (d *Disk) Advance(v *coverage.Verdict, head, lone uint64) (news bool) {
 	now, r := d.links.Now(), d.links.Roster()
-	news, d.told = d.epochs.Version() > d.told, d.epochs.Version()
+	news, d.told = d.epochs.version() > d.told, d.epochs.version()
 	switch {
 	case d.working:
 	case d.failure != nil:
@@ -137,13 +160,13 @@ func (d *disk) advance(v *coverage.Verdict, head, lone uint64) (news bool) {
 	case d.coverage.Admitted() && (d.raisedAt == 0 || head > d.raisedHead && now > d.raisedAt+raiseEvery):
 		d.raise(head, lone)
 	case d.savedTrust != d.coverage.Trusted() && d.links.Due(d.savedAt+firstProbe),
-		d.savedEpochs != d.epochs.Version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
+		d.savedEpochs != d.epochs.version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
 		d.save(d.state(lone), func(error) {})
 	}
 	return news
 }
 
-func (d *disk) work(run func() error, done func(error)) {
+func (d *Disk) work(run func() error, done func(error)) {
 	var err error
 	d.working = true
 	d.links.Work(func() { err = run() }, func() {
@@ -153,12 +176,12 @@ func (d *disk) work(run func() error, done func(error)) {
 }
 
 // state counts at least one lone claim, for a crash may come just after one is acknowledged.
-func (d *disk) state(lone uint64) State {
-	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.Known(d.links.Roster().Keys), Lone: max(lone, 1)}
+func (d *Disk) state(lone uint64) State {
+	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1)}
 }
 
-func (d *disk) save(s State, done func(error)) {
-	d.savedAt, d.savedEpochs = d.links.Now(), d.epochs.Version()
+func (d *Disk) save(s State, done func(error)) {
+	d.savedAt, d.savedEpochs = d.links.Now(), d.epochs.version()
 	d.work(func() error { return d.config.Save(s) }, func(err error) {
 		if err == nil {
 			d.savedTrust = s.Trusted
@@ -168,13 +191,13 @@ func (d *disk) save(s State, done func(error)) {
 }
 
 // raise gives the disk a new epoch, and admits the node. A trusted disk that is too full for that is admitted all the same.
-func (d *disk) raise(head, lone uint64) {
+func (d *Disk) raise(head, lone uint64) {
 	s, restarts := d.state(lone), d.restarts
-	s.Trusted, s.Epochs[d.self] = true, d.epochs.Next(uint64(d.config.Wall().Unix()))
+	s.Trusted, s.Epochs[d.self] = true, d.epochs.next(uint64(d.config.Wall().Unix()))
 	d.raisedAt, d.raisedHead = d.links.Now(), head
 	d.save(s, func(err error) {
 		if err == nil {
-			d.epochs.Raised(s.Epochs[d.self])
+			d.epochs.raised(s.Epochs[d.self])
 		}
 		switch {
 		case restarts != d.restarts:
@@ -187,10 +210,10 @@ func (d *disk) raise(head, lone uint64) {
 }
 
 // probe tries the disk again. Links that were open meanwhile may have brought records that were not kept.
-func (d *disk) probe(lone uint64) {
+func (d *Disk) probe(lone uint64) {
 	s := d.state(lone)
 	d.work(func() error {
-		if err := d.config.Store.Writable(); err != nil {
+		if err := d.config.Writable(); err != nil {
 			return err
 		}
 		return d.config.Save(s)
@@ -200,16 +223,16 @@ func (d *disk) probe(lone uint64) {
 			d.links.Log.Info("this node can write again")
 			d.links.DropAll("this node can write again")
 			d.failure = nil
-			d.restart()
+			d.Restart()
 		}
 	})
 }
 
-// last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
-func (d *disk) last(head, lone uint64) State {
+// Last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
+func (d *Disk) Last(head, lone uint64) State {
 	s := d.state(lone)
 	if s.Lone = lone; head > d.raisedHead && s.Trusted {
-		s.Epochs[d.self] = d.epochs.Next(uint64(d.config.Wall().Unix()))
+		s.Epochs[d.self] = d.epochs.next(uint64(d.config.Wall().Unix()))
 	}
 	return s
 }
