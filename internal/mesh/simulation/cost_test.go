@@ -197,3 +197,13 @@ func TestLiveClaimsDoNotPileUpInThePoolOfANodeThatIsFilling(t *testing.T) {
 	}
 	atMost(t, "claims pooled", n.store.pooled, 100)
 }
+
+// Half of the leaves share their uplink's host.
+func TestTheRootGetsFewClaimsTwice(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 100, hosts: 20, rate: 200})
+	w.run(3 * time.Second)
+	received := w.received()
+	w.run(5 * time.Second)
+	atMost(t, "blocks received for each gained", received(), 1.15)
+}

@@ -61,7 +61,7 @@ var rules = []rule{
 	{"Confirms share a flush", "ConfirmsShare", "copies/confirm.go", "len(p.asked) >= maxAsked", negated},
 	{"missing ancestors go along", "ASecondCopyInAHeal", "copies/confirm.go", "r.parents = msg.Missing", skipped},
 	{"the uplink is asked first", "LeavesHoldNo", "copies/peers.go", "p.link != uplink", negated},
-	{"a holder is a sibling", "SteadyLoad", "copies/peers.go", "c.host.IsSibling(rank)", negated},
+	{"a holder is a sibling", "TheRootGetsFew", "copies/peers.go", "c.host.IsSibling(rank)", negated},
 	{"a new link is asked at once", "EveryNodeGets", "copies/copies.go", "r.dueAt = 0", skipped},
 	{"a wiped holder's copies are void", "ACopyIsVoid", "copies/copies.go", "c.lone += c.host.Head()", skipped},
 	{"claims with one copy are handed over", "TheGauge", "copies/copies.go", "lone > 0 && c.clearing", negated},
