@@ -117,7 +117,7 @@ func (b *Batch) buildTables() {
 	if lacking == nil {
 		return
 	}
-	for i, table := range comb.NewTables(keys) {
+	for i, table := range b.workspace.NewTables(keys) {
 		lacking[i].comb.Store(table)
 	}
 	for i := range b.checks {

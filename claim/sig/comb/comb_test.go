@@ -111,10 +111,10 @@ func testSignatures(t *testing.T) {
 		keys = append(keys, [32]byte(key[32:]))
 		all = append(all, Signature{Key: [32]byte(key[32:]), Message: [MessageSize]byte(message), Signature: [64]byte(signature)})
 	}
-	for i, table := range NewTables(keys) {
+	w := new(Workspace)
+	for i, table := range w.NewTables(keys) {
 		all[i].Table = table
 	}
-	w := new(Workspace)
 	for _, n := range []int{600, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 17, 24, 255, 256, 257} {
 		for _, altered := range []int{-1, 0, n / 2, n - 1} {
 			some := slices.Clone(all[:n])

@@ -27,7 +27,7 @@ type Table [16]entry
 
 // NewTables returns a Table for each key, or nil for one that is not the canonical encoding of a point of large
 // order. Eight cost little more than one.
-func NewTables(keys [][32]byte) (tables []*Table) {
+func (w *Workspace) NewTables(keys [][32]byte) (tables []*Table) {
 	for group := range slices.Chunk(keys, lanes) {
 		p, into := identity, [lanes][]entry{}
 		for lane := range group {
@@ -39,7 +39,7 @@ func NewTables(keys [][32]byte) (tables []*Table) {
 			tables = append(tables, table)
 		}
 		p.negate()
-		keyShape.fill(into, p)
+		keyShape.fill(into, p, w.points[:])
 	}
 	return tables
 }
@@ -47,7 +47,7 @@ func NewTables(keys [][32]byte) (tables []*Table) {
 var baseTable = sync.OnceValue(func() []entry {
 	p, table := identity, make([]entry, baseShape.entries())
 	p.decode(0, edwards25519.NewGeneratorPoint().Bytes())
-	baseShape.fill([lanes][]entry{table}, p)
+	baseShape.fill([lanes][]entry{table}, p, make([]point, baseShape.entries()+baseShape.teeth))
 	return table
 })
 
@@ -68,10 +68,10 @@ func (p *point) decode(lane int, key []byte) bool {
 	return true
 }
 
-// fill writes the table of each lane of p that has one.
-func (s shape) fill(tables [lanes][]entry, p point) {
-	sums := make([]point, s.entries())
-	twice := make([]point, s.teeth-1) // turns a tooth's minus into plus
+// fill writes the table of each lane of p that has one. It needs a point of scratch for each entry and tooth.
+func (s shape) fill(tables [lanes][]entry, p point, scratch []point) {
+	sums := scratch[:s.entries()]
+	twice := scratch[len(sums):][:s.teeth-1] // turns a tooth's minus into plus
 	sums[0] = identity
 	for tooth := range twice {
 		negative := p

@@ -11,7 +11,7 @@ import (
 )
 
 // allocator gives AVX2's registers to values, which avo cannot do once there are more than 16. It moves to the stack
-// the value that needs a register latest. No value may outlive a label.
+// the value that needs a register latest.
 type allocator struct {
 	homes   map[reg.ID]operand.Mem
 	uses    map[reg.ID][]use // those still to come
@@ -44,6 +44,8 @@ func allocate(f *ir.Function, homes map[reg.ID]operand.Mem, stack operand.Mem) {
 	for _, node := range f.Nodes {
 		if in, ok := node.(*ir.Instruction); ok {
 			a.rewrite(in)
+		} else {
+			prove(!slices.ContainsFunc(slices.Concat(a.holders[:], a.slots), a.isLive), "no value outlives a label")
 		}
 		a.written = append(a.written, node)
 	}
@@ -105,6 +107,8 @@ func (a *allocator) rewrite(in *ir.Instruction) {
 	}
 }
 
+func (a *allocator) isLive(id reg.ID) bool { return len(a.uses[id]) > 0 }
+
 func (a *allocator) holding(id reg.ID) int { return slices.Index(a.holders[:], id) }
 
 // take gives a value a register, other than those of the values in keep.
@@ -115,7 +119,7 @@ func (a *allocator) take(id reg.ID, keep []reg.ID) reg.Register {
 			best, latest = r, when
 		}
 	}
-	if old := a.holders[best]; len(a.uses[old]) > 0 {
+	if old := a.holders[best]; a.isLive(old) {
 		if _, saved := a.homes[old]; !saved {
 			a.homes[old] = a.newSlot(old)
 			a.move(registers[best], a.homes[old])
@@ -127,7 +131,7 @@ func (a *allocator) take(id reg.ID, keep []reg.ID) reg.Register {
 
 // nextNeed is the instruction at which a value is next missed. One that is in memory too is missed only where it must be in a register.
 func (a *allocator) nextNeed(id reg.ID) int {
-	if len(a.uses[id]) == 0 {
+	if !a.isLive(id) {
 		return math.MaxInt
 	}
 	_, saved := a.homes[id]
@@ -138,7 +142,7 @@ func (a *allocator) nextNeed(id reg.ID) int {
 }
 
 func (a *allocator) newSlot(id reg.ID) operand.Mem {
-	n := slices.IndexFunc(a.slots, func(holder reg.ID) bool { return len(a.uses[holder]) == 0 && !slices.Contains(a.read, holder) })
+	n := slices.IndexFunc(a.slots, func(holder reg.ID) bool { return !a.isLive(holder) && !slices.Contains(a.read, holder) })
 	if n < 0 {
 		n, a.slots = len(a.slots), append(a.slots, 0)
 	}

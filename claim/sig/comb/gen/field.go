@@ -94,12 +94,12 @@ func (a element) reduced() element {
 
 func fieldKernels() {
 	argument := func(name string) slot { return slot{pointer(name), loose} }
-	binary := func(name string, op func(a, b element) element) {
-		kernel(name, "r, a, b *byte", func() { argument("r").store(op(argument("a").load(), argument("b").load())) })
+	binary := func(name string, most uint64, op func(a, b element) element) {
+		kernel(name, "r, a, b *byte", func() { slot{pointer("r"), most}.store(op(argument("a").load(), argument("b").load())) })
 	}
-	binary("add", func(a, b element) element { return a.plus(b).carry() })
-	binary("subtract", func(a, b element) element { return a.minus(b).carry() })
-	binary("multiply", func(a, b element) element { return a.carry().times(b.carry()) })
+	binary("add", carried, func(a, b element) element { return a.plus(b).carry() })
+	binary("subtract", carried, func(a, b element) element { return a.minus(b).carry() })
+	binary("multiply", loose, func(a, b element) element { return a.carry().times(b.carry()) })
 	kernel("reduce", "r *byte", func() {
 		r := argument("r")
 		r.store(r.load().reduced())
