@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"runtime"
 	"slices"
@@ -53,7 +52,7 @@ func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 			return ErrNoSuchPosition
 		}
 		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
-			dst = append(append(binary.AppendUvarint(dst, uint64(len(r.Payload))), r.Payload...), r.Signature[:]...)
+			dst = pack(dst, &r.Block)
 			return nil
 		})
 	})

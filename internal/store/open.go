@@ -151,6 +151,7 @@ func (s *Store) assemble() error {
 	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers, s.writer.ledger); err != nil {
 		return err
 	}
+	o.Widen() // the checker shares out the cores that it finds
 	s.checker = newChecker(o.Signers, s.writer.tally.Prepare, s.Read)
 	s.ranges = &ranges{read: s.Read, folded: folded{claims: h.Folded}}
 	s.checkpoints = &checkpoints{
