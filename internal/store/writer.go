@@ -153,41 +153,47 @@ func (w *writer) find(id *claim.ID, h *index.Hint) (seq uint64, held bool, err e
 }
 
 // accept carries out the plan, a stretch at a time: the log first, then the index.
-// Given a second core, each stretch is written while the one before is indexed.
+// Given a second core and a large plan, the later stretches are written while the earlier are indexed.
 func (w *writer) accept() (err error) {
-	p := &w.plan
+	p, done := &w.plan, 0
 	ends := p.stretches(stretchBytes)
-	write := func(from, to int) error { return w.log.Append(p.records[from:to]) }
-	if len(ends) > 1 && runtime.GOMAXPROCS(0) > 1 {
-		written := w.writeAhead(ends)
-		write = func(int, int) error { return <-written }
-		defer func() {
-			for range written { // the records are the caller's, so the writing must have ended
-			}
-		}()
+	beside := len(ends) > 1 && runtime.GOMAXPROCS(0) > 1
+	if beside {
+		ends = p.stretches(stretchBytes / 3)
 	}
-	done := 0
-	for _, end := range ends {
-		if err = write(done, end); err != nil {
-			break
+	var written <-chan error
+	for i, end := range ends {
+		if written != nil {
+			err = <-written
+		} else if err = w.log.Append(p.records[done:end]); err == nil && beside {
+			written = w.writeAhead(ends[i:])
 		}
-		if err := w.index(done, end); err != nil {
-			return err
+		if err == nil {
+			err = w.index(done, end)
+		}
+		if err != nil {
+			break
 		}
 		done = end
 	}
-	w.show(done)
+	if written != nil {
+		for range written { // the records are the caller's, so the writing must have ended
+		}
+	}
+	if w.health.err() == nil {
+		w.show(done)
+	}
 	return err
 }
 
-// writeAhead writes the plan's stretches until one fails, and yields the outcome of each.
+// writeAhead writes the stretches between some ends until one fails, and yields the outcome of each.
 func (w *writer) writeAhead(ends []int) <-chan error {
 	written := make(chan error, len(ends))
 	go func() {
 		defer close(written)
 		var err error
-		for i, from := 0, 0; i < len(ends) && err == nil; i, from = i+1, ends[i] {
-			err = w.log.Append(w.plan.records[from:ends[i]])
+		for i := 1; i < len(ends) && err == nil; i++ {
+			err = w.log.Append(w.plan.records[ends[i-1]:ends[i]])
 			written <- err
 		}
 	}()
