@@ -100,8 +100,13 @@ func (k *checker) check(blocks []claim.Block, from provenance) (*batch, error) {
 	for _, p := range b.pieces {
 		b.sound = append(b.sound, p.open...)
 	}
-	slices.SortFunc(b.sound, func(a, b *candidate) int { return compareIDs(&a.ID, &b.ID) })
+	b.sort()
 	return b, nil
+}
+
+// sort puts parents before their children.
+func (b *batch) sort() {
+	slices.SortFunc(b.sound, func(a, b *candidate) int { return compareIDs(&a.ID, &b.ID) })
 }
 
 func compareIDs(a, b *claim.ID) int {
