@@ -132,12 +132,16 @@ func TestTheDemoPassesFromAnArchive(t *testing.T) {
 	runDemo(t, program)
 }
 
-func TestAnArchiveHoldsThePythonPackage(t *testing.T) {
+func TestThePythonPackageBuildsFromAnArchive(t *testing.T) {
 	t.Parallel()
-	need(t, "python3")
+	const builder = "import setuptools.build_meta as backend, wheel"
+	interpreters := []string{"python3", "/usr/bin/python3"}
+	able := slices.IndexFunc(interpreters, func(name string) bool { return exec.Command(name, "-c", builder).Run() == nil })
+	if able < 0 {
+		t.Skip("needs python3, with setuptools and wheel")
+	}
 	python := filepath.Join(filepath.Dir(unpack(t, archive(t))), "python")
-	run(t, python, nil, "python3", "-c", "import echomem")
-	read(t, filepath.Join(python, "pyproject.toml"))
+	run(t, python, nil, interpreters[able], "-c", builder+", echomem; backend.build_wheel('.')")
 	read(t, filepath.Join(python, "examples", "triage.py"))
 }
 
