@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 )
 
@@ -101,7 +102,7 @@ type Holder struct {
 
 // PreviewRetain says what a policy would let go. It changes nothing.
 func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error) {
-	query := params{}.number("claims", r.Claims).number("keep_count", r.KeepCount).
+	query := params{}.number("claims", r.Claims).text("keep_count", strconv.Itoa(r.KeepCount)).
 		text("at_least", r.AtLeast.String()).text("step", r.Step.String())
 	return read[Expiry](ctx, c, "/v1/preview/retain", query)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -54,12 +55,15 @@ type retainParams struct {
 	Claims    uint64 `query:"claims" required:"true" doc:"Keep this many of the newest claims."`
 	AtLeast   string `query:"at_least" doc:"And all that are younger than this, such as 90m. By default 24h."`
 	Step      string `query:"step" doc:"What the horizon is a multiple of. By default 1h."`
-	KeepCount uint32 `query:"keep_count" doc:"And the findings with at least this count. By default 0, which keeps none for its count."`
+	KeepCount string `query:"keep_count" doc:"And the findings with at least this count. By default 2; 0 keeps none for its count."`
 }
 
 func (s *server) previewRetain(c *call, params *retainParams) (client.Expiry, error) {
-	policy := identity.Retention{Claims: params.Claims, KeepCount: params.KeepCount}
-	var err error
+	keepCount, err := strconv.ParseUint(cmp.Or(params.KeepCount, "2"), 10, 32)
+	if err != nil {
+		return client.Expiry{}, invalid("keep_count", "is not a count, such as 2")
+	}
+	policy := identity.Retention{Claims: params.Claims, KeepCount: uint32(keepCount)}
 	if policy.AtLeast, err = time.ParseDuration(cmp.Or(params.AtLeast, "24h")); err != nil {
 		return client.Expiry{}, invalid("at_least", "is not a length of time, such as 24h")
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"math"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/store"
@@ -101,4 +103,34 @@ func TestAPublishHoldsUpTheCollector(t *testing.T) {
 	must(n.ann.PublishBatch(t.Context(), []client.Request{observe("batch", "v")}))
 	equal(t, "afterwards", n.store.AwaitPublishes(t.Context()), nil)
 	equal(t, "the publishes that it waited for", waits, 2)
+}
+
+// Every route that reads is asked about a withheld claim, its relay and its finding.
+func TestNoRouteShowsWithheldText(t *testing.T) {
+	n, secret := newTestNode(t), "hunter2"
+	leak := client.Request{Kind: client.Observe, Subject: "leak", Body: secret, Evidence: []client.Evidence{{URI: "s3://" + secret}}}
+	first := n.publish(n.ann, leak)
+	echo := n.publish(n.bob, relay(first.ID))
+	leak.Evidence = nil
+	second, conclusion := n.publish(n.cat, leak), n.publish(n.cat, derive("leak", "bad", echo.ID))
+	must(n.server.Registry.Add(n.lab.Withhold(must(claim.ParseID(first.ID)))))
+	answered := 0
+	for path, methods := range n.get("/openapi.json").json["paths"].(map[string]any) {
+		if methods.(map[string]any)["get"] == nil || path == "/v1/feed" || path == "/v1/watch" || strings.HasPrefix(path, "/debug") {
+			continue
+		}
+		for _, id := range []string{first.ID, echo.ID, second.ID, conclusion.ID, first.Finding} {
+			reply := n.get(strings.ReplaceAll(path, "{id}", id))
+			if reply.status == http.StatusOK {
+				answered++
+			}
+			text := reply.text
+			for _, word := range strings.Split(text, `"`) {
+				decoded, _ := base64.StdEncoding.DecodeString(word)
+				text += string(decoded)
+			}
+			equal(t, path+" shows it for "+id, strings.Contains(text, secret), false)
+		}
+	}
+	equal(t, "enough was asked", answered > 60, true)
 }

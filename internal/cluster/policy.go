@@ -54,7 +54,13 @@ func (a *Admin) Withhold(ctx context.Context, id string) (Change, error) {
 	if err != nil {
 		return Change{}, err
 	}
-	record, err := a.authority.Withhold(source)
+	var finding claim.FindingID
+	if c.Verdict == "" && c.Kind != client.Retract && c.Finding != "" {
+		if finding, err = claim.ParseFindingID(c.Finding); err != nil {
+			return Change{}, err
+		}
+	}
+	record, err := a.authority.Withhold(source, finding)
 	if err != nil {
 		return Change{}, err
 	}

@@ -97,7 +97,7 @@ func (a *Authority) Retain(policy Retention) ([]byte, error) {
 	return a.issue(statement{Kind: retention, Policy: policy})
 }
 
-// Withhold returns a record that hides a claim's body and evidence.
-func (a *Authority) Withhold(id claim.ID) ([]byte, error) {
-	return a.issue(statement{Kind: withholding, Claim: id})
+// Withhold returns a record that hides a claim's body and evidence, and the body of a finding unless that is zero.
+func (a *Authority) Withhold(id claim.ID, finding claim.FindingID) ([]byte, error) {
+	return a.issue(statement{Kind: withholding, Claim: id, Finding: finding})
 }

@@ -80,6 +80,8 @@ type statement struct {
 	Policy Retention `cbor:"14,keyasint,omitzero"`
 	// Claim is the claim that a withholding hides.
 	Claim claim.ID `cbor:"15,keyasint,omitzero"`
+	// Finding is that claim's, if it has no verdict and so has the same body. The claim may expire before it does.
+	Finding claim.FindingID `cbor:"17,keyasint,omitzero"`
 	// Release is the version of the program that signed an address.
 	Release string `cbor:"16,keyasint,omitempty"`
 }
@@ -231,7 +233,7 @@ func (s statement) validate() error {
 		allowed.Policy = s.Policy
 		err = s.Policy.Check()
 	case withholding:
-		allowed.Claim = s.Claim
+		allowed.Claim, allowed.Finding = s.Claim, s.Finding
 	default:
 		return fmt.Errorf("record kind %d is unknown", s.Kind)
 	}

@@ -66,8 +66,11 @@ func (r *Registry) Withdrawals() uint64 { return r.View().Withdrawals() }
 // WithdrawalStamp is View.WithdrawalStamp on the present state.
 func (r *Registry) WithdrawalStamp(n uint64) (uint64, bool) { return r.View().WithdrawalStamp(n) }
 
-// Withheld is View.AllWithheld on the present state.
-func (r *Registry) Withheld() []claim.ID { return r.View().AllWithheld() }
+// Withheld is View.AllWithheld and View.WithheldFindings on the present state.
+func (r *Registry) Withheld() ([]claim.ID, []claim.FindingID) {
+	v := r.View()
+	return v.AllWithheld(), v.WithheldFindings()
+}
 
 // OnChange sets the one function, or nil, that runs after each change. No call
 // of Add returns while it runs, so it must not call Add.

@@ -48,5 +48,8 @@ func (v *View) Withheld(id claim.ID) bool { return v.withheld[id] }
 // AllWithheld lists the ids of which Withheld is true, in order of arrival.
 func (v *View) AllWithheld() []claim.ID { return v.withheldIDs }
 
+// WithheldFindings lists the findings whose body is that of a withheld claim, in order of arrival.
+func (v *View) WithheldFindings() []claim.FindingID { return v.withheldFindings }
+
 // AnyWithheld reports whether Withheld is true of any id.
 func (v *View) AnyWithheld() bool { return len(v.withheld) > 0 }

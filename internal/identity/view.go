@@ -57,22 +57,23 @@ type Signer struct {
 // View is the lab as one set of records describes it. It never changes, and
 // callers must not modify the slices that it returns.
 type View struct {
-	records     []*record // in order of arrival, less replaced addresses
-	byID        map[claim.EnrolmentID]*record
-	nodes       map[string]*record // each name's latest enrolment
-	agents      map[string]*record
-	addresses   map[claim.EnrolmentID]*record // each node enrolment's latest
-	endings     map[endingKey][]ending
-	voids       map[string][]Void
-	stamps      []uint64 // for each withdrawal, a hash of it and all before it
-	retention   *record  // the latest
-	withheld    map[claim.ID]bool
-	withheldIDs []claim.ID
-	lastIssued  uint64 // among the authority's records
-	roster      []Node
-	digests     digests
-	signers     func() map[claim.EnrolmentID]Signer
-	stale       chan struct{}
+	records          []*record // in order of arrival, less replaced addresses
+	byID             map[claim.EnrolmentID]*record
+	nodes            map[string]*record // each name's latest enrolment
+	agents           map[string]*record
+	addresses        map[claim.EnrolmentID]*record // each node enrolment's latest
+	endings          map[endingKey][]ending
+	voids            map[string][]Void
+	stamps           []uint64 // for each withdrawal, a hash of it and all before it
+	retention        *record  // the latest
+	withheld         map[claim.ID]bool
+	withheldIDs      []claim.ID
+	withheldFindings []claim.FindingID
+	lastIssued       uint64 // among the authority's records
+	roster           []Node
+	digests          digests
+	signers          func() map[claim.EnrolmentID]Signer
+	stale            chan struct{}
 }
 
 // An ending is a revocation or a retirement. It covers the enrolments of its
@@ -136,6 +137,9 @@ func (v *View) apply(r *record) {
 			v.retention = r
 		}
 	case withholding:
+		if r.Finding != (claim.FindingID{}) {
+			v.withheldFindings = append(v.withheldFindings, r.Finding)
+		}
 		if !v.withheld[r.Claim] {
 			v.withheld[r.Claim], v.withheldIDs = true, append(v.withheldIDs, r.Claim)
 		}

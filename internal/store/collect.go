@@ -35,8 +35,8 @@ type Sweep struct {
 	Holds func() bool
 }
 
-// Swept is what a collection did with the claims before its horizon.
-type Swept struct {
+// Outcome is what a collection did with the claims before its horizon.
+type Outcome struct {
 	Dropped, Kept, HeldBack uint64
 	Orphans                 int // discarded from the pool
 }
@@ -91,13 +91,13 @@ func (s *Store) SetFloor(floor uint64) {
 
 // Collect drops the claims before a horizon that the policy does not keep, and takes back their room.
 // Claims go on being accepted meanwhile. One Collect runs at a time. It works on a full disk.
-func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err error) {
+func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err error) {
 	s.SetFloor(sweep.Horizon)
 	s.checkpoints.widen()
 	var marking *expiry.Marking
 	var edition uint64
-	if swept.Orphans, err = s.discardOrphans(sweep); err != nil {
-		return swept, err
+	if outcome.Orphans, err = s.discardOrphans(sweep); err != nil {
+		return outcome, err
 	}
 	err = s.survey(func(v survey) error {
 		if edition = v.State.Edition; v.State.Unknown > 0 {
@@ -108,7 +108,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 			return err
 		}
 		heldBack, err := v.signedOn(old, sweep.Node, sweep.Unspread)
-		if swept.Kept, swept.HeldBack = old.GetCardinality(), heldBack.GetCardinality(); err == nil {
+		if outcome.Kept, outcome.HeldBack = old.GetCardinality(), heldBack.GetCardinality(); err == nil {
 			marking, err = expiry.Start(ctx, v, expiry.Task{Old: old, Spared: heldBack, KeepCount: int(sweep.Policy.KeepCount), Known: s.pins.under(edition)})
 		}
 		if err == nil {
@@ -123,15 +123,15 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (swept Swept, err erro
 		err = s.dropMarked(ctx, marking, sweep.Horizon, func(v survey) bool { return v.State.Edition == edition && sweep.Holds() })
 	}
 	if err == nil {
-		swept.Dropped = marking.Doomed.GetCardinality()
-		if swept.Kept -= swept.Dropped; swept.HeldBack == 0 {
+		outcome.Dropped = marking.Doomed.GetCardinality()
+		if outcome.Kept -= outcome.Dropped; outcome.HeldBack == 0 {
 			err = s.noteCollected(sweep)
 		}
 	}
 	if err == nil || errors.Is(err, ErrFull) {
 		err = errors.Join(err, s.Reclaim(ctx, new(tally.Tracer)))
 	}
-	return swept, err
+	return outcome, err
 }
 
 // signedOn returns the claims of a set, from a seq on, that were signed on a node.

@@ -23,11 +23,11 @@ func sweepTo(horizon uint64, keepCount uint32) Sweep {
 	}
 }
 
-func collect(t *testing.T, s *Store, sweep Sweep) Swept {
+func collect(t *testing.T, s *Store, sweep Sweep) Outcome {
 	t.Helper()
-	swept, err := s.Collect(t.Context(), sweep)
+	outcome, err := s.Collect(t.Context(), sweep)
 	must(t, err)
-	return swept
+	return outcome
 }
 
 func (w *world) now() uint64 { return 1_800_000_000_000_000 + uint64(w.elapsed+len(w.claims))*700 }
@@ -71,8 +71,8 @@ func TestACollectionKeepsWhatThePolicySays(t *testing.T) {
 			}
 			fresh := w.open(disktest.New())
 			ingest(t, fresh, w.claims...)
-			forecast, swept := collect(t, fresh, sweep), collect(t, s, sweep)
-			w.equal("the new store's collection", forecast, swept)
+			forecast, outcome := collect(t, fresh, sweep), collect(t, s, sweep)
+			w.equal("the new store's collection", forecast, outcome)
 			w.equal("what it left", fresh.Expiry(), s.Expiry())
 			if gone += w.judgeCollection(s, sweep); w.rng.IntN(3) == 0 {
 				w.withdraw()
@@ -123,11 +123,11 @@ func TestAnOwnClaimStaysUntilItHasSpread(t *testing.T) {
 	ingest(t, s, others, spread, own)
 	sweep := sweepTo(w.now(), 2)
 	sweep.Unspread = 2
-	w.equal("the first", collect(t, s, sweep), Swept{Dropped: 1, Kept: 2, HeldBack: 1})
+	w.equal("the first", collect(t, s, sweep), Outcome{Dropped: 1, Kept: 2, HeldBack: 1})
 	w.equal("it vouches for nothing", s.Expiry().Collected.Horizon, uint64(0))
 	w.holds(s, "it and its parent", true, own, others)
 	sweep.Unspread = 3
-	w.equal("the second", collect(t, s, sweep), Swept{Dropped: 2})
+	w.equal("the second", collect(t, s, sweep), Outcome{Dropped: 2})
 }
 
 func TestANewPolicyStopsACollection(t *testing.T) {
@@ -148,7 +148,7 @@ func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	recent := w.derive(1, "recent", absent, awaited)
 	ingest(t, s, awaited, others, own, retraction, recent)
-	w.equal("the collection", collect(t, s, sweep), Swept{Kept: 1, Orphans: 1})
+	w.equal("the collection", collect(t, s, sweep), Outcome{Kept: 1, Orphans: 1})
 	_, err := s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
 	must(t, err)
 	settle(t, s)
@@ -163,7 +163,7 @@ func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	ingest(t, s, echo)
 	ingest(t, s, root, w.relay(2, root))
-	w.equal("the collection", collect(t, s, sweep), Swept{Dropped: 1, Kept: 1})
+	w.equal("the collection", collect(t, s, sweep), Outcome{Dropped: 1, Kept: 1})
 	s = w.open(fs.Kill())
 	settle(t, s)
 	w.holds(s, "the echo", false, echo)

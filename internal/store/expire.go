@@ -9,19 +9,6 @@ import (
 // repairsInTurn and blocksInTurn keep each turn of the writer to a few milliseconds.
 const repairsInTurn, blocksInTurn = 512, 32
 
-// Expire is Drop, with the tally put right. The doomed must include every claim that
-// cites one of them, and no retraction. spare runs as the writer just before the drop,
-// and takes out of doomed.Seqs whatever the claims that have come since need.
-//
-// One Expire runs at a time. Reclaim with a tally.Tracer then takes back the room.
-func (s *Store) Expire(ctx context.Context, doomed Doomed, spare func(now tally.Pinned) error) error {
-	plan, err := s.planDrop(ctx, doomed)
-	if err != nil {
-		return err
-	}
-	return s.dropAsPlanned(ctx, plan, doomed, spare)
-}
-
 // planDrop works out what dropping some claims needs, and does as much as can be done beforehand.
 func (s *Store) planDrop(ctx context.Context, doomed Doomed) (plan *tally.DropPlan, err error) {
 	err = s.Read(func(p tally.Pinned) (err error) {
@@ -35,6 +22,8 @@ func (s *Store) planDrop(ctx context.Context, doomed Doomed) (plan *tally.DropPl
 	return plan, err
 }
 
+// dropAsPlanned is Drop, with the tally put right. The doomed must include every claim that cites one of them, and no retraction.
+// spare runs as the writer just before the drop, and takes out of doomed.Seqs whatever the claims that have come since need.
 func (s *Store) dropAsPlanned(ctx context.Context, plan *tally.DropPlan, doomed Doomed, spare func(tally.Pinned) error) error {
 	err := s.Drop(func(w *tally.Writer, now tally.Pinned) (Doomed, error) {
 		if err := spare(now); err != nil {

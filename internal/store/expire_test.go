@@ -122,9 +122,9 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 
 func (w *world) checkSurvey(t *testing.T, s *Store) {
 	must(t, s.Read(func(p tally.Pinned) error {
-		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]tally.Swept{}
-		must(t, survey.EachBack(func(c *tally.Swept) bool {
-			swept[c.Seq] = tally.Swept{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Parents: append([]uint64(nil), c.Parents...)}
+		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]standing.Linked{}
+		must(t, survey.EachBack(func(c *standing.Linked) bool {
+			swept[c.Seq] = standing.Linked{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Parents: append([]uint64(nil), c.Parents...)}
 			return true
 		}))
 		w.equal("the claims swept", len(swept), len(w.claims))

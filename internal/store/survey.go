@@ -49,10 +49,6 @@ func (v survey) Each(from, to uint64, fn func(expiry.Claim) bool) error {
 	return v.EachRow(from, to, func(r *tally.Row) bool { return fn(claimOf(r)) })
 }
 
-func (v survey) EachBack(fn func(*expiry.Swept) bool) error {
-	return v.Survey.EachBack(func(c *tally.Swept) bool { return fn((*expiry.Swept)(c)) })
-}
-
 func (v survey) EachInFinding(finding uint64, fn func(expiry.Claim) bool) error {
 	return v.Survey.EachInFinding(finding, 0, func(r *tally.Row) bool { return fn(claimOf(r)) })
 }

@@ -92,10 +92,10 @@ func (w *world) WithdrawalStamp(n uint64) (uint64, bool) {
 	return w.stamps[n-1], true
 }
 
-func (w *world) Withheld() []claim.ID {
+func (w *world) Withheld() ([]claim.ID, []claim.FindingID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.withheld
+	return w.withheld, nil
 }
 
 func (w *world) withhold(m *made) {

@@ -67,7 +67,9 @@ func (l *Lab) Void(name string, since, until uint64) []byte {
 func (l *Lab) Retain(policy identity.Retention) []byte { return l.keep(l.Authority.Retain(policy)) }
 
 // Withhold returns the record, for registries that were made before it.
-func (l *Lab) Withhold(id claim.ID) []byte { return l.keep(l.Authority.Withhold(id)) }
+func (l *Lab) Withhold(id claim.ID) []byte {
+	return l.keep(l.Authority.Withhold(id, claim.FindingID{}))
+}
 
 // Records returns every record so far.
 func (l *Lab) Records() [][]byte { return l.records }

@@ -127,7 +127,7 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 	if l.Purpose() == wire.Copy { // a tree link has brought that much, or said what it has not
 		l.Need(msg.Through)
 	}
-	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}
+	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through, Floor: c.store.Expiry().Floor}
 	c.links.Ingest(l, msg.Blocks, store.IngestOptions{Vouched: math.MaxUint64}, func() error {
 		held, err := c.store.Held(msg.IDs)
 		if err != nil {
@@ -189,13 +189,13 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	before := len(r.open)
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
 	progress = len(r.open) < before
-	if !r.handover { // whose ancestors come with the log
+	if !r.handover || r.old { // other ancestors come with the log
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
 		r.parents = msg.Missing
 	}
 	switch {
 	case len(r.open) == 0 && (msg.Level || !r.handover):
-		r.Holder = *l.Peer()
+		r.Holder, r.floor = *l.Peer(), msg.Floor
 		c.complete(r)
 	case progress || r.lacking && !lacked:
 		r.dueAt = 0

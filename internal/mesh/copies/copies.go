@@ -21,6 +21,7 @@ type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
 	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
 	PendingIDs() ([]claim.ID, error)
+	NextLasting(*store.Lasting) ([]claim.ID, error)
 	Sync() error
 	Expiry() store.Expiry
 }
@@ -62,6 +63,10 @@ type Request struct {
 	handover bool
 	process  uint64
 	excluded []identity.Node
+	// part is the request that a whole handover has got to. floor is the peer's, and old is set if the claims are from before it.
+	part  *Request
+	floor uint64
+	old   bool
 }
 
 // Copies is the state of getting second copies.
@@ -122,20 +127,6 @@ func (r *Request) reopen() {
 	}
 }
 
-// Handover starts asking one more peer, beside the holders so far, to flush this node's records, log and pool.
-func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
-	r := &Request{handover: true, excluded: holders, done: done}
-	var pool []claim.ID
-	var err error
-	c.links.Work(func() { pool, err = c.store.PendingIDs() }, func() {
-		if err == nil { // or else the store has failed, and the mesh is about to stop
-			r.needs = slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))
-			c.begin(r, pool)
-		}
-	})
-	return r
-}
-
 // Possible reports whether the roster has a node that could take a handover after these holders.
 func (c *Copies) Possible(holders []identity.Node) bool {
 	return slices.ContainsFunc(c.links.Roster().Nodes, func(n identity.Node) bool { return c.suits(&n, holders) })
@@ -146,7 +137,9 @@ func (c *Copies) Cancel(r *Request) {
 	if !r.over && !r.handover {
 		c.lone += uint64(len(r.open))
 	}
-	r.over = true
+	if r.over = true; r.part != nil {
+		r.part.over = true
+	}
 }
 
 // Stop gives up on every request, and returns Lone.
@@ -177,7 +170,7 @@ func (c *Copies) Opened(l *links.Link) {
 // Advance asks about all that is due. The uplink, which may be nil, is preferred because it gets the claims anyway.
 func (c *Copies) Advance(uplink *links.Link) {
 	if lone := c.lone; lone > 0 && c.clearing == nil && !c.links.Roster().Alone() {
-		c.clearing = c.Handover(nil, func() { c.lone, c.clearing = c.lone-lone, nil })
+		c.clearing = c.handOver(nil, c.links.Roster().Self.Name, func() { c.lone, c.clearing = c.lone-lone, nil })
 	}
 	c.keepLinks()
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })

@@ -174,6 +174,12 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
+// NextLasting finds nothing, for the simulation has neither retractions nor findings.
+func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {
+	l.Before = 0
+	return nil, nil
+}
+
 func (s *memStore) PendingIDs() (ids []claim.ID, err error) {
 	for c := range s.pool {
 		ids = append(ids, s.claim(c).id)

@@ -120,8 +120,9 @@ const (
 
 // Confirmed answers the oldest unanswered Confirm. All that it reports is flushed.
 type Confirmed struct {
-	// Level says that the log before the Confirm's Through is held.
+	// Level says that the log before the Confirm's Through is held, but for claims from before Floor.
 	Level bool
+	Floor uint64
 	Held  []Holding
 	// Missing lists parents that the Confirm's blocks wait for.
 	Missing []claim.ID
@@ -262,6 +263,7 @@ func (m *Confirm) fields(c *codec) {
 
 func (m *Confirmed) fields(c *codec) {
 	c.flag(&m.Level)
+	c.number(&m.Floor)
 	list(c, &m.Held, 1, func(c *codec, h *Holding) { c.byte((*uint8)(h)) })
 	c.ids(&m.Missing)
 }

@@ -113,12 +113,12 @@ func (d *disk) list(blocks []*block, fn func(Claim) bool) error {
 
 func (d *disk) Each(from, to uint64, fn func(Claim) bool) error { return d.list(d.log[from:to], fn) }
 
-func (d *disk) EachBack(fn func(*Swept) bool) error {
+func (d *disk) EachBack(fn func(*standing.Linked) bool) error {
 	for seq, b := range slices.Backward(d.log) {
 		if b == nil {
 			continue
 		}
-		c := Swept{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b)}
+		c := standing.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b)}
 		c.Run = min(c.Run, 1)
 		if c.Parents, _ = d.Parents(nil, uint64(seq)); !fn(&c) {
 			break

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Holder is a claim that stays, and how many old claims stay because it rests on them.
@@ -32,7 +33,7 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 		}
 		return err
 	}
-	err = each(ctx, claims.EachBack, func(c *Swept) error {
+	err = each(ctx, claims.EachBack, func(c *standing.Linked) error {
 		if slices.ContainsFunc(c.Parents, unclaimed.Contains) && (!m.old.Contains(c.Seq) || c.Kind == claim.Derive && unclaimed.Contains(c.Seq)) {
 			return credit(c.Seq)
 		}

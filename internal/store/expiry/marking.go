@@ -17,20 +17,12 @@ type Claim struct {
 	Kind         claim.Kind
 }
 
-// Swept is a claim with its parents, and its part in its finding's count. Any Run but 0 stands for some run.
-type Swept struct {
-	Finding uint64
-	Kind    claim.Kind
-	standing.Claim
-	Parents []uint64
-}
-
 // Claims is a node's claims at one moment.
 type Claims interface {
 	// End returns a seq above every claim's.
 	End() uint64
 	// EachBack calls fn for every claim, last first, until it returns false. It is far cheaper, for a claim, than the rest.
-	EachBack(fn func(*Swept) bool) error
+	EachBack(fn func(*standing.Linked) bool) error
 	// Each calls fn for the claims with seqs in [from, to), in order, until it returns false.
 	Each(from, to uint64, fn func(Claim) bool) error
 	Claim(seq uint64) (Claim, error)

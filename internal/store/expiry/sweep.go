@@ -25,7 +25,7 @@ func (m *Marking) sweep(ctx context.Context, claims Claims, knownEnd uint64) err
 		}
 		return err
 	}
-	err := each(ctx, claims.EachBack, func(c *Swept) error {
+	err := each(ctx, claims.EachBack, func(c *standing.Linked) error {
 		if err := judgeFrom(c.Seq + 1); err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ type openFindings struct {
 	spare    []*gathered
 }
 
-func (o *openFindings) add(c *Swept) {
+func (o *openFindings) add(c *standing.Linked) {
 	g := o.byNumber[c.Finding]
 	if g == nil {
 		if last := len(o.spare) - 1; last >= 0 {

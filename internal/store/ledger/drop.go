@@ -27,9 +27,6 @@ func (t *Tip) Holds(seq uint64) bool {
 	return t.survivors.Contains(seq)
 }
 
-// Survivors returns the held seqs below Whole. The caller must not change it.
-func (t *Tip) Survivors() *roaring64.Bitmap { return t.survivors }
-
 // LastDrop returns what the latest Drop since opening took, or nil.
 func (t *Tip) LastDrop() *Doomed { return t.lastDrop }
 

@@ -23,7 +23,7 @@ var ErrInconsistent = errors.New("the index disagrees with the log")
 // IDsTable maps each id to its seq, as a varint.
 const IDsTable = "ids"
 
-// The ledger's part of the index. A row of places is a place, and survivors ends in the set of Tip.Survivors.
+// The ledger's part of the index. A row of places is a place, and survivors ends in the set of the held seqs below Whole.
 var (
 	Tables  = []index.TableSpec{{Name: IDsTable, Lookups: true}}
 	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize}, {Name: "survivors", Whole: true}}

@@ -28,8 +28,8 @@ type Signers interface {
 	tally.Records
 	Lab() claim.LabID
 	WithdrawalStamp(n uint64) (stamp uint64, ok bool)
-	// Withheld returns every withheld id, in order of arrival.
-	Withheld() []claim.ID
+	// Withheld returns every withheld id, and the findings that records name with them, in order of arrival.
+	Withheld() ([]claim.ID, []claim.FindingID)
 }
 
 // Source is the store, as queries see it.

@@ -20,21 +20,26 @@ type hidden struct {
 type withholding struct {
 	mu sync.Mutex
 	hidden
-	ids    int        // how many have been taken in
-	unheld []claim.ID // those whose claims were not accepted
-	claims uint64     // among so many
+	ids     int        // how many have been taken in
+	unheld  []claim.ID // those whose claims were not accepted
+	claims  uint64     // among so many
+	named   int        // how many of the records' findings have been taken in
+	dropped uint64     // how many claims had expired
 }
 
 // hidden may hide more than this moment needs, but never less.
 func (v *view) hidden() (hidden, error) {
-	ids := v.signers.Withheld()
+	ids, findings := v.signers.Withheld()
 	if len(ids) == 0 {
 		return hidden{}, nil
 	}
 	w := &v.withholding
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(ids) <= w.ids && (len(w.unheld) == 0 || v.Head.Claims <= w.claims) {
+	if v.Dropped > w.dropped { // a claim that has expired can come again, with another seq
+		w.ids, w.unheld, w.dropped = 0, nil, v.Dropped
+	}
+	if len(ids) <= w.ids && len(findings) <= w.named && (len(w.unheld) == 0 || v.Head.Claims <= w.claims) {
 		return w.hidden, nil
 	}
 	added, unheld := hidden{map[claim.ID]bool{}, map[uint64]bool{}, map[claim.FindingID]bool{}}, []claim.ID(nil)
@@ -48,7 +53,10 @@ func (v *view) hidden() (hidden, error) {
 			unheld = append(unheld, id)
 		}
 	}
-	if len(added.sources) > 0 {
+	for ; w.named < len(findings); w.named++ {
+		added.findings[findings[w.named]] = true
+	}
+	if len(added.sources)+len(added.findings) > 0 {
 		maps.Copy(added.sources, w.sources)
 		maps.Copy(added.seqs, w.seqs)
 		maps.Copy(added.findings, w.findings)

@@ -1,6 +1,10 @@
 package standing
 
-import "slices"
+import (
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+)
 
 // Role is what a claim can do to the count of its finding.
 type Role uint8
@@ -25,6 +29,14 @@ type Claim struct {
 	Run       uint32 // equal for equal runs within the finding; 0 if it has none
 	Target    uint32 // of a retraction: the enrolment that signed its parent
 	Role      Role
+}
+
+// Linked is a Claim with its finding and its parents' seqs. Its Run is 1 in place of any.
+type Linked struct {
+	Claim
+	Finding uint64
+	Kind    claim.Kind
+	Parents []uint64
 }
 
 // Order compares two claims as their ids compare.

@@ -10,21 +10,12 @@ import (
 // sweptAtOnce is how many seqs' rows, and notes, EachBack reads at a time.
 const sweptAtOnce = 8 << 10
 
-// Swept is a claim as EachBack gives it.
-type Swept struct {
-	Finding uint64
-	Kind    claim.Kind
-	// Claim has a Run of 1 in place of any.
-	standing.Claim
-	Parents []uint64
-}
-
 // EachBack calls fn for every held claim, last first, until it returns false. It reads
 // the columns in bulk, and so costs little more for old survivors than for the rest.
-func (ix *Index) EachBack(fn func(*Swept) bool) error {
+func (ix *Index) EachBack(fn func(*standing.Linked) bool) error {
 	var raw, notes []byte
 	var rows []Row
-	var c Swept
+	var c standing.Linked
 	for last, ok := ix.held.Prev(ix.Claims()); ok; {
 		first := ix.held.Next(last - min(last, sweptAtOnce-1))
 		raw = slices.Grow(raw[:0], sweptAtOnce*rowSize)[:(last+1-first)*rowSize]
@@ -38,7 +29,7 @@ func (ix *Index) EachBack(fn func(*Swept) bool) error {
 		}
 		base, err := ix.readNotes(&notes, rows)
 		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
-			if err = c.fill(&rows[i], notes, base); err == nil && !fn(&c) {
+			if err = link(&c, &rows[i], notes, base); err == nil && !fn(&c) {
 				return nil
 			}
 		}
@@ -71,7 +62,7 @@ func (ix *Index) readNotes(notes *[]byte, rows []Row) (first noteRef, err error)
 	return first, ix.notes.ReadAt(*notes, uint64(first)-1)
 }
 
-func (c *Swept) fill(r *Row, notes []byte, base noteRef) error {
+func link(c *standing.Linked, r *Row, notes []byte, base noteRef) error {
 	c.Finding, c.Kind, c.Claim, c.Parents = r.Finding, r.Kind, r.claim(), c.Parents[:0]
 	if r.note == 0 {
 		return nil

@@ -1,0 +1,82 @@
+package copies
+
+import (
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// A handover is a series of requests, which one process must answer. The first is for the log and the pool. A peer
+// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps.
+type handover struct {
+	*Copies
+	whole *Request
+	// node, unless it is empty, limits those to the claims that were signed on it.
+	node string
+}
+
+// Handover starts asking one more peer, beside the holders so far, to flush this node's records, log and pool.
+func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
+	return c.handOver(holders, "", done)
+}
+
+func (c *Copies) handOver(holders []identity.Node, node string, done func()) *Request {
+	h := handover{c, &Request{handover: true, excluded: holders, done: done}, node}
+	h.start()
+	return h.whole
+}
+
+// work goes on with what a job has found, unless the handover is cancelled or the store has failed, which stops the mesh.
+func (h handover) work(job func() error, next func()) {
+	var err error
+	h.links.Work(func() { err = job() }, func() {
+		if err == nil && !h.whole.over {
+			next()
+		}
+	})
+}
+
+func (h handover) request(r *Request, ids []claim.ID) {
+	r.handover, r.excluded, h.whole.part = true, h.whole.excluded, r
+	h.begin(r, ids)
+}
+
+func (h handover) start() {
+	var pool []claim.ID
+	h.work(func() (err error) { pool, err = h.store.PendingIDs(); return err }, func() {
+		first := &Request{needs: slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))}
+		first.done = func() {
+			policy, _ := h.links.Registry.View().Retention()
+			h.nameOld(first, store.Lasting{Before: first.floor, KeepCount: int(policy.KeepCount), Node: h.node})
+		}
+		h.request(first, pool)
+	})
+}
+
+// nameOld asks the process that answered the first request about the next old claims.
+func (h handover) nameOld(first *Request, rest store.Lasting) {
+	if rest.Done() {
+		h.whole.Holder = first.Holder
+		h.complete(h.whole)
+		return
+	}
+	var ids []claim.ID
+	h.work(func() (err error) { ids, err = h.store.NextLasting(&rest); return err }, func() {
+		if len(ids) == 0 {
+			h.nameOld(first, rest)
+			return
+		}
+		r := &Request{old: true, process: first.process}
+		r.done = func() {
+			if r.process == first.process {
+				h.nameOld(first, rest)
+			} else {
+				h.start()
+			}
+		}
+		h.request(r, ids)
+	})
+}

@@ -1,0 +1,104 @@
+//go:build linux
+
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+// A lab without a policy fills every disk, and is restarted. A policy must then bring it back, with no help.
+func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 3})
+		for node := range l.Nodes {
+			l.SmallDisk(node, int64(48+node)<<20)
+		}
+		l.Start(l.All()...)
+		l.AwaitReady(l.All()...)
+		var acknowledged []string
+		lastWeek := history.Now().Add(-7 * 24 * time.Hour)
+		for node := range l.Nodes {
+			for a := agentOf(t, l, node, 0); ; {
+				request, c := observation("large"), httpapi.Claim{}
+				request.Body, request.At = strings.Repeat("x", 60_000), lastWeek.Add(time.Duration(len(acknowledged))*time.Minute).String()
+				if reply := a.try(http.MethodPost, "/v1/claims", request, &c); reply.Code/100 != 2 {
+					wantProblem(t, reply, http.StatusInsufficientStorage)
+					break
+				}
+				acknowledged = append(acknowledged, c.ID)
+			}
+		}
+		l.Kill(l.All()...)
+		l.Start(l.All()...)
+		l.Await("listening", listening, l.All()...)
+
+		const kept = 300
+		l.Administer(0, "retain", "--claims", "300", "--step", "1s", "--dry-run", "--stale")
+		l.Retain(history.Policy{Claims: kept, Step: time.Second}, 0)
+		eventually(t, "room on every node", func() bool { return l.Status(0).Claims < 2*kept })
+		l.AwaitAgreed(l.All()...)
+		for node := range l.Nodes {
+			a := agentOf(t, l, node, 0)
+			for _, id := range acknowledged[len(acknowledged)-kept:] {
+				if reply := a.try(http.MethodGet, "/v1/claims/"+id, nil, nil); reply.Code != http.StatusOK {
+					t.Fatalf("%s is kept, and node %d answers %d", id, node, reply.Code)
+				}
+			}
+			a.observeMany("after", 10)
+		}
+		l.Stop(0)
+		l.Verify(0)
+	})
+}
+
+// A node is away until the lab's horizon has passed its last claims, and is retired. What the policy keeps of them must
+// reach the others, though they pull nothing so old from it.
+func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
+	t.Parallel()
+	for name, await := range map[string]func(*testing.T, *lab.Lab){
+		"gauge": func(t *testing.T, l *lab.Lab) {
+			eventually(t, "the gauge to fall", func() bool { return oneCopyClaims(t, l, 2) == 0 })
+		},
+		"drain": func(t *testing.T, l *lab.Lab) { same(t, "drained", drains(t, l, 2, lab.Patience), true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 3})
+			l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
+			a, away := agentOf(t, l, 0, 0), agentOf(t, l, 2, 0)
+			mistake, expiring := away.publish(observation("mistake")), away.publish(observation("cited"))
+			a.publish(observation("mistake"))
+			l.AwaitAgreed(l.All()...)
+			l.Stop(0, 1)
+			kept := away.batchAs(httpapi.Local, httpapi.Request{Kind: httpapi.Retract, Parents: []string{mistake.ID}}, observation("confirmed"))
+			kept = append(kept, agentOf(t, l, 2, 1).batchAs(httpapi.Local, observation("confirmed"), derivation("confirmed", expiring.ID))...)
+			gone, left := away.publishAs(httpapi.Local, observation("alone")), history.Now()
+			l.Stop(2)
+			l.Start(0, 1)
+			l.AwaitReady(0, 1)
+			eventually(t, "the horizon to pass", func() bool {
+				a.observeMany(history.Now().String(), 10)
+				return min(l.Status(0).Horizon, l.Status(1).Horizon) > left.Add(time.Second).String()
+			})
+			administer(l, "retire", l.Nodes[2].Name)
+			l.Start(2)
+			l.Await("listening", listening, 2)
+			await(t, l)
+			l.Kill(2)
+			l.AwaitAgreed(0, 1)
+			for _, id := range kept {
+				a.claim(id)
+			}
+			same(t, "the count after the retraction", a.finding(mistake.Finding).Count, 1)
+			wantProblem(t, a.try(http.MethodGet, "/v1/claims/"+gone.ID, nil, nil), http.StatusGone)
+		})
+	}
+}
