@@ -135,7 +135,7 @@ func TestWhatWasReadAheadOfADropIsNotUsedAfterIt(t *testing.T) {
 	ingest(t, s, w.claims...)
 
 	n := len(w.claims)
-	late := []*made{w.observe(5, "dies"), w.observe(5, "thins"), w.relay(5, parent)}
+	late := []*made{w.observe(5, "dies"), w.observe(5, "thins"), w.relay(5, parent), w.observe(5, "enough to be looked at")}
 	blocks := blocksOf(late...)
 	checked := s.Check(blocks)
 	<-checked.done

@@ -36,14 +36,16 @@ type reading struct {
 	sets    *lineage.Shelf
 }
 
+// leastLooked is the fewest entries whose misses overlap enough to pay for the passes.
+const leastLooked = 4
+
 // Look prepares verified entries for Apply, from any earlier moment of the store. Their
 // Seq is not set yet, and a parent that is not accepted at that moment is ledger.Unknown.
 func (a *Ahead) Look(p Pinned, entries []*Entry) error {
-	ix := Read(p)
-	return a.look(&ix, entries)
-}
-
-func (a *Ahead) look(ix *Index, entries []*Entry) error {
+	if len(entries) < leastLooked {
+		return nil
+	}
+	ix := new(Read(p))
 	a.start(ix, entries)
 	err := ix.findings.Look(len(entries), func(i int) ([]byte, *index.Hint) {
 		if e := entries[i]; e.states() {
@@ -170,6 +172,15 @@ func (a *Ahead) readSteps(ix *Index) (err error) {
 		}
 	}
 	return nil
+}
+
+// empty makes the reading know nothing of an entry with so many parents.
+func (r *reading) empty(parents int) *reading {
+	r.parents, r.hasHead, r.finding, r.filing = slices.Grow(r.parents[:0], parents)[:parents], false, index.Hint{}, nil
+	for i := range r.parents {
+		r.parents[i].Kind = 0
+	}
+	return r
 }
 
 // headHint returns the hint for a finding's head, which may know nothing.

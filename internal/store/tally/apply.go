@@ -176,8 +176,9 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 	r.Finding, r.note = r.Seq, w.appendStep(&s)
 	w.scratch = appendNumbers(w.scratch[:0], r.Seq)
 	w.findings.PutHinted(e.finding[:], w.scratch, &e.read.finding)
-	if e.read.filing == nil { // the finding that it was to join has gone
-		e.read.filing = appendFiling(nil, &e.Claim)
+	if e.read.filing == nil {
+		w.filing = appendFiling(w.filing[:0], &e.Claim)
+		e.read.filing = w.filing
 	}
 	w.file(e.read.filing, r.Seq, Level(int(s.Cited.Size)))
 	w.findingCount++

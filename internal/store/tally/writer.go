@@ -49,8 +49,8 @@ type Writer struct {
 	entry     *Entry
 	scratch   []byte
 	summaries []lineage.Summary
-	unread    []*Entry
-	ahead     Ahead // for those
+	blank     reading // for an entry that no Ahead has looked at
+	filing    filing
 }
 
 // Open returns the Writer of an index whose last commit had this Meta, or none.
@@ -114,9 +114,6 @@ func (w *Writer) SignersChanged() bool {
 // Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.
 func (w *Writer) Apply(entries []*Entry) error {
 	w.look()
-	if err := w.lookAhead(entries); err != nil {
-		return err
-	}
 	w.signers.number(entries)
 	const distance = 8
 	for _, e := range entries[:min(distance, len(entries))] {
@@ -129,7 +126,9 @@ func (w *Writer) Apply(entries []*Entry) error {
 		if e.Seq != w.Claims() {
 			return fmt.Errorf("%w: claim %d comes after %d rows", ledger.ErrInconsistent, e.Seq, w.Claims())
 		}
-		w.entry = e
+		if w.entry = e; e.read == nil {
+			e.read = w.blank.empty(len(e.Parents))
+		}
 		if err := w.apply(e); err != nil {
 			return err
 		}
@@ -141,32 +140,19 @@ func (w *Writer) Apply(entries []*Entry) error {
 	return nil
 }
 
-// lookAhead reads for the entries that no Ahead has looked at.
-func (w *Writer) lookAhead(entries []*Entry) error {
-	w.unread = w.unread[:0]
-	for _, e := range entries {
-		if e.read == nil {
-			w.unread = append(w.unread, e)
-		}
-	}
-	if len(w.unread) == 0 {
-		return nil
-	}
-	defer clear(w.unread)
-	return w.ahead.look(&w.Index, w.unread)
-}
-
-// prefetch starts to load what has been written since an entry was looked at.
+// prefetch starts to load what no Ahead has read, or what has been written since.
 func (w *Writer) prefetch(e *Entry) {
 	r := e.read
-	if e.states() {
+	if r == nil && e.states() {
+		w.findings.Prefetch(e.finding[:])
+	} else if e.states() {
 		w.findings.PrefetchHinted(&r.finding)
 	}
-	if r.hasHead {
+	if r != nil && r.hasHead {
 		w.heads.PrefetchHinted(&r.head)
 	}
 	for i, seq := range e.Parents {
-		if r.parents[i].Kind == 0 {
+		if r == nil || r.parents[i].Kind == 0 {
 			w.rows.Prefetch(seq * rowSize)
 		}
 	}
