@@ -28,17 +28,7 @@ type dossier struct {
 	first, last uint64 // its Span, as of spanned claims
 	spanned     int
 
-	// pieces is the evidence of the first pieced claims.
-	pieces  []piece
-	pieced  int
-	digests map[uint64]int32 // the first piece with each
-	givers  givers
-	// shared is what sharedEvidence last found, for so many claims under an edition and with so many hidden.
-	shared      []*sharing
-	sharedAsked [3]uint64
-	// own is what ownEvidence last found, for so many claims under an edition and its withdrawals.
-	own      int
-	ownAsked [3]uint64
+	evidence
 
 	// A thinned finding has no head or sum to tell these: its claims below next,
 	// and each cited enrolment with the index of the first claim that cites it.
@@ -76,7 +66,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	return 1024 + 96*len(d.claims) + 128*len(d.runs) + 32*len(d.pieces) + 24*len(d.digests) + 128*len(d.shared) + 32*len(d.givers.first) + 8*len(d.citations)
+	return 1024 + 96*len(d.claims) + 128*len(d.runs) + d.evidence.bytes() + 8*len(d.citations)
 }
 
 // get returns a finding's dossier, or a private one for a reader from before the last drop.

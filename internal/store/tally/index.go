@@ -8,6 +8,18 @@
 // A claim is known here by its seq, its place in the order of acceptance, and a
 // finding by the seq of its first claim, even after that has been dropped. Lists of
 // findings may name dead ones, whose claims have all been dropped.
+//
+// Words used here and in package query:
+//
+//	row       the fixed-size facts of one claim; its note has the rest
+//	step      a claim that can change its finding's count, stored with the Sum of the steps so far
+//	head      the part of a finding that changes: its last claim, its last step, its totals
+//	speaker   a held claim from which a finding's subject and verdict can be read
+//	thinned   of a finding: some of its claims have been dropped, so its sums cannot be trusted
+//	level     a size class of origin sets, by which findings are listed
+//	Falling   a list of findings, newest first
+//	stage     a finding as it was at some seq
+//	dossier   a finding's steps in a reader's memory, for when the Sum does not give the count
 package tally
 
 import (

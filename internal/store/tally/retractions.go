@@ -30,7 +30,7 @@ func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *standing.Claim) 
 // LatestRetraction returns the highest id among an origin's retractions in a
 // finding that withdraw anything, or the zero id. The origin's claims below it are withdrawn.
 func (ix *Index) LatestRetraction(state *State, origin string, finding uint64) (latest claim.ID, err error) {
-	for _, signer := range state.retractors[origin] {
+	for _, signer := range state.retractorsOf(origin) {
 		low, high := retractionPrefix(nil, signer, finding), retractionPrefix(nil, signer, finding+1)
 		err = ix.retractions.Scan(low, high, func(key, target []byte) bool {
 			if !state.Census.Honours(signer, binary.BigEndian.Uint32(target)) {

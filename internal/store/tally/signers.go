@@ -2,12 +2,13 @@ package tally
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
+	"sync"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -33,15 +34,27 @@ type Signing struct {
 	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
 	Unknown uint64
 
-	ids        []claim.EnrolmentID
-	retractors map[string][]uint32 // each origin's enrolments that have signed a retraction
+	ids []claim.EnrolmentID
+	// retractors has, for an origin, its enrolments that have signed a retraction. Later
+	// states add to it, which only makes a reader look where it will find nothing.
+	retractors   *sync.Map
+	anyRetracted bool
 }
 
-// HasRetracted reports whether an origin has signed any retraction.
-func (s *Signing) HasRetracted(origin string) bool { return s.retractors[origin] != nil }
+func (s *Signing) retractorsOf(origin string) []uint32 {
+	if !s.anyRetracted {
+		return nil
+	}
+	value, _ := s.retractors.Load(origin)
+	enrolments, _ := value.([]uint32)
+	return enrolments
+}
+
+// HasRetracted reports whether an origin may have signed a retraction.
+func (s *Signing) HasRetracted(origin string) bool { return s.retractorsOf(origin) != nil }
 
 // AnyRetracted reports whether any retraction is held.
-func (s *Signing) AnyRetracted() bool { return len(s.retractors) > 0 }
+func (s *Signing) AnyRetracted() bool { return s.anyRetracted }
 
 // CensusOf returns what other records would say of the same enrolments.
 func (s *Signing) CensusOf(records Records) standing.Census {
@@ -59,7 +72,7 @@ type signerTable struct {
 	numbers   map[claim.EnrolmentID]uint32
 	guesses   [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
 	enroller  *standing.Enroller
-	retracted []uint32
+	retracted lineage.Set
 }
 
 func (t *signerTable) load() error {
@@ -82,9 +95,9 @@ func (t *signerTable) refresh() {
 	for _, id := range t.ids {
 		t.enter(id)
 	}
-	t.Census, t.retractors = t.enroller.Census(), map[string][]uint32{}
-	for _, n := range t.retracted {
-		t.retractors[t.Census.Name(n)] = append(t.retractors[t.Census.Name(n)], n)
+	t.Census, t.retractors = t.enroller.Census(), new(sync.Map)
+	for n := range t.retracted.All() {
+		t.addRetractor(n)
 	}
 	t.Edition++
 }
@@ -138,8 +151,14 @@ func (t *signerTable) numberOf(id claim.EnrolmentID) uint32 {
 
 // retracts notes that an enrolment has signed a retraction.
 func (t *signerTable) retracts(n uint32) {
-	if name := t.Census.Name(n); !slices.Contains(t.retractors[name], n) {
-		t.retracted, t.retractors = append(t.retracted, n), maps.Clone(t.retractors)
-		t.retractors[name] = append(slices.Clip(t.retractors[name]), n)
+	if !t.retracted.Has(n) {
+		t.retracted.Add(n)
+		t.addRetractor(n)
 	}
+}
+
+func (t *signerTable) addRetractor(n uint32) {
+	origin := t.Census.Name(n)
+	t.retractors.Store(origin, append(slices.Clip(t.retractorsOf(origin)), n))
+	t.anyRetracted = true
 }

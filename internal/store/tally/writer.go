@@ -73,7 +73,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		for i := range w.signers.ids {
 			claims, bytes := n[3+2*i], n[4+2*i]
 			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
-				w.signers.retracted = append(w.signers.retracted, uint32(i))
+				w.signers.retracted.Add(uint32(i))
 			}
 		}
 	}
@@ -84,13 +84,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 // Meta returns what must be committed with the index: the number of findings, the last drop, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last block.
 func (w *Writer) Meta() []byte {
-	var retracted lineage.Set
-	for _, n := range w.signers.retracted {
-		retracted.Add(n)
-	}
 	b := appendNumbers(nil, w.findingCount, w.lastDrop.Claims, w.lastDrop.Withdrawals)
 	for i, u := range w.Meter.totals { // only the writer changes them
-		b = appendNumbers(b, u.Claims<<1|bit(retracted.Has(uint32(i))), u.Bytes)
+		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
 	clear(w.lastRuns)
 	return append(b, w.tail...)

@@ -1,0 +1,127 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// SharedEvidence is one URI or one hash, and the origins that all gave it.
+type SharedEvidence struct {
+	claim.Evidence
+	Origins []string
+}
+
+// sharing is the origins that gave the same URI or hash.
+type sharing struct {
+	origins []uint32
+	first   piece
+	isHash  bool
+}
+
+func (s *sharing) holds(other *sharing) bool {
+	return !slices.ContainsFunc(other.origins, func(origin uint32) bool {
+		_, found := slices.BinarySearch(s.origins, origin)
+		return !found
+	})
+}
+
+// sharings groups the pieces that different origins gave, the most shared first.
+func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
+	const several = ^uint32(0)
+	originOf := func(p *piece) uint32 { return v.census.Origin(d.claims[p.claim].Enrolment) }
+	gave := map[likeness]uint32{}
+	for _, p := range pieces {
+		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
+			if giver, ok := gave[l]; ok && giver != originOf(&p) {
+				gave[l] = several
+			} else {
+				gave[l] = originOf(&p)
+			}
+		})
+	}
+	groups := map[likeness]*sharing{}
+	join := func(l likeness, p piece) {
+		if groups[l] == nil {
+			groups[l] = &sharing{first: p, isHash: l.kind == byHash}
+			shared = append(shared, groups[l])
+		}
+		groups[l].origins = append(groups[l].origins, originOf(&p))
+	}
+	for _, p := range pieces {
+		run, byURI, byItsHash := d.claims[p.claim].Run, false, gave[likeness{digest: p.hash}] == several
+		p.eachSameByURI(run, func(l likeness) {
+			giver, ok := gave[l]
+			byURI = byURI || ok && giver != originOf(&p)
+		})
+		_, bare := gave[likeness{p.uri, 0, byBareURI}]
+		if _, hashed := gave[likeness{p.uri, 0, byHashedURI}]; bare || hashed {
+			run = 0 // a claim without a run joins those of all runs
+		}
+		if byURI {
+			join(likeness{p.uri, run, byBareURI}, p)
+		}
+		if byItsHash && p.uri != 0 {
+			join(likeness{p.uri ^ p.hash<<1, 0, byBoth}, p)
+		}
+		if byItsHash {
+			join(likeness{digest: p.hash}, p)
+		}
+	}
+	for _, s := range shared {
+		slices.Sort(s.origins)
+		s.origins = slices.Compact(s.origins)
+	}
+	slices.SortStableFunc(shared, func(a, b *sharing) int { return cmp.Compare(len(b.origins), len(a.origins)) })
+	largest := map[uint64]*sharing{} // for each URI
+	return slices.DeleteFunc(shared, func(s *sharing) bool {
+		if s.isHash || len(s.origins) < 2 {
+			return len(s.origins) < 2
+		}
+		largest[s.first.uri] = cmp.Or(largest[s.first.uri], s)
+		return largest[s.first.uri] != s && largest[s.first.uri].holds(s)
+	})
+}
+
+// sharedEvidence returns what the witnesses among the first n claims share, as far as it is not withheld.
+func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bool) (list []SharedEvidence, more bool, err error) {
+	const mostBytes = 1 << 20
+	pieces, err := d.piecesOf(v, n)
+	if err != nil {
+		return nil, false, err
+	}
+	hidden, err := v.hidden()
+	if asked := [3]uint64{uint64(n), v.state.Edition, uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
+		var repeated []piece
+		for _, p := range pieces {
+			if p.repeated && isWitness(int(p.claim)) && !hidden.seqs[d.claims[p.claim].Seq] {
+				repeated = append(repeated, p)
+			}
+		}
+		d.shared, d.sharedAsked = d.sharings(v, repeated), asked
+	}
+	bytes := 0
+	for _, s := range d.shared {
+		if err != nil || len(list) == limit || bytes > mostBytes {
+			return list, true, err
+		}
+		h, loadErr := v.load(d.claims[s.first.claim].Seq)
+		if loadErr != nil {
+			return nil, false, loadErr
+		}
+		e := SharedEvidence{Evidence: h.Evidence[s.first.place]}
+		if s.isHash {
+			e.URI, e.SHA256 = "", slices.Clone(e.SHA256)
+		} else {
+			e.URI, e.SHA256 = strings.Clone(e.URI), nil
+		}
+		for _, origin := range s.origins {
+			e.Origins, bytes = append(e.Origins, v.census.Name(origin)), bytes+len(v.census.Name(origin))
+		}
+		slices.Sort(e.Origins)
+		list, bytes = append(list, e), bytes+evidenceSize(e.Evidence)
+	}
+	return list, false, err
+}
