@@ -97,8 +97,8 @@ func heal() error { return command("nft", "flush ruleset") }
 
 // start returns a lab that is split, and whose halves are both ready.
 func start(ctx context.Context, dir string) (lab *cluster.Cluster, processes []*cluster.Process, err error) {
-	// With GOMAXPROCS empty, a node follows the cores that it is pinned to.
-	launch := cluster.Launch{Binary: *binary, Env: []string{"GOMAXPROCS="}}
+	// Under a quota of less than two cores, Go runs on two processors.
+	launch := cluster.Launch{Binary: *binary, Env: []string{fmt.Sprint("GOMAXPROCS=", max(2, int(*cores)))}}
 	if *from != "" {
 		launch.Args = []string{"--assume-ready"} // half a lab is no majority
 		err = errors.Join(command("cp", "-a", *from+"/.", dir), split())
@@ -156,7 +156,7 @@ func fillHalves(ctx context.Context, all []cluster.Node) error {
 // fillHalf publishes until a half holds its share of the split, making up for any claims that it has refused.
 func fillHalf(ctx context.Context, half []cluster.Node, opts load.Options) error {
 	want := *minutes * 60 * opts.Rate
-	opts.Rate, opts.Batch, opts.Findings = *fill, 10, 0
+	opts.Rate, opts.Batch, opts.Findings = *fill, 20, 0
 	for held := 0.0; held < want; opts.Seed += 1000 {
 		opts.Duration = time.Duration((want - held + 1000) / opts.Rate * float64(time.Second))
 		report, err := load.Run(ctx, half, opts)

@@ -32,7 +32,8 @@ func measure(ctx context.Context, all []cluster.Node) error {
 			} else if report.Wrong > 0 || !report.Agreement.Agreed {
 				return errors.New(report.String())
 			}
-			fmt.Printf("a half's publishes: %d of %d got a 201, with a p99 of %.0f ms\n", report.Stored().N, report.Offered(), report.Stored().P99)
+			stored := report.Stored()
+			fmt.Printf("a half's publishes: %d of %d got a 201, after %.0f ms at the median and %.0f at p99\n", stored.N, report.Offered(), stored.P50, stored.P99)
 			return nil
 		})
 	})

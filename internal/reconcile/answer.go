@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -40,7 +41,6 @@ type answerer struct {
 	out  []byte
 	// mayList is how many more ids the puller wants listed.
 	mayList int
-	page    []byte // scratch space for one list
 }
 
 // reply consumes one query and writes its reply.
@@ -104,9 +104,10 @@ func (a *answerer) split(s span) error {
 // list writes the ids in s at or after from, but for those whose prints are in
 // leaveOut. If the work or mayList runs out it stops, straight after a listed id.
 func (a *answerer) list(s span, from claim.ID, leaveOut []uint64) error {
+	const maxListed = binary.MaxVarintLen64 + sha256.Size
 	var listed, leftOut uint64
 	clock, more := from.Clock(), false
-	a.page = a.page[:0]
+	start := len(a.out)
 	a.work += len(leaveOut)
 	err := a.scan(s, from, func(id claim.ID) bool {
 		if len(leaveOut) > 0 {
@@ -116,7 +117,10 @@ func (a *answerer) list(s span, from claim.ID, leaveOut []uint64) error {
 			}
 		}
 		hash := id.Hash()
-		a.page = append(binary.AppendUvarint(a.page, id.Clock()-clock), hash[:]...)
+		if len(a.out)+maxListed > cap(a.out) {
+			a.out = slices.Grow(a.out, 3*len(a.out)+maxListed) // append would grow it by a quarter at a time
+		}
+		a.out = append(binary.AppendUvarint(a.out, id.Clock()-clock), hash[:]...)
 		clock = id.Clock()
 		listed++
 		a.work += listWork
@@ -124,7 +128,7 @@ func (a *answerer) list(s span, from claim.ID, leaveOut []uint64) error {
 		more = listed >= minPage && (a.work >= maxWork || a.mayList <= 0)
 		return !more
 	})
-	a.out = append(binary.AppendUvarint(a.out, listed), a.page...)
+	a.out = slices.Insert(a.out, start, binary.AppendUvarint(nil, listed)...)
 	a.out = appendFlag(binary.AppendUvarint(a.out, leftOut), more)
 	return err
 }

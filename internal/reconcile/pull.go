@@ -193,7 +193,7 @@ func (p *Pull) advance() (missing []claim.ID) {
 	tasks := make([]*task, 0, len(p.tasks))
 	for _, t := range p.tasks {
 		if len(tasks) == 0 {
-			missing, t.missing = append(missing, t.missing...), nil
+			missing, t.missing = join(missing, t.missing), nil
 		}
 		if t.op != 0 || len(t.missing) > 0 {
 			tasks = append(tasks, t)

@@ -104,11 +104,19 @@ func (p *Pull) receiveList(v *view, in *reader, t *task) error {
 		}
 	}
 	missing, err := v.lacking(t.span, ids)
-	t.missing = append(t.missing, missing...)
+	t.missing = join(t.missing, missing)
 	p.credit = min(max(p.credit+creditPerID*len(missing)-len(ids)-leftOut, 0), maxCredit)
 	t.shared += uint64(leftOut + len(ids) - len(missing))
 	p.peerLacks = p.peerLacks || t.op == 0 && t.shared < t.ours
 	return err
+}
+
+// join appends b to a, but copies nothing if a is empty.
+func join(a, b []claim.ID) []claim.ID {
+	if len(a) == 0 {
+		return b
+	}
+	return append(a, b...)
 }
 
 // readIDs consumes a list's ids, which must rise from where t left off.

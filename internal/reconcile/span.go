@@ -43,6 +43,9 @@ func (s span) last() claim.ID {
 }
 
 func (s span) contains(id claim.ID) bool {
+	if s.depth <= 16 { // within the clock
+		return (s.first.Clock()^id.Clock())>>(64-4*s.depth) == 0
+	}
 	whole := s.depth / 2
 	return bytes.Equal(s.first[:whole], id[:whole]) && (s.depth%2 == 0 || s.first[whole] == id[whole]&0xf0)
 }

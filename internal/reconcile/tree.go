@@ -9,8 +9,11 @@
 package reconcile
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -43,6 +46,20 @@ func NewTree(source Source) *Tree { return &Tree{source: source} }
 // Add notes an id that has just been put in the source, or taken out of it.
 func (t *Tree) Add(id claim.ID) { t.added = append(t.added, id) }
 
+// Expect makes room for so many calls of Add.
+func (t *Tree) Expect(ids int) { t.added = slices.Grow(t.added, ids) }
+
+// rising sorts ids in place. Most are told apart by their clocks, and none is copied for that.
+type rising []claim.ID
+
+func (r rising) Len() int      { return len(r) }
+func (r rising) Swap(i, j int) { r[i], r[j] = r[j], r[i] }
+
+func (r rising) Less(i, j int) bool {
+	a, b := binary.BigEndian.Uint64(r[i][:]), binary.BigEndian.Uint64(r[j][:])
+	return a < b || a == b && bytes.Compare(r[i][:], r[j][:]) < 0
+}
+
 // Refresh folds the added ids into the stored nodes. It reads each leaf that
 // gained an id, and rewrites the nodes above it. After an error it may be
 // called again: it recounts what it touches, so repeating a step is harmless.
@@ -50,7 +67,7 @@ func (t *Tree) Refresh() error {
 	if len(t.added) == 0 {
 		return nil
 	}
-	slices.SortFunc(t.added, claim.ID.Compare)
+	sort.Sort(rising(t.added))
 	if _, err := (&view{source: t.source}).fold(span{}, t.added); err != nil {
 		return err
 	}
@@ -130,7 +147,7 @@ func (v *view) refoldChildren(s span, n *node, first, end int) error {
 	if first == end {
 		return nil
 	}
-	v.buffer = v.buffer[:0]
+	v.buffer = slices.Grow(v.buffer[:0], (end-first)*maxLeaf)
 	err := v.scan(s, s.child(first).first, func(id claim.ID) bool {
 		if s.childOf(id) >= end {
 			return false

@@ -84,6 +84,7 @@ func (s *treeSource) fold() error {
 	s.nodes = make(map[string][]byte, len(shared))
 	maps.Copy(s.nodes, shared)
 	tree, reader := reconcile.NewTree(s), s.Reader()
+	tree.Expect(int(min(s.Head.Claims-s.claims, s.Held())))
 	for s.claims = s.Next(s.claims); s.claims < s.Head.Claims; s.claims = s.Next(s.claims + 1) {
 		brief, err := reader.Brief(s.claims)
 		if err != nil {
