@@ -14,8 +14,8 @@ import (
 const (
 	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
 	catchUpClaims, mendClaims = 64, 4096
-	// A comparison is dear once it has cost so many bytes, beside listedBytes for each missing id.
-	dearBytes, listedBytes = 32 << 10, 40
+	// A comparison is dear once it has cost so many bytes, beside findingBytes for each missing id, as a lone one takes.
+	dearBytes, findingBytes = 32 << 10, 1 << 10
 	// firstPace is about how many ids a pull lists at first. It may yet have to give way to another, or be declined.
 	firstPace = 256
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
@@ -170,7 +170,7 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 		})
 	}, func() {
 		if r.rangesRead(s.link, err) {
-			p.cost += len(msg.Answer) - listedBytes*len(missing)
+			p.cost += len(msg.Answer) - findingBytes*len(missing)
 			if p.asked, p.missing = false, append(p.missing, missing...); p.exchange.Done() {
 				p.comparedAt = r.links.Now()
 			}
