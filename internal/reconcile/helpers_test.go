@@ -106,7 +106,6 @@ func memoryOf(t failer, ids []claim.ID) *Memory {
 // outcome is what a whole pull found and cost.
 type outcome struct {
 	missing       []claim.ID
-	peerLacks     bool
 	bytes, rounds int
 }
 
@@ -130,6 +129,5 @@ func pull(t failer, ours, theirs *Tree, skip Window, between func(found []claim.
 		o.bytes += len(request) + len(answer)
 		o.rounds++
 	}
-	o.peerLacks = p.PeerLacks()
 	return o
 }

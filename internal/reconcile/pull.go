@@ -37,11 +37,10 @@ type Pull struct {
 	// A pull that may yet be given up has then cost little.
 	Pace int
 
-	salt      salt
-	skip      Window
-	tasks     []*task // disjoint, in order; the first is open
-	asked     []*task // those in the last request, in order
-	peerLacks bool
+	salt  salt
+	skip  Window
+	tasks []*task // disjoint, in order; the first is open
+	asked []*task // those in the last request, in order
 	// credit is how many ids may be listed with none left out. It is high where most of the peer's ids have lately proved
 	// new, as after a split. One long scan on each side then costs far less than splits, prints and many short ones.
 	credit int
@@ -54,7 +53,6 @@ type task struct {
 	ours, theirs uint64     // ids in the span when its parent was split
 	from         claim.ID   // where its list goes on
 	whole        bool       // its list leaves nothing out
-	shared       uint64     // ids that its list has shown both sides to hold
 	missing      []claim.ID // found, but not yet returned
 	parts        []*task    // what a split has put in its place
 }
@@ -77,10 +75,6 @@ func (p *Pull) Left() (ids int) {
 	}
 	return ids
 }
-
-// PeerLacks reports whether the peer has so far seemed to lack an id that this
-// node holds. Once Done, it is exact if neither set grew by other means.
-func (p *Pull) PeerLacks() bool { return p.peerLacks }
 
 // Request returns the next message for the peer. The pull must not be Done.
 func (p *Pull) Request(t *Tree) ([]byte, error) {
@@ -159,7 +153,6 @@ func (p *Pull) appendQuery(b []byte, v *view, t *task) ([]byte, error) {
 	switch t.op {
 	case opCompare:
 		all, err := v.summary(t.span)
-		t.ours = all.count
 		return binary.BigEndian.AppendUint64(b, p.salt.print(all.hash[:])), err
 	case opSplit:
 		return t.appendTo(b), nil

@@ -37,9 +37,6 @@ func TestPullEqualsThePlainDifference(t *testing.T) {
 		if want := difference(theirIDs, ours, skip); !slices.Equal(got.missing, want) {
 			t.Fatalf("found %d ids, want %d", len(got.missing), len(want))
 		}
-		if want := len(difference(ourIDs, theirs, skip)) > 0; got.peerLacks != want {
-			t.Fatalf("PeerLacks = %v, want %v", got.peerLacks, want)
-		}
 	})
 }
 
@@ -83,7 +80,7 @@ func TestLargePulls(t *testing.T) {
 		{"10 recent", steady, func(i int) bool { return i < size-10 }, all, 5, 150},
 		{"100,000 recent", steady, func(i int) bool { return i < size/2 }, all, 10, 36},
 		{"100,000 ahead", steady, all, func(i int) bool { return i < size/2 }, 5, 1},
-		{"a split", steady, func(i int) bool { return steady[i][39]&1 == 0 }, func(i int) bool { return steady[i][39]&1 == 1 }, 16, 25},
+		{"a split", steady, func(i int) bool { return steady[i][39]&1 == 0 }, func(i int) bool { return steady[i][39]&1 == 1 }, 16, 18},
 		{"one scattered", steady, func(i int) bool { return i != 77_777 }, all, 6, 2000},
 		{"1,000 scattered", steady, func(i int) bool { return i%200 != 0 }, all, 10, 600},
 		{"a flood from nothing", flood, func(int) bool { return false }, all, 12, 35},

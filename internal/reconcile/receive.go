@@ -51,10 +51,8 @@ func (p *Pull) receiveFork(v *view, in *reader, t *task) error {
 	if err != nil {
 		return err
 	}
-	p.peerLacks = p.peerLacks || ours.count() < t.ours
 	for i := range ours {
 		theirs := in.uvarint()
-		p.peerLacks = p.peerLacks || theirs < ours[i].count
 		if theirs > 0 && in.uint64() != p.salt.print(ours[i].hash[:]) {
 			child := s.child(i)
 			t.parts = append(t.parts, &task{
@@ -106,8 +104,6 @@ func (p *Pull) receiveList(v *view, in *reader, t *task) error {
 	missing, err := v.lacking(t.span, ids)
 	t.missing = join(t.missing, missing)
 	p.credit = min(max(p.credit+creditPerID*len(missing)-len(ids)-leftOut, 0), maxCredit)
-	t.shared += uint64(leftOut + len(ids) - len(missing))
-	p.peerLacks = p.peerLacks || t.op == 0 && t.shared < t.ours
 	return err
 }
 

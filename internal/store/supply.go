@@ -46,7 +46,7 @@ func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err er
 
 // ChecksAhead returns how many batches of a stream are worth a Check while an earlier one is being ingested. On one core
 // that is none: a batch would leave the cache between the two, and other work would wait behind more goroutines.
-func (*Store) ChecksAhead() int { return 2 * (runtime.GOMAXPROCS(0) - 1) }
+func (*Store) ChecksAhead() int { return min(runtime.GOMAXPROCS(0)-1, 3) }
 
 var errEnough = errors.New("enough has been read")
 

@@ -3,6 +3,7 @@ package repair
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/spread"
@@ -16,8 +17,9 @@ type intake struct {
 	// open holds the Fetches that have not ended, oldest first. expected counts their ids.
 	open     []*fetched
 	expected int
-	// arrived holds the Supplies that have yet to be taken. ingesting is set while a job has the first.
+	// arrived holds the Supplies that have yet to be taken, and frames counts them. ingesting is set while a job has the first.
 	arrived   []*arrival
+	frames    int
 	ingesting bool
 }
 
@@ -27,10 +29,13 @@ type fetched struct {
 	come []bool
 }
 
-// arrival is one Supply, in memory of its own.
+// batchFrames are ingested at once if the store has cores to spare, for it then works faster on a longer batch.
+const batchFrames = 4
+
+// arrival is one Supply or a few in a row. Each has been copied, since a link's own buffer lasts only until its next frame.
 type arrival struct {
 	last    bool
-	bytes   *[]byte
+	buffers []*[]byte
 	blocks  []claim.Block
 	checked *store.Checked
 }
@@ -50,21 +55,31 @@ func (r *Repair) fetch(s *session) {
 
 func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	p := s.pull
-	if p == nil || p.expected == 0 || len(p.arrived) == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
+	if p == nil || p.expected == 0 || p.frames == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
 		return false
 	}
-	a := &arrival{last: msg.Last, bytes: frames.Get().(*[]byte)}
+	buffer := frames.Get().(*[]byte)
+	a := &arrival{last: msg.Last, buffers: []*[]byte{buffer}}
 	var err error
 	r.links.WorkFor(s.link, func() {
-		*a.bytes = append((*a.bytes)[:0], msg.Blocks...)
-		a.blocks, err = wire.Blocks(*a.bytes).Unpack(make([]claim.Block, 0, len(msg.Blocks)/512))
+		*buffer = append((*buffer)[:0], msg.Blocks...)
+		a.blocks, err = wire.Blocks(*buffer).Unpack(make([]claim.Block, 0, len(msg.Blocks)/512))
 	}, func() {
-		if err != nil {
+		if p.frames++; err != nil {
 			r.links.Shun(s.link, err)
-		} else {
+		} else if n := len(p.arrived); n < 2 || r.store.ChecksAhead() == 0 || !p.arrived[n-1].absorb(a) {
 			p.arrived = append(p.arrived, a)
 		}
 	})
+	return true
+}
+
+// absorb adds the next arrival to a, if there is room and the store has not begun on a.
+func (a *arrival) absorb(next *arrival) bool {
+	if a.last || a.checked != nil || len(a.buffers) == batchFrames {
+		return false
+	}
+	a.last, a.buffers, a.blocks = next.last, append(a.buffers, next.buffers...), append(a.blocks, next.blocks...)
 	return true
 }
 
@@ -101,7 +116,9 @@ func (r *Repair) ingest(s *session) {
 		if r.links.Ingested(l, results, err) {
 			r.ingested(s, results)
 		}
-		frames.Put(a.bytes)
+		for _, buffer := range a.buffers {
+			frames.Put(buffer)
+		}
 	})
 }
 
@@ -109,11 +126,15 @@ func (r *Repair) ingest(s *session) {
 func (f *fetched) note(results []store.Result) {
 	at := -1
 	for i := range results {
-		id := results[i].ID
-		if at++; at >= len(f.ids) || f.ids[at] != id {
-			at, _ = slices.BinarySearchFunc(f.ids, id, claim.ID.Compare)
+		id := &results[i].ID
+		if at++; at >= len(f.ids) || f.ids[at] != *id {
+			clock := id.Clock()
+			at = sort.Search(len(f.ids), func(j int) bool {
+				other := f.ids[j].Clock()
+				return other > clock || other == clock && f.ids[j].Compare(*id) >= 0
+			})
 		}
-		if at < len(f.ids) && f.ids[at] == id {
+		if at < len(f.ids) && f.ids[at] == *id {
 			f.come[at] = true
 		}
 	}
@@ -122,7 +143,11 @@ func (f *fetched) note(results []store.Result) {
 func (r *Repair) ingested(s *session, results []store.Result) {
 	p, a, found := s.pull, s.pull.arrived[0], 0
 	p.arrived, p.ingesting, p.waitingSince = slices.Delete(p.arrived, 0, 1), false, r.links.Now()
-	r.links.Send(s.link, &wire.Taken{}, nil)
+	bytes := 0
+	for _, buffer := range a.buffers {
+		p.frames, bytes = p.frames-1, bytes+len(*buffer)
+		r.links.Send(s.link, &wire.Taken{}, nil)
+	}
 	r.noteOrphans(p, results)
 	for i := range results {
 		if results[i].Status == store.Accepted {
@@ -130,7 +155,7 @@ func (r *Repair) ingested(s *session, results []store.Result) {
 		}
 	}
 	if found > 0 {
-		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+len(*a.bytes)
+		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+bytes
 		if r.repaired += uint64(found); p.backlog {
 			r.host.Progressed()
 		}

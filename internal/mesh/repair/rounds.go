@@ -73,6 +73,8 @@ func (r *Rounds) Advance(s Standing) {
 	if t.Now() >= r.nextAudit {
 		if r.nextAudit = t.Now() + t.Jitter(auditEvery); s.Settled {
 			r.audit(s)
+		} else if !s.Ready { // its uplink may be holding it back
+			r.repair.seek()
 		}
 	}
 }

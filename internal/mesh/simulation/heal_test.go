@@ -78,7 +78,7 @@ func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
 	w.within(10*time.Second, "one tree", w.oneTree)
 	atMost(t, "blocks received for each gained", received(), 1.3)
 	for _, s := range sent {
-		atMost(t, "blocks sent for each missing", float64(s.blocks)/missing, 4.5)
+		atMost(t, "blocks sent for each missing", float64(s.blocks)/missing, 3)
 		atMost(t, "comparisons", s.comparisons, 40)
 	}
 	w.noLapses()
