@@ -160,3 +160,24 @@ func TestADrainMayTakeLongerWithALargerPool(t *testing.T) {
 		equal(t, "the reply's start", reply.text[:2], " {")
 	})
 }
+
+func TestOnlyABusyStreamHoldsEventsBack(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		next := n.events("/v1/feed")
+		next()
+		waitFor := func(claims int) time.Duration {
+			time.Sleep(time.Second)
+			since := time.Now()
+			n.call("POST /v1/claims/batch", toJSON(batchRequest{slices.Repeat([]client.Request{observe("s", "v")}, claims)}))
+			for range claims {
+				next()
+			}
+			return time.Since(since)
+		}
+		equal(t, "one claim on a quiet node", waitFor(1), 0)
+		equal(t, "a wave", waitFor(200), 0)
+		equal(t, "a smaller wave", waitFor(100), 0)
+		equal(t, "one claim after them", waitFor(1), longestHold)
+		equal(t, "and the next", waitFor(1), 0)
+	})
+}

@@ -17,8 +17,10 @@ const (
 	lastEventID = "Last-Event-ID"
 	// heartbeat is the longest that a stream stays silent.
 	heartbeat = 15 * time.Second
-	// longestHold is a little longer than the longest wave.
-	longestHold = 160 * time.Millisecond
+	// Once a stream's steps bring busyStep claims, it waits up to longestHold for a share of what they bring, up to fullStep.
+	// Any longestHold is right, but one a little longer than the mesh's longest wave saves the most steps.
+	busyStep, fullStep, stepShare = 16, 256, 4
+	longestHold                   = 160 * time.Millisecond
 	// readyPoll is how often a stream that is held back asks whether the node has caught up.
 	readyPoll = 50 * time.Millisecond
 )
@@ -120,8 +122,8 @@ type stream[E any] struct {
 	// encode is given the mesh's status from just before the event was read.
 	encode func(*bytes.Buffer, *E, *mesh.Status) error
 	out    bytes.Buffer
-	// head is the length of the log at the last step, and grown what it had gained since the one before.
-	head, grown uint64
+	// head is the length of the log at the last step, and usual the most that it has lately gained from one to the next.
+	head, usual uint64
 	hold        *time.Timer
 }
 
@@ -174,7 +176,7 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 			return nil
 		}
 		head := s.server.Store.Head()
-		s.head, s.grown = head, head-s.head
+		s.head, s.usual = head, max(min(head-s.head, fullStep), s.usual*7/8)
 		events, err := s.cursor.Step()
 		for i := 0; i < len(events) && err == nil; i++ {
 			err = s.encode(&s.out, &events[i], &peers)
@@ -193,8 +195,8 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 // awaitWorthwhile lets the few claims that a busy node takes between two waves go with the next, since
 // a step costs far more than an event. It holds nothing back on a quiet node, nor from a reader that is behind.
 func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
-	worthwhile := s.head + min(s.grown/8, 32)
-	if s.grown < 16 || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
+	worthwhile := s.head + s.usual/stepShare
+	if s.usual < busyStep || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
 		return nil
 	}
 	for s.hold.Reset(longestHold); ; {
@@ -206,6 +208,7 @@ func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-s.hold.C:
+			s.usual = 0
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
