@@ -73,7 +73,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("connected_nodes", "Nodes that this node covers, itself included.", float64(peers.Connected))
 	gauge("roster_nodes", "Nodes in the lab.", float64(peers.Roster))
 	gauge("children", "Nodes whose uplink is this node.", float64(peers.Children))
-	gauge("lag_seconds", "Time since this node was last level with its tree.", peers.Lag.Seconds())
+	gauge("lag_seconds", "The age of synced_at.", peers.Lag.Seconds())
 	counter("link_changes_total", "Uplinks that this node has taken.", float64(peers.LinkChanges))
 	counter("repaired_blocks_total", "Blocks fetched by reconciliation.", float64(peers.Repaired))
 	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))

@@ -10,9 +10,12 @@ import (
 )
 
 // The heap may hold so much garbage, and this share of what is live.
-const leastGarbage, garbageShare = 16 << 20, 4
+const leastGarbage, garbageShare = 10 << 20, 4
 
-// PaceCollector keeps a large heap from doubling between collections, unless GOGC is set.
+// It may hold no more than mostGarbage times what is live, since the runtime scales its least heap by that too.
+const mostGarbage = 2
+
+// PaceCollector collects a small heap less often and keeps a large one from doubling, unless GOGC is set.
 // A large store's heap is filters and tables without pointers, which cost the collector next to nothing.
 func PaceCollector() { paceOnce() }
 
@@ -38,7 +41,7 @@ func pace(last pacing) {
 	metrics.Read(samples)
 	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), total: float64(samples[1].Value.Uint64())}
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
-	garbage := min(live, leastGarbage+live/garbageShare) + min(max(now.rate-hurriedRate, 0)/2, mostInAHurry)
+	garbage := min(mostGarbage*live, leastGarbage+live/garbageShare) + min(max(now.rate-hurriedRate, 0)/2, mostInAHurry)
 	debug.SetGCPercent(int(100 * garbage / live))
 	runtime.AddCleanup(new([64]byte), pace, now)
 }

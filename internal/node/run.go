@@ -114,6 +114,7 @@ type parts struct {
 }
 
 func (n *node) open(ctx context.Context) (*parts, error) {
+	n.cores.widen() // the store counts its processors as it opens
 	started := time.Now()
 	options := n.storeOptions(n.FS, n.Log)
 	options.Abort, options.Widen = ctx.Done(), n.cores.widen

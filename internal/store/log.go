@@ -5,7 +5,6 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
@@ -59,8 +58,6 @@ func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 	return dst, err
 }
 
-const slowFlush = 3 * time.Millisecond
-
 // Sync returns once everything ingested before the call, accepted or pending,
 // is durable. Callers that wait together share one flush.
 func (s *Store) Sync() error {
@@ -71,12 +68,8 @@ func (s *Store) Sync() error {
 	if head > s.Flushed() {
 		runtime.Gosched() // on one processor, so that whoever is about to append shares this flush
 	}
-	began := time.Now()
 	if err := s.health.judgeWrite(errors.Join(s.log.Sync(), s.poolLog.Sync())); err != nil {
 		return err
-	}
-	if time.Since(began) > slowFlush {
-		s.options.Widen()
 	}
 	for old := s.flushed.Load(); old < head && !s.flushed.CompareAndSwap(old, head); {
 		old = s.flushed.Load()

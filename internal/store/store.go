@@ -43,7 +43,7 @@ type Options struct {
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
-	// Widen, if set, is called around work that keeps a processor for long: a checkpoint, a large batch or a slow flush.
+	// Widen, if set, is called before work that keeps a processor for long: a checkpoint or a large batch.
 	Widen func()
 
 	// The pool's budgets, overall and for each origin. 0 means the default.
