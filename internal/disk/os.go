@@ -104,3 +104,10 @@ func (f *osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
+
+// MajorFaults returns how often the process has waited for the disk to give a page of a memory map.
+func MajorFaults() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for a bad argument
+	return usage.Majflt
+}

@@ -66,24 +66,3 @@ func TestCheckingAheadChangesNothingAndSparesNoCheck(t *testing.T) {
 		t.Errorf("Ingest gave %+v", results)
 	}
 }
-
-func TestCheckedBatchesShareATurnAndKeepTheirOwnResults(t *testing.T) {
-	w := newWorld(t, 6, 5)
-	s, claims := w.open(disktest.New()), w.grow(900)
-	batches := [][]*made{claims[:300], claims[600:], claims[250:600]} // the second cites the third
-	var checked []*Checked
-	for _, batch := range batches {
-		checked = append(checked, s.Check(blocksOf(batch...)))
-	}
-	results, err := s.IngestChecked(nil, checked, IngestOptions{})
-	must(t, err)
-	outcomes := map[Status]int{}
-	for i, batch := range batches {
-		for j, m := range batch {
-			w.equal("a result's id", results[i][j].ID, m.id)
-			outcomes[results[i][j].Status]++
-		}
-	}
-	w.equal("outcomes", outcomes, map[Status]int{Accepted: 900, Duplicate: 50})
-	w.check(s, w.claims)
-}

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,9 +43,8 @@ type checker struct {
 	prepare func(*tally.Entry)
 	read    func(func(tally.Pinned) error) error
 	// cores holds a token for each piece of a large batch that is being checked.
-	cores chan struct{}
-	// fromDisk is set while lookups are as slow as a disk. They are then made side by side, and not through memory maps.
-	fromDisk atomic.Bool
+	cores    chan struct{}
+	coldness coldness
 
 	mu   sync.RWMutex
 	keys map[claim.EnrolmentID]*sig.Verifier // of the enrolments met so far; a key never changes
@@ -61,16 +59,8 @@ func newChecker(signers Signers, prepare func(*tally.Entry), read func(func(tall
 	return &checker{signers: signers, prepare: prepare, read: read, cores: make(chan struct{}, cores), keys: map[claim.EnrolmentID]*sig.Verifier{}}
 }
 
-const (
-	// pieceBlocks is enough for signatures to cost their least, and few enough to stay in a core's cache.
-	pieceBlocks = 256
-
-	// Lookups wait for the disk if they take so long an id in a store so large. The system's cache
-	// holds a smaller one, and slowness then means a crowded machine, which more threads would not help.
-	diskLookup, leastOnDisk = 10 * time.Microsecond, 2_000_000
-	// So many pieces of this size then read at once.
-	diskReaders, diskPieceBlocks = 16, 16
-)
+// pieceBlocks is enough for signatures to cost their least, and few enough to stay in a core's cache.
+const pieceBlocks = 256
 
 // provenance is where blocks come from, which says what is left to check.
 type provenance uint8
@@ -85,8 +75,8 @@ const (
 // check refuses the blocks that are malformed, foreign or forged. It judges no parent.
 func (k *checker) check(blocks []claim.Block, from provenance) (*batch, error) {
 	b, size, limit := batches.Get().(*batch), pieceBlocks, k.cores
-	if k.fromDisk.Load() {
-		size, limit = diskPieceBlocks, make(chan struct{}, diskReaders)
+	if k.coldness.cold() {
+		size, limit = coldPieceBlocks, make(chan struct{}, coldReaders)
 	}
 	b.results = make([]Result, len(blocks))
 	for i, n := 0, max(len(blocks)/size, min(len(blocks), 1)); i < n; i++ {
@@ -100,13 +90,8 @@ func (k *checker) check(blocks []claim.Block, from provenance) (*batch, error) {
 	for _, p := range b.pieces {
 		b.sound = append(b.sound, p.open...)
 	}
-	b.sort()
-	return b, nil
-}
-
-// sort puts parents before their children.
-func (b *batch) sort() {
 	slices.SortFunc(b.sound, func(a, b *candidate) int { return compareIDs(&a.ID, &b.ID) })
+	return b, nil
 }
 
 func compareIDs(a, b *claim.ID) int {
@@ -142,7 +127,7 @@ func (k *checker) checkPiece(p *piece, from provenance) error {
 		k.findKeys(p)
 	}
 	return k.read(func(now tally.Pinned) error {
-		if k.fromDisk.Load() {
+		if k.coldness.cold() {
 			return k.lookAndVerify(p, from, now)
 		}
 		return now.Index.Mapped(&p.view, func(mapped *index.Snapshot) error {
@@ -163,9 +148,7 @@ func (k *checker) lookAndVerify(p *piece, from provenance, now tally.Pinned) err
 	}
 	began = time.Now()
 	err := p.lookAhead(now)
-	if n := len(p.ids); n >= diskPieceBlocks {
-		k.fromDisk.Store(now.Ledger.Held() >= leastOnDisk && looking+time.Since(began) > time.Duration(n)*diskLookup)
-	}
+	k.coldness.note(looking+time.Since(began), len(p.ids), now.Ledger.Held())
 	return err
 }
 

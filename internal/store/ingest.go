@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 
 	"tallowreach.example/echomem/claim"
@@ -55,7 +54,7 @@ type IngestOptions struct {
 
 // Checked is blocks on their way through the checks, which need no writer.
 type Checked struct {
-	done  chan struct{} // the rest is set once it is closed, or if it is nil
+	done  chan struct{} // the rest is set once it is closed
 	batch *batch
 	err   error
 }
@@ -78,41 +77,22 @@ func (s *Store) Check(blocks []claim.Block) *Checked {
 //
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
 // them again is safe. It keeps no reference to the blocks.
-func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
+func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
 	if len(blocks) > admitBlocks {
 		s.options.Widen()
 	}
-	c := o.Checked
-	if c == nil {
-		from := foreign
-		if c = new(Checked); o.SignedHere {
-			from = signedHere
-		}
-		c.batch, c.err = s.checker.check(blocks, from)
+	var b *batch
+	switch {
+	case o.Checked != nil:
+		<-o.Checked.done
+		b, err = o.Checked.batch, o.Checked.err
+	case o.SignedHere:
+		b, err = s.checker.check(blocks, signedHere)
+	default:
+		b, err = s.checker.check(blocks, foreign)
 	}
-	var results [1][]Result
-	_, err := s.IngestChecked(results[:0], []*Checked{c}, o)
-	return results[0], err
-}
-
-// IngestChecked is Ingest for several batches that have been given to Check, and appends the results
-// of each to dst. Their blocks share the writer's turns, which a stream of small batches would keep waiting.
-func (s *Store) IngestChecked(dst [][]Result, checked []*Checked, o IngestOptions) (_ [][]Result, err error) {
-	for _, c := range checked {
-		if c.done != nil {
-			<-c.done
-		}
-		defer c.batch.recycle()
-		err = cmp.Or(err, c.err)
-	}
-	first := checked[0].batch
-	for _, c := range checked[1:] {
-		first.sound = append(first.sound, c.batch.sound...)
-	}
-	if len(checked) > 1 {
-		first.sort()
-	}
-	for sound := first.sound; len(sound) > 0 && err == nil; {
+	defer b.recycle()
+	for sound := b.sound; len(sound) > 0 && err == nil; {
 		n, bytes := 0, 0
 		for ; n < min(len(sound), admitBlocks) && bytes < admitBytes; n++ {
 			bytes += sound[n].Size
@@ -121,18 +101,15 @@ func (s *Store) IngestChecked(dst [][]Result, checked []*Checked, o IngestOption
 		sound = sound[n:]
 	}
 	if err != nil {
-		return dst, err
+		return nil, err
 	}
 	var outcomes [Refused + 1]uint64
-	for _, c := range checked {
-		for i := range c.batch.results {
-			outcomes[c.batch.results[i].Status]++
-		}
-		dst = append(dst, c.batch.results)
+	for i := range b.results {
+		outcomes[b.results[i].Status]++
 	}
 	s.duplicates.Add(outcomes[Duplicate])
 	s.refused.Add(outcomes[Refused])
-	return dst, nil
+	return b.results, nil
 }
 
 // write takes a turn as the writer, once the index has room, and wakes the workers that it leaves work for.

@@ -9,7 +9,8 @@
 // only after that much is flushed, and is replayed or rebuilt from there.
 //
 // The parts own their state. Package ledger numbers the accepted claims, pool
-// keeps the orphans, and tally counts and answers queries.
+// keeps the orphans, tally counts, standing says which claims stand, query answers
+// reads, and expiry says what may go.
 package store
 
 import (
@@ -117,6 +118,9 @@ func (s *Store) Read(fn func(tally.Pinned) error) error {
 func (s *Store) readLedger(fn func(ledger.Reader) error) error {
 	return s.Read(func(p tally.Pinned) error { return fn(p.Ledger.Reader()) })
 }
+
+// Changed returns a channel that is closed when the store next changes. Take it first, and then look.
+func (s *Store) Changed() <-chan struct{} { return s.changes.next() }
 
 func (s *Store) now() *moment { return s.writer.published() }
 
