@@ -10,6 +10,7 @@ import (
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/mesh/horizons"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/expiry"
 )
@@ -93,16 +94,18 @@ func (c *collector) report(ctx context.Context, err error) {
 	switch {
 	case err == nil || ctx.Err() != nil || errors.Is(err, store.ErrRecordsChanged):
 		c.reported = ""
+	case errors.Is(err, store.ErrFull) && c.store.Unwritable() == nil: // it has made room
 	case err.Error() != c.reported:
 		c.reported = err.Error()
 		c.log.Warn("old claims could not be collected, and will be tried again", "cause", err)
 	}
 }
 
-// mayCollect wants the node to be ready, and so to know the policy and what cites its old claims, and to have heard another's clock.
-func (c *collector) mayCollect(policy identity.Retention, peers mesh.Status, clocks []uint64) bool {
+// mayCollect wants the node to be ready, and so to know the policy and what cites its old claims, and to have heard another's
+// clock. A heal needs the CPU more, and may bring claims that keep old ones.
+func (c *collector) mayCollect(policy identity.Retention, peers mesh.Status, heard horizons.Heard) bool {
 	restoring := c.store.SinceRestore() < min(max(policy.Step, leastRestorePause), mostRestorePause)
-	return peers.Ready && !restoring && (len(clocks) > 0 || peers.Connected == 1)
+	return peers.Ready && !restoring && !heard.Healing && (len(heard.Clocks) > 0 || peers.Connected == 1)
 }
 
 // hasLeisure reports whether a collection costs too little to be worth putting off.
@@ -117,7 +120,7 @@ func (c *collector) hasLeisure(policy identity.Retention) bool {
 // look collects if the horizon has moved, or the last collection was not complete. A full disk waits for nothing.
 func (c *collector) look(ctx context.Context, policy identity.Retention) (err error) {
 	peers, heard, full := c.mesh.Status(), c.mesh.Horizons(), errors.Is(c.store.Unwritable(), store.ErrFull)
-	if !full && !c.mayCollect(policy, peers, heard.Clocks) {
+	if !full && !c.mayCollect(policy, peers, heard) {
 		return nil
 	}
 	if c.policy != policy {

@@ -74,8 +74,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}
-	// Until this is done, a newcomer would not count itself in the roster.
-	if err := n.announce(); err != nil {
+	// Until this is done, a newcomer would not count itself in the roster. After an upgrade on a full disk, upkeep tries again.
+	if err := n.announce(); err != nil && !disk.IsFull(err) {
 		return fmt.Errorf("announcing this node's address: %w", err)
 	}
 	stopHTTP, err := n.startHTTP()

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"log/slog"
 	"maps"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -167,4 +169,23 @@ func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
 	s = w.open(fs.Kill())
 	settle(t, s)
 	w.holds(s, "the echo", false, echo)
+}
+
+// An upgrade rebuilds the index, which may then not fit.
+func TestARebuildOnAFullDiskLeavesRoomToCollect(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w, checkpointBytes: 64 << 10}
+	s, claims := open(t, o), w.loners(20_000, 600)
+	ingest(t, s, claims...)
+	must(t, s.Close())
+	s.health.giveUpReserve()
+	fs.SetCapacity(fs.Used() - 200<<10)
+	must(t, removeIndex(o))
+	s = open(t, o)
+	must(t, disk.WriteAtomic(fs, "the policy's record", make([]byte, 200<<10)))
+	if _, err := s.Collect(t.Context(), sweepTo(claims[10_000].id.Clock(), 2)); !errors.Is(err, ErrFull) {
+		must(t, err)
+	}
+	must(t, s.Writable())
+	w.holdsExactly(w.open(fs.Crash(nil)), claims[10_000:])
 }

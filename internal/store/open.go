@@ -104,6 +104,8 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	if err := errors.Join(s.log.MendHeaders(report), s.poolLog.MendHeaders(report)); err != nil {
 		return nil, false, err
 	}
+	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
+	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
 	defer s.writer.tally.Meter.Restart()
 	return s, poolHasGap, s.replay(report)
 }

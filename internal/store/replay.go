@@ -92,10 +92,10 @@ func (s *Store) replayAll(batch *replayBatch) error {
 		return err
 	}
 	leftOut, err := s.writer.replay(b.pieces, batch.records)
-	if *batch = (replayBatch{leftOut: batch.leftOut + leftOut}); err != nil || !s.checkpoints.due(1) {
+	if *batch = (replayBatch{leftOut: batch.leftOut + leftOut}); err != nil {
 		return err
 	}
-	if err := s.checkpoints.take(); !errors.Is(err, ErrUnwritable) {
+	if err := s.checkpoints.takeIfDue(1); !errors.Is(err, ErrUnwritable) {
 		return err
 	}
 	return nil
