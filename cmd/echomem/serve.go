@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func newServeCommand() *cobra.Command {
 				level = slog.LevelDebug
 			}
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			options.Version, options.ScaleCores = version(), true
+			options.Version, options.ScaleCores = version(), os.Getenv("WIDE") == ""
 			stopProfiles, err := profiles.start(options.Dir, options.Log)
 			if err != nil {
 				return err

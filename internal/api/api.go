@@ -108,7 +108,11 @@ func newServer(config Config) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDeadlines(w, r)
-	if r.RequestURI == publishPath && r.Method == http.MethodPost {
+	if r.RequestURI == publishPath && r.Method == http.MethodPost && !viaHuma {
+		if lean {
+			s.serveLean(w.(http.Hijacker), r)
+			return
+		}
 		s.plainPublish(w, r)
 		return
 	}
