@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +30,7 @@ func newServeCommand() *cobra.Command {
 				level = slog.LevelDebug
 			}
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			options.Version, options.ScaleCores = version(), os.Getenv("WIDE") == ""
+			options.Version, options.ScaleCores = version(), true
 			stopProfiles, err := profiles.start(options.Dir, options.Log)
 			if err != nil {
 				return err

@@ -108,11 +108,7 @@ func newServer(config Config) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDeadlines(w, r)
-	if r.RequestURI == publishPath && r.Method == http.MethodPost && !viaHuma {
-		if lean {
-			s.serveLean(w.(http.Hijacker), r)
-			return
-		}
+	if r.RequestURI == publishPath && r.Method == http.MethodPost {
 		s.plainPublish(w, r)
 		return
 	}

@@ -131,7 +131,7 @@ func (c *call) reply(status int, value any) error { return c.send(status, jsonTy
 func (c *call) send(status int, mediaType string, value any) error {
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
-	if held, ok := value.(*client.Claim); ok && !byReflection {
+	if held, ok := value.(*client.Claim); ok {
 		body.Write(append(appendClaim(body.AvailableBuffer(), held), '\n'))
 	} else if err := writeLine(body, value); err != nil {
 		return err

@@ -196,7 +196,7 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 // a step costs far more than an event. It holds nothing back on a quiet node, nor from a reader that is behind.
 func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
 	worthwhile := s.head + s.usual/stepShare
-	if noHold || s.usual < busyStep || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
+	if s.usual < busyStep || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
 		return nil
 	}
 	for s.hold.Reset(longestHold); ; {
