@@ -70,8 +70,6 @@ type server struct {
 	limits  limits
 	metrics *metrics
 	singles gatherer
-	// plainPublish serves a publish with no query, which needs neither routing nor the parsing of parameters.
-	plainPublish http.HandlerFunc
 }
 
 // New returns the API's handler. It starts no goroutine. It sets its own
@@ -108,10 +106,6 @@ func newServer(config Config) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDeadlines(w, r)
-	if r.RequestURI == publishPath && r.Method == http.MethodPost {
-		s.plainPublish(w, r)
-		return
-	}
 	s.mux.ServeHTTP(w, r)
 }
 

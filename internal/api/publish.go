@@ -13,8 +13,6 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-const publishPath = "/v1/claims"
-
 // confirmDeadline is how long a publish waits for a second copy.
 const confirmDeadline = 2 * time.Second
 
@@ -25,8 +23,8 @@ type publishParams struct {
 func (p *publishParams) refusesMissing() bool { return p.Missing == "refuse" }
 
 func (s *server) routePublishing() {
-	s.plainPublish = handle(s, route{
-		id: "publish", method: http.MethodPost, path: publishPath,
+	handle(s, route{
+		id: "publish", method: http.MethodPost, path: "/v1/claims",
 		summary:   "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
 		publishes: true, takes: jsonOf[client.Request](s),
 		gives: map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},

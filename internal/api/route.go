@@ -48,11 +48,11 @@ type route struct {
 type callKey struct{}
 
 // handle registers a route whose handler writes its own reply. I declares the parameters.
-// It returns a way to serve a request that has none of them.
-func handle[I any](s *server, r route, handler func(*call, *I) error) (withoutParameters http.HandlerFunc) {
+func handle[I any](s *server, r route, handler func(*call, *I) error) {
 	op := s.operation(r)
 	var documented *huma.Operation // with the parameters that huma finds in I
-	admitted := func(w http.ResponseWriter, request *http.Request, next func(*call)) {
+	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+		request, w := humago.Unwrap(ctx)
 		c := s.newCall(w, request)
 		if err := s.admit(c, r, documented.Parameters); err != nil {
 			s.fail(c, err)
@@ -62,27 +62,20 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) (withoutPa
 			defer r.slots.release(c.caller(), 1)
 			c.replies = s.limits.replies
 		}
-		next(c)
-	}
-	run := func(c *call, in *I) {
-		if err := handler(c, in); err != nil {
-			s.fail(c, err)
-		}
-	}
-	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
-		request, w := humago.Unwrap(ctx)
-		admitted(w, request, func(c *call) { next(huma.WithValue(ctx, callKey{}, c)) })
+		next(huma.WithValue(ctx, callKey{}, c))
 	}}
 	huma.Register(s.huma, op, func(ctx context.Context, in *I) (*huma.StreamResponse, error) {
-		return &huma.StreamResponse{Body: func(huma.Context) { run(ctx.Value(callKey{}).(*call), in) }}, nil
+		c := ctx.Value(callKey{}).(*call)
+		return &huma.StreamResponse{Body: func(huma.Context) {
+			if err := handler(c, in); err != nil {
+				s.fail(c, err)
+			}
+		}}, nil
 	})
 	item := s.huma.OpenAPI().Paths[r.path]
 	documented = map[string]*huma.Operation{http.MethodGet: item.Get, http.MethodPost: item.Post, http.MethodDelete: item.Delete}[r.method]
 	if r.takes != nil { // only now, or huma would read the body itself
 		documented.RequestBody = &huma.RequestBody{Required: true, Content: r.takes}
-	}
-	return func(w http.ResponseWriter, request *http.Request) {
-		admitted(w, request, func(c *call) { run(c, new(I)) })
 	}
 }
 
@@ -201,12 +194,12 @@ func checkQuery(raw string, parameters []*huma.Param) (stale bool, err error) {
 func (s *server) fail(c *call, err error) {
 	if c.started {
 		// It is too late for a status code. A broken connection tells the caller that the reply is incomplete.
-		s.Log.Debug("reply cut short", "path", c.request.URL.Path, "error", err)
+		s.Log.Debug("reply cut short", "route", c.request.Pattern, "error", err)
 		panic(http.ErrAbortHandler)
 	}
 	r := refusalOf(err)
 	if r.Status == http.StatusInternalServerError {
-		s.Log.Error("request failed", "path", c.request.URL.Path, "error", err)
+		s.Log.Error("request failed", "route", c.request.Pattern, "error", err)
 	}
 	s.metrics.refused(r)
 	c.refuse(r)
