@@ -51,6 +51,17 @@ func TestExpiryThroughSplits(t *testing.T) {
 	})
 }
 
+// What only the drained node held is older than the others' horizon by then, and they must still take what the policy keeps.
+func TestExpiryThroughDrains(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(4, 12)})
+		run := retainLittle(t, l)
+		l.Inflict(*seed, 2**rounds, lab.Drains)
+		run.checkExpiry("publish local", "drained")
+	})
+}
+
 func TestExpiryThroughPowerCuts(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {

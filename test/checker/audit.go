@@ -82,6 +82,8 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		k.fail(Survives, nil, "%s got a 201 from %s at %v and is lost", c.id, c.node, c.acks[0].end)
 	case k.owes(c, never, never, httpapi.Local):
 		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the disk was kept", c.id, c.node, c.acks[0].end)
+	case slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool { return k.owes(c, e.Start, e.End, httpapi.Local) }):
+		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)
 	case c.waiting && !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !p.held() }):
 		k.fail(OrphansWait, nil, "%s is still pending on %s, though its parents are held", c.id, c.node)
 	case c.waiting:

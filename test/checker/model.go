@@ -100,6 +100,7 @@ type model struct {
 
 	levels    []*history.Event
 	diskLost  map[string][]*history.Event // by node
+	drained   map[string][]*history.Event // by node
 	skewed    map[string][]*history.Event // by node, in order
 	voided    map[string][]*history.Event // by agent
 	revoked   map[string]*history.Event   // by agent
@@ -118,6 +119,7 @@ func newModel() *model {
 		findings:    map[statement]*finding{},
 		bySubject:   map[string][]*finding{},
 		diskLost:    map[string][]*history.Event{},
+		drained:     map[string][]*history.Event{},
 		skewed:      map[string][]*history.Event{},
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
@@ -144,6 +146,8 @@ func (m *model) learn(e *history.Event) {
 		m.levels = append(m.levels, e)
 	case history.DiskLost:
 		m.diskLost[e.Node] = append(m.diskLost[e.Node], e)
+	case history.Drained:
+		m.drained[e.Node] = append(m.drained[e.Node], e)
 	case history.Skewed:
 		m.skewed[e.Node] = append(m.skewed[e.Node], e)
 		slices.SortFunc(m.skewed[e.Node], byStart)

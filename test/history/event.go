@@ -55,6 +55,7 @@ const (
 	Revoked  Op = "revoked"   // Agent was revoked through Node
 	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node
 	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
+	Drained  Op = "drained"   // `echomem drain` succeeded on Node
 	Left     Op = "left"      // Node was drained and stopped for good
 )
 

@@ -19,6 +19,14 @@ func (l *Lab) Wipe(node int) {
 	l.record(history.Event{Op: history.DiskLost, Node: l.Nodes[node].Name, Host: l.host(node)}, start)
 }
 
+// Drain runs `drain` on a node, which must succeed.
+func (l *Lab) Drain(node int) {
+	l.t.Helper()
+	start := history.Now()
+	l.MustRun(l.Nodes[node].As(0), "drain", "--timeout", Patience.String())
+	l.record(history.Event{Op: history.Drained, Node: l.Nodes[node].Name}, start)
+}
+
 // Copy copies a stopped node's data, and returns how to put the copy back
 // while the node is stopped.
 func (l *Lab) Copy(node int) (putBack func()) {

@@ -20,6 +20,8 @@ var (
 	Crashes = []Fault{killSome, killAll, killWhileCatchingUp, restart, pauseBriefly, pauseLong, wipe, putBackOldDisk}
 	// Splits need Isolate.
 	Splits = []Fault{splitEvenly, splitLopsidedly, splitOneWay, splitButOneLink, splitAndKill, splitAndWipe, flap}
+	// Drains need Isolate too.
+	Drains = []Fault{splitDrainAndWipe}
 	// Skews need a SkewableBinary.
 	Skews = []Fault{skewClock, skewClock, skewAndRestart}
 )
@@ -208,6 +210,19 @@ func splitAndWipe(l *Lab, rng *rand.Rand) {
 	l.loseDisk(nodes, l.Wipe)
 	Linger(rng, 2*time.Second)
 	l.Heal()
+}
+
+// splitDrainAndWipe follows the guide as soon as a lone host is back, and so must lose nothing.
+func splitDrainAndWipe(l *Lab, rng *rand.Rand) {
+	nodes := l.oneHost(rng)
+	l.awaitRefilled()
+	l.Split(nodes...)
+	Linger(rng, 16*time.Second)
+	l.Heal()
+	for _, node := range nodes {
+		l.Drain(node)
+	}
+	l.loseDisk(nodes, l.Wipe)
 }
 
 func flap(l *Lab, rng *rand.Rand) {
