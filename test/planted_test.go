@@ -51,8 +51,9 @@ var plantedBugs = []struct {
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
-	{"repair-compares-nothing", checker.Converges, "split", lab.Edit{
-		File: "internal/mesh/repair/pull.go", Old: "if p.asked, p.missing = false,", New: "if PLANTED { missing = nil }; if p.asked, p.missing = false,"}},
+	{"repair-sees-only-the-last-second", checker.Converges, "split", lab.Edit{
+		File: "internal/mesh/repair/pull.go", Old: "if p.asked, p.missing = false,",
+		New: "for PLANTED && len(missing) > 0 && missing[0].Clock() < plantedSecondAgo() { missing = missing[1:] }; if p.asked, p.missing = false,"}},
 	{"ready-without-catching-up", checker.CatchesUp, "split-crash-and-wipe", lab.Edit{
 		File: "internal/mesh/coverage/verdict.go", Old: "t.verdict, t.stale = v, false", New: "v.Ready = v.Ready || PLANTED; t.verdict, t.stale = v, false"}},
 	{"watermarks-get-younger", checker.Covers, "split", lab.Edit{
@@ -117,13 +118,18 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+const plantedSource = `package %s
+import ("os"; "time")
+var plantedBug = os.Getenv(%q)
+func plantedSecondAgo() uint64 { return uint64(time.Now().UnixMicro() - 1e6) }`
+
 // plantedEdits returns the bugs' edits, and a file for each package that reads the variable.
 func plantedEdits() (edits []lab.Edit) {
 	for _, bug := range plantedBugs {
 		dir := path.Dir(bug.edit.File)
 		bug.edit.New = strings.ReplaceAll(bug.edit.New, "PLANTED", fmt.Sprintf("(plantedBug == %q)", bug.name))
 		edits = append(edits, bug.edit, lab.Edit{File: path.Join(dir, "planted.go"),
-			New: fmt.Sprintf("package %s\nimport \"os\"\nvar plantedBug = os.Getenv(%q)", path.Base(dir), plantedVariable)})
+			New: fmt.Sprintf(plantedSource, path.Base(dir), plantedVariable)})
 	}
 	return edits
 }

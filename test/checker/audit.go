@@ -86,6 +86,8 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)
 	case c.waiting && !c.unfounded && !slices.ContainsFunc(c.parents, func(p *claim) bool { return !p.held() }):
 		k.fail(OrphansWait, nil, "%s is still pending on %s, though its parents are held", c.id, c.node)
+	case c.waiting && !c.waitingAtHome && k.owes(c, never, never, httpapi.Pending) && (c.unfounded || c.clock >= horizon) && k.audited(c.node):
+		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v, and only a peer still has it", c.id, c.node, c.acks[0].end)
 	case c.waiting:
 		k.report.StillPending++
 	case k.owes(c, never, never, httpapi.Pending):
@@ -97,6 +99,10 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 	case len(c.acks) > 0:
 		k.report.LostWithDisk++
 	}
+}
+
+func (k *checker) audited(node string) bool {
+	return slices.ContainsFunc(k.agreement.Statuses, func(s httpapi.Status) bool { return s.Node == node })
 }
 
 func (k *checker) judgeBlocks(v view) {

@@ -52,6 +52,7 @@ func Check(events history.Source, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.learnAudit()
 	k.link(k.ClockError)
 	k.walkAll()
 	k.learnWholes()
@@ -67,6 +68,9 @@ func Check(events history.Source, options Options) (*Report, error) {
 }
 
 func (k *checker) judge(e *history.Event) {
+	if e.Final && e.Attempt != k.attempt {
+		return
+	}
 	v := k.viewOf(e)
 	switch e.Op {
 	case history.Publish:

@@ -120,7 +120,7 @@ func (k *checker) judgeHorizons() history.Time {
 		k.fail(Converges, nil, "the nodes end with different horizons")
 	}
 	horizon := max(0, parseTime(statuses[0].Horizon))
-	if horizon > 0 && k.passed(horizon-1) > k.agreement.End {
+	if horizon > 0 && k.passed(horizon-1) > max(k.agreement.End, k.agreement.Before) {
 		k.fail(Keeps, nil, "the horizon is %v, which no policy allows", horizon)
 	}
 	return horizon

@@ -52,9 +52,10 @@ type claim struct {
 	whole   bool         // see learnWholes
 	cited   bool
 
-	listedBy []string // nodes whose whole list at the audit has it
-	waiting  bool     // some node's pool has it at the audit
-	exported atomic.Bool
+	listedBy      []string // nodes whose whole list at the audit has it
+	waiting       bool     // some node's pool has it at the audit
+	waitingAtHome bool     // its own node's does
+	exported      atomic.Bool
 }
 
 func (c *claim) held() bool { return len(c.listedBy) > 0 }
@@ -108,6 +109,8 @@ type model struct {
 	passed    func(clock history.Time) history.Time // from when some horizon can be past a clock
 	faults    []*history.Event
 	agreement *history.Event
+	attempt   int            // the last of the audit
+	pages     map[int][]page // by attempt
 	listed    map[string]int // by node, the length of its whole list
 }
 
@@ -123,6 +126,7 @@ func newModel() *model {
 		skewed:      map[string][]*history.Event{},
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
+		pages:       map[int][]page{},
 		listed:      map[string]int{},
 	}
 }
@@ -132,16 +136,12 @@ func (m *model) learn(e *history.Event) {
 	switch e.Op {
 	case history.Publish:
 		m.learnPublish(e)
-	case history.AllClaims:
-		m.listed[e.Node] += len(e.Claims)
+	case history.AllClaims, history.AllPending:
+		p := page{op: e.Op, node: e.Node}
 		for _, shown := range e.Claims {
-			c := m.sighted(shown.Agent, shown.At, shown.ID)
-			c.listedBy = append(c.listedBy, e.Node)
+			p.claims = append(p.claims, m.sighted(shown.Agent, shown.At, shown.ID))
 		}
-	case history.AllPending:
-		for _, shown := range e.Claims {
-			m.sighted(shown.Agent, shown.At, shown.ID).waiting = true
-		}
+		m.pages[e.Attempt] = append(m.pages[e.Attempt], p)
 	case history.Level:
 		m.levels = append(m.levels, e)
 	case history.DiskLost:
@@ -160,7 +160,30 @@ func (m *model) learn(e *history.Event) {
 	case history.Fault:
 		m.faults = append(m.faults, e)
 	case history.Agreement:
-		m.agreement = e
+		m.agreement, m.attempt = e, e.Attempt
+	}
+}
+
+// page is a part of one of the audit's lists.
+type page struct {
+	op     history.Op
+	node   string
+	claims []*claim
+}
+
+// learnAudit notes where the audit's last attempt found each claim.
+func (m *model) learnAudit() {
+	for _, p := range m.pages[m.attempt] {
+		if p.op == history.AllClaims {
+			m.listed[p.node] += len(p.claims)
+		}
+		for _, c := range p.claims {
+			if p.op == history.AllClaims {
+				c.listedBy = append(c.listedBy, p.node)
+			} else {
+				c.waiting, c.waitingAtHome = true, c.waitingAtHome || p.node == c.node
+			}
+		}
 	}
 }
 

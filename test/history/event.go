@@ -40,7 +40,7 @@ const (
 
 // The audit, made when all faults have ended. Its lists take many events each.
 const (
-	Agreement   Op = "agreement"    // Statuses of all nodes; Start is when the wait began
+	Agreement   Op = "agreement"    // Statuses of all nodes; the wait was from Start to End, and the last Attempt began at Before
 	AllClaims   Op = "all-claims"   // Claims
 	AllFindings Op = "all-findings" // Findings
 	AllPending  Op = "all-pending"  // Claims
@@ -72,6 +72,8 @@ type Event struct {
 	Note string `json:"note,omitempty"`
 	// Final marks a call made after the nodes agreed, which has one right answer.
 	Final bool `json:"final,omitempty"`
+	// Attempt numbers the audit that an event is part of. Only the last is judged.
+	Attempt int `json:"attempt,omitempty"`
 	// Covers is what the headers of a reply said.
 	Covers *httpapi.Coverage `json:"covers,omitempty"`
 

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,15 +21,14 @@ const (
 	listTimeout  = 20 * time.Minute
 )
 
+const maxAudits = 5
+
 // Audit describes the last part of a run.
 type Audit struct {
 	// Since is when the last fault ended. Agreement is timed from it.
 	Since history.Time
 	// Patience is how long to wait for agreement before auditing all the same.
 	Patience time.Duration
-	// Settle is how long equal digests must last, a second by default. A collection in the middle
-	// of the audit would spoil it, so in a lab that expires claims it should be longer than a step.
-	Settle time.Duration
 	// Whole is how many nodes list all their claims, at least one. Every node
 	// lists its pool and a page of claims, and answers some rounds of reads.
 	Whole int
@@ -37,10 +37,31 @@ type Audit struct {
 }
 
 // Audit waits for the nodes to agree, then records what they hold. It sends no
-// claim, so it cannot repair anything.
+// claim, so it cannot repair anything. A lab that expires claims can still collect
+// after it has agreed, and an audit that this overtook is made again.
 func (r *Run) Audit(audit Audit) {
 	nodes := without(r.Nodes, audit.Gone)
-	r.awaitAgreement(nodes, audit)
+	agreement := r.awaitAgreement(nodes, audit.Since, audit.Patience)
+	for agreement.Attempt = 1; ; agreement.Attempt++ {
+		r.attempt, agreement.Before = agreement.Attempt, history.Now()
+		r.listAll(nodes, audit)
+		if agreement.Attempt == maxAudits || !collected(agreement.Statuses, Statuses(context.Background(), nodes, 0)) {
+			break
+		}
+		agreement.Statuses = r.awaitAgreement(nodes, history.Now(), audit.Patience).Statuses
+	}
+	r.recorder.Record(agreement)
+	r.feeds.drain()
+}
+
+// collected reports whether a node with a horizon has changed what it holds.
+func collected(before, after []httpapi.Status) bool {
+	return !slices.EqualFunc(before, after, func(a, b httpapi.Status) bool {
+		return b.Horizon == "" || a.Horizon == b.Horizon && a.Digest == b.Digest && a.Pending == b.Pending
+	})
+}
+
+func (r *Run) listAll(nodes []httpapi.Node, audit Audit) {
 	var calls errgroup.Group
 	calls.SetLimit(32)
 	run := func(f func()) { calls.Go(func() error { f(); return nil }) }
@@ -62,7 +83,6 @@ func (r *Run) Audit(audit Audit) {
 		})
 	}
 	_ = calls.Wait() // failures are in the history
-	r.feeds.drain()
 }
 
 // partsOfTheRun divides all clocks among a few queries, whose pages can be read side by side.
@@ -83,7 +103,7 @@ func (r *Run) whole(node httpapi.Node, op history.Op, fetch func(context.Context
 	defer cancel()
 	agent, _ := unrevoked(ctx, node, "/v1/status")
 	now := history.Now()
-	e := history.Event{Op: op, Node: node.Name, Start: now, End: now, Code: http.StatusOK, Final: true}
+	e := history.Event{Op: op, Node: node.Name, Start: now, End: now, Code: http.StatusOK, Final: true, Attempt: r.attempt}
 	if err := fetch(ctx, node.As(agent), e); err != nil {
 		e.Code, e.Note = 0, err.Error()
 		r.recorder.Record(e)

@@ -72,11 +72,11 @@ func (r *Run) probeLevel(ctx context.Context) {
 	}
 }
 
-// awaitAgreement records when the nodes came to agree for good, or how they
-// stood when patience ran out. Equal digests must last, since a
+// awaitAgreement returns when the nodes came to agree for good, or how they
+// stood when patience ran out. Equal digests must last for a second, since a
 // node may still be releasing claims from its pool.
-func (r *Run) awaitAgreement(nodes []httpapi.Node, audit Audit) {
-	e := history.Event{Op: history.Agreement, Start: audit.Since}
+func (r *Run) awaitAgreement(nodes []httpapi.Node, since history.Time, patience time.Duration) history.Event {
+	e := history.Event{Op: history.Agreement, Start: since}
 	for agreedOn := ""; ; time.Sleep(r.pollEvery()) {
 		e.Statuses = Statuses(context.Background(), nodes, 0)
 		now := history.Now()
@@ -86,9 +86,8 @@ func (r *Run) awaitAgreement(nodes []httpapi.Node, audit Audit) {
 		case e.Statuses[0].Digest != agreedOn:
 			agreedOn, e.End = e.Statuses[0].Digest, now
 		}
-		if now.Sub(e.End) >= max(time.Second, audit.Settle) || e.End.Sub(audit.Since) > audit.Patience {
-			r.recorder.Record(e)
-			return
+		if now.Sub(e.End) >= time.Second || e.End.Sub(since) > patience {
+			return e
 		}
 	}
 }

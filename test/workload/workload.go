@@ -50,6 +50,7 @@ type Run struct {
 	stop     context.CancelFunc
 	calls    sync.WaitGroup
 	feeds    *feeds
+	attempt  int // of the audit
 
 	mu        sync.Mutex
 	generator generator
@@ -178,7 +179,7 @@ func (r *Run) call(t turn, e history.Event, path string, out any) history.Event 
 	e.Node, e.Agent, e.Final = node.Name, node.Agents[t.agent].Name, t.final
 	timeout := r.Timeout
 	if t.final {
-		timeout = auditTimeout
+		timeout, e.Attempt = auditTimeout, r.attempt
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

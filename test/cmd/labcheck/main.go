@@ -41,7 +41,6 @@ var (
 	timeout  = flag.Duration("timeout", 5*time.Second, "how long a call waits before its outcome is unknown")
 	whole    = flag.Int("whole", 2, "nodes that list all their claims in the audit; the rest are sampled")
 	patience = flag.Duration("patience", 5*time.Minute, "how long to wait for agreement before auditing all the same")
-	settle   = flag.Duration("settle", time.Second, "how long equal digests must last before the audit; with retain, longer than its step")
 	within   = flag.Duration("agree-within", time.Minute, "how soon after the load ends all nodes must agree")
 	notes    = flag.String("notes", "", "a file of JSON lines that says what you did to the lab, and when")
 	clocks   = flag.Duration("clock-error", 100*time.Millisecond, "how far the nodes' clocks may be from this machine's")
@@ -128,7 +127,7 @@ func record() error {
 	ended := history.Now()
 	log.Printf("load ended; %d turns were skipped on nodes that did not answer; auditing", load.Stop())
 	gone, err := nodesThatLeft()
-	load.Audit(workload.Audit{Since: ended, Patience: *patience, Settle: *settle, Whole: *whole, Gone: gone})
+	load.Audit(workload.Audit{Since: ended, Patience: *patience, Whole: *whole, Gone: gone})
 	return errors.Join(err, recorder.Close())
 }
 
