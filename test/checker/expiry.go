@@ -126,5 +126,10 @@ func (k *checker) judgeHorizons() history.Time {
 	return horizon
 }
 
+// sentAgain reports whether its agent had repeated c by a time, to a node that took it though others can have collected it.
+func (c *claim) sentAgain(by history.Time) bool {
+	return slices.ContainsFunc(c.acks, func(a ack) bool { return c.sent < a.start && a.start <= by && c.expires <= a.end })
+}
+
 // mayComeBack reports whether a node that has collected c can have a reason to fetch it again.
 func (c *claim) mayComeBack() bool { return c.cited || len(c.finding.claims) > 1 }

@@ -54,7 +54,7 @@ func (k *checker) judgeRepeat(e *history.Event, c *claim, seen history.Time) {
 	switch {
 	case c.expires == never:
 		k.fail(Interface, e, "announced %s twice", c.id)
-	case !c.mayComeBack():
+	case !c.mayComeBack() && !c.sentAgain(seen):
 		k.fail(Keeps, e, "announced %s again, at %v, though nothing needs it", c.id, seen)
 	default:
 		k.mu.Lock()
