@@ -1,0 +1,115 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// Held returns Accepted, Pending or 0 for each id.
+func (s *Store) Held(ids []claim.ID) ([]Status, error) {
+	statuses := make([]Status, len(ids))
+	for i := range ids { // first, since a block leaves the pool only once it is accepted
+		if s.pool.Holds(&ids[i]) {
+			statuses[i] = Pending
+		}
+	}
+	return statuses, s.readLedger(func(r ledger.Reader) error {
+		for i := range ids {
+			if _, held, err := r.SeqOf(&ids[i]); err != nil {
+				return err
+			} else if held {
+				statuses[i] = Accepted
+			}
+		}
+		return nil
+	})
+}
+
+// Has reports whether a claim is accepted.
+func (s *Store) Has(id claim.ID) (held bool, err error) {
+	err = s.readLedger(func(r ledger.Reader) (err error) { _, held, err = r.SeqOf(&id); return err })
+	return held, err
+}
+
+// Blocks returns the blocks of those ids that are accepted, in that order. It
+// stops once it has maxBytes, and says how many of the ids it has been through.
+func (s *Store) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
+	return s.blocks(ids, maxBytes, func(*claim.ID) (block claim.Block, held bool, err error) { return block, false, nil })
+}
+
+// AnyBlocks is Blocks, with those in the pool too.
+func (s *Store) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
+	return s.blocks(ids, maxBytes, func(id *claim.ID) (block claim.Block, held bool, err error) {
+		if waiting, err := s.pool.Find(id); err != nil {
+			return block, false, err
+		} else if waiting != nil {
+			return waiting.Block, true, nil
+		}
+		// It may have just left the pool.
+		err = s.readLedger(func(later ledger.Reader) (err error) { block, held, err = later.Block(id); return err })
+		return block, held, err
+	})
+}
+
+func (s *Store) blocks(
+	ids []claim.ID, maxBytes int, otherwise func(*claim.ID) (claim.Block, bool, error),
+) (blocks []claim.Block, consumed int, err error) {
+	err = s.readLedger(func(r ledger.Reader) error {
+		for bytes := 0; consumed < len(ids) && bytes < maxBytes; consumed++ {
+			block, held, err := r.Block(&ids[consumed])
+			if !held && err == nil {
+				block, held, err = otherwise(&ids[consumed])
+			}
+			if err != nil {
+				return err
+			} else if held {
+				block.Payload = slices.Clone(block.Payload) // or it would keep all that was read ahead in memory
+				blocks, bytes = append(blocks, block), bytes+block.Size()
+			}
+		}
+		return nil
+	})
+	return blocks, consumed, err
+}
+
+// IDs returns up to limit accepted ids above after, in order.
+func (s *Store) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
+	err = s.readLedger(func(r ledger.Reader) error {
+		return r.ScanIDs(after, func(id claim.ID) bool {
+			if id != after && len(ids) < limit {
+				ids = append(ids, id)
+			}
+			return len(ids) < limit
+		})
+	})
+	return ids, err
+}
+
+// Export calls fn for each claim accepted before the call, parents first.
+func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error) error {
+	var batch []ledger.Held
+	for seq, end := uint64(0), s.Head(); seq < end; {
+		// fn may be slow, so it runs with nothing pinned.
+		err := s.readLedger(func(r ledger.Reader) error {
+			batch, seq = batch[:0], r.Next(seq)
+			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {
+				h, err := r.Load(seq)
+				if err != nil {
+					return err
+				}
+				batch, bytes = append(batch, h), bytes+h.Record.Size()
+			}
+			return ctx.Err()
+		})
+		for i := 0; err == nil && i < len(batch); i++ {
+			err = fn(batch[i].ID, batch[i].Record.Block)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
