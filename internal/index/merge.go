@@ -13,6 +13,8 @@ const (
 	// inputs must be together. So four like runs become one, and an entry is
 	// rewritten about once each time that its table grows fourfold.
 	mergeGain = 3.5
+	// Runs of rising keys hardly overlap, so a read visits one however many there are. Large ones wait for this gain.
+	risingGain = 12
 	// maxMergeRuns bounds a merge's buffers.
 	maxMergeRuns = 32
 	// A merge is at most this fraction of the index, which bounds the spare disk
@@ -133,12 +135,22 @@ func chooseRuns(runs []*run, smallRun, above, upTo int64) (best []*run) {
 				break
 			}
 			weight, longest = weight+max(r.Size, smallRun), max(longest, r.Size, smallRun)
-			if size > above && float64(weight) >= mergeGain*float64(longest) && i+1 >= len(best) {
+			gain := float64(weight) / float64(longest)
+			if size > above && gain >= mergeGain && i+1 >= len(best) && (above == 0 || gain >= risingGain || overlap(runs[first:first+i+1])) {
 				best = runs[first : first+i+1]
 			}
 		}
 	}
 	return best
+}
+
+// overlap reports whether a key would on average lie within more than one and a half of some runs.
+func overlap(runs []*run) bool {
+	first, last, spans := runs[0].firstHead, runs[0].lastHead, 0.0
+	for _, r := range runs {
+		first, last, spans = min(first, r.firstHead), max(last, r.lastHead), spans+float64(r.lastHead-r.firstHead)
+	}
+	return spans >= 1.5*float64(last-first)
 }
 
 // merge carries out a plan in memory and on disk, but writes no manifest. The
