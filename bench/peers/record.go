@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/load"
@@ -100,9 +101,24 @@ type sink struct {
 }
 
 func openSink(dir string) (*sink, error) {
-	db, err := pebble.Open(dir, &pebble.Options{MemTableSize: 64 << 20, Logger: quiet{pebble.DefaultLogger}})
+	db, err := pebble.Open(dir, &pebble.Options{FS: thrifty{vfs.Default}, MemTableSize: 64 << 20, Logger: quiet{pebble.DefaultLogger}})
 	return &sink{db: db}, err
 }
+
+// thrifty keeps Pebble from reserving 70 MB for each of its logs, which is over 20 GB on 100 nodes.
+type thrifty struct{ vfs.FS }
+
+func (t thrifty) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := t.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return unreserved{file}, nil
+}
+
+type unreserved struct{ vfs.File }
+
+func (unreserved) Preallocate(int64, int64) error { return nil }
 
 type quiet struct{ pebble.Logger }
 
