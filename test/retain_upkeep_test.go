@@ -102,3 +102,29 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes hold a retraction, and are away until the others' horizon has passed it. Whoever covers them must have it.
+func TestARetractionFromBeforeTheHorizonIsCovered(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 5})
+	l.Retain(history.Policy{Claims: 10, Step: 2 * time.Second, KeepCount: 2}, 0)
+	a, away := agentOf(t, l, 0, 0), agentOf(t, l, 4, 0)
+	mistake := away.publish(observation("mistake"))
+	a.publish(observation("mistake"))
+	l.AwaitAgreed(l.All()...)
+	l.Stop(0, 1, 2)
+	away.publishAs(httpapi.Stored, httpapi.Request{Kind: httpapi.Retract, Parents: []string{mistake.ID}})
+	left := history.Now()
+	l.Stop(3, 4)
+	l.Start(0, 1, 2)
+	l.AwaitReady(0, 1, 2)
+	eventually(t, "the horizon to pass", func() bool {
+		a.observeMany(history.Now().String(), 10)
+		return min(l.Status(0).Horizon, l.Status(1).Horizon, l.Status(2).Horizon) > left.Add(time.Second).String()
+	})
+	l.Start(3, 4)
+	for deadline := time.Now().Add(lab.Patience); l.Status(0).Connected < 5 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	same(t, "the count", a.finding(mistake.Finding).Count, 1)
+}

@@ -99,6 +99,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	if outcome.Orphans, err = s.discardOrphans(sweep); err != nil {
 		return outcome, err
 	}
+	lateReleases := s.writer.settledLateReleases()
 	err = s.survey(func(v survey) error {
 		if edition = v.State.Edition; v.State.Unknown > 0 {
 			return ErrRecordsMissing
@@ -125,7 +126,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	if err == nil {
 		outcome.Dropped = marking.Doomed.GetCardinality()
 		if outcome.Kept -= outcome.Dropped; outcome.HeldBack == 0 {
-			err = s.noteCollected(sweep)
+			err = s.noteCollected(sweep, lateReleases)
 		}
 	}
 	if err == nil || errors.Is(err, ErrFull) {
@@ -180,11 +181,12 @@ func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon
 	return err
 }
 
-func (s *Store) noteCollected(sweep Sweep) error {
+func (s *Store) noteCollected(sweep Sweep, lateReleases uint64) error {
 	return s.WithRanges(func(tree *reconcile.Tree) error {
 		digest, _, err := tree.Digest(sweep.Horizon)
 		if err == nil {
-			s.collected.Store(&expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])})
+			done := expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])}
+			s.collected.Store(&collection{done, lateReleases})
 		}
 		return err
 	})

@@ -147,15 +147,19 @@ func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s, absent, awaited := w.open(disktest.New()), w.observe(1, "absent"), w.observe(1, "awaited")
 	others, own, retraction := w.relay(1, absent), w.relay(0, absent), w.retract(1, absent)
+	returned := w.relay(0, own) // signed here, and sent by a peer
 	sweep := sweepTo(w.now(), 2)
 	recent := w.derive(1, "recent", absent, awaited)
 	ingest(t, s, awaited, others, own, retraction, recent)
-	w.equal("the collection", collect(t, s, sweep), Outcome{Kept: 1, Orphans: 1})
-	_, err := s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
+	_, err := s.Ingest(blocksOf(returned), IngestOptions{Source: 2})
+	must(t, err)
+	w.equal("the collection", collect(t, s, sweep), Outcome{Kept: 1, Orphans: 2})
+	_, err = s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
 	must(t, err)
 	settle(t, s)
 	w.holds(s, "what waited", true, own, retraction, recent)
-	w.holds(s, "another's copy", false, others)
+	w.holds(s, "another's copy", false, others, returned)
+	w.equal("the collection no longer covers every old claim", s.Expiry().Collected.Horizon, uint64(0))
 }
 
 func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {

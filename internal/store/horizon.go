@@ -22,15 +22,22 @@ type Expiry struct {
 	Horizon uint64
 	// Floor is the horizon of the present policy, from when a collection sets out for it.
 	Floor uint64
-	// Collected is the last collection since Open that judged every old claim.
+	// Collected is the last collection since Open that judged every old claim. It is none again once
+	// the pool has released an old one.
 	Collected expiry.Collection
+}
+
+// collection is one that is complete, unless the writer has counted more late releases.
+type collection struct {
+	expiry.Collection
+	lateReleases uint64
 }
 
 // Expiry takes no lock. Call it after a read, to know whether what that did not find may have expired.
 func (s *Store) Expiry() Expiry {
 	e := Expiry{Horizon: s.DroppedBefore(), Floor: s.writer.floor.Load()}
-	if c := s.collected.Load(); c != nil {
-		e.Collected = *c
+	if c := s.collected.Load(); c != nil && c.lateReleases == s.writer.lateReleases.Load() {
+		e.Collected = c.Collection
 	}
 	return e
 }

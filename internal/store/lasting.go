@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -62,4 +63,19 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 		return cmp.Or(err, scanErr)
 	})
 	return ids, err
+}
+
+// Retractions returns the first so many ids above one, and below a clock, of the retractions that no collection here has passed.
+func (s *Store) Retractions(after claim.ID, before uint64, limit int) (ids []claim.ID, err error) {
+	if horizon := s.DroppedBefore(); horizon < before {
+		err = s.survey(func(v survey) error {
+			return v.EachRetraction(func(id claim.ID) {
+				if horizon <= id.Clock() && id.Clock() < before && id.Compare(after) > 0 {
+					ids = append(ids, id)
+				}
+			})
+		})
+	}
+	slices.SortFunc(ids, claim.ID.Compare)
+	return ids[:min(len(ids), limit)], err
 }

@@ -28,12 +28,12 @@ func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
 
 // discardOrphans takes other nodes' blocks from before the horizon out of the pool, where they would wait for ever for
 // parents that have expired. Any that the lab keeps comes again with its ancestors. Retractions stay, and so do the
-// blocks that were signed here, which their agents were told are pending.
+// blocks that were signed here and did not come from a peer, which their agents were told are pending.
 func (s *Store) discardOrphans(sweep Sweep) (discarded int, err error) {
 	var ids []claim.ID
 	err = s.eachOrphan(func(w *pool.Waiting) error {
 		if w.ID.Clock() < sweep.Horizon && w.Claim.Kind != claim.Retract {
-			if signer, known := s.options.Signers.Signer(w.Claim.Enrolment); known && signer.Node != sweep.Node {
+			if signer, known := s.options.Signers.Signer(w.Claim.Enrolment); known && (signer.Node != sweep.Node || w.Source != 0) {
 				ids = append(ids, w.ID)
 			}
 		}
@@ -72,4 +72,11 @@ func (s *Store) keepAwaited(v survey, marking *expiry.Marking) error {
 		}
 		return nil
 	})
+}
+
+// settledLateReleases counts only those that readers can see.
+func (w *writer) settledLateReleases() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lateReleases.Load()
 }

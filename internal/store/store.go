@@ -25,7 +25,6 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
-	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/query"
@@ -72,7 +71,7 @@ type Store struct {
 	checkpoints  *checkpoints
 
 	droppedBefore atomic.Uint64
-	collected     atomic.Pointer[expiry.Collection]
+	collected     atomic.Pointer[collection]
 	restoredAt    atomic.Pointer[time.Time]
 	readers       readers
 	publishes     readers

@@ -37,6 +37,8 @@ type writer struct {
 
 	runs  runs
 	floor atomic.Uint64 // see Expiry; changed under mu
+	// lateReleases counts the blocks from before the floor that have left the pool, and that nothing is known to keep.
+	lateReleases atomic.Uint64
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
 	unflushed, uncovered atomic.Int64
 }
@@ -283,7 +285,7 @@ func (w *writer) release() (err error) {
 			return err
 		}
 		c := unchecked(waiting.Block, waiting.ID, waiting.Claim)
-		c.source = w.pool.Source(slot)
+		c.source = waiting.Source
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
 		if orphan, err := w.enter(c); err != nil {
@@ -293,6 +295,9 @@ func (w *writer) release() (err error) {
 			w.pool.Park(slot, c.result.Missing)
 		} else {
 			w.pool.Arrived(&c.ID)
+			if c.ID.Clock() < w.floor.Load() {
+				w.lateReleases.Add(1)
+			}
 		}
 	}
 	return w.accept()

@@ -15,13 +15,17 @@ import (
 const maxTraced = 8 << 10
 
 // old is a pull's dealings with the claims from before this node's floor. It takes them if the peer has
-// collected as far, since the peer then keeps them for a reason. Otherwise it takes only those that
-// are ancestors of what it fetches: it traces their ids, fetches them oldest first, and compares again.
+// collected as far, since the peer then keeps them for a reason. Otherwise it takes only the retractions, which never
+// expire, and the ancestors of what it fetches: it traces their ids, fetches them oldest first, and compares again.
 type old struct {
 	// vouched is the horizon that the peer had collected to as the pull began.
 	vouched uint64
 	// skip is what the comparison leaves out.
 	skip reconcile.Window
+
+	// The peer has listed its retractions from before listed. It is listing those from before listing, and has got to listedUpTo.
+	listed, listing uint64
+	listedUpTo      claim.ID
 
 	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
 	wanted, traced []claim.ID
@@ -69,7 +73,13 @@ func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 // fetchAncestors does the next step for the wanted ancestors, and reports whether the rest of the pull must wait.
 func (r *Repair) fetchAncestors(s *session) bool {
 	p, o := s.pull, &s.pull.old
+	if floor := r.store.Expiry().Floor; p.mark.Mark != nil && o.listing == 0 && floor > max(o.vouched, o.listed) {
+		o.listing, o.listedUpTo = floor, claim.MakeID(o.listed, [32]byte{})
+	}
 	switch {
+	case o.listing != 0:
+		o.tracing, p.asked, p.waitingSince = []claim.ID{o.listedUpTo}, true, r.links.Now()
+		r.links.Send(s.link, &wire.Trace{From: o.tracing, Before: o.listing}, nil)
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
 		return false
 	case p.expected > 0:
@@ -98,12 +108,18 @@ func sortedSet(ids []claim.ID) []claim.ID {
 }
 
 func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
-	if len(msg.From) > maxTraced {
+	if len(msg.From) > maxTraced || msg.Before != 0 && len(msg.From) != 1 {
 		return false
 	}
 	answer := new(wire.Traced)
 	var err error
-	r.links.WorkFor(s.link, func() { answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced) }, func() {
+	r.links.WorkFor(s.link, func() {
+		if msg.Before != 0 {
+			answer.Found, err = r.store.Retractions(msg.From[0], msg.Before, maxTraced)
+		} else {
+			answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced)
+		}
+	}, func() {
 		if r.rangesRead(s.link, err) {
 			r.links.Send(s.link, answer, nil)
 		}
@@ -127,15 +143,22 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 		for i, id := range ids {
 			switch {
 			case held[i] == store.Accepted:
-			case i < len(msg.Found):
+			case i < len(msg.Found) && p.old.listing == 0:
 				p.old.traced = append(p.old.traced, id)
 				p.termClaims++
 			default:
 				p.old.wanted = append(p.old.wanted, id)
 			}
 		}
-		// Even if nothing is to be fetched, the blocks that waited are to be looked for again.
-		p.asked, p.old.tracing, p.old.fetching = false, nil, true
+		switch p.asked, p.old.tracing = false, nil; {
+		case p.old.listing == 0:
+			// Even if nothing is to be fetched, the blocks that waited are to be looked for again.
+			p.old.fetching = true
+		case len(msg.Found) == maxTraced:
+			p.old.listedUpTo = msg.Found[maxTraced-1]
+		default:
+			p.old.listed, p.old.listing = p.old.listing, 0
+		}
 		if len(p.old.traced)+len(p.old.wanted) > mostTraced {
 			r.links.Drop(s.link, "it names too many ancestors")
 		}

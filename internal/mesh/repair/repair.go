@@ -36,6 +36,7 @@ type Store interface {
 	ChecksAhead() int
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
+	Retractions(after claim.ID, before uint64, limit int) ([]claim.ID, error)
 	Expiry() store.Expiry
 }
 

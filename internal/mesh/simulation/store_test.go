@@ -174,6 +174,8 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
+func (s *memStore) Retractions(claim.ID, uint64, int) ([]claim.ID, error) { return nil, nil }
+
 // NextLasting finds nothing, for the simulation has neither retractions nor findings.
 func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {
 	l.Before = 0

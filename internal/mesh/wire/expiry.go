@@ -15,7 +15,11 @@ type Expiry struct {
 }
 
 // Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
-type Trace struct{ From []claim.ID }
+// With Before, it asks instead for the retractions from before that clock that follow its one id, lowest first.
+type Trace struct {
+	From   []claim.ID
+	Before uint64
+}
 
 // Traced answers Trace with the first so many that the sender holds, and the ids from which it would go on.
 type Traced struct{ Found, Rest []claim.ID }
@@ -23,7 +27,10 @@ type Traced struct{ Found, Rest []claim.ID }
 func (*Trace) kind() kind  { return kindTrace }
 func (*Traced) kind() kind { return kindTraced }
 
-func (m *Trace) fields(c *codec) { c.ids(&m.From) }
+func (m *Trace) fields(c *codec) {
+	c.ids(&m.From)
+	c.number(&m.Before)
+}
 
 func (m *Traced) fields(c *codec) {
 	c.ids(&m.Found)

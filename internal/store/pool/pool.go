@@ -147,13 +147,6 @@ func (p *Pool) TakeReady() Slot {
 	return p.takeReady()
 }
 
-// Source returns the Source of a taken block.
-func (p *Pool) Source(slot Slot) uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.entry(slot).source
-}
-
 // Park makes a taken block wait for its missing parents or, with none, ready again.
 func (p *Pool) Park(slot Slot, missing []claim.ID) {
 	p.mu.Lock()

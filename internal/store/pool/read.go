@@ -7,9 +7,10 @@ import (
 
 // Waiting is a block that was in the pool when it was read.
 type Waiting struct {
-	ID    claim.ID
-	Block claim.Block
-	Claim claim.Claim
+	ID     claim.ID
+	Block  claim.Block
+	Claim  claim.Claim
+	Source uint64 // as in Orphan
 }
 
 // Find returns the block with an id, or nil.
@@ -36,7 +37,7 @@ func (p *Pool) Read(reader *blocklog.Reader, slot Slot) (*Waiting, error) {
 	if !ok {
 		return nil, err
 	}
-	w := &Waiting{Block: record.Block}
+	w := &Waiting{Block: record.Block, Source: p.entryAt(slot).source}
 	if w.Claim, w.ID, err = claim.DecodeInPlace(record.Payload); err != nil {
 		return nil, damaged(err)
 	}
@@ -60,13 +61,16 @@ func (p *Pool) record(reader *blocklog.Reader, slot Slot) (record blocklog.Recor
 	}
 }
 
-func (p *Pool) position(slot Slot) blocklog.Position {
+func (p *Pool) position(slot Slot) blocklog.Position { return p.entryAt(slot).position }
+
+// entryAt returns zeros for a slot that is free.
+func (p *Pool) entryAt(slot Slot) entry {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if slot == 0 || slot >= p.slots {
-		return 0
+		return entry{}
 	}
-	return p.entry(slot).position
+	return *p.entry(slot)
 }
 
 // Next returns the first slot from one on that holds a block of an origin or, for "", of any. It returns 0 at the end.

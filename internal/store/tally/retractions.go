@@ -47,3 +47,11 @@ func (ix *Index) LatestRetraction(state *State, origin string, finding uint64) (
 	}
 	return latest, err
 }
+
+// EachRetraction calls fn with the id of each retraction of an observation or a derivation, in no order.
+func (ix *Index) EachRetraction(fn func(claim.ID)) error {
+	return ix.retractions.Scan(nil, nil, func(key, _ []byte) bool {
+		fn(inverted(claim.ID(key[retractionPrefixSize:])))
+		return true
+	})
+}
