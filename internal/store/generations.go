@@ -16,7 +16,7 @@ const (
 	// A generation has at least this share of the claims held.
 	generationShare = 32
 	// Columns lose a prefix of generations once this share of its claims, and of its last generation's, is dropped.
-	worthDropping = 1.0 / 3
+	worthDropping = 0.5
 	// carryBytes is about how much one turn of the writer carries forward.
 	carryBytes = 256 << 10
 )

@@ -119,10 +119,7 @@ func (s State) Spans(seqs *roaring64.Bitmap) (spans []blocklog.Span, err error) 
 	for i := seqs.Iterator(); i.HasNext(); {
 		seq := i.Next()
 		if seq >= first+uint64(len(rows)/placeSize) {
-			n := uint64(1)
-			if seq >= s.First() {
-				n = min(s.Head.Claims-seq, 1024)
-			}
+			n := min(s.Head.Claims-seq, 256)
 			first, rows = seq, slices.Grow(rows[:0], int(n*placeSize))[:n*placeSize]
 			if err := s.places.ReadAt(rows, seq*placeSize); err != nil {
 				return nil, err

@@ -8,17 +8,17 @@ import (
 )
 
 // sweptAtOnce is how many seqs' rows, and notes, EachBack reads at a time.
-const sweptAtOnce = 8 << 10
+const sweptAtOnce = 2 << 10
 
 // EachBack calls fn for every held claim, last first, until it returns false. It reads
 // the columns in bulk, and so costs little more for old survivors than for the rest.
 func (ix *Index) EachBack(fn func(*standing.Linked) bool) error {
-	var raw, notes []byte
-	var rows []Row
+	var notes []byte
+	raw, rows := make([]byte, sweptAtOnce*rowSize), make([]Row, 0, sweptAtOnce)
 	var c standing.Linked
 	for last, ok := ix.held.Prev(ix.Claims()); ok; {
 		first := ix.held.Next(last - min(last, sweptAtOnce-1))
-		raw = slices.Grow(raw[:0], sweptAtOnce*rowSize)[:(last+1-first)*rowSize]
+		raw = raw[:(last+1-first)*rowSize]
 		if err := ix.rows.ReadAt(raw, first*rowSize); err != nil {
 			return err
 		}
