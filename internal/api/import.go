@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"time"
@@ -141,7 +140,7 @@ func (in *blockImport) ingestWindow() error {
 		}
 	}
 	in.Store.NoteRestore()
-	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{Vouched: math.MaxUint64})
+	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{AnyAge: true})
 	if err != nil {
 		return err
 	}

@@ -99,7 +99,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	if outcome.Orphans, err = s.discardOrphans(sweep); err != nil {
 		return outcome, err
 	}
-	lateReleases := s.writer.settledLateReleases()
+	unjudged := s.writer.settledUnjudged()
 	err = s.survey(func(v survey) error {
 		if edition = v.State.Edition; v.State.Unknown > 0 {
 			return ErrRecordsMissing
@@ -126,7 +126,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	if err == nil {
 		outcome.Dropped = marking.Doomed.GetCardinality()
 		if outcome.Kept -= outcome.Dropped; outcome.HeldBack == 0 {
-			err = s.noteCollected(sweep, lateReleases)
+			err = s.noteCollected(sweep, unjudged)
 		}
 	}
 	if err == nil || errors.Is(err, ErrFull) {
@@ -181,12 +181,12 @@ func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon
 	return err
 }
 
-func (s *Store) noteCollected(sweep Sweep, lateReleases uint64) error {
+func (s *Store) noteCollected(sweep Sweep, unjudged uint64) error {
 	return s.WithRanges(func(tree *reconcile.Tree) error {
 		digest, _, err := tree.Digest(sweep.Horizon)
 		if err == nil {
 			done := expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])}
-			s.collected.Store(&collection{done, lateReleases})
+			s.collected.Store(&collection{done, unjudged})
 		}
 		return err
 	})

@@ -193,3 +193,14 @@ func TestARebuildOnAFullDiskLeavesRoomToCollect(t *testing.T) {
 	must(t, s.Writable())
 	w.holdsExactly(w.open(fs.Crash(nil)), claims[10_000:])
 }
+
+func TestAnOldSecondCopyIsJudgedBeforeItIsOfferedToPeers(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, old := w.open(disktest.New()), w.observe(1, "x")
+	sweep := sweepTo(w.now(), 2)
+	collect(t, s, sweep)
+	w.equal("from a peer", ingest(t, s, old)[0].Err, ErrExpired)
+	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true})
+	w.equal("as a copy", []any{err, s.Expiry().Collected.Horizon, s.SinceRestore() < time.Hour}, []any{nil, uint64(0), true})
+	w.equal("the next collection", []any{collect(t, s, sweep), s.Expiry().Collected.Horizon}, []any{Outcome{Dropped: 1}, sweep.Horizon})
+}

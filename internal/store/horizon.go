@@ -23,31 +23,31 @@ type Expiry struct {
 	// Floor is the horizon of the present policy, from when a collection sets out for it.
 	Floor uint64
 	// Collected is the last collection since Open that judged every old claim. It is none again once
-	// the pool has released an old one.
+	// an old one has come by the pool, or with AnyAge.
 	Collected expiry.Collection
 }
 
-// collection is one that is complete, unless the writer has counted more late releases.
+// collection is one that is complete, unless the writer has counted more unjudged blocks.
 type collection struct {
 	expiry.Collection
-	lateReleases uint64
+	unjudged uint64
 }
 
 // Expiry takes no lock. Call it after a read, to know whether what that did not find may have expired.
 func (s *Store) Expiry() Expiry {
 	e := Expiry{Horizon: s.DroppedBefore(), Floor: s.writer.floor.Load()}
-	if c := s.collected.Load(); c != nil && c.lateReleases == s.writer.lateReleases.Load() {
+	if c := s.collected.Load(); c != nil && c.unjudged == s.writer.unjudged.Load() {
 		e.Collected = c.Collection
 	}
 	return e
 }
 
 // NoteRestore says that a restore has just brought claims.
-func (s *Store) NoteRestore() { s.restoredAt.Store(new(time.Now())) }
+func (s *Store) NoteRestore() { s.writer.restoredAt.Store(new(time.Now())) }
 
 // SinceRestore returns the time since the last NoteRestore, or a very long one.
 func (s *Store) SinceRestore() time.Duration {
-	if at := s.restoredAt.Load(); at != nil {
+	if at := s.writer.restoredAt.Load(); at != nil {
 		return time.Since(*at)
 	}
 	return math.MaxInt64
@@ -106,13 +106,17 @@ func (q *highestFirst) take() claim.ID {
 }
 
 // refuseExpired refuses a block from before the floor that is neither held nor vouched for.
-func (w *writer) refuseExpired(c *candidate, vouched uint64) (refused bool, err error) {
-	if max(c.ID.Clock(), vouched) >= w.floor.Load() {
+func (w *writer) refuseExpired(c *candidate, o *IngestOptions) (refused bool, err error) {
+	if max(c.ID.Clock(), o.Vouched) >= w.floor.Load() {
 		return false, nil
 	}
-	_, held, err := w.find(&c.ID, &c.hints[0])
-	if !held && err == nil {
+	if _, held, err := w.find(&c.ID, &c.hints[0]); held || err != nil {
+		return false, err
+	} else if !o.AnyAge {
 		c.refuse(ErrExpired)
+		return true, nil
 	}
-	return !held, err
+	w.unjudged.Add(1)
+	w.restoredAt.Store(new(time.Now()))
+	return false, nil
 }

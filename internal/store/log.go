@@ -73,4 +73,3 @@ func (s *Store) Sync() error {
 	}
 	return nil
 }
-

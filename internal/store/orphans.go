@@ -74,9 +74,9 @@ func (s *Store) keepAwaited(v survey, marking *expiry.Marking) error {
 	})
 }
 
-// settledLateReleases counts only those that readers can see.
-func (w *writer) settledLateReleases() uint64 {
+// settledUnjudged counts only those that readers can see.
+func (w *writer) settledUnjudged() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.lateReleases.Load()
+	return w.unjudged.Load()
 }

@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
@@ -72,7 +71,6 @@ type Store struct {
 
 	droppedBefore atomic.Uint64
 	collected     atomic.Pointer[collection]
-	restoredAt    atomic.Pointer[time.Time]
 	readers       readers
 	publishes     readers
 	pins          knownPins  // Collect's alone

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
@@ -37,8 +38,9 @@ type writer struct {
 
 	runs  runs
 	floor atomic.Uint64 // see Expiry; changed under mu
-	// lateReleases counts the blocks from before the floor that have left the pool, and that nothing is known to keep.
-	lateReleases atomic.Uint64
+	// unjudged counts the blocks from before the floor that have come though nothing is known to keep them.
+	unjudged   atomic.Uint64
+	restoredAt atomic.Pointer[time.Time]
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
 	unflushed, uncovered atomic.Int64
 }
@@ -81,7 +83,7 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 			w.prefetch(candidates[i+prefetchDistance])
 		}
 		c.source = o.Source
-		if refused, err := w.refuseExpired(c, o.Vouched); err != nil {
+		if refused, err := w.refuseExpired(c, &o); err != nil {
 			return err
 		} else if refused {
 			continue
@@ -296,7 +298,7 @@ func (w *writer) release() (err error) {
 		} else {
 			w.pool.Arrived(&c.ID)
 			if c.ID.Clock() < w.floor.Load() {
-				w.lateReleases.Add(1)
+				w.unjudged.Add(1)
 			}
 		}
 	}
