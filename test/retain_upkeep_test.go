@@ -52,7 +52,9 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 					t.Fatalf("%s is kept, and node %d answers %d", id, node, reply.Code)
 				}
 			}
-			a.observeMany("after", 10)
+		}
+		for node := range l.Nodes {
+			agentOf(t, l, node, 0).observeMany("after", 10)
 		}
 		l.Stop(0)
 		l.Verify(0)
