@@ -1,9 +1,12 @@
 package blocklog
 
-import "sync/atomic"
+import (
+	"math/rand/v2"
+	"sync/atomic"
+)
 
 const (
-	// Zeros are written this far ahead, in pieces that keep the system's pages small, since a flush goes over a whole page.
+	// Zeros are written about this far ahead, in pieces that keep the system's pages small, since a flush goes over a whole page.
 	zeroStretch, zeroPiece = 512 << 10, 16 << 10
 	// They are worth writing everything twice for if a stretch has had so many flushes.
 	leastFlushes = 8
@@ -29,7 +32,9 @@ func (r *runway) extend(s *segment, bytes, limit int64) {
 	if !r.wanted || r.end-size >= zeroStretch/4 {
 		return
 	}
-	for at, to := max(r.end, size), min((size+zeroStretch)&^(zeroPiece-1), limit); at < to && r.wanted; at = r.end {
+	// Nodes take the same claims, and those on one disk would else all write their zeros at once.
+	ahead := zeroStretch/2 + rand.Int64N(zeroStretch)
+	for at, to := max(r.end, size), min((size+ahead)&^(zeroPiece-1), limit); at < to && r.wanted; at = r.end {
 		r.end = min(at&^(zeroPiece-1)+zeroPiece, to)
 		_, err := s.file.WriteAt(zeros[:r.end-at], at)
 		r.wanted = err == nil
