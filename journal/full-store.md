@@ -100,3 +100,29 @@ a quieter host, so its times cannot be set against those above. All 1,000 counts
 
 The ratio is 1.31, and the longer keys cost 3 bytes a claim. Most of what a refill cost its peers turned out to be
 [a bug in Confirm](publishing-under-load.md).
+
+## Again, with cheap ingest (d5ff980)
+
+[A claim now costs less than half as much](cheap-ingest.md), so the same few microseconds of old parents and merges weigh more in the ratio. One fill with seed 7 and `-cores 6` took 10 minutes, on a machine
+whose load was between 20 and 90:
+
+| Claims | 1M | 2M | 10M | 50M | 98M |
+| --- | --- | --- | --- | --- | --- |
+| CPU µs a claim, since the stage before | 9.20 | 9.55 | 10.93 | 11.94 | 13.47 |
+| Peak private MiB | 95 | 125 | 224 | 393 | 510 |
+
+That is 1.46. The store was then carried on with `-cores 1 -batch 1450`, each time beside a new store that went from 0.5 to 1.5 million:
+
+| Claims | Commit | Full | Small | Ratio | Peak private MiB |
+| --- | --- | --- | --- | --- | --- |
+| 98M to 100M | 148c991 | 14.51 | 9.58 | 1.51 | 461 |
+| 100M to 102M | 963ddb8 | 11.97 | 8.35 | 1.43 | 459 |
+| 106M to 109M | 963ddb8 | 11.20 | 8.09 | 1.38 | 534 |
+
+A run from 103 to 106 million gave 1.27, and is left out: the disk had filled during the run before it, so some of its claims were duplicates.
+
+- Merges come in lumps: 2.4 µs a claim in the first row, and 0.4 in the second. 963ddb8 lets large runs that hardly overlap, such as those of ids, wait for twelve of their kind and not four. No run was long enough to show what that saves.
+- A new process pays about 1 µs a claim, over its first million, to fault the index into its maps. From 109.0 to 109.3 million, on six cores, a claim cost 19 µs.
+- At 109.3 million a cold restart after a kill took 2.95 s, and 1,000 counts and 37,694 findings equalled a plain walk.
+- **With nothing in the page cache**, the next 100,000 claims in waves of 200 took 118 µs each on two cores, which is six times the lab's peak rate.
+- The index has 184 bytes a claim, where the released one had 108. 200 million claims were not run; by the slope from 50 to 98 million they would take about 760 MiB.

@@ -68,7 +68,8 @@ So the flat index stays. The price is about 2,300 lines of our own, in place of 
 - **A column's last, partial page is in the manifest**, so a commit never rewrites a durable sector.
 - **All tables of one commit share a file.** With the columns and the manifest, a commit is at most eight fsyncs.
 - **Reads, not mappings.** A read costs about 2 µs here, and mapping might save two thirds of that. But a fault on a cold
-  page stalls a Go thread without telling the scheduler, and a bad sector would be a signal. Not built.
+  page stalls a Go thread without telling the scheduler, and a bad sector would be a signal. Not built then;
+  [cheap-ingest.md](cheap-ingest.md) later built it for ingest alone.
 
 ## The serial step
 
