@@ -107,15 +107,22 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 
 // readNumbers fills numbers from the start of b, and returns the rest.
 func readNumbers(b []byte, numbers []uint64) (rest []byte, err error) {
+	at := 0
 	for i := range numbers {
-		var size int
-		if numbers[i], size = binary.Uvarint(b); size <= 0 {
-			return nil, fmt.Errorf("%w: an entry is cut short", ledger.ErrInconsistent)
+		if at < len(b) && b[at] < 0x80 { // most are small
+			numbers[i], at = uint64(b[at]), at+1
+			continue
 		}
-		b = b[size:]
+		n, size := binary.Uvarint(b[at:])
+		if size <= 0 {
+			return nil, errCutShort
+		}
+		numbers[i], at = n, at+size
 	}
-	return b, nil
+	return b[at:], nil
 }
+
+var errCutShort = fmt.Errorf("%w: an entry is cut short", ledger.ErrInconsistent)
 
 func bit(set bool) uint64 {
 	if set {
