@@ -127,3 +127,19 @@ func TestManyJoinAtOnceAndTheFoundersAnswer(t *testing.T) {
 	w.run(5 * time.Second)
 	w.noLapses()
 }
+
+func TestNodesThatAnswerAfterARaggedStartAreOneTree(t *testing.T) {
+	t.Parallel()
+	late := 0
+	for i := range uint64(100) {
+		w := newWorld(t, setup{nodes: 3 + int(i%3), seed: *seedFlag<<16 + i})
+		for w.startAll(50 * time.Millisecond); w.allReady() != nil && w.now < 3*time.Second; {
+			w.run(time.Millisecond)
+		}
+		c := w.all[w.nodes-1].publish()
+		if w.run(30 * time.Millisecond); len(w.claims[c].delays) != w.nodes-1 {
+			late++
+		}
+	}
+	atMost(t, "starts whose first claim is late", late, 0)
+}

@@ -21,6 +21,7 @@ var rules = []rule{
 
 	{"a silent uplink is replaced", "ATenth", "tree/search.go", "t.uplink != nil && t.links.Silent", negated},
 	{"dials overlap", "AFrozenUplink", "tree/search.go", "t.links.Due(s.nextDial)", "(!OFF || len(s.joining) == 0) && OLD"},
+	{"a new search is brisk", "NodesThatAnswer", "tree/search.go", "s.began = t.links.Now()", skipped},
 	{"a makeshift uplink is left", "RaggedStart", "tree/search.go", "len(s.joining) == 0 && t.rehome()", negated},
 	{"a near uplink is preferred", "AClaimCrosses", "tree/rehome.go", "a.RoundTrip() > max(farTrip", negated},
 	{"no ready node goes beneath one that is not", "AWipedRoot", "tree/search.go", "ready && !l.Hello().Ready", negated},

@@ -64,7 +64,7 @@ func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	spread, confirmed := w.measure(10 * time.Second)
 	atMost(t, "p99 to spread", spread, 250*time.Millisecond)
 	atMost(t, "p99 to a 201", confirmed, 25*time.Millisecond)
-	atMost(t, "blocks received for each gained", received(), 1.1)
+	atMost(t, "blocks received for each gained", received(), 1.05)
 	atMost(t, "link changes", w.linkChanges()-changes, 0)
 	w.converge(time.Second)
 }
@@ -235,19 +235,19 @@ func TestAWithholdingUplinkIsBypassed(t *testing.T) {
 	for name, rank := range map[string]int{"root": 0, "inner": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := running(t, setup{nodes: 30, rate: 50})
+			w := running(t, setup{rate: 50})
 			w.all[rank].lie(func(message wire.Message) wire.Message {
 				if stream, ok := message.(*wire.Stream); ok {
 					stream.Blocks = nil
 				}
 				return message
 			})
-			w.run(20 * time.Second)
+			w.run(30 * time.Second)
+			spread, _ := w.measureAmong(10*time.Second, func(n *node) bool { return !n.lies })
+			atMost(t, "p99 to spread", spread, 500*time.Millisecond)
 			w.rate = 0
-			w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return !n.lies }))
-			if w.run(10 * time.Second); w.all[rank].status().Children > 1 {
-				t.Errorf("the liar still has %d children", w.all[rank].status().Children)
-			}
+			w.within(20*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return !n.lies }))
+			atMost(t, "the liar's children", w.all[rank].status().Children, 1)
 		})
 	}
 }

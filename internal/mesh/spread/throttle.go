@@ -8,7 +8,7 @@ import (
 const (
 	// A lab is overloaded from a lag of MaxLag, and is then held at lagGoal until it takes all publishes again.
 	MaxLag  = 500 * time.Millisecond
-	lagGoal = 200 * time.Millisecond
+	lagGoal = 150 * time.Millisecond
 	// steepness is the power of the lag by which the share falls. A queue is longer than those who leave it have waited.
 	steepness = 1.5
 	// settling is how long the throttle takes to follow a change in the load.

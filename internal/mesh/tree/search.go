@@ -13,8 +13,8 @@ const (
 	grace = 120 * time.Millisecond
 	// dialHedge is how long one dial may go unanswered before another peer is dialled beside it.
 	dialHedge = 50 * time.Millisecond
-	// searchPause separates passes over the lower ranks.
-	searchPause = time.Second
+	// Passes over the lower ranks are as far apart as the search has lasted, between these limits.
+	firstPause, searchPause = 10 * time.Millisecond, time.Second
 )
 
 // search is the state of looking for a link up.
@@ -22,8 +22,8 @@ type search struct {
 	// joining lists the links that have been dialled and not yet granted.
 	joining []*links.Link
 	// candidates are the ranks left to dial in this pass.
-	candidates         []int
-	nextDial, nextPass time.Duration
+	candidates                []int
+	began, nextDial, nextPass time.Duration
 	// rehomeAt is when to look for a better uplink, after so many looks that have found none.
 	rehomeAt time.Duration
 	looks    int
@@ -71,6 +71,9 @@ func (t *Tree) dialCandidates() {
 	if t.roster.Rank == 0 {
 		return
 	}
+	if s.nextPass == 0 {
+		s.began = t.links.Now()
+	}
 	if len(s.candidates) == 0 && t.links.Due(s.nextPass) {
 		s.candidates = t.candidates()
 	}
@@ -79,7 +82,7 @@ func (t *Tree) dialCandidates() {
 			s.nextDial = t.links.After(dialHedge + t.links.Late()/2)
 		}
 		if s.candidates = s.candidates[1:]; len(s.candidates) == 0 {
-			s.nextPass = t.links.After(t.links.Jitter(searchPause))
+			s.nextPass = t.links.After(t.links.Jitter(min(searchPause, max(firstPause, t.links.Now()-s.began))))
 		}
 	}
 }
