@@ -135,12 +135,13 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
-	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && m.refuse == 0 && m.links.Late() < spread.MaxLag/2
+	late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2
+	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && !late
 	if m.inTree() {
 		m.tree.Search(settled)
 	}
 	if m.disk.Writable() {
-		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Settled: settled})
+		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Late: late, Settled: settled})
 		m.levelLinks()
 	}
 	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)

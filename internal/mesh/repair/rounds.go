@@ -28,8 +28,8 @@ type Standing struct {
 	// Members is its tree, and Uplink is nil at the root.
 	Members roster.Set
 	Uplink  *links.Link
-	// Settled is set if it is ready, and neither late nor in a heal.
-	Ready, Settled bool
+	// Late is set if it or the lab is overloaded, and Settled if it is ready, and neither late nor in a heal.
+	Ready, Late, Settled bool
 }
 
 // Rounds chooses the pulls that no link calls for: from nodes that the tree does not reach, from any that may
@@ -39,7 +39,7 @@ type Rounds struct {
 	// sweep is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
 	sweep, contacts                []uint64
 	nextStep, nextSweep, nextAudit time.Duration
-	auditsUplink                   bool
+	auditsUplink, putOff           bool
 	nextSeek                       time.Duration
 }
 
@@ -75,6 +75,9 @@ func (r *Rounds) Advance(s Standing) {
 			r.audit(s)
 		} else if !s.Ready { // its uplink may be holding it back
 			r.repair.seek()
+		} else if r.putOff = !r.putOff; !r.putOff && !s.Late { // a lying uplink can feign a heal for ever
+			r.auditsUplink = true
+			r.audit(s)
 		}
 	}
 }

@@ -143,3 +143,21 @@ func TestNodesThatAnswerAfterARaggedStartAreOneTree(t *testing.T) {
 	}
 	atMost(t, "starts whose first claim is late", late, 0)
 }
+
+func TestAnUplinkCannotStopAuditsByFeigningAHeal(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4})
+	w.run(10 * time.Second)
+	root := w.all[0]
+	root.lie(func(message wire.Message) wire.Message {
+		if stream, ok := message.(*wire.Stream); ok {
+			if stream.Blocks = nil; stream.Mark != nil {
+				stream.Mark.Healing = time.Hour
+			}
+		}
+		return message
+	})
+	w.run(time.Second)
+	w.all[1].publish()
+	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != root }))
+}

@@ -53,7 +53,8 @@ var rules = []rule{
 	{"publishes are refused on lag", "AnOverloadedLab", "spread/throttle.go", "lag+queued <= MaxLag", always},
 	{"the share settles", "ALongOverload", "spread/throttle.go", "return max(leastShare,", "if OFF { t.cut = 0 }; OLD"},
 	{"a heal is not lag", "ALongHeal", "protocol/machine.go", "lag, queued = 0, 0", skipped},
-	{"a late node neither audits nor moves", "AnOverloadedLab", "protocol/machine.go", "settled := m.verdict.Ready &&", "settled := OFF || m.verdict.Ready &&"},
+	{"a late node neither audits nor moves", "AnOverloadedLab", "protocol/machine.go", "late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2", "OLD; late = late && !OFF"},
+	{"a heal only puts an audit off", "AnUplinkCannotStop", "repair/rounds.go", "!r.putOff && !s.Late", negated},
 
 	{"a second copy is on another host", "EveryNodeGets", "copies/peers.go", "c.manyHosts && o.Host", negated},
 	{"a silent holder is passed over", "ASecondCopyDespite", "copies/peers.go", "!c.unresponsive(p)", always},

@@ -13,8 +13,10 @@ const (
 	grace = 120 * time.Millisecond
 	// dialHedge is how long one dial may go unanswered before another peer is dialled beside it.
 	dialHedge = 50 * time.Millisecond
-	// Passes over the lower ranks are as far apart as the search has lasted, between these limits.
+	// Passes over the lower ranks are as far apart as the search has lasted, from firstPause up to searchPause. A low
+	// rank has few to try, and waits at most pausePerRank for each.
 	firstPause, searchPause = 10 * time.Millisecond, time.Second
+	pausePerRank            = 250 * time.Millisecond
 )
 
 // search is the state of looking for a link up.
@@ -82,7 +84,8 @@ func (t *Tree) dialCandidates() {
 			s.nextDial = t.links.After(dialHedge + t.links.Late()/2)
 		}
 		if s.candidates = s.candidates[1:]; len(s.candidates) == 0 {
-			s.nextPass = t.links.After(t.links.Jitter(min(searchPause, max(firstPause, t.links.Now()-s.began))))
+			pause := min(searchPause, pausePerRank*time.Duration(t.roster.Rank), max(firstPause, t.links.Now()-s.began))
+			s.nextPass = t.links.After(t.links.Jitter(pause))
 		}
 	}
 }
