@@ -65,17 +65,18 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 	return ids, err
 }
 
-// Retractions returns the first so many ids above one, and below a clock, of the retractions that no collection here has passed.
-func (s *Store) Retractions(after claim.ID, before uint64, limit int) (ids []claim.ID, err error) {
-	if horizon := s.DroppedBefore(); horizon < before {
-		err = s.survey(func(v survey) error {
-			return v.EachRetraction(func(id claim.ID) {
-				if horizon <= id.Clock() && id.Clock() < before && id.Compare(after) > 0 {
-					ids = append(ids, id)
-				}
-			})
+// Retractions returns up to so many of the highest ids of retractions below an id, highest first, and a digest of them all.
+func (s *Store) Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error) {
+	err = s.survey(func(v survey) error {
+		return v.EachRetraction(func(id claim.ID) {
+			if id.Compare(below) >= 0 {
+				return
+			}
+			if digest += binary.BigEndian.Uint64(id[claim.IDSize-8:]); limit > 0 {
+				ids = append(ids, id)
+			}
 		})
-	}
-	slices.SortFunc(ids, claim.ID.Compare)
-	return ids[:min(len(ids), limit)], err
+	})
+	slices.SortFunc(ids, func(a, b claim.ID) int { return b.Compare(a) })
+	return ids[:min(len(ids), limit)], digest, err
 }

@@ -23,9 +23,9 @@ type old struct {
 	// skip is what the comparison leaves out.
 	skip reconcile.Window
 
-	// The peer has listed its retractions from before listed. It is listing those from before listing, and has got to listedUpTo.
+	// The peer has listed its retractions from before listed. It is listing those from before listing, and has got down to below.
 	listed, listing uint64
-	listedUpTo      claim.ID
+	below           claim.ID
 
 	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
 	wanted, traced []claim.ID
@@ -74,12 +74,11 @@ func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 func (r *Repair) fetchAncestors(s *session) bool {
 	p, o := s.pull, &s.pull.old
 	if floor := r.store.Expiry().Floor; p.mark.Mark != nil && o.listing == 0 && floor > max(o.vouched, o.listed) {
-		o.listing, o.listedUpTo = floor, claim.MakeID(o.listed, [32]byte{})
+		o.listing, o.below = floor, claim.MakeID(floor, [32]byte{})
 	}
 	switch {
 	case o.listing != 0:
-		o.tracing, p.asked, p.waitingSince = []claim.ID{o.listedUpTo}, true, r.links.Now()
-		r.links.Send(s.link, &wire.Trace{From: o.tracing, Before: o.listing}, nil)
+		r.askForRetractions(s)
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
 		return false
 	case p.expected > 0:
@@ -102,22 +101,33 @@ func (r *Repair) fetchAncestors(s *session) bool {
 	return true
 }
 
+func (r *Repair) askForRetractions(s *session) {
+	p, trace := s.pull, &wire.Trace{From: []claim.ID{s.pull.old.below}, Retractions: true}
+	r.work(s, func() (err error) { _, trace.Digest, err = r.store.Retractions(trace.From[0], 0); return err }, func() {
+		p.old.tracing, p.asked, p.waitingSince = trace.From, true, r.links.Now()
+		r.links.Send(s.link, trace, nil)
+	})
+}
+
 func sortedSet(ids []claim.ID) []claim.ID {
 	slices.SortFunc(ids, claim.ID.Compare)
 	return slices.Compact(ids)
 }
 
 func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
-	if len(msg.From) > maxTraced || msg.Before != 0 && len(msg.From) != 1 {
+	if len(msg.From) > maxTraced || msg.Retractions && len(msg.From) != 1 {
 		return false
 	}
 	answer := new(wire.Traced)
 	var err error
 	r.links.WorkFor(s.link, func() {
-		if msg.Before != 0 {
-			answer.Found, err = r.store.Retractions(msg.From[0], msg.Before, maxTraced)
-		} else {
+		if !msg.Retractions {
 			answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced)
+			return
+		}
+		var digest uint64
+		if answer.Found, digest, err = r.store.Retractions(msg.From[0], maxTraced); digest == msg.Digest {
+			answer.Found = nil
 		}
 	}, func() {
 		if r.rangesRead(s.link, err) {
@@ -155,7 +165,7 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 			// Even if nothing is to be fetched, the blocks that waited are to be looked for again.
 			p.old.fetching = true
 		case len(msg.Found) == maxTraced:
-			p.old.listedUpTo = msg.Found[maxTraced-1]
+			p.old.below = msg.Found[maxTraced-1]
 		default:
 			p.old.listed, p.old.listing = p.old.listing, 0
 		}

@@ -36,7 +36,7 @@ type Store interface {
 	ChecksAhead() int
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
-	Retractions(after claim.ID, before uint64, limit int) ([]claim.ID, error)
+	Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error)
 	Expiry() store.Expiry
 }
 

@@ -174,7 +174,7 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
-func (s *memStore) Retractions(claim.ID, uint64, int) ([]claim.ID, error) { return nil, nil }
+func (s *memStore) Retractions(claim.ID, int) ([]claim.ID, uint64, error) { return nil, 0, nil }
 
 // NextLasting finds nothing, for the simulation has neither retractions nor findings.
 func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {

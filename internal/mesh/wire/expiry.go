@@ -15,10 +15,11 @@ type Expiry struct {
 }
 
 // Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
-// With Before, it asks instead for the retractions from before that clock that follow its one id, lowest first.
+// With Retractions, it asks instead for the retractions below its one id, unless the receiver's have this Digest too.
 type Trace struct {
-	From   []claim.ID
-	Before uint64
+	From        []claim.ID
+	Retractions bool
+	Digest      uint64
 }
 
 // Traced answers Trace with the first so many that the sender holds, and the ids from which it would go on.
@@ -29,7 +30,8 @@ func (*Traced) kind() kind { return kindTraced }
 
 func (m *Trace) fields(c *codec) {
 	c.ids(&m.From)
-	c.number(&m.Before)
+	c.flag(&m.Retractions)
+	c.uint64(&m.Digest)
 }
 
 func (m *Traced) fields(c *codec) {

@@ -36,7 +36,7 @@ func examples() []Message {
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
-		&Trace{From: ids, Before: 7},
+		&Trace{From: ids, Retractions: true, Digest: 7},
 		&Traced{Found: ids, Rest: ids},
 	}
 }
