@@ -33,6 +33,10 @@ func (c *cache) with(f *file, e extent, mapped bool, use func(content []byte) er
 		var err error
 		if unit != nil {
 			content, err = f.verify(unit, e.Offset)
+		} else if e.Size <= bufferSize {
+			buf := bulkBuffers.Get().(*[bufferSize]byte)
+			defer bulkBuffers.Put(buf)
+			content, err = f.readUnit(buf[:e.Size], e.Offset)
 		} else {
 			content, err = f.load(e)
 		}
