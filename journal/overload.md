@@ -1,0 +1,42 @@
+# Refusing on the lab's lag
+
+## The problem
+
+At 9f18561 an overloaded lab refused nothing and fell 40 s behind. Offered twice what it can take, it should store 80% of its best rate and
+spread that with a p99 of 2 s. The rebuilt mesh measured how long marks queue, and cut the share of publishes in proportion above 500 ms
+(e5b71cc). Its simulation passed, but skipped the first 15 s of an overload. Sixty real nodes on two cores, offered about three times
+their capacity, had a worst p99 of 8.3 s, and still 3.8 to 4.6 s in later windows.
+
+## The onset
+
+At twice the capacity a queue grows by a second each second, and a mark that leaves it has waited only half of its present length. The news
+then goes up and down through the same queues. Simulated p99 in ms over 30 s, onset included, two seeds:
+
+| | 30 nodes | 150 nodes |
+| --- | --- | --- |
+| In proportion, from 500 ms | 2,090, 2,444 | 2,493, 2,801 |
+| Each node adds the time that the news queued | 1,785, 1,906 | 1,668, 1,877 |
+| That, squared | 1,400, 1,580 | 1,447, 1,663 |
+| From 500 ms, held at 350, to the power 1.5 (26b76b0) | 1,254, 1,289 | 1,203, 1,399 |
+| **That, with a node's own queueing kept out of the slow part**, held at 300 (f97edca) | 1,168, 1,283 | 1,076, 1,226 |
+
+The last step mended a mistake. Each node integrates its own error, so nodes that see different lags drift apart, until the root takes
+every publish and the leaves make up for it. We noticed because the root began to audit in mid-overload.
+
+## The goal
+
+On real processes the worst node's p99 is five to ten times the median's lag. We think that is because every process gets an equal share of
+the processors, and inner nodes need more. 60 nodes on two Zen 3 cores, offered 1,500 a second for 30 s, variants side by side, two runs:
+
+| Goal | Stored a second | Worst p99, ms |
+| --- | --- | --- |
+| 300 ms | 619, 844 | 2,621, 2,228 |
+| 300 ms, and waves that stretch with the lag to 400 ms | 640, 887 | 2,687, 2,064 |
+| 200 ms | 598, 783 | 1,622, 1,360 |
+| 200 ms, and refusing from 300 | 589, 847 | 2,654, 1,409 |
+
+Stretching gained 3 to 5% of the rate, and was dropped. Refusing sooner gained nothing, and would refuse on a hiccup. Then by
+`bench/peers/overload.sh`, which offers twice the best rate for 40 s: a goal of 200 ms gave 98% at 2,130 ms and 96% at 2,589; 160 ms gave 102% at
+1,622, and 90% at 1,884 with stretching. The goal is 150 ms (846a6cc).
+
+The slow part has earned its place: without it the simulated lab at four times its capacity never catches up.
