@@ -62,8 +62,11 @@ groups:
         annotations:
           summary: "Agent {{ $labels.agent }} on {{ $labels.instance }} publishes more than its allowance, and is being slowed."
 
+      # Under a policy, free space falls between collections, so only the trend over many of them tells.
       - alert: EchomemDiskFilling
-        expr: predict_linear(echomem_disk_free_bytes[1h], 24 * 3600) < 0
+        expr: |
+          (predict_linear(echomem_disk_free_bytes[1h], 24 * 3600) < 0 unless echomem_horizon_seconds > 0)
+          or (predict_linear(echomem_disk_free_bytes[2d], 24 * 3600) < 0 and echomem_horizon_seconds > 0)
         for: 30m
         labels: {severity: warning}
         annotations:

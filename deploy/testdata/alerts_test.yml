@@ -95,6 +95,18 @@ tests:
             exp_annotations: {summary: "At this rate the disk of bad fills within a day."}
   - interval: 1m
     input_series:
+      - {series: 'echomem_disk_free_bytes{instance="bad"}', values: 3500-1x2880}
+      - {series: 'echomem_disk_free_bytes{instance="good"}', values: 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239 300-1x239}
+      - {series: 'echomem_horizon_seconds{instance="bad"}', values: 1x2880}
+      - {series: 'echomem_horizon_seconds{instance="good"}', values: 1x2880}
+    alert_rule_test:
+      - eval_time: 47h
+        alertname: EchomemDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "At this rate the disk of bad fills within a day."}
+  - interval: 1m
+    input_series:
       - {series: 'echomem_disk_full{instance="bad"}', values: 0x58 1x2}
       - {series: 'echomem_disk_full{instance="good"}', values: 0x60}
     alert_rule_test:
