@@ -124,14 +124,17 @@ func BenchmarkApply(b *testing.B) {
 	for _, c := range []struct {
 		name, shape                          string
 		claims, wave, ahead, sweep, commitAt int
+		runs, retractions                    float64
 	}{
-		{"live", traffic.Mixed, 80_000, 128, 1, 64 << 20, 2 << 20},
-		{"catching up", traffic.Mixed, 600_000, 256, 16, 0, 8 << 20},
-		{"hot", "hot", 100_000, 256, 1, 0, 2 << 20},
-		{"summaries", "summaries", 20_000, 256, 1, 0, 2 << 20},
+		{"live", traffic.Mixed, 80_000, 128, 1, 64 << 20, 2 << 20, 0, 0},
+		{"live with runs", traffic.Mixed, 80_000, 128, 1, 64 << 20, 2 << 20, 0.3, 0.02},
+		{"catching up", traffic.Mixed, 600_000, 256, 16, 0, 8 << 20, 0, 0},
+		{"hot", "hot", 100_000, 256, 1, 0, 2 << 20, 0, 0},
+		{"hot with runs", "hot", 100_000, 256, 1, 0, 2 << 20, 0.3, 0.02},
+		{"summaries", "summaries", 20_000, 256, 1, 0, 2 << 20, 0, 0},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			all, other := slices.Collect(slices.Chunk(entriesOf(b, c.shape, c.claims, 0, 0), c.wave)), make([]byte, c.sweep)
+			all, other := slices.Collect(slices.Chunk(entriesOf(b, c.shape, c.claims, c.runs, c.retractions), c.wave)), make([]byte, c.sweep)
 			var looking, applying, committing time.Duration
 			for b.Loop() {
 				t, waves, looked := newBare(b, disk.OS), make([]wave, c.ahead), 0
