@@ -47,3 +47,6 @@ the preference switched off.
 At the lab's peak each crossing link is about 1 MB a second, so two sites trade 1 and not 110. The cost is depth: a node takes the first
 near uplink that it finds. We expected that to cost latency, but a hop within a site is cheaper than a second crossing. A second copy is
 now mostly at the publisher's own site, on another host. None of this was measured on a real slow link.
+
+On 800 nodes the depth was 5 to 9, and the oldest watermark 2.0 to 3.2 s of the 4.75 allowed. Moving on to a much lower rank of the same level took a hop
+or two off most trees, but left the deepest as it was and p99 no better (260 to 394 ms against 234 to 343), so it was dropped.
