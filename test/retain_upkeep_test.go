@@ -105,8 +105,8 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 	}
 }
 
-// Two nodes hold a retraction, and are away until the others' horizon has passed it. Whoever covers them must have it.
-func TestARetractionFromBeforeTheHorizonIsCovered(t *testing.T) {
+// Two nodes hold a retraction and a pinned finding, and are away until the others' horizon has passed those. Whoever covers them must have both.
+func TestWhatIsKeptFromBeforeTheHorizonIsCovered(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 5})
 	l.Retain(history.Policy{Claims: 10, Step: 2 * time.Second, KeepCount: 2}, 0)
@@ -116,6 +116,8 @@ func TestARetractionFromBeforeTheHorizonIsCovered(t *testing.T) {
 	l.AwaitAgreed(l.All()...)
 	l.Stop(0, 1, 2)
 	away.publishAs(httpapi.Stored, httpapi.Request{Kind: httpapi.Retract, Parents: []string{mistake.ID}})
+	confirmed := away.publish(observation("confirmed"))
+	agentOf(t, l, 3, 0).publish(observation("confirmed"))
 	left := history.Now()
 	l.Stop(3, 4)
 	l.Start(0, 1, 2)
@@ -129,4 +131,5 @@ func TestARetractionFromBeforeTheHorizonIsCovered(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	same(t, "the count", a.finding(mistake.Finding).Count, 1)
+	same(t, "the count of the pinned finding", a.finding(confirmed.Finding).Count, 2)
 }

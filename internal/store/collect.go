@@ -99,7 +99,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	if outcome.Orphans, err = s.discardOrphans(sweep); err != nil {
 		return outcome, err
 	}
-	unjudged := s.writer.settledUnjudged()
+	head, unjudged := s.Head(), s.writer.settledUnjudged()
 	err = s.survey(func(v survey) error {
 		if edition = v.State.Edition; v.State.Unknown > 0 {
 			return ErrRecordsMissing
@@ -124,6 +124,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 		err = s.dropMarked(ctx, marking, sweep.Horizon, func(v survey) bool { return v.State.Edition == edition && sweep.Holds() })
 	}
 	if err == nil {
+		s.noteArrivals(head)
 		outcome.Dropped = marking.Doomed.GetCardinality()
 		if outcome.Kept -= outcome.Dropped; outcome.HeldBack == 0 {
 			err = s.noteCollected(sweep, unjudged)

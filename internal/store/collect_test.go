@@ -200,7 +200,36 @@ func TestAnOldSecondCopyIsJudgedBeforeItIsOfferedToPeers(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	collect(t, s, sweep)
 	w.equal("from a peer", ingest(t, s, old)[0].Err, ErrExpired)
-	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true})
+	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true, More: true})
 	w.equal("as a copy", []any{err, s.Expiry().Collected.Horizon, s.SinceRestore() < time.Hour}, []any{nil, uint64(0), true})
 	w.equal("the next collection", []any{collect(t, s, sweep), s.Expiry().Collected.Horizon}, []any{Outcome{Dropped: 1}, sweep.Horizon})
+}
+
+func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := w.open(fs)
+	pinned, witness, mistake := []*made{w.observe(1, "pinned"), w.observe(2, "pinned")}, w.observe(1, "goes on"), w.observe(0, "mistake")
+	late, retraction := []*made{w.observe(1, "late"), w.observe(2, "late")}, w.retract(0, mistake)
+	repeat, alone := w.observe(1, "goes on"), w.observe(0, "alone")
+	floor := w.now()
+	ingest(t, s, append(pinned, witness, mistake, retraction, repeat, alone, w.observe(1, "goes on"))...)
+	finds := func(what string, l Lasting, want ...*made) {
+		var found, wanted []claim.ID
+		for l.Before, l.KeepCount, l.Node = floor, 2, "node-0"; !l.Done(); {
+			ids, err := s.NextLasting(&l)
+			must(t, err)
+			found = append(found, ids...)
+		}
+		for _, m := range want {
+			wanted = append(wanted, m.id)
+		}
+		w.equal(what, found, wanted)
+	}
+	finds("in a store that is filling", Lasting{}, retraction)
+	must(t, s.Close())
+	s = w.open(fs)
+	finds("for a peer that was away", Lasting{}, append(pinned, witness, retraction)...)
+	finds("its own", Lasting{Own: true}, retraction)
+	ingest(t, s, late...)
+	finds("for a peer that has covered it", Lasting{Late: true}, late...)
 }

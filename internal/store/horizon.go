@@ -116,7 +116,8 @@ func (w *writer) refuseExpired(c *candidate, o *IngestOptions) (refused bool, er
 		c.refuse(ErrExpired)
 		return true, nil
 	}
-	w.unjudged.Add(1)
-	w.restoredAt.Store(new(time.Now()))
+	if w.unjudged.Add(1); o.More {
+		w.restoredAt.Store(new(time.Now()))
+	}
 	return false, nil
 }

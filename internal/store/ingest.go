@@ -44,8 +44,9 @@ type IngestOptions struct {
 	// Vouched is a horizon under which the blocks are known to be kept. Unless it is at
 	// least Expiry's Floor, new blocks from before that are refused with ErrExpired.
 	Vouched uint64
-	// AnyAge takes such blocks though nothing is known to keep them. The next collection judges them, after a pause for any more.
-	AnyAge bool
+	// AnyAge takes such blocks though nothing is known to keep them. The next collection judges them. With More it
+	// first pauses, as for a restore, since others may be on their way that keep these.
+	AnyAge, More bool
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.

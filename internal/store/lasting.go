@@ -3,66 +3,104 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// lastingAtOnce is how many claims one NextLasting looks at.
-const lastingAtOnce = 16 << 10
+// One NextLasting passes up to so many claims, and looks into the findings of so many.
+const lastingPassed, lastingJudged = 1 << 20, 4 << 10
 
-// Lasting is a search for the claims from before a clock that a policy keeps for their own sake: retractions, and
-// findings with its KeepCount. It leaves out what the last collection judged, since peers take what that left.
+// Lasting is a search for the claims that a peer must take from this store though they are from before its floor, and
+// though no collection here has gone as far: those that the policy keeps for their own sake, or for a later claim's count.
+//
+// It looks among the claims from the horizon on, and the older ones that have come lately. Peers have had the rest.
 type Lasting struct {
+	// Before is the peer's floor, and KeepCount the policy's.
 	Before    uint64
 	KeepCount int
-	// Node, unless it is empty, is where they must have been signed. What was collected before a restart is then left out too.
+	// Late leaves out all that have not come lately, for a peer that has covered this node since its floor.
+	Late bool
+	// Own leaves out all that were not signed on Node, which is this one. So does a store that is filling.
+	Own  bool
 	Node string
-
-	from claim.ID
+	// From is the seq that the search has got to.
+	From uint64
 }
 
 // Done reports whether there is no more to find.
-func (l *Lasting) Done() bool { return l.from.Clock() >= l.Before }
+func (l *Lasting) Done() bool { return l.Before == 0 || l.From == math.MaxUint64 }
 
-// NextLasting carries a search a little further, and returns any ids that it finds, in order.
+// arrivals is the head as each of the last two collections began, or else at Open. What is after the earlier has come lately.
+type arrivals struct {
+	earlier, later uint64
+	// filling is set in a store that was empty at Open, until it has collected. All its old claims came from peers.
+	filling bool
+}
+
+func (s *Store) noteArrivals(head uint64) {
+	next := &arrivals{earlier: s.arrivals.Load().later, later: head}
+	if s.arrivals.Load().filling {
+		next.earlier = head
+	}
+	s.arrivals.Store(next)
+}
+
+// NextLasting carries a search a little further, and returns any ids that it finds, parents first.
 func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
-	e := s.Expiry()
-	judged := e.Collected.Horizon
-	if l.Node != "" {
-		judged = max(judged, e.Horizon)
-	}
-	if l.from.Clock() < judged {
-		l.from = claim.MakeID(judged, [32]byte{})
-	}
-	if l.Done() {
-		return nil, nil
+	horizon, came := s.DroppedBefore(), s.arrivals.Load()
+	if l.Late || horizon >= l.Before {
+		l.From = max(l.From, came.earlier)
 	}
 	err = s.survey(func(v survey) (err error) {
-		from, looked := l.from, 0
-		l.from = claim.MakeID(l.Before, [32]byte{})
-		scanErr := v.Ledger.Scan(from[:], binary.BigEndian.AppendUint64(nil, l.Before), func(id []byte, seq uint64) bool {
-			if looked++; looked > lastingAtOnce {
-				l.from = claim.ID(id)
+		from, passed, judged, reader := l.From, 0, 0, v.Ledger.Reader()
+		l.From = math.MaxUint64
+		scanErr := v.EachRow(min(from, v.End()), v.End(), func(r *tally.Row) bool {
+			if passed++; passed > lastingPassed || judged == lastingJudged {
+				l.From = r.Seq
 				return false
 			}
-			var r tally.Row
-			if r, err = v.Row(seq); err != nil || l.Node != "" && v.Census().Node(r.Signer) != l.Node {
-				return err == nil
+			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier || (l.Own || came.filling) && v.Census().Node(r.Signer) != l.Node {
+				return true
 			}
-			lasts := r.Kind == claim.Retract
-			if !lasts && l.KeepCount > 0 {
-				lasts, err = v.CountAtLeast(r.Finding, l.KeepCount)
-			}
-			if lasts {
-				ids = append(ids, claim.ID(id))
+			judged++
+			var lasts bool
+			if lasts, err = v.lasts(r, l); lasts && err == nil {
+				brief, briefErr := reader.Brief(r.Seq)
+				if err = briefErr; brief.ID.Clock() < l.Before {
+					ids = append(ids, brief.ID)
+				}
 			}
 			return err == nil
 		})
 		return cmp.Or(err, scanErr)
 	})
 	return ids, err
+}
+
+// lasts reports whether a claim is a retraction, is in a pinned finding, or added a witness to one that has gone on since.
+func (v survey) lasts(r *tally.Row, l *Lasting) (bool, error) {
+	if r.Kind == claim.Retract {
+		return true, nil
+	}
+	if l.KeepCount > 0 {
+		if pinned, err := v.CountAtLeast(r.Finding, l.KeepCount); pinned || err != nil {
+			return pinned, err
+		}
+	}
+	if r.Role != standing.Own {
+		return false, nil
+	}
+	h, headErr := v.Head(r.Finding)
+	step, err := v.StepOf(r)
+	if err = cmp.Or(headErr, err); err != nil || step.Grown != r.Seq || v.Ledger.WasDropped(h.Last) {
+		return false, err
+	}
+	last, err := v.Row(h.Last)
+	return last.At >= l.Before, err
 }
 
 // Retractions returns up to so many of the highest ids of retractions below an id, highest first, and a digest of them all.

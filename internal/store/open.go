@@ -162,6 +162,7 @@ func (s *Store) assemble() error {
 		bytes: o.checkpointBytes, jitter: rand.Int64N(41) - 25, wanted: make(chan struct{}, 1),
 	}
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
+	s.arrivals.Store(&arrivals{h.Head.Claims, h.Head.Claims, h.Head.Claims == 0 && s.log.Bytes() == 0})
 	s.droppedBefore.Store(s.log.Horizon())
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()

@@ -73,6 +73,7 @@ type Store struct {
 	collected     atomic.Pointer[collection]
 	readers       readers
 	publishes     readers
+	arrivals      atomic.Pointer[arrivals]
 	pins          knownPins  // Collect's alone
 	collecting    sync.Mutex // held for a Drop or a Reclaim
 

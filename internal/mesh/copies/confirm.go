@@ -127,7 +127,7 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 		l.Need(msg.Through)
 	}
 	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through, Floor: c.store.Expiry().Floor}
-	c.links.Ingest(l, msg.Blocks, store.IngestOptions{AnyAge: true}, func() error {
+	c.links.Ingest(l, msg.Blocks, store.IngestOptions{AnyAge: true, More: msg.Through != 0}, func() error {
 		held, err := c.store.Held(msg.IDs)
 		if err != nil {
 			return err

@@ -170,7 +170,7 @@ func (c *Copies) Opened(l *links.Link) {
 // Advance asks about all that is due. The uplink, which may be nil, is preferred because it gets the claims anyway.
 func (c *Copies) Advance(uplink *links.Link) {
 	if lone := c.lone; lone > 0 && c.clearing == nil && !c.links.Roster().Alone() {
-		c.clearing = c.handOver(nil, c.links.Roster().Self.Name, func() { c.lone, c.clearing = c.lone-lone, nil })
+		c.clearing = c.handOver(nil, true, func() { c.lone, c.clearing = c.lone-lone, nil })
 	}
 	c.keepLinks()
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })

@@ -14,17 +14,17 @@ import (
 type handover struct {
 	*Copies
 	whole *Request
-	// node, unless it is empty, limits those to the claims that were signed on it.
-	node string
+	// own limits those to the claims that were signed here.
+	own bool
 }
 
 // Handover starts asking one more peer, beside the holders so far, to flush this node's records, log and pool.
 func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
-	return c.handOver(holders, "", done)
+	return c.handOver(holders, false, done)
 }
 
-func (c *Copies) handOver(holders []identity.Node, node string, done func()) *Request {
-	h := handover{c, &Request{handover: true, excluded: holders, done: done}, node}
+func (c *Copies) handOver(holders []identity.Node, own bool, done func()) *Request {
+	h := handover{c, &Request{handover: true, excluded: holders, done: done}, own}
 	h.start()
 	return h.whole
 }
@@ -50,7 +50,7 @@ func (h handover) start() {
 		first := &Request{needs: slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))}
 		first.done = func() {
 			policy, _ := h.links.Registry.View().Retention()
-			h.nameOld(first, store.Lasting{Before: first.floor, KeepCount: int(policy.KeepCount), Node: h.node})
+			h.nameOld(first, store.Lasting{Before: first.floor, KeepCount: int(policy.KeepCount), Own: h.own, Node: h.links.Roster().Self.Name})
 		}
 		h.request(first, pool)
 	})

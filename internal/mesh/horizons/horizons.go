@@ -87,6 +87,14 @@ func (t *Table) Doubtful() uint64 {
 	return clock
 }
 
+// ClockAt returns what the wall clock read at a moment of the protocol's time, or 0 for none.
+func (t *Table) ClockAt(moment time.Duration) uint64 {
+	if moment <= 0 {
+		return 0
+	}
+	return uint64(max(0, t.wall().Add(moment-t.links.Now()).UnixMicro()))
+}
+
 // Forget is for after a pause, of which this node's own clock may not tell the length.
 func (t *Table) Forget() { clear(t.peers) }
 

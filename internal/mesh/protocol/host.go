@@ -102,8 +102,9 @@ func (h host) Pulled(l *links.Link, mark links.Heard) {
 	h.horizons.Pulled(l, mark.Expiry)
 }
 
-func (h host) Vouched(told *wire.Expiry) uint64 { return h.horizons.Vouched(told) }
-func (h host) Doubtful() uint64                 { return h.horizons.Doubtful() }
+func (h host) Vouched(told *wire.Expiry) uint64    { return h.horizons.Vouched(told) }
+func (h host) ClockAt(moment time.Duration) uint64 { return h.horizons.ClockAt(moment) }
+func (h host) Doubtful() uint64                    { return h.horizons.Doubtful() }
 
 func (h host) merge(mark links.Heard) {
 	if mark.Assumed != 0 {

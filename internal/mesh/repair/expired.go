@@ -15,17 +15,18 @@ import (
 const maxTraced = 8 << 10
 
 // old is a pull's dealings with the claims from before this node's floor. It takes them if the peer has
-// collected as far, since the peer then keeps them for a reason. Otherwise it takes only the retractions, which never
-// expire, and the ancestors of what it fetches: it traces their ids, fetches them oldest first, and compares again.
+// collected as far, since the peer then keeps them for a reason. Otherwise it takes only the retractions, what a
+// store.Lasting finds there, and the ancestors of what it fetches: it traces their ids, fetches them oldest first, and compares again.
 type old struct {
 	// vouched is the horizon that the peer had collected to as the pull began.
 	vouched uint64
 	// skip is what the comparison leaves out.
 	skip reconcile.Window
 
-	// The peer has listed its retractions from before listed. It is listing those from before listing, and has got down to below.
-	listed, listing uint64
-	below           claim.ID
+	// The peer has listed all that lasts from before listed, and is listing that from before listing. Its
+	// retractions have got down to below, which is then zero, and the rest up to position.
+	listed, listing, position uint64
+	below                     claim.ID
 
 	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
 	wanted, traced []claim.ID
@@ -74,11 +75,15 @@ func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 func (r *Repair) fetchAncestors(s *session) bool {
 	p, o := s.pull, &s.pull.old
 	if floor := r.store.Expiry().Floor; p.mark.Mark != nil && o.listing == 0 && floor > max(o.vouched, o.listed) {
-		o.listing, o.below = floor, claim.MakeID(floor, [32]byte{})
+		o.listing, o.position, o.below = floor, 0, claim.MakeID(floor, [32]byte{})
 	}
 	switch {
-	case o.listing != 0:
+	case o.below != claim.ID{}:
 		r.askForRetractions(s)
+	case o.listing != 0:
+		late := r.host.ClockAt(r.host.Watermark(s.link.Peer())) >= o.listing
+		o.tracing, p.asked, p.waitingSince = []claim.ID{}, true, r.links.Now()
+		r.links.Send(s.link, &wire.Trace{Before: o.listing, Position: o.position, Late: late}, nil)
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
 		return false
 	case p.expected > 0:
@@ -120,14 +125,20 @@ func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
 	}
 	answer := new(wire.Traced)
 	var err error
+	policy, _ := r.links.Registry.View().Retention()
+	lasting := store.Lasting{Before: msg.Before, KeepCount: int(policy.KeepCount), Late: msg.Late, Node: r.links.Roster().Self.Name, From: msg.Position}
 	r.links.WorkFor(s.link, func() {
-		if !msg.Retractions {
+		switch {
+		case msg.Retractions:
+			var digest uint64
+			if answer.Found, digest, err = r.store.Retractions(msg.From[0], maxTraced); digest == msg.Digest {
+				answer.Found = nil
+			}
+		case msg.Before != 0:
+			answer.Found, err = r.store.NextLasting(&lasting)
+			answer.Position = lasting.From
+		default:
 			answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced)
-			return
-		}
-		var digest uint64
-		if answer.Found, digest, err = r.store.Retractions(msg.From[0], maxTraced); digest == msg.Digest {
-			answer.Found = nil
 		}
 	}, func() {
 		if r.rangesRead(s.link, err) {
@@ -164,10 +175,14 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 		case p.old.listing == 0:
 			// Even if nothing is to be fetched, the blocks that waited are to be looked for again.
 			p.old.fetching = true
-		case len(msg.Found) == maxTraced:
-			p.old.below = msg.Found[maxTraced-1]
-		default:
+		case p.old.below != claim.ID{}:
+			if p.old.below = (claim.ID{}); len(msg.Found) == maxTraced {
+				p.old.below = msg.Found[maxTraced-1]
+			}
+		case msg.Position == math.MaxUint64:
 			p.old.listed, p.old.listing = p.old.listing, 0
+		case msg.Position > p.old.position:
+			p.old.position, p.termClaims = msg.Position, p.termClaims+len(msg.Found)
 		}
 		if len(p.old.traced)+len(p.old.wanted) > mostTraced {
 			r.links.Drop(s.link, "it names too many ancestors")

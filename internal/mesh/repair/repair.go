@@ -37,6 +37,7 @@ type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
 	Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error)
+	NextLasting(*store.Lasting) ([]claim.ID, error)
 	Expiry() store.Expiry
 }
 
@@ -53,9 +54,10 @@ type Host interface {
 	Watermark(*identity.Node) time.Duration
 	// Withheld reports that a peer has claims which its watermark said were held here.
 	Withheld(*identity.Node)
-	// Vouched and Doubtful are those of package horizons.
+	// Vouched, Doubtful and ClockAt are those of package horizons.
 	Vouched(*wire.Expiry) uint64
 	Doubtful() uint64
+	ClockAt(moment time.Duration) uint64
 }
 
 // Kind says why a pull is made. A later kind overrides an earlier.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -178,7 +179,7 @@ func (s *memStore) Retractions(claim.ID, int) ([]claim.ID, uint64, error) { retu
 
 // NextLasting finds nothing, for the simulation has neither retractions nor findings.
 func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {
-	l.Before = 0
+	l.From = math.MaxUint64
 	return nil, nil
 }
 

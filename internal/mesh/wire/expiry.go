@@ -16,14 +16,19 @@ type Expiry struct {
 
 // Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
 // With Retractions, it asks instead for the retractions below its one id, unless the receiver's have this Digest too.
+// With Before, it asks for the next part of a store.Lasting, from Position on.
 type Trace struct {
-	From        []claim.ID
-	Retractions bool
-	Digest      uint64
+	From              []claim.ID
+	Retractions, Late bool
+	Digest            uint64
+	Before, Position  uint64
 }
 
-// Traced answers Trace with the first so many that the sender holds, and the ids from which it would go on.
-type Traced struct{ Found, Rest []claim.ID }
+// Traced answers Trace with the first so many that the sender holds, and the ids or the position from which it would go on.
+type Traced struct {
+	Found, Rest []claim.ID
+	Position    uint64
+}
 
 func (*Trace) kind() kind  { return kindTrace }
 func (*Traced) kind() kind { return kindTraced }
@@ -31,12 +36,16 @@ func (*Traced) kind() kind { return kindTraced }
 func (m *Trace) fields(c *codec) {
 	c.ids(&m.From)
 	c.flag(&m.Retractions)
+	c.flag(&m.Late)
 	c.uint64(&m.Digest)
+	c.number(&m.Before)
+	c.uint64(&m.Position)
 }
 
 func (m *Traced) fields(c *codec) {
 	c.ids(&m.Found)
 	c.ids(&m.Rest)
+	c.uint64(&m.Position)
 }
 
 // expiry moves a flag, and the Expiry if there is one.

@@ -36,8 +36,8 @@ func examples() []Message {
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
-		&Trace{From: ids, Retractions: true, Digest: 7},
-		&Traced{Found: ids, Rest: ids},
+		&Trace{From: ids, Retractions: true, Late: true, Digest: 7, Before: 8, Position: 9},
+		&Traced{Found: ids, Rest: ids, Position: 9},
 	}
 }
 

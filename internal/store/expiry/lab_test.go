@@ -40,11 +40,11 @@ type node struct {
 	skew         int64
 	backup       *disk
 	// These are lost with the process. spread is the seq below which a peer has had every claim offered.
-	policy        identity.Retention
-	floor, spread uint64
-	collected     Collection
-	pins          *Pins
-	pinsVersion   int
+	policy               identity.Retention
+	floor, least, spread uint64
+	collected            Collection
+	pins                 *Pins
+	pinsVersion          int
 }
 
 type lab struct {
@@ -209,7 +209,7 @@ func (l *lab) ready(n *node) bool {
 func (l *lab) plan(n *node) uint64 {
 	policy, now := n.records.policy, l.clock(n)
 	if n.policy != policy && l.follows(floorFalls) {
-		n.floor = 0
+		n.floor, n.least = 0, 0
 	}
 	if n.policy = policy; policy == (identity.Retention{}) {
 		n.collected = Collection{}
@@ -223,13 +223,13 @@ func (l *lab) plan(n *node) uint64 {
 		now = Now(now, clocks)
 	}
 	step := uint64(policy.Step.Microseconds())
-	horizon := Horizon(policy, now, n.floor/step*step, n.count)
+	horizon := Horizon(policy, now, n.least/step*step, n.count)
 	if l.rng.IntN(2) == 0 && !l.quiet {
 		var others []Collection
 		for _, p := range l.peers(n) {
 			others = append(others, p.collected)
 		}
-		horizon = Next(policy, n.floor/step*step, horizon, n.count(now+1), others, n.count)
+		horizon = Next(policy, n.least/step*step, horizon, n.count(now+1), others, n.count)
 	}
 	if horizon > l.now-uint64(policy.AtLeast.Microseconds()) {
 		l.fail("the horizon is later than the policy's least age allows")
@@ -245,7 +245,7 @@ func (l *lab) collect(n *node, meanwhile func()) {
 	if horizon == 0 || n.collected.Policy == n.policy && n.collected.Horizon == horizon {
 		return
 	}
-	if l.follows(floorFirst) {
+	if n.least = horizon; l.follows(floorFirst) {
 		n.floor = horizon
 	}
 	old, own := roaring64.New(), roaring64.New()
