@@ -32,7 +32,6 @@ The profile was far from that for one reason: every lookup was a chain of cache 
 - **The log is written beside the indexing** (34691cc, 5a6b087). A turn is cut into stretches, and a stretch is indexed only once it is in the log. So a full disk still changes nothing, and there is nothing to undo.
 - **Old entries are read through memory maps** (2fd3f88). See below.
 - **Commits grow with the square root of the store**, from 4 to 64 MiB, each process at its own random offset (33797ee, 77c190d). Nodes take the same claims, and had all flushed at the same instant.
-- **Zeros lie ahead of a log that is flushed often**: [flushing-the-log.md](flushing-the-log.md).
 - **The collector is paced** (fb791ea, 910ed5d). A large heap has few pointers, so it needs no room to double. A refill allocated so fast that write barriers alone took 0.7 µs a claim, so it gets more room.
 
 ## Reads or memory maps
@@ -63,13 +62,14 @@ The first test for a cold store went by the clock alone. On a throttled core eac
 - **A new random size for each commit.** The next memtable is sized by the last, so it kept outgrowing its memory and doubling. The offset is now drawn once.
 - **Several checked batches in one turn** (910ed5d, removed in 148c991). It gave 245,000 to 257,000 claims a second against 271,000 to 281,000, on a machine too busy to tell them apart, and a pull can
   simply join its frames. Its first form left orphans waiting for parents that the same turn had accepted: a turn's blocks must be in id order.
+- **Zeros ahead of the log**, to make flushes cheaper: [flushing-the-log.md](flushing-the-log.md).
 - **A compressed log**: [compressed-log.md](compressed-log.md).
 
 The plan keeps a small hash table of its own. It holds blocks that may yet fail to reach the log, and a memtable cannot take an entry back.
 
 ## Where it stands
 
-On 100 nodes at 1,333 claims a second (5bbb6b3, `perf`, kernel included), in µs a claim a node. The lab's total was 23.4 in that run.
+On 100 nodes at 1,333 claims a second (5bbb6b3, `perf`, kernel included), in µs a claim a node. The lab's total was 23.4 in that run, whose log still had zeros ahead of it.
 
 | Part | µs |
 | --- | --- |

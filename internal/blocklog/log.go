@@ -64,7 +64,6 @@ type Log struct {
 	torn       bool       // a failed write may have left bytes beyond the end
 	lastNumber uint32
 	buffer     []byte
-	runway     runway
 
 	tailMu sync.Mutex // guards tail and end, for Sync
 	tail   *segment
@@ -170,7 +169,6 @@ func (l *Log) Append(records []Record) error {
 	s.size.Add(int64(len(b)))
 	l.bytes.Add(int64(len(b)))
 	l.setTail(s)
-	l.runway.extend(s, int64(len(b)), l.targetSize())
 	return nil
 }
 
@@ -179,14 +177,11 @@ func (l *Log) cutTorn() error {
 		return nil
 	}
 	err := l.tail.file.Truncate(l.tail.size.Load())
-	if l.torn = err != nil; !l.torn {
-		l.runway.end = 0
-	}
+	l.torn = err != nil
 	return err
 }
 
 func (l *Log) roll() (err error) {
-	l.runway.cut(l.tail)
 	if err := l.Sync(); err != nil {
 		return err
 	}
@@ -221,7 +216,6 @@ func (l *Log) Sync() error {
 		return l.syncErr
 	}
 	l.synced = end
-	l.runway.flushes.Add(1)
 	return nil
 }
 
@@ -230,7 +224,6 @@ func (l *Log) Seal() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sealed = true
-	l.runway.cut(l.tail)
 	return positionOf(l.lastNumber+1, 0)
 }
 
@@ -270,9 +263,6 @@ func (l *Log) segmentAt(p Position) *segment {
 
 // Close closes the files. It flushes nothing.
 func (l *Log) Close() (err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.runway.cut(l.tail)
 	for _, s := range l.segments() {
 		err = errors.Join(err, s.file.Close())
 	}

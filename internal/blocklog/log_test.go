@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
 	"strings"
 	"testing"
 
@@ -133,32 +132,4 @@ func FuzzRecover(f *testing.F) {
 			t.Fatalf("found %v, not ending in %v", found, added.Position)
 		}
 	})
-}
-
-func TestZerosAheadOfTheLogAreNeverPartOfIt(t *testing.T) {
-	fs := disktest.New()
-	l, sawZeros := open(t, fs), false
-	var all []Position
-	for i := range 300 {
-		all = append(all, write(t, l, 9000)[0].Position)
-		content, err := disk.ReadFile(fs, l.path(l.tail))
-		must(t, err)
-		sawZeros = sawZeros || int64(len(content)) > l.tail.size.Load()
-		if i%20 != 0 {
-			continue
-		}
-		if again := open(t, fs.Crash(nil)); !slices.Equal(scan(t, again), all) || again.Bytes() != l.Bytes() {
-			t.Fatalf("after %d records, a crash leaves %d in %d bytes, not %d", len(all), len(scan(t, again)), again.Bytes(), l.Bytes())
-		}
-	}
-	must(t, l.Close())
-	var bytes int64
-	for _, path := range fs.Files("log") {
-		content, err := disk.ReadFile(fs, path)
-		must(t, err)
-		bytes += int64(len(content))
-	}
-	if !sawZeros || bytes != l.Bytes() {
-		t.Errorf("zeros were written: %t; the closed log has %d bytes, not %d", sawZeros, bytes, l.Bytes())
-	}
 }
