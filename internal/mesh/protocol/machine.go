@@ -174,7 +174,7 @@ func (m *Machine) judge() {
 }
 
 // levelLinks pulls from each peer whose link has left something out. While the peer is pulling a backlog itself,
-// another comparison would be out of date at once, so a ready node waits.
+// another comparison would be out of date at once.
 func (m *Machine) levelLinks() {
 	for _, l := range m.links.All() {
 		if !l.Open() || l.Level() {
@@ -182,7 +182,7 @@ func (m *Machine) levelLinks() {
 		}
 		if skipped, busy := m.spread.Backlog(l); !skipped {
 			m.repair.Pull(l.Peer(), repair.Mend)
-		} else if !busy || !m.verdict.Ready {
+		} else if !busy {
 			m.repair.Pull(l.Peer(), repair.CatchUp)
 		}
 	}

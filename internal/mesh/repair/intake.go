@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
@@ -103,7 +104,7 @@ func (r *Repair) ingest(s *session) {
 	}
 	a, f := p.arrived[0], p.open[0]
 	options := store.IngestOptions{Source: l.Hello().Process, Vouched: p.old.vouches(), Checked: a.checked}
-	if p.backlog {
+	if p.backlog || r.treesAreJoining(l) {
 		options.Source += spread.Backlog
 	}
 	var results []store.Result
@@ -120,6 +121,12 @@ func (r *Repair) ingest(s *session) {
 			frames.Put(buffer)
 		}
 	})
+}
+
+// treesAreJoining reports whether l leads to another tree just after a backlog. Many nodes then fetch the same few claims
+// from it, and each would send them up.
+func (r *Repair) treesAreJoining(l *links.Link) bool {
+	return r.links.Now() < r.backlogAt+seekFor && !r.host.Members().Has(r.links.Roster().RankOf(*l.Peer()))
 }
 
 // note marks the ids that have come. Any other block shares a prefix with one that was fetched.
@@ -157,6 +164,7 @@ func (r *Repair) ingested(s *session, results []store.Result) {
 	if found > 0 {
 		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+bytes
 		if r.repaired += uint64(found); p.backlog {
+			r.backlogAt = r.links.Now()
 			r.host.Progressed()
 		}
 	}

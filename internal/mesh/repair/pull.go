@@ -73,27 +73,37 @@ func (r *Repair) isBacklog(s *session) bool {
 	return len(s.pull.missing) > mendClaims
 }
 
-func (r *Repair) keepPulling(s *session) {
+// abandons drops the link of a pull that has stalled or goes on for nothing, and reports whether it has.
+func (r *Repair) abandons(s *session) bool {
 	p, l := s.pull, s.link
 	if p.termClaims >= termClaims || p.termBytes >= termBytes {
 		p.termEnds, p.termClaims, p.termBytes = r.links.Now()+term, 0, 0
 	} else if r.links.Now() > p.termEnds {
 		r.links.Shun(l, errors.New("a pull from it neither ends nor brings claims"))
-		return
 	}
 	if patience := r.links.Patience(stall); (p.asked || p.expected > 0) && len(p.arrived) == 0 && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
 		r.links.Drop(l, "the pull has stalled")
+	}
+	return l.Closed()
+}
+
+// keepPulling takes a pull's next step: compare, fetch what that has found, and finish.
+func (r *Repair) keepPulling(s *session) {
+	p := s.pull
+	if r.abandons(s) {
 		return
 	}
 	if r.ingest(s); p.working || p.asked || r.fetchAncestors(s) {
 		return
 	}
-	if !p.backlog && p.expected == 0 && r.isBacklog(s) {
-		if r.Busy() {
-			s.pull, s.due = nil, p.kind
+	if !p.backlog && p.expected == 0 {
+		backlog := r.isBacklog(s)
+		if (backlog || len(p.missing) > 0) && (r.Busy() || r.backlogAt > p.began) { // another pull brings the same claims
+			r.end(s)
+			s.due = p.kind
 			return
 		}
-		p.backlog = true
+		p.backlog = backlog
 	}
 	if p.backlog && !p.turn {
 		r.considerTurn(p)
@@ -184,8 +194,7 @@ func (r *Repair) audit(s *session) {
 	p, peer := s.pull, s.link.Peer()
 	if r.host.Watermark(peer) < p.comparedAt {
 		if r.links.Due(p.comparedAt + links.MaxSilence) {
-			s.pull = nil
-			r.links.After(1)
+			r.end(s)
 		}
 		return
 	}
@@ -208,15 +217,19 @@ func (r *Repair) audit(s *session) {
 
 func (r *Repair) finish(s *session) {
 	p, l := s.pull, s.link
-	s.pull = nil
+	r.end(s)
 	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
 	}
 	if p.granted {
-		r.endTurn(s, p.mark.Busy)
+		r.search.since = r.links.Now()
 	}
 	r.links.NotePulled(l, p.head)
 	p.mark.Order = r.links.Roster().OrderOf(p.mark.Keys)
 	r.host.Pulled(l, p.mark)
+}
+
+func (r *Repair) end(s *session) {
+	s.pull = nil
 	r.links.After(1) // other pulls may have waited for this one
 }

@@ -12,6 +12,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
@@ -23,7 +24,7 @@ const (
 	// redialAfter separates dials to a peer whose last link failed.
 	redialAfter = 500 * time.Millisecond
 	maxDials    = 64
-	// maxPulls run side by side. A node that comes back is dialled by the whole lab, and all have the same to give it.
+	// maxPulls run side by side. A node that comes back meets many peers at once, and all have the same to give it.
 	maxPulls = 8
 )
 
@@ -52,6 +53,8 @@ type Host interface {
 	Progressed()
 	// Watermark returns the latest moment at which this node is known to have held all that a peer did.
 	Watermark(*identity.Node) time.Duration
+	// Members returns the nodes in this node's tree.
+	Members() roster.Set
 	// Withheld reports that a peer has claims which its watermark said were held here.
 	Withheld(*identity.Node)
 	// Vouched, Doubtful and ClockAt are those of package horizons.
@@ -95,6 +98,8 @@ type Repair struct {
 	repaired uint64
 	search   search
 	ready    bool
+	// backlogAt is when a backlog last brought claims.
+	backlogAt time.Duration
 }
 
 // New returns a Repair with no links. With no tree, every pull is a CatchUp.

@@ -18,8 +18,7 @@ const (
 	// step is the least time between two looks at the roster.
 	step       = 250 * time.Millisecond
 	auditEvery = 15 * time.Second
-	// A node that seeks a turn asks the stalest of seekAmong random peers, every seekEvery.
-	seekAmong = 4
+	// seekEvery separates the peers that a node asks for a turn.
 	seekEvery = 100 * time.Millisecond
 )
 
@@ -129,29 +128,22 @@ func (r *Rounds) keepSweeping(s Standing) {
 
 // audit compares with a random member or, every other time, the uplink, which may be unable to dial this node.
 func (r *Rounds) audit(s Standing) {
-	t := r.repair.links
 	if r.auditsUplink = !r.auditsUplink; r.auditsUplink && s.Uplink != nil {
 		r.repair.Pull(s.Uplink.Peer(), Audit)
-	} else if peer := r.randomPeer(); peer != nil && s.Members.Has(t.Roster().RankOf(*peer)) {
+	} else if peer := r.randomPeer(); peer != nil && s.Members.Has(r.repair.links.Roster().RankOf(*peer)) {
 		r.repair.Pull(peer, Audit)
 	}
 }
 
-// keepSeeking asks one peer after another for a turn, favouring those that this node has been longest without.
+// keepSeeking asks one random peer after another for a turn, but none that this node is level with.
 func (r *Rounds) keepSeeking() {
-	t, host := r.repair.links, r.repair.host
+	t := r.repair.links
 	if !r.repair.seeking() || !t.Due(r.nextSeek) {
 		return
 	}
 	r.nextSeek = t.After(t.Jitter(seekEvery))
-	var stalest *identity.Node
-	for range seekAmong {
-		if peer := r.randomPeer(); peer != nil && (stalest == nil || host.Watermark(peer) < host.Watermark(stalest)) {
-			stalest = peer
-		}
-	}
-	if stalest != nil && t.Now() > host.Watermark(stalest)+refresh {
-		r.repair.Pull(stalest, CatchUp)
+	if peer := r.randomPeer(); peer != nil && t.Now() > r.repair.host.Watermark(peer)+refresh {
+		r.repair.Pull(peer, CatchUp)
 	}
 }
 

@@ -10,7 +10,7 @@ const (
 	seekFor = 3 * time.Second
 	// For aloneFor it asks only for a peer that serves no other, and then for one that serves one. It puts up with one
 	// more for each shareEvery that it has sought, so slow or lying pullers cannot keep it out.
-	aloneFor   = 500 * time.Millisecond
+	aloneFor   = 800 * time.Millisecond
 	shareEvery = 10 * time.Second
 	// rest is how long a peer that has declined is left alone.
 	rest = time.Second
@@ -18,7 +18,7 @@ const (
 	turnKept = 250 * time.Millisecond
 )
 
-// search is when this node began to seek a turn, and when it will give up.
+// search is the time in which this node asks random peers for a turn. It begins anew when a turn has been used.
 type search struct{ since, until time.Duration }
 
 func (r *Repair) seeking() bool { return r.links.Now() < r.search.until }
@@ -27,16 +27,16 @@ func (r *Repair) seek() {
 	now := r.links.Now()
 	if !r.seeking() {
 		r.search.since = now
+		r.links.After(1)
 	}
 	r.search.until = now + seekFor
-	r.links.After(1)
 }
 
-// considerTurn has a pull ask for a turn if it is large or dear. Should that be declined, other peers are worth asking
-// only if this node is known to be behind.
+// considerTurn has a pull ask for a turn if it is large or dear. Other peers are worth asking only if this node is
+// known to be behind: by that size, by its own state, or because the peer is pulling a backlog itself.
 func (r *Repair) considerTurn(p *pull) {
 	large := len(p.missing)+p.exchange.Left() > mendClaims
-	if p.turn = large || p.cost > dearBytes; large || p.turn && !r.ready {
+	if p.turn = large || p.cost > dearBytes; large || p.mark.Busy || p.turn && !r.ready {
 		r.seek()
 	}
 }
@@ -50,16 +50,8 @@ func (r *Repair) share() uint8 {
 }
 
 func (r *Repair) declined(s *session) {
-	s.pull, s.restUntil = nil, r.links.Now()+r.links.Jitter(rest)
-	r.links.After(1) // other pulls may have waited for this one
-}
-
-// endTurn follows a complete pull. A peer that was itself pulling a backlog has more by now.
-func (r *Repair) endTurn(s *session, peerWasBusy bool) {
-	if r.search = (search{}); peerWasBusy {
-		s.due = CatchUp
-		r.seek()
-	}
+	s.restUntil = r.links.Now() + r.links.Jitter(rest)
+	r.end(s)
 }
 
 // grantTurn gives the peer of s a turn, unless so many others have one.

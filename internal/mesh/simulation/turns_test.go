@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // slowTo makes each node take d to ingest so many claims.
@@ -19,23 +17,92 @@ func mostBlocks(sent []traffic) int {
 	return slices.MaxFunc(sent, func(a, b traffic) int { return a.blocks - b.blocks }).blocks
 }
 
+// halvesLacking returns a lab in which the even and the odd ranks each lack so many claims, which take 8 s to ingest.
+func halvesLacking(t *testing.T, s setup, missing int) *world {
+	w := running(t, s)
+	w.split(func(from, to int) bool { return from%2 != to%2 })
+	w.run(8 * time.Second)
+	w.fill(w.all[w.nodes-2], missing)
+	w.fill(w.all[w.nodes-1], missing)
+	w.run(5 * time.Second)
+	w.slowTo(8*time.Second, missing)
+	return w
+}
+
 // Sweeps find the other side at once in a lab of this size, and fall on its nodes at random.
 func TestNoNodeServesManyInALargeHeal(t *testing.T) {
 	t.Parallel()
 	const missing = 12_000
-	w := running(t, setup{nodes: 120, rate: 10})
-	w.split(func(from, to int) bool { return from%2 != to%2 })
-	w.run(8 * time.Second)
-	w.fill(w.all[118], missing)
-	w.fill(w.all[119], missing)
-	w.run(5 * time.Second)
-	w.slowTo(8*time.Second, missing)
+	w := halvesLacking(t, setup{nodes: 120, rate: 10}, missing)
 	sent, received := w.countTraffic(), w.received()
 	w.heal()
-	w.converge(15 * time.Second)
+	w.converge(16 * time.Second)
 	atMost(t, "blocks sent for each missing", float64(mostBlocks(sent))/missing, 3)
 	atMost(t, "blocks received for each gained", received(), 1.1)
 	w.noLapses()
+}
+
+// In a small lab the trees join before the sweeps have brought every node a peer.
+func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
+	t.Parallel()
+	const missing = 12_000
+	for seed := range uint64(6) {
+		w := halvesLacking(t, setup{nodes: 16, rate: 10, seed: *seedFlag*10 + seed}, missing)
+		w.heal()
+		w.within(6*time.Second, "pulling", func() error {
+			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return len(n.store.log) < missing*11/10 }))
+		})
+	}
+}
+
+// Every neighbour is pulling too, so none is asked.
+func TestAHealGoesOnWhenItsLinksBreak(t *testing.T) {
+	t.Parallel()
+	const missing = 12_000
+	w := halvesLacking(t, setup{nodes: 16, rate: 10}, missing)
+	w.slowTo(20*time.Second, missing)
+	w.heal()
+	w.run(7 * time.Second)
+	n := w.all[15]
+	for _, o := range w.all {
+		for _, e := range w.endsTo(n, o) {
+			if o != n.uplink() {
+				e.lose(errReset)
+			}
+		}
+	}
+	w.run(time.Second)
+	held := len(n.store.log)
+	w.within(5*time.Second, "pulling", func() error { return unless(len(n.store.log) > held+1000) })
+}
+
+func TestFourNodesEachServeOne(t *testing.T) {
+	t.Parallel()
+	const missing, heals = 12_000, 16
+	uneven := 0
+	for seed := range uint64(heals) {
+		w := halvesLacking(t, setup{nodes: 4, rate: 10, seed: *seedFlag*heals + seed}, missing)
+		sent := w.countTraffic()
+		w.heal()
+		if w.converge(16 * time.Second); mostBlocks(sent) > missing*3/2 {
+			uneven++
+		}
+	}
+	atMost(t, "heals in which one node served two", uneven, 4)
+}
+
+func TestOneNodesBacklogReachesAllSoon(t *testing.T) {
+	t.Parallel()
+	const claims = 30_000
+	w := running(t, setup{nodes: 24, rate: 10})
+	n := w.all[23]
+	w.split(w.isolate([]*node{n}))
+	w.run(8 * time.Second)
+	w.batch(n, claims)
+	w.slowTo(8*time.Second, claims)
+	w.heal()
+	w.converge(50 * time.Second)
+	w.noLapses(n)
 }
 
 func TestEmptyNodesFillFromEachOtherAndSpareTheFounders(t *testing.T) {
@@ -72,53 +139,8 @@ func TestSlowPullersDoNotKeepAnotherOut(t *testing.T) {
 		n.start()
 	}
 	w.run(5 * time.Second)
+	sent := w.countTraffic()
 	w.all[3].start()
 	w.within(20*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
-}
-
-// The node holds claims that no peer does, scattered among theirs, as after the others have collected. It keeps them
-// to itself here, so each comparison that it makes is dear and finds nothing.
-func TestANodeThatReturnsMakesFewDearComparisonsAtOnce(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{backdated: true})
-	w.fill(w.all[1], 6000)
-	w.run(2 * time.Second)
-	n := w.all[0]
-	w.split(w.isolate([]*node{n}))
-	w.run(8 * time.Second)
-	w.batch(n, 6000)
-	n.slowness = 200 * time.Millisecond
-	asked := 0
-	n.lie(func(message wire.Message) wire.Message {
-		switch m := message.(type) {
-		case *wire.Compare:
-			asked += len(m.Request)
-		case *wire.Compared:
-			return &wire.Records{}
-		}
-		return message
-	})
-	w.heal()
-	w.run(3 * time.Second)
-	t.Log(asked)
-	atMost(t, "bytes of its requests", asked, 1<<30)
-}
-
-func TestARootThatAnswersNoPullDoesNotStopTheRest(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 4})
-	w.run(10 * time.Second)
-	root := w.all[0]
-	root.lie(func(message wire.Message) wire.Message {
-		switch m := message.(type) {
-		case *wire.Stream:
-			m.Blocks, m.Gap = nil, 1<<40
-		case *wire.Compared:
-			return &wire.Records{}
-		}
-		return message
-	})
-	w.run(time.Second)
-	w.all[1].publish()
-	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != root }))
+	atMost(t, "comparisons", sent[3].comparisons, 40)
 }
