@@ -161,7 +161,8 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 		return false
 	}
 	if p.turn && !p.granted && len(msg.Answer) == 0 {
-		r.declined(s)
+		r.rest(s)
+		r.end(s)
 		return true
 	}
 	if p.granted = p.turn; msg.Mark != nil {

@@ -81,8 +81,6 @@ type session struct {
 	// due is the kind of pull to make next, if any.
 	due  Kind
 	pull *pull
-	// restUntil is when to pull again from a peer that has declined.
-	restUntil time.Duration
 	supply
 }
 
@@ -95,16 +93,18 @@ type Repair struct {
 	sessions []*session
 	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
 	redialAt map[string]time.Duration
-	repaired uint64
-	search   search
-	ready    bool
+	// restUntil holds, for each peer that has declined a turn or broken off a backlog, when to pull from it again.
+	restUntil map[string]time.Duration
+	repaired  uint64
+	search    search
+	ready     bool
 	// backlogAt is when a backlog last brought claims.
 	backlogAt time.Duration
 }
 
 // New returns a Repair with no links. With no tree, every pull is a CatchUp.
 func New(t *links.Table, s Store, host Host, noTree bool) *Repair {
-	return &Repair{links: t, store: s, host: host, noTree: noTree, redialAt: map[string]time.Duration{}}
+	return &Repair{links: t, store: s, host: host, noTree: noTree, redialAt: map[string]time.Duration{}, restUntil: map[string]time.Duration{}}
 }
 
 // Repaired counts the claims that pulls have brought.
@@ -214,6 +214,9 @@ func (r *Repair) Advance(writable, ready bool) {
 		if s.link.Closed() && (s.due != 0 || s.pull != nil) {
 			r.redialAt[s.link.Peer().Name] = r.links.After(redialAfter)
 		}
+		if s.link.Closed() && s.pull != nil && s.pull.backlog {
+			r.rest(s)
+		}
 		return s.link.Closed()
 	})
 	crowded := r.crowded()
@@ -224,7 +227,7 @@ func (r *Repair) Advance(writable, ready bool) {
 		switch {
 		case s.pull != nil && !writable:
 			r.links.Drop(s.link, "this node cannot write")
-		case s.due == 0 || s.pull != nil || crowded || !r.links.Due(s.restUntil):
+		case s.due == 0 || s.pull != nil || crowded || !r.links.Due(r.restUntil[s.link.Peer().Name]):
 		case !writable || r.links.Shuns(s.link.Peer()) || r.pulling(s.link.Peer()) != nil:
 			s.due = 0
 		default:

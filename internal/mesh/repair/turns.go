@@ -12,8 +12,7 @@ const (
 	// more for each shareEvery that it has sought, so slow or lying pullers cannot keep it out.
 	aloneFor   = 800 * time.Millisecond
 	shareEvery = 10 * time.Second
-	// rest is how long a peer that has declined is left alone.
-	rest = time.Second
+	restFor    = time.Second
 	// turnKept is how long a turn outlasts its last frame, which is time for its holder to compare again.
 	turnKept = 250 * time.Millisecond
 )
@@ -49,9 +48,9 @@ func (r *Repair) share() uint8 {
 	return 1
 }
 
-func (r *Repair) declined(s *session) {
-	s.restUntil = r.links.Now() + r.links.Jitter(rest)
-	r.end(s)
+// rest leaves the peer of s alone for a while, so that another is tried first.
+func (r *Repair) rest(s *session) {
+	r.restUntil[s.link.Peer().Name] = r.links.Now() + r.links.Jitter(restFor)
 }
 
 // grantTurn gives the peer of s a turn, unless so many others have one.

@@ -93,7 +93,7 @@ var rules = []rule{
 	{"a node serves few large pulls", "NoNodeServesMany", "repair/turns.go", "s.hasTurn = share > 0", "OLD || OFF"},
 	{"a peer that serves none is preferred", "FourNodes", "repair/turns.go", "r.seeking() && sought >= aloneFor", "OFF || OLD"},
 	{"a long wait earns a turn", "SlowPullers", "repair/turns.go", "return uint8(min(2+", "if OFF { return 2 }; OLD"},
-	{"a peer that declines is left alone", "SlowPullers", "repair/repair.go", "!r.links.Due(s.restUntil)", negated},
+	{"a peer that declines is left alone", "SlowPullers", "repair/repair.go", "!r.links.Due(r.restUntil[", negated},
 	{"a puller that is declined asks others", "OneNodesBacklog", "repair/turns.go", "large || p.mark.Busy || p.turn && !r.ready {", "!OFF && (large || p.mark.Busy || p.turn && !r.ready) {"},
 	{"a search outlasts a pull", "AHealGoesOn", "repair/repair.go", "r.seeking() && r.Busy()", negated},
 	{"a heal starts a search", "EveryNodeStarts", "repair/rounds.go", "joined && stale > 1", negated},

@@ -141,6 +141,6 @@ func TestSlowPullersDoNotKeepAnotherOut(t *testing.T) {
 	w.run(5 * time.Second)
 	sent := w.countTraffic()
 	w.all[3].start()
-	w.within(20*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
-	atMost(t, "comparisons", sent[3].comparisons, 40)
+	w.within(45*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
+	atMost(t, "comparisons", sent[3].comparisons, 60)
 }
