@@ -26,7 +26,7 @@ The last row was built (33797ee). On 12 real nodes with the flushes of a lab of 
 | CPU µs a claim a node | 32.9, 31.4 | 34.9, 33.1 |
 | p99 to a 201, ms | 15.4, 13.6 | 11.5, 12.8 |
 
-Everything is then written twice, so a log got zeros only while each 512 KiB of it saw eight flushes or more. Nodes take the same claims, and so wrote their zeros at the same
+That writes much of the log twice, so a log got zeros only while each 512 KiB of it saw eight flushes or more. Nodes take the same claims, and so wrote their zeros at the same
 instant; 57d2e53 drew the length at random.
 
 ## At full size
@@ -38,11 +38,22 @@ That gain was a wrong guide. A real lab of 100 on one disk, on a quiet Zen 3, 2b
 | CPU µs a claim a node | 31.6, 32.0, 31.6 | 40.4, 32.1, 31.2 |
 | p99 to a 201, ms | 32, 52, 72 | 188, 31, 47 |
 
-The first run without zeros was the machine's first, on memory that had never been touched. In the other two pairs zeros saved nothing, and made the p99 half as long again: in a burst
-the disk takes 760 MB a second in place of 380. We did not find out why the saving on 12 nodes did not carry over. The profile of 100 nodes showed flushes still writing the inode, whose time stamp changes with each write.
+The first run without zeros was the machine's first, on memory that had never been touched. Three more pairs of 15 s were run separately on such a machine, before 57d2e53:
+
+| | Zeros | None |
+| --- | --- | --- |
+| CPU µs a claim a node | 34.1, 33.3, 32.8 | 34.3, 34.4, 33.2 |
+| p99 to a 201, ms | 51, 47, 45 | 40, 57, 38 |
+| MB written to the disk | 3,060 | 2,520 |
+
+So over five pairs zeros saved 0.3 µs, or 1%, and the p99 was worse in four. We did not find out why the saving on 12 nodes did not carry over. The profile of 100 nodes showed flushes still
+writing the inode, whose time stamp changes with each write.
 
 ## Decision
 
-The log is a plain append again. Zeros also made it likelier that a power cut leaves a gap before an unflushed record, which `verify` cannot tell from damage.
+The p99 was nearer its aim than the CPU, so the log is a plain append again. Zeros also made it likelier that a power cut leaves a gap before an unflushed record, which `verify` cannot tell from damage.
 
 What stays is one yield before a flush, so that on one processor those who are about to append share it (33797ee). Its effect was not measured alone.
+
+Nodes also start a new segment at the same byte, which takes two flushes under the writer's lock. Segments of a random 12 to 24 MiB in place of 4 were expected to lower the p99. In two pairs on a busy machine
+it was 63 and 92 ms with them, against 36 and 44, so they were not committed. The p99 to a 201 on one shared disk remains above its aim of 25 ms.
