@@ -101,7 +101,7 @@ func (s *server) getRoots(c *call, params *idParams) (client.Roots, error) {
 		return client.Roots{}, err
 	}
 	roots, err := s.Store.Roots(c, held.ID)
-	return client.Roots{Count: roots.Count, Standing: roots.Standing, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, err
+	return client.Roots{Count: roots.Count, Standing: roots.Standing, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, goneSince(err)
 }
 
 func (s *server) compare(c *call, params *compareParams) (client.Comparison, error) {
@@ -117,7 +117,7 @@ func (s *server) compare(c *call, params *compareParams) (client.Comparison, err
 	return client.Comparison{
 		Shared: found.Shared, OnlyA: found.OnlyA, OnlyB: found.OnlyB, NewOrigins: found.NewOrigins,
 		Relation: client.Relation(found.Relation()),
-	}, err
+	}, goneSince(err)
 }
 
 func (p *claimsParams) query() (q store.ClaimQuery, err error) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,6 +31,14 @@ func (s *server) notHeld(field string, id claim.ID) error {
 		return refuseExpired(field, horizon, "this node holds no claim with that id, which")
 	}
 	return refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
+}
+
+// goneSince takes the error of a read of claims that the same call has just found accepted.
+func goneSince(err error) error {
+	if errors.Is(err, store.ErrNotFound) {
+		return refuse(http.StatusGone, "the claim has just expired")
+	}
+	return err
 }
 
 // checkHorizon refuses a claim that is dated before the horizon, or cites an id from then that is not held.

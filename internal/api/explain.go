@@ -38,12 +38,12 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 	}
 	found, err := s.Store.ExplainClaim(c, held.ID, params.Limit)
 	if err != nil {
-		return client.Explanation{}, err
+		return client.Explanation{}, goneSince(err)
 	}
 	e, err := s.explain(c, &found, params.Limit)
 	e.Claim = new(claimOf(&held))
 	e.Claim.Count = &e.Count // of one moment
-	return e, err
+	return e, goneSince(err)
 }
 
 // explain adds to the store's explanation what its witnesses and retractions say.

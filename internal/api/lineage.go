@@ -27,7 +27,7 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 	}
 	lineage, err := foldLineage(c, s.Store.Claim, tip.ID)
 	if err != nil {
-		return lineage, err
+		return lineage, goneSince(err)
 	}
 	lineage.View = c.view()
 	ctx, cancel := context.WithTimeout(c, rootsDeadline)

@@ -15,7 +15,7 @@ const (
 	// A file is rewritten once this share of it is dropped, or while it is the
 	// worst and the dropped bytes are over mostWaste of the log.
 	worthRewriting = 0.6
-	mostWaste      = 0.1
+	mostWaste      = 0.05
 )
 
 // Reclaim takes back the room of dropped records, which nobody may be reading.

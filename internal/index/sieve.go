@@ -45,7 +45,7 @@ func (db *DB) Sieve(ctx context.Context, name string, dead func(key, value []byt
 func (db *DB) worthMerging(table int, runs []*run, dead func(key, value []byte) bool) ([]*merge, error) {
 	var deadBytes float64
 	for _, r := range runs {
-		share, err := r.shareOf(dead)
+		share, err := r.shareOf(dead, !db.specs[table].Deletes)
 		if err != nil {
 			return nil, err
 		}
@@ -62,8 +62,8 @@ func (db *DB) worthMerging(table int, runs []*run, dead func(key, value []byte) 
 
 var errEnough = errors.New("the sample is large enough")
 
-// shareOf estimates the share of a run's entries that match, from blocks spread over it.
-func (r *run) shareOf(matches func(key, value []byte) bool) (float64, error) {
+// shareOf estimates the share of a run's entries that match, by size or by number, from blocks spread over it.
+func (r *run) shareOf(matches func(key, value []byte) bool, bySize bool) (float64, error) {
 	var seen, matched float64
 	for i := range sampleBlocks {
 		at := (float64(i) + 0.5) / sampleBlocks * float64(len(r.parts))
@@ -80,8 +80,12 @@ func (r *run) shareOf(matches func(key, value []byte) bool) (float64, error) {
 				if left--; left < 0 {
 					return errEnough
 				}
-				if seen++; matches(key, value) {
-					matched++
+				size := 1.0
+				if bySize {
+					size = float64(len(key) + len(value))
+				}
+				if seen += size; matches(key, value) {
+					matched += size
 				}
 				return nil
 			})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math"
@@ -232,4 +233,37 @@ func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
 	finds("its own", Lasting{Own: true}, retraction)
 	ingest(t, s, late...)
 	finds("for a peer that has covered it", Lasting{Late: true}, late...)
+}
+
+func TestAncestorsComeWithWhatDecidesTheirCounts(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, root := w.open(disktest.New()), w.observe(0, "x")
+	conclusion := w.derive(1, "y", root)
+	echo, witness := w.relay(2, conclusion), w.make(w.enrolments[3], claim.Claim{Kind: claim.Observe, Subject: "y", Verdict: "summary"})
+	ingest(t, s, root, conclusion, echo, witness, w.relay(0, witness))
+	found, rest, err := s.Ancestors([]claim.ID{echo.id}, 10)
+	w.equal("the answer", []any{found, len(rest), err}, []any{[]claim.ID{echo.id, conclusion.id, root.id, witness.id}, 0, nil})
+}
+
+// A few findings stay in every part of the store, so that none of it ever dies whole.
+func TestTheIndexStaysNearWhatTheKeptClaimsNeed(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	for range 20 {
+		sweep, claims := sweepTo(w.now(), 2), []*made(nil)
+		for i := range 2000 {
+			subject := fmt.Sprint(len(w.claims), strings.Repeat(" long", 80))
+			if claims = append(claims, w.observe(0, subject)); i%8 == 0 {
+				claims = append(claims, w.observe(1, subject))
+			}
+		}
+		ingest(t, s, claims...)
+		collect(t, s, sweep)
+	}
+	fresh := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	ingest(t, fresh, slices.DeleteFunc(w.claims, func(m *made) bool { has, _ := s.Has(m.id); return !has })...)
+	must(t, fresh.checkpoints.take())
+	if has, needs := s.Stats().IndexBytes, fresh.Stats().IndexBytes; has > needs*3/2 {
+		t.Errorf("the index has %d bytes, and a new one %d", has, needs)
+	}
 }

@@ -135,6 +135,9 @@ func (s *Store) Reclaim(ctx context.Context, tracer Tracer) error {
 	if err == nil {
 		err = s.dropGenerations(ctx, tracer)
 	}
+	if err == nil {
+		err = s.checkpoints.take()
+	}
 	if err != nil {
 		return err
 	}

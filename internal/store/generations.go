@@ -71,7 +71,7 @@ type extent struct {
 	content       []byte
 }
 
-// dropGenerations drops the columns' oldest generations, once it has carried their survivors forward.
+// dropGenerations drops the columns' oldest generations, once it has carried their survivors forward. The next checkpoint frees their room.
 func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 	var row []byte
 	var seq uint64
@@ -102,7 +102,7 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 			return err
 		}
 	}
-	err = s.write(func(w *writer) error {
+	return s.write(func(w *writer) error {
 		for i, spec := range indexColumns {
 			if !spec.Whole {
 				w.db.Column(spec.Name).DropBefore(binary.BigEndian.Uint64(row[8*(1+i):]))
@@ -111,10 +111,6 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 		w.publish()
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	return s.checkpoints.take()
 }
 
 // gatherExtents reads what some survivors need, from a held seq on, and returns the next.

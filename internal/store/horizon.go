@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // ErrExpired refuses a block from before the floor. See IngestOptions.Vouched.
@@ -61,17 +62,20 @@ func (s *Store) AwaitPublishes(ctx context.Context) error { return s.publishes.a
 
 // Ancestors goes down through some claims and their ancestors, highest id first. It returns up to limit
 // of them, and the ids from which another call would go on. It passes over ids that are not accepted.
+//
+// With them it returns the deciders of their findings, so that a finding which a peer takes back has its count.
 func (s *Store) Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error) {
 	queue := highestFirst(slices.Clone(from))
 	heap.Init(&queue)
-	err = s.readLedger(func(r ledger.Reader) error {
+	err = s.survey(func(v survey) error {
+		r, seqs := v.Ledger.Reader(), map[uint64]bool{}
 		for len(queue) > 0 && len(found) < limit && len(queue) <= len(from)+limit {
 			id := queue.take()
 			seq, held, err := r.SeqOf(&id)
 			if held && err == nil {
 				var h ledger.Held
 				h, err = r.Load(seq)
-				found = append(found, id)
+				found, seqs[seq] = append(found, id), true
 				for _, parent := range h.Parents {
 					heap.Push(&queue, parent)
 				}
@@ -80,12 +84,48 @@ func (s *Store) Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, e
 				return err
 			}
 		}
-		return nil
+		deciders, err := v.decidersBeside(seqs)
+		found = append(found, deciders[:min(len(deciders), 4*limit)]...)
+		return err
 	})
 	for len(queue) > 0 {
 		rest = append(rest, queue.take())
 	}
 	return found, rest, err
+}
+
+// mostSteps is the size of a finding from which a peer is taken to hold its deciders already.
+const mostSteps = 16 << 10
+
+// decidersBeside returns the other claims that decide the counts of some claims' findings.
+func (v survey) decidersBeside(seqs map[uint64]bool) (ids []claim.ID, err error) {
+	seen, reader := map[uint64]bool{}, v.Ledger.Reader()
+	for seq := range seqs {
+		r, err := v.Row(seq)
+		if err != nil {
+			return nil, err
+		} else if seen[r.Finding] {
+			continue
+		}
+		seen[r.Finding] = true
+		h, err := v.Head(r.Finding)
+		var steps []standing.Claim
+		if n := h.Claims - h.Relays; n > 1 && n < mostSteps && err == nil {
+			steps, err = v.Steps(r.Finding)
+		}
+		for _, c := range expiry.Deciders(steps, v.Census(), v.Order(&err), func(c *standing.Claim) bool { return seqs[c.Seq] }) {
+			if !seqs[c.Seq] && err == nil {
+				var brief ledger.Brief
+				brief, err = reader.Brief(c.Seq)
+				ids = append(ids, brief.ID)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(ids, claim.ID.Compare)
+	return slices.Compact(ids), nil
 }
 
 type highestFirst []claim.ID

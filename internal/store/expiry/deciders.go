@@ -21,6 +21,11 @@ type ends struct {
 	newest *standing.Claim
 }
 
+// Deciders is deciders for a finding all of whose claims are old. It may name a claim twice.
+func Deciders(claims []standing.Claim, census *standing.Census, order standing.Order, stays func(*standing.Claim) bool) []*standing.Claim {
+	return deciders(claims, census, order, func(*standing.Claim) bool { return true }, stays)
+}
+
 // deciders returns the claims that must stay for a finding to keep its count, its nodes and
 // its first and last times. It chooses among those that are old, and by their ids alone, so
 // that all nodes choose alike. stays says which of the finding's claims stay in any case.

@@ -49,7 +49,7 @@ func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	case "subjects":
 		return func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) }
 	case "catalogue":
-		return func(_, value []byte) bool { return allDead(value) }
+		return func(key, value []byte) bool { return allDead(value) || ix.wasWeeded(seqOfKey(key), value) }
 	case "postings":
 		return func(key, value []byte) bool {
 			kind := listKind(key[0])
@@ -73,6 +73,12 @@ func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 		}
 	}
 	return nil
+}
+
+// wasWeeded reports whether a shorter block has taken the place of one. All weeding must be committed.
+func (ix *Index) wasWeeded(block uint64, entries Block) bool {
+	now, err := ix.Block(block, nil)
+	return err == nil && ix.Closed(block) && len(now) > 0 && len(now) < len(entries)
 }
 
 // lacks reports whether a block has no living finding or, for listOfVerdict, none with a verdict.
