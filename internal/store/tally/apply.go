@@ -42,8 +42,8 @@ func (w *Writer) apply(e *Entry) (err error) {
 	var b rawRow
 	b.encode(&r)
 	w.rows.Append(b[:])
-	if end := r.Seq + 1; pageOf(end) == end {
-		return w.postPage(end)
+	if w.page = append(w.page, r.Signer); pageOf(r.Seq+1) == r.Seq+1 {
+		w.turnPage()
 	}
 	return nil
 }

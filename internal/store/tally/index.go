@@ -75,19 +75,25 @@ type Index struct {
 	tags  *index.Column // the start of each claim's hash
 	Graph lineage.Graph
 
-	tail Block // the catalogue's last
+	unposted
 	held *ledger.Tip
 }
 
-// Read returns the Index of a moment. It is safe for concurrent use.
-func Read(p Pinned) Index { return indexOf(p.Index, p.State.tail, p.Ledger.Tip) }
+// unposted is the newest entries of the lists that are posted in bulk. Both are only appended to.
+type unposted struct {
+	tail Block    // the catalogue's last
+	page []uint32 // the signer of each claim in the last page
+}
 
-func indexOf(parts Parts, tail Block, held *ledger.Tip) Index {
+// Read returns the Index of a moment. It is safe for concurrent use.
+func Read(p Pinned) Index { return indexOf(p.Index, p.State.unposted, p.Ledger.Tip) }
+
+func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
-		Graph: *lineage.NewGraph(parts.Column("lineage")), tail: tail, held: held,
+		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}
 }
 

@@ -8,9 +8,9 @@ import (
 )
 
 // A posting for each claim's signer would cost as much as all the counting. So
-// those lists are written a page of seqs at a time, from the rows: one posting for
+// those lists are written a page of seqs at a time: one posting for
 // each group of signers, which holds each one's places in the page, after their
-// size. Readers scan the rows of the last page, which is not full yet.
+// size. The signers of the last page, which is not full yet, are in the State.
 //
 // Pages double in length from the least to the most, so that a small store has some too.
 const leastPage, mostPage = 1 << 6, 1 << 15
@@ -25,23 +25,28 @@ func pageOf(seq uint64) uint64 {
 	return (1 << bits.Len64(seq) >> 1) &^ (leastPage - 1)
 }
 
-// postPage posts the page that ends before a seq.
-func (w *Writer) postPage(end uint64) error {
-	page := pageOf(end - 1)
+// loadPage reads the signers of the last page. A claim that is not held gets any.
+func (w *Writer) loadPage() error {
+	first := pageOf(w.Claims())
+	w.page = make([]uint32, w.Claims()-first)
+	return w.scanRows(first, w.Claims(), func(seq uint64, b *rawRow) bool { w.page[seq-first] = b.signer(); return true })
+}
+
+// turnPage posts the last page, which is full, and starts another.
+func (w *Writer) turnPage() {
+	page, signers := pageOf(w.Claims()-1), w.page
+	w.page = make([]uint32, 0, min(2*len(signers), mostPage))
 	// A counting sort: first each signer's claims are counted, and then its places are filled in.
-	signers, places := make([]uint32, 0, end-page), make([]uint16, 0, end-page)
 	ends := make([]int32, len(w.signers.ids)+1)
-	err := w.scanRows(page, end, func(seq uint64, b *rawRow) bool {
-		signers, places = append(signers, b.signer()), append(places, uint16(seq-page))
-		ends[b.signer()+1] += 2
-		return true
-	})
+	for _, signer := range signers {
+		ends[signer+1] += 2
+	}
 	for i := 1; i < len(ends); i++ {
 		ends[i] += ends[i-1]
 	}
-	sorted := make([]byte, 2*len(places))
+	sorted := make([]byte, 2*len(signers))
 	for i, signer := range signers {
-		binary.BigEndian.PutUint16(sorted[ends[signer]:], places[i])
+		binary.BigEndian.PutUint16(sorted[ends[signer]:], uint16(i))
 		ends[signer] += 2
 	}
 	var value []byte
@@ -55,7 +60,6 @@ func (w *Writer) postPage(end uint64) error {
 		}
 		first += len(ends)
 	}
-	return err
 }
 
 // placesIn yields the claims in a page's posting, each after its signer's place in the group.
@@ -81,14 +85,18 @@ func (ix *Index) EachBy(enrolment uint32, from uint64, fn func(seq uint64) bool)
 	more := true
 	err := ix.eachPosting(listOfSigners, uint64(enrolment/signersInGroup), pageOf(from), func(page uint64, value []byte) bool {
 		for signer, seq := range placesIn(page, value) {
-			more = more && (signer != enrolment%signersInGroup || seq < from || ix.held.WasDropped(seq) || fn(seq))
+			more = more && (signer != enrolment%signersInGroup || seq < from || !ix.held.Holds(seq) || fn(seq))
 		}
 		return more
 	})
 	if err != nil || !more {
 		return err
 	}
-	return ix.scanRows(max(from, pageOf(ix.Claims())), ix.Claims(), func(seq uint64, b *rawRow) bool {
-		return b.signer() != enrolment || fn(seq)
-	})
+	first := pageOf(ix.Claims())
+	for i, signer := range ix.page {
+		if seq := first + uint64(i); signer == enrolment && seq >= from && ix.held.Holds(seq) && !fn(seq) {
+			break
+		}
+	}
+	return nil
 }

@@ -22,7 +22,7 @@ type Records interface {
 type State struct {
 	Findings uint64
 	LastDrop DropMark
-	tail     Block
+	unposted
 	Signing
 }
 

@@ -59,7 +59,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		signers:  signerTable{records: records, column: db.Column("signers")},
 		lastRuns: map[uint32]storedRun{}, ledger: l, tip: l.Tip(),
 	}
-	w.Index = indexOf(db, nil, &w.tip)
+	w.Index = indexOf(db, unposted{}, &w.tip)
 	if err := w.signers.load(); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		}
 	}
 	w.signers.refresh()
-	return w, nil
+	return w, w.loadPage()
 }
 
 // Meta returns what must be committed with the index: the number of findings, the last drop, for each
@@ -93,7 +93,9 @@ func (w *Writer) Meta() []byte {
 }
 
 // State returns the state that goes with the writes so far.
-func (w *Writer) State() State { return State{w.findingCount, w.lastDrop, w.tail, w.signers.Signing} }
+func (w *Writer) State() State {
+	return State{w.findingCount, w.lastDrop, w.unposted, w.signers.Signing}
+}
 
 // look learns which claims have been dropped.
 func (w *Writer) look() { w.tip = w.ledger.Tip() }
