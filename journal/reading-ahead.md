@@ -25,8 +25,6 @@ fifth of that. So we put the roofline at about 0.4 µs with the instructions. It
 What was read ahead may be stale by the time of `Apply`. Rows and steps never change, so each is used only if its seq is the one that `Apply` has come to. A table's answer is a hint, and the
 writer searches only what was written since. A test shows that the index is the same, byte for byte, however early a wave is looked at.
 
-QUIET
-
 ## The benchmark flattered it
 
 In a real lab the gain is small. Half of 80 nodes ran with reading ahead switched off, for 60 s, on a busy machine (ad57dab):
@@ -58,4 +56,6 @@ Counted with callgrind, the instructions are spread thin: no function of the tal
 
 - A feed allocated an id for each event and a buffer for each step. Without them (1bf8c88) its reading costs 0.14 µs a claim on 100 nodes, and the write to the socket is the rest.
 - Each agent's first retraction copied the map of all who had retracted: 1% of a heal on 800 nodes. Readers now share one map that only grows (768b825).
+- Signers are posted a page at a time, and readers scanned the rows of the unfinished page. That made the list of a quiet agent's claims take 1.1 ms, against the release's 0.55. The page's signers
+  are now kept in memory, which also spares the writer reading the rows again.
 - At 100 million claims reading ahead is 30% of the store's CPU, against 16% in a small store: a third of it the filters that say a finding is new, and a third fetching and checking old pages.

@@ -47,4 +47,12 @@ private memory from 206 to 59 MiB.
 
 ## What a node that is never searched pays
 
-TAX
+The store was built once more with no subject in the catalogue and no bytes of hashes, and the two ran side by side: `bench/store -batch 200 -cores 1 -trusted`, which leaves
+out the signatures, twice, on a busy machine.
+
+| µs a claim | With search | Without |
+| --- | --- | --- |
+| To 1 million | 5.22, 5.05 | 5.10, 5.02 |
+| To 3 million | 5.94, 6.02 | 5.76, 5.79 |
+
+That is 0.03 to 0.23 µs, of the 20 to 30 that a live claim costs a node: about 1% at most.
