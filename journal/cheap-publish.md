@@ -67,6 +67,17 @@ Neither helped. An earlier round, on cc9f007, had looked very different: a p99 o
 to yield first, so that those about to append share it, and checkpoints had been staggered and made to widen. We did not measure those apart. The last row shows that
 the disk was not the main cause of what was left. We put that down to waiting behind a burst's wave of 800 claims, and waves are now cut short in a burst.
 
+With those shorter waves, and for 20 s, as trials on a later main:
+
+| | µs a claim a node | p99 to a 201, ms |
+| --- | --- | --- |
+| **As it is** | 33.7 (a new machine), 29.4, 29.3 | 38, 32, 23 |
+| Two groups of publishes under way at once, and not one | 30.5, 29.4, 30.0 | 40, 67, 73 |
+| Widen from 0.06 of a core | 31.6, 30.0, 31.3 | 33, 27, 24 |
+| As it is, on tmpfs | 26.1, 26.2, 26.2 | 20, 22, 16 |
+
+We had guessed that waiting for the group before made the tail. It shortens it: fewer flushes reach the one disk.
+
 ## Shortcuts through HTTP
 
 238baae has a switch for each. Side by side, 20 nodes on tmpfs, seeds 1 to 3:
@@ -94,3 +105,15 @@ A stream's reply is no longer chunked. net/http sent each chunk in up to three w
 | `GOGC=50` | 1.08, 1.03, 1.04, for 5 MiB less |
 
 We had expected much of huge pages for the code, since a publish runs through hundreds of pages of it once each.
+
+## Memory
+
+With 5,040 agents on 12 nodes, a minute at 1,333 claims a second left 63 MiB on the mean node and 71 on the worst, against a budget of 64. The live heap was 37 MB, of which the verifier's
+tables were 9 and the index's recent writes 13, and the collector let it nearly double. Keeping one commit of the index in memory and not two, and allowing 10 MiB of garbage and not 16 beside a quarter of
+what is live, gave 52 and 58 (dab06a0). Each is one run.
+
+## Where it stood at 563e8f5
+
+One quiet run of 60 s gave 30.3 µs a claim a node: 0.59 of 9f18561 and 0.71 of JetStream fetching every 150 ms, against targets of 0.45 and 0.5. That processor has no IFMA, and verifying was 35% of
+a node. Serving HTTP, with all that a publish and a feed call, was 17%, and confirming 10%. So we cannot show that a publish fits in 600 µs: on that machine it is about 750 before the runtime's share.
+The two gains that we know of and left are the bare loop and more slack, about 5% and 3%.
