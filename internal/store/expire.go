@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -51,6 +52,10 @@ func (s *Store) dropAsPlanned(ctx context.Context, plan *tally.DropPlan, doomed 
 // repair makes a change to the tally that changes no answer. It needs no room on the disk.
 func (s *Store) repair(ctx context.Context, change func(*tally.Writer) error) error {
 	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// A large collection repairs more than should gather in memory.
+	if err := s.checkpoints.takeIfDue(1); err != nil && !errors.Is(err, ErrUnwritable) {
 		return err
 	}
 	return s.writer.turn(func(w *writer) error {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -29,6 +31,24 @@ type Lasting struct {
 	Node string
 	// From is the seq that the search has got to.
 	From uint64
+	// Offers is, after each NextLasting, the claims signed on Node that it passed over, and that add a witness to
+	// their finding. This store may not know yet that the finding has gone on; the peer does.
+	Offers []expiry.Offer
+}
+
+// Wanted returns the offered claims whose findings are held.
+func (s *Store) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
+	err = s.survey(func(v survey) error {
+		for i := range offers {
+			if _, held, err := v.Find(&offers[i].Finding); err != nil {
+				return err
+			} else if held {
+				ids = append(ids, offers[i].ID)
+			}
+		}
+		return nil
+	})
+	return ids, err
 }
 
 // Done reports whether there is no more to find.
@@ -57,22 +77,31 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 	}
 	err = s.survey(func(v survey) (err error) {
 		from, passed, judged, reader := l.From, 0, 0, v.Ledger.Reader()
-		l.From = math.MaxUint64
+		l.From, l.Offers = math.MaxUint64, nil
 		scanErr := v.EachRow(min(from, v.End()), v.End(), func(r *tally.Row) bool {
 			if passed++; passed > lastingPassed || judged == lastingJudged {
 				l.From = r.Seq
 				return false
 			}
-			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier || (l.Own || came.filling) && v.Census().Node(r.Signer) != l.Node {
+			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier {
+				return true
+			}
+			own := v.Census().Node(r.Signer) == l.Node
+			if !own && (l.Own || came.filling) {
 				return true
 			}
 			judged++
-			var lasts bool
-			if lasts, err = v.lasts(r, l); lasts && err == nil {
-				brief, briefErr := reader.Brief(r.Seq)
-				if err = briefErr; brief.ID.Clock() < l.Before {
-					ids = append(ids, brief.ID)
-				}
+			var lasts, witness bool
+			var held ledger.Held
+			if lasts, witness, err = v.lasts(r, l); err != nil || !lasts && (!own || !witness) {
+				return err == nil
+			}
+			switch held, err = reader.Load(r.Seq); {
+			case err != nil || held.ID.Clock() >= l.Before:
+			case lasts:
+				ids = append(ids, held.ID)
+			default:
+				l.Offers = append(l.Offers, expiry.Offer{ID: held.ID, Finding: held.Finding()})
 			}
 			return err == nil
 		})
@@ -82,25 +111,20 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 }
 
 // lasts reports whether a claim is a retraction, is in a pinned finding, or added a witness to one that has gone on since.
-func (v survey) lasts(r *tally.Row, l *Lasting) (bool, error) {
-	if r.Kind == claim.Retract {
-		return true, nil
+func (v survey) lasts(r *tally.Row, l *Lasting) (lasts, witness bool, err error) {
+	if lasts = r.Kind == claim.Retract; !lasts && l.KeepCount > 0 {
+		lasts, err = v.CountAtLeast(r.Finding, l.KeepCount)
 	}
-	if l.KeepCount > 0 {
-		if pinned, err := v.CountAtLeast(r.Finding, l.KeepCount); pinned || err != nil {
-			return pinned, err
-		}
-	}
-	if r.Role != standing.Own {
-		return false, nil
+	if lasts || err != nil || r.Role != standing.Own {
+		return lasts, false, err
 	}
 	h, headErr := v.Head(r.Finding)
 	step, err := v.StepOf(r)
-	if err = cmp.Or(headErr, err); err != nil || step.Grown != r.Seq || v.Ledger.WasDropped(h.Last) {
-		return false, err
+	if err, witness = cmp.Or(headErr, err), step.Grown == r.Seq; err != nil || !witness || v.Ledger.WasDropped(h.Last) {
+		return false, witness, err
 	}
 	last, err := v.Row(h.Last)
-	return last.At >= l.Before, err
+	return last.At >= l.Before, true, err
 }
 
 // Retractions returns up to so many of the highest ids of retractions below an id, highest first, and a digest of them all.

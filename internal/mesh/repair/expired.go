@@ -136,7 +136,7 @@ func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
 			}
 		case msg.Before != 0:
 			answer.Found, err = r.store.NextLasting(&lasting)
-			answer.Position = lasting.From
+			answer.Position, answer.Offers = lasting.From, lasting.Offers
 		default:
 			answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced)
 		}
@@ -154,10 +154,15 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 	if p == nil || p.old.tracing == nil {
 		return false
 	}
-	ids := slices.Concat(msg.Found, msg.Rest)
+	var ids []claim.ID
 	var held []store.Status
 	var err error
-	r.links.WorkFor(s.link, func() { held, err = r.store.Held(ids) }, func() {
+	r.links.WorkFor(s.link, func() {
+		if ids, err = r.store.Wanted(msg.Offers); err == nil {
+			ids = slices.Concat(msg.Found, msg.Rest, ids)
+			held, err = r.store.Held(ids)
+		}
+	}, func() {
 		if !r.rangesRead(s.link, err) {
 			return
 		}
@@ -182,7 +187,7 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 		case msg.Position == math.MaxUint64:
 			p.old.listed, p.old.listing = p.old.listing, 0
 		case msg.Position > p.old.position:
-			p.old.position, p.termClaims = msg.Position, p.termClaims+len(msg.Found)
+			p.old.position, p.termClaims = msg.Position, p.termClaims+len(msg.Found)+len(msg.Offers)
 		}
 		if len(p.old.traced)+len(p.old.wanted) > mostTraced {
 			r.links.Drop(s.link, "it names too many ancestors")

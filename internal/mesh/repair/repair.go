@@ -16,6 +16,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 const (
@@ -39,6 +40,7 @@ type Store interface {
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
 	Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error)
 	NextLasting(*store.Lasting) ([]claim.ID, error)
+	Wanted([]expiry.Offer) ([]claim.ID, error)
 	Expiry() store.Expiry
 }
 

@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // usualBlockBytes is what a block is taken to weigh.
@@ -176,6 +177,8 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 }
 
 func (s *memStore) Retractions(claim.ID, int) ([]claim.ID, uint64, error) { return nil, 0, nil }
+
+func (s *memStore) Wanted([]expiry.Offer) ([]claim.ID, error) { return nil, nil }
 
 // NextLasting finds nothing, for the simulation has neither retractions nor findings.
 func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {

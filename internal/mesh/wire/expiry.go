@@ -28,6 +28,7 @@ type Trace struct {
 type Traced struct {
 	Found, Rest []claim.ID
 	Position    uint64
+	Offers      []expiry.Offer
 }
 
 func (*Trace) kind() kind  { return kindTrace }
@@ -45,6 +46,7 @@ func (m *Trace) fields(c *codec) {
 func (m *Traced) fields(c *codec) {
 	c.ids(&m.Found)
 	c.ids(&m.Rest)
+	list(c, &m.Offers, len(claim.ID{})+len(claim.FindingID{}), func(c *codec, o *expiry.Offer) { c.fixed(o.ID[:]); c.fixed(o.Finding[:]) })
 	c.uint64(&m.Position)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 func examples() []Message {
@@ -37,7 +38,7 @@ func examples() []Message {
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
 		&Trace{From: ids, Retractions: true, Late: true, Digest: 7, Before: 8, Position: 9},
-		&Traced{Found: ids, Rest: ids, Position: 9},
+		&Traced{Found: ids, Rest: ids, Position: 9, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}}}},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 )
 
@@ -73,4 +74,10 @@ func (c Collection) Vouches(policy identity.Retention) uint64 {
 // Differs reports whether two collections were alike but for what they left. Each node then takes what the other kept.
 func (c Collection) Differs(other Collection) bool {
 	return c.Policy == other.Policy && c.Horizon == other.Horizon && c.Digest != other.Digest
+}
+
+// Offer is an old claim that a peer should take if it holds the claim's finding.
+type Offer struct {
+	ID      claim.ID
+	Finding claim.FindingID
 }
