@@ -24,15 +24,16 @@ These were weighed on paper, and only the last was built.
 file beside the log. The list is by position, not by seq, because a rebuild after damage numbers claims differently, and
 a list of seqs would then drop the wrong ones.
 
-That file is written before the index is committed, and both carry a serial. If they differ after a crash the index is rebuilt,
-which is slow but needs no code of its own. The other order would spare that rebuild, but a full disk has no room for a commit.
+That file and the index both carry a serial. At first the file was written before the index was committed, and a crash between them cost a rebuild, which
+needed no code of its own. Then one power cut made 7 of 400 nodes rebuild, and call their disks old. Now the file is written under another name, the index
+commits, and the file is renamed, or else adopted on opening (d5ff980). Only a full disk, which has no room for the commit, still risks the rebuild.
 
 **Reclaim** frees room and changes no answer.
 
 | Part | How | When |
 | --- | --- | --- |
-| Log | A file's survivors move to a kept file, each with its old position, so the index does not change. Small kept files merge as a binary counter does. | 60% of the file is dropped, or it is the worst and 10% of the log is |
-| Columns | Survivors' bytes go to a table, by offset, and the prefix's files are deleted. | A third of a prefix of generations is dropped |
+| Log | A file's survivors move to a kept file, each with its old position, so the index does not change. Small kept files merge as a binary counter does. | 60% of the file is dropped, or it is the worst and 5% of the log is |
+| Columns | Survivors' bytes go to a table, by offset, and the prefix's files are deleted. | Half of a prefix of generations is dropped |
 | Tables | A run is rewritten without its dead entries. | A quarter of a sample of 32 blocks is dead |
 
 Our first plan rewrote each touched segment at once, newest first, so that the log was closed under ancestors at every instant. But
@@ -42,6 +43,6 @@ Segments were 192 MiB whatever the store's size, so a small store could free not
 
 ## A full disk
 
-A store keeps a reserve of 2 MiB, and deletes it when a write finds no room. It then refuses claims until it has the reserve
+A store keeps a reserve of 2 MiB and a 128th of its log, and deletes it when a write finds no room. It then refuses claims until it has the reserve
 back, so that the room serves for the authority's record and for the list of spans. A segment whose survivors do not fit is
 worked down from its end, and cut short after each piece. A kept file is rewritten whole, so it waits until others have made room.

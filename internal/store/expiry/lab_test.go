@@ -61,6 +61,7 @@ type lab struct {
 	unspread map[*block]bool
 	failure  error
 	dropped  int
+	outlived int    // nodes that came back with no claim from the horizon on
 	highest  uint64 // of all horizons
 }
 
@@ -340,6 +341,9 @@ func (l *lab) inflict() {
 	case 2:
 		n.down = true
 	case 3, 4:
+		if n.down && len(n.seqs) > 0 && len(n.before(l.highest)) == len(n.seqs) {
+			l.outlived++
+		}
 		l.restart(n, n.disk)
 	case 5:
 		l.replaceDisk(n, newDisk(records{signers: n.records.signers}))

@@ -16,14 +16,18 @@ func runLab(seed uint64, without string) *lab {
 
 func TestTheModelKeepsItsPromises(t *testing.T) {
 	t.Parallel()
-	var published, dropped, kept, below, above int
+	var published, dropped, kept, below, above, outlived int
 	for seed := range *seeds {
 		l := runLab(seed, "")
 		if l.failure != nil {
 			t.Errorf("seed %d: %v", seed, l.failure)
 		}
 		k, b, a := l.astray()
+		outlived += l.outlived
 		published, dropped, kept, below, above = published+len(l.blocks), dropped+l.dropped, kept+k, below+b, above+a
+	}
+	if outlived == 0 {
+		t.Error("no node was away for longer than the lab keeps anything")
 	}
 	if dropped < published {
 		t.Errorf("five nodes dropped only %d of %d claims", dropped, published)
