@@ -51,7 +51,7 @@ writing the inode, whose time stamp changes with each write.
 
 ## Decision
 
-The p99 was nearer its aim than the CPU, so the log is a plain append again. Zeros also made it likelier that a power cut leaves a gap before an unflushed record, which `verify` cannot tell from damage.
+The p99 was nearer its aim than the CPU, so the log is a plain append again (cda359c). Zeros also made it likelier that a power cut leaves a gap before an unflushed record, which `verify` cannot tell from damage.
 
 What stays is one yield before a flush, so that on one processor those who are about to append share it (33797ee). Its effect was not measured alone.
 
