@@ -89,7 +89,7 @@ func (m *model) learnWholes() {
 // mustReflect reports whether the count of c's finding has to be at least as if the node held c. A claim
 // with a run is left out once it can have gone: it may have been dropped as a copy, and be none now.
 func (v view) mustReflect(c *claim) bool {
-	return v.mustHold(c) || c.whole && c.run == "" && c.finding.pinned && c.everywhere <= v.Start && !v.Final
+	return v.mustHold(c) || c.run == "" && c.finding.pinned && !v.Final && (c.whole && c.everywhere <= v.Start || v.covers(c))
 }
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
