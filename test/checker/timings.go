@@ -30,6 +30,8 @@ type Window struct {
 	// Counted is from sending to the claim's event on a followed feed, for
 	// claims that their node accepted at the first attempt.
 	CountedP50, CountedP99, WorstNodeP99 time.Duration
+	// NodeP99 has each followed node's own.
+	NodeP99 map[string]time.Duration
 
 	refusing []string
 	stored   []time.Duration
@@ -152,9 +154,10 @@ func (t timings) phases() (phases []*Window) {
 
 func (w *Window) summarise() {
 	var all []time.Duration
-	for _, delays := range w.counted {
-		all = append(all, delays...)
-		w.WorstNodeP99 = max(w.WorstNodeP99, percentile(delays, 99))
+	w.NodeP99 = map[string]time.Duration{}
+	for node, delays := range w.counted {
+		all, w.NodeP99[node] = append(all, delays...), percentile(delays, 99)
+		w.WorstNodeP99 = max(w.WorstNodeP99, w.NodeP99[node])
 	}
 	w.StoredP99, w.CountedP50, w.CountedP99 = percentile(w.stored, 99), percentile(all, 50), percentile(all, 99)
 	w.NodesRefusing = len(distinct(w.refusing))
