@@ -21,28 +21,44 @@ func (m *model) learnExpiry(clockError history.Time) {
 	}
 	slices.Sort(clocks)
 	agesHold := !m.clocksRunAhead()
-	m.passed = func(clock history.Time) history.Time {
-		passed := never
-		for _, e := range m.policies {
-			step := history.Time(e.Policy.Step.Microseconds())
-			stepEnd := (clock/step + 1) * step
-			later, _ := slices.BinarySearch(clocks, stepEnd)
-			if later+e.Policy.Claims > len(clocks) {
-				continue
-			}
-			at := max(e.Start, clocks[later+e.Policy.Claims-1])
-			if agesHold {
-				at = max(at, stepEnd.Add(e.Policy.AtLeast)-clockError)
-			}
-			if e.Before == 0 || at < e.Before {
-				passed = min(passed, at)
-			}
+	slices.SortFunc(m.policies, byStart)
+	m.passedUnder = func(e *history.Event, clock history.Time) history.Time {
+		step := history.Time(e.Policy.Step.Microseconds())
+		stepEnd := (clock/step + 1) * step
+		later, _ := slices.BinarySearch(clocks, stepEnd)
+		if later+e.Policy.Claims > len(clocks) {
+			return never
 		}
-		return passed
+		at := max(e.Start, clocks[later+e.Policy.Claims-1])
+		if agesHold {
+			at = max(at, stepEnd.Add(e.Policy.AtLeast)-clockError)
+		}
+		return at
 	}
 	for _, c := range m.claims {
 		c.expires = m.passed(c.clock)
 	}
+}
+
+// passed returns from when some horizon can be past a clock.
+func (m *model) passed(clock history.Time) history.Time {
+	passed := never
+	for _, e := range m.policies {
+		if at := m.passedUnder(e, clock); e.Before == 0 || at < e.Before {
+			passed = min(passed, at)
+		}
+	}
+	return passed
+}
+
+// keptAgain reports whether, at a time, a later policy keeps c. Nodes can then agree only by taking it from one that had not collected it.
+func (m *model) keptAgain(c *claim, at history.Time) bool {
+	for i, e := range slices.Backward(m.policies) {
+		if e.Start <= at {
+			return i > 0 && m.passedUnder(e, c.clock) > at
+		}
+	}
+	return false
 }
 
 // clocksRunAhead reports whether several nodes' clocks were set ahead. One alone may not hasten expiry.

@@ -37,7 +37,7 @@ func (k *checker) judgeFeed(e *history.Event) {
 			k.judgeRepeat(e, c, item.Seen)
 			s.position[c.index] = min(s.position[c.index], int32(e.Feed.First+i+1))
 			continue
-		case c.sent <= s.opened && c.expires <= item.Seen && c.mayComeBack():
+		case c.sent <= s.opened && c.expires <= item.Seen && (c.mayComeBack() || k.keptAgain(c, item.Seen)):
 			continue // its first event can have come before the stream opened
 		}
 		// The count is from some moment after the claim was sent.
@@ -54,7 +54,7 @@ func (k *checker) judgeRepeat(e *history.Event, c *claim, seen history.Time) {
 	switch {
 	case c.expires == never:
 		k.fail(Interface, e, "announced %s twice", c.id)
-	case !c.mayComeBack() && !c.sentAgain(seen):
+	case !c.mayComeBack() && !c.sentAgain(seen) && !k.keptAgain(c, seen):
 		k.fail(Keeps, e, "announced %s again, at %v, though nothing needs it", c.id, seen)
 	default:
 		k.mu.Lock()

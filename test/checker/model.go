@@ -99,19 +99,19 @@ type model struct {
 	findings    map[statement]*finding
 	bySubject   map[string][]*finding
 
-	levels    []*history.Event
-	diskLost  map[string][]*history.Event // by node
-	drained   map[string][]*history.Event // by node
-	skewed    map[string][]*history.Event // by node, in order
-	voided    map[string][]*history.Event // by agent
-	revoked   map[string]*history.Event   // by agent
-	policies  []*history.Event
-	passed    func(clock history.Time) history.Time // from when some horizon can be past a clock
-	faults    []*history.Event
-	agreement *history.Event
-	attempt   int            // the last of the audit
-	pages     map[int][]page // by attempt
-	listed    map[string]int // by node, the length of its whole list
+	levels      []*history.Event
+	diskLost    map[string][]*history.Event // by node
+	drained     map[string][]*history.Event // by node
+	skewed      map[string][]*history.Event // by node, in order
+	voided      map[string][]*history.Event // by agent
+	revoked     map[string]*history.Event   // by agent
+	policies    []*history.Event
+	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
+	faults      []*history.Event
+	agreement   *history.Event
+	attempt     int            // the last of the audit
+	pages       map[int][]page // by attempt
+	listed      map[string]int // by node, the length of its whole list
 }
 
 func newModel() *model {
