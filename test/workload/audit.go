@@ -41,14 +41,17 @@ type Audit struct {
 // after it has agreed, and an audit that this overtook is made again.
 func (r *Run) Audit(audit Audit) {
 	nodes := without(r.Nodes, audit.Gone)
-	agreement := r.awaitAgreement(nodes, audit.Since, audit.Patience)
+	agreement := r.awaitAgreement(nodes, Agreed, audit.Since, audit.Patience)
 	for agreement.Attempt = 1; ; agreement.Attempt++ {
+		if agreement.Attempt > 1 || !sameHorizon(agreement.Statuses) {
+			settled := func(s []httpapi.Status) bool { return Agreed(s) && sameHorizon(s) }
+			agreement.Statuses = r.awaitAgreement(nodes, settled, history.Now(), audit.Patience).Statuses
+		}
 		r.attempt, agreement.Before = agreement.Attempt, history.Now()
 		r.listAll(nodes, audit)
 		if agreement.Attempt == maxAudits || !collected(agreement.Statuses, Statuses(context.Background(), nodes, 0)) {
 			break
 		}
-		agreement.Statuses = r.awaitAgreement(nodes, history.Now(), audit.Patience).Statuses
 	}
 	r.recorder.Record(agreement)
 	r.feeds.drain()

@@ -50,6 +50,10 @@ func sameDigest(statuses []httpapi.Status) bool {
 	return !slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.Digest == "" || s.Digest != statuses[0].Digest })
 }
 
+func sameHorizon(statuses []httpapi.Status) bool {
+	return !slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.Horizon != statuses[0].Horizon })
+}
+
 // Agreed reports whether all the nodes are ready and have the same digest.
 func Agreed(statuses []httpapi.Status) bool {
 	return sameDigest(statuses) && !slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.State != httpapi.Ready })
@@ -75,13 +79,13 @@ func (r *Run) probeLevel(ctx context.Context) {
 // awaitAgreement returns when the nodes came to agree for good, or how they
 // stood when patience ran out. Equal digests must last for a second, since a
 // node may still be releasing claims from its pool.
-func (r *Run) awaitAgreement(nodes []httpapi.Node, since history.Time, patience time.Duration) history.Event {
+func (r *Run) awaitAgreement(nodes []httpapi.Node, agreed func([]httpapi.Status) bool, since history.Time, patience time.Duration) history.Event {
 	e := history.Event{Op: history.Agreement, Start: since}
 	for agreedOn := ""; ; time.Sleep(r.pollEvery()) {
 		e.Statuses = Statuses(context.Background(), nodes, 0)
 		now := history.Now()
 		switch {
-		case !Agreed(e.Statuses):
+		case !agreed(e.Statuses):
 			agreedOn, e.End = "", now
 		case e.Statuses[0].Digest != agreedOn:
 			agreedOn, e.End = e.Statuses[0].Digest, now
