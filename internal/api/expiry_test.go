@@ -50,6 +50,7 @@ func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
 	wantProblem(t, n.get("/v1/claims/"+holder.ID[:17]+gone.ID[17:]), http.StatusNotFound, "id")
 	wantProblem(t, n.post("/v1/claims", toJSON(relay(gone.ID))), http.StatusGone, "parents")
 	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("gone", "v"), lastWeek))), http.StatusGone, "at")
+	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("cited", "v"), lastWeek))), http.StatusGone, "at") // a retry of a kept claim
 	n.publish(n.cat, relay(cited.ID))
 	n.publish(n.cat, dated(observe("at the horizon", "v"), horizon))
 	results := must(n.ann.PublishBatch(t.Context(), []client.Request{relay(gone.ID), observe("new", "v")}))
