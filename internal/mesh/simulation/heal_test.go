@@ -161,6 +161,7 @@ func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
 		for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
 			if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {
 				e.send(chatter)
+				e.other.send(chatter) // or the liar would hang up as idle
 			}
 		}
 		return unless(len(n.store.log) == 10_000)

@@ -205,3 +205,21 @@ func TestALopsidedHealSendsFewClaimsUpTwice(t *testing.T) {
 	w.converge(20 * time.Second)
 	atMost(t, "blocks received for each gained", received(), 1.45)
 }
+
+// Each child must find out for itself, by an audit of its own or of a peer's.
+func TestEveryChildLeavesARootThatWithholds(t *testing.T) {
+	t.Parallel()
+	kept := 0
+	for seed := range uint64(10) {
+		w := running(t, setup{nodes: 30, rate: 50, seed: *seedFlag*10 + seed})
+		w.all[0].lie(func(message wire.Message) wire.Message {
+			if stream, ok := message.(*wire.Stream); ok {
+				stream.Blocks = nil
+			}
+			return message
+		})
+		w.run(22 * time.Second)
+		kept += w.all[0].status().Children
+	}
+	atMost(t, "children kept in ten labs", kept, 11)
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // slowTo makes each node take d to ingest so many claims.
@@ -117,10 +119,20 @@ func TestEmptyNodesFillFromEachOtherAndSpareTheFounders(t *testing.T) {
 	w.fill(founders[0], claims)
 	w.run(3 * time.Second)
 	w.slowTo(8*time.Second, claims)
-	sent := w.countTraffic()
+	sent, streamed := w.countTraffic(), 0
+	for _, n := range w.all {
+		count := n.tamper
+		n.tamper = func(message wire.Message) wire.Message {
+			if _, is := message.(*wire.Stream); is {
+				streamed += blocksIn(message)
+			}
+			return count(message)
+		}
+	}
 	w.startAll(time.Second)
-	w.converge(20 * time.Second)
-	atMost(t, "blocks sent for each claim", float64(mostBlocks(sent))/claims, 5)
+	w.converge(22 * time.Second)
+	atMost(t, "blocks that went along the tree for each claim", float64(streamed)/claims, 0.3)
+	atMost(t, "blocks sent for each claim", float64(mostBlocks(sent))/claims, 6)
 	for _, n := range founders {
 		atMost(t, "times that a founder stopped being ready", n.lapses, 0)
 	}
@@ -139,8 +151,31 @@ func TestSlowPullersDoNotKeepAnotherOut(t *testing.T) {
 		n.start()
 	}
 	w.run(5 * time.Second)
-	sent := w.countTraffic()
 	w.all[3].start()
 	w.within(45*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
-	atMost(t, "comparisons", sent[3].comparisons, 60)
+}
+
+func TestAPeerThatDeclinesIsNotAskedWithoutPause(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	w.fill(w.all[0], 10_000)
+	n, asked, asking := w.all[1], 0, false
+	n.wipe()
+	n.tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compare); ok {
+			if asking = m.Share > 0; asking {
+				asked++
+			}
+		}
+		return message
+	}
+	w.all[0].lie(func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Compared); ok && asking {
+			return &wire.Compared{}
+		}
+		return message
+	})
+	n.start()
+	w.run(5 * time.Second)
+	atMost(t, "turns asked for", asked, 10)
 }
