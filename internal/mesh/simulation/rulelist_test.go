@@ -86,6 +86,7 @@ var rules = []rule{
 	{"a peer fetches on one link", "AFetchEnds", "repair/serve.go", "o != s && o.requested > 0", negated},
 	{"a peer fetches no more than it reads", "APeerThatFetchesWithout", "repair/serve.go", "s.requested > maxRequested", negated},
 	{"few pulls run at once", "ANodeThatReturns", "repair/repair.go", "pulls == maxPulls", negated},
+	{"the end that was dialled pulls too, if it can at once", "(NoNodeServesMany|SlowPullers|ALongHeal|SplitsHeal)", "repair/repair.go", "r.crowded() {\n\t\tkind", "OFF || OLD"},
 	{"a failed dial is not repeated at once", "APeerThatRefuses", "repair/repair.go", "r.links.Due(r.redialAt[peer.Name])", always},
 	{"dials are bounded", "ANodeAmongFrozen", "repair/repair.go", "r.dials() < maxDials", always},
 	{"an idle repair link is dropped", "AnIdleRepairLink", "repair/repair.go", "r.links.Idle(s.link", negated},
