@@ -59,6 +59,8 @@ evidence was already kept in the dossier; three quarters of the time went on gro
 
 The first two brought it to 39 ms, and MCP to 23 to 25; the third came after that run. The first request after a start still reads every statement: 258 ms.
 
+On the store of `bench/store`, whose hottest finding is small, it takes 1.11 to 1.28 ms at cbd5bba and 0.89 to 1.25 at 9f18561, in three alternating runs on a quiet machine.
+
 ## How it is checked
 
 The oracle in `oracle_test.go` is a plain walk that shares no code with the store. Until f6bc666 it was held only against one store at a time, and the

@@ -25,6 +25,14 @@ fifth of that. So we put the roofline at about 0.4 µs with the instructions. It
 What was read ahead may be stale by the time of `Apply`. Rows and steps never change, so each is used only if its seq is the one that `Apply` has come to. A table's answer is a hint, and the
 writer searches only what was written since. A test shows that the index is the same, byte for byte, however early a wave is looked at.
 
+On a quiet Zen 3, at cbd5bba, three runs:
+
+| ns a claim | Reading ahead | `Apply` | Commits |
+| --- | --- | --- | --- |
+| Live | 965, 976, 932 | 837, 799, 801 | 492, 445, 473 |
+| Live, 30% of observations with runs and 2% retractions | 871, 1,032, 900 | 898, 1,089, 915 | 424, 477, 457 |
+| Catching up | 927, 870, 750 | 1,315, 983, 905 | 1,034, 521, 565 |
+
 ## The benchmark flattered it
 
 In a real lab the gain is small. Half of 80 nodes ran with reading ahead switched off, for 60 s, on a busy machine (ad57dab):
@@ -57,5 +65,6 @@ Counted with callgrind, the instructions are spread thin: no function of the tal
 - A feed allocated an id for each event and a buffer for each step. Without them (1bf8c88) its reading costs 0.14 µs a claim on 100 nodes, and the write to the socket is the rest.
 - Each agent's first retraction copied the map of all who had retracted: 1% of a heal on 800 nodes. Readers now share one map that only grows (768b825).
 - Signers are posted a page at a time, and readers scanned the rows of the unfinished page. That made the list of a quiet agent's claims take 1.1 ms, against the release's 0.55. The page's signers
-  are now kept in memory, which also spares the writer reading the rows again.
+  are now kept in memory, which also spares the writer reading the rows again. It is still 0.51 to 0.66 ms against 0.45 to 0.58. We guessed at the search through every enrolment's name,
+  but a compact list of their hashes changed nothing.
 - At 100 million claims reading ahead is 30% of the store's CPU, against 16% in a small store: a third of it the filters that say a finding is new, and a third fetching and checking old pages.

@@ -47,12 +47,13 @@ private memory from 206 to 59 MiB.
 
 ## What a node that is never searched pays
 
-The store was built once more with no subject in the catalogue and no bytes of hashes, and the two ran side by side: `bench/store -batch 200 -cores 1 -trusted`, which leaves
-out the signatures, twice, on a busy machine.
+The store was built once more with no subject in the catalogue and no bytes of hashes, and the two took turns on a quiet machine (a Zen 3, cbd5bba):
+`bench/store -millions 0.6 -batch 200 -cores 1 -trusted`, which leaves out the signatures.
 
-| µs a claim | With search | Without |
+| | µs a claim, six runs | Mean |
 | --- | --- | --- |
-| To 1 million | 5.22, 5.05 | 5.10, 5.02 |
-| To 3 million | 5.94, 6.02 | 5.76, 5.79 |
+| With search | 4.70, 4.75, 5.36, 5.31, 5.02, 5.03 | 5.03 |
+| Without | 4.90, 4.66, 5.34, 5.21, 4.51, 4.99 | 4.94 |
 
-That is 0.03 to 0.23 µs, of the 20 to 30 that a live claim costs a node: about 1% at most.
+So it costs about 0.1 µs, which is less than the spread of the runs, and 0.3% of the 30 that a live claim costs a node there. Earlier runs side by side on a busy machine
+gave 0.03 and 0.12 µs up to one million claims, and 0.18 and 0.23 up to three.
