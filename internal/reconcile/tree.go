@@ -11,6 +11,7 @@ package reconcile
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -28,6 +29,10 @@ type Source interface {
 	// PutNode stores a copy of value under key. An empty value stands for no node.
 	PutNode(key, value []byte)
 }
+
+// ErrNoNodes is what a Source that offers only its ids returns from Node. That is enough for a round of lists. A
+// Request, Receive or Answer that fails with it has changed nothing, and may be repeated on a whole tree.
+var ErrNoNodes = errors.New("reconcile: the tree's nodes are needed")
 
 // A Tree summarises the ids of a Source. It keeps nothing in memory but the
 // ids added since the last Refresh.

@@ -37,6 +37,19 @@ func (s *Store) WithRanges(fn func(*reconcile.Tree) error) error {
 	return s.ranges.with(func(source *treeSource) error { return fn(reconcile.NewTree(source)) })
 }
 
+// WithIDs is WithRanges with a tree that has only the ids, and so costs no fold. In a heal the same leaves change again
+// and again, so the fewer folds the less hashing.
+func (s *Store) WithIDs(fn func(*reconcile.Tree) error) error {
+	return s.Read(func(p tally.Pinned) error { return fn(reconcile.NewTree(idSource{p.Ledger})) })
+}
+
+type idSource struct{ ledger.State }
+
+func (idSource) Node([]byte) ([]byte, bool, error) { return nil, false, reconcile.ErrNoNodes }
+
+// PutNode is never called, since no id is added to such a tree.
+func (idSource) PutNode(_, _ []byte) {}
+
 func (r *ranges) with(fn func(*treeSource) error) error {
 	r.mu.Lock()
 	unlock := sync.OnceFunc(r.mu.Unlock)

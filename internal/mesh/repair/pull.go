@@ -145,7 +145,7 @@ func (r *Repair) compare(s *session) {
 		p.exchange.Pace = firstPace
 	}
 	r.work(s, func() error {
-		return r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+		return r.withRanges(func(ranges *reconcile.Tree) (err error) {
 			request.Request, err = p.exchange.Request(ranges)
 			return err
 		})
@@ -175,7 +175,7 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	var missing []claim.ID
 	var err error
 	r.links.WorkFor(s.link, func() {
-		err = r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+		err = r.withRanges(func(ranges *reconcile.Tree) (err error) {
 			missing, err = p.exchange.Receive(ranges, msg.Answer)
 			return err
 		})

@@ -32,6 +32,7 @@ const (
 // Store is the part of the store that repair reads.
 type Store interface {
 	WithRanges(func(*reconcile.Tree) error) error
+	WithIDs(func(*reconcile.Tree) error) error
 	Locate(prefixes []wire.Prefix, limit int) (positions []uint64, err error)
 	ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error)
 	Check([]claim.Block) *store.Checked
@@ -250,6 +251,14 @@ func idleLimit(l *links.Link) time.Duration {
 		return 3 * linkIdle
 	}
 	return linkIdle
+}
+
+// withRanges runs a step of reconciliation on the ids alone, if that is enough.
+func (r *Repair) withRanges(step func(*reconcile.Tree) error) error {
+	if err := r.store.WithIDs(step); !errors.Is(err, reconcile.ErrNoNodes) {
+		return err
+	}
+	return r.store.WithRanges(step)
 }
 
 // rangesRead deals with the error, if any, from a step of reconciliation on l, and reports whether there was none.

@@ -49,7 +49,7 @@ func (r *Repair) answer(s *session, msg *wire.Compare) {
 	}
 	var err error
 	r.links.WorkFor(s.link, func() {
-		err = r.store.WithRanges(func(ranges *reconcile.Tree) (err error) {
+		err = r.withRanges(func(ranges *reconcile.Tree) (err error) {
 			answer.Answer, err = ranges.Answer(msg.Request)
 			return err
 		})

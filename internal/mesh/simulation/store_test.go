@@ -224,6 +224,14 @@ func (*memStore) Check([]claim.Block) *store.Checked { return nil }
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
 
+type onlyIDs struct{ *reconcile.Memory }
+
+func (onlyIDs) Node([]byte) ([]byte, bool, error) { return nil, false, reconcile.ErrNoNodes }
+
+func (s *memStore) WithIDs(fn func(*reconcile.Tree) error) error {
+	return fn(reconcile.NewTree(onlyIDs{s.ids}))
+}
+
 // Nothing expires here. Package expiry has a model of its own.
 func (*memStore) Expiry() store.Expiry { return store.Expiry{} }
 
