@@ -85,6 +85,9 @@ the claim can count a little later than `connected` says.
 Pausing collection after any old second copy was a mistake. Nodes a step apart paused each other in turn, and a loaded lab never had one horizon. Only a
 handover or a restore pauses now.
 
+Putting a collection off until a heal had ended (a0dbf91) was another. Pulls between unequal horizons are dear, so on a machine short of CPU the heal
+never ended, and the horizons never became equal. It is gone.
+
 ## What marking costs
 
 The figures are CPU in collections for each claim taken in, from `bench/store -keep`, on a busy machine where taking a claim in cost 7 to 11 µs. Its claims cite

@@ -102,10 +102,10 @@ func (c *collector) report(ctx context.Context, err error) {
 }
 
 // mayCollect wants the node to be ready, and so to know the policy and what cites its old claims, and to have heard another's
-// clock. A heal needs the CPU more, and may bring claims that keep old ones.
+// clock. It must not wait for a heal, whose pulls are dear until the horizons are equal.
 func (c *collector) mayCollect(policy identity.Retention, peers mesh.Status, heard horizons.Heard) bool {
 	restoring := c.store.SinceRestore() < min(max(policy.Step, leastRestorePause), mostRestorePause)
-	return peers.Ready && !restoring && !heard.Healing && (len(heard.Clocks) > 0 || peers.Connected == 1)
+	return peers.Ready && !restoring && (len(heard.Clocks) > 0 || peers.Connected == 1)
 }
 
 // hasLeisure reports whether a collection costs too little to be worth putting off.

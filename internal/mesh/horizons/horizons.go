@@ -103,8 +103,6 @@ type Heard struct {
 	// Clocks is what their wall clocks read now, in microseconds since 1970.
 	Clocks      []uint64
 	Collections []expiry.Collection
-	// Healing is for the caller to set, while a backlog is being pulled.
-	Healing bool
 }
 
 // Heard is empty in a lab without a policy.

@@ -278,9 +278,7 @@ func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 // Horizons is horizons.Heard.
 func (m *Machine) Horizons(now time.Duration) horizons.Heard {
 	m.observe(now)
-	heard := m.horizons.Heard()
-	heard.Healing = m.coverage.Healing(now) > 0 || m.repair.Busy()
-	return heard
+	return m.horizons.Heard()
 }
 
 // Stop returns the state to save as the node stops.
