@@ -3,6 +3,7 @@ package claim
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -27,6 +28,11 @@ type Block struct {
 
 // Size returns the number of bytes in the block.
 func (b *Block) Size() int { return len(b.Payload) + len(b.Signature) }
+
+// Pack appends the block as peers exchange it: the payload's length as a varint, the payload and the signature.
+func (b *Block) Pack(dst []byte) []byte {
+	return append(append(binary.AppendUvarint(dst, uint64(len(b.Payload))), b.Payload...), b.Signature[:]...)
+}
 
 const signingDomain = "echomem claim 1\n"
 

@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -40,7 +41,7 @@ func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()
 func (m *fakeMesh) ConfirmRecords(context.Context) bool { return !m.alone.Load() }
 
 func (m *fakeMesh) Drain(ctx context.Context) ([]string, error) {
-	if m.alone.Load() || sleep(ctx, m.drainTakes) != nil {
+	if m.alone.Load() || pause.For(ctx, m.drainTakes) != nil {
 		return nil, errors.New("no peer answers")
 	}
 	return []string{"n1", "n2"}, nil

@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -135,7 +136,7 @@ func parseBlock(line []byte) (block claim.Block, id string, err error) {
 
 func (in *blockImport) ingestWindow() error {
 	for in.Mesh.Status().Overloaded {
-		if err := sleep(in.call, overloadPoll); err != nil {
+		if err := pause.For(in.call, overloadPoll); err != nil {
 			return err
 		}
 	}

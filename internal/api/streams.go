@@ -10,6 +10,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -185,7 +186,7 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 	})
 	switch {
 	case heldBack:
-		return sleep(ctx, readyPoll)
+		return pause.For(ctx, readyPoll)
 	case err != nil || s.out.Len() == 0:
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 const (
@@ -220,10 +221,7 @@ func (r *run) progress(format string, args ...any) {
 // sleepUntil reports whether the moment came before ctx ended.
 func sleepUntil(ctx context.Context, moment time.Time) bool {
 	if wait := time.Until(moment); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		_ = pause.For(ctx, wait)
 	}
 	return ctx.Err() == nil
 }

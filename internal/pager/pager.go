@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *run) patiently(ctx context.Context, step func(context.Context) error) e
 			return err
 		}
 		r.Waiting(err)
-		sleep(ctx, retryAfter)
+		_ = pause.For(ctx, retryAfter)
 	}
 }
 
@@ -115,7 +116,7 @@ func (r *run) watch(ctx context.Context) error {
 	for {
 		if r.Cursor == "" {
 			// A node that has yet to hear of the last report would seem to undo it.
-			sleep(ctx, min(spreadTime, time.Until(r.ReportedAt.Add(spreadTime))))
+			_ = pause.For(ctx, min(spreadTime, time.Until(r.ReportedAt.Add(spreadTime))))
 			r.unnamed = maps.Clone(r.Standing)
 		}
 		err := r.follow(ctx)
@@ -259,11 +260,4 @@ func (r *run) finishReport() (err error) {
 		return errLimit
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

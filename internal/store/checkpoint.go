@@ -108,6 +108,13 @@ func (c *checkpoints) take() error {
 	return c.takeLocked()
 }
 
+// whileIdle runs fn with neither a checkpoint nor a turn of the writer under way.
+func (c *checkpoints) whileIdle(fn func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writer.betweenTurns(func(*writer) { fn() })
+}
+
 func (c *checkpoints) takeLocked() error {
 	c.widen()
 	var commit func() error

@@ -84,9 +84,7 @@ func (s *Store) withCounter(fn func(expiry.Counter)) error {
 
 // SetFloor sets Expiry's Floor. No unvouched block from before it is accepted once this has returned.
 func (s *Store) SetFloor(floor uint64) {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	s.writer.floor.Store(floor)
+	s.writer.betweenTurns(func(w *writer) { w.floor.Store(floor) })
 }
 
 // Collect drops the claims before a horizon that the policy does not keep, and takes back their room.

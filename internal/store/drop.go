@@ -1,16 +1,11 @@
 package store
 
 import (
-	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"tallowreach.example/echomem/internal/blocklog"
-	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -27,21 +22,15 @@ type Doomed = ledger.Doomed
 func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, error)) error {
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
-	c := s.checkpoints
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err := c.logDrop(); err != nil { // the last one, if that found no room
-		return err
-	}
-	err := s.writer.turn(func(w *writer) error {
-		return s.Read(func(now tally.Pinned) error {
+	return s.checkpoints.drop(func(w *writer) (dropped *Doomed, err error) {
+		err = s.Read(func(now tally.Pinned) error {
 			doomed, err := choose(w.tally, now)
 			if err != nil {
 				return err
 			}
 			if doomed.Before > s.DroppedBefore() {
 				s.droppedBefore.Store(doomed.Before)
-				c.unlogged = &Doomed{Seqs: roaring64.New(), Before: doomed.Before}
+				dropped = &Doomed{Seqs: roaring64.New(), Before: doomed.Before}
 			}
 			if doomed.Seqs == nil || doomed.Seqs.IsEmpty() {
 				return nil
@@ -49,11 +38,22 @@ func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, err
 			if err := w.ledger.Drop(doomed); err != nil {
 				return s.health.fail(err)
 			}
-			c.unlogged = &doomed
+			dropped = &doomed
 			w.publish()
 			return nil
 		})
+		return dropped, err
 	})
+}
+
+// drop runs a turn of the writer that may drop claims, with no checkpoint beside it, and makes what it returns durable.
+func (c *checkpoints) drop(turn func(*writer) (*Doomed, error)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.logDrop(); err != nil { // the last one, if that found no room
+		return err
+	}
+	err := c.writer.turn(func(w *writer) (err error) { c.unlogged, err = turn(w); return err })
 	if err != nil || c.unlogged == nil {
 		return err
 	}
@@ -104,100 +104,9 @@ func (c *checkpoints) logDrop() error {
 	return err
 }
 
-// Tracer knows what the tally keeps for whom.
-type Tracer interface {
-	// Dead returns the test for one of the tally's tables, or nil if it has no dead
-	// entries. If a key's newest entry is dead, its older ones must be. The test
-	// also sees entries that are newer than p.
-	Dead(p tally.Pinned, table string) func(key, value []byte) bool
-	// Extents names the bytes that must last as long as a claim does, in columns without rows.
-	Extents(p tally.Pinned, seq uint64, keep func(column string, offset, size uint64)) error
-}
-
-// Reclaim takes back the room of dropped claims, where there is enough to be worth
-// copying the survivors. It changes no answer, and may be stopped and repeated at will.
-func (s *Store) Reclaim(ctx context.Context, tracer Tracer) error {
-	s.collecting.Lock()
-	defer s.collecting.Unlock()
-	s.checkpoints.mu.Lock()
-	err := errors.Join(s.health.writeErr(), s.checkpoints.logDrop())
-	s.checkpoints.mu.Unlock()
-	if err == nil {
-		err = s.readers.awaitEarlier(ctx)
-	}
-	if err == nil {
-		err = s.health.judgeWrite(s.log.Reclaim(ctx, s.isSigned))
-	}
-	// The index comes second: it needs room, and may drop only what its last commit knows to be dead.
-	if err == nil {
-		err = s.resumeWrites()
-	}
-	if err == nil {
-		err = s.dropGenerations(ctx, tracer)
-	}
-	if err == nil {
-		err = s.checkpoints.take()
-	}
-	if err != nil {
-		return err
-	}
-	return s.health.judgeWrite(s.sieve(ctx, tracer))
-}
-
-func (s *Store) isSigned(r blocklog.Record) bool {
-	return s.checker.isSigned(r.Block)
-}
-
-func (s *Store) sieve(ctx context.Context, tracer Tracer) error {
-	for _, table := range append(slices.Clip(indexTables), index.TableSpec{Name: index.Carried}) {
-		err := s.Read(func(p tally.Pinned) error {
-			var dead func(key, value []byte) bool
-			switch table.Name {
-			case rangesTable.Name:
-			case ledger.IDsTable:
-				dead = p.Ledger.IsDead
-			case index.Carried:
-				dead = func(key, _ []byte) bool { return p.Ledger.WasDropped(index.OwnerOf(key)) }
-			default:
-				if dead = tracer.Dead(p, table.Name); dead == nil {
-					return nil
-				}
-			}
-			return s.db.Sieve(ctx, table.Name, dead)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Running is a call that a collection may have to wait for.
-type Running struct{ count *atomic.Int64 }
-
-// Done ends the call.
-func (r Running) Done() { r.count.Add(-1) }
-
-// readers counts the calls that are running, in two eras.
-type readers struct {
-	era     atomic.Uint32
-	running [2]atomic.Int64
-}
-
-func (r *readers) enter() Running {
-	count := &r.running[r.era.Load()%2]
-	count.Add(1)
-	return Running{count}
-}
-
-// awaitEarlier returns once every call that began before this one has ended.
-func (r *readers) awaitEarlier(ctx context.Context) error {
-	for range r.running {
-		for old := &r.running[(r.era.Add(1)-1)%2]; old.Load() > 0; {
-			if err := sleep(ctx, time.Millisecond); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+// finishDrop is logDrop for a caller that goes on to write.
+func (c *checkpoints) finishDrop() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return errors.Join(c.health.writeErr(), c.logDrop())
 }

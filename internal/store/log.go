@@ -48,7 +48,7 @@ func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 			return ErrNoSuchPosition
 		}
 		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
-			dst = pack(dst, &r.Block)
+			dst = r.Pack(dst)
 			return nil
 		})
 	})

@@ -203,15 +203,13 @@ func (s *Store) close() error {
 			err = nil // the log holds everything
 		}
 	}
-	s.checkpoints.mu.Lock()
-	defer s.checkpoints.mu.Unlock()
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	failure := s.health.fail(errClosed)
-	err = errors.Join(err, s.closeFiles())
-	if needsRebuild(failure) {
-		err = errors.Join(err, removeIndex(s.options))
-	}
+	s.checkpoints.whileIdle(func() {
+		failure := s.health.fail(errClosed)
+		err = errors.Join(err, s.closeFiles())
+		if needsRebuild(failure) {
+			err = errors.Join(err, removeIndex(s.options))
+		}
+	})
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -19,7 +20,7 @@ const (
 // scrub looks for damage in what nobody is reading, so that it is repaired
 // while peers still have sound copies. Damage takes the store out of service.
 func (s *Store) scrub(ctx context.Context) {
-	for s.scrubPass(ctx, scrubTick) == nil && sleep(ctx, scrubRest) == nil {
+	for s.scrubPass(ctx, scrubTick) == nil && pause.For(ctx, scrubRest) == nil {
 	}
 }
 
@@ -30,7 +31,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	start := end - rand.Uint64N(s.now().ledger.Held()+1)
 	for _, part := range [][2]uint64{{start, end}, {0, start}} {
 		for seq := part[0]; seq < part[1]; {
-			if err := sleep(ctx, tick); err != nil {
+			if err := pause.For(ctx, tick); err != nil {
 				return err
 			}
 			err := s.readLedger(func(r ledger.Reader) (err error) {

@@ -2,12 +2,10 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"runtime"
 	"slices"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -55,7 +53,7 @@ var errEnough = errors.New("enough has been read")
 func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
 	maxBytes += len(dst)
 	add := func(r blocklog.Record) error {
-		if dst, n = pack(dst, &r.Block), n+1; len(dst) >= maxBytes {
+		if dst, n = r.Pack(dst), n+1; len(dst) >= maxBytes {
 			return errEnough
 		}
 		return nil
@@ -77,8 +75,4 @@ func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, 
 		return nil
 	})
 	return dst, n, err
-}
-
-func pack(dst []byte, b *claim.Block) []byte {
-	return append(append(binary.AppendUvarint(dst, uint64(len(b.Payload))), b.Payload...), b.Signature[:]...)
 }

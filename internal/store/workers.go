@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"tallowreach.example/echomem/internal/pause"
 )
 
 // work runs job whenever it is woken, and once a second while the disk takes no writes.
@@ -15,7 +17,7 @@ func (s *Store) work(ctx context.Context, wake <-chan struct{}, job func() error
 		case <-wake:
 		}
 		err := job()
-		for errors.Is(err, ErrUnwritable) && sleep(ctx, time.Second) == nil {
+		for errors.Is(err, ErrUnwritable) && pause.For(ctx, time.Second) == nil {
 			err = job()
 		}
 		if err != nil && ctx.Err() == nil {
@@ -30,14 +32,5 @@ func signal(wake chan struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

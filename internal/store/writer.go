@@ -56,6 +56,13 @@ func (w *writer) turn(fn func(*writer) error) error {
 	return w.health.judgeWrite(fn(w))
 }
 
+// betweenTurns runs fn while nobody is the writer, even if the store may not write.
+func (w *writer) betweenTurns(fn func(*writer)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fn(w)
+}
+
 // publish shows readers all that has been written.
 func (w *writer) publish() {
 	w.db.Publish(&moment{w.ledger.Tip(), w.tally.State()})

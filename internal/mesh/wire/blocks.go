@@ -8,15 +8,14 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// Blocks is blocks end to end: for each, its payload's length as a varint, the payload and the signature.
+// Blocks is blocks end to end, each as its Pack gives it.
 // It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does.
 type Blocks []byte
 
 // Pack appends blocks to buf in that form.
 func Pack(buf []byte, blocks []claim.Block) []byte {
 	for i := range blocks {
-		buf = binary.AppendUvarint(buf, uint64(len(blocks[i].Payload)))
-		buf = append(append(buf, blocks[i].Payload...), blocks[i].Signature[:]...)
+		buf = blocks[i].Pack(buf)
 	}
 	return buf
 }
