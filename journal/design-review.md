@@ -122,12 +122,12 @@ served tests. As before, what mattered was found by reading.
 | `Store.Expire`, `Tip.Survivors` and `Pull.PeerLacks` had only tests as callers; two types were both `Swept` | Deleted or merged | e1ad492, 9e79895 |
 | A publish had a second way round the router | Deleted | dab06a0 |
 | The store's `log.go` also found and exported blocks | `blocks.go` | bd89b87 |
+| Dropping, closing and setting the floor took the writer's and the checkpoints' locks from outside; `drop.go` had three jobs | Methods of those parts; `reclaim.go`, `running.go` | 35124aa |
+| A block was packed for the wire in the store and in the mesh; a sleep that a context ends was written four times | `Block.Pack`, package `pause` | 35124aa |
 
 Left as they are:
 
-- **`Store` has over 80 methods, and three of its files take the writer's or the checkpoints' lock directly.** The collection
-  is the next part to take out.
-- **A block is packed for the wire in two places**, the store's and the mesh's. The store cannot import the mesh.
+- **`Store` has over 80 methods.** The collection is the next part to take out.
 - **There are three hash tables**: the memtable's, which is read while it is written; the pool's; and the plan's, which is
   emptied every turn.
 - **`load` and the features benchmark each read event streams by hand.** The first is [for speed](measuring.md), and the second
