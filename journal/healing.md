@@ -70,3 +70,5 @@ of them therefore resolve during the long pull and not after it.
 
 At a4fda62, on a quiet host and with no priority, the real test took 9.3 s and 1.20 times the bytes (seed 9301), and 10.4 s and 1.32
 with no tree (9302). [real-machines.md](real-machines.md) has the large lab.
+
+Partners and offers have since gone: see [healing-by-turns.md](healing-by-turns.md).

@@ -1,0 +1,56 @@
+# What a backlog costs
+
+## The problem
+
+After an hour's split each node lacks 2.4 million claims and serves as many. On half a core, 60 s leave 12.5 µs for each,
+with the live load. A refill is to reach 140,000 claims a second on one core and 600,000 on eight.
+
+The old script's load cited claims across the split, and it could not limit a node's cores. `bench/heal` gives each half its own
+traffic, pins two nodes to a core, and can save the split lab, so that a try takes half a minute. It flatters in two ways: its claims come in
+batches of 20 from one signer, and a node may use what its neighbour leaves of the core. So it also prints the worst node's CPU.
+
+## The roofline for repair's own part
+
+An estimate for a block of 700 bytes, in µs: reading and checking the log 0.2, encrypting 0.15, the socket 0.4 for both ends, decrypting 0.15,
+and scanning and hashing ids 0.3. That is 1.2. Verifying, counting and indexing are the store's.
+
+## What was done
+
+Four nodes on half a core, 600,000 claims each way, one run each. The machine was shared, at a load of 11 to 50 on 32 cores, and the
+store changed between rows, so only the first two can be compared.
+
+| Commit | Agreed, s | A node's CPU, s | In the profile, µs a claim |
+| --- | --- | --- | --- |
+| 5a1078f: blocks read as runs of the log, frames of 1 MiB, eight checked ahead | 23.6 | 11.1 | 17.9 in all. Comparing 1.3, reading the log 0.6, writing 1.2, receiving 0.6, and 0.5 to allocate batches. |
+| 0b96785: whole lists, frames of 256 KiB, none checked ahead on one core | 18.5 | 9.0 | |
+| 04cdbd1, at a load of 35, on two of Go's processors | 21.4 | 10.0 | 17.0 in all. Comparing 1.3, reading 0.5, writing 1.0, receiving 0.6; checks 6.4, of which signatures 2.8; the writer 2.1; HTTP 2.2. |
+
+**Whole lists.** After an even split the two sets interleave, and have equal counts in every span. The counts therefore said "split", down
+to leaves of some 90 ids, and each cost a seek on both sides and a print for every id. Now each missing id earns credit to list three, so a
+pull that finds mostly new ids lists long spans with one scan, and the waste is bounded by what was found.
+
+**Small frames.** A frame is copied about five times between one node's log and the other's store. At 256 KiB those copies can stay in the cache. The sender had also
+borrowed 4 MiB for each frame, and clearing that afresh cost 0.4 µs a claim. On eight cores small frames made the writer's turns too short to overlap
+the log's write, so frames that are waiting are joined into batches of 1 MiB (9e79895). A refill of a million claims on eight cores went from 268,000 and 271,000
+a second to 316,000 and 328,000, with other changes to the store between.
+
+**No fold for a round of lists** (708fa92). On 800 real nodes the range tree was 14% of a heal, two thirds of it in folding. We infer that claims which leave the
+pool are the cause: they land in leaves ahead of the pull, which are then hashed before every round. We did not measure this change alone.
+
+## Where the time is on eight cores
+
+Timed inside a refill of a million claims that took 3.0 s: the store's `Ingest` 2.4 s, waiting for checks 0.25, waiting for frames 0.22, and between calls 0.08.
+So the serial writer sets the pace. Fetching 64,000 ahead in place of 32,000 changed nothing.
+
+## Not built
+
+| Idea | Why |
+| --- | --- |
+| Send the log from the position at which the split began, with no comparing | It would save about 1 µs of 17. A restart loses the position, so comparing must stay as well. |
+| Send the log's bytes as they lie | Records have a checksum that depends on their position, and TLS needs a copy anyway. Repacking costs 0.3 µs or less. |
+
+## Wrong guesses
+
+- That serving was the cost to remove. Once it read runs of the log it was under a tenth of the whole.
+- That a p99 of seconds for publishes in a heal meant that they queued behind the backlog. The median is about 230 ms on a saturated half core. We think that the tail is the
+  load's chains, in which each publish waits for its parent's id, but did not confirm it.
