@@ -7,18 +7,20 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 - A name with a package is the product's own test. It was matched by its name and run, not read.
 - *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/promises.md.
 - Probes of rows up to 77 were made on 7ddb540. Those of rows 19, 30, 41 and 67 were repeated in part on 9ba244b, as the index had changed.
+  **No probe was repeated after the mesh and the store were rebuilt**, so a row that names only a probe is unchecked on today's code.
+- *Expiry* is the tests of `retain_test.go`. *Lab* is the recorded run on [real machines](real-machines.md).
 
 | | Promise | Held by |
 | --- | --- | --- |
 | 1 | A 201 survives any crashes, and the loss of one disk | Faults, `StoredMeansASecondDisk` |
-| 2 | A 201 survives a power cut | store: `NoAcknowledgedClaimIsLostToPowerCuts`; [real machines](real-machines.md) |
+| 2 | A 201 survives a power cut | `PowerCuts`, lab; store: `NoAcknowledgedClaimIsLostToPowerCuts` |
 | 3 | The second copy is on another host, and a retry asks afresh | `StoredMeansAnotherHostAskedAfresh`, `AHundredNodes` |
-| 4 | The `host` setting says what another host is | Probe |
+| 4 | The `host` setting says what another host is, however it is spelt | `TwoSpellingsOfAHostAreOneHost` |
 | 5 | `local` comes after 2 s, survives a crash and spreads | Faults, `AColdStartNeedsAMajority` |
 | 6 | `pending` survives a crash, has no count and is in no finding | Faults, `APendingClaim` |
 | 7 | A failed fsync is never acknowledged | store: `AFailedFlushIsNeverFollowedByAnAcknowledgement` |
 | 8 | A hash matches its content; a flipped bit is never served, and is repaired | Faults, `FlippedBits`. Broken for a log segment's header until 3f057d0 |
-| 9 | A full disk gives 507, serves reads and recovers | `FullDisk`, `FullDiskUnderLoad` |
+| 9 | A full or read-only disk refuses publishes, gives no old count, vouches for nobody, and recovers | `FullDisk`, `FullDiskUnderLoad`, `AFullDiskGivesNoOldCountAndVouchesForNobody`, `AReadOnlyDiskGivesItsReason` |
 | 10 | No claim is accepted before its ancestors | Faults |
 | 11 | Inherited fields never change, and drops last | Faults, `RelaysInherit` |
 | 12 | Forged, altered, non-canonical and foreign blocks are refused | `BlocksOfAnEnrolledSigner`, `ExportAndImport` |
@@ -28,19 +30,19 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 16 | `/roots` and `/compare` are exact, and the relation is the first that fits | Faults, `RootsAndCompare` |
 | 17 | Past their deadline they give 503, never a part | api: `PastTheDeadlineThereIsNoNumber` |
 | 18 | A revoked agent leaves every count, stays a root, and gets 403 | `RevocationLowersCountsOnEveryNode`, `RevocationDuringASplit` |
-| 19 | A revoked node's agents leave the counts, and no peer talks to it | Probe |
+| 19 | A revoked node's agents leave the counts, and no peer talks to it | cluster: `ARevokedNodeIsShutOutAndItsAgentsUncounted` |
 | 20 | A moved or rekeyed agent is one origin, and its old token ends | `AMovedAgentIsOneOrigin`, probe |
 | 21 | The roster follows enrolment and retirement; a retired node's observations count | `TheRosterChanges` |
 | 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan`; store: `AClaimIsNeverReadAsWaitingForNothing` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
-| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`. On 800 nodes it was **broken** on 7ddb540, and kept in 47 s on a4fda62 |
+| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, lab. On 800 nodes it was **broken** on 7ddb540 |
 | 26 | One working link joins two sides | `OneLinkJoinsTwoSides`; simulation: `OneLinkIsLeftAsASplitBegins` |
-| 27 | Both sides of a split keep working, and say how much they see | Faults, `AColdStartNeedsAMajority` |
+| 27 | Both sides of an even split answer, a side under 45% refuses reads, and every side takes publishes | `BothSidesAnswerThroughAnEvenSplit`, `EverySideTakesPublishes`, `ASmallSideOfASplitRefusesReads`, lab |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |
 | 29 | A wiped or restored node refills before it answers | Faults, `InterruptedRefill`, `AnOldDiskDoesNotFork` |
-| 30 | A pause of over 10 s ends readiness, also for a read sent during it | `APausedNodeCatchesUpFirst`, probe |
-| 31 | A cold start needs a majority, and both of two | `AColdStartNeedsAMajority`, `AWipedNodeWaitsForItsPeer` |
+| 30 | A pause ends readiness, also for a read sent during it | `APausedNodeCatchesUpFirst`, `APauseGivesNoOldCountAtFullCoverage` |
+| 31 | A cold start needs a majority, and a first start every founder | `AColdStartNeedsAMajority`, `AWipedNodeWaitsForItsPeer`, `AFirstStartNeedsEveryFounder` |
 | 32 | While catching up, publishes have no count, and reads need `stale=true` | `AColdStartNeedsAMajority`, probe |
 | 33 | An open stream holds its events back meanwhile | api: `AStreamHoldsBackWhileCatchingUp`, probe |
 | 34 | `--assume-ready`, or retiring the dead, ends the wait | `AssumeReady`, probe |
@@ -50,7 +52,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 38 | The log and the record files are laid out as written | Probe |
 | 39 | Records and frames are laid out as written | identity: `ARecordIsLaidOutAsDocumented`; wire: `TheLayoutIsAsDocumented` |
 | 40 | An unknown version is refused by name | Probe (log, export); claim, index, wire: their own |
-| 41 | A lost index is rebuilt | Probe |
+| 41 | A lost index is rebuilt | store: `AnUnreadableIndexIsRebuilt`, `AnIndexFromAnotherLogIsRebuilt` |
 | 42 | Subjects and verdicts are normalised, and bodies kept byte for byte | `TextIsNormalised` |
 | 43 | Each limit is inclusive, and the largest legal claim fits | `LimitsAreInclusive`, probe |
 | 44 | A bad request is a problem document that names the field, and changes nothing | `BadRequestsNameTheFieldAndChangeNothing` |
@@ -60,11 +62,11 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 48 | Every `/v1` call needs a token; the open calls show no claim | `EveryCallNeedsAToken` |
 | 49 | A batch answers in order, and one bad item stops no other | `Batch`, probe |
 | 50 | Findings and claims are filtered, ordered and paged as written | `Findings`, `ClaimLists`, probe. Until a4fda62 the manual misstated the order under `agent` and `finding` |
-| 51 | An explanation has witnesses, shared evidence, echoes and rivals | Probe |
+| 51 | An explanation has witnesses, shared evidence, the uncounted, echoes and rivals | api: `Explanations`; store: `EvidenceIsSharedOnASecondObservationAndNotByAnHonestRerun` |
 | 52 | A lineage is folded, and says when it is cut | api: `EachDrawnNodeReachesExactlyItsRootsUnlessCut` |
 | 53 | The feed gives parents first, resumes with no gap, and gives 410 for a lost history | Faults, `Feed` |
 | 54 | A watch tells each finding that stands, rises or falls | `Watch`, `WatchResumesAmongStandingFindings`, probe |
-| 55 | A stream opens with an id, and has a comment every 15 s | Probe |
+| 55 | A stream opens with an id, and has a comment every 15 s | api: `AQuietStreamHasHeartbeatsAndOutlivesEveryDeadline` |
 | 56 | Blocks are imported in any order, with an answer for each line | `ExportAndImport`, probe |
 | 57 | Digests are equal exactly when claims and membership are | `StatusAndDigest`, `RevocationDuringASplit` |
 | 58 | The status, roster, records and metrics have every listed field | Probe |
@@ -76,24 +78,71 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 64 | Commands have their listed flags, `--json` and exit codes | Probe; cmd: `Scripts` |
 | 65 | Commands escape control characters, and warn of a partial view | Probe |
 | 66 | `diff` lists exactly the ids that differ | nodediff: `DifferenceIsExact`, probe |
-| 67 | A restore brings back ids, counts and revocations; a cut export says so | Probe |
+| 67 | A restore brings back ids, counts and revocations; a cut export says so | deploy: `TheOperationsGuide`; client: `ACutExportIsAnError` |
 | 68 | An import reads files as people save them, and names a bad line | `ImportCommand`, probe |
 | 69 | SARIF results are resolved and skipped as written, and count once an agent | `ImportCommand`, probe; sarif: its own |
-| 70 | MCP has six tools, leads with the count, and marks text as untrusted | `MCPCommand`, probe |
+| 70 | MCP has its listed tools, leads with the count, and marks text as untrusted | `MCPCommand`; cmd: `MCPMarksOtherAgentsText` |
 | 71 | MCP refuses recalled facts and unknown parents, and a retry adds nothing | Probe; cmd: `MCPGuards` |
 | 72 | The clients pin `at`, retry, and resume streams | client: `EveryAttemptSendsTheSameClaim`, `StreamResumesAfterItsLastWholeEvent`; python: `PythonPackage` |
 | 73 | The page needs a token for data, keeps text as text, and says what it cannot see | web: `FilesNeedNoTokenAndDataDoes`, `AnAgentsTextStaysText`, `ThePageSaysWhatTheNodeCannotSee` |
-| 74 | A new agent works without a restart; an unknown setting is an error | Probe |
+| 74 | A new agent works without a restart; an unknown setting is an error | identity: `KeyringFollowsItsFolder`; node: `BadSettingsAreRefusedByCause` |
 | 75 | The operations guide works as written, but for SSH and systemd | deploy: `TheOperationsGuide` |
 | 76 | The alerts and the dashboard use metrics that exist | deploy: `EveryMetricThatWeNameIsServed` |
 | 77 | Packages import only in the stated order | root: `PackagesImportOnlyEarlierLayers` |
-| 78 | A node that starts is level with a majority's tree, and joined to it, if that takes under 2 s | `TheRosterChanges`; simulation: `AMajorityIsPreferredForBecomingReady`, `ALateTopIsInTheTreeWhenItFirstAnswers`, `AMinorityWillDoForBecomingReady` |
-| 79 | An overloaded lab answers publishes with 429, serves reads, and takes them again; a cut, a refill or a heal is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `OnlyALateTreeUnderHeavyTrafficIsOverload`, `ReleasingOldClaimsIsNoOverload`; probe |
+| 78 | A new node counts in no fraction until it has been level | `TheFoundersAnswerWhileOthersJoin`, `TheRosterChanges` |
+| 79 | An overloaded lab answers publishes with 429, and serves reads; one frozen node, a pause or distance is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `AnOverloadedLabRefusesWhatItCannotTake`, `OneSlowNodeIsNotTheLabsLag`, `APauseIsNotLag`, `DistanceIsNotLag` |
 | 80 | A peer that never reads costs little memory | mesh: `AFetchEndsThePeersPullOnAnotherLink`, `UnreadAnswersAreBoundedOverAllOfAPeersLinks` |
-| 81 | A backlog crosses the tree without comparing, and no node serves many in a heal | simulation: `ABacklogCrossesTheTreeWithoutComparing`, `AHealSharesOutTheServing` |
+| 81 | No node serves many in a heal | simulation: `ALongHealIsSharedOutAndRefusesNothing`; lab |
 | 82 | Peers use BBR where the kernel has it | mesh: `APeerSocketUsesBBRWhereThereIsAny`; probe |
-| 83 | A kept block does not keep a much larger buffer | mesh: `PaddedWavesAreNotKeptForTheirClaims`, `AReleasedClaimDoesNotKeepItsNeighboursInMemory`; store: `BlocksTakeNoMoreMemoryThanTheirSize` |
+| 83 | A kept block does not keep a much larger buffer | store: `BlocksTakeNoMoreMemoryThanTheirSize` |
 | 84 | Claims that come together share a flush and a second copy, and wait only briefly for it | api: `PublicationsThatComeMeanwhileShareAGroupAndItsFate`, `AStuckGroupHoldsUpTheNextOnlyBriefly` |
 | 85 | An index of another version is rebuilt with the same answers, and two protocols refuse each other by name | Probe, from 38dab9a to 9ba244b |
-| 86 | A peer that stalls a pull, or offers what it never supplies, only delays repair | simulation: `StalledPullsDoNotPutOffRounds`, `OffersThatAreNeverSuppliedHoldNobodyBack` |
+| 86 | A peer that stalls a pull, or supplies nothing, only delays repair | simulation: `APullFromAFrozenPeerIsLeftForAnother`, `APullThatBringsNothingIsLeftForAnother` |
 | 87 | Imports are not refused for overload | Probe |
+| 88 | At full `connected`, an answer reflects every acknowledgement from before `synced_at`, which is at most 5 s old | Faults, expiry, lab, `AHealGivesNoOldCountAtFullCoverage`, `WhatIsKeptFromBeforeTheHorizonIsCovered`. **Broken** for old retractions on 6d66246 |
+| 89 | Every reply has the two headers, and no `reason` has the word `ready` | Faults, `EveryReplySaysWhatItCovers`; api: `ANodeThatCatchesUpSaysWhyWithoutTheWordReady` |
+| 90 | An empty or old disk makes no majority, and nobody ready | `lostdisk_test.go` |
+| 91 | No read is refused on the rest while a tenth is killed or frozen | `TheRestAnswerWhileATenthIsDown`, lab |
+| 92 | One of two nodes goes on when cut off, and no other lone node does | `OneOfTwoNodesGoesOnWhenCutOff`, `ASmallSideOfASplitRefusesReads` |
+| 93 | After `drain`, a wipe or retirement loses nothing | `drain_test.go`, `ExpiryThroughDrains`, `ARetiredNodeHandsOverWhatThePolicyKeeps`. **Broken** with a policy on 3976ed8 and 4720785 |
+| 94 | The one-copy gauge is never 0 while a claim has one disk | `ARetiredNodeHandsOverEverything`, `ASecondCopyIsVoidOnceItsDiskIsWiped` |
+| 95 | A pending claim with two copies survives the loss of one disk | Faults, `APendingClaimHasASecondCopy` |
+| 96 | One agent's streams, reads and 429s are not another's | `fairness_test.go` |
+| 97 | A finding's count is its origins with a standing claim: retractions, voids, runs and own conclusions | Faults, expiry, lab; store: `WhatCounts` |
+| 98 | `retracted`, `standing`, `nodes`, `first_at` and `last_at` are exact | Faults, expiry, lab |
+| 99 | Only one's own statement can be retracted, and a retraction cannot be cited | Faults; api: `OnlyOnesOwnStatementCanBeRetractedAndARetractionCannotBeCited` |
+| 100 | A default time follows the origin's own retraction | api: `ADefaultTimeFollowsTheOriginsOwnClaims` |
+| 101 | A dry run lists what would fall, and changes nothing | store: `ADryRunListsWhatTheRecordThenLowers`; api: `PreviewsChangeNothing` |
+| 102 | Ids alone are no evidence, and a token in a text is refused | api: `EvidenceThatIsOnlyIDsIsNoObservation`, `ATokenInAnyTextIsRefusedAndNotRepeated` |
+| 103 | Subjects that look alike are spelt alike, and an old spelling can be joined | `TextIsNormalised`; claim: `SubjectsThatLookAlikeAreSpeltAlike`, `AFindingCanBeJoinedInItsOldSpelling` |
+| 104 | One bug has one subject, one report counts once, and secrets are masked | `ImportCommand`; sarif: `OneBugHasOneSubject`, `DifferentBugsHaveDifferentSubjects`, `Runs`, `SecretsAreMasked` |
+| 105 | Expiry takes only what the policy lets go: no ancestor, retraction or pinned finding | Expiry, lab; expiry: `TheModelKeepsItsPromises` |
+| 106 | No kept count changes | Expiry, lab. **Broken** on 4720785 |
+| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 6d66246 |
+| 108 | A collection is safe against kills and power cuts | `ExpiryThroughPowerCuts`, `ExpiryThroughAllFaults`; store: `APowerCutInACollectionLosesNoSurvivor` |
+| 109 | No one clock moves a horizon past `--at-least` | `ExpiryWithSkewedClocks` |
+| 110 | What is gone gives 410; cursors and `diff` cross a horizon | Expiry; api: `WhatIsBeforeTheHorizonIsGone`, `PageCursorsCrossAHorizon`; nodediff: `IDsThatOneNodeHasLetExpireAreNoDifference`. **Broken** for `/compare` on 4720785 |
+| 111 | A policy rescues a full disk, and a released store can be collected | `APolicyRescuesALabWhoseDisksAreAllFull`; node: `AReleasedStoreIsCollected` |
+| 112 | Withheld text shows through no interface | api: `NoRouteShowsWithheldText`; cmd: `MCPShowsNoWithheldText`; web: `WithheldTextIsInNoView` |
+| 113 | A runaway agent is slowed and named | `ARunawayAgentIsSlowedAndNamed` |
+| 114 | Search finds every word, in any case, with any filters | api: `SearchAndItsFilters`; web: `SearchFindsWhatAnAnalystRemembers` |
+| 115 | A pager that is killed and moved knows exactly what stands | cmd: `APagerThatIsKilledAndMovedKnowsExactlyWhatStands` |
+| 116 | The API can be served over TLS, and a redirect is an error | `TheAPIOverTLS`, `ARedirectIsAnErrorThatNamesTheNewAddress` |
+| 117 | Every processor gives a signature the same verdict | `EveryVerifierGivesTheSameVerdicts`, `AllFaultsTogether` |
+| 118 | What the release wrote opens with the same claims | node: `AReleasedNodeOpensWithTheSameClaims`, `AReleasedExportRestoresTheSameClaims`; deploy: `TheChangelogUpgradesAReleasedLab` |
+| 119 | No position or reference wraps | store: `PositionsAndReferencesPassTheirOldLimits` |
+
+## Limits that can give a wrong answer or lose a claim
+
+Each documented limit was judged as a possible fault.
+
+| Limit | Judgement |
+| --- | --- |
+| A 202 `local` goes with its disk, and a 201 with both of its disks | The reply says so, and `drain` and the gauge close the gap. Not a fault. |
+| The only founder returns cut off on an old image; a new node that has reached nobody takes a publish | Cannot be told from a healthy lab. No check is possible. |
+| Hearsay republished as an observation counts | Cannot be seen in the graph. `run` and the guards narrow it. |
+| `stale=true` and `--assume-ready` give old counts | Asked for by name. |
+| A finding that has expired whole starts again from 0 | What the policy asks for. |
+| A copy of a `run` counts if its original has gone | **A count that is too high**, for a late copy of any but a finding's four newest runs. It remains, and the checker allows it. |
+| A pending claim's second copy goes with the horizon | Loses only a claim that is older than the lab keeps, and only with its disk. |
+| A long enough split outlasts the 60 s | Costs time. Meanwhile answers say what they cover. |
