@@ -58,6 +58,7 @@ It has no pool, no publishes in flight, no watermarks and no drain. The history 
 | Fault | Fix |
 | --- | --- |
 | Copies whose parents had expired waited in the pool for ever. A restart accepted again a block that had left the pool and expired since. | A collection discards other nodes' old orphans, and compacts the pool first (78eda29). |
+| A node's own expired claim came back from a peer, without its parent, and was pending for ever. | The pool's record says whether a block was published here. Keeping that in memory (f97f64b) lost it at a restart. |
 | A backdated claim was collected while its publish waited for a second copy: 404. | The collector waits for earlier publishes (78eda29). |
 | `drain` exited 0 without a retraction that only that node held, since its peers pull nothing so old. | A handover names such claims (e1ad492). |
 | For the same reason a count was wrong at full `connected`. | A pull that leaves old claims out first takes those that last; see below. |

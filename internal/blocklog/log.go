@@ -136,6 +136,14 @@ func (l *Log) tailAndEnd() (*segment, Position) {
 // then survive the process, but a power cut only after Sync. After an error the
 // log is as it was, though a crash may yet bring some of the records back.
 func (l *Log) Append(records []Record) error {
+	for i := range records {
+		records[i].Stamp = rand.Uint32()
+	}
+	return l.AppendStamped(records)
+}
+
+// AppendStamped is Append with the stamps that the records have.
+func (l *Log) AppendStamped(records []Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.cutTorn(); err != nil {
@@ -153,7 +161,7 @@ func (l *Log) Append(records []Record) error {
 	}
 	for i := range records {
 		r := &records[i]
-		r.Position, r.Stamp = s.From+Position(size)+Position(len(b)), rand.Uint32()
+		r.Position = s.From + Position(size) + Position(len(b))
 		b = appendRecord(b, r)
 	}
 	if len(b) > maxAppend {

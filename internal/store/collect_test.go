@@ -146,14 +146,16 @@ func TestANewPolicyStopsACollection(t *testing.T) {
 
 func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	s, absent, awaited := w.open(disktest.New()), w.observe(1, "absent"), w.observe(1, "awaited")
+	fs := disktest.New()
+	s, absent, awaited := w.open(fs), w.observe(1, "absent"), w.observe(1, "awaited")
 	others, own, retraction := w.relay(1, absent), w.relay(0, absent), w.retract(1, absent)
 	returned := w.relay(0, own) // signed here, and sent by a peer
 	sweep := sweepTo(w.now(), 2)
 	recent := w.derive(1, "recent", absent, awaited)
 	ingest(t, s, awaited, others, own, retraction, recent)
 	_, err := s.Ingest(blocksOf(returned), IngestOptions{Source: 2})
-	must(t, err)
+	must(t, errors.Join(err, s.compactPool(t.Context())))
+	s = w.open(fs.Kill())
 	w.equal("the collection", collect(t, s, sweep), Outcome{Kept: 1, Orphans: 2})
 	_, err = s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
 	must(t, err)

@@ -33,7 +33,7 @@ func (s *Store) discardOrphans(sweep Sweep) (discarded int, err error) {
 	var ids []claim.ID
 	err = s.eachOrphan(func(w *pool.Waiting) error {
 		if w.ID.Clock() < sweep.Horizon && w.Claim.Kind != claim.Retract {
-			if signer, known := s.options.Signers.Signer(w.Claim.Enrolment); known && (signer.Node != sweep.Node || w.Source != 0) {
+			if signer, known := s.options.Signers.Signer(w.Claim.Enrolment); known && (signer.Node != sweep.Node || w.Copy) {
 				ids = append(ids, w.ID)
 			}
 		}

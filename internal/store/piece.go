@@ -16,6 +16,7 @@ type candidate struct {
 	result *Result
 	block  *claim.Block
 	source uint64
+	copy   bool // as in pool.Orphan
 	key    *sig.Verifier
 	hints  []index.Hint // of its id, and then of each parent's
 	tally.Entry

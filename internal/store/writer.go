@@ -89,7 +89,7 @@ func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 		if i+prefetchDistance < len(candidates) {
 			w.prefetch(candidates[i+prefetchDistance])
 		}
-		c.source = o.Source
+		c.source, c.copy = o.Source, o.Source != 0 || o.AnyAge
 		if refused, err := w.refuseExpired(c, &o); err != nil {
 			return err
 		} else if refused {
@@ -265,7 +265,7 @@ func (w *writer) hold(candidates []*candidate) error {
 
 func (c *candidate) orphan(signers Signers) pool.Orphan {
 	signer, _ := signers.Signer(c.Claim.Enrolment) // one that is unknown for now has no origin
-	return pool.Orphan{ID: c.ID, Block: *c.block, Origin: signer.Origin, Source: c.source, Missing: c.result.Missing}
+	return pool.Orphan{ID: c.ID, Block: *c.block, Origin: signer.Origin, Source: c.source, Copy: c.copy, Missing: c.result.Missing}
 }
 
 // release accepts one bounded batch of the blocks whose parent has come. It

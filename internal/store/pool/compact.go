@@ -62,7 +62,7 @@ func (p *Pool) move(slot Slot, seal blocklog.Position) (next Slot, err error) {
 	if len(records) == 0 {
 		return 0, nil
 	}
-	if err := p.log.Append(records); err != nil {
+	if err := p.log.AppendStamped(records); err != nil {
 		return 0, err
 	}
 	p.mu.Lock()

@@ -59,6 +59,8 @@ type Orphan struct {
 	Origin  string
 	Source  uint64     // the caller's, kept in memory alone
 	Missing []claim.ID // ascending
+	// Copy says that it was not published here. It is kept with the block.
+	Copy bool
 	// Err is set to ErrFull if Hold refuses it.
 	Err error
 }
@@ -82,9 +84,11 @@ func (p *Pool) Hold(orphans []Orphan) error {
 	}
 	records := make([]blocklog.Record, len(fresh))
 	for i, o := range fresh {
-		records[i].Block = o.Block
+		if records[i].Block = o.Block; !o.Copy {
+			records[i].Stamp = 1 // a copy has 0
+		}
 	}
-	if err := p.log.Append(records); err != nil {
+	if err := p.log.AppendStamped(records); err != nil {
 		return err
 	}
 	for i, o := range fresh {

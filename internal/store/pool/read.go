@@ -11,6 +11,7 @@ type Waiting struct {
 	Block  claim.Block
 	Claim  claim.Claim
 	Source uint64 // as in Orphan
+	Copy   bool
 }
 
 // Find returns the block with an id, or nil.
@@ -37,7 +38,7 @@ func (p *Pool) Read(reader *blocklog.Reader, slot Slot) (*Waiting, error) {
 	if !ok {
 		return nil, err
 	}
-	w := &Waiting{Block: record.Block, Source: p.entryAt(slot).source}
+	w := &Waiting{Block: record.Block, Source: p.entryAt(slot).source, Copy: record.Stamp == 0}
 	if w.Claim, w.ID, err = claim.DecodeInPlace(record.Payload); err != nil {
 		return nil, damaged(err)
 	}
