@@ -27,13 +27,14 @@ import (
 )
 
 var (
-	binary  = flag.String("echomem", "bin/echomem", "the echomem program")
-	nodes   = flag.Int("nodes", 3, "nodes in the lab")
-	agents  = flag.Int("agents", 4000, "agents in the lab")
-	claims  = flag.Int("claims", 1_000_000, "claims to refill")
-	seed    = flag.Uint64("seed", 1, "seed of the traffic")
-	cores   = flag.String("cores", "1,8", "the refilling node's cores, for each refill")
-	profile = flag.String("profile", "", "write each node's last CPU profile to this folder")
+	binary   = flag.String("echomem", "bin/echomem", "the echomem program")
+	nodes    = flag.Int("nodes", 3, "nodes in the lab")
+	agents   = flag.Int("agents", 4000, "agents in the lab")
+	claims   = flag.Int("claims", 1_000_000, "claims to refill")
+	seed     = flag.Uint64("seed", 1, "seed of the traffic")
+	cores    = flag.String("cores", "1,8", "the refilling node's cores, for each refill")
+	findings = flag.Int("findings", 500, "findings whose counts to check; 0 for 9f18561, which counted no derivations")
+	profile  = flag.String("profile", "", "write each node's last CPU profile to this folder")
 )
 
 // wiped is the node that refills.
@@ -59,7 +60,7 @@ func run() (err error) {
 		return err
 	}
 	opts := load.Defaults()
-	opts.Seed, opts.Preload, opts.Duration = *seed, *claims, 5*time.Second
+	opts.Seed, opts.Preload, opts.Duration, opts.Findings = *seed, *claims, 5*time.Second, *findings
 	if err := underLoad(ctx, lab, opts, "no refill"); err != nil {
 		return err
 	}

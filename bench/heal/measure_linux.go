@@ -25,7 +25,7 @@ func measure(ctx context.Context, all []cluster.Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return eachHalf(all, *seed+500, func(half []cluster.Node, opts load.Options) error {
-			opts.Duration, opts.Settle = lead+*live, 10*time.Minute
+			opts.Duration, opts.Settle, opts.Findings = lead+*live, 10*time.Minute, *findings
 			report, err := load.Run(ctx, half, opts)
 			if err != nil {
 				return err
