@@ -138,7 +138,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2
 	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && !late
 	if m.inTree() {
-		m.tree.Search(settled)
+		m.tree.Search(settled, m.verdict.Connected)
 	}
 	if m.disk.Writable() {
 		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Late: late, Settled: settled})

@@ -61,6 +61,14 @@ func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
 	atMost(t, "p99 to spread", spread, 140*time.Millisecond)
 }
 
+func TestADeepTreeSpreadsAsFastAsAShallowOne(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 250, rate: 100})
+	w.run(5 * time.Second) // until every makeshift uplink is left
+	spread, _ := w.measure(4 * time.Second)
+	atMost(t, "p99 to spread", spread, 165*time.Millisecond)
+}
+
 func TestAWaveIsPassedOnWithoutReadingTheLog(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 21, hosts: 21})

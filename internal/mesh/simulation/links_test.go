@@ -161,3 +161,23 @@ func TestAnUplinkCannotStopAuditsByFeigningAHeal(t *testing.T) {
 	w.all[1].publish()
 	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return n != root }))
 }
+
+// Once most have left, pulls from them bring the rest what the root withholds.
+func TestTheLastChildOfAWithholdingRootLeavesToo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := running(t, setup{nodes: 100, rate: 50, seed: *seedFlag + seed})
+		w.all[0].lie(func(message wire.Message) wire.Message {
+			if stream, ok := message.(*wire.Stream); ok {
+				stream.Blocks = nil
+			}
+			return message
+		})
+		w.within(30*time.Second, "left", func() error { return unless(w.all[0].status().Children == 0 || w.onlyRankOneIsUnder(w.all[0])) })
+	}
+}
+
+// onlyRankOneIsUnder reports whether the root's one child is the node that has no other lower rank to go to.
+func (w *world) onlyRankOneIsUnder(root *node) bool {
+	return root.status().Children == 1 && w.all[1].uplink() == root
+}

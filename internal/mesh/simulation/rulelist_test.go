@@ -34,7 +34,8 @@ var rules = []rule{
 	{"a link skips what it is far behind on", "ASlowChildSkips", "spread/tail.go", "t.head-c.next <= maxBehind", always},
 	{"a wave is passed on from its buffer", "AWaveIsPassedOn", "spread/spread.go", "st.up && len(s.streams) > 1", negated},
 	{"only a wave is passed on", "ABusyLabWakes", "spread/spread.go", "frame.Mark == nil && len", negated},
-	{"waves follow the load", "ALoneClaim", "spread/pace.go", "return max(minWave, maxWave*", "if OFF { return maxWave }; OLD"},
+	{"waves follow the load", "ALoneClaim", "spread/pace.go", "return max(minWave, s.longestWave()*", "if OFF { return maxWave }; OLD"},
+	{"a deeper tree has shorter waves", "ADeepTree", "spread/pace.go", "s.links.Roster().Len() > shallowNodes", negated},
 	{"a burst cuts a wave short", "ABurst", "spread/pace.go", "return min(s.usualWave(),", "if OFF { return s.usualWave() }; OLD"},
 	{"a root's children take turns", "TheRootsChildren", "spread/pace.go", "turn >= minWave", negated},
 	{"claims go up in batches", "ABusyLabWakes", "spread/pace.go", "s.links.Due(st.sentAt+s.usualWave()/pushesPerWave)", always},
@@ -54,6 +55,7 @@ var rules = []rule{
 	{"the share settles", "ALongOverload", "spread/throttle.go", "return max(leastShare,", "if OFF { t.cut = 0 }; OLD"},
 	{"a heal is not lag", "ALongHeal", "protocol/machine.go", "lag, queued = 0, 0", skipped},
 	{"a late node neither audits nor moves", "AnOverloadedLab", "protocol/machine.go", "late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2", "OLD; late = late && !OFF"},
+	{"a stranded node moves to the larger tree", "TheLastChild", "tree/rehome.go", "t.search.outnumberedAt != 0", negated},
 	{"a heal only puts an audit off", "AnUplinkCannotStop", "repair/rounds.go", "!r.putOff && !s.Late", negated},
 
 	{"a second copy is on another host", "EveryNodeGets", "copies/peers.go", "c.manyHosts && o.Host", negated},

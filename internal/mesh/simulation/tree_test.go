@@ -244,8 +244,7 @@ func TestAWithholdingUplinkIsBypassed(t *testing.T) {
 			})
 			w.run(30 * time.Second)
 			spread, _ := w.measureAmong(10*time.Second, func(n *node) bool { return !n.lies })
-			// A root's honest children have passed on its marks, so some are avoided for a minute, and the tree is in pieces.
-			atMost(t, "p99 to spread", spread, []time.Duration{2 * time.Second, 500 * time.Millisecond}[rank])
+			atMost(t, "p99 to spread", spread, 500*time.Millisecond)
 			w.rate = 0
 			w.within(20*time.Second, "agreed", w.agreeAmong(len(w.claims), func(n *node) bool { return !n.lies }))
 			atMost(t, "the liar's children", w.all[rank].status().Children, 1)

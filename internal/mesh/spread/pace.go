@@ -8,6 +8,9 @@ const (
 	minWave      = time.Millisecond
 	maxWave      = 150 * time.Millisecond
 	fullWaveLoad = 20_000
+	// A lab of over shallowNodes has a third level, which adds a hop each way. Its waves last deepWave at most.
+	shallowNodes = 111
+	deepWave     = 125 * time.Millisecond
 	// In a burst a wave leaves once it has about fullWave claims, but no sooner than burstWave. More would save little,
 	// and take longer at every hop.
 	fullWave  = 320
@@ -15,10 +18,10 @@ const (
 	// pushesPerWave limits how often a node passes on its children's claims.
 	pushesPerWave = 5
 
-	// A root sends each child a frame at least every busyBeat while the lab makes over busyRate claims a second, and
-	// else every idleBeat. Other nodes allow beatSlack for its wave to reach them before they send their own, so that
-	// only the children of a silent node, and not its whole subtree, look for another uplink.
-	busyBeat  = 160 * time.Millisecond
+	// A root sends each child a frame within busySlack of the longest wave while the lab makes over busyRate claims a
+	// second, and else every idleBeat. Other nodes allow beatSlack for its wave to reach them before they send their
+	// own, so that only the children of a silent node, and not its whole subtree, look for another uplink.
+	busySlack = 10 * time.Millisecond
 	idleBeat  = 450 * time.Millisecond
 	busyRate  = 50
 	beatSlack = 60 * time.Millisecond
@@ -32,7 +35,14 @@ const (
 // little when nodes are few, for then publishing is most of the cost.
 func (s *Spread) usualWave() time.Duration {
 	load := time.Duration(s.log.rate.perSecond() * s.links.Roster().Len())
-	return max(minWave, maxWave*min(load, fullWaveLoad)/fullWaveLoad)
+	return max(minWave, s.longestWave()*min(load, fullWaveLoad)/fullWaveLoad)
+}
+
+func (s *Spread) longestWave() time.Duration {
+	if s.links.Roster().Len() > shallowNodes {
+		return deepWave
+	}
+	return maxWave
 }
 
 // waveLength is the usual wave, cut short in a burst.
@@ -48,7 +58,7 @@ func (s *Spread) newsGap() time.Duration {
 func (s *Spread) beat(leads bool) time.Duration {
 	beat := idleBeat
 	if s.log.rate.perSecond() > busyRate {
-		beat = busyBeat
+		beat = s.longestWave() + busySlack
 	}
 	if !leads {
 		beat += beatSlack

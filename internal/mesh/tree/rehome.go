@@ -19,12 +19,30 @@ const (
 // farther reports whether a's path is far, and b's much shorter.
 func farther(a, b *links.Link) bool { return a.RoundTrip() > max(farTrip, 4*b.RoundTrip()) }
 
+// noteCovered takes how many nodes this one covers, by any path.
+func (t *Tree) noteCovered(nodes int) {
+	if nodes <= 2*t.members.Len() {
+		t.search.outnumberedAt = 0
+	} else if t.search.outnumberedAt == 0 {
+		t.search.outnumberedAt = t.links.Now()
+	}
+}
+
+// isStranded reports whether most of the nodes that this one covers have for long been outside its tree. So it is for the
+// last children of a root that withholds: pulls bring them everything, late, and no audit finds a claim missing.
+func (t *Tree) isStranded() bool {
+	return t.search.outnumberedAt != 0 && t.links.Now() > t.search.outnumberedAt+links.MaxSilence
+}
+
 // isBetter reports whether l would make a better uplink than the present one.
 //
 // Readiness comes first, and then nearness: each node but the lowest at a site ends up under one at that site, so a
 // claim crosses to the site once. Last comes the place in the heap, which undoes what failures and a ragged start do.
 func (t *Tree) isBetter(l *links.Link) bool {
 	up := t.uplink.link
+	if t.isStranded() {
+		return !t.members.Has(t.roster.RankOf(*l.Peer()))
+	}
 	if !t.search.uplinkReady || farther(up, l) {
 		return true
 	}
@@ -41,7 +59,7 @@ func (t *Tree) isHigher(rank int) bool {
 func (t *Tree) rehome() bool {
 	s, up := &t.search, t.uplink.link
 	far, looks := up.RoundTrip() > farTrip, 1
-	if far {
+	if far || t.isStranded() {
 		looks = farLooks
 	} else if s.uplinkReady && t.roster.RankOf(*up.Peer()) == heapParent(t.roster.Rank) {
 		return false
@@ -50,7 +68,7 @@ func (t *Tree) rehome() bool {
 		s.candidates = t.candidates()
 	}
 	for ; len(s.candidates) > 0 && len(s.joining) < looks; s.candidates = s.candidates[1:] {
-		if rank := s.candidates[0]; !s.uplinkReady || t.members.Has(rank) && (far || t.isHigher(rank)) {
+		if rank := s.candidates[0]; !s.uplinkReady || t.members.Has(rank) != t.isStranded() && (looks > 1 || t.isHigher(rank)) {
 			t.dial(rank)
 		}
 	}

@@ -29,6 +29,8 @@ type search struct {
 	// rehomeAt is when to look for a better uplink, after so many looks that have found none.
 	rehomeAt time.Duration
 	looks    int
+	// outnumberedAt is since when most of the covered nodes have been outside the tree, or 0.
+	outnumberedAt time.Duration
 	// alarmed is set while the uplink is silent.
 	alarmed bool
 	// The uplink's last mark came at heardAt, and promised another frame within beat.
@@ -41,7 +43,8 @@ func (t *Tree) Leads() bool { return t.uplink == nil || t.search.alarmed }
 
 // Search looks for an uplink while there is none or it is silent, and for a better one if the node is settled:
 // ready, and neither late nor in a heal. Whatever is wrong with an uplink, it is kept until another has answered.
-func (t *Tree) Search(settled bool) {
+// Covered is how many nodes this one covers.
+func (t *Tree) Search(settled bool, covered int) {
 	s := &t.search
 	before := len(s.joining)
 	if s.joining = slices.DeleteFunc(s.joining, (*links.Link).Closed); len(s.joining) < before {
@@ -54,7 +57,7 @@ func (t *Tree) Search(settled bool) {
 	if s.alarmed = silent; t.Leads() {
 		t.dialCandidates()
 	} else if t.links.Now() >= s.rehomeAt {
-		if settled && len(s.joining) == 0 && t.rehome() {
+		if t.noteCovered(covered); settled && len(s.joining) == 0 && t.rehome() {
 			s.looks++
 		}
 		s.rehomeAt = t.links.Now() + t.links.Jitter(rehomeAfter<<min(s.looks/2, maxBackoff))
