@@ -19,17 +19,17 @@ The notes of that first day's work were lost, so this page has no figures for de
 
 ## Before and after
 
-Counted by a parser over the state machine's packages, without tests, the wire format or the driver. After is ebb89a6.
+Counted by a parser over the state machine's packages, without tests, the wire format or the driver. After is the commit that last changed this table.
 
 | | 9f18561 | After |
 | --- | --- | --- |
 | Messages | 17 | 15, two of them for expiry |
 | Methods of `Machine` | 171 | 19 |
-| Methods of the largest type | 171 | 42 |
-| Methods in all | 200 | 311 |
-| Constants, without enumerations | 76 | 93 |
-| Lines | 3,392 in one package | 4,880 in 10 |
-| Rules | Never listed; ten known to be needed by no test | 72 listed outside repair, each with a scenario that fails without it |
+| Methods of the largest type | 171 | 46 |
+| Methods in all | 200 | 320 |
+| Constants, without enumerations | 76 | 94 |
+| Lines | 3,392 in one package | 4,963 in ten |
+| Rules | Never listed; ten known to be needed by no test | 107 listed, each with a scenario that fails without it |
 
 So the protocol has fewer messages and much smaller parts, and **as a whole it is larger**. We had aimed for smaller. It now also
 tells old disks, hands over a whole log, sheds load, follows sites and serves expiry, and small accessors between packages add
@@ -41,7 +41,7 @@ methods. We did not count how much of the growth each of those is.
 switches, and runs each rule's scenario with that one thrown. What counts as a rule was our choice: a branch that decides
 something, and not a check of a peer's input or a plain bound.
 
-In the first run 20 of 71 passed without their rule: 17 in the scenario that we had expected to catch them, and 3 had none.
+In the first run, which left out repair's rules, 20 of 71 passed without their rule: 17 in the scenario that we had expected to catch them, and 3 had none.
 That was after we had written a dozen scenarios for the purpose.
 
 | Outcome | Rules |
@@ -52,6 +52,8 @@ That was after we had written a dozen scenarios for the purpose.
 
 One lesson was about the simulation. Its claims cite about one parent each, so a chain of pending claims dies out, and the rule
 that keeps live claims out of a filling node's pool looked useless (104 pooled against 21). With one long chain it was 999.
+
+Three scenarios that failed without their rule only by luck of timing stopped doing so within the hour, and were replaced by direct ones.
 
 ## Faults that the scenarios found afterwards
 
@@ -67,5 +69,9 @@ that keeps live claims out of a filling node's pool looked useless (104 pooled a
 The release never changed a link under pauses of up to 1.5 s. The same workload now changes 26 to 54, and some nodes refuse
 reads in it. That is the price of [leaving a frozen uplink](silent-uplinks.md) within 600 ms, and the test's pauses are now 600 ms.
 
-Under a root that withholds, p99 after 30 s was under 500 ms and can now be 1.1 to 1.7 s. We think that its honest children, which
-passed on its marks, are avoided for a minute too, but did not trace it.
+## A root that withholds
+
+Restored to 100 nodes, the release's test gave a p99 of 1.1 to 1.7 s after 30 s on some seeds, where 500 ms is allowed. We guessed that the root's
+honest children were being avoided too. A trace showed otherwise: most had left by 16 s, and one or two stayed for good. Pulls from those that had
+left brought them everything a second late, so the root held almost nothing that they lacked, and no audit found it out. Auditing the uplink every
+3 s did not help. A node now moves when most of the nodes that it covers have been outside its tree for 5 s, and the test passes on eight seeds.

@@ -18,6 +18,9 @@ p99 in ms over 10 s, simulated, three seeds, with a quarter of 24 nodes or about
 
 The 24 nodes are close to overload in this model. The last row was a trial beside main, dropped as one more rule for 40 ms.
 
+On 800 real nodes (8bb4a76) the p99 was then 261 ms with a tenth killed, 543 frozen and 553 cut off. That is no better than the one earlier run, which had
+no burst in its window, so the real machines have not shown a gain. The worst single nodes had 654 and 706.
+
 ## A ragged start
 
 Nodes start in any order, so many first take a makeshift uplink. They moved after 5 s, and only while not late. On 60 nodes with two

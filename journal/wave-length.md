@@ -44,3 +44,26 @@ cpu-per-claim.md has the turns that the top's children take.
 When each child got a timer of its own, it seemed enough to wake a child that had claims to receive. But a child's own
 claims wait for the next wave to reach its other children. With one subtree publishing they waited 400 ms, for a heartbeat.
 The simulation showed it only through a test of something else; `TestALoneClaimInAQuietLabDoesNotWait` now holds it.
+
+## Again, with cheap signatures
+
+The vector verifier is nearly as cheap in a batch of 20 as of 200, so we expected that a wave could be much shorter for nothing. It cannot quite: what is
+left is a node's wake-up with cold caches, once a wave. `echomem load --nodes 100`, the same code with one constant changed:
+
+| Longest wave | CPU, µs: steady, on a busy Zen 5, in turn | CPU, µs: with bursts, three labs side by side on a Zen 3 | Worst p99 in those, ms |
+| --- | --- | --- | --- |
+| 100 ms | 24.2, 22.5 | 43.2, 40.0 | 918, 664 |
+| **150 ms** | 21.7, 22.5 | 42.5, 38.0 | 2,015, 1,245 |
+| 190 ms; 200 on the Zen 3 | 21.1, 21.4 | 41.6, 37.6 | 1,704, 1,130 |
+
+The three labs overloaded their machine in each burst, so that p99 only compares them. Alone on a quiet machine, a wave of 200 ms had a worst p99 of 242 ms
+and one of 150 had 184. So 100 ms costs about 4%, and 190 saves 2 to 4% for nearly all of the margin under 250 ms. It stays at 150, with two changes:
+
+- **A burst cuts a wave short** (6c4fe4b; its parent has the fixed length), at about 320 claims and no sooner than 60 ms. On 800 real nodes the worst p99 had been
+  206 ms between bursts and 276 in them, on machines that were 17% busy: a wave of 800 claims takes four times as long at every hop. Simulated, a burst's p99 went
+  from 177 to 114 ms. On the real nodes the median node then had 212 in bursts, less than between them, but those beneath two busy machines still had 270 to 288.
+  One pair of runs for its CPU, on a machine that others had overloaded, told us nothing (20.6 µs at a p99 of 3.4 s with it, 22.3 at 467 ms without).
+- **A third level takes 25 ms off.** Between bursts, every one of the 800 nodes had 218 to 231 ms in that second run. Simulated on 250 nodes, 125 ms gives a p99 of 154
+  against 184. By the table it costs about 2%.
+
+Waves that stretch with the lag were tried for [overload](overload.md), and dropped.

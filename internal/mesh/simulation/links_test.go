@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -180,4 +182,43 @@ func TestTheLastChildOfAWithholdingRootLeavesToo(t *testing.T) {
 // onlyRankOneIsUnder reports whether the root's one child is the node that has no other lower rank to go to.
 func (w *world) onlyRankOneIsUnder(root *node) bool {
 	return root.status().Children == 1 && w.all[1].uplink() == root
+}
+
+func TestARevokedChildIsCutOffAtOnce(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 100})
+	root, child := w.all[0], w.all[1]
+	child.pause() // or it would leave by itself
+	_, err := w.registry.Add(w.lab.RevokeNode(child.peer.Name))
+	w.must(err)
+	root.input(func(time.Duration) {})
+	atMost(t, "links", len(root.ends), 0)
+}
+
+func TestANodeThatCannotBeDialledIsPulledFromOnItsOwnLinks(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, noTree: true})
+	n := w.all[1]
+	w.unlisted = map[int]bool{n.rank: true}
+	for range 5 {
+		n.kill()
+		w.batch(n, 10)
+		n.state.Lone = 0 // or it would hand them over
+		n.start()
+		w.within(600*time.Millisecond, "agreed", w.agreeOn(len(w.claims)))
+	}
+}
+
+// A peer's first trusted watermark has come by a long path, and its last untrusted one now comes by a short one.
+func TestAnOlderWatermarkThatLooksNewerTakesNoTrustAway(t *testing.T) {
+	t.Parallel()
+	r := roster.New(newWorld(t, setup{nodes: 2}).registry.View(), "n0000")
+	table, ages, now := coverage.New(time.Hour, r, true), make([]byte, 2), 2*time.Hour
+	for _, age := range []byte{4, 2 | 0x80} {
+		ages[1-r.Rank] = age
+		table.Merge(now, ages, r.OrderOf(r.Keys), false)
+	}
+	if connected := table.Judge(now).Connected; connected != 2 {
+		t.Errorf("%d nodes are connected", connected)
+	}
 }
