@@ -63,6 +63,6 @@ func (r *Run) readClaim(t turn, id, child string) (shown httpapi.Claim, accepted
 func (r *Run) readSubject(t turn, subject string) {
 	var page httpapi.Page
 	e := r.call(t, history.Event{Op: history.Subject, Subject: subject}, "/v1/findings?subject="+url.QueryEscape(subject), &page)
-	e.Findings = page.Findings
+	e.Findings, e.Next = page.Findings, page.Next
 	r.recorder.Record(e)
 }
