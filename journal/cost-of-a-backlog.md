@@ -37,6 +37,20 @@ a second to 316,000 and 328,000, with other changes to the store between.
 **No fold for a round of lists** (708fa92). On 800 real nodes the range tree was 14% of a heal, two thirds of it in folding. We infer that claims which leave the
 pool are the cause: they land in leaves ahead of the pull, which are then hashed before every round. We did not measure this change alone.
 
+## Where it ended
+
+| Run | 9f18561 | Now |
+| --- | --- | --- |
+| A 5-minute split on half a core, one run each, at a load of about 80 (4aa8d31) | 18.3 s | 9.2 s |
+| A refill of 409,000 on one core, thousands a second, in the same conditions | 41, 45 | 100, 103 |
+| On eight cores | 100, 53 | 237, 202 |
+| An hour's split, one run, at a load of 30 to 60 (9e79895) | not run | 92 s |
+| A 7-minute split on a quiet Zen 3, which has no IFMA (708fa92) | not run | 12.1, 13.0, 12.4 s |
+| A refill of 509,000 there, on one core; on eight | not run | 75, 75, 66; 248, 236, 230 |
+
+So in these runs a heal takes half the time that it did, and all three aims are missed. In the hour's split a claim cost 18 µs against the 12.5 allowed. Repair's part
+is about 3.5, against its roofline of 1.2, so closing that gap alone would not meet the aim.
+
 ## Where the time is on eight cores
 
 Timed inside a refill of a million claims that took 3.0 s: the store's `Ingest` 2.4 s, waiting for checks 0.25, waiting for frames 0.22, and between calls 0.08.

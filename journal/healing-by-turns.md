@@ -55,7 +55,7 @@ Two other guesses changed little, and were taken out: leaving a member's few cla
 
 ## Which rules stay
 
-`simulation/rulelist_test.go` switches off each rule of repair, and names a scenario that then fails. At first 24 of 37 had none. We wrote
+`simulation/rulelist_test.go` switches off each rule of repair, and names a scenario that then fails. At first 24 of 37 passed the scenario that we had named. We wrote
 scenarios for most, and deleted three: pulling again at once from a peer that is still filling (the join was quicker without, 14.9 s against 15.7),
 asking the stalest of four random peers, and comparing with a busy neighbour while not ready.
 
@@ -67,4 +67,5 @@ Without the dialled end's pull, four scenarios failed on one seed or another; no
 - The design asked that watermarks pass a backlog, by fetching a live claim's ancestors first. We did not build it. A node stays ready on the
   heal's progress, and its `connected` falls to 1 meanwhile, which is too low but never too high.
 - A node waits for a neighbour that is pulling, and hears of nothing else. So a backlog on one node of 24 took 18 to 36 s to reach all, for 8 s of ingest.
+- A node can begin a backlog from a slow peer, and then keeps to it. We think that this is why one seed of the test of slow pullers takes 33 s, where others take 7 to 15.
 - Turns ignore sites.

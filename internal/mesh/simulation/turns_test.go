@@ -38,7 +38,7 @@ func TestNoNodeServesManyInALargeHeal(t *testing.T) {
 	w := halvesLacking(t, setup{nodes: 120, rate: 10}, missing)
 	sent, received := w.countTraffic(), w.received()
 	w.heal()
-	w.converge(16 * time.Second)
+	w.converge(15 * time.Second)
 	atMost(t, "blocks sent for each missing", float64(mostBlocks(sent))/missing, 3)
 	atMost(t, "blocks received for each gained", received(), 1.1)
 	w.noLapses()
@@ -130,9 +130,9 @@ func TestEmptyNodesFillFromEachOtherAndSpareTheFounders(t *testing.T) {
 		}
 	}
 	w.startAll(time.Second)
-	w.converge(22 * time.Second)
+	w.converge(20 * time.Second)
 	atMost(t, "blocks that went along the tree for each claim", float64(streamed)/claims, 0.3)
-	atMost(t, "blocks sent for each claim", float64(mostBlocks(sent))/claims, 6)
+	atMost(t, "blocks sent for each claim", float64(mostBlocks(sent))/claims, 5)
 	for _, n := range founders {
 		atMost(t, "times that a founder stopped being ready", n.lapses, 0)
 	}
@@ -152,7 +152,7 @@ func TestSlowPullersDoNotKeepAnotherOut(t *testing.T) {
 	}
 	w.run(5 * time.Second)
 	w.all[3].start()
-	w.within(45*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
+	w.within(20*time.Second, "filled", func() error { return unless(len(w.all[3].store.log) == claims) })
 }
 
 func TestAPeerThatDeclinesIsNotAskedWithoutPause(t *testing.T) {
