@@ -85,14 +85,18 @@ meets an older mechanism that took "all that I hold" to be a set that only grows
 | The same, for a finding that the policy pins | It counted 3 for 4 at 5 of 5, for the 14 s that it was watched. | 26b73a5 |
 | `drain` and a finding that is live but not pinned | With `--keep-count 0` it exited 0, and the lab counted 1 for 2. | 26b73a5 |
 | Both, with one witness on each side | The returning node had yet to pull the second witness, so it took its own for lone. The lab counted 1 for 2 at 3 of 3 for 6.3 s, and a drain that took 0.05 s lost the claim for good. | 1913f6e |
+| The same, when the signer's watermark comes through a node that was away with it | Only the signer offers its old witness. The lab counted 1 for 2 at 5 of 5 for 3 s, until the other node had collected. | Not fixed |
 
-Each early fix named the kinds of claim that had been seen to go missing, and the next fault was the next kind. The last fix
+Each early fix named the kinds of claim that had been seen to go missing, and the next fault was the next kind. 1913f6e
 moved the judgement to the side that knows: the returning node offers its old witnesses, and the peer takes those whose
 finding it holds. Its gap had been known, and thought to last an instant. It was the usual case, because a node that returns
-always has more to fetch than its peers do. Every one of these trials gave the right answer after the fixes.
+always has more to fetch than its peers do. All but the last of these trials gave the right answer after the fixes.
+
+The last needs two nodes that were away together for longer than the lab keeps anything. Letting each offer the other's
+witnesses would close it, but would list most of a stale store to every peer that pulls.
 
 The other rule that was proposed is shorter: give no watermark for a peer that was away across the horizon until it has
-collected. It would have mended the counts but not `drain`, which does not wait for a collection.
+collected. It would have mended the counts, the last too, but not `drain`, which does not wait for a collection.
 
 ### Tests that went with their mechanism
 
@@ -105,10 +109,11 @@ they were ported to the new simulation and run.
 | A late root, majorities of each size, a wiped node's refill, one pause, a kill in catching up, imported claims | Passed, and are back (278c79f) |
 | A root that reports gaps and never answers a comparison must not stop its children agreeing | Failed on 3 seeds of 3. Fixed in 9e79895 and ebb89a6, and back. |
 | After a ragged cold start, the first claim spreads within 30 ms | 21 to 28 starts of 200 took longer. Fixed in 846a6cc, and back. |
-| A root that withholds claims is bypassed, with a p99 of 500 ms | 1.2 s on one seed of three. Not fixed: the test now allows 2 s. |
+| A root that withholds claims is bypassed, with a p99 of 500 ms | 1.2 s on one seed of three. The limit was first raised to 2 s; then the cause was fixed in f7f5b9e, and it is back. |
 | A flapping link changes no uplink | 26 to 54 changes. This is the price of leaving a silent uplink within 600 ms, and was accepted. |
 
-Next time, port a test before deleting the code under it.
+Next time, port a test before deleting the code under it. Four limits of new scenarios were also raised to fit an unlucky
+seed, and were put back (e202337).
 
 ### Shape
 

@@ -92,6 +92,13 @@ func (r *run) judge(a Agreement, stored int, unseen map[*member]*traffic.Claim) 
 	}
 }
 
+// judgeGone takes a 410 for a fault unless the lab lets claims expire.
+func (r *run) judgeGone(a Agreement) {
+	if first := r.firstGone.Load(); first != nil && !a.expiring {
+		r.faults.add("no node has a horizon, yet a valid request was refused by %s", *first)
+	}
+}
+
 // checkFindings holds the busiest findings, and as many random ones, against
 // the generator's tallies, each on another node. It returns how many it checked.
 func (r *run) checkFindings(ctx context.Context, a Agreement) int {

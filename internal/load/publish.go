@@ -118,13 +118,15 @@ func (r *run) refused(c *traffic.Claim, err error, answered time.Time) {
 }
 
 // failure names a failed call. A valid request may go unanswered, or be refused
-// for load, state, space or age; any other refusal is a fault.
+// for load, state or space, or for age in a lab with a horizon; any other refusal is a fault.
 func (r *run) failure(node *member, err error) string {
 	code := client.StatusCode(err)
 	switch code {
 	case 0:
 		return unanswered
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusInsufficientStorage, http.StatusGone:
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusInsufficientStorage:
+	case http.StatusGone:
+		r.firstGone.CompareAndSwap(nil, new(fmt.Sprintf("%s: %v", node.Name, err)))
 	default:
 		r.faults.add("%s refused a valid request: %v", node.Name, err)
 	}

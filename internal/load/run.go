@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -129,6 +130,7 @@ type run struct {
 	answered  time.Duration // when the last publish was
 	ledger    *ledger
 	faults    faults
+	firstGone atomic.Pointer[string] // the first 410
 }
 
 // Run loads the lab and reports. The error is for a run that could not be
@@ -159,6 +161,7 @@ func Run(ctx context.Context, nodes []cluster.Node, opts Options) (*Report, erro
 	agreement := r.awaitAgreement(ctx)
 	closeFeeds()
 	findings := r.checkFindings(ctx, agreement)
+	r.judgeGone(agreement)
 	r.meterIdle(ctx)
 	if err := ctx.Err(); err != nil {
 		return nil, err
