@@ -129,6 +129,7 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 		select {
 		case <-view.Stale():
 		case <-s.Released():
+			m.input(m.machine.Released)
 		case <-m.ctx.Done():
 			return
 		}

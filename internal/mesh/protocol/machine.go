@@ -258,6 +258,12 @@ func (m *Machine) Finish(now time.Duration, j *links.Job) {
 	m.links.Finish(j)
 }
 
+// Released reports that the pool is releasing claims in bulk. That is a backlog, as in a heal, and no sign of overload.
+func (m *Machine) Released(now time.Duration) {
+	m.observe(now)
+	host{m}.Progressed()
+}
+
 // Confirm is copies.Confirm. Done runs within a later input, or this one.
 func (m *Machine) Confirm(now time.Duration, ids []claim.ID, done func()) *copies.Request {
 	m.observe(now)

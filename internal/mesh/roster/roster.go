@@ -45,6 +45,16 @@ func Key(n identity.Node) uint64 { return binary.BigEndian.Uint64(n.Rank[:]) }
 // Len returns the number of nodes.
 func (r *Roster) Len() int { return len(r.Nodes) }
 
+// Joining returns the number of nodes that have yet to be level for the first time.
+func (r *Roster) Joining() (n int) {
+	for i := range r.Nodes {
+		if r.Nodes[i].Joining {
+			n++
+		}
+	}
+	return n
+}
+
 // Alone reports whether the roster has no other node.
 func (r *Roster) Alone() bool { return r.Len() == 0 || r.Len() == 1 && r.Rank == 0 }
 

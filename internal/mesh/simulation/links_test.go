@@ -222,3 +222,28 @@ func TestAnOlderWatermarkThatLooksNewerTakesNoTrustAway(t *testing.T) {
 		t.Errorf("%d nodes are connected", connected)
 	}
 }
+
+func TestFoundersKeepTheirUplinksWhileOthersJoin(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 10, rate: 20, newcomer: func(rank int) bool { return rank < 7 }})
+	each(w.all[7:], (*node).start)
+	w.within(5*time.Second, "ready", w.allReady)
+	w.run(2 * time.Second)
+	w.startAll(time.Second)
+	w.run(7 * time.Second)
+	for _, n := range w.all[8:] {
+		if up := n.uplink(); up == nil || w.newcomer(up.rank) {
+			t.Errorf("rank %d has left its founder", n.rank)
+		}
+	}
+}
+
+func TestABulkReleaseIsNotLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 100})
+	w.all[0].perBlock = 100 * time.Microsecond
+	w.batch(w.all[1], 20_000)
+	w.all[1].input(w.all[1].machine.Released)
+	w.run(8 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
+}

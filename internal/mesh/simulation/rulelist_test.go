@@ -23,6 +23,8 @@ var rules = []rule{
 	{"dials overlap", "AFrozenUplink", "tree/search.go", "t.links.Due(s.nextDial)", "(!OFF || len(s.joining) == 0) && OLD"},
 	{"a new search is brisk", "NodesThatAnswer", "tree/search.go", "s.began = t.links.Now()", skipped},
 	{"a makeshift uplink is left", "RaggedStart", "tree/search.go", "len(s.joining) == 0 && t.rehome()", negated},
+	{"no node moves while others join", "FoundersKeep", "tree/search.go", "t.links.Now() >= t.stayUntil", always},
+	{"a bulk release is not lag", "ABulkRelease", "protocol/machine.go", "host{m}.Progressed()", skipped},
 	{"a near uplink is preferred", "AClaimCrosses", "tree/rehome.go", "a.RoundTrip() > max(farTrip", negated},
 	{"no ready node goes beneath one that is not", "AWipedRoot", "tree/search.go", "ready && !l.Hello().Ready", negated},
 	{"children are bounded", "NoNodeTakesTooMany", "tree/tree.go", "len(t.children) > maxChildren", negated},

@@ -11,6 +11,9 @@ const (
 	// with every other look, maxBackoff times.
 	rehomeAfter = time.Second
 	maxBackoff  = 6
+	// No node moves for stayAfterJoin once a newcomer has come or got level. The better uplink is likely to be one of
+	// those, and they are busy filling each other.
+	stayAfterJoin = 10 * time.Second
 	// A path is far if its round trip is over farTrip. A node under a far uplink tries farLooks others in each look.
 	farTrip  = 5 * time.Millisecond
 	farLooks = 4

@@ -57,7 +57,7 @@ func (t *Tree) Search(settled bool, covered int) {
 	if s.alarmed = silent; t.Leads() {
 		t.dialCandidates()
 	} else if t.links.Now() >= s.rehomeAt {
-		if t.noteCovered(covered); settled && len(s.joining) == 0 && t.rehome() {
+		if t.noteCovered(covered); settled && t.links.Now() >= t.stayUntil && len(s.joining) == 0 && t.rehome() {
 			s.looks++
 		}
 		s.rehomeAt = t.links.Now() + t.links.Jitter(rehomeAfter<<min(s.looks/2, maxBackoff))

@@ -7,6 +7,7 @@ package tree
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
@@ -36,6 +37,8 @@ type Tree struct {
 	children []*neighbour
 	search   search
 	changes  uint64
+	// stayUntil is when the node may next leave a working uplink.
+	stayUntil time.Duration
 
 	// subtree and members are this node's subtree and its whole tree. stale is set when they need counting again.
 	subtree, members roster.Set
@@ -48,6 +51,9 @@ func New(t *links.Table) *Tree { return &Tree{links: t, roster: t.Roster(), stal
 // Follow moves to the links' roster.
 func (t *Tree) Follow() {
 	r := t.links.Roster()
+	if r.Joining() != t.roster.Joining() {
+		t.stayUntil = t.links.Now() + stayAfterJoin
+	}
 	order := r.OrderOf(t.roster.Keys)
 	t.roster, t.members, t.stale, t.search.candidates = r, r.Read(t.members, order), true, nil
 	if t.uplink != nil {
