@@ -19,7 +19,7 @@ The notes of that first day's work were lost, so this page has no figures for de
 
 ## Before and after
 
-Counted by a parser over the state machine's packages, without tests, the wire format or the driver. After is the commit that last changed this table.
+Counted by a parser over the state machine's packages, without tests, the wire format or the driver. After is c18ec71.
 
 | | 9f18561 | After |
 | --- | --- | --- |

@@ -40,3 +40,11 @@ Stretching gained 3 to 5% of the rate, and was dropped. Refusing sooner gained n
 1,622, and 90% at 1,884 with stretching. The goal is 150 ms (846a6cc).
 
 The slow part has earned its place: without it the simulated lab at four times its capacity never catches up.
+
+## Where it ended
+
+Three runs of `bench/peers/overload.sh` at c18ec71, side by side on two Zen 3 cores each, stored 99%, 99% and 95% of best rates of about 1,100. Their worst p99 was
+1,376, 1,704 and **8,913 ms**. So the rate holds, and one run in three missed the 2 s by far. We kept no logs of it. Two things are worth a look first: the lag is a median,
+so one starved subtree does not move it; and a pull that is taken for a backlog switches refusals off.
+
+A node that released 20,000 orphans at once made a lab of two refuse a publish. That is a backlog too, and now counts as a heal.

@@ -21,7 +21,7 @@ claims a second one at a time: a wake-up, one signature, one append, one flush a
 
 | Option | Outcome |
 | --- | --- |
-| **Pass on only waves** (4509d7e) | Each publish at the root sends one child its log early, and that child passed every such frame to all its own. That is 13 more wake-ups a second for nine leaves, beside their 7 waves. |
+| **Pass on only waves** (4509d7e) | Each publish at the root sends one child its log early, and that child passed every such frame to all its own. That is 13 more wake-ups a second for nine leaves, beside their 7 waves. We expected 1 µs from it. Side by side it gave 41.7 against 41.1 and 33.5 against 34.3, which is within the noise. |
 | **Ask a sibling, when the uplink is on the same host** (105d701) | Both holders send the claim up. With a random holder the root received 1.34 to 1.39 blocks for each, where half the leaves share their uplink's host; now the worst node gets 1.04 to 1.06 (simulated). |
 | One holder for the whole lab, so that flushes and signatures come in batches | A fan-out of 100 gives the upper bound: 29.0 µs against 31.2, single runs, before the first row's gain. Its root took 640 µs a claim and sends 750 Mbit/s. Confirming at the root without the fan-out was not built: it would gain perhaps 5% on 100 nodes, a tenth of that on 800, and one freeze would stall every publish. |
 | A holder waits 10 ms to share a flush | Not built. On paper it saves 0.4 µs, and takes most of the 25 ms allowed for a 201. |

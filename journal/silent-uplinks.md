@@ -53,3 +53,8 @@ now mostly at the publisher's own site, on another host. None of this was measur
 
 On 800 nodes the depth was 5 to 9, and the oldest watermark 2.0 to 3.2 s of the 4.75 allowed. Moving on to a much lower rank of the same level took a hop
 or two off most trees, but left the deepest as it was and p99 no better (260 to 394 ms against 234 to 343), so it was dropped.
+
+## Moving too soon
+
+The quicker first look had a cost. While 95 nodes joined five on a saturated machine, a founder moved from its founder to a starved newcomer of lower rank, and then refused reads for 20 s.
+No node now moves for 10 s after a newcomer appears or first gets level. That is tested in the simulation only.

@@ -57,12 +57,14 @@ left is a node's wake-up with cold caches, once a wave. `echomem load --nodes 10
 | 190 ms; 200 on the Zen 3 | 21.1, 21.4 | 41.6, 37.6 | 1,704, 1,130 |
 
 The three labs overloaded their machine in each burst, so that p99 only compares them. Alone on a quiet machine, a wave of 200 ms had a worst p99 of 242 ms
-and one of 150 had 184. So 100 ms costs about 4%, and 190 saves 2 to 4% for nearly all of the margin under 250 ms. It stays at 150, with two changes:
+and one of 150 had 184. Steady and side by side on the Zen 3 (c18ec71), 100, 150 and 190 ms cost 43.2, 41.7 and 40.9 µs, and then 34.8, 33.5 and 33.4.
+So 100 ms costs about 4%, and 190 saves up to 5% for nearly all of the margin under 250 ms. It stays at 150, with two changes:
 
 - **A burst cuts a wave short** (6c4fe4b; its parent has the fixed length), at about 320 claims and no sooner than 60 ms. On 800 real nodes the worst p99 had been
   206 ms between bursts and 276 in them, on machines that were 17% busy: a wave of 800 claims takes four times as long at every hop. Simulated, a burst's p99 went
   from 177 to 114 ms. On the real nodes the median node then had 212 in bursts, less than between them, but those beneath two busy machines still had 270 to 288.
-  One pair of runs for its CPU, on a machine that others had overloaded, told us nothing (20.6 µs at a p99 of 3.4 s with it, 22.3 at 467 ms without).
+  On 100 nodes and a quiet Zen 3, in turn, it gave 31.1 and 31.0 µs at a worst p99 of 207 and 195 ms, against 31.3 and 31.8 at 231 and 225 without. We had expected it to cost 1%.
+  One earlier pair, on an overloaded machine, went the other way (a p99 of 3.4 s with it, 467 ms without).
 - **A third level takes 25 ms off.** Between bursts, every one of the 800 nodes had 218 to 231 ms in that second run. Simulated on 250 nodes, 125 ms gives a p99 of 154
   against 184. By the table it costs about 2%.
 
