@@ -47,7 +47,7 @@ var plantedBugs = []struct {
 		File: "internal/store/standing/reckoning.go", Old: "case c.Run == 0:", New: "case c.Run == 0 || PLANTED:"}},
 	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/store/standing/reckoning.go", Old: "o.retraction = retraction", New: "if PLANTED { return }; o.retraction = retraction"}},
-	{"watch-tells-no-fall", checker.Falls, "no-fault", lab.Edit{
+	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
@@ -67,6 +67,12 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	"no-fault": func(t *testing.T, plan lab.Plan) *recorded {
 		run := record(t, lab.Up(t, plan))
 		time.Sleep(6 * time.Second)
+		return run
+	},
+	// A finding falls about once in 600 claims, so the usual load can bring none.
+	"many-falls": func(t *testing.T, plan lab.Plan) *recorded {
+		run := recordAt(t, lab.Up(t, plan), 1000)
+		time.Sleep(12 * time.Second)
 		return run
 	},
 	"split": func(t *testing.T, plan lab.Plan) *recorded {
