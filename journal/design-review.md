@@ -85,18 +85,20 @@ meets an older mechanism that took "all that I hold" to be a set that only grows
 | The same, for a finding that the policy pins | It counted 3 for 4 at 5 of 5, for the 14 s that it was watched. | 26b73a5 |
 | `drain` and a finding that is live but not pinned | With `--keep-count 0` it exited 0, and the lab counted 1 for 2. | 26b73a5 |
 | Both, with one witness on each side | The returning node had yet to pull the second witness, so it took its own for lone. The lab counted 1 for 2 at 3 of 3 for 6.3 s, and a drain that took 0.05 s lost the claim for good. | 1913f6e |
-| The same, when the signer's watermark comes through a node that was away with it | Only the signer offers its old witness. The lab counted 1 for 2 at 5 of 5 for 3 s, until the other node had collected. | Not fixed |
+| The same, when the signer's watermark comes through a node that was away with it | Only the signer offers its old witness. The lab counted 1 for 2 at 5 of 5 for 3 s, until the other node had collected. | Offers for every node that was away |
 
 Each early fix named the kinds of claim that had been seen to go missing, and the next fault was the next kind. 1913f6e
 moved the judgement to the side that knows: the returning node offers its old witnesses, and the peer takes those whose
 finding it holds. Its gap had been known, and thought to last an instant. It was the usual case, because a node that returns
-always has more to fetch than its peers do. All but the last of these trials gave the right answer after the fixes.
+always has more to fetch than its peers do. Every one of these trials gave the right answer after the fixes.
 
-The last needs two nodes that were away together for longer than the lab keeps anything. Letting each offer the other's
-witnesses would close it, but would list most of a stale store to every peer that pulls.
+The last needs two nodes that were away together for longer than the lab keeps anything. Letting each offer every witness
+would list most of a stale store to every peer that pulls. So the puller names the nodes that it has covered since its floor,
+and is offered the witnesses of the others. Its test failed 3 times of 3 before, and passed 3 of 3 after.
 
 The other rule that was proposed is shorter: give no watermark for a peer that was away across the horizon until it has
-collected. It would have mended the counts, the last too, but not `drain`, which does not wait for a collection.
+collected. It would have mended the counts but not `drain`, which does not wait for a collection. And after a restart of the
+whole lab, every peer looks like such a one, though none collects until it is ready.
 
 ### Tests that went with their mechanism
 

@@ -135,3 +135,35 @@ func TestWhatIsKeptFromBeforeTheHorizonIsCovered(t *testing.T) {
 	same(t, "the count", a.finding(mistake.Finding).Count, 1)
 	same(t, "the count of the pinned finding", a.finding(confirmed.Finding).Count, 2)
 }
+
+// A node's lone observation has its second witness on the other side, and its watermark comes back only through the node that was away with it.
+func TestAWitnessFromBeforeTheHorizonComesWithItsNodesWatermark(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 5})
+	const kept = 20_000 // a backlog, so that the returning node has yet to fetch the second witness
+	l.Retain(history.Policy{Claims: kept, Step: time.Second, KeepCount: 2}, 0)
+	l.AwaitAgreed(l.All()...)
+	l.Stop(0, 1, 2)
+	first, left := agentOf(t, l, 4, 0).publishAs(httpapi.Stored, observation("one on each side")), history.Now()
+	l.Stop(3, 4)
+	l.Start(0, 1, 2)
+	l.AwaitReady(0, 1, 2)
+	a := agentOf(t, l, 0, 0)
+	a.observeMany("backlog", kept)
+	eventually(t, "the horizon to pass", func() bool {
+		a.observeMany(history.Now().String(), 500)
+		a.publish(observation("one on each side"))
+		return min(l.Status(0).Horizon, l.Status(1).Horizon, l.Status(2).Horizon) > left.Add(time.Second).String()
+	})
+	l.AwaitAgreed(0, 1, 2)
+	l.Pause(0, 1, 2)
+	l.Start(3, 4)
+	l.Await("meeting", func(s httpapi.Status) bool { return s.Connected == 2 }, 3)
+	l.Kill(4)
+	l.Resume(0, 1, 2)
+	// On a slow machine the watermark may be too old by now. The other node's must then do.
+	for deadline := time.Now().Add(lab.Patience); l.Status(0).Connected < 4 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	same(t, "the count", a.finding(first.Finding).Count, 2)
+}

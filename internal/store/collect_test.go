@@ -229,6 +229,7 @@ func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
 		w.equal(what, found, wanted)
 	}
 	finds("in a store that is filling", Lasting{}, retraction)
+	finds("there, with a node away", Lasting{Away: func(node string) bool { return node == "node-1" }}, pinned[0], witness, retraction)
 	must(t, s.Close())
 	s = w.open(fs)
 	finds("for a peer that was away", Lasting{}, append(pinned, witness, retraction)...)

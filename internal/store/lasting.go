@@ -26,13 +26,16 @@ type Lasting struct {
 	KeepCount int
 	// Late leaves out all that have not come lately, for a peer that has covered this node since its floor.
 	Late bool
-	// Own leaves out all that were not signed on Node, which is this one. So does a store that is filling.
+	// Own leaves out all that the peer may be taken to have had: those signed neither on Node, which is this one,
+	// nor on one that is Away. So does a store that is filling.
 	Own  bool
 	Node string
+	// Away, if set, reports whether the peer has not covered a node since its floor.
+	Away func(node string) bool
 	// From is the seq that the search has got to.
 	From uint64
-	// Offers is, after each NextLasting, the claims signed on Node that it passed over, and that add a witness to
-	// their finding. This store may not know yet that the finding has gone on; the peer does.
+	// Offers is, after each NextLasting, the claims of Node and of those Away that it passed over, and that add a
+	// witness to their finding. This store may not know yet that the finding has gone on; the peer does.
 	Offers []expiry.Offer
 }
 
@@ -86,14 +89,15 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier {
 				return true
 			}
-			own := v.Census().Node(r.Signer) == l.Node
-			if !own && (l.Own || came.filling) {
+			node := v.Census().Node(r.Signer)
+			unseen := node == l.Node || l.Away != nil && l.Away(node)
+			if !unseen && (l.Own || came.filling) {
 				return true
 			}
 			judged++
 			var lasts, witness bool
 			var held ledger.Held
-			if lasts, witness, err = v.lasts(r, l); err != nil || !lasts && (!own || !witness) {
+			if lasts, witness, err = v.lasts(r, l); err != nil || !lasts && (!unseen || !witness) {
 				return err == nil
 			}
 			switch held, err = reader.Load(r.Seq); {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
@@ -81,9 +82,9 @@ func (r *Repair) fetchAncestors(s *session) bool {
 	case o.below != claim.ID{}:
 		r.askForRetractions(s)
 	case o.listing != 0:
-		late := r.host.ClockAt(r.host.Watermark(s.link.Peer())) >= o.listing
+		late := r.coveredSince(s.link.Peer(), o.listing)
 		o.tracing, p.asked, p.waitingSince = []claim.ID{}, true, r.links.Now()
-		r.links.Send(s.link, &wire.Trace{Before: o.listing, Position: o.position, Late: late}, nil)
+		r.links.Send(s.link, &wire.Trace{Before: o.listing, Position: o.position, Late: late, Covered: r.allCoveredSince(o.listing)}, nil)
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
 		return false
 	case p.expected > 0:
@@ -106,6 +107,32 @@ func (r *Repair) fetchAncestors(s *session) bool {
 	return true
 }
 
+func (r *Repair) coveredSince(node *identity.Node, clock uint64) bool {
+	return r.host.ClockAt(r.host.Watermark(node)) >= clock
+}
+
+// allCoveredSince returns the keys of the nodes whose old claims this one has had, itself included.
+func (r *Repair) allCoveredSince(clock uint64) (keys []uint64) {
+	all := r.links.Roster()
+	for rank := range all.Nodes {
+		if rank == all.Rank || r.coveredSince(&all.Nodes[rank], clock) {
+			keys = append(keys, all.Keys[rank])
+		}
+	}
+	return keys
+}
+
+// awayFrom returns the test for the other nodes. This node's marks may carry their watermarks, so it must offer their old claims as it does its own.
+func (r *Repair) awayFrom(covered []uint64) func(node string) bool {
+	all, names := r.links.Roster(), map[string]bool{}
+	for _, key := range covered {
+		if rank, found := slices.BinarySearch(all.Keys, key); found {
+			names[all.Nodes[rank].Name] = true
+		}
+	}
+	return func(node string) bool { return !names[node] }
+}
+
 func (r *Repair) askForRetractions(s *session) {
 	p, trace := s.pull, &wire.Trace{From: []claim.ID{s.pull.old.below}, Retractions: true}
 	r.work(s, func() (err error) { _, trace.Digest, err = r.store.Retractions(trace.From[0], 0); return err }, func() {
@@ -126,7 +153,10 @@ func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
 	answer := new(wire.Traced)
 	var err error
 	policy, _ := r.links.Registry.View().Retention()
-	lasting := store.Lasting{Before: msg.Before, KeepCount: int(policy.KeepCount), Late: msg.Late, Node: r.links.Roster().Self.Name, From: msg.Position}
+	lasting := store.Lasting{
+		Before: msg.Before, KeepCount: int(policy.KeepCount), Late: msg.Late, From: msg.Position,
+		Node: r.links.Roster().Self.Name, Away: r.awayFrom(msg.Covered),
+	}
 	r.links.WorkFor(s.link, func() {
 		switch {
 		case msg.Retractions:

@@ -16,12 +16,14 @@ type Expiry struct {
 
 // Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
 // With Retractions, it asks instead for the retractions below its one id, unless the receiver's have this Digest too.
-// With Before, it asks for the next part of a store.Lasting, from Position on.
+// With Before, it asks for the next part of a store.Lasting, from Position on. Covered is the roster keys of the sender
+// and of the nodes that it has covered since then.
 type Trace struct {
 	From              []claim.ID
 	Retractions, Late bool
 	Digest            uint64
 	Before, Position  uint64
+	Covered           []uint64
 }
 
 // Traced answers Trace with the first so many that the sender holds, and the ids or the position from which it would go on.
@@ -41,6 +43,7 @@ func (m *Trace) fields(c *codec) {
 	c.uint64(&m.Digest)
 	c.number(&m.Before)
 	c.uint64(&m.Position)
+	list(c, &m.Covered, 8, (*codec).uint64)
 }
 
 func (m *Traced) fields(c *codec) {
