@@ -99,7 +99,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 85 | An index of another version is rebuilt with the same answers, and two protocols refuse each other by name | Probe, from 38dab9a to 9ba244b |
 | 86 | A peer that stalls a pull, or supplies nothing, only delays repair | simulation: `APullFromAFrozenPeerIsLeftForAnother`, `APullThatBringsNothingIsLeftForAnother` |
 | 87 | Imports are not refused for overload | Probe |
-| 88 | At full `connected`, an answer reflects every acknowledgement from before `synced_at`, which is at most 5 s old | Faults, expiry, lab, `AHealGivesNoOldCountAtFullCoverage`, `WhatIsKeptFromBeforeTheHorizonIsCovered`. **Broken** for old retractions on 6d66246 |
+| 88 | At full `connected`, an answer reflects every acknowledgement from before `synced_at`, which is at most 5 s old | Faults, expiry, lab, `AHealGivesNoOldCountAtFullCoverage`, `WhatIsKeptFromBeforeTheHorizonIsCovered`. **Broken** for old retractions on 148c991 |
 | 89 | Every reply has the two headers, and no `reason` has the word `ready` | Faults, `EveryReplySaysWhatItCovers`; api: `ANodeThatCatchesUpSaysWhyWithoutTheWordReady` |
 | 90 | An empty or old disk makes no majority, and nobody ready | `lostdisk_test.go` |
 | 91 | No read is refused on the rest while a tenth is killed or frozen | `TheRestAnswerWhileATenthIsDown`, lab |
@@ -118,7 +118,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 104 | One bug has one subject, one report counts once, and secrets are masked | `ImportCommand`; sarif: `OneBugHasOneSubject`, `DifferentBugsHaveDifferentSubjects`, `Runs`, `SecretsAreMasked` |
 | 105 | Expiry takes only what the policy lets go: no ancestor, retraction or pinned finding | Expiry, lab; expiry: `TheModelKeepsItsPromises` |
 | 106 | No kept count changes | Expiry, lab. **Broken** on 4720785 |
-| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 6d66246 |
+| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 148c991, and for 2 claims on 89595a9 |
 | 108 | A collection is safe against kills and power cuts | `ExpiryThroughPowerCuts`, `ExpiryThroughAllFaults`; store: `APowerCutInACollectionLosesNoSurvivor` |
 | 109 | No one clock moves a horizon past `--at-least` | `ExpiryWithSkewedClocks` |
 | 110 | What is gone gives 410; cursors and `diff` cross a horizon | Expiry; api: `WhatIsBeforeTheHorizonIsGone`, `PageCursorsCrossAHorizon`; nodediff: `IDsThatOneNodeHasLetExpireAreNoDifference`. **Broken** for `/compare` on 4720785 |
