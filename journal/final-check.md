@@ -6,11 +6,67 @@ The protocol changed until the end, and its authors' tests share their blind spo
 checked it from the documents and `test/`. Of the product's code it read only tests. This was done twice, by separate models,
 because the heal, the cold start, overload and the index were rebuilt after the first time.
 
-**Everything here ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. No power
+**Those two checks ran on one machine**, with 32 vCPUs, stores on tmpfs, and nodes as processes on loopback addresses. No power
 was cut, and a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what ran on separate machines.
 [promise-list.md](promise-list.md) lists each promise, and what held it.
 
-## The final code (a4fda62)
+## After the mesh and the store were rebuilt, with expiry
+
+A model that wrote no product code ran the fault tests on fresh seeds as the code moved, mostly on virtual machines of 8 cores, and
+[the whole lab](real-machines.md#the-rebuilt-mesh-with-expiry-3976ed8-e2d565a-89595a9) three times. It read the product only to explain a failure.
+Without a policy of retention, no history broke a promise. **Every wrong answer and loss was in expiry.**
+
+| Found on | By | Fault | Outcome |
+| --- | --- | --- | --- |
+| 91b261c | 24 nodes on four machines | Second copies of expired claims stayed in pools, and were accepted again | Fixed, 78eda29 |
+| 3976ed8 | A reviewer, and then the new `TestExpiryThroughDrains` | `drain` succeeded, and 13 retractions older than the others' horizon were lost | Fixed, e1ad492 |
+| eb03b81, 9dc8417 | `TestExpiryThroughAllFaults`, seed 6301 | An expired 201 came back as its own node's pending claim | Fixed, 43346fc |
+| 148c991 | `TestExpiryThroughDrains`, 64601 and 64611 | A count too high at full `connected`, for 0.9 s: an old retraction had not come | Fixed, f97f64b and 26b73a5 |
+| 148c991 | `TestExpiryThroughDrains`, 64612 | A claim that left the pool late went round again | Fixed, f97f64b |
+| 4720785 | `TestExpiryThroughDrains`, 65611 | A kept finding ended at 0 for 1: its ancestors came back, and not its witness | Fixed, 656b253 |
+| 4720785 | `TestExpiryThroughSplits`, 65601 | 404 for 410, in a read that raced a collection | Fixed, 656b253 |
+| 001d0b0 | `TestExpiryThroughAllFaults`, 6301 | No node collected for a minute: dear pulls counted as a heal, and a heal put off collecting | Fixed, 7924c9d |
+| 89595a9, fb118f2 | The same, 7104 and 7106 | Nodes stayed `catching_up` for over a minute under load, behind the others' horizon | **Open** |
+| 89595a9, fb118f2 | The same, 7102 and 7104 | A few expired claims were announced again: 6, 14 and 24 events. The three claims that were traced were lone observations, and came just as a node restarted | **Open** |
+
+### Where the checker was wrong
+
+Each was changed as narrowly as we could.
+
+| It took for a breach | Which is right because |
+| --- | --- |
+| A parent after its child in a feed | The parent had first come before the feed opened, had expired, and was fetched again. |
+| A lost second copy of a pending claim | The copy goes with the horizon. |
+| An expired claim that came again | Its agent had sent it again, or a later policy keeps it. |
+| Lists that disagree in the audit | A collection came between them. The audit now starts again. |
+| Findings left out of a page | The node was frozen in mid-read, and the page said that more followed. |
+
+It also became stricter. A drained node's 202s are never excused, a pending claim must be in its own node's pool, and every acknowledged claim
+of a pinned finding must be reflected and kept. One planted bug went unseen once, because its 6 s of traffic had no fall; it now gets ten times the claims.
+
+### The last runs
+
+Each is listed, in the order of the code. All but the hundred-node tests of availability ran on a virtual machine of 8 cores.
+
+| Test | Commit | Seed | Result |
+| --- | --- | --- | --- |
+| `TestAllFaultsTogether -long` | defb7e0, 89595a9 | 6902, 7103 | Passed: 212,516 and 221,662 claims |
+| `test/` without `-long` | 89595a9 | 7105 | Passed |
+| `TestHeal/tree -long` | 89595a9 | 7101 | **Failed** its 20 s: 46 s, with half a core for each node and the load going on. It kept the promises. |
+| `TestExpiryThroughAllFaults -long` | 89595a9 | 7102, 7104 | Both **failed**, as above |
+| The same | fb118f2 | 7102, 7104, 7106 | All **failed**, as above. The last shared its machine. |
+| `TestPlantedBugs` | fb118f2 | 7202 | All 15 caught |
+
+The tests of availability on 100 nodes ask for 32 cores, and broke no promise in any run.
+
+| Test, with `-long` | On 8 cores (2e0babf) | On 32 cores at a load of 80 to 110 (43346fc) | Quiet |
+| --- | --- | --- | --- |
+| `TestTheRestAnswerWhileATenthIsDown` | 819 calls refused or timed out | Passed | |
+| `TestBothSidesAnswerThroughAnEvenSplit` | 546 | One publish timed out | |
+| `TestEverySideTakesPublishes` | Passed | | |
+| `TestTheFoundersAnswerWhileOthersJoin` | 3,153; a founder moved under a starved newcomer, and refused reads for 20 s | 254 refused, the first five and the last being publishes with 429 | Passed on 43346fc |
+
+## The first release (a4fda62)
 
 No test failed, and the five promises held in every history. Most runs were on 9ba244b. After it came three fixes that each copy a
 block out of a large buffer, so the two widest tests were repeated. Each seed was new, and every run is listed. Two ran at once,

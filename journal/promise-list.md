@@ -36,7 +36,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan`; store: `AClaimIsNeverReadAsWaitingForNothing` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
-| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, lab. On 800 nodes it was **broken** on 7ddb540 |
+| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, lab. On 800 nodes it was **broken** on 7ddb540. On 89595a9, with a policy, digests took 79.5 s |
 | 26 | One working link joins two sides | `OneLinkJoinsTwoSides`; simulation: `OneLinkIsLeftAsASplitBegins` |
 | 27 | Both sides of an even split answer, a side under 45% refuses reads, and every side takes publishes | `BothSidesAnswerThroughAnEvenSplit`, `EverySideTakesPublishes`, `ASmallSideOfASplitRefusesReads`, lab |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |

@@ -132,12 +132,79 @@ node peaked at 182 MiB.
   no run of this size could have followed the change.
 - Four times a node suspected an honest uplink of withholding. No harm was seen.
 
+## The rebuilt mesh, with expiry (3976ed8, e2d565a, 89595a9)
+
+Three runs of 800 nodes and 4,000 agents, on virtual machines of 8 EPYC cores with AVX-512 IFMA, in two sites. Each node had
+`GOMAXPROCS=2`. One more machine ran `labcheck` at 1,333 claims a second, with its bursts and retractions, and timed 64 feeds.
+Traffic went through tunnels on the machines' own cores. The machines' speeds differ: in one heal a claim cost 20 µs on one and 37 on another.
+The steps were first tried on 12 nodes on one machine, and on 24 nodes on four.
+
+Each run had 60 s of steady load. Then a tenth of the machines were killed, frozen and cut off, for 14 s each. Between the last two came
+the guide's runbooks: drain and wipe, restart, `verify`, revoke, void, and a new machine. Then half of the machines lost power, and one of
+them its disk. In the first and last run a node was then drained and retired. The policy was `--claims 60000 --at-least 40s --step 10s` until then,
+and `--claims 800000 --at-least 2m` through the split, so that expiry could not make the heal smaller. The load ended with the split.
+
+| | Aim | 3976ed8 | e2d565a | 89595a9 |
+| --- | --- | --- | --- | --- |
+| Machines; seed | | 60; 6101 | 100; 6501 | 100; 7001 |
+| Steady p99 to counted, ms: all nodes | | 249 | 234 | 210 |
+| The same, worst node | 250 | **263** | **276** | 246 |
+| The same, in its worst 10 s | | 278 | 288 | 568 |
+| p99 among the rest for 10 s: a tenth killed | 600 | 376 | 261 | 232 |
+| Frozen | 600 | 499 | 543 | 290 |
+| Cut off | 600 | 237 | 553 | 420 |
+| The last frozen node is ready, s after it woke | | 74 or more | under 11 | 14 |
+| The split | | 599 s | 200 s at 4,000 a second | 601 s |
+| The median machine holds the other side's claims, s after the heal | | about 26 | 12 | 14 |
+| The slowest does | 20 | **36** | **20.5** | **38** |
+| Equal digests | 60 | 40.9 | 20.5 | **79.5** |
+| Most private memory, MiB | | 1,100 | 331 or more | 319 |
+| Claims sent; held; expired | | 1,099,435; 1,010,974; 59,393 | | 1,104,109; 1,021,205; 59,031 |
+
+The top was among the killed and the frozen each time. It was among the cut-off too, but on 3976ed8 it had not yet got back into the tree,
+so that 237 ms is no test. The second run's audit was not finished, so it says nothing of lost claims. Its feeds, and the first run's, were bunched on
+few machines, because an even stride through the nodes met the order in which they were dealt. The last run's were drawn at random.
+
+### The last run (89595a9)
+
+**No acknowledged claim was lost, and no answer was wrong. The heal missed its aim, and the checker found the fifth promise broken.**
+Seven 202s went with the wiped machine. `verify` found all 800 stores sound. The 720 nodes outside the tenth refused no read while it was
+down, and neither side refused one in the split or the heal. All 400 nodes that lost power were ready within 7 s of their start.
+
+- **The heal is bound by the slowest machine's CPU.** 86 machines had the other side's 385,000 claims within 20 s, to the nearest 2 s. The
+  rest took up to 38 s, at up to 37 µs a claim against 23 on the median one. 9f18561 took 47 s with half a core for each node, and these had a whole one,
+  so the fair comparison is the first run's 40.9 s.
+- **Digests then differed for another 42 s.** Three nodes lacked 90 claims that the other 796 held. One's log shows that it had dropped 90 in a
+  collection to the horizon that all had, so they were older than that horizon. The next collection, a minute after the load ended, made all equal.
+  docs/promises.md allows that under a policy. The checker asks for equal digests within 60 s, and was left so. We did not compare the digests from the horizon on.
+- The tenth got 268 answers of 429 in all as it came back from the freeze and the cut.
+
+### Ten times the peak
+
+200 nodes, `labcheck -steady -rate 13333 -feeds 16`, with no policy. Every promise was kept, and no call was refused for load or left unanswered.
+
+| Commit | Machines | For | Claims | p99 to counted, ms | Worst node | In the first 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3976ed8 | 60 | 60 s | 799,621 | 305 | 576 | 480; worst node 956 |
+| 89595a9 | 100 | 120 s | 1,599,915 | 176 | 224 | 287; worst node 330 |
+
+### What the first run found
+
+| Seen | Cause | Then |
+| --- | --- | --- |
+| The frozen nodes took 20 to 108 s to be ready for good, at 1.1 GB, and the top called 435 peers liars | With a policy, a comparison is dear before it finds anything, so hundreds ran at once on a woken node | 04cdbd1. It had not shown on 100 nodes. |
+| Every 10 s, machines went from 6% busy to 60%, and the p99 to 500 ms | Each collection went over all the old claims that stay, on all nodes at once | Collections are rarer, cheaper and spread out. |
+| Seven nodes rebuilt their index after the power cut | It came in mid-collection | d5ff980 |
+| Bursts put 70 ms on the p99 | A wave was as long in a burst | Shorter waves. |
+
 ## What these runs cannot say
 
 The slow link ran with very large packets, so 1% loss hit few bytes. [lossy-links.md](lossy-links.md) has a measurement made for that.
 
-In the last run, only ten of a machine's stores were on the disk whose unflushed writes a power loss drops. For the other four or five
+On a4fda62 only ten of a machine's stores were on the disk whose unflushed writes a power loss drops, and later six. For the others
 it was a kill.
+
+Each figure is from one run. The workload pins three quarters of its claims, and a step of 10 s is 360 times as frequent as the default.
 
 ## Wrong guesses
 
@@ -145,3 +212,4 @@ it was a kill.
 - That machines would be there when wanted. After the rehearsal none could be had for over an hour, so the large run came last,
   with time for one fix. It should have followed the rehearsal at once.
 - That the aim would be met once the stalls were gone. It also takes enough cores, and the slowest machine's are the ones that count.
+- That a run just short of the heal's aim would meet it with better-spread feeds. The next one drew slower machines, and took twice as long.
