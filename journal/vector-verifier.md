@@ -53,7 +53,7 @@ Cycles for four lanes, the best of 300 tries on a Zen 5 with IFMA off. A step is
 | --- | --- | --- | --- | --- |
 | Integers: 100 products of half limbs | 642d575 | | | 15.6-17.9 |
 | Floats: 25 pairs of fused multiply-adds | 43bbb8e | 65 | 1,466 | 9.7-14.2 |
-| Floats, with the spiller mended | 94a8887 | 65 | 866 | ZEN3 |
+| Floats, with the spiller mended | 94a8887 | 65 | 866 | 6.2-6.6 |
 | Integers, with the spiller mended | not committed | 87 | 1,175 | |
 
 The ranges on Zen 3 are two levels, probably with and without a busy sibling thread.
