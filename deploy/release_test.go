@@ -15,7 +15,7 @@ import (
 	"testing"
 )
 
-const releaseVersion = "v0.1.0"
+const releaseVersion = "v0.2.0"
 
 var everyArchitecture = flag.Bool("every-architecture", false, "also build the archive for other machines, which recompiles everything")
 
