@@ -162,8 +162,10 @@ func TestAWitnessFromBeforeTheHorizonComesWithItsNodesWatermark(t *testing.T) {
 	l.Kill(4)
 	l.Resume(0, 1, 2)
 	// On a slow machine the watermark may be too old by now. The other node's must then do.
-	for deadline := time.Now().Add(lab.Patience); l.Status(0).Connected < 4 && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
+	for deadline := time.Now().Add(lab.Patience); l.Status(0).Connected < 4; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the returning node is still not covered: %+v", l.Status(0))
+		}
 	}
 	same(t, "the count", a.finding(first.Finding).Count, 2)
 }

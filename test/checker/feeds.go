@@ -13,7 +13,8 @@ type stream struct {
 
 	mu       sync.Mutex // guards the rest
 	drained  bool
-	position []int32 // by claim index, from 1; 0 if absent
+	position []int32        // by claim index, from 1; 0 if absent
+	seen     []history.Time // by claim index: the earliest event so far
 }
 
 func (k *checker) judgeFeed(e *history.Event) {
@@ -34,7 +35,9 @@ func (k *checker) judgeFeed(e *history.Event) {
 			k.fail(AncestorsFirst, e, "announced %s, which has an ancestor that never existed", c.id)
 			continue
 		case s.position[c.index] != 0:
-			k.judgeRepeat(e, c, item.Seen)
+			// Stretches are judged in any order, so the repeat is whichever event is later.
+			k.judgeRepeat(e, c, max(s.seen[c.index], item.Seen))
+			s.seen[c.index] = min(s.seen[c.index], item.Seen)
 			s.position[c.index] = min(s.position[c.index], int32(e.Feed.First+i+1))
 			continue
 		case c.sent <= s.opened && c.expires <= item.Seen && (c.mayComeBack() || k.keptAgain(c, item.Seen)):
@@ -43,7 +46,7 @@ func (k *checker) judgeFeed(e *history.Event) {
 		// The count is from some moment after the claim was sent.
 		moment.Start, moment.End = c.sent, item.Seen
 		k.judgeCount(moment, c, item.Count)
-		s.position[c.index] = int32(e.Feed.First + i + 1)
+		s.position[c.index], s.seen[c.index] = int32(e.Feed.First+i+1), item.Seen
 		arrivals = append(arrivals, arrival{c, item.Seen})
 	}
 	k.timeArrivals(e.Node, arrivals)
@@ -52,7 +55,7 @@ func (k *checker) judgeFeed(e *history.Event) {
 // judgeRepeat allows a second event only for a claim that has expired, and that something brought back.
 func (k *checker) judgeRepeat(e *history.Event, c *claim, seen history.Time) {
 	switch {
-	case c.expires == never:
+	case c.expires > seen:
 		k.fail(Interface, e, "announced %s twice", c.id)
 	case !c.mayComeBack() && !c.sentAgain(seen) && !k.keptAgain(c, seen):
 		k.fail(Keeps, e, "announced %s again, at %v, though nothing needs it", c.id, seen)
@@ -68,7 +71,7 @@ func (k *checker) streamOf(e *history.Event) *stream {
 	defer k.mu.Unlock()
 	s := k.streams[e.Feed.Stream]
 	if s == nil {
-		s = &stream{node: e.Node, opened: e.Feed.Opened, position: make([]int32, len(k.claims))}
+		s = &stream{node: e.Node, opened: e.Feed.Opened, position: make([]int32, len(k.claims)), seen: make([]history.Time, len(k.claims))}
 		k.streams[e.Feed.Stream] = s
 	}
 	return s

@@ -20,7 +20,7 @@ func (k *checker) judgeSubject(v view) {
 	}
 	for _, f := range k.bySubject[v.Subject] {
 		mayLack := func(v view) bool { return !slices.ContainsFunc(f.claims, v.mustReflect) }
-		if !shown[f.statement] && v.Next == "" && !mayLack(v) {
+		if !shown[f.statement] && !mayLack(v) {
 			k.fail(v.blame(CatchesUp, mayLack), v.Event, "finding %v is left out", f.statement)
 		}
 	}

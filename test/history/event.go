@@ -19,7 +19,7 @@ type Op string
 const (
 	Publish Op = "publish" // Agent, Request, and one of Claims after a 2xx
 	Read    Op = "read"    // ID, and one of Claims; Other is a child of ID that the node just showed accepted
-	Subject Op = "subject" // Subject, and all its Findings; or some, and the page's Next
+	Subject Op = "subject" // Subject, and all its Findings
 	Finding Op = "finding" // one of Findings, with its witnesses; Other is a claim of it that the node just showed
 	Roots   Op = "roots"   // ID, Roots
 	Compare Op = "compare" // ID, Other, Comparison
@@ -81,7 +81,6 @@ type Event struct {
 	ID      string           `json:"id,omitempty"`
 	Other   string           `json:"other,omitempty"`
 	Subject string           `json:"subject,omitempty"`
-	Next    string           `json:"next,omitempty"`
 	Since   Time             `json:"since,omitempty"`
 	Before  Time             `json:"before,omitempty"`
 	Host    string           `json:"host,omitempty"`

@@ -57,10 +57,10 @@ func (r *Run) Audit(audit Audit) {
 	r.feeds.drain()
 }
 
-// collected reports whether a node with a horizon has changed what it holds.
+// collected reports whether a node with a horizon has moved it, or holds less than it did.
 func collected(before, after []httpapi.Status) bool {
 	return !slices.EqualFunc(before, after, func(a, b httpapi.Status) bool {
-		return b.Horizon == "" || a.Horizon == b.Horizon && a.Digest == b.Digest && a.Pending == b.Pending
+		return b.Horizon == "" || a.Horizon == b.Horizon && a.Claims <= b.Claims && a.Pending <= b.Pending
 	})
 }
 

@@ -60,9 +60,20 @@ func (r *Run) readClaim(t turn, id, child string) (shown httpapi.Claim, accepted
 	return shown, e.Code == http.StatusOK
 }
 
+// readSubject records all the pages of a subject as one call, which covers what the first page said.
 func (r *Run) readSubject(t turn, subject string) {
+	const mostPages = 100
+	path := "/v1/findings?subject=" + url.QueryEscape(subject)
 	var page httpapi.Page
-	e := r.call(t, history.Event{Op: history.Subject, Subject: subject}, "/v1/findings?subject="+url.QueryEscape(subject), &page)
-	e.Findings, e.Next = page.Findings, page.Next
+	e := r.call(t, history.Event{Op: history.Subject, Subject: subject}, path, &page)
+	e.Findings = page.Findings
+	for i := 0; i < mostPages && e.Code == http.StatusOK && page.Next != ""; i++ {
+		after := "&after=" + url.QueryEscape(page.Next)
+		page = httpapi.Page{}
+		more := r.call(t, history.Event{Op: history.Subject, Subject: subject}, path+after, &page)
+		if e.End, e.Findings = more.End, append(e.Findings, page.Findings...); more.Code != http.StatusOK {
+			e = more
+		}
+	}
 	r.recorder.Record(e)
 }
