@@ -97,6 +97,7 @@ func followGuide(t *testing.T, archive, guide, checks string) {
 		"rack3.annex.example", annex,
 		"rack2.lab.example:7402", metrics,
 		":7402", metrics,
+		"-xzf echomem-v0.1.0-linux-amd64.tar.gz", "-xzf " + archive, // in the released guide
 		"-xzf echomem-v0.2.0-linux-amd64.tar.gz", "-xzf " + archive,
 	}
 	for n := 1; n <= machines; n++ {
