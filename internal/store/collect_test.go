@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 func sweepTo(horizon uint64, keepCount uint32) Sweep {
@@ -234,6 +235,9 @@ func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
 	s = w.open(fs)
 	finds("for a peer that was away", Lasting{}, append(pinned, witness, retraction)...)
 	finds("its own", Lasting{Own: true}, retraction)
+	finds("after a whole pull", Lasting{Taken: expiry.Taken{Seq: s.Head(), Clock: floor}}, retraction)
+	finds("after the floor has risen", Lasting{Taken: expiry.Taken{Seq: s.Head(), Clock: witness.id.Clock()}}, witness, retraction)
+	finds("after the log has grown", Lasting{Taken: expiry.Taken{Seq: 1, Clock: floor}}, pinned[1], witness, retraction)
 	ingest(t, s, late...)
 	finds("for a peer that has covered it", Lasting{Late: true}, late...)
 }

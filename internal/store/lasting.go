@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -24,6 +26,9 @@ type Lasting struct {
 	// Before is the peer's floor, and KeepCount the policy's.
 	Before    uint64
 	KeepCount int
+	// Taken is what an earlier search gave the peer. Of that, only the claims of Node are looked at again, since the
+	// peer may now hold the finding of one that it declined.
+	Taken expiry.Taken
 	// Late leaves out all that have not come lately, for a peer that has covered this node since its floor.
 	Late bool
 	// Own leaves out all that the peer may be taken to have had: those signed neither on Node, which is this one,
@@ -81,6 +86,12 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 	err = s.survey(func(v survey) (err error) {
 		from, passed, judged, reader := l.From, 0, 0, v.Ledger.Reader()
 		l.From, l.Offers = math.MaxUint64, nil
+		since := roaring64.New()
+		if from < l.Taken.Seq && l.Taken.Clock < l.Before {
+			if since, err = v.between(l.Taken.Clock, l.Before); err != nil {
+				return err
+			}
+		}
 		scanErr := v.EachRow(min(from, v.End()), v.End(), func(r *tally.Row) bool {
 			if passed++; passed > lastingPassed || judged == lastingJudged {
 				l.From = r.Seq
@@ -91,7 +102,7 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 			}
 			node := v.Census().Node(r.Signer)
 			unseen := node == l.Node || l.Away != nil && l.Away(node)
-			if !unseen && (l.Own || came.filling) {
+			if !unseen && (l.Own || came.filling) || r.Seq < l.Taken.Seq && node != l.Node && !since.Contains(r.Seq) {
 				return true
 			}
 			judged++

@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // One Trace names at most maxTraced ids, and its answer finds at most as many.
@@ -28,12 +29,35 @@ type old struct {
 	// retractions have got down to below, which is then zero, and the rest up to position.
 	listed, listing, position uint64
 	below                     claim.ID
+	// taken is what need not be listed again. The whole list can take longer than a watermark lasts.
+	taken expiry.Taken
 
 	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
 	wanted, traced []claim.ID
 	// tracing is the ids of the Trace that the peer has, and fetching is set while all that is expected was traced.
 	tracing  []claim.ID
 	fetching bool
+}
+
+// source is one run of a peer, within which its seqs stay the same.
+type source struct {
+	process uint64
+	taken   expiry.Taken
+}
+
+// takenFrom returns what earlier pulls have taken from the peer of s.
+func (r *Repair) takenFrom(s *session) expiry.Taken {
+	if last := r.sources[s.link.Peer().Name]; last.process == s.link.Hello().Process {
+		return last.taken
+	}
+	return expiry.Taken{}
+}
+
+// noteTaken records that the pull has brought all that lasts from before a clock, so that it counts even if the pull gives way.
+func (r *Repair) noteTaken(s *session, clock uint64) {
+	if clock != 0 {
+		r.sources[s.link.Peer().Name] = source{s.link.Hello().Process, expiry.Taken{Seq: s.pull.head, Clock: clock}}
+	}
 }
 
 // vouches returns what the store is told of the blocks that come now.
@@ -84,8 +108,9 @@ func (r *Repair) fetchAncestors(s *session) bool {
 	case o.listing != 0:
 		late := r.coveredSince(s.link.Peer(), o.listing)
 		o.tracing, p.asked, p.waitingSince = []claim.ID{}, true, r.links.Now()
-		r.links.Send(s.link, &wire.Trace{Before: o.listing, Position: o.position, Late: late, Covered: r.allCoveredSince(o.listing)}, nil)
+		r.links.Send(s.link, &wire.Trace{Before: o.listing, Position: o.position, Taken: o.taken, Late: late, Covered: r.allCoveredSince(o.listing)}, nil)
 	case len(o.wanted) == 0 && len(o.traced) == 0 && !o.fetching:
+		r.noteTaken(s, o.listed)
 		return false
 	case p.expected > 0:
 	case len(o.wanted) > 0:
@@ -100,7 +125,7 @@ func (r *Repair) fetchAncestors(s *session) bool {
 		p.missing, o.traced, o.fetching = o.traced[:n:n], o.traced[n:], true
 		r.fetch(s)
 	default:
-		o.fetching = false
+		o.fetching, o.skip.To = false, max(o.skip.To, o.listed)
 		r.compareAfresh(p)
 		return false
 	}
@@ -154,7 +179,7 @@ func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
 	var err error
 	policy, _ := r.links.Registry.View().Retention()
 	lasting := store.Lasting{
-		Before: msg.Before, KeepCount: int(policy.KeepCount), Late: msg.Late, From: msg.Position,
+		Before: msg.Before, KeepCount: int(policy.KeepCount), Late: msg.Late, From: msg.Position, Taken: msg.Taken,
 		Node: r.links.Roster().Self.Name, Away: r.awayFrom(msg.Covered),
 	}
 	r.links.WorkFor(s.link, func() {
@@ -215,7 +240,7 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 				p.old.below = msg.Found[maxTraced-1]
 			}
 		case msg.Position == math.MaxUint64:
-			p.old.listed, p.old.listing = p.old.listing, 0
+			p.old.listed, p.old.listing, p.old.taken = p.old.listing, 0, expiry.Taken{Seq: p.head, Clock: p.old.listing}
 		case msg.Position > p.old.position:
 			p.old.position, p.termClaims = msg.Position, p.termClaims+len(msg.Found)+len(msg.Offers)
 		}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -61,7 +62,7 @@ type pull struct {
 
 func (r *Repair) start(s *session) {
 	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
-	s.pull.termEnds, s.due = r.links.Now()+term, 0
+	s.pull.termEnds, s.pull.old.taken, s.due = r.links.Now()+term, r.takenFrom(s), 0
 }
 
 // isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long
@@ -218,6 +219,7 @@ func (r *Repair) audit(s *session) {
 
 func (r *Repair) finish(s *session) {
 	p, l := s.pull, s.link
+	r.noteTaken(s, math.MaxUint64)
 	r.end(s)
 	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))

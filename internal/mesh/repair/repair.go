@@ -98,16 +98,21 @@ type Repair struct {
 	redialAt map[string]time.Duration
 	// restUntil holds, for each peer that has declined a turn or broken off a backlog, when to pull from it again.
 	restUntil map[string]time.Duration
-	repaired  uint64
-	search    search
-	ready     bool
+	// sources holds, for each peer, what need not be listed again of its claims from before the floor.
+	sources  map[string]source
+	repaired uint64
+	search   search
+	ready    bool
 	// backlogAt is when a backlog last brought claims.
 	backlogAt time.Duration
 }
 
 // New returns a Repair with no links. With no tree, every pull is a CatchUp.
 func New(t *links.Table, s Store, host Host, noTree bool) *Repair {
-	return &Repair{links: t, store: s, host: host, noTree: noTree, redialAt: map[string]time.Duration{}, restUntil: map[string]time.Duration{}}
+	return &Repair{
+		links: t, store: s, host: host, noTree: noTree,
+		redialAt: map[string]time.Duration{}, restUntil: map[string]time.Duration{}, sources: map[string]source{},
+	}
 }
 
 // Repaired counts the claims that pulls have brought.

@@ -23,6 +23,7 @@ type Trace struct {
 	Retractions, Late bool
 	Digest            uint64
 	Before, Position  uint64
+	Taken             expiry.Taken
 	Covered           []uint64
 }
 
@@ -43,6 +44,8 @@ func (m *Trace) fields(c *codec) {
 	c.uint64(&m.Digest)
 	c.number(&m.Before)
 	c.uint64(&m.Position)
+	c.uint64(&m.Taken.Seq)
+	c.uint64(&m.Taken.Clock)
 	list(c, &m.Covered, 8, (*codec).uint64)
 }
 

@@ -37,7 +37,7 @@ func examples() []Message {
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
-		&Trace{From: ids, Retractions: true, Late: true, Digest: 7, Before: 8, Position: 9, Covered: []uint64{1, 2}},
+		&Trace{From: ids, Retractions: true, Late: true, Digest: 7, Before: 8, Position: 9, Taken: expiry.Taken{Seq: 5, Clock: 6}, Covered: []uint64{1, 2}},
 		&Traced{Found: ids, Rest: ids, Position: 9, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}}}},
 	}
 }

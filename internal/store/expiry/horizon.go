@@ -81,3 +81,6 @@ type Offer struct {
 	ID      claim.ID
 	Finding claim.FindingID
 }
+
+// Taken says that a node has had all that lasts among those of a peer's claims that are before both a seq and a clock.
+type Taken struct{ Seq, Clock uint64 }
