@@ -240,7 +240,8 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 				p.old.below = msg.Found[maxTraced-1]
 			}
 		case msg.Position == math.MaxUint64:
-			p.old.listed, p.old.listing, p.old.taken = p.old.listing, 0, expiry.Taken{Seq: p.head, Clock: p.old.listing}
+			p.old.listed, p.old.listing = p.old.listing, 0
+			p.old.taken = expiry.Taken{Seq: p.head, Clock: p.old.listed}
 		case msg.Position > p.old.position:
 			p.old.position, p.termClaims = msg.Position, p.termClaims+len(msg.Found)+len(msg.Offers)
 		}

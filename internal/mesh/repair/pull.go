@@ -62,7 +62,8 @@ type pull struct {
 
 func (r *Repair) start(s *session) {
 	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
-	s.pull.termEnds, s.pull.old.taken, s.due = r.links.Now()+term, r.takenFrom(s), 0
+	s.pull.termEnds, s.due = r.links.Now()+term, 0
+	s.pull.old.taken = r.takenFrom(s)
 }
 
 // isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long

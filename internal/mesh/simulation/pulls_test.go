@@ -223,3 +223,18 @@ func TestEveryChildLeavesARootThatWithholds(t *testing.T) {
 	}
 	atMost(t, "children kept in ten labs", kept, 11)
 }
+
+// The peer vouches for nothing, and takes longer to list what lasts than the puller's floor takes to rise.
+func TestWhatLastsIsListedOnce(t *testing.T) {
+	t.Parallel()
+	const claims = 200
+	w := running(t, setup{nodes: 2, noTree: true})
+	puller, peer := w.all[0], w.all[1]
+	peer.slowness, puller.store.floorEvery = 10*time.Millisecond, 500*time.Millisecond
+	puller.ingest(w.batch(peer, claims)...)
+	w.run(30 * time.Second)
+	w.must(w.allReady())
+	if got := puller.status().Connected; got != 2 || peer.store.searched != claims {
+		t.Errorf("the puller covers %d nodes of 2, and the peer has looked into its %d claims %d times", got, claims, peer.store.searched)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -31,6 +32,9 @@ type memStore struct {
 	reads int
 	// ingested counts blocks, pooled those that had to wait, and served those read for pulls.
 	ingested, pooled, served int
+	// floorEvery, if set, is how often the floor rises, though it passes no claim. searched counts those that NextLasting has looked into.
+	floorEvery time.Duration
+	searched   int
 }
 
 func newStore(n *node, log []int32) *memStore {
@@ -180,9 +184,13 @@ func (s *memStore) Retractions(claim.ID, int) ([]claim.ID, uint64, error) { retu
 
 func (s *memStore) Wanted([]expiry.Offer) ([]claim.ID, error) { return nil, nil }
 
-// NextLasting finds nothing, for the simulation has neither retractions nor findings.
+// NextLasting finds nothing, for the simulation has neither retractions nor findings. It looks into one claim at a time.
 func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {
-	l.From = math.MaxUint64
+	if next := max(l.From, l.Taken.Seq); next < uint64(len(s.log)) {
+		l.From, s.searched = next+1, s.searched+1
+	} else {
+		l.From = math.MaxUint64
+	}
 	return nil, nil
 }
 
@@ -233,6 +241,11 @@ func (s *memStore) WithIDs(fn func(*reconcile.Tree) error) error {
 }
 
 // Nothing expires here. Package expiry has a model of its own.
-func (*memStore) Expiry() store.Expiry { return store.Expiry{} }
+func (s *memStore) Expiry() store.Expiry {
+	if s.floorEvery == 0 {
+		return store.Expiry{}
+	}
+	return store.Expiry{Floor: 1 + uint64(s.node.w.now/s.floorEvery)}
+}
 
 func (*memStore) Ancestors([]claim.ID, int) (found, rest []claim.ID, err error) { return nil, nil, nil }
