@@ -31,6 +31,8 @@ type old struct {
 	below                     claim.ID
 	// taken is what need not be listed again. The whole list can take longer than a watermark lasts.
 	taken expiry.Taken
+	// refused is set if the store has refused a block as expired since the last listing began.
+	refused bool
 
 	// wanted is the ancestors that have yet to be traced, and traced those that have, and are not held.
 	wanted, traced []claim.ID
@@ -60,6 +62,12 @@ func (r *Repair) noteTaken(s *session, clock uint64) {
 	}
 }
 
+// mustList reports whether the pull may have missed a claim that lasts. A rise of the floor is no reason by itself: the
+// comparison still covers what it has passed, and a pull from a slow peer would chase the floor for ever.
+func (o *old) mustList(floor uint64) bool {
+	return o.listing == 0 && floor > max(o.vouched, o.listed) && (o.listed == 0 || o.listed < o.skip.To || o.refused)
+}
+
 // vouches returns what the store is told of the blocks that come now.
 func (o *old) vouches() uint64 {
 	if o.fetching {
@@ -84,12 +92,16 @@ func (r *Repair) narrow(p *pull) bool {
 	return true
 }
 
-// noteOrphans notes the parents that supplied blocks lack and that may have expired here.
+// noteOrphans notes the parents that supplied blocks lack and that may have expired here, and any block that has.
 func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 	e := r.store.Expiry()
 	for i := range results {
+		if errors.Is(results[i].Err, store.ErrExpired) {
+			p.old.refused = true
+			continue
+		}
 		for _, parent := range results[i].Missing {
-			if parent.Clock() < max(e.Floor, e.Horizon) && !errors.Is(results[i].Err, store.ErrExpired) {
+			if parent.Clock() < max(e.Floor, e.Horizon) {
 				p.old.wanted = append(p.old.wanted, parent)
 			}
 		}
@@ -99,8 +111,8 @@ func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 // fetchAncestors does the next step for the wanted ancestors, and reports whether the rest of the pull must wait.
 func (r *Repair) fetchAncestors(s *session) bool {
 	p, o := s.pull, &s.pull.old
-	if floor := r.store.Expiry().Floor; p.mark.Mark != nil && o.listing == 0 && floor > max(o.vouched, o.listed) {
-		o.listing, o.position, o.below = floor, 0, claim.MakeID(floor, [32]byte{})
+	if floor := r.store.Expiry().Floor; p.mark.Mark != nil && o.mustList(floor) {
+		o.listing, o.position, o.below, o.refused = floor, 0, claim.MakeID(floor, [32]byte{}), false
 	}
 	switch {
 	case o.below != claim.ID{}:

@@ -224,13 +224,13 @@ func TestEveryChildLeavesARootThatWithholds(t *testing.T) {
 	atMost(t, "children kept in ten labs", kept, 11)
 }
 
-// The peer vouches for nothing, and takes longer to list what lasts than the puller's floor takes to rise.
+// The peer vouches for nothing, and takes longer over each answer than the puller's floor takes to rise.
 func TestWhatLastsIsListedOnce(t *testing.T) {
 	t.Parallel()
 	const claims = 200
 	w := running(t, setup{nodes: 2, noTree: true})
 	puller, peer := w.all[0], w.all[1]
-	peer.slowness, puller.store.floorEvery = 10*time.Millisecond, 500*time.Millisecond
+	peer.slowness, puller.store.floorEvery = 10*time.Millisecond, time.Millisecond
 	puller.ingest(w.batch(peer, claims)...)
 	w.run(30 * time.Second)
 	w.must(w.allReady())

@@ -76,7 +76,7 @@ var rules = []rule{
 	{"an idle copy link is dropped", "AnIdleCopyLink", "copies/peers.go", "l.Open() && l.Purpose() == wire.Copy", negated},
 
 	{"a backlog is pulled alone", "AShortHeal", "repair/pull.go", "(r.Busy() || r.backlogAt > p.began)", negated},
-	{"a rise of the floor lists only what it passes", "WhatLastsIs", "repair/expired.go", "p.old.taken = expiry.Taken{Seq: p.head, Clock: p.old.listed}", skipped},
+	{"a pull does not chase the floor", "WhatLastsIs", "repair/expired.go", "o.listed < o.skip.To", always},
 	{"a pull lists only what the last did not", "WhatLastsIs", "repair/pull.go", "s.pull.old.taken = r.takenFrom(s)", skipped},
 	{"a short break's claims are passed on", "AShortBreak", "repair/pull.go", "s.pull.kind == CatchUp || r.noTree", "OFF || OLD"},
 	{"a long break's are not", "SplitsHeal", "repair/pull.go", "s.pull.began > r.host.Watermark", negated},
