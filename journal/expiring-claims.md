@@ -89,6 +89,27 @@ handover or a restore pauses now.
 Putting a collection off until a heal had ended (a0dbf91) was another. Pulls between unequal horizons are dear, so on a machine short of CPU the heal
 never ended, and the horizons never became equal. It is gone.
 
+### Listing the same claims for ever
+
+After a power cut and a pause, three of 16 nodes stayed at "1 of 16" for a minute, and had sent 117 to 437 MB each. We guessed that their own pulls
+were cut short: by giving way, by getting no turn, or by a listed claim expiring. A log of why each pull ended showed that theirs do finish, only too
+slowly for a watermark. They were busy serving. Every pull from a node that has not collected listed all that lasts there from the start, and did so
+again at each rise of the puller's floor. Such pulls took 5 to 12 s, and a node that is pulling a backlog is not pulled from by its neighbours.
+
+To provoke it we paused 6 of 16 nodes for 22 s, at 1,333 claims a second with a step of 1 s, on four cores of a busy machine, and looked every 3 s.
+
+| Design | Seconds until all covered all, in each run |
+| --- | --- |
+| List afresh each time (fb118f2) | 12, and over 30 in four runs |
+| Remember what has been taken from each peer | 15, 18, over 30 |
+| Also list again within a pull only after a block has been refused as expired | 15, 18 |
+
+In the second design's bad run one pull chased the floor for 35 s, which led to the third. These are few runs, and recovery is still slow on so few cores.
+The first list from each peer costs what it did. A peer still looks again at its own claims, but no longer offers another node's witness that was declined once.
+
+On slower machines the second design still stalled with one seed of the fault test. With two others, lone observations were announced again 143 and 96
+times, where runs on fb118f2 had given 14 and 24. We have not found why, nor whether this change is the reason.
+
 ## What marking costs
 
 The figures are CPU in collections for each claim taken in, from `bench/store -keep`, on a busy machine where taking a claim in cost 7 to 11 µs. Its claims cite
