@@ -87,8 +87,8 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	},
 	"power-cut": func(t *testing.T, plan lab.Plan) *recorded {
 		l := upOnRealDisks(t, plan)
-		run := record(t, l)
-		time.Sleep(5 * time.Second)
+		run := recordAt(t, l, 1000) // one claim in 500 stays pending, and some must
+		time.Sleep(7 * time.Second)
 		l.CutPower(l.All()...)
 		l.Start(l.All()...)
 		l.AwaitReady(l.All()...)
