@@ -26,8 +26,9 @@ Without a policy of retention, no history broke a promise. **Every wrong answer 
 | 4720785 | `TestExpiryThroughDrains`, 65611 | A kept finding ended at 0 for 1: its ancestors came back, and not its witness | Fixed, 656b253 |
 | 4720785 | `TestExpiryThroughSplits`, 65601 | 404 for 410, in a read that raced a collection | Fixed, 656b253 |
 | 001d0b0 | `TestExpiryThroughAllFaults`, 6301 | No node collected for a minute: dear pulls counted as a heal, and a heal put off collecting | Fixed, 7924c9d |
-| 89595a9, fb118f2 | The same, 7104 and 7106 | Nodes stayed `catching_up` for over a minute under load, behind the others' horizon | **Open** |
-| 89595a9, fb118f2 | The same, 7102 and 7104 | A few expired claims were announced again: 6, 14 and 24 events. The three claims that were traced were lone observations, and came just as a node restarted | **Open** |
+| 89595a9, fb118f2 | The same, 7104 and 7106 | Nodes stayed `catching_up` for over a minute under load, behind the others' horizon | Not seen in five runs of 5bd3804 |
+| 89595a9, fb118f2 | The same, 7102 and 7104 | A few expired claims were announced again: 6, 14 and 24 events. The three claims that were traced were lone observations, and came just as a node restarted | **Open**: 3 events on 5bd3804 |
+| 5bd3804 | The same, 7102 and 7106 | All 16 nodes were ready and covered each other, but under load their digests of old ids never matched within 60 s. The test waits for that before it wipes a disk | **Open**. Nodes collect at different times, so the wait may ask too much; we did not show that. |
 
 ### Where the checker was wrong
 
@@ -39,10 +40,13 @@ Each was changed as narrowly as we could.
 | A lost second copy of a pending claim | The copy goes with the horizon. |
 | An expired claim that came again | Its agent had sent it again, or a later policy keeps it. |
 | Lists that disagree in the audit | A collection came between them. The audit now starts again. |
-| Findings left out of a page | The node was frozen in mid-read, and the page said that more followed. |
+| Findings left out of a page | The node was frozen in mid-read, and the page said that more followed. Pages are now followed. |
+
+A second reader found three of those changes too broad, and they were narrowed (56a2f25). The runs of the whole lab came before that.
 
 It also became stricter. A drained node's 202s are never excused, a pending claim must be in its own node's pool, and every acknowledged claim
-of a pinned finding must be reflected and kept. One planted bug went unseen once, because its 6 s of traffic had no fall; it now gets ten times the claims.
+of a pinned finding must be reflected and kept. Two planted bugs each went unseen once, because their few seconds of traffic had no fall or no pending claim.
+They now get ten and seven times the claims.
 
 ### The last runs
 
@@ -55,16 +59,23 @@ Each is listed, in the order of the code. All but the hundred-node tests of avai
 | `TestHeal/tree -long` | 89595a9 | 7101 | **Failed** its 20 s: 46 s, with half a core for each node and the load going on. It kept the promises. |
 | `TestExpiryThroughAllFaults -long` | 89595a9 | 7102, 7104 | Both **failed**, as above |
 | The same | fb118f2 | 7102, 7104, 7106 | All **failed**, as above. The last shared its machine. |
-| `TestPlantedBugs` | fb118f2 | 7202 | All 15 caught |
+| `TestAHundredNodes -long` | fb118f2 | 7201 | Passed: 73,469 claims |
+| `test/` without `-long`; `TestPlantedBugs` | fb118f2 | 7203; 7202 | Passed; all 15 caught |
+| `TestExpiryThroughAllFaults -long` | A first try at the stall | 7104 twice, 7301, 7102, 7302, 7106 | Two passed. Three **failed** with 2, 143 and 96 repeats. In the last a node took 59 s to be ready. |
+| The same | 5bd3804 | 7104, 7302 | Passed: 318,501 and 323,630 claims |
+| The same | 5bd3804 | 7501; 7102, 7106 | **Failed** with 3 repeats; **failed** in the wait, and so were never audited |
+| `TestAllFaultsTogether -long`; `test/` without it | 5bd3804 | 7504; 7502 | Passed |
+| `TestPlantedBugs` | 5bd3804 | 7503 | **Failed**: the pool's bug met no pending claim |
+| `TestPlantedBugs`; the short tests of expiry | b0d4c8d | 7603, 7605; 7601 | All 15 caught, twice; passed |
 
 The tests of availability on 100 nodes ask for 32 cores, and broke no promise in any run.
 
-| Test, with `-long` | On 8 cores (2e0babf) | On 32 cores at a load of 80 to 110 (43346fc) | Quiet |
+| Test, with `-long` | On 8 cores (2e0babf) | On 32 cores at a load of 80 to 110 (43346fc) | At a load of 18 to 41 (2352f41, seed 7401) |
 | --- | --- | --- | --- |
-| `TestTheRestAnswerWhileATenthIsDown` | 819 calls refused or timed out | Passed | |
-| `TestBothSidesAnswerThroughAnEvenSplit` | 546 | One publish timed out | |
-| `TestEverySideTakesPublishes` | Passed | | |
-| `TestTheFoundersAnswerWhileOthersJoin` | 3,153; a founder moved under a starved newcomer, and refused reads for 20 s | 254 refused, the first five and the last being publishes with 429 | Passed on 43346fc |
+| `TestTheRestAnswerWhileATenthIsDown` | 819 calls refused or timed out | Passed | Passed |
+| `TestBothSidesAnswerThroughAnEvenSplit` | 546 | One publish timed out | Passed |
+| `TestEverySideTakesPublishes` | Passed | | Passed |
+| `TestTheFoundersAnswerWhileOthersJoin` | 3,153; a founder moved under a starved newcomer, and refused reads for 20 s | 254 refused, the first five and the last being publishes with 429; passed when the load fell to 11 | Passed |
 
 ## The first release (a4fda62)
 

@@ -118,7 +118,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 104 | One bug has one subject, one report counts once, and secrets are masked | `ImportCommand`; sarif: `OneBugHasOneSubject`, `DifferentBugsHaveDifferentSubjects`, `Runs`, `SecretsAreMasked` |
 | 105 | Expiry takes only what the policy lets go: no ancestor, retraction or pinned finding | Expiry, lab; expiry: `TheModelKeepsItsPromises` |
 | 106 | No kept count changes | Expiry, lab. **Broken** on 4720785 |
-| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 148c991, and for 2 claims on 89595a9 |
+| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 148c991, and still for a few claims on 5bd3804 |
 | 108 | A collection is safe against kills and power cuts | `ExpiryThroughPowerCuts`, `ExpiryThroughAllFaults`; store: `APowerCutInACollectionLosesNoSurvivor` |
 | 109 | No one clock moves a horizon past `--at-least` | `ExpiryWithSkewedClocks` |
 | 110 | What is gone gives 410; cursors and `diff` cross a horizon | Expiry; api: `WhatIsBeforeTheHorizonIsGone`, `PageCursorsCrossAHorizon`; nodediff: `IDsThatOneNodeHasLetExpireAreNoDifference`. **Broken** for `/compare` on 4720785 |

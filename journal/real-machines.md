@@ -188,6 +188,8 @@ down, and neither side refused one in the split or the heal. All 400 nodes that 
 | 3976ed8 | 60 | 60 s | 799,621 | 305 | 576 | 480; worst node 956 |
 | 89595a9 | 100 | 120 s | 1,599,915 | 176 | 224 | 287; worst node 330 |
 
+The three runs, their rehearsal and the fault tests beside them took 706 core-hours.
+
 ### What the first run found
 
 | Seen | Cause | Then |
