@@ -47,7 +47,7 @@ also collide. An agent with a Semgrep account and one without still split; refus
 
 | Question | Options | Choice and reason |
 | --- | --- | --- |
-| Colliding fingerprints | A list of tools to distrust; the order of occurrence; add the position where one run has a collision | The last. It needs no list, and order would hand one bug's count to the next when the first is fixed. The same step parts one CVE in two packages, and Cppcheck's results whose first location is the shared `free`. The price: a result is renamed when its twin appears or goes. |
+| Colliding fingerprints | A list of tools to distrust; the order of occurrence; add the position where one run has a collision | The last. It needs no list, and order would hand one bug's count to the next when the first is fixed. The same step parts one CVE in two packages, and Cppcheck's results whose first location is the shared `free`. The price: a result is renamed when its twin appears or goes. Twins then split when their lines moved, so 39e457d writes the position as an order with the total, such as `2/3`. That hands a count on only if one twin is fixed and another added between scans. |
 | The position of a CVE | Keep; drop | Drop. In the public reports Trivy and Grype say line 1 and OSV-Scanner says nothing, so leaving out the tool alone would not have made them meet. Grype's rule is `CVE-...-package`, which is cut to the id. |
 | An image's tag | Keep; drop | Drop, as a commit is. Tags are often commit hashes, and every build would start at 1. An archive's name or an image id is no project: every job has an `image.tar`. |
 | `automationDetails.id` as the project | Yes; no | No. It is a category, such as `nightly/`, that many projects share. |
