@@ -47,7 +47,7 @@ also collide. An agent with a Semgrep account and one without still split; refus
 
 | Question | Options | Choice and reason |
 | --- | --- | --- |
-| Colliding fingerprints | A list of tools to distrust; the order of occurrence; add the position where one run has a collision | The last. It needs no list, and order would hand one bug's count to the next when the first is fixed. The same step parts one CVE in two packages, and Cppcheck's results whose first location is the shared `free`. The price: a result is renamed when its twin appears or goes. Twins then split when their lines moved, so 39e457d writes the position as an order with the total, such as `2/3`. That hands a count on only if one twin is fixed and another added between scans. |
+| Colliding fingerprints | A list of tools to distrust; the order of occurrence; add the position where one run has a collision | The last. It needs no list, and order would hand one bug's count to the next when the first is fixed. The same step parts one CVE in two packages, and Cppcheck's results whose first location is the shared `free`. The price: a result is renamed when its twin appears or goes. Twins then split when their lines moved, so 39e457d writes the position as an order with the total, such as `2/3`. That handed a count on if one twin was fixed and another added, and was [replaced](#twins-that-swap). |
 | The position of a CVE | Keep; drop | Drop. In the public reports Trivy and Grype say line 1 and OSV-Scanner says nothing, so leaving out the tool alone would not have made them meet. Grype's rule is `CVE-...-package`, which is cut to the id. |
 | An image's tag | Keep; drop | Drop, as a commit is. Tags are often commit hashes, and every build would start at 1. An archive's name or an image id is no project: every job has an `image.tar`. |
 | `automationDetails.id` as the project | Yes; no | No. It is a category, such as `nightly/`, that many projects share. |
@@ -96,6 +96,28 @@ were the word `GitHub` and a link. Semgrep was not to be had, and Grype needs it
 That split was a wrong count, so a fingerprint's twins are now parted by their order and their total, as `1/2` and `2/2`. The total answers the
 objection to order alone: when one is fixed the rest are renamed, and none inherits its count. What is left is one twin fixed and another added
 between two scans, which no report can tell from a move. This is held by a test on made-up reports; Flawfinder was not run again.
+
+## Twins that swap
+
+That remainder was a false count, so it was taken up again. A test gives eight histories of two scans, and knows which bug is which. On the code with `1/2` it failed in
+six of them, and it showed two more ways to the same fault. CodeQL's `primaryLocationLineHash` ends in `:N` and Semgrep's `matchBasedId/v1` in `_N`, where N is the order of
+occurrence (read in their public sources; neither was run). Those twins looked distinct, and merely fixing the first gave its count to the second. And the twins of one CVE
+were parted by their bare lines, which an edit can hand from one to another.
+
+Twins at lines 10 and 20, and later at 20 and 30, may both have moved, or the first was fixed and a third added. The two reports are equal, so no rule is right for both.
+
+| A twin's name | Follows a move | Can pass to another bug |
+| --- | --- | --- |
+| Its position | No | Yes: a move puts it on the other's old line |
+| Its order and the total | Yes | Whenever one is fixed and one added |
+| Its order and the gaps between twins (not built) | If all move alike | If the new gaps equal the old, as above. On neighbouring lines that is likely. |
+| **Its position and a hash of all their positions** | No | Only if every twin's position is as before, and then the report equals that of an unchanged tree |
+
+We chose the last, because a false count is the worse error, and it is the only rule that errs just where every rule that joins two checkouts must. The price is that of any
+tool without fingerprints: Flawfinder's two equal lines split again when they move. To keep what the report does tell, the function's name is now tried before the position.
+A hash of the snippet around a twin would part more of them. It was left out: it depends on the scanner's flags, and may be a hash of a secret.
+
+A lone fingerprint has the same doubt, since its line may be deleted and an equal one written elsewhere in the file. There we take the tool's word.
 
 ## Where the specification and real files part
 

@@ -1,10 +1,8 @@
 package sarif
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -16,15 +14,22 @@ import (
 // An identity is what makes a result one finding and not another.
 type identity struct {
 	subject string
+	// twins is equal for the results of a run that the subject does not tell apart for good. It is
+	// the subject, less any number that the tool gave to a repeat of one fingerprint.
+	twins string
 	// details are left out of the subject because they change while the bug stays
-	// the same. They are added only to part two results of one run.
-	details [4]string
-	// fingerprinted is set if the subject follows the code when its lines move.
-	fingerprinted bool
+	// the same. They are added only to part twins, the most stable first.
+	details [details]string
 }
 
-// positionDetail is the place of a result's position among its details.
-const positionDetail = 0
+// The places in identity.details.
+const (
+	packageDetail = iota
+	logicalDetail
+	positionDetail
+	othersDetail // the target and the further locations
+	details
+)
 
 // identify names a result by its project, tool, rule and place. With no location,
 // the place is the result's target.
@@ -40,22 +45,27 @@ func identify(tool, rule string, res *result, spots []spot, target file, request
 	for _, s := range spots {
 		others = append(others, words(portable(s.path)+s.position, s.logical))
 	}
-	id.details = [...]string{first.position, "", first.logical, words(portable(target.path), words(others...))}
+	id.details = [...]string{logicalDetail: first.logical, positionDetail: first.position, othersDetail: words(portable(target.path), words(others...))}
 
 	position, logical := first.position, first.logical
+	var stable namedText
 	if cve, rest := cveOf(tool, rule); cve != "" {
 		// Scanners agree on the file that brings a package in, and on nothing finer.
-		tool, rule, id.details[1] = "", cve, rest
+		tool, rule, id.details[packageDetail] = "", cve, rest
 		if first.path != "" {
 			position, logical = "", ""
 		}
-	} else if hash := fingerprint(tool, res); hash != "" {
-		position, id.fingerprinted = "#"+hash, true
+	} else if stable = fingerprint(tool, res); stable.text != "" {
+		position = "#" + shortHash(stable.text)
 	}
 	if first.path != "" && position != "" {
 		logical = ""
 	}
 	id.subject = words(first.project, tool, rule, first.path+position, logical, request)
+	id.twins = id.subject
+	if hash := unnumbered(stable); hash != stable.text {
+		id.twins = words(first.project, tool, rule, first.path+"#"+hash, logical, request)
+	}
 	return id, first
 }
 
@@ -67,17 +77,17 @@ func portable(file string) string {
 	return file
 }
 
-// separate parts the results of one run that share a subject, by the first
-// details in which they differ. Those that differ in none stay one finding.
+// separate parts the twins among one run's results, by the details in which they
+// differ. Those that differ in none stay one finding.
 func separate(ids []*identity) {
-	for detail := range len(identity{}.details) {
+	for detail := range details {
 		firsts := make(map[string]*identity, len(ids))
-		groups := map[*identity][]*identity{} // the later ones with a subject, by the first
+		groups := map[*identity][]*identity{} // the later twins, by the first
 		for _, id := range ids {
-			if first := firsts[id.subject]; first != nil {
+			if first := firsts[id.twins]; first != nil {
 				groups[first] = append(groups[first], id)
 			} else {
-				firsts[id.subject] = id
+				firsts[id.twins] = id
 			}
 		}
 		ids = nil
@@ -87,41 +97,28 @@ func separate(ids []*identity) {
 			if !differ(group, detail) {
 				continue
 			}
-			if detail == positionDetail && first.fingerprinted {
-				numberPositions(group)
+			var among string
+			if detail == positionDetail {
+				among = "among #" + layout(group)
 			}
 			for _, id := range group {
-				id.subject = words(id.subject, brief(id.details[detail]))
+				added := words(brief(id.details[detail]), among)
+				id.subject, id.twins = words(id.subject, added), words(id.twins, added)
 			}
 		}
 	}
 }
 
-// numberPositions replaces each position by its order among the group's, such as 2/3, which stays the same when
-// the lines move. The total is there so that no result takes over the count of one that has been fixed.
-func numberPositions(group []*identity) {
-	slices.SortFunc(group, func(a, b *identity) int {
-		return comparePositions(a.details[positionDetail], b.details[positionDetail])
-	})
-	order := map[string]int{}
-	for _, id := range group {
-		if position := id.details[positionDetail]; order[position] == 0 {
-			order[position] = len(order) + 1
-		}
+// layout is a hash of all the twins' positions. A twin's own position or order would not do alone: after an
+// edit it may be another twin's, and a report cannot tell twins that moved from one fixed and another added.
+// So twins meet only those of a scan that has every one of them in the same place.
+func layout(twins []*identity) string {
+	positions := make([]string, len(twins))
+	for i, id := range twins {
+		positions[i] = id.details[positionDetail]
 	}
-	for _, id := range group {
-		id.details[positionDetail] = fmt.Sprintf("%d/%d", order[id.details[positionDetail]], len(order))
-	}
-}
-
-// comparePositions goes number by number, and takes a longer one to be greater.
-func comparePositions(a, b string) int {
-	numbers := func(position string) []string {
-		return strings.FieldsFunc(position, func(r rune) bool { return strings.ContainsRune(":-+@", r) })
-	}
-	return cmp.Or(slices.CompareFunc(numbers(a), numbers(b), func(x, y string) int {
-		return cmp.Or(cmp.Compare(len(x), len(y)), strings.Compare(x, y))
-	}), strings.Compare(a, b))
+	slices.Sort(positions)
+	return shortHash(strings.Join(slices.Compact(positions), " "))
 }
 
 func differ(group []*identity, detail int) bool {
@@ -181,29 +178,36 @@ func cveOf(tool, rule string) (cve, rest string) {
 // Others hold such things as a commit, an author or a line number.
 var stablePartials = []string{"clang/issueHash/v1", "primaryLocationLineHash"}
 
-// fingerprint returns a hash of the result's stable fingerprint, or "" if it has none.
+// fingerprint returns the result's stable fingerprint, whose text is empty if it has none.
 // Of several versions it takes the earliest, which the most versions of a tool give.
-func fingerprint(tool string, res *result) string {
+func fingerprint(tool string, res *result) (stable namedText) {
 	if tool == "grype" { // which hashes the path that it was told to scan
-		return ""
+		return stable
 	}
-	var name, value string
 	for _, f := range res.Fingerprints {
-		if isHash(f.text) && (value == "" || f.name < name) {
-			name, value = f.name, f.text
+		if isHash(f.text) && (stable.text == "" || f.name < stable.name) {
+			stable = f
 		}
 	}
-	for _, stable := range stablePartials {
+	for _, name := range stablePartials {
 		for _, f := range res.PartialFingerprints {
-			if value == "" && f.name == stable && isHash(f.text) {
-				value = f.text
+			if stable.text == "" && f.name == name && isHash(f.text) {
+				stable = f
 			}
 		}
 	}
-	if value == "" {
-		return ""
+	return stable
+}
+
+// numberedAfter holds the fingerprints that end in the hash's order of occurrence in the file, and the mark before that number.
+var numberedAfter = map[string]string{"primaryLocationLineHash": ":", "matchBasedId/v1": "_"}
+
+// unnumbered cuts that number off, since it passes to the next twin when one is fixed.
+func unnumbered(f namedText) string {
+	if mark, numbered := numberedAfter[f.name]; numbered {
+		f.text, _, _ = strings.Cut(f.text, mark)
 	}
-	return shortHash(value)
+	return f.text
 }
 
 // isHash is false for a path, and for a notice such as Semgrep's "requires login".

@@ -2,6 +2,7 @@ package sarif
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -163,25 +164,83 @@ func TestDifferentBugsHaveDifferentSubjects(t *testing.T) {
 	}
 }
 
-func TestResultsWithOneFingerprintFollowTheirLines(t *testing.T) {
-	on := func(lines ...string) []string {
-		var results []string
-		for _, line := range lines {
-			results = append(results, hit("R", "a.c", `"startLine": `+line, `"fingerprints": {"context/v1": "f00d"}`))
-		}
-		return of(results...).subjects(t)
+// Twins are results of one run, rule and file that the tool's fingerprint does not tell apart.
+// Each kind is given a line and its order among the twins, from 0.
+var twinKinds = map[string]func(line string, order int) string{
+	"an equal fingerprint": func(line string, _ int) string {
+		return hit("R", "a.c", line, `"fingerprints": {"context/v1": "f00d"}`)
+	},
+	"a numbered line hash": func(line string, order int) string {
+		return hit("R", "a.c", line, fmt.Sprintf(`"partialFingerprints": {"primaryLocationLineHash": "f00d:%d"}`, order+1))
+	},
+	"a numbered match": func(line string, order int) string {
+		return hit("R", "a.c", line, fmt.Sprintf(`"fingerprints": {"matchBasedId/v1": "f00d_%d"}`, order))
+	},
+	"one CVE": func(line string, _ int) string { return hit("CVE-2031-0007", "lock", line) },
+}
+
+func TestTwinsNeverTakeEachOthersFindings(t *testing.T) {
+	// Each scan gives the line of bugs A, B and so on, and 0 for one that is not there.
+	histories := map[string][2][]int{
+		"one fixed and another added":         {{10, 20, 0}, {0, 20, 47}},
+		"the same, just as a move would look": {{10, 20, 0}, {0, 20, 30}},
+		"the same, added above":               {{10, 20, 0}, {10, 0, 5}},
+		"the same, added on the fixed line":   {{10, 20, 0}, {0, 25, 10}},
+		"one of three replaced":               {{10, 20, 30, 0}, {10, 0, 30, 40}},
+		"the first fixed":                     {{10, 20}, {0, 10}},
+		"one moved to the other's line":       {{10, 20}, {20, 30}},
+		"two changed places":                  {{10, 20}, {31, 10}},
 	}
-	before := on("7", "9", "80")
-	if moved := on("9", "11", "100"); !slices.Equal(moved, before) {
+	for kind, twin := range twinKinds {
+		for history, scans := range histories {
+			bugOf := map[string]int{}
+			for _, lines := range scans {
+				var results []string
+				var bugs []int
+				for _, line := range slices.Sorted(slices.Values(lines)) {
+					if line > 0 {
+						results = append(results, twin(fmt.Sprintf(`"startLine": %d`, line), len(results)))
+						bugs = append(bugs, slices.Index(lines, line))
+					}
+				}
+				for i, subject := range of(results...).subjects(t) {
+					if earlier, seen := bugOf[subject]; seen && earlier != bugs[i] {
+						t.Errorf("%s, %s: %q passed from bug %c to bug %c", kind, history, subject, 'A'+earlier, 'A'+bugs[i])
+					}
+					bugOf[subject] = bugs[i]
+				}
+			}
+		}
+	}
+}
+
+func TestTwinsMeetInTwoCheckouts(t *testing.T) {
+	for kind, twin := range twinKinds {
+		in := func(root string, order ...int) []string {
+			var results []string
+			for _, i := range order {
+				results = append(results, strings.Replace(twin(fmt.Sprintf(`"startLine": %d`, 7+2*i), i), `"uri": "`, `"uri": "`+root+"/", 1))
+			}
+			return of(results...).root(root).subjects(t)
+		}
+		ann := in("/home/ann", 0, 1, 2)
+		if ci := in("/srv/ci", 2, 0, 1, 0); !slices.Equal(ci, []string{ann[2], ann[0], ann[1], ann[0]}) {
+			t.Errorf("%s: another checkout, another order and a repeat make %q of %q", kind, ci, ann)
+		}
+	}
+}
+
+func TestTwinsInNamedFunctionsFollowTheirLines(t *testing.T) {
+	in := func(function, line string) string {
+		return strings.Replace(twinKinds["an equal fingerprint"](`"startLine": `+line, 0), "}}}]", `}}, "logicalLocations": [{"name": "`+function+`"}]}]`, 1)
+	}
+	before := of(in("f", "7"), in("g", "9"), in("h", "80")).subjects(t)
+	if moved := of(in("f", "9"), in("g", "11"), in("h", "100")).subjects(t); !slices.Equal(moved, before) {
 		t.Errorf("moving the lines makes %q of %q", moved, before)
 	}
-	if mixed := on("80", "7", "9", "7"); !slices.Equal(mixed, []string{before[2], before[0], before[1], before[0]}) {
-		t.Errorf("another order and a repeat make %q of %q", mixed, before)
-	}
-	for i, subject := range on("7", "78") { // the first was fixed
-		if at := slices.Index(before, subject); at >= 0 && at != i+1 {
-			t.Errorf("%q has passed from one bug to another", subject)
-		}
+	after := of(in("g", "7"), in("h", "9"), in("k", "80")).subjects(t)
+	if !slices.Equal(after[:2], before[1:]) || slices.Contains(before, after[2]) {
+		t.Errorf("fixing one and adding another makes %q of %q", after, before)
 	}
 }
 
