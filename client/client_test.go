@@ -193,6 +193,27 @@ func TestStreamResumesAfterItsLastWholeEvent(t *testing.T) {
 	}
 }
 
+func TestUndecodedEventsComeInBatches(t *testing.T) {
+	c := scripted(t, say(200, "id: 0\n\nid: 1\ndata: {\"id\":\"a\"}\n\n:\n\nid: 2\ndata: {}\n\n"))
+	feed, err := c.With(client.RetryFor(0)).Feed(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer feed.Close()
+	for _, want := range []struct {
+		data, position string
+		buffered       bool
+	}{{`{"id":"a"}`, "1", true}, {"", "1", true}, {"{}", "2", false}} {
+		data, err := feed.NextJSON()
+		if err != nil || string(data) != want.data || feed.LastEventID() != want.position || feed.Buffered() != want.buffered {
+			t.Fatalf("got %q at %q, buffered %v, %v; want %+v", data, feed.LastEventID(), feed.Buffered(), err, want)
+		}
+	}
+	if data, err := feed.NextJSON(); data != nil || !client.Temporary(err) {
+		t.Errorf("at the end: %q, %v", data, err)
+	}
+}
+
 func TestCancellingInterruptsAStream(t *testing.T) {
 	c := scripted(t, func(w http.ResponseWriter, r *http.Request) {
 		say(200, "id: 0\n\n")(w, r)

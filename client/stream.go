@@ -38,8 +38,10 @@ type Stream[T any] struct {
 	query  params
 	lastID string
 
-	lines  *bufio.Scanner // nil while there is no connection
-	hangUp func()
+	lines    *bufio.Scanner // nil while there is no connection
+	buffered bool           // bytes have arrived beyond the last line
+	data     []byte         // of the last event
+	hangUp   func()
 }
 
 // Feed streams every claim that the node accepts after lastEventID or, if that
@@ -69,28 +71,39 @@ func openStream[T any](ctx context.Context, c *Client, path string, query params
 // Next waits for the next event. A Problem with status 410 means that the node
 // no longer has the stream's history, and the caller must start afresh. After
 // any other error, Next may be called again.
-func (s *Stream[T]) Next() (T, error) {
-	var event T
+func (s *Stream[T]) Next() (event T, err error) {
+	var data []byte
+	for len(data) == 0 && err == nil {
+		data, err = s.NextJSON()
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &event)
+	}
+	return event, err
+}
+
+// NextJSON is Next without the decoding, which is most of its cost. The bytes are
+// valid until the next call. They are empty for a heartbeat.
+func (s *Stream[T]) NextJSON() ([]byte, error) {
 	for {
 		if s.lines == nil {
 			if err := s.client.retry(s.ctx, s.connect); err != nil {
-				return event, err
+				return nil, err
 			}
 		}
 		data, err := s.readEvent()
 		switch {
-		case s.ctx.Err() != nil && err != nil:
-			return event, s.ctx.Err()
-		case err != nil && s.client.retryFor == 0:
-			return event, err
-		case err != nil:
-			time.Sleep(firstBackoff)
-		case len(data) > 0:
-			err := json.Unmarshal(data, &event)
-			return event, err
+		case err != nil && s.ctx.Err() != nil:
+			return nil, s.ctx.Err()
+		case err == nil || s.client.retryFor == 0:
+			return data, err
 		}
+		time.Sleep(firstBackoff)
 	}
 }
+
+// Buffered reports whether more of the stream has arrived already, so that a caller can work in batches.
+func (s *Stream[T]) Buffered() bool { return s.lines != nil && s.buffered }
 
 // LastEventID is the position after the last event that Next returned. Save it
 // to resume in another process.
@@ -122,6 +135,11 @@ func (s *Stream[T]) connect() error {
 	s.hangUp = func() { cancel(); discard(resp) }
 	s.lines = bufio.NewScanner(impatientReader{resp.Body, time.AfterFunc(silenceLimit, cancel)})
 	s.lines.Buffer(make([]byte, 32<<10), longestEvent)
+	s.lines.Split(func(arrived []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(arrived, atEOF)
+		s.buffered = advance < len(arrived)
+		return advance, line, err
+	})
 	_, err = s.readEvent()
 	return err
 }
@@ -130,16 +148,17 @@ func (s *Stream[T]) connect() error {
 // that was cut short is sent again.
 func (s *Stream[T]) readEvent() (data []byte, err error) {
 	id := s.lastID
+	s.data = s.data[:0]
 	for s.lines.Scan() {
 		line := s.lines.Bytes()
 		if len(line) == 0 {
 			s.lastID = id
-			return data, nil
+			return s.data, nil
 		}
 		if value, ok := bytes.CutPrefix(line, []byte("id: ")); ok {
 			id = string(value)
 		} else if value, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
-			data = append(data, value...)
+			s.data = append(s.data, value...)
 		}
 	}
 	if err = s.lines.Err(); err == nil {

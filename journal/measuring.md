@@ -91,4 +91,5 @@ The other systems verify with the library alone, which is what their users can g
 Long bursts also broke our JetStream reader. Its library gives up on a fetch after a second, and with no acknowledgements the rest of that batch is gone: one run missed 150,180 deliveries. The reader now starts a new
 consumer where it left off, and a run of 60 s missed none. Both it and gossipsub fall 3 to 4 s behind in a burst on 32 vCPUs. Pebble reserved 70 MB for each of its logs, and so filled a disk with 22 GB in 20 s; it now reserves nothing.
 
-`load` keeps its own reader of feeds, beside the client's. It shares the nodes' cores, and in a burst reads 533,000 events a second. Picking out two fields takes 0.18 µs, and decoding the JSON and the id 2.3.
+`load` shares the nodes' cores, and in a burst reads 533,000 events a second. Picking out two fields takes 0.18 µs, and decoding the JSON and the id 2.3. For that it long had its own reader of
+feeds. But the cost was only the decoding, so it now takes undecoded events from the client's reader (`NextJSON`).

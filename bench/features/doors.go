@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -10,15 +9,16 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"strconv"
-	"strings"
 
 	"tallowreach.example/echomem/client"
 )
 
 // httpDoor is the floor: a kept connection, and a reply that is read but not parsed.
-func httpDoor() door {
+func httpDoor(node *client.Client) door {
 	return door{name: "HTTP", call: func(ctx context.Context, feature string, in input) (string, error) {
+		if feature == "watch" {
+			return firstEvent(ctx, node, in)
+		}
 		method, path, body := httpCall(feature, in)
 		if in.Search != "" {
 			return searchPages(func(after string) (string, error) {
@@ -27,6 +27,19 @@ func httpDoor() door {
 		}
 		return exchange(ctx, feature, method, path, body)
 	}}
+}
+
+func firstEvent(ctx context.Context, node *client.Client, in input) (string, error) {
+	stream, err := node.Watch(ctx, client.Threshold{MinCount: in.MinCount}, "")
+	if err != nil {
+		return "", err
+	}
+	defer stream.Close()
+	var event []byte
+	for len(event) == 0 && err == nil {
+		event, err = stream.NextJSON()
+	}
+	return string(event), err
 }
 
 // searchPages follows short pages, so that a search is timed to its end.
@@ -60,11 +73,6 @@ func exchange(ctx context.Context, feature, method, path string, body []byte) (s
 		return "", err
 	}
 	defer func() { _ = resp.Body.Close() }()
-	for lines := bufio.NewReader(resp.Body); feature == "watch"; {
-		if line, err := lines.ReadString('\n'); err != nil || strings.HasPrefix(line, "data: ") {
-			return line, err
-		}
-	}
 	reply, err := io.ReadAll(resp.Body)
 	switch {
 	case resp.StatusCode >= http.StatusMultipleChoices:
@@ -101,8 +109,6 @@ func httpCall(feature string, in input) (method, path string, body []byte) {
 		path = "/v1/findings/" + in.Finding + "/explain"
 	case "compare":
 		path = "/v1/compare?a=" + in.A + "&b=" + in.B
-	case "watch":
-		path = "/v1/watch?min_count=" + strconv.Itoa(in.MinCount)
 	case "status":
 		path = "/v1/status"
 	}

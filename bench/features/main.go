@@ -55,7 +55,7 @@ func run(ctx context.Context, binary, python, only string, runs int, seed uint64
 	if err != nil {
 		return err
 	}
-	doors := []door{httpDoor(), goDoor(node), commandDoor(binary)}
+	doors := []door{httpDoor(node), goDoor(node), commandDoor(binary)}
 	for _, open := range []func() (door, error){
 		func() (door, error) { return pythonDoor(python) },
 		func() (door, error) { return mcpDoor(ctx, binary) },

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/hex"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/load/traffic"
 )
 
@@ -17,9 +17,8 @@ import (
 // instead of decoding JSON, because it may share the nodes' cores, and reads
 // every claim once for each watched node.
 type feed struct {
-	run         *run
-	node        *member
-	lastEventID []byte
+	run  *run
+	node *member
 
 	mu       sync.Mutex
 	seen     []bool      // by Seq
@@ -71,68 +70,42 @@ func (r *run) openFeeds(ctx context.Context) (closeFeeds func()) {
 
 // follow reads the feed until ctx ends, resuming it whenever it breaks.
 func (f *feed) follow(ctx context.Context, opened func()) {
-	for {
-		status := f.stream(ctx, opened)
+	for position := ""; ; {
+		stream, err := f.node.client.Feed(ctx, position)
 		opened()
+		if err == nil {
+			f.read(stream)
+			position = stream.LastEventID()
+		} else if client.StatusCode(err) == http.StatusGone {
+			position = ""
+		}
 		if ctx.Err() != nil {
 			return
 		}
-		if status == http.StatusGone {
-			f.lastEventID = nil
-		}
 		f.mu.Lock()
-		f.broke, f.gap = true, f.gap || len(f.lastEventID) == 0
+		f.broke, f.gap = true, f.gap || position == ""
 		f.mu.Unlock()
 		sleepUntil(ctx, time.Now().Add(250*time.Millisecond))
 	}
 }
 
-// stream reads one connection to its end, and returns its status, or 0.
-func (f *feed) stream(ctx context.Context, opened func()) int {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, f.node.API+"/v1/feed", nil)
-	if err != nil {
-		return 0
-	}
-	request.Header.Set("Authorization", "Bearer "+f.node.Agents[0].Token)
-	if len(f.lastEventID) > 0 {
-		request.Header.Set("Last-Event-ID", string(f.lastEventID))
-	}
-	response, err := f.run.http.Do(request)
-	if err != nil {
-		return 0
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusOK {
-		opened()
-		f.read(bufio.NewReaderSize(response.Body, 64<<10))
-	}
-	return response.StatusCode
-}
-
-func (f *feed) read(stream *bufio.Reader) {
-	var eventID []byte
+// read returns when the connection has ended. It matches events in batches, since all feeds share the ledger's lock.
+func (f *feed) read(stream *client.Stream[client.FeedEvent]) {
 	var fresh []sighting
-	defer func() { f.match(fresh) }()
 	for {
-		line, err := stream.ReadSlice('\n')
+		data, err := stream.NextJSON()
+		if s, ok := parseEvent(data); ok {
+			s.feed = f
+			fresh = append(fresh, s)
+		} else if len(data) > 0 {
+			f.run.faults.add("%s sent the feed event %.200q", f.node.Name, data)
+		}
+		if !stream.Buffered() || len(fresh) >= 256 {
+			f.match(fresh)
+			fresh = fresh[:0]
+		}
 		if err != nil {
 			return
-		}
-		if id, ok := bytes.CutPrefix(line, []byte("id:")); ok {
-			eventID = append(eventID[:0], bytes.TrimSpace(id)...)
-		} else if data, ok := bytes.CutPrefix(line, []byte("data:")); ok {
-			if s, ok := parseEvent(data); ok {
-				s.feed = f
-				fresh = append(fresh, s)
-			} else {
-				f.run.faults.add("%s sent the feed event %.200q", f.node.Name, data)
-			}
-		} else if len(line) == 1 { // an event ends
-			f.lastEventID = append(f.lastEventID[:0], eventID...)
-			if stream.Buffered() == 0 || len(fresh) >= 256 {
-				f.match(fresh)
-				fresh = fresh[:0]
-			}
 		}
 	}
 }
