@@ -120,6 +120,35 @@ func (w *world) holds(s *Store, what string, want bool, claims ...*made) {
 	}
 }
 
+func (w *world) scan(by int, subject, run string) *made {
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "reported", Run: run})
+}
+
+// Each night one agent imports a scan, and another imports it three times more.
+func TestALateCopyOfARunDoesNotCountWhileItsFindingIsKept(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	const nights = 12
+	for night := range nights {
+		sweep, run := sweepTo(w.now(), 2), fmt.Sprint("night ", night)
+		ingest(t, s, w.scan(0, "x", run), w.scan(1, "x", run), w.scan(1, "x", run), w.scan(1, "x", run))
+		collect(t, s, sweep)
+	}
+	held := s.Stats().Claims
+	counts := func(what string, late *made) {
+		ingest(t, s, late)
+		f, _, err := s.Finding(findingOf(late))
+		w.equal(what, []any{f.Count, err}, []any{1, nil})
+	}
+	counts("with a copy of the second night's", w.scan(2, "x", "night 1"))
+	w.revoke(w.enrolments[0])
+	s.SignersChanged()
+	counts("with another, once the original is withdrawn", w.scan(3, "x", "night 2"))
+	w.equal("what was held: all but the repeats between others", held, uint64(3*nights+1))
+	collect(t, s, sweepTo(w.now(), 2))
+	w.equal("once nobody reports it", s.Stats().Claims, uint64(0))
+}
+
 func TestAnOwnClaimStaysUntilItHasSpread(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s, others := w.open(disktest.New()), w.observe(1, "x")

@@ -113,7 +113,7 @@ func (v survey) decidersBeside(seqs map[uint64]bool) (ids []claim.ID, err error)
 		if n := h.Claims - h.Relays; n > 1 && n < mostSteps && err == nil {
 			steps, err = v.Steps(r.Finding)
 		}
-		for _, c := range expiry.Deciders(steps, v.Census(), v.Order(&err), func(c *standing.Claim) bool { return seqs[c.Seq] }) {
+		for _, c := range expiry.Deciders(steps, v.Census(), v.Order(&err)) {
 			if !seqs[c.Seq] && err == nil {
 				var brief ledger.Brief
 				brief, err = reader.Brief(c.Seq)

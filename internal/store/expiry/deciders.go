@@ -2,36 +2,27 @@ package expiry
 
 import (
 	"cmp"
-	"slices"
 
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// KeptRuns is how many of a finding's newest runs keep their original, though no copy
-// is kept, so that a copy which comes later still does not count. To keep them all would
-// keep every import of a nightly scan for as long as the finding is reported.
-const KeptRuns = 4
+// A report is what one enrolment has said of a finding under one run, or under none. Its claims stand or are copies together.
+type report struct{ enrolment, run uint32 }
 
-// ends is the claims of one enrolment that a finding's numbers depend on.
+// ends is the claims of a report that a finding's numbers depend on.
 type ends struct {
-	// first and last are its earliest and latest standing claims, if it has any.
-	first, last *standing.Claim
-	// newest stands or is a copy. A retraction that leaves any of the others leaves this one,
-	// and a copy comes to stand when its original is withdrawn.
-	newest *standing.Claim
+	// The earliest and latest give the finding's times.
+	earliest, latest *standing.Claim
+	// The lowest id is the one that can be a run's original. A retraction that leaves any of the others leaves the highest.
+	lowest, highest *standing.Claim
 }
 
-// Deciders is deciders for a finding all of whose claims are old. It may name a claim twice.
-func Deciders(claims []standing.Claim, census *standing.Census, order standing.Order, stays func(*standing.Claim) bool) []*standing.Claim {
-	return deciders(claims, census, order, func(*standing.Claim) bool { return true }, stays)
-}
-
-// deciders returns the claims that must stay for a finding to keep its count, its nodes and
-// its first and last times. It chooses among those that are old, and by their ids alone, so
-// that all nodes choose alike. stays says which of the finding's claims stay in any case.
-func deciders(
-	claims []standing.Claim, census *standing.Census, order standing.Order, old, stays func(*standing.Claim) bool,
-) (chosen []*standing.Claim) {
+// Deciders returns those of some claims of a finding that give the same count, nodes and times as they all do, whatever
+// claims come later. They are the ends of each report, so all nodes choose alike. It may name a claim twice.
+//
+// No run is ever forgotten, since only its name tells a late copy from a fresh witness. Nor is any enrolment's
+// copy, which becomes the original if those before it are withdrawn.
+func Deciders(claims []standing.Claim, census *standing.Census, order standing.Order) (chosen []*standing.Claim) {
 	reckoning := standing.NewReckoning()
 	reckoning.Extend(claims, census, order)
 	byTime := func(a, b *standing.Claim) int {
@@ -40,40 +31,17 @@ func deciders(
 		}
 		return order(a, b)
 	}
-	enrolments, originals, needed := map[uint32]ends{}, map[uint32]*standing.Claim{}, map[uint32]bool{}
+	reports := map[report]ends{}
 	for i := range claims {
-		c, fate := &claims[i], reckoning.Fate(i)
-		if fate != standing.Stands && fate != standing.Copied {
-			continue
-		}
-		if c.Run != 0 {
-			originals[c.Run], needed[c.Run] = least(order, originals[c.Run], c), needed[c.Run] || stays(c)
-		}
-		if old(c) {
-			e := enrolments[c.Enrolment]
-			if e.newest = greatest(order, e.newest, c); fate == standing.Stands {
-				e.first, e.last = least(byTime, e.first, c), greatest(byTime, e.last, c)
-			}
-			enrolments[c.Enrolment] = e
+		if c, fate := &claims[i], reckoning.Fate(i); fate == standing.Stands || fate == standing.Copied {
+			r := report{c.Enrolment, c.Run}
+			e := reports[r]
+			reports[r] = ends{least(byTime, e.earliest, c), greatest(byTime, e.latest, c), least(order, e.lowest, c), greatest(order, e.highest, c)}
 		}
 	}
-	for _, e := range enrolments {
-		for _, c := range [...]*standing.Claim{e.first, e.last, e.newest} {
-			if c != nil {
-				chosen, needed[c.Run] = append(chosen, c), true
-			}
-		}
-	}
-	var oldOriginals []*standing.Claim
-	for _, c := range originals {
-		if old(c) {
-			oldOriginals = append(oldOriginals, c)
-		}
-	}
-	slices.SortFunc(oldOriginals, order)
-	for i, c := range oldOriginals {
-		if needed[c.Run] || i >= len(oldOriginals)-KeptRuns {
-			chosen = append(chosen, c)
+	for r, e := range reports {
+		if chosen = append(chosen, e.earliest, e.latest, e.highest); r.run != 0 {
+			chosen = append(chosen, e.lowest)
 		}
 	}
 	return chosen

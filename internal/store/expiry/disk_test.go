@@ -3,6 +3,7 @@ package expiry
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -210,4 +211,25 @@ func (r records) stand(finding []*block) (n numbers) {
 	slices.Sort(n.agents)
 	n.agents = slices.Compact(n.agents)
 	return n
+}
+
+// lateCopyCounts reports whether a stranger's copy of a dropped claim's run gives what is left of a finding a higher
+// count than all that it had. It tries that under these records, and once the run's first agent has been revoked.
+func (r records) lateCopyCounts(had, left []*block) bool {
+	stranger := uint32(len(r.signers))
+	return slices.ContainsFunc(had, func(b *block) bool {
+		if b.run == 0 || slices.Contains(left, b) {
+			return false
+		}
+		late := []*block{{clock: math.MaxUint64, kind: claim.Observe, agent: stranger, run: b.run, own: true}}
+		later := records{signers: append(slices.Clone(r.signers), identity.Signer{})}
+		higher := func() bool {
+			return len(later.stand(slices.Concat(left, late)).agents) > len(later.stand(slices.Concat(had, late)).agents)
+		}
+		if higher() {
+			return true
+		}
+		later.signers[had[slices.IndexFunc(had, func(o *block) bool { return o.run == b.run })].agent].RevokedAt = 1
+		return higher()
+	})
 }

@@ -59,6 +59,8 @@ type lab struct {
 	sizes   map[uint64]int
 	// unspread is the claims that no peer has been offered.
 	unspread map[*block]bool
+	// ended is the findings that some node has dropped whole.
+	ended    map[uint64]bool
 	failure  error
 	dropped  int
 	outlived int    // nodes that came back with no claim from the horizon on
@@ -74,7 +76,7 @@ func (l *lab) fail(format string, args ...any) {
 }
 
 func newLab(seed uint64, without string) *lab {
-	l := &lab{rng: rand.New(rand.NewPCG(seed, 13)), without: without, exact: without == "" || without == pinsForgotten, now: 10_000 * second, sizes: map[uint64]int{}, unspread: map[*block]bool{}}
+	l := &lab{rng: rand.New(rand.NewPCG(seed, 13)), without: without, exact: without == "" || without == pinsForgotten, now: 10_000 * second, sizes: map[uint64]int{}, unspread: map[*block]bool{}, ended: map[uint64]bool{}}
 	for a := range agents {
 		l.records.signers = append(l.records.signers, identity.Signer{Origin: fmt.Sprint(a), Node: fmt.Sprint(a / 2)})
 	}
@@ -305,10 +307,12 @@ func (l *lab) drop(n *node, doomed *roaring64.Bitmap, horizon uint64) {
 	}
 	for finding := range touched {
 		before, left := n.records.stand(was[finding]), n.inFinding(finding)
-		if n.policy.KeepCount > 0 && len(before.agents) >= int(n.policy.KeepCount) {
+		if l.ended[finding] = l.ended[finding] || len(left) == 0; n.policy.KeepCount > 0 && len(before.agents) >= int(n.policy.KeepCount) {
 			l.fail("a pinned finding lost a claim")
 		} else if len(left) > 0 && !n.records.stand(left).equal(before) {
 			l.fail("a kept finding's numbers changed")
+		} else if len(left) > 0 && n.records.lateCopyCounts(was[finding], left) {
+			l.fail("a late copy of a run would count, where it would not have before the collection")
 		}
 	}
 	if len(touched) > 0 && len(n.seqs) < int(n.policy.Claims) {
@@ -418,6 +422,7 @@ func (l *lab) settle() {
 }
 
 // astray counts the kept findings whose count is below and above what it would be had nothing expired.
+// Only one that has gone whole, and started again, may be above.
 func (l *lab) astray() (kept, below, above int) {
 	world := newDisk(l.records)
 	for _, b := range l.blocks {
@@ -431,7 +436,9 @@ func (l *lab) astray() (kept, below, above int) {
 			if kept++; count < whole {
 				below++
 			} else if count > whole {
-				above++
+				if above++; !l.ended[finding] {
+					l.fail("a finding that was always kept counts more than if nothing had expired")
+				}
 			}
 		}
 	}

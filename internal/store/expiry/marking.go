@@ -253,19 +253,14 @@ func (m *Marking) keepStep(seq uint64, roots []uint64) {
 	}
 }
 
-// decide keeps a finding's deciders. Where no old claim has a run, the others are left out: all
-// that they can do to an old claim is to retract it, and then it does no harm.
+// decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
 func (m *Marking) decide(claims Claims, finding uint64, steps []standing.Claim, roots []uint64) (err error) {
-	old := func(c *standing.Claim) bool { return m.old.Contains(c.Seq) }
-	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Run != 0 && old(&c) }) {
-		steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !old(&c) })
-		m.settled.Add(finding)
-	}
-	stays := func(c *standing.Claim) bool { return !m.Doomed.Contains(c.Seq) }
-	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Role == standing.Own && !stays(&c) }) {
+	m.settled.Add(finding)
+	steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !m.old.Contains(c.Seq) })
+	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Role == standing.Own && m.Doomed.Contains(c.Seq) }) {
 		return nil
 	}
-	for _, step := range deciders(steps, claims.Census(), claims.Order(&err), old, stays) {
+	for _, step := range Deciders(steps, claims.Census(), claims.Order(&err)) {
 		m.keepStep(step.Seq, roots)
 	}
 	return err

@@ -19,10 +19,10 @@ func TestTheModelKeepsItsPromises(t *testing.T) {
 	var published, dropped, kept, below, above, outlived int
 	for seed := range *seeds {
 		l := runLab(seed, "")
+		k, b, a := l.astray()
 		if l.failure != nil {
 			t.Errorf("seed %d: %v", seed, l.failure)
 		}
-		k, b, a := l.astray()
 		outlived += l.outlived
 		published, dropped, kept, below, above = published+len(l.blocks), dropped+l.dropped, kept+k, below+b, above+a
 	}

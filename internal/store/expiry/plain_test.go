@@ -12,8 +12,7 @@ import (
 // plainlyDoomed applies Marking's four rules to every claim, again and again until they keep no more.
 func (d *disk) plainlyDoomed(t Task) *roaring64.Bitmap {
 	doomed, census, heeded := roaring64.AndNot(t.Old, t.Spared), d.Census(), map[uint64]bool{}
-	old := func(c *standing.Claim) bool { return t.Old.Contains(c.Seq) }
-	stays := func(c *standing.Claim) bool { return !doomed.Contains(c.Seq) }
+	young := func(c standing.Claim) bool { return !t.Old.Contains(c.Seq) }
 	for _, b := range d.all() {
 		if t.Old.Contains(d.seqs[b]) &&
 			(b.kind == claim.Retract || t.KeepCount > 0 && len(d.records.stand(d.inFinding(b.finding)).agents) >= t.KeepCount) {
@@ -34,10 +33,7 @@ func (d *disk) plainlyDoomed(t Task) *roaring64.Bitmap {
 			}
 			heeded[b.finding] = true
 			steps, _ := d.Steps(d.numbers[b.finding])
-			if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Run != 0 && old(&c) }) {
-				steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !old(&c) })
-			}
-			for _, step := range deciders(steps, census, d.Order(nil), old, stays) {
+			for _, step := range Deciders(slices.DeleteFunc(steps, young), census, d.Order(nil)) {
 				doomed.Remove(step.Seq)
 			}
 		}
