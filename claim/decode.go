@@ -40,6 +40,15 @@ func (d *Decoder) Reset() {
 
 // Decode fills in a claim and its id. After an error both are meaningless.
 func (d *Decoder) Decode(payload []byte, c *Claim, id *ID) error {
+	if err := d.DecodeWithoutID(payload, c); err != nil {
+		return err
+	}
+	*id = MakeID(c.clock(), sha256.Sum256(payload))
+	return nil
+}
+
+// DecodeWithoutID is Decode without the hashing, which is over half of its cost.
+func (d *Decoder) DecodeWithoutID(payload []byte, c *Claim) error {
 	if len(payload) > MaxPayload {
 		return fieldErrorf("payload", "is %d bytes; the limit is %d", len(payload), MaxPayload)
 	}
@@ -47,11 +56,7 @@ func (d *Decoder) Decode(payload []byte, c *Claim, id *ID) error {
 	if r.claim(c, d); r.err != nil {
 		return r.err
 	}
-	if err := c.validate(); err != nil {
-		return err
-	}
-	*id = MakeID(c.clock(), sha256.Sum256(payload))
-	return nil
+	return c.validate()
 }
 
 // carve returns n more items from the end of a slab, which moves if it is full.

@@ -243,3 +243,35 @@ func TestAPageOfRelaysEndsByWhatTheyInherit(t *testing.T) {
 	must(t, err)
 	w.equal("about 4 MiB, and a cursor", len(page) >= 4 && len(page) <= 9 && next != "", true)
 }
+
+// The evidence of so many claims is read in parts, side by side, and what was worked out is kept between answers.
+func TestABusyFindingsEvidenceIsWeighedAsItGrows(t *testing.T) {
+	const origins, rounds = 40, 80
+	w := newWorld(t, 1, origins)
+	s := w.open(disktest.New())
+	log := func(by, round int) claim.Evidence { return claim.Evidence{URI: fmt.Sprint("log-", by, "-", round)} }
+	explain := func(from, own, shared int) {
+		t.Helper()
+		ingest(t, s, w.claims[from:]...)
+		e, err := s.ExplainFinding(t.Context(), exploitableX, 1000)
+		must(t, err)
+		w.equal("count, own evidence and shared", []int{e.Finding.Count, e.OwnEvidence, len(e.Shared)}, []int{origins, own, shared})
+	}
+	// Origin 0 makes a log in each round, and 1 gives it again. Each of the next 28 has a log in one round, and ten have none.
+	for round := range rounds {
+		w.report(0, "", 0, log(0, round))
+		w.report(1, "", 0, log(0, round))
+		for by := 2; by < origins; by++ {
+			if by < 30 && round == by*rounds/30 {
+				w.report(by, "", 0, log(by, 0))
+			} else {
+				w.report(by, "", 0)
+			}
+		}
+	}
+	explain(0, 29, rounds)
+	held := len(w.claims)
+	w.report(30, "", 0, log(2, 0)) // a first repeat, of a piece that has been weighed
+	w.report(31, "", 0, log(31, 0))
+	explain(held, 30, rounds+1)
+}

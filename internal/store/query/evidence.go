@@ -2,10 +2,16 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"hash/maphash"
+	"slices"
 	"sort"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // Two pieces of evidence are the same if their hashes are. Where one has no hash,
@@ -51,35 +57,77 @@ func pieceOf(e claim.Evidence) (p piece) {
 
 // piecesOf returns the pieces of the first n claims. What it has read is kept, even if it gives up.
 func (d *dossier) piecesOf(v *view, n int) ([]piece, error) {
-	if d.digests == nil {
-		d.digests = map[uint64]int32{}
-	}
-	for ; d.read < n; d.read++ {
-		h, err := v.load(d.claims[d.read].Seq)
-		if err = cmp.Or(err, v.pace(d.read)); err != nil {
-			return nil, err
-		}
-		for place, e := range h.Evidence {
-			p := pieceOf(e)
-			p.claim, p.place = int32(d.read), int32(place)
-			d.pieces = append(d.pieces, p)
-			d.noteRepeats(p.uri)
-			d.noteRepeats(p.hash)
-		}
-	}
-	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= n })], nil
+	had := len(d.pieces)
+	err := d.readPieces(v, n)
+	d.markRepeats(had)
+	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= n })], err
 }
 
-// noteRepeats is told a digest of the last piece. Most are given once, and so need no more thought.
-func (d *dossier) noteRepeats(digest uint64) {
-	if digest == 0 {
-		return
+// A busy finding's claims are read from the log by up to mostReaders goroutines, in parts of partClaims.
+const mostReaders, partClaims = 4, 1024
+
+// readPieces adds the pieces of the claims below n.
+func (d *dossier) readPieces(v *view, n int) error {
+	if n-d.read <= partClaims {
+		pieces, err := d.piecesBetween(v.Reader, d.read, n)
+		if err == nil {
+			d.pieces, d.read = append(d.pieces, pieces...), max(d.read, n)
+		}
+		return err
 	}
-	last := len(d.pieces) - 1
-	if first, seen := d.digests[digest]; seen {
-		d.pieces[first].repeated, d.pieces[last].repeated = true, true
-	} else {
-		d.digests[digest] = int32(last)
+	parts := make([][]piece, (n-d.read+partClaims-1)/partClaims)
+	var readers errgroup.Group
+	readers.SetLimit(mostReaders)
+	started := 0
+	for ; started < len(parts) && v.ctx.Err() == nil; started++ {
+		part, from := &parts[started], d.read+started*partClaims
+		readers.Go(func() (err error) {
+			*part, err = d.piecesBetween(v.State.Reader(), from, min(from+partClaims, n))
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	d.pieces, d.read = append(d.pieces, slices.Concat(parts...)...), min(d.read+started*partClaims, n)
+	return v.ctx.Err()
+}
+
+func (d *dossier) piecesBetween(log ledger.Reader, from, to int) (pieces []piece, err error) {
+	var decoder claim.Decoder
+	var c claim.Claim
+	for i := from; i < to; i++ {
+		record, err := log.Record(d.claims[i].Seq)
+		if err != nil {
+			return nil, err
+		}
+		decoder.Reset()
+		if err := decoder.DecodeWithoutID(record.Payload, &c); err != nil {
+			return nil, fmt.Errorf("%w: %v: %w", blocklog.ErrDamaged, record.Position, err)
+		}
+		for place, e := range c.Evidence {
+			p := pieceOf(e)
+			p.claim, p.place = int32(i), int32(place)
+			pieces = append(pieces, p)
+		}
+	}
+	return pieces, nil
+}
+
+// markRepeats enters the pieces from one on in digests. Most are given once, and so need no more thought.
+func (d *dossier) markRepeats(from int) {
+	if from == 0 && len(d.pieces) > 0 {
+		d.digests = make(map[uint64]int32, 2*len(d.pieces))
+	}
+	for i := from; i < len(d.pieces); i++ {
+		p := &d.pieces[i]
+		for _, digest := range [...]uint64{p.uri, p.hash} {
+			if first, seen := d.digests[digest]; seen {
+				d.pieces[first].repeated, p.repeated = true, true
+			} else if digest != 0 {
+				d.digests[digest] = int32(i)
+			}
+		}
 	}
 }
 

@@ -5,7 +5,8 @@ import (
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// givers is, for each likeness among some pieces, the claim of the lowest id that gave it.
+// givers is, for each likeness among the first so many pieces, the claim of the lowest id that gave it.
+// It leaves out the pieces that are like no other.
 type givers struct {
 	first  map[likeness]int32
 	pieces int
@@ -33,14 +34,25 @@ func (d *dossier) countOwnEvidence(v *view, n int, counts func(i int) bool) (int
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
 	g := d.givers
 	if g.first == nil || g.pieces > len(pieces) {
-		g = givers{first: make(map[likeness]int32, 2*len(pieces))}
+		g = givers{first: map[likeness]int32{}}
 	}
-	for _, p := range pieces[g.pieces:] {
+	enter := func(p piece) {
 		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
 			if held, ok := g.first[l]; !ok || earlier(p.claim, held) {
 				g.first[l] = p.claim
 			}
 		})
+	}
+	for _, p := range pieces[g.pieces:] {
+		if !p.repeated {
+			continue
+		}
+		enter(p)
+		for _, digest := range [...]uint64{p.uri, p.hash} {
+			if first, ok := d.digests[digest]; ok && int(first) < g.pieces { // which was left out if p is its first repeat
+				enter(pieces[first])
+			}
+		}
 	}
 	if g.pieces = len(pieces); err != nil {
 		d.givers = givers{} // it may have been told a wrong order
