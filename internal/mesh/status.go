@@ -1,12 +1,15 @@
 package mesh
 
 import (
+	"cmp"
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/horizons"
 	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 // Status is what a node knows of its place in the lab. Take it before reading the store.
@@ -60,6 +63,24 @@ func (m *Mesh) Status() Status {
 func (m *Mesh) Horizons() (heard horizons.Heard) {
 	m.input(func(now time.Duration) { heard = m.machine.Horizons(now) })
 	return heard
+}
+
+// AwaitPulls returns once the pulls that are under way, and have fetched a claim from before a clock, have ended.
+func (m *Mesh) AwaitPulls(ctx context.Context, before uint64) (err error) {
+	const poll = 10 * time.Millisecond
+	var began time.Duration
+	for err == nil {
+		unfinished := false
+		m.input(func(now time.Duration) {
+			began = cmp.Or(began, now)
+			unfinished = m.machine.Unfinished(began, before)
+		})
+		if !unfinished {
+			break
+		}
+		err = pause.For(ctx, poll)
+	}
+	return err
 }
 
 // maxJump is how far the wall clock may run ahead of the monotonic one before the machine is taken to have been suspended.

@@ -158,10 +158,15 @@ func (c *collector) collect(ctx context.Context, policy identity.Retention, hori
 		c.spread = head
 	}
 	began := time.Now()
-	swept, err := c.store.Collect(ctx, store.Sweep{Policy: policy, Horizon: horizon, Node: c.node, Unspread: c.spread, Holds: func() bool {
-		latest, _ := c.registry.View().Retention()
-		return latest == policy
-	}})
+	swept, err := c.store.Collect(ctx, store.Sweep{
+		Policy: policy, Horizon: horizon, Node: c.node, Unspread: c.spread,
+		// A pull brings the oldest claims first, and what keeps them later.
+		Await: func() error { return c.mesh.AwaitPulls(ctx, horizon) },
+		Holds: func() bool {
+			latest, _ := c.registry.View().Retention()
+			return latest == policy
+		},
+	})
 	c.collectedAt = time.Now()
 	if c.heldBack = swept.HeldBack > 0 && err == nil; err == nil && swept.Dropped+uint64(swept.Orphans) > 0 {
 		c.log.Info("collected", "horizon", time.UnixMicro(int64(horizon)).UTC(), "dropped", swept.Dropped, "older_kept", swept.Kept,

@@ -31,6 +31,8 @@ type Sweep struct {
 	// The claims that were signed on Node, from seq Unspread on, may have no other copy. They stay for now.
 	Node     string
 	Unspread uint64
+	// Await, if set, is called between marking and dropping. The claims that come meanwhile keep what they need.
+	Await func() error
 	// Holds reports whether Policy is still the lab's. It is asked last, and must be quick.
 	Holds func() bool
 }
@@ -115,6 +117,9 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 		}
 		return err
 	})
+	if err == nil && sweep.Await != nil {
+		err = sweep.Await()
+	}
 	if err == nil {
 		err = s.forgetReleased(ctx)
 	}
@@ -181,11 +186,15 @@ func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon
 }
 
 func (s *Store) noteCollected(sweep Sweep, unjudged uint64) error {
+	next := &collection{number: 1, unjudged: unjudged, old: s.writer.old.Load()}
+	if last := s.collected.Load(); last != nil {
+		next.number += last.number
+	}
 	return s.WithRanges(func(tree *reconcile.Tree) error {
 		digest, _, err := tree.Digest(sweep.Horizon)
 		if err == nil {
-			done := expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])}
-			s.collected.Store(&collection{done, unjudged})
+			next.Collection = expiry.Collection{Policy: sweep.Policy, Horizon: sweep.Horizon, Digest: binary.BigEndian.Uint64(digest[:])}
+			s.collected.Store(next)
 		}
 		return err
 	})

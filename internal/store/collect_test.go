@@ -77,7 +77,9 @@ func TestACollectionKeepsWhatThePolicySays(t *testing.T) {
 			ingest(t, fresh, w.claims...)
 			forecast, outcome := collect(t, fresh, sweep), collect(t, s, sweep)
 			w.equal("the new store's collection", forecast, outcome)
-			w.equal("what it left", fresh.Expiry(), s.Expiry())
+			got, want := fresh.Expiry(), s.Expiry()
+			got.Collections = want.Collections
+			w.equal("what it left", got, want)
 			if gone += w.judgeCollection(s, sweep); w.rng.IntN(3) == 0 {
 				w.withdraw()
 				s.SignersChanged()
@@ -233,7 +235,7 @@ func TestAnOldSecondCopyIsJudgedBeforeItIsOfferedToPeers(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	collect(t, s, sweep)
 	w.equal("from a peer", ingest(t, s, old)[0].Err, ErrExpired)
-	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true, More: true})
+	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true})
 	w.equal("as a copy", []any{err, s.Expiry().Collected.Horizon, s.SinceRestore() < time.Hour}, []any{nil, uint64(0), true})
 	w.equal("the next collection", []any{collect(t, s, sweep), s.Expiry().Collected.Horizon}, []any{Outcome{Dropped: 1}, sweep.Horizon})
 }
@@ -249,9 +251,13 @@ func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
 	finds := func(what string, l Lasting, want ...*made) {
 		var found, wanted []claim.ID
 		for l.Before, l.KeepCount, l.Node = floor, 2, "node-0"; !l.Done(); {
-			ids, err := s.NextLasting(&l)
+			offers, err := s.NextLasting(&l)
 			must(t, err)
-			found = append(found, ids...)
+			for _, o := range offers {
+				if o.Finding == (claim.FindingID{}) {
+					found = append(found, o.ID)
+				}
+			}
 		}
 		for _, m := range want {
 			wanted = append(wanted, m.id)

@@ -24,21 +24,23 @@ type Expiry struct {
 	// Floor is the horizon of the present policy, from when a collection sets out for it.
 	Floor uint64
 	// Collected is the last collection since Open that judged every old claim. It is none again once
-	// an old one has come by the pool, or with AnyAge.
-	Collected expiry.Collection
+	// an old one has come that nobody vouched for. Collections counts all such since Open.
+	Collected   expiry.Collection
+	Collections uint64
 }
 
-// collection is one that is complete, unless the writer has counted more unjudged blocks.
+// collection is one that is complete, with the writer's counts of old blocks that it has allowed for.
 type collection struct {
 	expiry.Collection
-	unjudged uint64
+	number, unjudged, old uint64
 }
 
 // Expiry takes no lock. Call it after a read, to know whether what that did not find may have expired.
 func (s *Store) Expiry() Expiry {
 	e := Expiry{Horizon: s.DroppedBefore(), Floor: s.writer.floor.Load()}
 	if c := s.collected.Load(); c != nil && c.unjudged == s.writer.unjudged.Load() {
-		e.Collected = c.Collection
+		e.Collected, e.Collections = c.Collection, c.number
+		e.Collected.Since = s.writer.old.Load() - c.old
 	}
 	return e
 }
@@ -145,19 +147,43 @@ func (q *highestFirst) take() claim.ID {
 	return id
 }
 
-// refuseExpired refuses a block from before the floor that is neither held nor vouched for.
-func (w *writer) refuseExpired(c *candidate, o *IngestOptions) (refused bool, err error) {
-	if max(c.ID.Clock(), o.Vouched) >= w.floor.Load() {
-		return false, nil
+// refuseExpired refuses those of some blocks, which are in id order, that are from before the floor, are not held, and
+// that the options give no reason to take.
+func (w *writer) refuseExpired(candidates []*candidate, o *IngestOptions) error {
+	floor := w.floor.Load()
+	if len(candidates) == 0 || max(candidates[0].ID.Clock(), o.Vouched) >= floor {
+		return nil
 	}
-	if _, held, err := w.find(&c.ID, &c.hints[0]); held || err != nil {
-		return false, err
-	} else if !o.AnyAge {
-		c.refuse(ErrExpired)
-		return true, nil
+	cited := map[claim.ID]bool{}
+	for _, c := range slices.Backward(candidates) {
+		if c.ID.Clock() < floor {
+			if err := w.judgeOld(c, o, cited[c.ID]); err != nil {
+				return err
+			}
+		}
+		for i := 0; i < len(c.Claim.Parents) && o.SecondCopy && c.result.Status != Refused; i++ {
+			cited[c.Claim.Parents[i]] = true
+		}
 	}
-	if w.unjudged.Add(1); o.More {
+	return nil
+}
+
+func (w *writer) judgeOld(c *candidate, o *IngestOptions, cited bool) error {
+	_, held, err := w.find(&c.ID, &c.hints[0])
+	if held || err != nil {
+		return err
+	}
+	mayBeKept := cited || c.Claim.Kind == claim.Retract
+	if o.SecondCopy && !mayBeKept {
+		mayBeKept, err = w.tally.Joins(&c.Entry)
+	}
+	switch {
+	case o.AnyAge:
 		w.restoredAt.Store(new(time.Now()))
+	case !o.SecondCopy || !mayBeKept:
+		c.refuse(ErrExpired)
+		return err
 	}
-	return false, nil
+	w.unjudged.Add(1)
+	return err
 }

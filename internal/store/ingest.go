@@ -44,9 +44,12 @@ type IngestOptions struct {
 	// Vouched is a horizon under which the blocks are known to be kept. Unless it is at
 	// least Expiry's Floor, new blocks from before that are refused with ErrExpired.
 	Vouched uint64
-	// AnyAge takes such blocks though nothing is known to keep them. The next collection judges them. With More it
-	// first pauses, as for a restore, since others may be on their way that keep these.
-	AnyAge, More bool
+	// AnyAge takes such blocks all the same. The next collection judges them, after a
+	// pause, since others may be on their way that keep these.
+	AnyAge bool
+	// SecondCopy takes those that a collection might keep: retractions, claims that join a
+	// finding which is held, and the parents of the other blocks that it takes.
+	SecondCopy bool
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.

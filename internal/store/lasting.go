@@ -18,14 +18,20 @@ import (
 // One NextLasting passes up to so many claims, and looks into the findings of so many.
 const lastingPassed, lastingJudged = 1 << 20, 4 << 10
 
+// lastingRetractions is the most retractions that one NextLasting names.
+const lastingRetractions = 8 << 10
+
 // Lasting is a search for the claims that a peer must take from this store though they are from before its floor, and
 // though no collection here has gone as far: those that the policy keeps for their own sake, or for a later claim's count.
 //
-// It looks among the claims from the horizon on, and the older ones that have come lately. Peers have had the rest.
+// It names all retractions, unless the peer has the same. Then it looks among the claims from the horizon on,
+// and the older ones that have come lately. Peers have had the rest.
 type Lasting struct {
 	// Before is the peer's floor, and KeepCount the policy's.
 	Before    uint64
 	KeepCount int
+	// Retractions is the peer's RetractionsDigest as of Before.
+	Retractions uint64
 	// Taken is what an earlier search gave the peer. Of that, only the claims of Node are looked at again, since the
 	// peer may now hold the finding of one that it declined.
 	Taken expiry.Taken
@@ -37,21 +43,25 @@ type Lasting struct {
 	Node string
 	// Away, if set, reports whether the peer has not covered a node since its floor.
 	Away func(node string) bool
-	// From is the seq that the search has got to.
-	From uint64
-	// Offers is, after each NextLasting, the claims of Node and of those Away that it passed over, and that add a
-	// witness to their finding. This store may not know yet that the finding has gone on; the peer does.
-	Offers []expiry.Offer
+	// Among, if set, is the only claims to look at, however old.
+	Among []claim.ID
+	At    expiry.Cursor
 }
 
-// Wanted returns the offered claims whose findings are held.
+// Wanted returns the offered claims that are to be taken. It judges them all at one
+// moment, or a claim that is being collected would be wanted for its own finding's sake.
 func (s *Store) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
 	err = s.survey(func(v survey) error {
-		for i := range offers {
-			if _, held, err := v.Find(&offers[i].Finding); err != nil {
+		for _, o := range offers {
+			_, held, err := v.Ledger.SeqOf(&o.ID)
+			wanted := !held
+			if wanted && err == nil && o.Finding != (claim.FindingID{}) {
+				_, wanted, err = v.Find(&o.Finding)
+			}
+			if err != nil {
 				return err
-			} else if held {
-				ids = append(ids, offers[i].ID)
+			} else if wanted {
+				ids = append(ids, o.ID)
 			}
 		}
 		return nil
@@ -60,7 +70,7 @@ func (s *Store) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
 }
 
 // Done reports whether there is no more to find.
-func (l *Lasting) Done() bool { return l.Before == 0 || l.From == math.MaxUint64 }
+func (l *Lasting) Done() bool { return l.Before == 0 || l.At.Seq == math.MaxUint64 }
 
 // arrivals is the head as each of the last two collections began, or else at Open. What is after the earlier has come lately.
 type arrivals struct {
@@ -77,15 +87,24 @@ func (s *Store) noteArrivals(head uint64) {
 	s.arrivals.Store(next)
 }
 
-// NextLasting carries a search a little further, and returns any ids that it finds, parents first.
-func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
+// NextLasting carries a search a little further. A claim of Node, or of one that is Away, that adds a witness to a finding is offered
+// with that finding even if it does not seem to last. This store may not know yet that the finding has gone on; the peer does.
+func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
+	if len(l.Among) > 0 {
+		return s.lastingAmong(l)
+	}
+	if l.At.Below != (claim.ID{}) {
+		if offers, err = s.nextRetractions(l); len(offers) > 0 || err != nil {
+			return offers, err
+		}
+	}
 	horizon, came := s.DroppedBefore(), s.arrivals.Load()
 	if l.Late || horizon >= l.Before {
-		l.From = max(l.From, came.earlier)
+		l.At.Seq = max(l.At.Seq, came.earlier)
 	}
 	err = s.survey(func(v survey) (err error) {
-		from, passed, judged, reader := l.From, 0, 0, v.Ledger.Reader()
-		l.From, l.Offers = math.MaxUint64, nil
+		from, passed, judged, reader := l.At.Seq, 0, 0, v.Ledger.Reader()
+		l.At.Seq = math.MaxUint64
 		since := roaring64.New()
 		if from < l.Taken.Seq && l.Taken.Clock < l.Before {
 			if since, err = v.between(l.Taken.Clock, l.Before); err != nil {
@@ -94,7 +113,7 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 		}
 		scanErr := v.EachRow(min(from, v.End()), v.End(), func(r *tally.Row) bool {
 			if passed++; passed > lastingPassed || judged == lastingJudged {
-				l.From = r.Seq
+				l.At.Seq = r.Seq
 				return false
 			}
 			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier {
@@ -106,23 +125,49 @@ func (s *Store) NextLasting(l *Lasting) (ids []claim.ID, err error) {
 				return true
 			}
 			judged++
-			var lasts, witness bool
-			var held ledger.Held
-			if lasts, witness, err = v.lasts(r, l); err != nil || !lasts && (!unseen || !witness) {
-				return err == nil
-			}
-			switch held, err = reader.Load(r.Seq); {
-			case err != nil || held.ID.Clock() >= l.Before:
-			case lasts:
-				ids = append(ids, held.ID)
-			default:
-				l.Offers = append(l.Offers, expiry.Offer{ID: held.ID, Finding: held.Finding()})
-			}
+			offers, err = v.offer(offers, &reader, r, l, unseen)
 			return err == nil
 		})
 		return cmp.Or(err, scanErr)
 	})
-	return ids, err
+	return offers, err
+}
+
+func (s *Store) lastingAmong(l *Lasting) (offers []expiry.Offer, err error) {
+	err = s.survey(func(v survey) error {
+		reader := v.Ledger.Reader()
+		for i := range l.Among {
+			seq, held, err := reader.SeqOf(&l.Among[i])
+			var r tally.Row
+			if held && err == nil {
+				r, err = v.Row(seq)
+			}
+			if held && err == nil {
+				offers, err = v.offer(offers, &reader, &r, l, true)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return offers, err
+}
+
+// offer appends a claim if it lasts, or if it adds a witness that the peer may not have seen.
+func (v survey) offer(offers []expiry.Offer, reader *ledger.Reader, r *tally.Row, l *Lasting, unseen bool) ([]expiry.Offer, error) {
+	lasts, witness, err := v.lasts(r, l)
+	if err != nil || !lasts && (!unseen || !witness) {
+		return offers, err
+	}
+	switch held, err := reader.Load(r.Seq); {
+	case err != nil || held.ID.Clock() >= l.Before:
+		return offers, err
+	case lasts:
+		return append(offers, expiry.Offer{ID: held.ID}), nil
+	default:
+		return append(offers, expiry.Offer{ID: held.ID, Finding: held.Finding()}), nil
+	}
 }
 
 // lasts reports whether a claim is a retraction, is in a pinned finding, or added a witness to one that has gone on since.
@@ -142,18 +187,36 @@ func (v survey) lasts(r *tally.Row, l *Lasting) (lasts, witness bool, err error)
 	return last.At >= l.Before, true, err
 }
 
-// Retractions returns up to so many of the highest ids of retractions below an id, highest first, and a digest of them all.
-func (s *Store) Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error) {
-	err = s.survey(func(v survey) error {
+// RetractionsDigest sums up the retractions below an id.
+func (s *Store) RetractionsDigest(below claim.ID) (digest uint64, err error) {
+	err = s.eachRetraction(below, func(id claim.ID) { digest += binary.BigEndian.Uint64(id[claim.IDSize-8:]) })
+	return digest, err
+}
+
+func (s *Store) eachRetraction(below claim.ID, fn func(claim.ID)) error {
+	return s.survey(func(v survey) error {
 		return v.EachRetraction(func(id claim.ID) {
-			if id.Compare(below) >= 0 {
-				return
-			}
-			if digest += binary.BigEndian.Uint64(id[claim.IDSize-8:]); limit > 0 {
-				ids = append(ids, id)
+			if id.Compare(below) < 0 {
+				fn(id)
 			}
 		})
 	})
-	slices.SortFunc(ids, func(a, b claim.ID) int { return b.Compare(a) })
-	return ids[:min(len(ids), limit)], digest, err
+}
+
+func (s *Store) nextRetractions(l *Lasting) (offers []expiry.Offer, err error) {
+	below := l.At.Below
+	l.At.Below = claim.ID{}
+	if digest, err := s.RetractionsDigest(below); digest == l.Retractions || err != nil {
+		return nil, err
+	}
+	var ids []claim.ID
+	err = s.eachRetraction(below, func(id claim.ID) { ids = append(ids, id) })
+	if slices.SortFunc(ids, claim.ID.Compare); len(ids) > lastingRetractions {
+		ids = ids[len(ids)-lastingRetractions:]
+		l.At.Below = ids[0]
+	}
+	for _, id := range ids {
+		offers = append(offers, expiry.Offer{ID: id})
+	}
+	return offers, err
 }

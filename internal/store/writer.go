@@ -38,9 +38,9 @@ type writer struct {
 
 	runs  runs
 	floor atomic.Uint64 // see Expiry; changed under mu
-	// unjudged counts the blocks from before the floor that have come though nothing is known to keep them.
-	unjudged   atomic.Uint64
-	restoredAt atomic.Pointer[time.Time]
+	// old counts the blocks from before the floor that readers can see, and unjudged, sooner, those that nobody vouched for.
+	old, unjudged atomic.Uint64
+	restoredAt    atomic.Pointer[time.Time]
 	// What has gathered since the last freeze: the index's memory, and the log's bytes.
 	unflushed, uncovered atomic.Int64
 }
@@ -84,17 +84,18 @@ func (w *writer) signersChanged() {
 // admit accepts, pools or refuses each of some verified blocks, which are in id order.
 func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	w.plan.start(w.ledger.Claims())
+	if err := w.refuseExpired(candidates, &o); err != nil {
+		return err
+	}
 	var orphans []*candidate
 	for i, c := range candidates {
 		if i+prefetchDistance < len(candidates) {
 			w.prefetch(candidates[i+prefetchDistance])
 		}
-		c.source, c.copy = o.Source, o.Source != 0 || o.AnyAge
-		if refused, err := w.refuseExpired(c, &o); err != nil {
-			return err
-		} else if refused {
+		if c.result.Status == Refused {
 			continue
 		}
+		c.source, c.copy = o.Source, o.Source != 0 || o.AnyAge || o.SecondCopy
 		switch orphan, err := w.enter(c); {
 		case err != nil:
 			return err
@@ -236,6 +237,11 @@ func (w *writer) show(n int) {
 	p := &w.plan
 	p.sources = p.sources[:min(n, len(p.sources))]
 	w.runs.add(p, w.publish)
+	for i, floor := 0, w.floor.Load(); i < n && floor != 0; i++ {
+		if p.entries[i].ID.Clock() < floor {
+			w.old.Add(1)
+		}
+	}
 	if w.pool.Size().Blocks > 0 {
 		for _, e := range p.entries[:n] {
 			w.pool.Arrived(&e.ID)

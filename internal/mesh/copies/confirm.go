@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -45,9 +46,10 @@ func (c *Copies) feed(p *peer) {
 	q, confirm := new(question), new(wire.Confirm)
 	var parents []claim.ID
 	for _, r := range p.waiting {
-		if len(confirm.IDs) == maxIDs || !c.host.Flush(p.link, r.through) {
+		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && r.old != confirm.Lasting || !c.host.Flush(p.link, r.through) {
 			break
 		}
+		confirm.Lasting = r.old
 		indexes := slices.Clone(r.open[:min(len(r.open), maxIDs-len(confirm.IDs))])
 		for _, i := range indexes {
 			confirm.IDs = append(confirm.IDs, r.ids[i])
@@ -127,7 +129,7 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 		l.Need(msg.Through)
 	}
 	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through, Floor: c.store.Expiry().Floor}
-	c.links.Ingest(l, msg.Blocks, store.IngestOptions{AnyAge: true, More: msg.Through != 0}, func() error {
+	c.links.Ingest(l, msg.Blocks, store.IngestOptions{AnyAge: msg.Lasting, SecondCopy: true}, func() error {
 		held, err := c.store.Held(msg.IDs)
 		if err != nil {
 			return err
@@ -138,8 +140,18 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 		}
 		return c.store.Sync()
 	}, func(results []store.Result) {
-		for i := 0; i < len(results) && len(answer.Missing) < maxIDs; i++ {
-			answer.Missing = append(answer.Missing, results[i].Missing...)
+		expired := map[claim.ID]bool{}
+		for i := range results {
+			if errors.Is(results[i].Err, store.ErrExpired) {
+				expired[results[i].ID] = true
+			} else if len(answer.Missing) < maxIDs {
+				answer.Missing = append(answer.Missing, results[i].Missing...)
+			}
+		}
+		for i, id := range msg.IDs {
+			if answer.Held[i] == wire.Absent && expired[id] {
+				answer.Held[i] = wire.Expired
+			}
 		}
 		c.links.Send(l, answer, nil)
 	})
@@ -180,13 +192,24 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 		r.process = l.Hello().Process
 		r.reopen()
 	}
+	lacked, before := r.lacking, len(r.open)
+	r.lacking = false
+	var expired []int // rising, as the indexes are
 	for at, i := range part.indexes {
+		if held[at] == wire.Expired {
+			expired = append(expired, i)
+			continue
+		}
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
+		r.lacking = r.lacking || !r.Held[i]
 	}
-	lacked := r.lacking
-	r.lacking = slices.ContainsFunc(part.indexes, func(i int) bool { return !r.Held[i] })
-	before := len(r.open)
-	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
+	r.open = slices.DeleteFunc(r.open, func(i int) bool {
+		_, gone := slices.BinarySearch(expired, i)
+		return r.Held[i] || gone
+	})
+	if !r.handover { // a handover will follow, and bring the peer any of these that the policy keeps
+		c.lone += uint64(len(expired))
+	}
 	progress = len(r.open) < before
 	if !r.handover || r.old { // other ancestors come with the log
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)

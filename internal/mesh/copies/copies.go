@@ -14,6 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // Store is the part of the store that second copies need.
@@ -21,7 +22,7 @@ type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
 	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
 	PendingIDs() ([]claim.ID, error)
-	NextLasting(*store.Lasting) ([]claim.ID, error)
+	NextLasting(*store.Lasting) ([]expiry.Offer, error)
 	Sync() error
 	Expiry() store.Expiry
 }
@@ -44,7 +45,7 @@ type Request struct {
 	Holder identity.Node
 
 	ids []claim.ID
-	// open lists the indexes of the ids that are not Held.
+	// open lists the indexes of the ids that are still to be asked about.
 	open []int
 	// needs says how well each must be held. Until that is looked up, it must be accepted.
 	needs []wire.Holding
@@ -98,7 +99,7 @@ func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
 // Lone returns at least the number of acknowledged claims that only this disk holds.
 func (c *Copies) Lone() uint64 { return c.lone }
 
-// Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one.
+// Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one, but for any that has expired at the peer.
 // Records precede everything on a link, so with no ids it confirms that a peer holds this node's records.
 func (c *Copies) Confirm(ids []claim.ID, done func()) *Request {
 	r := &Request{done: done}

@@ -64,7 +64,15 @@ func (h handover) nameOld(first *Request, rest store.Lasting) {
 		return
 	}
 	var ids []claim.ID
-	h.work(func() (err error) { ids, err = h.store.NextLasting(&rest); return err }, func() {
+	h.work(func() error {
+		offers, err := h.store.NextLasting(&rest)
+		for _, o := range offers {
+			if o.Finding == (claim.FindingID{}) { // the peer's pull has chosen among the others
+				ids = append(ids, o.ID)
+			}
+		}
+		return err
+	}, func() {
 		if len(ids) == 0 {
 			h.nameOld(first, rest)
 			return

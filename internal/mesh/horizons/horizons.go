@@ -22,8 +22,9 @@ type peer struct {
 	clock     uint64
 	heard     time.Duration
 	collected expiry.Collection
-	// taken is the peer's last collection of which this node has pulled all that was left.
-	taken expiry.Collection
+	// taken is what the peer told of its collection at takenAt, as the last complete pull began.
+	taken   expiry.Collection
+	takenAt time.Duration
 }
 
 // Table is what one node has heard. It stays empty in a lab without a policy.
@@ -35,6 +36,9 @@ type Table struct {
 	peers    map[string]peer
 	// highest is the latest horizon that any peer has named.
 	highest uint64
+	// collections is the store's count, as first seen at collectedAt.
+	collections uint64
+	collectedAt time.Duration
 }
 
 // New returns a Table that has heard nothing.
@@ -47,10 +51,12 @@ func (t *Table) Tell() *wire.Expiry {
 	if _, expires := t.registry.View().Retention(); !expires {
 		return nil
 	}
-	return &wire.Expiry{Clock: uint64(max(0, t.wall().UnixMicro())), Collected: t.store.Expiry().Collected}
+	own := t.store.Expiry()
+	return &wire.Expiry{Clock: uint64(max(0, t.wall().UnixMicro())), Horizon: own.Horizon, Collected: own.Collected}
 }
 
-// Hear takes what a peer has told. It reports whether the peer's collection left claims that this node's did not, or the reverse.
+// Hear takes what a peer has told. It reports whether the peer may keep old claims that this node lacks, and has not
+// been pulled from since either of them last changed what it keeps.
 func (t *Table) Hear(l *links.Link, told *wire.Expiry) (pull bool) {
 	if told == nil {
 		return false
@@ -58,13 +64,17 @@ func (t *Table) Hear(l *links.Link, told *wire.Expiry) (pull bool) {
 	p := t.peers[l.Peer().Name]
 	p.clock, p.heard, p.collected = told.Clock, t.links.Now(), told.Collected
 	t.peers[l.Peer().Name], t.highest = p, max(t.highest, told.Collected.Horizon)
-	return p.taken != told.Collected && t.store.Expiry().Collected.Differs(told.Collected)
+	own := t.store.Expiry()
+	if own.Collections != t.collections {
+		t.collections, t.collectedAt = own.Collections, t.links.Now()
+	}
+	return own.Collected.MayLack(told.Collected) && (p.taken != told.Collected || p.takenAt < t.collectedAt)
 }
 
-// Pulled takes what a peer told as a pull began, now that it is complete.
-func (t *Table) Pulled(l *links.Link, told *wire.Expiry) {
-	if p, known := t.peers[l.Peer().Name]; known && told != nil {
-		p.taken = told.Collected
+// Pulled takes the mark with which a pull began, now that it is complete.
+func (t *Table) Pulled(l *links.Link, mark links.Heard) {
+	if p, known := t.peers[l.Peer().Name]; known && mark.Expiry != nil {
+		p.taken, p.takenAt = mark.Expiry.Collected, mark.At
 		t.peers[l.Peer().Name] = p
 	}
 }

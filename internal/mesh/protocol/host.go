@@ -99,7 +99,7 @@ func (h host) Heard(l *links.Link, mark links.Heard) {
 func (h host) Pulled(l *links.Link, mark links.Heard) {
 	h.merge(mark)
 	h.rounds.Met(l.Peer())
-	h.horizons.Pulled(l, mark.Expiry)
+	h.horizons.Pulled(l, mark)
 }
 
 func (h host) Vouched(told *wire.Expiry) uint64    { return h.horizons.Vouched(told) }

@@ -287,5 +287,10 @@ func (m *Machine) Horizons(now time.Duration) horizons.Heard {
 	return m.horizons.Heard()
 }
 
+// Unfinished is repair.Unfinished.
+func (m *Machine) Unfinished(began time.Duration, before uint64) bool {
+	return m.repair.Unfinished(began, before)
+}
+
 // Stop returns the state to save as the node stops.
 func (m *Machine) Stop() State { return m.disk.Last(m.spread.Head(), m.copies.Stop()) }

@@ -48,6 +48,7 @@ func (r *Repair) fetch(s *session) {
 		for i := range ids {
 			prefixes[i] = wire.PrefixOf(ids[i])
 		}
+		p.oldest = min(p.oldest, ids[0].Clock())
 		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
 		p.open, p.waitingSince = append(p.open, &fetched{ids, make([]bool, len(ids))}), r.links.Now()
 	}

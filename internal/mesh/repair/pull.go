@@ -53,6 +53,8 @@ type pull struct {
 	// missing lists the blocks that are yet to be fetched, and found counts those that have been accepted.
 	missing []claim.ID
 	found   int
+	// oldest is the least clock that has been fetched.
+	oldest uint64
 	intake
 	// termEnds is when the pull must have brought another termClaims, or termBytes, of which it has these so far.
 	termEnds              time.Duration
@@ -61,9 +63,8 @@ type pull struct {
 }
 
 func (r *Repair) start(s *session) {
-	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now()}
+	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now(), oldest: math.MaxUint64}
 	s.pull.termEnds, s.due = r.links.Now()+term, 0
-	s.pull.old.taken = r.takenFrom(s)
 }
 
 // isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long
@@ -95,7 +96,7 @@ func (r *Repair) keepPulling(s *session) {
 	if r.abandons(s) {
 		return
 	}
-	if r.ingest(s); p.working || p.asked || r.fetchAncestors(s) {
+	if r.ingest(s); p.working || p.asked || r.takeOld(s) {
 		return
 	}
 	if !p.backlog && p.expected == 0 {
@@ -159,7 +160,7 @@ func (r *Repair) compare(s *session) {
 
 func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	p := s.pull
-	if p == nil || !p.asked || p.old.tracing != nil || (msg.Mark == nil) == (p.mark.Mark == nil) {
+	if p == nil || !p.asked || p.old.asked != nil || (msg.Mark == nil) == (p.mark.Mark == nil) {
 		return false
 	}
 	if p.turn && !p.granted && len(msg.Answer) == 0 {
@@ -171,7 +172,7 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 		p.head, p.mark = msg.Head, r.links.Hear(s.link, msg.Mark)
 		p.old.vouched = r.host.Vouched(msg.Mark.Expiry)
 	}
-	if r.narrow(p) {
+	if r.narrow(s) {
 		return true
 	}
 	var missing []claim.ID
@@ -184,6 +185,9 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	}, func() {
 		if r.rangesRead(s.link, err) {
 			p.cost += len(msg.Answer) - findingBytes*len(missing)
+			if p.old.sifting {
+				p.old.doubted, missing = append(p.old.doubted, missing...), nil
+			}
 			if p.asked, p.missing = false, append(p.missing, missing...); p.exchange.Done() {
 				p.comparedAt = r.links.Now()
 			}

@@ -39,8 +39,8 @@ type Store interface {
 	ChecksAhead() int
 	Held(ids []claim.ID) ([]store.Status, error)
 	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
-	Retractions(below claim.ID, limit int) (ids []claim.ID, digest uint64, err error)
-	NextLasting(*store.Lasting) ([]claim.ID, error)
+	RetractionsDigest(below claim.ID) (uint64, error)
+	NextLasting(*store.Lasting) ([]expiry.Offer, error)
 	Wanted([]expiry.Offer) ([]claim.ID, error)
 	Expiry() store.Expiry
 }
@@ -98,7 +98,7 @@ type Repair struct {
 	redialAt map[string]time.Duration
 	// restUntil holds, for each peer that has declined a turn or broken off a backlog, when to pull from it again.
 	restUntil map[string]time.Duration
-	// sources holds, for each peer, what need not be listed again of its claims from before the floor.
+	// sources holds, for each peer, what need not be searched again of its claims from before the floor.
 	sources  map[string]source
 	repaired uint64
 	search   search

@@ -36,6 +36,8 @@ type supply struct {
 	// hasTurn is set once the peer has been given a turn. activeAt is when it last asked for or took anything.
 	hasTurn  bool
 	activeAt time.Duration
+	// vouched is the horizon that this node had collected to as the peer's pull began.
+	vouched uint64
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {
@@ -46,6 +48,7 @@ func (r *Repair) answer(s *session, msg *wire.Compare) {
 	}
 	if s.activeAt = r.links.Now(); msg.First {
 		answer.Head, answer.Mark = r.host.Head(), r.host.Mark(s.link)
+		s.vouched = r.host.Vouched(answer.Mark.Expiry)
 	}
 	var err error
 	r.links.WorkFor(s.link, func() {
@@ -79,7 +82,7 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 		switch s.requested += len(positions); {
 		case err != nil:
 			r.links.Drop(s.link, err.Error())
-		case r.hasExpired(s, len(positions), len(msg.Prefixes)):
+		case r.isOutdated(s, msg.Prefixes, len(positions)):
 		case s.requested > maxRequested:
 			r.links.Shun(s.link, errors.New("it fetches more than it reads"))
 		case len(positions) == 0:

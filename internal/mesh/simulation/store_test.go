@@ -180,16 +180,16 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
-func (s *memStore) Retractions(claim.ID, int) ([]claim.ID, uint64, error) { return nil, 0, nil }
+func (s *memStore) RetractionsDigest(claim.ID) (uint64, error) { return 0, nil }
 
 func (s *memStore) Wanted([]expiry.Offer) ([]claim.ID, error) { return nil, nil }
 
 // NextLasting finds nothing, for the simulation has neither retractions nor findings. It looks into one claim at a time.
-func (s *memStore) NextLasting(l *store.Lasting) ([]claim.ID, error) {
-	if next := max(l.From, l.Taken.Seq); next < uint64(len(s.log)) {
-		l.From, s.searched = next+1, s.searched+1
+func (s *memStore) NextLasting(l *store.Lasting) ([]expiry.Offer, error) {
+	if next := max(l.At.Seq, l.Taken.Seq); next < uint64(len(s.log)) {
+		l.At.Seq, s.searched = next+1, s.searched+1
 	} else {
-		l.From = math.MaxUint64
+		l.At.Seq = math.MaxUint64
 	}
 	return nil, nil
 }

@@ -39,3 +39,6 @@ type Prefix = [14]byte
 
 // PrefixOf returns id's prefix.
 func PrefixOf(id claim.ID) Prefix { return Prefix(id[:]) }
+
+// ClockOf returns the clock of the ids that have a prefix.
+func ClockOf(p Prefix) uint64 { return binary.BigEndian.Uint64(p[:]) }

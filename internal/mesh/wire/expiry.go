@@ -10,28 +10,34 @@ import (
 // Expiry is what a Hello or a Mark says in a lab that lets claims expire.
 type Expiry struct {
 	// Clock is the sender's wall clock, in microseconds since 1970.
-	Clock     uint64
+	Clock uint64
+	// Horizon is the clock before which its claims may be gone.
+	Horizon   uint64
 	Collected expiry.Collection
 }
 
 // Trace asks, within a pull, for these claims' ids and their ancestors', highest first.
-// With Retractions, it asks instead for the retractions below its one id, unless the receiver's have this Digest too.
-// With Before, it asks for the next part of a store.Lasting, from Position on. Covered is the roster keys of the sender
-// and of the nodes that it has covered since then.
+// If its Search has a Before, it asks for that instead, among those claims if it names any.
 type Trace struct {
-	From              []claim.ID
-	Retractions, Late bool
-	Digest            uint64
-	Before, Position  uint64
-	Taken             expiry.Taken
-	Covered           []uint64
+	From   []claim.ID
+	Search Search
 }
 
-// Traced answers Trace with the first so many that the sender holds, and the ids or the position from which it would go on.
+// Search asks for the next part of a store.Lasting, which says what these mean.
+type Search struct {
+	Before, Retractions uint64
+	Taken               expiry.Taken
+	At                  expiry.Cursor
+	// Covered is the roster keys of the sender, and of the nodes that it has covered since Before.
+	Covered []uint64
+}
+
+// Traced answers Trace with the first so many ids that the sender holds, and those from which it would go on.
+// It answers a Search with Offers, and with where the Next part starts.
 type Traced struct {
 	Found, Rest []claim.ID
-	Position    uint64
 	Offers      []expiry.Offer
+	Next        expiry.Cursor
 }
 
 func (*Trace) kind() kind  { return kindTrace }
@@ -39,21 +45,24 @@ func (*Traced) kind() kind { return kindTraced }
 
 func (m *Trace) fields(c *codec) {
 	c.ids(&m.From)
-	c.flag(&m.Retractions)
-	c.flag(&m.Late)
-	c.uint64(&m.Digest)
-	c.number(&m.Before)
-	c.uint64(&m.Position)
-	c.uint64(&m.Taken.Seq)
-	c.uint64(&m.Taken.Clock)
-	list(c, &m.Covered, 8, (*codec).uint64)
+	c.number(&m.Search.Before)
+	c.uint64(&m.Search.Retractions)
+	c.uint64(&m.Search.Taken.Seq)
+	c.uint64(&m.Search.Taken.Clock)
+	c.cursor(&m.Search.At)
+	list(c, &m.Search.Covered, 8, (*codec).uint64)
 }
 
 func (m *Traced) fields(c *codec) {
 	c.ids(&m.Found)
 	c.ids(&m.Rest)
 	list(c, &m.Offers, len(claim.ID{})+len(claim.FindingID{}), func(c *codec, o *expiry.Offer) { c.fixed(o.ID[:]); c.fixed(o.Finding[:]) })
-	c.uint64(&m.Position)
+	c.cursor(&m.Next)
+}
+
+func (c *codec) cursor(at *expiry.Cursor) {
+	c.fixed(at.Below[:])
+	c.uint64(&at.Seq)
 }
 
 // expiry moves a flag, and the Expiry if there is one.
@@ -68,8 +77,10 @@ func (c *codec) expiry(at **Expiry) {
 	e := *at
 	policy := &e.Collected.Policy
 	c.number(&e.Clock)
+	c.number(&e.Horizon)
 	c.number(&e.Collected.Horizon)
 	c.uint64(&e.Collected.Digest)
+	c.number(&e.Collected.Since)
 	c.number(&policy.Claims)
 	atLeast, step, keepCount := c.uvarint(uint64(policy.AtLeast)), c.uvarint(uint64(policy.Step)), c.uvarint(uint64(policy.KeepCount))
 	if c.decoding {

@@ -104,6 +104,8 @@ type Stream struct {
 type Confirm struct {
 	// Through asks it to get all of the sender's log before this position as well.
 	Through uint64
+	// Lasting says that the policy keeps the claims, though they are from before the receiver's floor.
+	Lasting bool
 	IDs     []claim.ID
 	Blocks  Blocks
 }
@@ -116,6 +118,8 @@ const (
 	Absent Holding = iota
 	Pooled
 	Accepted
+	// Expired is a claim whose block was sent, and which the node has no reason to keep.
+	Expired
 )
 
 // Confirmed answers the oldest unanswered Confirm. All that it reports is flushed.
@@ -257,6 +261,7 @@ func (m *Stream) fields(c *codec) {
 
 func (m *Confirm) fields(c *codec) {
 	c.number(&m.Through)
+	c.flag(&m.Lasting)
 	c.ids(&m.IDs)
 	c.blocks(&m.Blocks)
 }

@@ -19,10 +19,11 @@ func examples() []Message {
 	ids := []claim.ID{{1}, {39: 2}}
 	mark := &Mark{
 		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Healing: 3, Next: 4, Lag: 5, Queued: 6,
-		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Expiry: &Expiry{Clock: 9},
+		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Expiry: &Expiry{Clock: 9, Horizon: 8},
 	}
 	kept := &mark.Expiry.Collected
 	kept.Horizon, kept.Digest, kept.Policy.Claims, kept.Policy.AtLeast, kept.Policy.Step, kept.Policy.KeepCount = 1, 2, 3, 4, 5, 6
+	kept.Since = 7
 	return []Message{
 		&Hello{Purpose: Tree, Ready: true, Trusted: true, Process: 2, Clock: time.Hour, Epoch: 4, YourEpoch: 5, Roster: 6, Records: [32]byte{3}},
 		&Summary{Buckets: []byte{1, 2}},
@@ -30,15 +31,15 @@ func examples() []Message {
 		&Ranks{Keys: []uint64{1, 1 << 63}},
 		&Join{},
 		&Stream{Through: 9, Gap: 3, Mark: mark, Blocks: blocks},
-		&Confirm{Through: 9, IDs: ids, Blocks: blocks},
+		&Confirm{Through: 9, Lasting: true, IDs: ids, Blocks: blocks},
 		&Confirmed{Level: true, Held: []Holding{Pooled, Accepted}, Missing: ids},
 		&Compare{First: true, Share: 2, Request: []byte{1}},
 		&Compared{Head: 9, Mark: mark, Answer: []byte{2}},
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
-		&Trace{From: ids, Retractions: true, Late: true, Digest: 7, Before: 8, Position: 9, Taken: expiry.Taken{Seq: 5, Clock: 6}, Covered: []uint64{1, 2}},
-		&Traced{Found: ids, Rest: ids, Position: 9, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}}}},
+		&Trace{From: ids, Search: Search{Retractions: 7, Before: 8, At: expiry.Cursor{Below: ids[0], Seq: 9}, Taken: expiry.Taken{Seq: 5, Clock: 6}, Covered: []uint64{1, 2}}},
+		&Traced{Found: ids, Rest: ids, Next: expiry.Cursor{Below: ids[0], Seq: 9}, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}}}},
 	}
 }
 

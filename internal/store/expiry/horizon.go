@@ -58,8 +58,8 @@ func Next(p identity.Retention, last, allowed, held uint64, peers []Collection, 
 type Collection struct {
 	Policy  identity.Retention
 	Horizon uint64
-	// Digest is of the claims before Horizon that it left.
-	Digest uint64
+	// Digest is of the claims before Horizon that it left, and Since counts the old ones that the node has taken since.
+	Digest, Since uint64
 }
 
 // Vouches returns the horizon under which a peer that follows a policy may take it that
@@ -71,15 +71,21 @@ func (c Collection) Vouches(policy identity.Retention) uint64 {
 	return c.Horizon
 }
 
-// Differs reports whether two collections were alike but for what they left. Each node then takes what the other kept.
-func (c Collection) Differs(other Collection) bool {
-	return c.Policy == other.Policy && c.Horizon == other.Horizon && c.Digest != other.Digest
+// MayLack reports whether a peer that has collected just as far may hold old claims that this node does not. It then takes them.
+func (c Collection) MayLack(peer Collection) bool {
+	return c.Policy == peer.Policy && c.Horizon == peer.Horizon && (c.Digest != peer.Digest || peer.Since > 0)
 }
 
-// Offer is an old claim that a peer should take if it holds the claim's finding.
+// Offer is an old claim that a peer should take: in any case or, if Finding is set, only if it holds that.
 type Offer struct {
 	ID      claim.ID
 	Finding claim.FindingID
+}
+
+// Cursor is where a search for such claims has got to. It goes down the retractions' ids until Below is zero, and then up the seqs.
+type Cursor struct {
+	Below claim.ID
+	Seq   uint64
 }
 
 // Taken says that a node has had all that lasts among those of a peer's claims that are before both a seq and a clock.

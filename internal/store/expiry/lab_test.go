@@ -274,7 +274,7 @@ func (l *lab) collect(n *node, meanwhile func()) {
 	} else if n.records.version == version {
 		n.floor, n.horizon, l.highest = max(n.floor, horizon), max(n.horizon, horizon), max(l.highest, horizon)
 		if l.drop(n, m.Doomed, horizon); !heldBack || !l.follows(silentWhileHeld) {
-			n.collected = Collection{n.policy, horizon, digest(n.before(horizon))}
+			n.collected = Collection{Policy: n.policy, Horizon: horizon, Digest: digest(n.before(horizon))}
 		}
 	}
 }

@@ -31,6 +31,14 @@ func (*Writer) Prepare(e *Entry) {
 	}
 }
 
+// Joins reports whether a prepared entry states a finding that is held.
+func (w *Writer) Joins(e *Entry) (held bool, err error) {
+	if w.look(); e.states() {
+		_, held, err = w.Find(&e.finding)
+	}
+	return held, err
+}
+
 // Writer adds claims to the index. It is for one goroutine at a time.
 type Writer struct {
 	Index

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/expiry"
+)
+
+func TestAnOldSecondCopyIsTakenOnlyIfItMightBeKept(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	first, alone, mistake, grandparent := w.observe(1, "goes on"), w.observe(1, "alone"), w.observe(1, "mistake"), w.observe(1, "cited")
+	parent, retraction, orphan := w.relay(1, grandparent), w.retract(1, mistake), w.relay(1, w.observe(1, "absent"))
+	echo, sweep := w.relay(2, first), sweepTo(w.now(), 2)
+	ingest(t, s, alone, w.observe(2, "goes on"))
+	w.equal("the collection", collect(t, s, sweep), Outcome{Dropped: 1})
+	child := w.relay(2, parent)
+	results, err := s.Ingest(blocksOf(alone, orphan, echo, first, mistake, retraction, grandparent, parent, child), IngestOptions{SecondCopy: true})
+	must(t, err)
+	w.equal("the refusals", []error{results[0].Err, results[1].Err, results[2].Err}, []error{ErrExpired, ErrExpired, ErrExpired})
+	w.holds(s, "what might be kept", true, first, mistake, retraction, grandparent, parent, child)
+	w.equal("what the store vouches for", s.Expiry().Collected.Horizon, uint64(0))
+}
+
+func TestAnOfferIsWantedOnlyForTheSakeOfAnotherClaim(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	held, witness, stranger, lasting := w.observe(1, "held"), w.observe(2, "held"), w.observe(1, "unknown"), w.observe(1, "lasts")
+	ingest(t, s, held)
+	wanted, err := s.Wanted([]expiry.Offer{
+		{ID: held.id, Finding: held.Finding()}, {ID: held.id}, {ID: witness.id, Finding: witness.Finding()},
+		{ID: stranger.id, Finding: stranger.Finding()}, {ID: lasting.id},
+	})
+	w.equal("the wanted", []any{wanted, err}, []any{[]claim.ID{witness.id, lasting.id}, nil})
+}
+
+func TestWhatLastsIsToldAmongClaimsOfAnyAge(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	pinned, cited, absent := []*made{w.observe(1, "pinned"), w.observe(2, "pinned")}, w.observe(1, "cited"), w.observe(1, "absent")
+	echo, sweep := w.relay(2, cited), sweepTo(w.now(), 2)
+	ingest(t, s, append(pinned, cited, echo, w.derive(2, "conclusion", echo))...)
+	for range 3 {
+		collect(t, s, sweep)
+	}
+	offers, err := s.NextLasting(&Lasting{Before: w.now(), KeepCount: 2, Among: []claim.ID{pinned[1].id, cited.id, echo.id, absent.id}})
+	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{{ID: pinned[1].id}, {ID: cited.id, Finding: cited.Finding()}}, nil})
+}
+
+func TestRetractionsAreOfferedUnlessThePeerHasTheSame(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, mistake := w.open(disktest.New()), w.observe(1, "mistake")
+	retraction := w.retract(1, mistake)
+	sweep := sweepTo(w.now(), 2)
+	ingest(t, s, mistake, retraction)
+	collect(t, s, sweep)
+	below := claim.MakeID(sweep.Horizon, [32]byte{})
+	digest, err := s.RetractionsDigest(below)
+	must(t, err)
+	for theirs, want := range map[uint64][]expiry.Offer{digest: nil, 0: {{ID: retraction.id}}} {
+		offers, err := s.NextLasting(&Lasting{Before: sweep.Horizon, Retractions: theirs, At: expiry.Cursor{Below: below}})
+		w.equal("the offers", []any{offers, err}, []any{want, nil})
+	}
+}
+
+// Two nodes whose collections left the same claims must still notice that one has taken more since.
+func TestPeersLearnOfOldClaimsTakenAfterACollection(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	a, b, old := w.open(disktest.New()), w.open(disktest.New()), w.observe(1, "x")
+	sweep := sweepTo(w.now(), 2)
+	collect(t, a, sweep)
+	collect(t, b, sweep)
+	mayLack := func() []bool {
+		return []bool{a.Expiry().Collected.MayLack(b.Expiry().Collected), b.Expiry().Collected.MayLack(a.Expiry().Collected)}
+	}
+	ingest(t, b, w.observe(1, "young"))
+	w.equal("after a young claim", mayLack(), []bool{false, false})
+	_, err := b.Ingest(blocksOf(old), IngestOptions{Vouched: sweep.Horizon})
+	must(t, err)
+	w.equal("after an old one", mayLack(), []bool{true, false})
+	collect(t, b, sweep)
+	w.equal("after another collection", []any{mayLack(), b.Expiry().Collections}, []any{[]bool{false, false}, uint64(2)})
+}
+
+func TestAWitnessThatComesWhileACollectionWaitsKeepsItsFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, first, second := w.open(disktest.New()), w.observe(1, "x"), w.observe(2, "x")
+	ingest(t, s, first)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Await = func() error {
+		_, err := s.Ingest(blocksOf(second), IngestOptions{Vouched: math.MaxUint64})
+		return err
+	}
+	collect(t, s, sweep)
+	w.holds(s, "the witnesses", true, first, second)
+}
