@@ -49,7 +49,7 @@ for a new policy, heeding arrivals, and vouching for nothing while holding back.
 
 In 1,000 seeds, of 120,433 kept findings, 715 ended with a lower count than if nothing had expired, and 49 with a higher. No collection changes a count.
 But a finding that has gone whole starts again, and a copy of a `run` can come after its original has gone. Keeping every original would keep every import
-of a nightly scan, so the four newest stay. One of those seeds failed, because the model, unlike a node, took its old horizon for a least one after a restart.
+of a nightly scan, so at first only the four newest stayed. One of those seeds failed, because the model, unlike a node, took its old horizon for a least one after a restart.
 
 ## What the model missed
 
@@ -108,7 +108,7 @@ In the second design's bad run one pull chased the floor for 35 s, which led to 
 The first list from each peer costs what it did. A peer still looks again at its own claims, but no longer offers another node's witness that was declined once.
 
 On slower machines the second design still stalled with one seed of the fault test. With two others, lone observations were announced again 143 and 96
-times, where runs on fb118f2 had given 14 and 24. We have not found why, nor whether this change is the reason.
+times, where runs on fb118f2 had given 14 and 24. [taking-old-claims-back.md](taking-old-claims-back.md) has the cause, which was not this change.
 
 ## What marking costs
 

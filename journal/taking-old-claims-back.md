@@ -1,0 +1,61 @@
+# Taking old claims back
+
+When may a node accept a claim from before its floor? [expiring-claims.md](expiring-claims.md) has the rules of what is kept. This is about the doors
+through which an old claim comes in, after we had shut them one fault at a time and still had faults.
+
+## The problem
+
+Three things showed that it was not right (267364f).
+
+- The history checker found expired claims on a feed a second time, with nothing that needed them: 2 to 143 times in a long run, and once in a short one, which failed CI.
+- On 800 nodes, three lacked 90 old claims that the other 796 held, for 42 s after a heal, though all had the same horizon.
+- The code for it was five special cases in one file, and nobody could say that there was no sixth.
+
+Rerunning seeds had told us little, at six minutes a run. So we listed every way in which `admit` takes an old block, and asked of each who has judged that
+block, and when.
+
+## The doors
+
+| Door | Who judged | What was wrong |
+| --- | --- | --- |
+| A second copy | Nobody: any age was taken | A node that was cut off hands over its pool. A peer may have accepted and collected the same claim meanwhile. This fits the failure in CI: a pending claim, collected at 11.79 s and announced again at 12.04, during its publisher's `drain`. |
+| An offer of a witness | The puller, by "do I hold its finding?" | It asked that, and then "do I hold the claim?", at two moments. A collection between them made a lone claim wanted for its own finding's sake. Offers are made thousands at a time, which fits the bursts of 96 and 143. |
+| A pull from a peer that vouches | The peer's last collection | The peer vouched as the pull began, and could take an unjudged claim before the fetch. |
+
+We found these by reading, and matched them to the runs by their shape. We did not trace each past event to its door.
+
+The same reading found two ways to miss a claim that the policy keeps. No run had shown either, because the checker seldom reads an old finding in the second after a heal.
+
+| Case | Why |
+| --- | --- |
+| Both sides of a long split collect, and one gets further. It then covers the other without that side's pinned findings. | The search passed over all that was before the peer's own horizon, as "peers have had these". A test on four nodes failed 5 times in 5, with a 404 at full `connected`. |
+| A collection falls between the two witnesses of one pull. | A pull brings the oldest first. The first witness is dropped as a lone one, and the pull ends as complete. |
+
+And the 90 claims: a node told its peers the digest that its collection had left. Old claims that it took afterwards did not change that, so a
+neighbour that collected later, to the same digest, saw no reason to pull. We infer that this was the case; we had only one node's log.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| One rule: a peer that has not collected as far covers nobody until it has | On paper. It would delete the search. But a node with a slow clock never gets that far, a cold start needs the vouching to be stored, and with a short step the floor outruns the peer for ever. |
+| Take every old claim that this node has never had, and let its own collection judge | On paper. What it has never had is known only from a watermark, which errs on the early side and is lost at a restart, so claims go round. After a long split it needs room for the other side's whole store. |
+| Hold old blocks aside, and mark them with the store | On paper. Exact, but counting needs accepted claims. The comparison with a peer one step behind would still list a tenth of the store. |
+| Remember what was dropped | On paper. A pool can be handed over after any time, so the list has no bound. |
+| Let the search look back to the puller's watermark for the peer | On paper. Cheap, but a puller that restarted in the split has none, and a search of everything at each restart offers every pinned claim. |
+| **Every door names a reason, judged at one moment** (4a8ab48) | Kept. |
+
+So a second copy is taken only if it is a retraction, joins a finding that is held, or is cited by another block that is taken. Otherwise the peer says
+that it has expired, and the publisher's handover later names it if it lasts. After a time apart a pull compares the range before the peer's horizon, and asks the
+peer about each id that it lacks. A collection waits, between marking and dropping, for the pulls that have fetched from before its horizon. A node tells how
+many old claims it has taken since it collected.
+
+Asking about given ids also replaced a rule. A pull used to search again from the start whenever the floor had refused one of its blocks; now it asks about those blocks, and searches once.
+The retractions' digest became the first stage of that search, and what lasts and what is offered became one list.
+
+## Wrong guesses
+
+- That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.
+- That the handover's own list of what lasts was redundant, now that a pull searches. It is the only check by id, and a `drain` needs that.
+- That the resumed search of 5bd3804 had made claims come back more often. It made pulls end, so that more offers were judged.
+- That the 90 claims had to wait for a quiet node's rest between collections. No collection was needed.
