@@ -108,7 +108,7 @@ In the second design's bad run one pull chased the floor for 35 s, which led to 
 The first list from each peer costs what it did. A peer still looks again at its own claims, but no longer offers another node's witness that was declined once.
 
 On slower machines the second design still stalled with one seed of the fault test. With two others, lone observations were announced again 143 and 96
-times, where runs on fb118f2 had given 14 and 24. [taking-old-claims-back.md](taking-old-claims-back.md) has the cause, which was not this change.
+times, where runs on fb118f2 had given 14 and 24. [taking-old-claims-back.md](taking-old-claims-back.md) has what we found later.
 
 ## What marking costs
 

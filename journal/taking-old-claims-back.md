@@ -28,7 +28,7 @@ The same reading found two ways to miss a claim that the policy keeps. No run ha
 
 | Case | Why |
 | --- | --- |
-| Both sides of a long split collect, and one gets further. It then covers the other without that side's pinned findings. | The search passed over all that was before the peer's own horizon, as "peers have had these". A test on four nodes failed 5 times in 5, with a 404 at full `connected`. |
+| Both sides of a long split collect, and one gets further. It then covers the other without that side's pinned findings. | The search passed over all that was before the peer's own horizon, as "peers have had these". A test on four nodes failed 5 times in 5. The one failure that we read was a 404 at full `connected`. |
 | A collection falls between the two witnesses of one pull. | A pull brings the oldest first. The first witness is dropped as a lone one, and the pull ends as complete. |
 
 And the 90 claims: a node told its peers the digest that its collection had left. Old claims that it took afterwards did not change that, so a
@@ -57,5 +57,4 @@ The retractions' digest became the first stage of that search, and what lasts an
 
 - That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.
 - That the handover's own list of what lasts was redundant, now that a pull searches. It is the only check by id, and a `drain` needs that.
-- That the resumed search of 5bd3804 had made claims come back more often. It made pulls end, so that more offers were judged.
 - That the 90 claims had to wait for a quiet node's rest between collections. No collection was needed.
