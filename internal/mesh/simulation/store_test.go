@@ -35,6 +35,9 @@ type memStore struct {
 	// floorEvery, if set, is how often the floor rises, though it passes no claim. searched counts those that NextLasting has looked into.
 	floorEvery time.Duration
 	searched   int
+	// expiry is what the store says of its collections, and lasting the one claim that the policy keeps.
+	expiry  store.Expiry
+	lasting claim.ID
 }
 
 func newStore(n *node, log []int32) *memStore {
@@ -118,6 +121,8 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 			r.Status = store.Duplicate
 		case s.full:
 			return nil, store.ErrFull
+		case max(r.ID.Clock(), o.Vouched) < s.expiry.Floor:
+			r.Status, r.Err = store.Refused, store.ErrExpired
 		case len(r.Missing) > 0 && o.RefuseMissing:
 			r.Status, r.Err = store.Refused, store.ErrMissingParents
 		case len(r.Missing) > 0:
@@ -182,10 +187,18 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 
 func (s *memStore) RetractionsDigest(claim.ID) (uint64, error) { return 0, nil }
 
-func (s *memStore) Wanted([]expiry.Offer) ([]claim.ID, error) { return nil, nil }
+func (s *memStore) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
+	for _, o := range offers {
+		ids = append(ids, o.ID)
+	}
+	return ids, nil
+}
 
-// NextLasting finds nothing, for the simulation has neither retractions nor findings. It looks into one claim at a time.
+// NextLasting finds nothing unless it is asked about the lasting claim. A search looks into one claim at a time.
 func (s *memStore) NextLasting(l *store.Lasting) ([]expiry.Offer, error) {
+	if slices.Contains(l.Among, s.lasting) {
+		return []expiry.Offer{{ID: s.lasting}}, nil
+	}
 	if next := max(l.At.Seq, l.Taken.Seq); next < uint64(len(s.log)) {
 		l.At.Seq, s.searched = next+1, s.searched+1
 	} else {
@@ -240,12 +253,15 @@ func (s *memStore) WithIDs(fn func(*reconcile.Tree) error) error {
 	return fn(reconcile.NewTree(onlyIDs{s.ids}))
 }
 
-// Nothing expires here. Package expiry has a model of its own.
+// Nothing is dropped here. Package expiry has a model of its own.
 func (s *memStore) Expiry() store.Expiry {
 	if s.floorEvery == 0 {
-		return store.Expiry{}
+		return s.expiry
 	}
 	return store.Expiry{Floor: 1 + uint64(s.node.w.now/s.floorEvery)}
 }
 
-func (*memStore) Ancestors([]claim.ID, int) (found, rest []claim.ID, err error) { return nil, nil, nil }
+// Ancestors is asked only about claims that have none.
+func (*memStore) Ancestors(from []claim.ID, _ int) (found, rest []claim.ID, err error) {
+	return from, nil, nil
+}
