@@ -10,6 +10,7 @@ import (
 	"io"
 	"path/filepath"
 	"sort"
+	"sync"
 )
 
 // A kept file holds what is left of a range of positions, which is its name.
@@ -102,6 +103,8 @@ func findEntry(block []byte, at Position) (Record, bool) {
 	}
 }
 
+var keptWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
 // writeKept makes the kept file of a range under a temporary name, from the records that
 // fill gives it in order. It returns nil, and makes no file, if there are none.
 func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *segment, err error) {
@@ -109,6 +112,10 @@ func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *seg
 	s, offset := &segment{Span: r, name: keptName(r), kept: true}, int64(segmentHeaderSize)
 	var out *bufio.Writer
 	defer func() {
+		if out != nil {
+			out.Reset(nil)
+			keptWriters.Put(out)
+		}
 		if err != nil && s.file != nil {
 			err = errors.Join(err, l.fs.Remove(temporary), s.file.Close())
 		}
@@ -121,7 +128,8 @@ func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *seg
 			if err := s.file.Truncate(0); err != nil {
 				return err
 			}
-			out = bufio.NewWriterSize(io.NewOffsetWriter(s.file, 0), 256<<10)
+			out = keptWriters.Get().(*bufio.Writer)
+			out.Reset(io.NewOffsetWriter(s.file, 0))
 			_, _ = out.Write(segmentHeader()) // an error sticks
 		}
 		s.addFence(r.Position, offset, false)

@@ -1,11 +1,10 @@
 package blocklog
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
+	"sync"
 )
 
 // Scan calls fn for each intact record from a position on that is not dropped,
@@ -21,7 +20,7 @@ func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) err
 	return nil
 }
 
-// scanLive is Scan for one file, within a range. It reads no dropped part of a numbered segment.
+// scanLive is Scan for one file, within a range. It parses no dropped part of a numbered segment.
 func (l *Log) scanLive(s *segment, r Span, fn func(r Record, afterDamage bool) error) error {
 	r = Span{max(r.From, s.From), min(r.To, s.To)}
 	if r.From >= r.To {
@@ -40,34 +39,85 @@ func (l *Log) scanLive(s *segment, r Span, fn func(r Record, afterDamage bool) e
 			return fn(record, afterDamage)
 		})
 	}
-	for _, gap := range append(slices.Clip(dead), Span{r.To, r.To}) {
-		err := s.scanFile(int64(r.From-s.From), min(int64(gap.From-s.From), s.size.Load()), func(record Record, _ int64, afterDamage bool) error {
-			return fn(record, afterDamage)
-		})
-		if r.From = gap.To; err != nil {
+	in := newWindow(s)
+	defer in.close()
+	offset := func(p Position) int64 { return min(int64(min(p, r.To)-s.From), s.size.Load()) }
+	gap := func(i int) Span {
+		if i < len(dead) {
+			return dead[i]
+		}
+		return Span{r.To, r.To}
+	}
+	for i, reached := 0, 0; i <= len(dead); i++ {
+		reached = max(reached, i)
+		for reached < len(dead) && dead[reached].To-dead[reached].From < readThrough {
+			reached++
+		}
+		in.wanted = offset(gap(reached).From)
+		err := in.scan(offset(r.From), offset(gap(i).From), func(record Record, _ int64, afterDamage bool) error { return fn(record, afterDamage) })
+		if r.From = gap(i).To; err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// Reading so many dropped bytes costs about as much as another call to the system.
+const readThrough = 8 << 10
+
+// window reads a file forwards.
+type window struct {
+	*segment
+	room    *[]byte
+	content []byte
+	start   int64 // of content in the file
+	wanted  int64 // how far it is worth reading ahead, beyond the scan in hand
+}
+
+var windowRooms = sync.Pool{New: func() any { return new(make([]byte, 128<<10)) }}
+
+func newWindow(s *segment) *window {
+	return &window{segment: s, room: windowRooms.Get().(*[]byte)}
+}
+
+func (w *window) close() { windowRooms.Put(w.room) }
+
+// peek returns so many bytes from an offset, which is never below the last one. It may read on as far as end.
+func (w *window) peek(offset int64, size int, end int64) ([]byte, error) {
+	w.content, w.start = w.content[min(offset-w.start, int64(len(w.content))):], offset
+	if len(w.content) < size {
+		if len(*w.room) < size {
+			*w.room = make([]byte, 2*size)
+		}
+		room := (*w.room)[:min(max(end, w.wanted)-offset, int64(len(*w.room)))]
+		had := copy(room, w.content)
+		n, err := w.file.ReadAt(room[had:], offset+int64(had))
+		if w.content = room[:had+n]; had+n < size {
+			return nil, err
+		}
+	}
+	return w.content[:size], nil
+}
+
 // scanFile calls fn for each intact record between two offsets, with the offset of its entry.
 func (s *segment) scanFile(offset, end int64, fn func(r Record, offset int64, afterDamage bool) error) error {
-	offset = max(offset, int64(segmentHeaderSize))
-	if offset >= end {
-		return nil
-	}
+	in := newWindow(s)
+	defer in.close()
+	return in.scan(offset, end, fn)
+}
+
+func (w *window) scan(offset, end int64, fn func(r Record, offset int64, afterDamage bool) error) error {
+	s, offset := w.segment, max(offset, int64(segmentHeaderSize))
 	prefix := 0
 	if s.kept {
 		prefix = positionSize
 	}
-	in := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, end-offset), int(min(end-offset, int64(2*maxRecordSize))))
 	afterDamage := false
 	for offset+int64(prefix+recordHeaderSize) < end {
-		b, err := in.Peek(prefix + recordHeaderSize)
+		b, err := w.peek(offset, prefix+recordHeaderSize, end)
 		if err == nil {
 			if size, ok := recordSize(b[prefix:]); ok && offset+int64(prefix+size) <= end {
-				b, err = in.Peek(prefix + size)
+				b, err = w.peek(offset, prefix+size, end)
 			}
 		}
 		if errors.Is(err, io.EOF) {
@@ -87,7 +137,6 @@ func (s *segment) scanFile(offset, end int64, fn func(r Record, offset int64, af
 		} else {
 			afterDamage = true
 		}
-		_, _ = in.Discard(step) // peeked already
 		offset += int64(step)
 	}
 	return nil

@@ -34,6 +34,19 @@ func (c *Column) Carry(content []byte, offset, owner uint64) {
 // DropBefore gives up a prefix of the column, which must be committed. Its room comes back after the next commit.
 func (c *Column) DropBefore(offset uint64) { c.first = max(c.first, offset) }
 
+// EachCarried calls fn, in order, for the carried ranges that end above from and start below to, until it
+// returns false. Only those below First count. A range with several owners comes once for each.
+func (c *Column) EachCarried(from, to uint64, fn func(offset uint64, content []byte) bool) error {
+	if to = min(to, c.first); from >= to {
+		return nil
+	}
+	low := carriedKey(c.number, from+1, 0)
+	return c.carried.Scan(bytes.Clone(low[:]), []byte{byte(c.number + 1)}, func(key, content []byte) bool {
+		offset := binary.BigEndian.Uint64(key[1:]) - uint64(len(content))
+		return offset < to && fn(offset, content)
+	})
+}
+
 // readCarried fills p from below the column's start. Its first byte must have been carried; any other that was not is 0.
 func (c *Column) readCarried(p []byte, offset uint64) error {
 	// The scan has its own memory, so that the caller's can stay on the stack.
@@ -41,17 +54,12 @@ func (c *Column) readCarried(p []byte, offset uint64) error {
 	defer carriedBuffers.Put(scratch)
 	*scratch = slices.Grow((*scratch)[:0], len(p))[:len(p)]
 	clear(*scratch)
-	from, to, found := carriedKey(c.number, offset+1, 0), []byte{byte(c.number + 1)}, false
-	end := offset + uint64(len(p))
-	err := c.carried.Scan(bytes.Clone(from[:]), to, func(key, value []byte) bool {
-		after := binary.BigEndian.Uint64(key[1:])
-		start := after - uint64(len(value))
-		if start >= end || !found && start > offset {
-			return false
+	end, found := offset+uint64(len(p)), false
+	err := c.EachCarried(offset, end, func(start uint64, content []byte) bool {
+		if found = found || start <= offset; found {
+			copy((*scratch)[max(start, offset)-offset:], content[max(start, offset)-start:])
 		}
-		found = true
-		copy((*scratch)[max(start, offset)-offset:], value[max(start, offset)-start:])
-		return after < end
+		return found && start+uint64(len(content)) < end
 	})
 	if copy(p, *scratch); !found && err == nil {
 		err = fmt.Errorf("%w: column %s has dropped offset %d", ErrCorrupt, c.spec.Name, offset)

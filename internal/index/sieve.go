@@ -9,8 +9,9 @@ import (
 const (
 	// A run is rewritten once this share of a sample of its entries is dead.
 	worthSieving = 0.25
-	// The sample is so many entries from each of so many blocks.
-	sampleEntries, sampleBlocks = 8, 32
+	// The sample is so many entries from one block in so many, within these bounds.
+	sampleEntries, sampleShare = 8, 16
+	leastSampled, mostSampled  = 4, 32
 )
 
 // Sieve takes back the room of a table's dead entries, in the runs that have
@@ -65,15 +66,24 @@ var errEnough = errors.New("the sample is large enough")
 // shareOf estimates the share of a run's entries that match, by size or by number, from blocks spread over it.
 func (r *run) shareOf(matches func(key, value []byte) bool, bySize bool) (float64, error) {
 	var seen, matched float64
-	for i := range sampleBlocks {
-		at := (float64(i) + 0.5) / sampleBlocks * float64(len(r.parts))
+	var buf []byte
+	first, err := r.blocksOf(&r.parts[0])
+	if err != nil {
+		return 0, err
+	}
+	blocks := len(first.heads) * len(r.parts)
+	samples := min(max(blocks/sampleShare, leastSampled), mostSampled, blocks)
+	for i := range samples {
+		at := (float64(i) + 0.5) / float64(samples) * float64(len(r.parts))
 		p := &r.parts[int(at)]
 		list, err := r.blocksOf(p)
 		if err != nil {
 			return 0, err
 		}
 		n := int((at - float64(int(at))) * float64(len(list.heads)))
-		block, err := r.file.load(list.span(p, n, n+1))
+		span := list.span(p, n, n+1)
+		buf = slices.Grow(buf[:0], int(span.Size))[:span.Size]
+		block, err := r.file.readUnit(buf, span.Offset)
 		if err == nil {
 			left := sampleEntries
 			err = eachEntry(block, func(key, value []byte) error {

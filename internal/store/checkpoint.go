@@ -15,7 +15,7 @@ import (
 )
 
 // indexVersion changes with the layout of the ledger, the range tree or the head. Another version is rebuilt.
-const indexVersion = 5
+const indexVersion = 6
 
 // head is where the index stands. It is committed with the index, before the tally's own meta.
 type head struct {

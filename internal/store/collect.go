@@ -7,11 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -109,7 +108,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 			return err
 		}
 		heldBack, err := v.signedOn(old, sweep.Node, sweep.Unspread)
-		if outcome.Kept, outcome.HeldBack = old.GetCardinality(), heldBack.GetCardinality(); err == nil {
+		if outcome.Kept, outcome.HeldBack = old.Len(), heldBack.Len(); err == nil {
 			marking, err = expiry.Start(ctx, v, expiry.Task{Old: old, Spared: heldBack, KeepCount: int(sweep.Policy.KeepCount), Known: s.pins.under(edition)})
 		}
 		if err == nil {
@@ -128,7 +127,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 	}
 	if err == nil {
 		s.noteArrivals(head)
-		outcome.Dropped = marking.Doomed.GetCardinality()
+		outcome.Dropped = marking.Doomed.Len()
 		if outcome.Kept -= outcome.Dropped; outcome.HeldBack == 0 {
 			err = s.noteCollected(sweep, unjudged)
 		}
@@ -140,12 +139,12 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 }
 
 // signedOn returns the claims of a set, from a seq on, that were signed on a node.
-func (v survey) signedOn(set *roaring64.Bitmap, node string, from uint64) (*roaring64.Bitmap, error) {
-	found := roaring64.New()
-	if set.IsEmpty() || set.Maximum() < from {
+func (v survey) signedOn(set *seqset.Set, node string, from uint64) (*seqset.Set, error) {
+	found := new(seqset.Set)
+	if set.Len() == 0 || set.Max() < from {
 		return found, nil
 	}
-	return found, v.EachRow(from, set.Maximum()+1, func(r *tally.Row) bool {
+	return found, v.EachRow(from, set.Max()+1, func(r *tally.Row) bool {
 		if v.Census().Node(r.Signer) == node && set.Contains(r.Seq) {
 			found.Add(r.Seq)
 		}

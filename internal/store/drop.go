@@ -3,10 +3,9 @@ package store
 import (
 	"errors"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -30,9 +29,9 @@ func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, err
 			}
 			if doomed.Before > s.DroppedBefore() {
 				s.droppedBefore.Store(doomed.Before)
-				dropped = &Doomed{Seqs: roaring64.New(), Before: doomed.Before}
+				dropped = &Doomed{Seqs: new(seqset.Set), Before: doomed.Before}
 			}
-			if doomed.Seqs == nil || doomed.Seqs.IsEmpty() {
+			if doomed.Seqs == nil || doomed.Seqs.Len() == 0 {
 				return nil
 			}
 			if err := w.ledger.Drop(doomed); err != nil {
@@ -57,7 +56,7 @@ func (c *checkpoints) drop(turn func(*writer) (*Doomed, error)) error {
 	if err != nil || c.unlogged == nil {
 		return err
 	}
-	if c.unlogged.Seqs.IsEmpty() {
+	if c.unlogged.Seqs.Len() == 0 {
 		return c.logDrop()
 	}
 	return c.takeLocked()

@@ -8,11 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -33,7 +32,7 @@ func (w *world) loners(n, bodySize int) (claims []*made) {
 
 func drop(s *Store, claims []*made) error {
 	return s.Drop(func(_ *tally.Writer, now tally.Pinned) (Doomed, error) {
-		d := Doomed{Seqs: roaring64.New()}
+		d := Doomed{Seqs: new(seqset.Set)}
 		for _, m := range claims {
 			seq, held, err := now.Ledger.SeqOf(&m.id)
 			if !held {

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -41,7 +41,7 @@ func seqOf(t *testing.T, p tally.Pinned, m *made) uint64 {
 // expire drops the world's claims that are not kept, from the store and from the world.
 // late runs after the choice, and what it makes is accepted before the drop.
 func (w *world) expire(t *testing.T, s *Store, kept claimSet, late func() []*made) {
-	doomed, seqs := Doomed{Seqs: roaring64.New(), Before: claim.MaxClock}, map[*made]uint64{}
+	doomed, seqs := Doomed{Seqs: new(seqset.Set), Before: claim.MaxClock}, map[*made]uint64{}
 	must(t, s.Read(func(p tally.Pinned) error {
 		for _, m := range w.claims {
 			if !kept[m] {
@@ -123,8 +123,8 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 func (w *world) checkSurvey(t *testing.T, s *Store) {
 	must(t, s.Read(func(p tally.Pinned) error {
 		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]standing.Linked{}
-		must(t, survey.EachBack(func(c *standing.Linked) bool {
-			swept[c.Seq] = standing.Linked{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Parents: append([]uint64(nil), c.Parents...)}
+		must(t, survey.EachBack(math.MaxUint64, func(c *standing.Linked) bool {
+			swept[c.Seq] = standing.Linked{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Text: c.Text, Parents: append([]uint64(nil), c.Parents...)}
 			return true
 		}))
 		w.equal("the claims swept", len(swept), len(w.claims))
@@ -143,7 +143,11 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
 			i := slices.IndexFunc(steps, func(c standing.Claim) bool { return c.Seq == seq })
 			if w.equal("a step", !states(m) || i >= 0, true); i >= 0 {
-				steps[i].Run = min(steps[i].Run, 1)
+				w.equal("a swept step has a run", swept[seq].Text != 0, steps[i].Run != 0)
+				if steps[i].Run = 0; m.Run != "" {
+					run, err := survey.RunOf(swept[seq].Text)
+					w.equal("its run", []any{run, err}, []any{m.Run, nil})
+				}
 				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, steps[i].Clock}, []any{steps[i], row.Finding, m.id.Clock()})
 			}
 		}

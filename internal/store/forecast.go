@@ -41,8 +41,8 @@ func (s *Store) Forecast(ctx context.Context, policy identity.Retention, now uin
 		if err != nil {
 			return err
 		}
-		f.Claims = marking.Doomed.GetCardinality()
-		f.Kept, f.KeptOld = f.Kept-f.Claims, old.GetCardinality()-f.Claims
+		f.Claims = marking.Doomed.Len()
+		f.Kept, f.KeptOld = f.Kept-f.Claims, old.Len()-f.Claims
 		if f.Bytes, err = v.Ledger.LogBytes(marking.Doomed); err == nil {
 			f.Holders, err = s.holders(ctx, v, marking)
 		}

@@ -6,11 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -105,7 +104,7 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 	err = s.survey(func(v survey) (err error) {
 		from, passed, judged, reader := l.At.Seq, 0, 0, v.Ledger.Reader()
 		l.At.Seq = math.MaxUint64
-		since := roaring64.New()
+		since := new(seqset.Set)
 		if from < l.Taken.Seq && l.Taken.Clock < l.Before {
 			if since, err = v.between(l.Taken.Clock, l.Before); err != nil {
 				return err

@@ -3,10 +3,9 @@ package store
 import (
 	"encoding/binary"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -21,17 +20,12 @@ func (s *Store) survey(fn func(survey) error) error {
 }
 
 // between returns the seqs of the claims whose clocks are in [from, to).
-func (v survey) between(from, to uint64) (*roaring64.Bitmap, error) {
-	set, seqs := roaring64.New(), make([]uint64, 0, 4096)
-	err := v.Ledger.Scan(binary.BigEndian.AppendUint64(nil, from), binary.BigEndian.AppendUint64(nil, to), func(_ []byte, seq uint64) bool {
-		if seqs = append(seqs, seq); len(seqs) == cap(seqs) {
-			set.AddMany(seqs)
-			seqs = seqs[:0]
-		}
+func (v survey) between(from, to uint64) (*seqset.Set, error) {
+	set := new(seqset.Set)
+	return set, v.Ledger.Scan(binary.BigEndian.AppendUint64(nil, from), binary.BigEndian.AppendUint64(nil, to), func(_ []byte, seq uint64) bool {
+		set.Add(seq)
 		return true
 	})
-	set.AddMany(seqs)
-	return set, err
 }
 
 func claimOf(r *tally.Row) expiry.Claim {
@@ -47,6 +41,10 @@ func (v survey) Claim(seq uint64) (expiry.Claim, error) {
 
 func (v survey) Each(from, to uint64, fn func(expiry.Claim) bool) error {
 	return v.EachRow(from, to, func(r *tally.Row) bool { return fn(claimOf(r)) })
+}
+
+func (v survey) EachIn(seqs *seqset.Set, fn func(expiry.Claim) bool) error {
+	return v.EachRowIn(seqs, func(r *tally.Row) bool { return fn(claimOf(r)) })
 }
 
 func (v survey) EachInFinding(finding uint64, fn func(expiry.Claim) bool) error {

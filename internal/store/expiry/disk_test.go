@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -114,19 +116,25 @@ func (d *disk) list(blocks []*block, fn func(Claim) bool) error {
 
 func (d *disk) Each(from, to uint64, fn func(Claim) bool) error { return d.list(d.log[from:to], fn) }
 
-func (d *disk) EachBack(fn func(*standing.Linked) bool) error {
+func (d *disk) EachBack(reach uint64, fn func(*standing.Linked) bool) error {
 	for seq, b := range slices.Backward(d.log) {
 		if b == nil {
 			continue
 		}
 		c := standing.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b)}
-		c.Run = min(c.Run, 1)
-		if c.Parents, _ = d.Parents(nil, uint64(seq)); !fn(&c) {
+		c.Text, c.Run = uint64(c.Run), 0
+		if c.Parents, _ = d.Parents(nil, uint64(seq)); slices.Min(append(c.Parents, c.Finding)) <= reach && !fn(&c) {
 			break
 		}
 	}
 	return nil
 }
+
+func (d *disk) EachIn(seqs *seqset.Set, fn func(Claim) bool) error {
+	return d.list(d.where(func(b *block) bool { return seqs.Contains(d.seqs[b]) }), fn)
+}
+
+func (d *disk) RunOf(text uint64) (string, error) { return strconv.FormatUint(text, 10), nil }
 
 func (d *disk) Parents(dst []uint64, seq uint64) ([]uint64, error) {
 	for _, parent := range d.log[seq].parents {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
 )
@@ -17,13 +15,14 @@ type Holder struct{ Seq, Holds uint64 }
 // Holders returns up to so many claims that hold the most old ones, most first. An old claim is put down
 // to one holder only: the last to be accepted of the claims that rest on it directly, or through old ones.
 func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders []Holder, err error) {
-	unclaimed := roaring64.AndNot(m.old, m.Doomed)
+	unclaimed := m.old.Clone()
+	unclaimed.Subtract(m.Doomed)
 	var stack []uint64
 	credit := func(seq uint64) (err error) {
 		h := Holder{Seq: seq}
 		for stack, err = claims.Parents(stack[:0], seq); len(stack) > 0 && err == nil; {
 			parent := stack[len(stack)-1]
-			if stack = stack[:len(stack)-1]; unclaimed.CheckedRemove(parent) {
+			if stack = stack[:len(stack)-1]; unclaimed.Remove(parent) {
 				h.Holds++
 				stack, err = claims.Parents(stack, parent)
 			}
@@ -33,7 +32,7 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 		}
 		return err
 	}
-	err = each(ctx, claims.EachBack, func(c *standing.Linked) error {
+	err = each(ctx, func(fn func(*standing.Linked) bool) error { return claims.EachBack(m.lastOld, fn) }, func(c *standing.Linked) error {
 		if slices.ContainsFunc(c.Parents, unclaimed.Contains) && (!m.old.Contains(c.Seq) || c.Kind == claim.Derive && unclaimed.Contains(c.Seq)) {
 			return credit(c.Seq)
 		}

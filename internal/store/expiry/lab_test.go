@@ -8,10 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/seqset"
 )
 
 // The model is five nodes, each with two agents, that publish, pull and collect in any order. The
@@ -251,19 +250,19 @@ func (l *lab) collect(n *node, meanwhile func()) {
 	if n.least = horizon; l.follows(floorFirst) {
 		n.floor = horizon
 	}
-	old, own := roaring64.New(), roaring64.New()
+	old, own := new(seqset.Set), new(seqset.Set)
 	for _, b := range n.before(horizon) {
 		if old.Add(n.seqs[b]); l.follows(holdOwn) && int(b.agent/2) == n.number && n.seqs[b] >= n.spread {
 			own.Add(n.seqs[b])
 		}
 	}
-	heldBack := !own.IsEmpty()
+	heldBack := own.Len() > 0
 	task, version := Task{Old: old, Spared: own, KeepCount: int(n.policy.KeepCount)}, n.records.version
 	if n.pinsVersion == version || !l.follows(pinsForgotten) {
 		task.Known = n.pins
 	}
 	m, err := Start(context.Background(), n.disk, task)
-	if n.pins, n.pinsVersion = m.Pins, version; l.exact && !m.Doomed.Equals(n.plainlyDoomed(task)) {
+	if n.pins, n.pinsVersion = m.Pins, version; l.exact && !slices.Equal(slices.Collect(m.Doomed.From(0)), slices.Collect(n.plainlyDoomed(task).From(0))) {
 		l.fail("the marking differs from a plain one")
 	}
 	if meanwhile(); err == nil && l.follows(followArrivals) {
@@ -287,9 +286,9 @@ func digest(blocks []*block) (sum uint64) {
 }
 
 // drop carries out a collection, and judges it by the policy's own words.
-func (l *lab) drop(n *node, doomed *roaring64.Bitmap, horizon uint64) {
+func (l *lab) drop(n *node, doomed *seqset.Set, horizon uint64) {
 	was, touched := maps.Clone(n.findings), map[uint64]bool{}
-	for _, seq := range doomed.ToArray() {
+	for seq := range doomed.From(0) {
 		b := n.log[seq]
 		n.log[seq], n.dropped[b], touched[b.finding] = nil, true, true
 		n.findings[b.finding] = slices.DeleteFunc(slices.Clone(n.findings[b.finding]), func(o *block) bool { return o == b })

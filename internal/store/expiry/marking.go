@@ -4,9 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -21,10 +20,13 @@ type Claim struct {
 type Claims interface {
 	// End returns a seq above every claim's.
 	End() uint64
-	// EachBack calls fn for every claim, last first, until it returns false. It is far cheaper, for a claim, than the rest.
-	EachBack(fn func(*standing.Linked) bool) error
+	// EachBack calls fn for the claims, last first, until it returns false. It may pass over one whose
+	// finding and parents are all above reach. It is far cheaper, for a claim, than the rest.
+	EachBack(reach uint64, fn func(*standing.Linked) bool) error
 	// Each calls fn for the claims with seqs in [from, to), in order, until it returns false.
 	Each(from, to uint64, fn func(Claim) bool) error
+	// EachIn is Each for the claims in a set.
+	EachIn(seqs *seqset.Set, fn func(Claim) bool) error
 	Claim(seq uint64) (Claim, error)
 	Parents(dst []uint64, seq uint64) ([]uint64, error)
 
@@ -32,6 +34,8 @@ type Claims interface {
 	EachInFinding(finding uint64, fn func(Claim) bool) error
 	// Steps returns those of a finding's claims that have a role in its count.
 	Steps(finding uint64) ([]standing.Claim, error)
+	// RunOf returns the run that a Linked's Text refers to.
+	RunOf(text uint64) (string, error)
 	Census() *standing.Census
 	// Order leaves any error in *err.
 	Order(err *error) standing.Order
@@ -47,22 +51,21 @@ type Claims interface {
 // Call Start, and then Follow with each later moment. What is Doomed only shrinks.
 type Marking struct {
 	keepCount int
-	old       *roaring64.Bitmap
+	old       *seqset.Set
 	lastOld   uint64
 	// Doomed is the old claims that nothing has kept so far.
-	Doomed *roaring64.Bitmap
+	Doomed *seqset.Set
 	// The claims from swept up to end have been heeded. Start has yet to come to those below.
 	swept, end uint64
 
 	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
-	// more, the settled have nothing more to keep unless they come to be pinned. The young have no old claim.
-	several, settled, pinned, young roaring64.Bitmap
+	// more, the settled have nothing more to keep unless they come to be pinned.
+	several, settled, pinned seqset.Set
 	// Pins is for the next Start.
 	Pins *Pins
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
-	children  []uint64
-	undecided roaring64.Bitmap
+	children, undecided []uint64
 
 	parents []uint64
 }
@@ -71,14 +74,14 @@ type Marking struct {
 // or a run that comes later can lower a count, so the next marking need not count the others again.
 type Pins struct {
 	keepCount int
-	findings  *roaring64.Bitmap
+	findings  *seqset.Set
 	end       uint64
 }
 
 // Task is what a marking is to judge.
 type Task struct {
 	// Old must include its own ancestors. The Spared among them stay whatever the policy says.
-	Old, Spared *roaring64.Bitmap
+	Old, Spared *seqset.Set
 	// KeepCount is the policy's.
 	KeepCount int
 	// Known is nil, or from an earlier marking of the same store under the same records.
@@ -88,57 +91,27 @@ type Task struct {
 // Start marks the claims of one moment.
 func Start(ctx context.Context, claims Claims, t Task) (*Marking, error) {
 	m := &Marking{keepCount: t.KeepCount, old: t.Old, Doomed: t.Old.Clone(), end: claims.End()}
-	if t.Old.IsEmpty() {
+	if t.Old.Len() == 0 {
 		return m, nil
 	}
-	if m.lastOld = t.Old.Maximum(); t.Spared != nil {
-		m.Doomed.AndNot(t.Spared)
+	if m.lastOld = t.Old.Max(); t.Spared != nil {
+		m.Doomed.Subtract(t.Spared)
 	}
-	var knownEnd uint64
+	s := sweep{Marking: m, claims: claims}
 	if t.Known != nil && t.Known.keepCount == t.KeepCount {
-		m.pinned, knownEnd = *t.Known.findings.Clone(), t.Known.end
+		m.pinned, s.knownEnd = *t.Known.findings.Clone(), t.Known.end
 	}
-	if err := m.sweep(ctx, claims, knownEnd); err != nil || m.pinned.IsEmpty() {
+	if err := s.run(ctx); err != nil || m.pinned.Len() == 0 {
 		return m, err
 	}
 	m.Pins = &Pins{t.KeepCount, m.pinned.Clone(), m.end}
 	// The relays of a finding are passed before it proves to be pinned.
-	return m, each(ctx, func(fn func(Claim) bool) error { return eachIn(claims, m.Doomed.Clone(), fn) }, func(c Claim) error {
+	return m, each(ctx, func(fn func(Claim) bool) error { return claims.EachIn(m.Doomed.Clone(), fn) }, func(c Claim) error {
 		if c.Kind == claim.Relay && m.pinned.Contains(c.Finding) {
 			m.Doomed.Remove(c.Seq)
 		}
 		return nil
 	})
-}
-
-// eachIn calls fn for the claims in a set, in order, until it returns false.
-func eachIn(claims Claims, set *roaring64.Bitmap, fn func(Claim) bool) error {
-	// Claims this close together are read in one pass.
-	const near = 64
-	seqs, more := make([]uint64, 4096), true
-	for it := set.ManyIterator(); more; {
-		rest := seqs[:it.NextMany(seqs)]
-		if len(rest) == 0 {
-			break
-		}
-		for len(rest) > 0 && more {
-			n := 1
-			for n < len(rest) && rest[n] <= rest[n-1]+near {
-				n++
-			}
-			wanted := rest[:n]
-			err := claims.Each(wanted[0], wanted[n-1]+1, func(c Claim) bool {
-				if c.Seq == wanted[0] {
-					wanted, more = wanted[1:], fn(c)
-				}
-				return more
-			})
-			if rest = rest[n:]; err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // each calls fn for all that a list gives, until an error or the context's end.
@@ -159,15 +132,15 @@ func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) 
 
 // Keep makes a claim stay, and all that it needs by the end of the next Follow.
 func (m *Marking) Keep(claims Claims, seq uint64) error {
-	if !m.Doomed.CheckedRemove(seq) || seq < m.swept {
+	if !m.Doomed.Remove(seq) || seq < m.swept {
 		return nil
 	}
 	c, err := claims.Claim(seq)
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, seq)
 	}
-	if c.Kind != claim.Relay && m.several.Contains(c.Finding) && !m.settled.Contains(c.Finding) {
-		m.undecided.Add(c.Finding)
+	if c.Kind != claim.Relay && m.several.Contains(c.Finding) && m.settled.Add(c.Finding) {
+		m.undecided = append(m.undecided, c.Finding)
 	}
 	return err
 }
@@ -183,7 +156,7 @@ func (m *Marking) keepParents(claims Claims, seq uint64) (err error) {
 // Follow keeps what the claims that have come since need, and finishes all work. The records must
 // be those that Start saw. If the context ends first, a later call carries on.
 func (m *Marking) Follow(ctx context.Context, claims Claims) error {
-	if m.Doomed.IsEmpty() {
+	if m.Doomed.Len() == 0 {
 		return nil
 	}
 	err := each(ctx, func(fn func(Claim) bool) error { return claims.Each(m.end, claims.End(), fn) }, func(c Claim) error {
@@ -197,17 +170,17 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 }
 
 func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
-	for err == nil && (len(m.children) > 0 || !m.undecided.IsEmpty()) {
+	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0) {
 		if last := len(m.children) - 1; last >= 0 {
 			seq := m.children[last]
 			m.children = m.children[:last]
 			err = m.keepParents(claims, seq)
 		} else {
-			finding := m.undecided.Maximum()
-			m.undecided.Remove(finding)
+			finding := m.undecided[len(m.undecided)-1]
+			m.undecided = m.undecided[:len(m.undecided)-1]
 			var steps []standing.Claim
 			if steps, err = claims.Steps(finding); err == nil {
-				err = m.decide(claims, finding, steps, nil)
+				err = m.decide(claims, slices.DeleteFunc(steps, func(c standing.Claim) bool { return !m.old.Contains(c.Seq) }), nil)
 			}
 		}
 		if err == nil {
@@ -222,11 +195,11 @@ func (m *Marking) greet(claims Claims, c Claim) error {
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, c.Seq)
 	}
-	if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) || m.young.Contains(c.Finding) {
+	if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
 		return nil
 	}
-	if m.several.Add(c.Finding); !m.settled.Contains(c.Finding) {
-		m.undecided.Add(c.Finding)
+	if m.several.Add(c.Finding); m.settled.Add(c.Finding) {
+		m.undecided = append(m.undecided, c.Finding)
 	}
 	if m.keepCount == 0 {
 		return nil
@@ -237,7 +210,7 @@ func (m *Marking) greet(claims Claims, c Claim) error {
 	m.pinned.Add(c.Finding)
 	return claims.EachInFinding(c.Finding, func(c Claim) bool {
 		// Only a derivation has parents outside its finding.
-		if m.Doomed.CheckedRemove(c.Seq) && c.Kind == claim.Derive {
+		if m.Doomed.Remove(c.Seq) && c.Kind == claim.Derive {
 			m.children = append(m.children, c.Seq)
 		}
 		return true
@@ -246,7 +219,7 @@ func (m *Marking) greet(claims Claims, c Claim) error {
 
 // keepStep keeps one of the steps of a finding that is being decided. The roots, which are sorted, are known to have no parents.
 func (m *Marking) keepStep(seq uint64, roots []uint64) {
-	if m.Doomed.CheckedRemove(seq) {
+	if m.Doomed.Remove(seq) {
 		if _, root := slices.BinarySearch(roots, seq); !root {
 			m.children = append(m.children, seq)
 		}
@@ -254,9 +227,7 @@ func (m *Marking) keepStep(seq uint64, roots []uint64) {
 }
 
 // decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
-func (m *Marking) decide(claims Claims, finding uint64, steps []standing.Claim, roots []uint64) (err error) {
-	m.settled.Add(finding)
-	steps = slices.DeleteFunc(steps, func(c standing.Claim) bool { return !m.old.Contains(c.Seq) })
+func (m *Marking) decide(claims Claims, steps []standing.Claim, roots []uint64) (err error) {
 	if !slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Role == standing.Own && m.Doomed.Contains(c.Seq) }) {
 		return nil
 	}

@@ -3,15 +3,15 @@ package expiry
 import (
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // plainlyDoomed applies Marking's four rules to every claim, again and again until they keep no more.
-func (d *disk) plainlyDoomed(t Task) *roaring64.Bitmap {
-	doomed, census, heeded := roaring64.AndNot(t.Old, t.Spared), d.Census(), map[uint64]bool{}
+func (d *disk) plainlyDoomed(t Task) *seqset.Set {
+	doomed, census, heeded := t.Old.Clone(), d.Census(), map[uint64]bool{}
+	doomed.Subtract(t.Spared)
 	young := func(c standing.Claim) bool { return !t.Old.Contains(c.Seq) }
 	for _, b := range d.all() {
 		if t.Old.Contains(d.seqs[b]) &&
@@ -19,8 +19,8 @@ func (d *disk) plainlyDoomed(t Task) *roaring64.Bitmap {
 			doomed.Remove(d.seqs[b])
 		}
 	}
-	for size := uint64(0); size != doomed.GetCardinality(); clear(heeded) {
-		size = doomed.GetCardinality()
+	for size := uint64(0); size != doomed.Len(); clear(heeded) {
+		size = doomed.Len()
 		for _, b := range slices.Backward(d.all()) {
 			if doomed.Contains(d.seqs[b]) {
 				continue

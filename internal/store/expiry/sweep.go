@@ -4,140 +4,149 @@ import (
 	"context"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// sweep goes once over all claims, last first, so that it knows whether one stays when it comes to it. It gathers a
-// finding's steps on the way, and judges the finding once it has passed them all. Only what that keeps is read again.
-// The findings that are pinned already were counted among the claims below knownEnd.
-func (m *Marking) sweep(ctx context.Context, claims Claims, knownEnd uint64) error {
-	open := openFindings{byNumber: map[uint64]*gathered{}}
-	judgeFrom := func(seq uint64) (err error) {
-		for m.swept = seq; err == nil && len(open.byNumber) > 0 && open.highest >= seq; {
-			finding, g := open.take()
-			if err = m.judge(claims, finding, g); err == nil {
-				err = m.finishWork(ctx, claims)
-			}
-			open.spare = append(open.spare, g)
-		}
-		return err
-	}
-	err := each(ctx, claims.EachBack, func(c *standing.Linked) error {
-		if err := judgeFrom(c.Seq + 1); err != nil {
+// sweep goes once over the claims, last first, so that it knows whether one stays when it comes to it. It gathers a
+// finding's old steps on the way, and judges the finding once it has passed them all. Only what that keeps is read again.
+type sweep struct {
+	*Marking
+	claims Claims
+	// The findings that were pinned beforehand were counted among the claims below knownEnd.
+	knownEnd uint64
+
+	// joined is the findings with a step that is not old, and recounted those where such a step can change the count.
+	joined, recounted seqset.Set
+	gathered          stepQueue
+
+	// The finding in hand: its steps, their runs, and the seqs of those without parents.
+	steps        []standing.Claim
+	texts, roots []uint64
+}
+
+func (s *sweep) run(ctx context.Context) error {
+	reach := max(s.lastOld, s.pinned.Max())
+	err := each(ctx, func(fn func(*standing.Linked) bool) error { return s.claims.EachBack(reach, fn) }, func(c *standing.Linked) error {
+		if err := s.judgeFrom(ctx, c.Seq+1); err != nil {
 			return err
 		}
-		if c.Seq >= knownEnd && (c.Role == standing.Retraction || c.Run != 0) && c.Finding < knownEnd {
-			m.pinned.Remove(c.Finding)
-		}
-		pinned := c.Seq < knownEnd && c.Seq <= m.lastOld && m.pinned.Contains(c.Finding)
-		// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
-		alone := c.Finding == c.Seq && m.keepCount != 1 && (len(open.byNumber) == 0 || open.highest != c.Seq)
-		if c.Role != standing.Bystander && c.Finding <= m.lastOld && !alone && !pinned {
-			open.add(c)
-		}
-		if pinned || c.Kind == claim.Retract {
-			m.Doomed.Remove(c.Seq)
-		}
-		if len(c.Parents) > 0 && (pinned || c.Seq > m.lastOld || !m.Doomed.Contains(c.Seq)) {
-			for _, parent := range c.Parents {
-				if parent <= m.lastOld {
-					m.Doomed.Remove(parent)
-				}
-			}
-		}
+		s.pass(c)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return judgeFrom(0)
+	return s.judgeFrom(ctx, 0)
 }
 
-// judge keeps a finding whole if it is pinned, and its deciders if any of it stays so far.
-func (m *Marking) judge(claims Claims, finding uint64, g *gathered) (err error) {
-	steps, pinned := g.steps, m.pinned.Contains(finding)
+func (s *sweep) pass(c *standing.Linked) {
+	if c.Seq >= s.knownEnd && (c.Role == standing.Retraction || c.Text != 0) {
+		s.pinned.Remove(c.Finding)
+	}
+	old := s.old.Contains(c.Seq)
+	pinned := old && c.Seq < s.knownEnd && s.pinned.Contains(c.Finding)
 	switch {
-	case pinned:
-	case len(steps) == 1 && m.keepCount != 1:
-		return nil
-	case !slices.ContainsFunc(steps, func(c standing.Claim) bool { return m.old.Contains(c.Seq) }):
-		m.young.Add(finding)
-		return nil
-	case len(steps) > 1 && slices.ContainsFunc(steps, func(c standing.Claim) bool { return c.Run != 0 }):
-		if steps, err = claims.Steps(finding); err != nil {
-			return err
+	case pinned || c.Role == standing.Bystander || c.Finding > s.lastOld:
+	case !old:
+		if s.joined.Add(c.Finding); c.Role != standing.Borrowed && s.keepCount > 0 {
+			s.recounted.Add(c.Finding)
+		}
+	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
+	case c.Finding != c.Seq || s.keepCount == 1 || s.joined.Contains(c.Finding) || s.gathered.reaches(c.Finding):
+		s.gathered.push(step{c.Claim, c.Finding, c.Text, len(c.Parents) == 0})
+	}
+	if pinned || c.Kind == claim.Retract {
+		s.Doomed.Remove(c.Seq)
+	}
+	if len(c.Parents) > 0 && (!old || !s.Doomed.Contains(c.Seq)) {
+		for _, parent := range c.Parents {
+			if parent <= s.lastOld {
+				s.Doomed.Remove(parent)
+			}
 		}
 	}
-	if slices.Reverse(g.roots); pinned || m.pins(steps, claims, &err) {
-		m.pinned.Add(finding)
-		for i := range steps {
-			m.keepStep(steps[i].Seq, g.roots)
+}
+
+// judgeFrom judges the findings from a seq on, which the sweep has got down to.
+func (s *sweep) judgeFrom(ctx context.Context, seq uint64) (err error) {
+	for s.swept = seq; err == nil && s.gathered.reaches(seq); {
+		finding := s.gathered.highest()
+		s.steps, s.texts, s.roots = s.steps[:0], s.texts[:0], s.roots[:0]
+		for s.gathered.reaches(finding) {
+			step := s.gathered.pop()
+			if s.steps, s.texts = append(s.steps, step.Claim), append(s.texts, step.text); step.root {
+				s.roots = append(s.roots, step.Seq)
+			}
 		}
-		return err
-	}
-	m.several.Add(finding)
-	if err == nil && slices.ContainsFunc(steps, func(c standing.Claim) bool { return !m.Doomed.Contains(c.Seq) }) {
-		err = m.decide(claims, finding, steps, g.roots)
+		slices.Sort(s.roots)
+		if err = s.judge(finding); err == nil {
+			err = s.finishWork(ctx, s.claims)
+		}
 	}
 	return err
 }
 
-func (m *Marking) pins(steps []standing.Claim, claims Claims, err *error) bool {
+// judge keeps the finding in hand whole if it is pinned, and its deciders if any of it stays so far.
+func (s *sweep) judge(finding uint64) (err error) {
+	pinned, joined := s.pinned.Contains(finding), s.joined.Contains(finding)
+	stays := joined || slices.ContainsFunc(s.steps, func(c standing.Claim) bool { return !s.Doomed.Contains(c.Seq) })
+	if !pinned {
+		if err = s.numberRuns(); err == nil {
+			pinned, err = s.pins(finding)
+		}
+	}
+	switch {
+	case err != nil:
+	case pinned:
+		s.pinned.Add(finding)
+		for i := range s.steps {
+			s.keepStep(s.steps[i].Seq, s.roots)
+		}
+	default:
+		if s.several.Add(finding); stays && s.settled.Add(finding) {
+			err = s.decide(s.claims, s.steps, s.roots)
+		}
+	}
+	return err
+}
+
+// numberRuns fills in the Run of each step in hand.
+func (s *sweep) numberRuns() error {
+	var numbers map[string]uint32
+	for i, text := range s.texts {
+		if text == 0 || len(s.steps) == 1 {
+			continue
+		}
+		run, err := s.claims.RunOf(text)
+		if err != nil {
+			return err
+		} else if numbers == nil {
+			numbers = make(map[string]uint32, len(s.steps))
+		}
+		if s.steps[i].Run = numbers[run]; s.steps[i].Run == 0 {
+			s.steps[i].Run, numbers[run] = uint32(i+1), uint32(i+1)
+		}
+	}
+	return nil
+}
+
+// pins reports whether the finding in hand has the count that keeps it.
+func (s *sweep) pins(finding uint64) (_ bool, err error) {
+	if s.recounted.Contains(finding) {
+		return s.claims.CountAtLeast(finding, s.keepCount)
+	}
 	own := 0
-	for i := range steps {
-		if steps[i].Role == standing.Own {
+	for i := range s.steps {
+		if s.steps[i].Role == standing.Own {
 			own++
 		}
 	}
-	if m.keepCount == 0 || own < m.keepCount {
-		return false
+	if s.keepCount == 0 || own < s.keepCount {
+		return false, nil
 	}
 	reckoning := standing.NewReckoning()
-	reckoning.Extend(steps, claims.Census(), claims.Order(err))
-	return int(reckoning.After(len(steps)).Count) >= m.keepCount
-}
-
-// gathered is a finding's steps, and the seqs of those without parents, last first.
-type gathered struct {
-	steps []standing.Claim
-	roots []uint64
-}
-
-// openFindings is those of which the sweep has passed some steps, and may come to more.
-type openFindings struct {
-	byNumber map[uint64]*gathered
-	numbers  roaring64.Bitmap
-	highest  uint64
-	spare    []*gathered
-}
-
-func (o *openFindings) add(c *standing.Linked) {
-	g := o.byNumber[c.Finding]
-	if g == nil {
-		if last := len(o.spare) - 1; last >= 0 {
-			g, o.spare = o.spare[last], o.spare[:last]
-			g.steps, g.roots = g.steps[:0], g.roots[:0]
-		} else {
-			g = new(gathered)
-		}
-		o.byNumber[c.Finding], o.highest = g, max(o.highest, c.Finding)
-		o.numbers.Add(c.Finding)
-	}
-	if g.steps = append(g.steps, c.Claim); len(c.Parents) == 0 {
-		g.roots = append(g.roots, c.Seq)
-	}
-}
-
-// take removes the highest.
-func (o *openFindings) take() (finding uint64, g *gathered) {
-	finding, g = o.highest, o.byNumber[o.highest]
-	delete(o.byNumber, finding)
-	o.numbers.Remove(finding)
-	if o.highest = 0; len(o.byNumber) > 0 {
-		o.highest = o.numbers.Maximum()
-	}
-	return finding, g
+	reckoning.Extend(s.steps, s.claims.Census(), s.claims.Order(&err))
+	return int(reckoning.After(len(s.steps)).Count) >= s.keepCount, err
 }

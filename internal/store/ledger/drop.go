@@ -3,18 +3,16 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
-
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/store/seqset"
 )
 
 // Doomed is some held claims, none of which has a held child outside it.
 type Doomed struct {
-	Seqs *roaring64.Bitmap
+	Seqs *seqset.Set
 	// Before is a clock above that of each of their ids.
 	Before uint64
 }
@@ -34,92 +32,76 @@ func (t *Tip) LastDrop() *Doomed { return t.lastDrop }
 func (t *Tip) Next(seq uint64) uint64 {
 	if seq >= t.Whole || t.survivors.Contains(seq) {
 		return min(seq, t.Head.Claims)
-	}
-	i := t.survivors.Iterator()
-	if i.AdvanceIfNeeded(seq); i.HasNext() {
-		return i.Next()
+	} else if next, ok := t.survivors.Next(seq); ok {
+		return next
 	}
 	return t.Whole
 }
 
-// Each yields the held seqs of [from, to), in order.
-func (t *Tip) Each(from, to uint64) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		if from < t.Whole {
-			i := t.survivors.Iterator()
-			for i.AdvanceIfNeeded(from); i.HasNext(); {
-				if seq := i.Next(); seq >= to || !yield(seq) {
-					return
-				}
-			}
-		}
-		for seq := max(from, t.Whole); seq < min(to, t.Head.Claims) && yield(seq); {
-			seq++
+// Cuts divides the held seqs into stretches of so many. It returns the start of each, and then the head.
+func (t *Tip) Cuts(length int) (cuts []uint64) {
+	n := 0
+	for seq := range t.survivors.From(0) {
+		if n--; n < 0 {
+			cuts, n = append(cuts, seq), length-1
 		}
 	}
+	for seq := t.Whole; seq < t.Head.Claims; seq += uint64(length) {
+		cuts = append(cuts, seq)
+	}
+	return append(cuts, t.Head.Claims)
 }
 
 // Prev returns the last held seq below one.
 func (t *Tip) Prev(seq uint64) (prev uint64, ok bool) {
-	if seq = min(seq, t.Head.Claims); seq == 0 || t.Holds(seq-1) {
-		return seq - 1, seq > 0
+	if seq = min(seq, t.Head.Claims); seq > t.Whole {
+		return seq - 1, true
 	}
-	rank := t.survivors.Rank(seq - 1)
-	prev, err := t.survivors.Select(rank - 1)
-	return prev, rank > 0 && err == nil
+	return t.survivors.Prev(seq)
 }
 
 // HeldBefore returns how many held claims have a lower seq.
 func (t *Tip) HeldBefore(seq uint64) uint64 {
 	if seq >= t.Whole {
 		return seq - t.Dropped
-	} else if seq == 0 {
-		return 0
 	}
-	return t.survivors.Rank(seq - 1)
+	return t.survivors.Below(seq)
 }
 
 // Drop makes the ledger lack some claims. Their places can be read until their rows are dropped too.
 func (w *Writer) Drop(d Doomed) error {
 	t := &w.tip
-	whole := min(max(t.Whole, d.Seqs.Maximum()+1), t.Head.Claims)
+	whole := min(max(t.Whole, d.Seqs.Max()+1), t.Head.Claims)
 	survivors := t.survivors.Clone()
 	survivors.AddRange(t.Whole, whole)
-	if survivors.AndCardinality(d.Seqs) != d.Seqs.GetCardinality() {
-		return fmt.Errorf("some of the %d claims to be dropped are not held", d.Seqs.GetCardinality())
+	held := survivors.Len()
+	if survivors.Subtract(d.Seqs); held-survivors.Len() != d.Seqs.Len() {
+		return fmt.Errorf("some of the %d claims to be dropped are not held", d.Seqs.Len())
 	}
-	survivors.AndNot(d.Seqs)
-	survivors.RunOptimize()
-	encoded, err := survivors.ToBytes()
-	if err != nil {
-		return err
-	}
-	t.survivors, t.lastDrop, t.Whole, t.Dropped = survivors, &d, whole, t.Dropped+d.Seqs.GetCardinality()
+	t.survivors, t.lastDrop, t.Whole, t.Dropped = survivors, &d, whole, t.Dropped+d.Seqs.Len()
 	w.survivors.DropBefore(t.SurvivorsAt)
-	t.SurvivorsAt = w.survivors.Append(encoded)
+	t.SurvivorsAt = w.survivors.Append(survivors.Append(nil))
 	return nil
 }
 
-func (w *Writer) loadSurvivors() error {
-	w.tip.survivors = roaring64.New()
+func (w *Writer) loadSurvivors() (err error) {
 	encoded := make([]byte, w.survivors.Len()-min(w.tip.SurvivorsAt, w.survivors.Len()))
-	if err := w.survivors.ReadAt(encoded, w.tip.SurvivorsAt); err != nil || len(encoded) == 0 {
+	if err := w.survivors.ReadAt(encoded, w.tip.SurvivorsAt); err != nil {
 		return err
 	}
-	if err := w.tip.survivors.UnmarshalBinary(encoded); err != nil {
+	if w.tip.survivors, err = seqset.Parse(encoded); err != nil {
 		return fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
 	return nil
 }
 
 // Spans returns where the records of some claims lie in the log.
-func (s State) Spans(seqs *roaring64.Bitmap) (spans []blocklog.Span, err error) {
+func (s State) Spans(seqs *seqset.Set) (spans []blocklog.Span, err error) {
 	var rows []byte
 	var first uint64 // the seq of the first of rows
-	for i := seqs.Iterator(); i.HasNext(); {
-		seq := i.Next()
+	for seq := range seqs.From(0) {
 		if seq >= first+uint64(len(rows)/placeSize) {
-			n := min(s.Head.Claims-seq, 256)
+			n := min(s.Head.Claims-seq, 1024)
 			first, rows = seq, slices.Grow(rows[:0], int(n*placeSize))[:n*placeSize]
 			if err := s.places.ReadAt(rows, seq*placeSize); err != nil {
 				return nil, err
@@ -136,7 +118,7 @@ func (s State) Spans(seqs *roaring64.Bitmap) (spans []blocklog.Span, err error) 
 }
 
 // LogBytes returns the room that some held claims take in the log.
-func (s State) LogBytes(seqs *roaring64.Bitmap) (bytes uint64, err error) {
+func (s State) LogBytes(seqs *seqset.Set) (bytes uint64, err error) {
 	spans, err := s.Spans(seqs)
 	for _, span := range spans {
 		bytes += uint64(span.To - span.From)

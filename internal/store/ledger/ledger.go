@@ -10,11 +10,10 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/seqset"
 )
 
 // ErrInconsistent means that the index must be rebuilt.
@@ -63,7 +62,7 @@ type Tip struct {
 	Extent
 	log       *blocklog.Log
 	recent    recent
-	survivors *roaring64.Bitmap
+	survivors *seqset.Set
 	lastDrop  *Doomed
 }
 

@@ -12,13 +12,14 @@ import (
 // moment. It is not safe for concurrent use.
 type Survey struct {
 	*tally.Index
-	v *view
+	v    *view
+	runs map[uint64]string // some that RunOf has read
 }
 
 // Survey returns the survey of a moment, which is good as long as that is.
 func (q *Queries) Survey(p tally.Pinned) *Survey {
 	v := q.viewOf(context.Background(), p)
-	return &Survey{&v.ix, v}
+	return &Survey{Index: &v.ix, v: v}
 }
 
 // Census returns what the records say of the enrolments.
@@ -35,6 +36,21 @@ func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	}
 	f, err := s.v.numbers(&at, s.v.census, false)
 	return f.Count >= count, err
+}
+
+// RunOf returns the run that a reference leads to. It remembers some, since the claims of an import share one.
+func (s *Survey) RunOf(ref uint64) (string, error) {
+	const mostRemembered = 32 << 10
+	if run, known := s.runs[ref]; known {
+		return run, nil
+	} else if s.runs == nil || len(s.runs) == mostRemembered {
+		s.runs = map[uint64]string{}
+	}
+	text, err := s.Run(tally.RunRef(ref), new(tally.RunText))
+	if err == nil {
+		s.runs[ref] = string(text)
+	}
+	return s.runs[ref], err
 }
 
 // Steps returns those of a finding's held claims that have a role in its count, in order of acceptance. It leaves nothing in memory.

@@ -31,9 +31,10 @@ type Claim struct {
 	Role      Role
 }
 
-// Linked is a Claim with its finding and its parents' seqs. Its Run is 1 in place of any.
+// Linked is a Claim with its finding and its parents' seqs. Its Run is left 0.
 type Linked struct {
 	Claim
+	Text    uint64 // the caller's reference to its run, or 0. Equal runs may have different ones.
 	Finding uint64
 	Kind    claim.Kind
 	Parents []uint64
@@ -54,6 +55,19 @@ const (
 	Voided
 	Revoked
 )
+
+// FateAlone returns the fate that a claim would have as the only one of its finding.
+func (c *Census) FateAlone(claim *Claim) Fate {
+	switch {
+	case claim.Role != Own:
+		return Inert
+	case c.Revoked(claim.Enrolment):
+		return Revoked
+	case c.Voided(claim.Enrolment, claim.At, claim.At):
+		return Voided
+	}
+	return Stands
+}
 
 // Numbers is the origins that have a standing claim, and the nodes that those claims were signed on.
 type Numbers struct{ Count, Nodes int32 }
@@ -128,11 +142,9 @@ func (r *Reckoning) before(i, j int32) bool { return r.order(&r.claims[i], &r.cl
 
 func (r *Reckoning) state(i int32) {
 	c, o := &r.claims[i], r.originOf(i)
-	switch {
-	case r.census.Revoked(c.Enrolment):
-		r.fates[i] = Revoked
-	case r.census.Voided(c.Enrolment, c.At, c.At):
-		r.fates[i] = Voided
+	switch fate := r.census.FateAlone(c); {
+	case fate != Stands:
+		r.fates[i] = fate
 	case o.retraction != none && r.before(i, o.retraction):
 		r.fates[i] = Retracted
 	case c.Run == 0:

@@ -5,10 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/seqset"
 )
 
 // A finding that loses all its claims needs no repair: it is dead once its Speaker
@@ -21,11 +20,11 @@ import (
 
 // DropPlan is the repairs that dropping some claims needs.
 type DropPlan struct {
-	doomed *roaring64.Bitmap
+	doomed *seqset.Set
 	claims uint64 // when it was made
 	marks  []mark
 	thin   []thinning
-	dead   *roaring64.Bitmap // findings
+	dead   *seqset.Set // findings
 }
 
 // DropMark is the claims and withdrawals that the choice of a drop may have heeded.
@@ -36,47 +35,37 @@ type mark struct{ finding, seq uint64 }
 
 type thinning struct{ finding, speaker uint64 }
 
-// PlanDrop works out the repairs, in time linear in the doomed. They must include every
+// PlanDrop works out the repairs. The doomed must include every
 // held claim that cites one of them, and no retraction that withdraws anything.
-func (ix *Index) PlanDrop(ctx context.Context, doomed *roaring64.Bitmap) (*DropPlan, error) {
-	p := &DropPlan{doomed: doomed.Clone(), claims: ix.Claims(), dead: roaring64.New()}
-	touched, marked := roaring64.New(), roaring64.New()
-	stays := func(seq uint64) bool { return !doomed.Contains(seq) && !ix.held.WasDropped(seq) }
-	if doomed.IsEmpty() {
-		return p, nil
-	}
-	err := ix.EachRow(doomed.Minimum(), doomed.Maximum()+1, func(r *Row) bool {
-		if !doomed.Contains(r.Seq) {
-			return true
-		}
-		if touched.Add(r.Finding); !r.Starts() && stays(r.link) {
+func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set) (*DropPlan, error) {
+	p := &DropPlan{doomed: doomed.Clone(), claims: ix.Claims(), dead: new(seqset.Set)}
+	err := ix.EachRowIn(doomed, func(r *Row) bool {
+		if p.dead.Add(r.Finding); !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
 			p.marks = append(p.marks, mark{r.Finding, r.link})
-			marked.Add(r.Finding)
 		}
-		return true
+		return r.Seq%looksAtContext != 0 || ctx.Err() == nil
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || doomed.Len() == 0 {
+		return p, err
 	}
-	// A finding without a head has one claim.
-	p.dead = touched
-	listErr := ix.eachHead(touched.Minimum(), touched.Maximum()+1, func(finding uint64, h *Head) bool {
-		if !touched.Contains(finding) {
-			return true
+	// Of the findings that lose a claim, those live in which an observation or a derivation stays.
+	var r Row
+	err = ix.scanRows(p.dead.Min(), p.claims, func(seq uint64, b *rawRow) bool {
+		if p.dead.Contains(b.field(atFinding)) && !doomed.Contains(seq) {
+			if b.decode(seq, &r); r.States() {
+				p.thin = append(p.thin, thinning{r.Finding, seq})
+				p.dead.Remove(r.Finding)
+			}
 		}
-		speaker, lives := h.Speaker, stays(h.Speaker)
-		if !lives && (h.Thinned() || stays(h.Last) || marked.Contains(finding)) {
-			speaker, lives, err = ix.speaker(finding, doomed)
-		}
-		if lives {
-			p.thin = append(p.thin, thinning{finding, speaker})
-			p.dead.Remove(finding)
-		}
-		err = cmp.Or(err, ctx.Err())
-		return err == nil
+		return seq%looksAtContext != 0 || ctx.Err() == nil
 	})
-	return p, cmp.Or(err, listErr)
+	// Their heads are read in this order.
+	slices.SortFunc(p.thin, func(a, b thinning) int { return cmp.Compare(a.finding, b.finding) })
+	return p, cmp.Or(err, ctx.Err())
 }
+
+// looksAtContext is how many seqs a long scan passes between looks at its context.
+const looksAtContext = 1024
 
 // eachHead calls fn for the findings of [from, to) that have had several claims, until it returns false.
 func (ix *Index) eachHead(from, to uint64, fn func(finding uint64, h *Head) bool) (err error) {
@@ -92,7 +81,7 @@ func (ix *Index) eachHead(from, to uint64, fn func(finding uint64, h *Head) bool
 }
 
 // speaker returns a finding's first observation or derivation that is not doomed.
-func (ix *Index) speaker(finding uint64, doomed *roaring64.Bitmap) (seq uint64, found bool, err error) {
+func (ix *Index) speaker(finding uint64, doomed *seqset.Set) (seq uint64, found bool, err error) {
 	err = ix.EachInFinding(finding, 0, func(r *Row) bool {
 		seq, found = r.Seq, r.States() && !doomed.Contains(r.Seq)
 		return !found
@@ -170,11 +159,12 @@ func (w *Writer) lastStep(finding uint64, h *Head) (s Step, err error) {
 
 // Drop makes the last repairs, in the turn in which the ledger drops the doomed.
 // They are those of the plan, less any that were spared since.
-func (w *Writer) Drop(p *DropPlan, doomed *roaring64.Bitmap) (err error) {
+func (w *Writer) Drop(p *DropPlan, doomed *seqset.Set) (err error) {
 	w.look()
 	var joined []uint64
-	for i := roaring64.AndNot(p.doomed, doomed).Iterator(); i.HasNext(); {
-		r, err := w.Row(i.Next())
+	p.doomed.Subtract(doomed)
+	for spared := range p.doomed.From(0) {
+		r, err := w.Row(spared)
 		if err != nil {
 			return err
 		}
@@ -183,14 +173,14 @@ func (w *Writer) Drop(p *DropPlan, doomed *roaring64.Bitmap) (err error) {
 	}
 	err = w.EachRow(p.claims, w.Claims(), func(r *Row) bool { joined = append(joined, r.Finding); return true })
 	for _, finding := range joined {
-		if err == nil && p.dead.CheckedRemove(finding) {
+		if err == nil && p.dead.Remove(finding) {
 			t := thinning{finding: finding}
 			if t.speaker, _, err = w.speaker(finding, doomed); err == nil {
 				err = w.thin(t)
 			}
 		}
 	}
-	w.findingCount, w.lastDrop = w.findingCount-p.dead.GetCardinality(), DropMark{p.claims, w.signers.Census.Heeded()}
+	w.findingCount, w.lastDrop = w.findingCount-p.dead.Len(), DropMark{p.claims, w.signers.Census.Heeded()}
 	return err
 }
 
@@ -203,8 +193,8 @@ type Weeded struct {
 // Weed returns up to so many blocks that still list a plan's dead findings beside
 // living ones, once it is carried out. Blocks of the dead alone are left to be swept.
 func (ix *Index) Weed(p *DropPlan, most int) (weeded []Weeded, done bool, err error) {
-	for ; most > 0 && !p.dead.IsEmpty() && err == nil; most-- {
-		finding, w := p.dead.Maximum(), Weeded{}
+	for ; most > 0 && p.dead.Len() > 0 && err == nil; most-- {
+		finding, w := p.dead.Max(), Weeded{}
 		var b Block
 		listErr := ix.EachBlock(finding, func(block uint64) bool {
 			w.block = block
@@ -216,12 +206,15 @@ func (ix *Index) Weed(p *DropPlan, most int) (weeded []Weeded, done bool, err er
 				w.entries = append(w.entries, l...)
 			}
 		}
-		if p.dead.RemoveRange(w.block, finding+1); len(w.entries) > 0 && ix.Closed(w.block) {
+		for dead, ok := p.dead.Next(w.block); ok; dead, ok = p.dead.Next(dead) {
+			p.dead.Remove(dead)
+		}
+		if len(w.entries) > 0 && ix.Closed(w.block) {
 			weeded = append(weeded, w)
 		}
 		err = cmp.Or(err, listErr)
 	}
-	return slices.Clip(weeded), p.dead.IsEmpty(), err
+	return slices.Clip(weeded), p.dead.Len() == 0, err
 }
 
 // Replace stores weeded blocks.

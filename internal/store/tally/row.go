@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -51,12 +52,14 @@ func (b *rawRow) field(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]
 
 func (b *rawRow) signer() uint32 { return binary.LittleEndian.Uint32(b[atSigner:]) }
 
+func (b *rawRow) kind() claim.Kind { return claim.Kind(b[atFlags] & 15) }
+
 func (b *rawRow) decode(seq uint64, r *Row) {
 	r.Seq, r.Finding, r.link, r.note = seq, b.field(atFinding), b.field(atLink), noteRef(b.field(atNote))
 	r.Origins = lineage.Origins{Ref: b.field(atOrigins), Size: binary.LittleEndian.Uint32(b[atSize:])}
 	r.Anchor, r.At, r.Signer = lineage.Anchor(b.field(atAnchor)), binary.LittleEndian.Uint64(b[atAt:]), b.signer()
 	flags := b[atFlags]
-	r.Kind, r.Role, r.hasRun = claim.Kind(flags&15), standing.Role(flags>>4&7), flags>>7 == 1
+	r.Kind, r.Role, r.hasRun = b.kind(), standing.Role(flags>>4&7), flags>>7 == 1
 }
 
 func (b *rawRow) encode(r *Row) {
@@ -80,7 +83,7 @@ func (ix *Index) Row(seq uint64) (r Row, err error) {
 
 func (ix *Index) readRow(seq uint64, r *Row) error {
 	if seq >= ix.Claims() {
-		return fmt.Errorf("%w: no row %d", ledger.ErrInconsistent, seq)
+		return errNoRow(seq)
 	}
 	var b rawRow
 	err := ix.rows.ReadAt(b[:], seq*rowSize)
@@ -90,12 +93,18 @@ func (ix *Index) readRow(seq uint64, r *Row) error {
 
 var scanBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// scan calls fn with a column's rows for [from, to), up to step at a time, until it
+// scan calls fn with a column's rows for [from, to), up to most at a time, until it
 // returns false. It gives those of all the held claims, and perhaps some of others.
-func (ix *Index) scan(column *index.Column, size, from, to, step uint64, fn func(first uint64, rows []byte) bool) error {
+func (ix *Index) scan(column *index.Column, size, from, to, most uint64, fn func(first uint64, rows []byte) bool) error {
+	more := true
+	err := column.EachCarried(from*size, to*size, func(offset uint64, row []byte) bool { more = fn(offset/size, row); return more })
+	if err != nil || !more {
+		return err
+	}
 	buffer := scanBuffers.Get().(*[]byte)
 	defer scanBuffers.Put(buffer)
-	for from = ix.held.Next(from); from < to; {
+	// The reads grow, since many scans end early.
+	for from, step := ix.held.Next(max(from, column.First()/size)), max(most/8, 1); from < to; step = min(2*step, most) {
 		n := min(to-from, step)
 		*buffer = slices.Grow((*buffer)[:0], int(n*size))[:n*size]
 		if err := column.ReadAt(*buffer, from*size); err != nil || !fn(from, *buffer) {
@@ -107,15 +116,43 @@ func (ix *Index) scan(column *index.Column, size, from, to, step uint64, fn func
 }
 
 // scanRows calls fn for the held rows of [from, to) in order, until it returns false.
+// It returns an error rather than pass over one, since a collection would then drop what that claim needs.
 func (ix *Index) scanRows(from, to uint64, fn func(seq uint64, b *rawRow) bool) error {
-	return ix.scan(ix.rows, rowSize, from, to, 128, func(seq uint64, rows []byte) bool {
-		for ; len(rows) > 0; seq, rows = seq+1, rows[rowSize:] {
-			if !ix.held.WasDropped(seq) && !fn(seq, (*rawRow)(rows)) {
-				return false
-			}
+	next, to, more := ix.held.Next(from), min(to, ix.held.Head.Claims), true
+	err := ix.scan(ix.rows, rowSize, next, to, 1024, func(first uint64, rows []byte) bool {
+		for end := first + uint64(len(rows)/rowSize); more && next >= first && next < end; next = ix.held.Next(next + 1) {
+			more = fn(next, (*rawRow)(rows[(next-first)*rowSize:]))
 		}
-		return true
+		return more && next >= first && next < to
 	})
+	if err == nil && more && next < to {
+		return errNoRow(next)
+	}
+	return err
+}
+
+func errNoRow(seq uint64) error { return fmt.Errorf("%w: no row %d", ledger.ErrInconsistent, seq) }
+
+// EachRowIn calls fn for the rows of some held claims in order, until it returns false.
+func (ix *Index) EachRowIn(seqs *seqset.Set, fn func(*Row) bool) (err error) {
+	// Passing so many rows costs about as much as starting a scan.
+	const near = 256
+	var r Row
+	end := seqs.Max() + 1
+	for seq, more := seqs.Next(0); more && err == nil; seq, more = seqs.Next(seq + 1) {
+		passed := 0
+		err = ix.scanRows(seq, end, func(at uint64, b *rawRow) bool {
+			if seq, passed = at, passed+1; seqs.Contains(at) {
+				b.decode(at, &r)
+				more, passed = fn(&r), 0
+			}
+			return more && passed < near
+		})
+		if !more {
+			break
+		}
+	}
+	return err
 }
 
 // EachRow calls fn for the held rows of [from, to) in order, until it returns false.

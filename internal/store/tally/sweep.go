@@ -1,87 +1,128 @@
 package tally
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// sweptAtOnce is how many seqs' rows, and notes, EachBack reads at a time.
+// sweptAtOnce is how many claims' rows, and notes, EachBack reads at a time.
 const sweptAtOnce = 2 << 10
 
-// EachBack calls fn for every held claim, last first, until it returns false. It reads
-// the columns in bulk, and so costs little more for old survivors than for the rest.
-func (ix *Index) EachBack(fn func(*standing.Linked) bool) error {
-	var notes []byte
-	raw, rows := make([]byte, sweptAtOnce*rowSize), make([]Row, 0, sweptAtOnce)
+// EachBack calls fn, last first, for the held claims whose finding or any parent may be at or below a seq, until it returns false.
+// It reads the columns in bulk, and so costs little more for old survivors than for the rest.
+func (ix *Index) EachBack(reach uint64, fn func(*standing.Linked) bool) (err error) {
 	var c standing.Linked
-	for last, ok := ix.held.Prev(ix.Claims()); ok; {
-		first := ix.held.Next(last - min(last, sweptAtOnce-1))
-		raw = raw[:(last+1-first)*rowSize]
-		if err := ix.rows.ReadAt(raw, first*rowSize); err != nil {
-			return err
-		}
-		rows = rows[:0]
-		for seq := range ix.held.Each(first, last+1) {
-			rows = append(rows, Row{})
-			(*rawRow)(raw[(seq-first)*rowSize:]).decode(seq, &rows[len(rows)-1])
-		}
-		base, err := ix.readNotes(&notes, rows)
-		for i := len(rows) - 1; i >= 0 && err == nil; i-- {
-			if err = link(&c, &rows[i], notes, base); err == nil && !fn(&c) {
+	s, cuts := stretch{rows: make([]Row, 0, sweptAtOnce)}, ix.held.Cuts(sweptAtOnce)
+	for i := len(cuts) - 1; i > 0 && err == nil; i-- {
+		err = s.read(ix, cuts[i-1], cuts[i], reach)
+		for j := len(s.rows) - 1; j >= 0 && err == nil; j-- {
+			if err = link(&c, &s.rows[j], s.notes); err == nil && !fn(&c) {
 				return nil
 			}
 		}
-		if err != nil {
-			return err
-		}
-		last, ok = ix.held.Prev(first)
 	}
-	return nil
+	return err
 }
 
-// readNotes reads from the first note of some rows to the end of the last.
-func (ix *Index) readNotes(notes *[]byte, rows []Row) (first noteRef, err error) {
-	var last *Row
-	for i := range rows {
-		if r := &rows[i]; r.note != 0 {
-			if last = r; first == 0 {
-				first = r.note
+// stretch is some rows, whose references have been made to lead into notes.
+type stretch struct {
+	rows  []Row
+	notes []byte
+}
+
+func (s *stretch) read(ix *Index, from, to, reach uint64) error {
+	s.rows, s.notes = s.rows[:0], s.notes[:0]
+	var first, last *Row // with a note
+	err := ix.scanRows(from, to, func(seq uint64, b *rawRow) bool {
+		// Only a derivation has parents outside its finding.
+		if b.field(atFinding) <= reach || b.kind() == claim.Derive {
+			s.rows = s.rows[:len(s.rows)+1]
+			r := &s.rows[len(s.rows)-1]
+			if b.decode(seq, r); r.note != 0 {
+				first, last = cmp.Or(first, r), r
 			}
 		}
-	}
-	if last == nil {
-		return 0, nil
+		return true
+	})
+	if err != nil || last == nil {
+		return err
 	}
 	_, size, err := ix.readParents(nil, last)
-	if size += int(last.note - first); err != nil {
-		return 0, err
+	if err != nil {
+		return err
 	}
-	*notes = slices.Grow((*notes)[:0], size)[:size]
-	return first, ix.notes.ReadAt(*notes, uint64(first)-1)
+	rest, err := s.readCarried(ix, first.note.offset(), last.note.offset()+uint64(size))
+	if err != nil || len(rest) == 0 {
+		return err
+	} else if rest[0].note.offset() < ix.notes.First() {
+		return fmt.Errorf("%w: claim %d has lost its note", ledger.ErrInconsistent, rest[0].Seq)
+	}
+	base, at := rest[0].note, len(s.notes)
+	size += int(last.note - base)
+	for i := range rest {
+		if r := &rest[i]; r.note != 0 {
+			r.note += noteRef(at+1) - base
+		}
+	}
+	s.notes = slices.Grow(s.notes, size)[:at+size]
+	return ix.notes.ReadAt(s.notes[at:], base.offset())
 }
 
-func link(c *standing.Linked, r *Row, notes []byte, base noteRef) error {
-	c.Finding, c.Kind, c.Claim, c.Parents = r.Finding, r.Kind, r.claim(), c.Parents[:0]
+// readCarried reads those of the notes that have been carried, and returns the rows from the first with another.
+func (s *stretch) readCarried(ix *Index, from, to uint64) ([]Row, error) {
+	noted := func(rows []Row) []Row {
+		for len(rows) > 0 && rows[0].note == 0 {
+			rows = rows[1:]
+		}
+		return rows
+	}
+	rest := noted(s.rows)
+	err := ix.notes.EachCarried(from, to, func(offset uint64, note []byte) bool {
+		if offset == rest[0].note.offset() {
+			rest[0].note, s.notes = noteRef(len(s.notes)+1), append(s.notes, note...)
+			rest = noted(rest[1:])
+		}
+		return len(rest) > 0
+	})
+	return rest, err
+}
+
+func link(c *standing.Linked, r *Row, notes []byte) (err error) {
+	c.Finding, c.Kind, c.Claim, c.Text, c.Parents = r.Finding, r.Kind, r.claim(), 0, c.Parents[:0]
 	if r.note == 0 {
 		return nil
 	}
-	var n [mostNumbers]uint64
-	count := r.noteNumbers()
-	rest, err := readNumbers(notes[min(int(r.note-base), len(notes)):], n[:count+1])
+	var n [4]uint64
+	note, unread := notes[min(r.note.offset(), uint64(len(notes))):], r.noteNumbers()
 	if r.Role != standing.Bystander {
-		c.Run, c.Clock = uint32(min(n[0], 1)), r.At+n[1]
+		note, err = readNumbers(note, n[:min(unread, len(n))])
+		c.Text, c.Clock, c.Target, unread = n[0], r.At+n[1], uint32(n[3]), unread-min(unread, len(n))
 	}
-	if r.Role == standing.Retraction {
-		c.Target = uint32(n[3])
+	if err != nil || r.Kind == claim.Observe {
+		return err
 	}
-	parents := int(min(n[count], claim.MaxParents))
-	if c.Parents = slices.Grow(c.Parents, parents)[:parents]; err == nil {
-		_, err = readNumbers(rest, c.Parents)
+	if note, err = readNumbers(skipNumbers(note, unread), n[:1]); err != nil {
+		return err
 	}
+	parents := int(min(n[0], claim.MaxParents))
+	c.Parents = slices.Grow(c.Parents, parents)[:parents]
+	_, err = readNumbers(note, c.Parents)
 	for i, distance := range c.Parents {
 		c.Parents[i] = r.Seq - distance
 	}
 	return err
+}
+
+// skipNumbers returns what follows so many numbers, or nothing if there are fewer.
+func skipNumbers(b []byte, n int) []byte {
+	at := 0
+	for ; n > 0 && at < len(b); at++ {
+		n -= int(^b[at] >> 7)
+	}
+	return b[at:]
 }

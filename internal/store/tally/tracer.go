@@ -4,9 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -14,14 +13,14 @@ import (
 // One serves one Reclaim, during which nothing is dropped.
 type Tracer struct {
 	// outliving is the findings that live though their first claim has gone. It spares a look at each one's head.
-	outliving *roaring64.Bitmap
+	outliving *seqset.Set
 }
 
 // Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
 func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	ix := Read(p)
 	if t.outliving == nil {
-		outliving := roaring64.New()
+		outliving := new(seqset.Set)
 		if ix.eachHead(0, ix.held.Whole, func(finding uint64, h *Head) bool {
 			if h.Speaker != finding && !ix.held.WasDropped(h.Speaker) {
 				outliving.Add(finding)
