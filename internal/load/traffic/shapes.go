@@ -131,7 +131,7 @@ func (g *Generator) echo(paths int) *Claim {
 
 // lastObservation returns the newest root that all can have seen, if any.
 func (g *Generator) lastObservation() []*Claim {
-	for _, c := range slices.Backward(g.history[:g.spread]) {
+	for _, c := range slices.Backward(g.history[min(g.episodeStart(), g.spread):g.spread]) {
 		if len(c.Parents) == 0 && !g.failed(c) {
 			return []*Claim{c}
 		}
