@@ -198,7 +198,7 @@ func ingestWaves(s *store.Store, in io.Reader) (report fillReport, err error) {
 	}
 	notTheStores := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - threadBefore - threadInStore
 	report.Keeping, err = keeper.finish()
-	err = errors.Join(err, s.Sync())
+	report.PeakPrivate, err = max(report.PeakPrivate, report.Keeping.MostPrivate), errors.Join(err, s.Sync())
 	report.CPU, report.Stats = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore-notTheStores, s.Stats()
 	return report, err
 }

@@ -39,7 +39,7 @@ type keepReport struct {
 	Collections int
 	// CPU is all that the process used while they ran.
 	CPU, Longest, WorstIngest time.Duration
-	MostDisk                  int64
+	MostDisk, MostPrivate     int64
 }
 
 // keeper looks at the horizon at each step of the workload's own time.
@@ -70,15 +70,17 @@ func (k *keeper) pace(blocks []claim.Block) (rest []claim.Block, err error) {
 			n, began := min(peakBatch, len(blocks)), time.Now()
 			err = errors.Join(ingest(k.store, blocks[:n]), k.store.Sync())
 			blocks, k.WorstIngest = blocks[n:], max(k.WorstIngest, time.Since(began))
-			k.noteDisk()
+			err = errors.Join(err, k.notePeaks())
 		}
 	}
 	return blocks, err
 }
 
-func (k *keeper) noteDisk() {
+func (k *keeper) notePeaks() error {
 	stats := k.store.Stats()
-	k.MostDisk = max(k.MostDisk, stats.LogBytes+stats.IndexBytes)
+	private, err := privateMemory()
+	k.MostDisk, k.MostPrivate = max(k.MostDisk, stats.LogBytes+stats.IndexBytes), max(k.MostPrivate, private)
+	return err
 }
 
 func (k *keeper) start(now uint64) error {
@@ -88,8 +90,10 @@ func (k *keeper) start(now uint64) error {
 	if err != nil || horizon == k.horizon {
 		return err
 	}
+	if err := k.notePeaks(); err != nil {
+		return err
+	}
 	k.horizon, k.ended = horizon, make(chan error, 1)
-	k.noteDisk()
 	go pprof.Do(context.Background(), pprof.Labels("work", "collecting"), func(ctx context.Context) {
 		began, cpu := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 		_, err := k.store.Collect(ctx, store.Sweep{Policy: k.policy, Horizon: horizon, Unspread: math.MaxUint64, Holds: func() bool { return true }})
@@ -101,8 +105,13 @@ func (k *keeper) start(now uint64) error {
 }
 
 func (k *keeper) finish() (_ keepReport, err error) {
-	if k.ended != nil {
-		err = <-k.ended
+	for k.ended != nil && err == nil {
+		select {
+		case err = <-k.ended:
+			k.ended = nil
+		case <-time.After(peakBatch * claimGap * time.Microsecond):
+			err = k.notePeaks()
+		}
 	}
 	return k.keepReport, err
 }

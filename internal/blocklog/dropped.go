@@ -181,7 +181,7 @@ func (d *dropped) bytesIn(r Span) (n int64) {
 
 // without returns d less the spans in a range.
 func (d *dropped) without(r Span) *dropped {
-	rest := &dropped{serial: d.serial, horizon: d.horizon, end: d.end}
+	rest := &dropped{serial: d.serial, horizon: d.horizon, end: d.end, spans: make([]Span, 0, len(d.spans)-len(d.within(r))+2)}
 	for _, s := range d.spans {
 		for _, part := range [...]Span{{s.From, min(s.To, r.From)}, {max(s.From, r.To), s.To}} {
 			if part.From < part.To {

@@ -69,6 +69,13 @@ type blockReader struct {
 func (r *blockReader) suffix() []byte { return r.block[r.suffixAt : r.end-r.valueLen] }
 func (r *blockReader) value() []byte  { return r.block[r.end-r.valueLen : r.end : r.end] }
 
+// moveTo copies the rest of the block into buf, and carries on there.
+func (r *blockReader) moveTo(buf []byte) []byte {
+	done := min(r.suffixAt, len(r.block))
+	r.block, r.suffixAt, r.end = append(buf[:0], r.block[done:]...), 0, r.end-done
+	return r.block
+}
+
 func (r *blockReader) err() error {
 	if r.malformed {
 		return errBadBlock

@@ -1,6 +1,10 @@
 package index
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
 
 // cursor yields entries in rising order of key. An entry is valid until the
 // next call.
@@ -34,19 +38,29 @@ func (f *front) before(other *front) bool {
 	return f.age < other.age
 }
 
+// mergeRoom is the memory of one mergeCursors. Most scans are short, and would spend much of their time on allocating it.
+type mergeRoom struct {
+	fronts []front
+	queue  []*front
+}
+
+var mergeRooms = sync.Pool{New: func() any { return new(mergeRoom) }}
+
 // mergeCursors calls fn for each distinct key of cursors, which are ordered
 // newest first, with its newest value. It stops at to, unless that is nil, or
 // when fn returns false, and closes the cursors.
 func mergeCursors(cursors []cursor, to []byte, fn func(key, value []byte) bool) (err error) {
+	room, n := mergeRooms.Get().(*mergeRoom), len(cursors)
+	room.fronts, room.queue = slices.Grow(room.fronts[:0], n)[:n], slices.Grow(room.queue[:0], n)[:n]
 	defer func() {
 		for _, c := range cursors {
 			c.close()
 		}
+		clear(room.fronts)
+		mergeRooms.Put(room)
 	}()
-	fronts := make([]front, len(cursors))
 	// queue is sorted, and filled from the back.
-	all := make([]*front, len(cursors))
-	queue := all[len(all):]
+	fronts, all, queue, toHead := room.fronts, room.queue, room.queue[n:], headOf(to)
 	for i, c := range cursors {
 		floor := c.floor()
 		fronts[i] = front{cursor: c, age: i, head: headOf(floor), key: floor}
@@ -56,7 +70,7 @@ func mergeCursors(cursors []cursor, to []byte, fn func(key, value []byte) bool) 
 	}
 	for len(queue) > 0 {
 		first := queue[0]
-		if to != nil && bytes.Compare(first.key, to) >= 0 || first.started && !fn(first.key, first.value) {
+		if to != nil && first.head >= toHead && bytes.Compare(first.key, to) >= 0 || first.started && !fn(first.key, first.value) {
 			return nil
 		}
 		for first.started && len(queue) > 1 && queue[1].head == first.head && bytes.Equal(queue[1].key, first.key) {

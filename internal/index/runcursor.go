@@ -67,16 +67,13 @@ func (c *runCursor) start() (found bool, err error) {
 	}
 	first := c.list.floor(c.from, head)
 	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), false, func(block []byte) error {
-		c.buf = append(c.buf[:0], block...)
-		return nil
+		c.reader = blockReader{block: block}
+		found, _ = c.reader.seek(c.from)
+		c.buf = c.reader.moveTo(c.buf)
+		return c.reader.err()
 	})
-	if err != nil {
-		return false, err
-	}
-	c.reader, c.block = blockReader{block: c.buf}, first+1
-	found, _ = c.reader.seek(c.from)
-	c.key = append(c.key[:0], c.from...)
-	return found, c.reader.err()
+	c.block, c.key = first+1, append(c.key[:0], c.from...)
+	return found, err
 }
 
 // openBlock points the reader at the next block, if there is one.

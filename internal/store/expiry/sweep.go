@@ -19,7 +19,7 @@ type sweep struct {
 
 	// joined is the findings with a step that is not old, and recounted those where such a step can change the count.
 	joined, recounted seqset.Set
-	gathered          stepQueue
+	gathered          gathered
 
 	// The finding in hand: its steps, their runs, and the seqs of those without parents.
 	steps        []standing.Claim
@@ -27,6 +27,7 @@ type sweep struct {
 }
 
 func (s *sweep) run(ctx context.Context) error {
+	s.gathered.lists = map[uint64]place{}
 	reach := max(s.lastOld, s.pinned.Max())
 	err := each(ctx, func(fn func(*standing.Linked) bool) error { return s.claims.EachBack(reach, fn) }, func(c *standing.Linked) error {
 		if err := s.judgeFrom(ctx, c.Seq+1); err != nil {
@@ -55,7 +56,7 @@ func (s *sweep) pass(c *standing.Linked) {
 		}
 	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
 	case c.Finding != c.Seq || s.keepCount == 1 || s.joined.Contains(c.Finding) || s.gathered.reaches(c.Finding):
-		s.gathered.push(step{c.Claim, c.Finding, c.Text, len(c.Parents) == 0})
+		s.gathered.add(c.Finding, step{Claim: c.Claim, text: c.Text, root: len(c.Parents) == 0})
 	}
 	if pinned || c.Kind == claim.Retract {
 		s.Doomed.Remove(c.Seq)
@@ -72,15 +73,12 @@ func (s *sweep) pass(c *standing.Linked) {
 // judgeFrom judges the findings from a seq on, which the sweep has got down to.
 func (s *sweep) judgeFrom(ctx context.Context, seq uint64) (err error) {
 	for s.swept = seq; err == nil && s.gathered.reaches(seq); {
-		finding := s.gathered.highest()
 		s.steps, s.texts, s.roots = s.steps[:0], s.texts[:0], s.roots[:0]
-		for s.gathered.reaches(finding) {
-			step := s.gathered.pop()
+		finding := s.gathered.take(func(step *step) {
 			if s.steps, s.texts = append(s.steps, step.Claim), append(s.texts, step.text); step.root {
 				s.roots = append(s.roots, step.Seq)
 			}
-		}
-		slices.Sort(s.roots)
+		})
 		if err = s.judge(finding); err == nil {
 			err = s.finishWork(ctx, s.claims)
 		}

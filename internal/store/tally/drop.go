@@ -193,14 +193,16 @@ type Weeded struct {
 // Weed returns up to so many blocks that still list a plan's dead findings beside
 // living ones, once it is carried out. Blocks of the dead alone are left to be swept.
 func (ix *Index) Weed(p *DropPlan, most int) (weeded []Weeded, done bool, err error) {
+	buffer := make([]byte, MostBlock)
 	for ; most > 0 && p.dead.Len() > 0 && err == nil; most-- {
 		finding, w := p.dead.Max(), Weeded{}
 		var b Block
 		listErr := ix.EachBlock(finding, func(block uint64) bool {
 			w.block = block
-			b, err = ix.Block(block, nil)
+			b, err = ix.Block(block, buffer)
 			return false
 		})
+		w.entries = make(Block, 0, len(b))
 		for l := range b.All {
 			if !p.dead.Contains(l.Finding()) && ix.lives(l.Finding(), &err) {
 				w.entries = append(w.entries, l...)

@@ -14,6 +14,7 @@ import (
 type Tracer struct {
 	// outliving is the findings that live though their first claim has gone. It spares a look at each one's head.
 	outliving *seqset.Set
+	block     [MostBlock]byte
 }
 
 // Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
@@ -48,7 +49,7 @@ func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	case "subjects":
 		return func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) }
 	case "catalogue":
-		return func(key, value []byte) bool { return allDead(value) || ix.wasWeeded(seqOfKey(key), value) }
+		return func(key, value []byte) bool { return allDead(value) || ix.wasWeeded(seqOfKey(key), value, t.block[:]) }
 	case "postings":
 		return func(key, value []byte) bool {
 			kind := listKind(key[0])
@@ -66,7 +67,7 @@ func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 			case listOfFirstLevel:
 				return !slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:
-				return ix.held.WasDropped(seq) && ix.lacks(seq, kind, uint32(binary.BigEndian.Uint64(key[1:])))
+				return ix.held.WasDropped(seq) && ix.lacks(seq, kind, uint32(binary.BigEndian.Uint64(key[1:])), t.block[:])
 			}
 			return dead(seq)
 		}
@@ -75,14 +76,14 @@ func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 }
 
 // wasWeeded reports whether a shorter block has taken the place of one. All weeding must be committed.
-func (ix *Index) wasWeeded(block uint64, entries Block) bool {
-	now, err := ix.Block(block, nil)
+func (ix *Index) wasWeeded(block uint64, entries Block, buffer []byte) bool {
+	now, err := ix.Block(block, buffer)
 	return err == nil && ix.Closed(block) && len(now) > 0 && len(now) < len(entries)
 }
 
 // lacks reports whether a block has no living finding or, for listOfVerdict, none with a verdict.
-func (ix *Index) lacks(block uint64, kind listKind, verdict uint32) bool {
-	b, err := ix.Block(block, nil)
+func (ix *Index) lacks(block uint64, kind listKind, verdict uint32, buffer []byte) bool {
+	b, err := ix.Block(block, buffer)
 	for l := range b.All {
 		if (kind == listOfBlocks || l.verdict() == verdict) && ix.lives(l.Finding(), &err) {
 			return false
