@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -50,8 +51,17 @@ func (l *Lab) CutPower(nodes ...int) {
 	}
 	for _, node := range nodes {
 		dir := l.NodeDir(node)
-		l.must(syscall.Unmount(dir, 0))
+		l.must(unmount(dir))
 		run(l.t, "", "mount", "-o", "loop", dir+".img", dir)
+	}
+}
+
+// unmount waits for a dead node's mapped files, which stay open while any process reads its entry in /proc.
+func unmount(dir string) error {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if err := syscall.Unmount(dir, 0); !errors.Is(err, syscall.EBUSY) || time.Since(began) > Patience {
+			return err
+		}
 	}
 }
 
