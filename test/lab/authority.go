@@ -41,6 +41,7 @@ func (l *Lab) Retain(policy history.Policy, through int) {
 	start := history.Now()
 	l.Administer(through, "retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
 		"--step", policy.Step.String(), "--keep-count", fmt.Sprint(policy.KeepCount))
+	l.expires = true
 	l.record(history.Event{Op: history.Retained, Node: l.Nodes[through].Name, Policy: &policy}, start)
 }
 

@@ -3,12 +3,15 @@
 package lab
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
 	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
 )
 
 // A Fault breaks something for a few seconds and then mends it. It does not
@@ -115,10 +118,29 @@ func pauseLong(l *Lab, rng *rand.Rand) {
 // awaitRefilled waits until all nodes agree on the claims from before the last
 // loss of a disk. A 201 survives the loss of one of its two disks; losing the
 // other before there is a new copy would test what is not promised.
+//
+// Under a policy, which old claims stay changes at every step, and busy nodes collect at different moments. So each
+// must instead say that it covers the whole lab as of the loss. If that is untrue, the checker sees what is then lost.
 func (l *Lab) awaitRefilled() {
-	if l.diskLostAt != 0 {
+	switch {
+	case l.diskLostAt == 0:
+	case l.expires:
+		l.await("covering the lab", func(statuses []httpapi.Status) bool {
+			return !slices.ContainsFunc(statuses, func(s httpapi.Status) bool {
+				return s.State != httpapi.Ready || s.Connected != len(l.Nodes)
+			}) && !slices.ContainsFunc(l.Nodes, l.predatesLoss)
+		}, 0, l.All()...)
+	default:
 		l.AwaitAgreedBefore(l.diskLostAt, l.All()...)
 	}
+}
+
+// predatesLoss reports whether a node's answers may lack what was acknowledged before the last loss of a disk.
+func (l *Lab) predatesLoss(node httpapi.Node) bool {
+	ctx, cancel := context.WithTimeout(l.t.Context(), 5*time.Second)
+	defer cancel()
+	reply, err := node.As(0).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
+	return err != nil || !reply.Coverage().Full() || reply.Coverage().SyncedAt < int64(l.diskLostAt)
 }
 
 func (l *Lab) loseDisk(nodes []int, replace func(node int)) {

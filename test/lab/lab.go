@@ -51,6 +51,7 @@ type Lab struct {
 	t          testing.TB
 	processes  []*process   // nil where stopped
 	diskLostAt history.Time // the latest loss of a disk, if any
+	expires    bool         // a policy of retention has been set
 }
 
 // New runs `cluster init` and starts nothing.
