@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"unsafe"
+
+	"tallowreach.example/echomem/internal/hashtable"
 )
 
 // An entry of a memtable is a header, its key and its value. The header has the
@@ -50,12 +51,10 @@ func tagOf(hash uint64) uint32 {
 // it passes over whatever lies beyond its own arena's length.
 type memtable struct {
 	arena arena
-	// cells is a hash table, in a table with Lookups. A cell holds a key's tag and
-	// the place of its newest entry, or 0. Cells lead only within arena's capacity:
-	// when the arena moves, so do they.
-	cells []atomic.Uint64
-	keys  int // in cells
-	// bottom and top are the least and greatest heads. Where keys rise, they spare most lookups the cells.
+	// newest finds each key's newest entry, in a table with Lookups. It leads only
+	// within arena's capacity: when the arena moves, so does it.
+	newest hashtable.Table
+	// bottom and top are the least and greatest heads. Where keys rise, they spare most lookups the hash table.
 	bottom, top uint64
 	// epoch counts a table's memtables, from 1.
 	epoch uint32
@@ -69,33 +68,17 @@ func newMemtable(epoch uint32) memtable {
 // spans reports whether a key with a head could be in the memtable.
 func (m *memtable) spans(head uint64) bool { return head >= m.bottom && head <= m.top }
 
-// home returns the first cell in which to look for a tag.
-func (m *memtable) home(tag uint32) int { return int(uint64(tag) * uint64(len(m.cells)) >> 32) }
-
-func (m *memtable) after(cell int) int {
-	if cell+1 == len(m.cells) {
-		return 0
-	}
-	return cell + 1
+// has matches the entries with a key, those beyond a view's own arena too.
+func (m *memtable) has(key []byte) hashtable.Match {
+	return func(at uint32) bool { return bytes.Equal(m.arena[:cap(m.arena)].key(at), key) }
 }
 
-// find returns the key's cell and its newest entry or, with 0, the empty cell where it would go.
-func (m *memtable) find(key []byte, tag uint32) (cell *atomic.Uint64, at uint32) {
-	all := m.arena[:cap(m.arena)]
-	for i := m.home(tag); ; i = m.after(i) {
-		c := m.cells[i].Load()
-		if c == 0 || uint32(c>>32) == tag && bytes.Equal(all.key(uint32(c)), key) {
-			return &m.cells[i], uint32(c)
-		}
-	}
-}
-
-// get needs cells, unless the memtable is empty.
+// get is for a table with Lookups.
 func (m *memtable) get(key []byte, head uint64, tag uint32) (value []byte, ok bool) {
 	if !m.spans(head) {
 		return nil, false
 	}
-	_, at := m.find(key, tag)
+	at := m.newest.Get(tag, m.has(key))
 	for int(at) >= len(m.arena) {
 		at = m.arena[:cap(m.arena)].previous(at)
 	}
@@ -107,24 +90,20 @@ func (m *memtable) get(key []byte, head uint64, tag uint32) (value []byte, ok bo
 }
 
 func (m *memtable) prefetch(tag uint32) {
-	if len(m.cells) > 0 {
-		prefetch(unsafe.Pointer(&m.cells[m.home(tag)]))
+	if cell := m.newest.Home(tag); cell != nil {
+		prefetch(unsafe.Pointer(cell))
 	}
 }
 
 // prefetchEntry starts to load the first entry with a tag, and reports whether there is one.
 func (m *memtable) prefetchEntry(tag uint32) bool {
-	for i := m.home(tag); ; i = m.after(i) {
-		c := m.cells[i].Load()
-		if c == 0 {
-			return false
-		} else if uint32(c>>32) == tag {
-			entry := m.arena[uint32(c):cap(m.arena)]
-			prefetch(unsafe.Pointer(&entry[0]))
-			prefetch(unsafe.Pointer(&entry[min(len(entry), cacheLine)-1]))
-			return true
-		}
+	at := m.newest.Get(tag, hashtable.ByTag)
+	if at != 0 {
+		entry := m.arena[at:cap(m.arena)]
+		prefetch(unsafe.Pointer(&entry[0]))
+		prefetch(unsafe.Pointer(&entry[min(len(entry), cacheLine)-1]))
 	}
+	return at != 0
 }
 
 // put appends an entry, and returns where it lies.
@@ -143,22 +122,17 @@ func (m *memtable) put(key, value []byte, previous uint32) uint32 {
 
 // putHashed is put for a table with Lookups. Entries from unseen on are in no view yet, and may be overwritten.
 func (m *memtable) putHashed(key, value []byte, tag uint32, unseen int) {
-	if 3*m.keys >= 2*len(m.cells) {
-		m.rehash(max(2*len(m.cells), leastCells))
-	}
-	cell, at := m.find(key, tag)
-	if at == 0 {
-		m.keys++
-	} else if int(at) >= unseen {
+	place := m.newest.Seek(tag, m.has(key))
+	if at := place.Number; at != 0 && int(at) >= unseen {
 		if _, old := m.arena.entry(at); len(old) == len(value) {
 			copy(old, value)
 			return
 		}
 	}
-	cell.Store(uint64(tag)<<32 | uint64(m.put(key, value, at)))
+	m.newest.Set(place, m.put(key, value, place.Number))
 }
 
-const leastArena, leastCells, cacheLine = 4 << 10, 64, 64
+const leastArena, cacheLine = 4 << 10, 64
 
 // reserve makes room for an entry.
 func (m *memtable) reserve(size int) {
@@ -173,31 +147,14 @@ func (m *memtable) reserve(size int) {
 	grown := make(arena, used, max(used+spare+size, leastArena))
 	copy(grown, m.arena)
 	m.arena = grown
-	m.rehash(len(m.cells))
-}
-
-// rehash moves the cells to new memory, so that views keep the old.
-func (m *memtable) rehash(size int) {
-	old := m.cells
-	m.cells = make([]atomic.Uint64, size)
-	for i := range old {
-		if c := old[i].Load(); c != 0 {
-			j := m.home(uint32(c >> 32))
-			for m.cells[j].Load() != 0 {
-				j = m.after(j)
-			}
-			m.cells[j].Store(c)
-		}
-	}
+	m.newest.Detach()
 }
 
 // successor returns an empty memtable with room for a little more than this one holds.
 func (m *memtable) successor() memtable {
 	next := newMemtable(m.epoch + 1)
 	next.arena = make(arena, firstEntry, len(m.arena)+len(m.arena)/8+leastArena)
-	if m.keys > 0 {
-		next.cells = make([]atomic.Uint64, max(2*m.keys, leastCells))
-	}
+	next.newest = hashtable.New(m.newest.Len())
 	return next
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -18,40 +19,33 @@ type plan struct {
 	records []blocklog.Record
 	sources []uint64
 	ends    []int
-	// cells is a hash table of positions in entries, counted from 1. Ids end in
-	// a hash, and a plan is too short for crowding the table to be worth anything.
-	cells [4 * admitBlocks]uint16
-	used  []*uint16
+	byID    hashtable.Table // positions in entries, counted from 1
 }
 
 // start empties the plan.
 func (p *plan) start(first uint64) {
-	for _, cell := range p.used {
-		*cell = 0
-	}
+	p.byID.Clear()
 	clear(p.entries)
 	clear(p.records)
 	clear(p.hints)
-	p.first, p.entries, p.hints, p.records, p.sources, p.used = first, p.entries[:0], p.hints[:0], p.records[:0], p.sources[:0], p.used[:0]
+	p.first, p.entries, p.hints, p.records, p.sources = first, p.entries[:0], p.hints[:0], p.records[:0], p.sources[:0]
 }
 
-// cell returns the cell that holds id, or the empty one where it would go.
-func (p *plan) cell(id *claim.ID) *uint16 {
-	i := int(binary.BigEndian.Uint16(id[claim.IDSize-2:])) % len(p.cells)
-	for p.cells[i] != 0 && p.entries[p.cells[i]-1].ID != *id {
-		i = (i + 1) % len(p.cells)
-	}
-	return &p.cells[i]
+// tagOf needs no secret: an id ends in a hash, and a plan is too short for crowding its table to be worth anything.
+func tagOf(id *claim.ID) uint32 { return binary.BigEndian.Uint32(id[claim.IDSize-4:]) }
+
+func (p *plan) has(id *claim.ID) hashtable.Match {
+	return func(position uint32) bool { return p.entries[position-1].ID == *id }
 }
 
 // add gives a block the outcome that it will have if the plan is carried out.
 func (p *plan) add(c *candidate) {
 	c.Seq = p.first + uint64(len(p.entries))
 	c.result.Status, c.result.Seq = Accepted, c.Seq
-	cell := p.cell(&c.ID)
+	place := p.byID.Seek(tagOf(&c.ID), p.has(&c.ID))
 	p.sources, p.hints = append(p.sources, c.source), append(p.hints, &c.hints[0])
 	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: *c.block})
-	*cell, p.used = uint16(len(p.entries)), append(p.used, cell)
+	p.byID.Set(place, uint32(len(p.entries)))
 }
 
 // stretches cuts the plan into ranges of about a number of bytes, and returns where each ends.
@@ -67,6 +61,6 @@ func (p *plan) stretches(size int) []int {
 
 // seqOf returns the seq that a block will get.
 func (p *plan) seqOf(id *claim.ID) (seq uint64, planned bool) {
-	position := *p.cell(id)
+	position := p.byID.Get(tagOf(id), p.has(id))
 	return p.first + uint64(position) - 1, position != 0
 }

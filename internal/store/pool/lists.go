@@ -5,6 +5,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/hashtable"
 )
 
 const chunkSlots = 1024
@@ -15,9 +16,9 @@ type lists struct {
 	seed    maphash.Seed
 	chunks  []*[chunkSlots]entry // in pieces, so that growing copies nothing
 	slots   Slot                 // how many have been used; slot 0 is not, so that 0 ends a list
-	byID    slotTable
-	waiting slotTable // the first of each list, by missing parent
-	ready   []Slot    // lists whose parent has come
+	byID    hashtable.Table      // of slots
+	waiting hashtable.Table      // the first slot of each list, by the tag of its missing parent
+	ready   []Slot               // lists whose parent has come
 	free    Slot
 
 	charged  int64
@@ -29,6 +30,8 @@ type lists struct {
 // poolKey is a keyed hash of an id. Whoever finds an entry by it checks the block's id.
 type poolKey uint64
 
+func (k poolKey) tag() uint32 { return uint32(k) }
+
 // Slot is a block's place in the pool, until it leaves. 0 is none.
 type Slot uint32
 
@@ -36,7 +39,7 @@ type entry struct {
 	position blocklog.Position // 0 in a free slot
 	key      poolKey
 	source   uint64
-	parent   uint32 // of the missing parent's key. Parents that share it share a list, and wake it early.
+	parent   uint32 // the missing parent's tag. Parents that share it share a list, and wake it early.
 	next     Slot
 	size     uint32
 	account  uint32
@@ -49,21 +52,27 @@ type account struct {
 
 // shrink gives back the memory of an empty pool.
 func (p *lists) shrink() {
-	if p.byID.used == 0 && p.slots > chunkSlots {
+	if p.byID.Len() == 0 && p.slots > chunkSlots {
 		p.reset()
 	}
 }
 
 func (p *lists) reset() {
 	p.chunks, p.slots, p.free = nil, 1, 0
-	p.byID = newSlotTable(func(slot Slot) poolKey { return p.entry(slot).key })
-	p.waiting = newSlotTable(func(slot Slot) poolKey { return poolKey(p.entry(slot).parent) })
+	p.byID, p.waiting = hashtable.Table{}, hashtable.Table{}
 }
 
 func (p *lists) entry(slot Slot) *entry { return &p.chunks[slot/chunkSlots][slot%chunkSlots] }
 
 // find returns the slot that probably holds id, or 0 if none does.
-func (p *lists) find(id *claim.ID) Slot { return p.byID.get(p.key(id)) }
+func (p *lists) find(id *claim.ID) Slot {
+	key := p.key(id)
+	return Slot(p.byID.Get(key.tag(), p.has(key)))
+}
+
+func (p *lists) has(key poolKey) hashtable.Match {
+	return func(slot uint32) bool { return p.entry(Slot(slot)).key == key }
+}
 
 func (p *lists) key(id *claim.ID) poolKey { return poolKey(maphash.Bytes(p.seed, id[:])) }
 
@@ -93,7 +102,7 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	e := p.entry(slot)
 	p.free = e.next
 	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, size: uint32(o.Block.Size()), account: n}
-	p.byID.put(slot)
+	p.byID.Set(p.byID.Seek(e.key.tag(), p.has(e.key)), uint32(slot))
 	p.book(e, 1)
 	return slot
 }
@@ -101,7 +110,7 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 // remove frees an entry that is on no list.
 func (p *lists) remove(slot Slot) {
 	e := p.entry(slot)
-	p.byID.take(e.key)
+	p.byID.Take(e.key.tag(), p.has(e.key))
 	p.book(e, -1)
 	*e, p.free = entry{next: p.free}, slot
 }
@@ -119,8 +128,15 @@ func (p *lists) park(slot Slot, missing []claim.ID) {
 		return
 	}
 	e := p.entry(slot)
-	e.parent = uint32(p.key(&missing[len(missing)-1]))
-	e.next = p.waiting.put(slot)
+	e.parent = p.key(&missing[len(missing)-1]).tag()
+	e.next = p.makeFirst(slot)
+}
+
+// makeFirst makes an entry the first that waits for its parent, and returns the one that was.
+func (p *lists) makeFirst(slot Slot) Slot {
+	place := p.waiting.Seek(p.entry(slot).parent, hashtable.ByTag)
+	p.waiting.Set(place, uint32(slot))
+	return Slot(place.Number)
 }
 
 func (p *lists) makeReady(slot Slot) {
@@ -130,10 +146,10 @@ func (p *lists) makeReady(slot Slot) {
 
 // arrived readies all that wait for id, in constant time.
 func (p *lists) arrived(id *claim.ID) {
-	if p.waiting.used == 0 {
+	if p.waiting.Len() == 0 {
 		return
 	}
-	if first := p.waiting.take(poolKey(uint32(p.key(id)))); first != 0 {
+	if first := Slot(p.waiting.Take(p.key(id).tag(), hashtable.ByTag)); first != 0 {
 		p.ready = append(p.ready, first)
 	}
 }
@@ -167,11 +183,11 @@ func (p *lists) drop(doomed func(*entry) bool) (dropped int) {
 		}
 		return kept
 	}
-	waiting := p.waiting.cells
-	p.waiting = newSlotTable(p.waiting.keyOf)
-	for _, first := range waiting {
-		if first = filter(first); first != 0 {
-			p.waiting.put(first)
+	waiting := p.waiting
+	p.waiting = hashtable.New(waiting.Len())
+	for first := range waiting.Numbers() {
+		if first := filter(Slot(first)); first != 0 {
+			p.makeFirst(first)
 		}
 	}
 	lists := p.ready

@@ -20,7 +20,7 @@ const (
 	// LeastCharge is what the smallest block costs, which bounds the pool's memory too.
 	LeastCharge = 400
 	// slotBytes is about the memory that a slot takes, with its share of the tables.
-	slotBytes = 58
+	slotBytes = 76
 )
 
 // Errors of the pool.
@@ -198,7 +198,7 @@ type Size struct {
 func (p *Pool) Size() Size {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return Size{p.byID.used, p.charged, int64(p.slots) * slotBytes}
+	return Size{p.byID.Len(), p.charged, int64(p.slots) * slotBytes}
 }
 
 func damaged(cause error) error {
