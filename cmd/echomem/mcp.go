@@ -1,6 +1,9 @@
 package main
 
 import (
+	"runtime"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
@@ -22,6 +25,10 @@ func newMCPCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// One agent's calls are short and mostly wait. Waking other processors for them, and
+			// collecting a tiny heap every few calls, would take two thirds of the server's CPU.
+			runtime.GOMAXPROCS(1)
+			debug.SetGCPercent(400)
 			if err := mcpserver.New(node, version()).Run(cmd.Context(), mcpserver.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}); cmd.Context().Err() == nil {
 				return err
 			}

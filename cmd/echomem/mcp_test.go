@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/jsonschema-go/jsonschema"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"tallowreach.example/echomem/internal/cluster"
@@ -74,7 +75,27 @@ func (a mcpAgent) try(tool string, arguments object) (result *mcp.CallToolResult
 	a.t.Helper()
 	result, err := a.session.CallTool(a.t.Context(), &mcp.CallToolParams{Name: tool, Arguments: arguments})
 	must(a.t, err)
+	if !result.IsError {
+		must(a.t, a.outputSchema(tool).Validate(result.StructuredContent))
+	}
 	return result, result.Content[0].(*mcp.TextContent).Text
+}
+
+// outputSchema is what the server has promised of a tool's answers.
+func (a mcpAgent) outputSchema(name string) *jsonschema.Resolved {
+	a.t.Helper()
+	listed, err := a.session.ListTools(a.t.Context(), nil)
+	must(a.t, err)
+	text, err := json.Marshal(listed.Tools[slices.IndexFunc(listed.Tools, func(tool *mcp.Tool) bool { return tool.Name == name })].OutputSchema)
+	must(a.t, err)
+	var schema jsonschema.Schema
+	must(a.t, json.Unmarshal(text, &schema))
+	if schema.Type != "object" || len(schema.Required) == 0 {
+		a.t.Fatalf("%s has the output schema %s", name, text)
+	}
+	resolved, err := schema.Resolve(nil)
+	must(a.t, err)
+	return resolved
 }
 
 // call expects success, with a headline that starts with lead and holds each of parts.
