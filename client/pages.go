@@ -24,9 +24,9 @@ func (c *Client) AllClaims(ctx context.Context, q ClaimQuery) iter.Seq2[Claim, e
 }
 
 // AllEvidence yields a finding's evidence from every page. An error is the last thing it yields.
-func (c *Client) AllEvidence(ctx context.Context, finding string) iter.Seq2[GivenEvidence, error] {
+func (c *Client) AllEvidence(ctx context.Context, finding, like string) iter.Seq2[GivenEvidence, error] {
 	return pages("", func(after string) ([]GivenEvidence, string, error) {
-		page, err := c.Evidence(ctx, finding, after)
+		page, err := c.Evidence(ctx, finding, like, after)
 		return page.Evidence, page.Next, err
 	})
 }

@@ -75,9 +75,10 @@ func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, err
 }
 
 // Evidence returns one page of the evidence that a finding's observations and derivations gave, withdrawn ones too.
+// Unless like is empty, it has only the pieces whose hash or URI ends as like does, in its last 64 bytes.
 // A page may be short or empty and still have a Next.
-func (c *Client) Evidence(ctx context.Context, finding, after string) (EvidencePage, error) {
-	return read[EvidencePage](ctx, c, findingPath(finding)+"/evidence", params{}.text("after", after))
+func (c *Client) Evidence(ctx context.Context, finding, like, after string) (EvidencePage, error) {
+	return read[EvidencePage](ctx, c, findingPath(finding)+"/evidence", params{}.text("like", like).text("after", after))
 }
 
 // Claims returns one page of claims, in id order or, by finding or agent, in the order in which the node accepted them.

@@ -25,6 +25,7 @@ type findingsParams struct {
 
 type evidenceParams struct {
 	ID    string `path:"id"`
+	Like  string `query:"like" doc:"A hash or a URI. Only the evidence whose hash or URI has the same last 64 bytes, in any letter case."`
 	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000"`
 	After string `query:"after" doc:"The next of the page before."`
 }
@@ -57,7 +58,7 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 	if err != nil {
 		return client.EvidencePage{}, err
 	}
-	given, next, err := s.Store.Evidence(c, id, params.After, params.Limit)
+	given, next, err := s.Store.Evidence(c, id, store.EvidenceQuery{Like: params.Like, Limit: params.Limit, After: params.After})
 	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e store.GivenEvidence) client.GivenEvidence {
 		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin}
 	})}, err

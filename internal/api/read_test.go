@@ -203,8 +203,22 @@ func TestSearchAndItsFilters(t *testing.T) {
 	equal(t, "since", ids(client.FindingQuery{Search: "png", Since: once.At}), toJSON([]string{once.Finding}))
 	equal(t, "on two nodes", ids(client.FindingQuery{MinNodes: 2}), "[]")
 	wantProblem(t, n.get("/v1/findings?sort=size"), 422, "sort")
-	evidence := must(n.ann.Evidence(t.Context(), twice.Finding, "")).Evidence
+	evidence := must(n.ann.Evidence(t.Context(), twice.Finding, "", "")).Evidence
 	if len(evidence) != 2 || evidence[1] != (client.GivenEvidence{Evidence: client.Evidence{URI: "s3://2"}, Claim: twice.ID, Origin: "bob"}) {
 		t.Errorf("the evidence: %+v", evidence)
+	}
+}
+
+func TestEvidenceIsFoundByItsEnding(t *testing.T) {
+	n := newTestNode(t)
+	hash, long := strings.Repeat("ab", 32), "s3://"+strings.Repeat("deep/", 30)+"log"
+	given := []client.Evidence{{URI: "a", SHA256: hash}, {URI: " blobs/" + strings.ToUpper(hash) + " "}, {URI: long}, {URI: long + ".1"}}
+	seen := must(n.ann.Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "s", Verdict: "v", Evidence: given}))
+	for like, want := range map[string][]client.Evidence{"": given, hash: given[:2], "mine/" + hash: given[:2], long: given[2:3], "A": given[:1], "log": nil} {
+		var got []client.Evidence
+		for _, e := range must(n.ann.Evidence(t.Context(), seen.Finding, like, "")).Evidence {
+			got = append(got, e.Evidence)
+		}
+		equal(t, "like "+like, toJSON(got), toJSON(want))
 	}
 }

@@ -69,15 +69,17 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	// A node that is catching up still takes publishes, so it is asked for what it holds.
 	node := s.node.With(client.Stale())
 	traces := make([]trace, len(evidence))
-	for i, e := range evidence {
-		traces[i].piece = e
+	for i := 0; i < len(traces) && err == nil; i++ {
+		traces[i].piece = evidence[i]
+		err = traces[i].follow(ctx, node, finding)
 	}
-	err = visitEvidence(ctx, node, finding, func(known client.GivenEvidence) {
-		known.Evidence = comparableForm(known.Evidence)
-		for i := range traces {
-			traces[i].meet(known)
-		}
-	})
+	if err == nil {
+		err = visitShown(ctx, node, finding, func(known client.GivenEvidence) {
+			for i := range traces {
+				traces[i].meet(known)
+			}
+		})
+	}
 	if client.StatusCode(err) == http.StatusNotFound {
 		return "", nil
 	}
@@ -91,15 +93,9 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	return traces[0].source().Claim, nil
 }
 
-// visitEvidence visits what a reader of a finding might give as evidence: all that its claims gave, in
-// order, and then what explain shows of its witnesses and of those beneath its first derivations.
-func visitEvidence(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) error {
-	for given, err := range node.AllEvidence(ctx, finding) {
-		if err != nil {
-			return err
-		}
-		visit(given)
-	}
+// visitShown visits what else a reader of a finding might give as evidence: what explain
+// shows of its witnesses, and of those beneath its first derivations.
+func visitShown(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) error {
 	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
 	if err != nil {
 		return err
@@ -152,7 +148,26 @@ type trace struct {
 	hashDiffers   bool
 }
 
+// follow meets, in order, the pieces like t's that a finding's claims gave, for as long as they could change its source.
+func (t *trace) follow(ctx context.Context, node *client.Client, finding string) error {
+	for _, like := range []string{t.piece.SHA256, t.piece.URI} {
+		if like == "" || len(like) > claim.MaxURI { // nobody can have given that
+			continue
+		}
+		for known, err := range node.AllEvidence(ctx, finding, like) {
+			if err != nil {
+				return err
+			}
+			if t.meet(known); t.same.Claim != "" || t.hashDiffers && like != t.piece.SHA256 {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
 func (t *trace) meet(known client.GivenEvidence) {
+	known.Evidence = comparableForm(known.Evidence)
 	atURI := known.URI != "" && known.URI == t.piece.URI
 	switch {
 	case t.same.Claim != "":

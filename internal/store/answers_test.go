@@ -2,11 +2,13 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -209,21 +211,29 @@ func (w *world) checkUncounted(o *oracle, got []Uncounted, claims []*made, stand
 }
 
 func (w *world) checkEvidence(s *Store, o *oracle, f *expectedFinding) {
-	got, want := map[string]int{}, map[string]int{}
-	for _, m := range f.statements {
-		for _, e := range o.resolve(m).Evidence {
-			want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin})]++
-		}
+	likes := []string{"", "nobody gave this"}
+	for _, e := range f.statements[len(f.statements)/2].Evidence {
+		likes = append(likes, strings.ToUpper(e.URI), hex.EncodeToString(e.SHA256))
 	}
-	for after, more := "", true; more; more = after != "" {
-		page, next, err := s.Evidence(w.t.Context(), f.ID, after, 5)
-		must(w.t, err)
-		for _, e := range page {
-			got[fmt.Sprint(e)]++
+	for _, like := range likes {
+		got, want := map[string]int{}, map[string]int{}
+		for _, m := range f.statements {
+			for _, e := range o.resolve(m).Evidence {
+				if like == "" || strings.EqualFold(e.URI, like) || hex.EncodeToString(e.SHA256) == like { // the URIs are short
+					want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin})]++
+				}
+			}
 		}
-		after = next
+		for after, more := "", true; more; more = after != "" {
+			page, next, err := s.Evidence(w.t.Context(), f.ID, EvidenceQuery{Like: like, Limit: 5, After: after})
+			must(w.t, err)
+			for _, e := range page {
+				got[fmt.Sprint(e)]++
+			}
+			after = next
+		}
+		w.equal("evidence like "+like, got, want)
 	}
-	w.equal("evidence", got, want)
 }
 
 func (w *world) checkQueries(s *Store, o *oracle) {

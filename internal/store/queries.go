@@ -10,6 +10,7 @@ type (
 	Signers        = query.Signers
 	Resolved       = query.Resolved
 	ClaimQuery     = query.ClaimQuery
+	EvidenceQuery  = query.EvidenceQuery
 	Finding        = query.Finding
 	FindingQuery   = query.FindingQuery
 	Threshold      = query.Threshold

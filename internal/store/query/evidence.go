@@ -21,8 +21,9 @@ import (
 // piece is one piece of a claim's evidence, by digests of its parts. An absent part's is 0.
 type piece struct {
 	uri, hash    uint64
-	claim, place int32 // in the dossier, and in the claim's list
-	repeated     bool  // another piece has its URI or its hash
+	claim, place int32  // in the dossier, and in the claim's list
+	ending       uint32 // the endingOf its URI
+	repeated     bool   // another piece has its URI or its hash
 }
 
 // evidence is what a dossier knows of its claims' evidence.
@@ -47,7 +48,7 @@ var pieceSeed = maphash.MakeSeed()
 
 func pieceOf(e claim.Evidence) (p piece) {
 	if e.URI != "" {
-		p.uri = maphash.String(pieceSeed, e.URI) | 1
+		p.uri, p.ending = maphash.String(pieceSeed, e.URI)|1, endingOf(e.URI).digest()
 	}
 	if len(e.SHA256) > 0 {
 		p.hash = maphash.Bytes(pieceSeed, e.SHA256) | 1

@@ -1,7 +1,11 @@
 package query
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -25,22 +29,86 @@ func (l givenList) size() (size int) {
 	return size
 }
 
-// Evidence returns the evidence of up to limit of a finding's observations and derivations,
+// EvidenceQuery picks among a finding's evidence.
+type EvidenceQuery struct {
+	// Like, unless it is empty, keeps the pieces whose hash in hex, or whose URI, has the same ending as it.
+	Like  string
+	Limit int // of claims
+	After string
+}
+
+// An ending is as much of the end of a text as a hash takes in hex, with ASCII letters in lower case.
+// So equal URIs have the same one, and so do a hash and a URI that ends in it.
+type ending [2 * sha256.Size]byte
+
+func endingOf(text string) (e ending) {
+	text = strings.TrimSpace(text)
+	for i := range copy(e[:], text[max(0, len(text)-len(e)):]) {
+		if 'A' <= e[i] && e[i] <= 'Z' {
+			e[i] += 'a' - 'A'
+		}
+	}
+	return e
+}
+
+func (e ending) digest() uint32 { return uint32(maphash.Comparable(pieceSeed, e)) }
+
+// hash returns the hash that the ending spells, or nil.
+func (e ending) hash() []byte {
+	if hash, err := hex.AppendDecode(nil, e[:]); err == nil {
+		return hash
+	}
+	return nil
+}
+
+// giversOfLike lists the claims that may have given a piece with an ending. It reads none that its dossier has read.
+func (v *view) giversOfLike(s *stage, like ending) (list, error) {
+	var seqs []uint64
+	sought, digest := pieceOf(claim.Evidence{SHA256: like.hash()}), like.digest()
+	err := v.withDossier(s, func(d *dossier, n int) error {
+		pieces, err := d.piecesOf(v, n)
+		for _, p := range pieces {
+			if p.ending == digest || p.hash == sought.hash && p.hash != 0 {
+				seqs = append(seqs, d.claims[p.claim].Seq)
+			}
+		}
+		return err
+	})
+	seqs = slices.Compact(seqs)
+	return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
+		for i, _ := slices.BinarySearch(seqs, from); i < len(seqs) && fn(seqs[i]); {
+			i++
+		}
+		return nil
+	}), err
+}
+
+// Evidence returns the evidence of some of a finding's observations and derivations,
 // withdrawn or not, in order of acceptance, and the cursor of the next page or "".
-func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, after string, limit int) (given []GivenEvidence, next string, err error) {
+func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query EvidenceQuery) (given []GivenEvidence, next string, err error) {
+	like := endingOf(query.Like)
+	hash := like.hash()
+	wanted := func(e claim.Evidence) bool {
+		return query.Like == "" || e.URI != "" && endingOf(e.URI) == like || hash != nil && bytes.Equal(e.SHA256, hash)
+	}
 	err = q.read(ctx, func(v *view) error {
 		s, err := v.find(&id)
-		if err != nil {
-			return err
-		}
 		statements := keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
 			return v.ix.EachInFinding(s.finding, from, func(r *tally.Row) bool { return !r.States() || fn(r.Seq) })
 		})
+		if err == nil && query.Like != "" {
+			statements, err = v.giversOfLike(&s, like)
+		}
+		if err != nil {
+			return err
+		}
 		var lists []givenList
-		lists, next, err = page(v, after, limit, statements, func(seq uint64) (l givenList, ok bool, err error) {
+		lists, next, err = page(v, query.After, query.Limit, statements, func(seq uint64) (l givenList, ok bool, err error) {
 			r, err := v.resolve(seq)
 			for _, e := range r.Evidence {
-				l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent})
+				if wanted(e) {
+					l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent})
+				}
 			}
 			return l, l != nil, err
 		})
