@@ -21,10 +21,13 @@ func TestAReleasedStoreIsCollected(t *testing.T) {
 		r.must(err)
 		admin, err := cluster.NewAdmin(filepath.Join(r.lab.Dir, cluster.AuthorityFile), api)
 		r.must(err)
+		status, err := api.Status(r.Context())
+		r.must(err)
+		held := status.Claims
 		_, err = admin.Retain(r.Context(), client.Retention{Claims: 1, Step: time.Second, KeepCount: 2})
 		r.must(err)
-		var status client.Status
-		for deadline := time.Now().Add(time.Minute); status.Horizon == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		// The horizon moves a moment before the claims go, so that none is ever missing without a reason.
+		for deadline := time.Now().Add(time.Minute); status.Claims == held && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 			status, err = api.Status(r.Context())
 			r.must(err)
 		}
@@ -37,8 +40,8 @@ func TestAReleasedStoreIsCollected(t *testing.T) {
 				r.Errorf("%s counts %d, and counted %d", was.ID, *is.Count, *was.Count)
 			}
 		}
-		if gone == 0 {
-			r.Error("nothing went")
+		if gone == 0 || status.Horizon == nil {
+			r.Errorf("%d claims went, at a horizon of %v", gone, status.Horizon)
 		}
 		stop()
 		r.verify(int(status.Claims))
