@@ -4,7 +4,7 @@
 //
 //	go build -o bin/ ./cmd/echomem && go run ./bench/expiry
 //
-// With -all the lab has no policy, for comparing the CPU.
+// With -all the lab has no policy, for comparing the CPU. With -runaway one agent floods it meanwhile.
 package main
 
 import (
@@ -27,6 +27,8 @@ import (
 	"tallowreach.example/echomem/internal/load"
 	"tallowreach.example/echomem/internal/node"
 )
+
+var topics = flag.Int("topics", 1, "how many sets of subjects the traffic goes through; with one, the hottest findings never end")
 
 func main() {
 	log.SetFlags(0)
@@ -76,21 +78,36 @@ func measure(ctx context.Context, lab *load.Lab, policy client.Retention, opts l
 	var watching sync.WaitGroup
 	var last peaks
 	watching.Go(func() { last = watch(loading, lab, opts.Window) })
-	report, err := load.Run(ctx, lab.Nodes, opts)
+	report, err := loadTopics(ctx, lab, opts)
 	loaded()
 	if watching.Wait(); err != nil {
 		return err
-	} else if report.Wrong > 0 {
-		return errors.New(report.String())
 	}
 	if policy.Claims > 0 {
 		if err := refill(ctx, lab, last); err != nil {
 			return err
 		}
 	}
-	fmt.Printf("%d counts and %d findings were right; worst node's p99 %.0f ms; %.1f µs of CPU a claim a node\n",
-		report.CountsChecked, report.FindingsChecked, report.Counted.NodeP99.Worst, report.CPU.Mean)
+	fmt.Printf("%d counts and %d findings were right; %d of %d publishes got 201, at p99 %.0f ms; worst node's p99 %.0f ms; %.1f µs of CPU a claim a node\n",
+		report.CountsChecked, report.FindingsChecked, report.Stored().N, report.Offered(), report.Stored().P99, report.Counted.NodeP99.Worst, report.CPU.Mean)
 	return nil
+}
+
+// loadTopics makes one run for each topic, since each run has subjects of its own. It returns the last one's report.
+func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (report *load.Report, err error) {
+	opts.Duration /= time.Duration(*topics)
+	for i := 0; i < *topics && err == nil; i++ {
+		// The nodes cannot agree while the runaway goes on.
+		nodes, stop := startRunaway(ctx, lab.Nodes)
+		stop = sync.OnceFunc(stop)
+		timer := time.AfterFunc(opts.Warmup+opts.Duration, stop)
+		if report, err = load.Run(ctx, nodes, opts); err == nil && report.Wrong > 0 {
+			err = errors.New(report.String())
+		}
+		timer.Stop()
+		stop()
+	}
+	return report, err
 }
 
 // peaks is the most that any node had in a span of time.
