@@ -1,7 +1,6 @@
 package blocklog
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
-	"sort"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -21,38 +18,27 @@ import (
 // The next such file waits beside it until the caller has committed to it.
 const droppedName, proposedName = "dropped", "dropped.next"
 
-// Span is whole records, from a position up to another.
-type Span struct{ From, To Position }
-
 // dropped is the records that no longer count, but whose room has yet to be taken back. It never changes.
 type dropped struct {
 	serial, horizon uint64
 	end             Position // of the log when it was written
-	spans           []Span   // ascending
+	spans
 }
 
-// Horizon returns the greatest number that has been given to Drop.
+// Horizon returns the greatest number that has been given to Propose.
 func (l *Log) Horizon() uint64 { return l.dropped.Load().horizon }
 
-// Serial names the latest Drop that took records, or is 0 if there has been none.
+// Serial names the latest drop that took records, or is 0 if there has been none.
 func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
 
-// Drop durably takes records out of the log, all or none. Scan no longer finds
-// them, but they can be read until Reclaim. Other records keep their positions.
-// After an error, the drop may yet show when the log is opened again.
-func (l *Log) Drop(spans []Span, horizon uint64) error {
-	if _, err := l.Propose(spans, horizon); err != nil {
-		return err
-	}
-	return l.Adopt()
-}
-
-// Propose is the first half of Drop, and returns the Serial that is to be. It changes nothing until Adopt or, after a crash,
-// Settle. So a caller can commit a state of its own in between, and have both or neither. Do not Reclaim meanwhile.
-func (l *Log) Propose(spans []Span, horizon uint64) (serial uint64, err error) {
+// Propose is the first half of taking records out of the log, all or none, and returns the Serial that is to be. Fill names them. It changes
+// nothing until Adopt or, after a crash, Settle. So a caller can commit a state of its own in between, and have both or neither. Do not Reclaim meanwhile.
+//
+// Scan no longer finds dropped records, but they can be read until Reclaim. Other records keep their positions.
+func (l *Log) Propose(fill func(add func(Span)) error, horizon uint64) (serial uint64, err error) {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
-	d, err := l.with(spans, horizon)
+	d, err := l.with(fill, horizon)
 	if err == nil {
 		err = l.writeDropped(proposedName, d)
 	}
@@ -63,7 +49,7 @@ func (l *Log) Propose(spans []Span, horizon uint64) (serial uint64, err error) {
 	return d.serial, nil
 }
 
-// Adopt is the second half of Drop. It needs no room, and may be repeated after an error.
+// Adopt is the second half. It needs no room, and may be repeated after an error.
 func (l *Log) Adopt() error {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
@@ -95,33 +81,21 @@ func (l *Log) Settle(serial uint64) error {
 }
 
 // with returns the dropped records and some more, once the log is flushed beyond them.
-func (l *Log) with(spans []Span, horizon uint64) (*dropped, error) {
+func (l *Log) with(fill func(add func(Span)) error, horizon uint64) (*dropped, error) {
 	old := l.dropped.Load()
-	if horizon = max(horizon, old.horizon); len(spans) == 0 {
-		return &dropped{old.serial, horizon, old.end, old.spans}, nil
+	all, err := gatherSpans(old.spans, fill)
+	if horizon = max(horizon, old.horizon); err != nil || all.bytesIn(everywhere) == old.bytesIn(everywhere) {
+		return &dropped{old.serial, horizon, old.end, old.spans}, err
 	}
 	_, end := l.tailAndEnd()
-	if err := l.Sync(); err != nil {
-		return nil, err
-	}
-	all := slices.Concat(old.spans, spans)
-	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	joined := all[:0]
-	for _, s := range all {
-		if n := len(joined); n > 0 && s.From <= joined[n-1].To {
-			joined[n-1].To = max(joined[n-1].To, s.To)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return &dropped{rand.Uint64() | 1, horizon, end, joined}, nil
+	return &dropped{rand.Uint64() | 1, horizon, end, all}, l.Sync()
 }
 
 func (l *Log) writeDropped(name string, d *dropped) error {
 	b := binary.AppendUvarint(binary.AppendUvarint(segmentHeader(), d.serial), d.horizon)
 	b = binary.AppendUvarint(b, uint64(d.end))
 	var last Position
-	for _, s := range d.spans {
+	for s := range d.within(everywhere) {
 		b, last = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.From-last)), uint64(s.To-s.From)), s.To
 	}
 	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
@@ -157,37 +131,13 @@ func (l *Log) readDropped(name string) (*dropped, error) {
 		return n
 	}
 	d.serial, d.horizon, d.end = next(), next(), Position(next())
-	for last := Position(0); len(b) > 0; {
-		from := last + Position(next())
-		last = from + Position(next())
-		d.spans = append(d.spans, Span{from, last})
-	}
-	return d, nil
-}
-
-// within returns the spans that reach into a range.
-func (d *dropped) within(r Span) []Span {
-	first := sort.Search(len(d.spans), func(i int) bool { return d.spans[i].To > r.From })
-	rest := d.spans[first:]
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].From >= r.To })]
-}
-
-func (d *dropped) bytesIn(r Span) (n int64) {
-	for _, s := range d.within(r) {
-		n += int64(min(s.To, r.To) - max(s.From, r.From))
-	}
-	return n
-}
-
-// without returns d less the spans in a range.
-func (d *dropped) without(r Span) *dropped {
-	rest := &dropped{serial: d.serial, horizon: d.horizon, end: d.end, spans: make([]Span, 0, len(d.spans)-len(d.within(r))+2)}
-	for _, s := range d.spans {
-		for _, part := range [...]Span{{s.From, min(s.To, r.From)}, {max(s.From, r.To), s.To}} {
-			if part.From < part.To {
-				rest.spans = append(rest.spans, part)
-			}
+	d.spans, err = gatherSpans(nil, func(add func(Span)) error {
+		for last := Position(0); len(b) > 0; {
+			from := last + Position(next())
+			last = from + Position(next())
+			add(Span{from, last})
 		}
-	}
-	return rest
+		return nil
+	})
+	return d, err
 }

@@ -54,7 +54,7 @@ type Log struct {
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
 
-	dropping  sync.Mutex // held for a Drop or a Reclaim
+	dropping  sync.Mutex // held for a Propose, an Adopt or a Reclaim
 	dropped   atomic.Pointer[dropped]
 	unsettled bool
 	proposed  *dropped

@@ -163,7 +163,9 @@ func (l *Log) replace(inputs []*segment, r Span, sound func(Record) bool) error 
 		l.unsettled = true
 		return fmt.Errorf("%w: %v", errUnsettled, err)
 	}
-	l.dropped.Store(l.dropped.Load().without(r))
+	rest := *l.dropped.Load()
+	rest.spans = rest.without(r)
+	l.dropped.Store(&rest)
 	return nil
 }
 

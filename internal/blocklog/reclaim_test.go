@@ -83,7 +83,7 @@ func TestACrashAnywhereInACollectionDropsAllOrNothing(t *testing.T) {
 				if round == int(seed%2) {
 					fs.SetCapacity(fs.Used() + 6000 + int64(round)*20_000) // a kept file is rewritten whole
 				}
-				must(t, l.Drop(spans, 0))
+				must(t, drop(l, spans))
 				must(t, l.Reclaim(t.Context(), trusted))
 				fs.SetHook(nil)
 				fs.SetCapacity(1 << 40)
@@ -120,7 +120,7 @@ func TestKeptFilesStayFew(t *testing.T) {
 			spans = append(spans, fresh.doom(rng, 0.1)...)
 		}
 		maps.Copy(held, fresh)
-		must(t, errors.Join(l.Drop(spans, 0), l.Reclaim(t.Context(), trusted)))
+		must(t, errors.Join(drop(l, spans), l.Reclaim(t.Context(), trusted)))
 	}
 	if files := fs.Files("log"); !held.isIn(t, l) || len(files) > 15 {
 		t.Fatal(files)
@@ -132,7 +132,7 @@ func TestAFlippedBitInAKeptFileCostsOneRecordAtMost(t *testing.T) {
 	l := openSmall(t, sound)
 	held.grow(t, l, rng, 100)
 	for len(held) > 35 {
-		must(t, l.Drop(held.doom(rng, 0.2), 0))
+		must(t, drop(l, held.doom(rng, 0.2)))
 	}
 	must(t, l.Reclaim(t.Context(), trusted))
 	files := sound.Files("log")
@@ -153,10 +153,23 @@ func TestNoRecordIsWrittenWhereOneWasDropped(t *testing.T) {
 	fs := disktest.New()
 	l := openSmall(t, fs)
 	records := write(t, l, 50, 50)
-	must(t, l.Drop([]Span{{records[1].Position, records[1].End()}}, 0))
+	must(t, drop(l, []Span{{records[1].Position, records[1].End()}}))
 	must(t, fs.FlipBit(firstSegment, 8*(records[1].End().offset()-1))) // so it looks like a torn tail
 	l = openSmall(t, fs)
 	if next := write(t, l, 50); !slices.Equal(scan(t, l), []Position{records[0].Position, next[0].Position}) {
 		t.Fatal(scan(t, l))
 	}
+}
+
+func drop(l *Log, spans []Span) error {
+	_, err := l.Propose(func(add func(Span)) error {
+		for _, s := range spans {
+			add(s)
+		}
+		return nil
+	}, 0)
+	if err != nil {
+		return err
+	}
+	return l.Adopt()
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 )
 
@@ -26,7 +27,7 @@ func (l *Log) scanLive(s *segment, r Span, fn func(r Record, afterDamage bool) e
 	if r.From >= r.To {
 		return nil
 	}
-	dead := l.dropped.Load().within(r)
+	dead := slices.Collect(l.dropped.Load().within(r))
 	if s.kept {
 		from, _ := s.block(r.From)
 		return s.scanFile(from, s.entriesEnd, func(record Record, _ int64, afterDamage bool) error {

@@ -73,13 +73,11 @@ func (c *checkpoints) proposeDrop() (serial uint64, err error) {
 	} else if c.proposed != nil {
 		return *c.proposed, nil
 	}
-	var spans []blocklog.Span
 	_, err = c.ranges.refresh() // while the ids are still in their table
 	if err == nil {
-		err = c.ranges.read(func(p tally.Pinned) (err error) { spans, err = p.Ledger.Spans(c.unlogged.Seqs); return err })
-	}
-	if err == nil {
-		serial, err = c.writer.log.Propose(spans, c.unlogged.Before)
+		serial, err = c.writer.log.Propose(func(add func(blocklog.Span)) error {
+			return c.ranges.read(func(p tally.Pinned) error { return p.Ledger.EachSpan(c.unlogged.Seqs, add) })
+		}, c.unlogged.Before)
 	}
 	if err == nil {
 		c.proposed = &serial

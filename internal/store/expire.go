@@ -14,12 +14,14 @@ const repairsInTurn, blocksInTurn = 512, 32
 func (s *Store) planDrop(ctx context.Context, doomed Doomed) (plan *tally.DropPlan, err error) {
 	err = s.Read(func(p tally.Pinned) (err error) {
 		ix := tally.Read(p)
-		plan, err = ix.PlanDrop(ctx, doomed.Seqs)
+		plan, err = ix.PlanDrop(ctx, doomed.Seqs, func(batch *tally.Repairs) (err error) {
+			for done := false; !done && err == nil; {
+				err = s.repair(ctx, func(w *tally.Writer) (err error) { done, err = w.Thin(batch, repairsInTurn); return err })
+			}
+			return err
+		})
 		return err
 	})
-	for done := false; !done && err == nil; {
-		err = s.repair(ctx, func(w *tally.Writer) (err error) { done, err = w.Thin(plan, repairsInTurn); return err })
-	}
 	return plan, err
 }
 

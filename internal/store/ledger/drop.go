@@ -95,34 +95,37 @@ func (w *Writer) loadSurvivors() (err error) {
 	return nil
 }
 
-// Spans returns where the records of some claims lie in the log.
-func (s State) Spans(seqs *seqset.Set) (spans []blocklog.Span, err error) {
+// EachSpan calls fn, in order, for the stretches of the log that some claims' records fill.
+func (s State) EachSpan(seqs *seqset.Set, fn func(blocklog.Span)) error {
 	var rows []byte
 	var first uint64 // the seq of the first of rows
+	var span blocklog.Span
 	for seq := range seqs.From(0) {
 		if seq >= first+uint64(len(rows)/placeSize) {
 			n := min(s.Head.Claims-seq, 1024)
 			first, rows = seq, slices.Grow(rows[:0], int(n*placeSize))[:n*placeSize]
 			if err := s.places.ReadAt(rows, seq*placeSize); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		p := parsePlace(rows[(seq-first)*placeSize:])
-		if n := len(spans); n > 0 && spans[n-1].To == p.position {
-			spans[n-1].To = p.end()
-		} else {
-			spans = append(spans, blocklog.Span{From: p.position, To: p.end()})
+		if p.position != span.To {
+			if span.To != 0 {
+				fn(span)
+			}
+			span.From = p.position
 		}
+		span.To = p.end()
 	}
-	return spans, nil
+	if span.To != 0 {
+		fn(span)
+	}
+	return nil
 }
 
 // LogBytes returns the room that some held claims take in the log.
 func (s State) LogBytes(seqs *seqset.Set) (bytes uint64, err error) {
-	spans, err := s.Spans(seqs)
-	for _, span := range spans {
-		bytes += uint64(span.To - span.From)
-	}
+	err = s.EachSpan(seqs, func(span blocklog.Span) { bytes += uint64(span.To - span.From) })
 	return bytes, err
 }
 

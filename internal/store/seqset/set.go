@@ -136,7 +136,7 @@ func (s *Set) From(seq uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		seq := max(seq, s.first<<pageBits)
 		for number, low := seq>>pageBits, uint16(seq); number-s.first < uint64(len(s.pages)); number, low = number+1, 0 {
-			if p := s.page(number); p != nil && !p.each(low, func(low uint16) bool { return yield(number<<pageBits | uint64(low)) }) {
+			if p := s.page(number); p != nil && p.len > 0 && !p.each(low, func(low uint16) bool { return yield(number<<pageBits | uint64(low)) }) {
 				return
 			}
 		}
@@ -154,7 +154,7 @@ func (s *Set) Next(seq uint64) (next uint64, ok bool) {
 // Prev returns the greatest member below a seq.
 func (s *Set) Prev(seq uint64) (prev uint64, ok bool) {
 	for number := min(seq>>pageBits+1, s.first+uint64(len(s.pages))); number > s.first; number-- {
-		if p, high := s.page(number-1), (number-1)<<pageBits; p != nil {
+		if p, high := s.page(number-1), (number-1)<<pageBits; p != nil && p.len > 0 {
 			if low, ok := p.prev(int(min(seq-high, pageSize))); ok {
 				return high | uint64(low), true
 			}

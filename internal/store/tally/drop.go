@@ -18,12 +18,10 @@ import (
 // Thinning changes no answer. So it is done beforehand, a little at a time, and the
 // writer is held for the drop itself only as long as the latest claims take.
 
-// DropPlan is the repairs that dropping some claims needs.
+// DropPlan is what is left to do once the Repairs for dropping some claims are made.
 type DropPlan struct {
 	doomed *seqset.Set
-	claims uint64 // when it was made
-	marks  []mark
-	thin   []thinning
+	claims uint64      // when it was made
 	dead   *seqset.Set // findings
 }
 
@@ -31,37 +29,65 @@ type DropPlan struct {
 // How a thinned finding stood before those can no longer be told.
 type DropMark struct{ Claims, Withdrawals uint64 }
 
+// Repairs is a batch of those that can be made beforehand.
+type Repairs struct {
+	marks []mark
+	thin  []thinning
+}
+
+// repairsInBatch bounds a plan's memory.
+const repairsInBatch = 64 << 10
+
 type mark struct{ finding, seq uint64 }
 
 type thinning struct{ finding, speaker uint64 }
 
-// PlanDrop works out the repairs. The doomed must include every
+// PlanDrop works out the repairs, and has them made a batch at a time. The doomed must include every
 // held claim that cites one of them, and no retraction that withdraws anything.
-func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set) (*DropPlan, error) {
+func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*Repairs) error) (_ *DropPlan, err error) {
 	p := &DropPlan{doomed: doomed.Clone(), claims: ix.Claims(), dead: new(seqset.Set)}
-	err := ix.EachRowIn(doomed, func(r *Row) bool {
-		if p.dead.Add(r.Finding); !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
-			p.marks = append(p.marks, mark{r.Finding, r.link})
+	if doomed.Len() == 0 {
+		return p, nil
+	}
+	var batch Repairs
+	flush := func() error {
+		// Their heads are read in this order.
+		slices.SortFunc(batch.thin, func(a, b thinning) int { return cmp.Compare(a.finding, b.finding) })
+		defer func(was Repairs) { batch = Repairs{was.marks[:0], was.thin[:0]} }(batch)
+		return repair(&batch)
+	}
+	goOn := func(seq uint64) bool {
+		if len(batch.marks)+len(batch.thin) == repairsInBatch {
+			err = flush()
+		} else if seq%looksAtContext == 0 {
+			err = ctx.Err()
 		}
-		return r.Seq%looksAtContext != 0 || ctx.Err() == nil
+		return err == nil
+	}
+	scanErr := ix.EachRowIn(doomed, func(r *Row) bool {
+		if p.dead.Add(r.Finding); !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
+			batch.marks = append(batch.marks, mark{r.Finding, r.link})
+		}
+		return goOn(r.Seq)
 	})
-	if err != nil || doomed.Len() == 0 {
-		return p, err
+	if err != nil || scanErr != nil {
+		return nil, cmp.Or(err, scanErr)
 	}
 	// Of the findings that lose a claim, those live in which an observation or a derivation stays.
 	var r Row
-	err = ix.scanRows(p.dead.Min(), p.claims, func(seq uint64, b *rawRow) bool {
+	scanErr = ix.scanRows(p.dead.Min(), p.claims, func(seq uint64, b *rawRow) bool {
 		if p.dead.Contains(b.field(atFinding)) && !doomed.Contains(seq) {
 			if b.decode(seq, &r); r.States() {
-				p.thin = append(p.thin, thinning{r.Finding, seq})
+				batch.thin = append(batch.thin, thinning{r.Finding, seq})
 				p.dead.Remove(r.Finding)
 			}
 		}
-		return seq%looksAtContext != 0 || ctx.Err() == nil
+		return goOn(seq)
 	})
-	// Their heads are read in this order.
-	slices.SortFunc(p.thin, func(a, b thinning) int { return cmp.Compare(a.finding, b.finding) })
-	return p, cmp.Or(err, ctx.Err())
+	if err != nil || scanErr != nil {
+		return nil, cmp.Or(err, scanErr)
+	}
+	return p, flush()
 }
 
 // looksAtContext is how many seqs a long scan passes between looks at its context.
@@ -89,8 +115,8 @@ func (ix *Index) speaker(finding uint64, doomed *seqset.Set) (seq uint64, found 
 	return seq, found, err
 }
 
-// Thin makes up to so many of a plan's repairs, and reports whether that was the last of them.
-func (w *Writer) Thin(p *DropPlan, most int) (done bool, err error) {
+// Thin makes up to so many of a batch's repairs, and reports whether that was the last of them.
+func (w *Writer) Thin(p *Repairs, most int) (done bool, err error) {
 	w.look()
 	for ; most > 0 && len(p.marks) > 0; most, p.marks = most-1, p.marks[1:] {
 		w.post(listOfMarks, p.marks[0].finding, p.marks[0].seq, nil)
@@ -108,7 +134,7 @@ func (w *Writer) thin(t thinning) error {
 	if err != nil {
 		return err
 	}
-	if h.LastStep >= h.Floor {
+	if !h.needsBase(t.finding) && h.LastStep != t.finding {
 		last, err := w.Step(h.LastStep)
 		if err != nil {
 			return err
@@ -125,6 +151,9 @@ func (w *Writer) thin(t thinning) error {
 	return nil
 }
 
+// needsBase reports whether the finding's last step may no longer be read. One that has no other step lives by its first, whose sets are its own.
+func (h *Head) needsBase(finding uint64) bool { return h.LastStep < h.Floor && h.LastStep != finding }
+
 func baseKey(finding uint64) []byte { return append(seqKey(nil, finding), 0) }
 
 func appendSet(b []byte, set lineage.Set) []byte {
@@ -137,7 +166,7 @@ func appendSet(b []byte, set lineage.Set) []byte {
 
 // lastStep returns the step from which a finding's next one follows.
 func (w *Writer) lastStep(finding uint64, h *Head) (s Step, err error) {
-	if h.LastStep >= h.Floor {
+	if !h.needsBase(finding) {
 		return w.Step(h.LastStep)
 	}
 	b, _, err := w.heads.Get(baseKey(finding), nil)
