@@ -53,6 +53,16 @@ many old claims it has taken since it collected.
 Asking about given ids also replaced a rule. A pull used to search again from the start whenever the floor had refused one of its blocks; now it asks about those blocks, and searches once.
 The retractions' digest became the first stage of that search, and what lasts and what is offered became one list.
 
+## What a stricter checker then found
+
+The checker had excused the return of any claim that was ever cited, or shared a finding. Once it asked for a reason that had reached the node since, 15 of
+2,177 returns in a long run on 4a8ab48 had none.
+
+| Shape | Fix |
+| --- | --- |
+| A withdrawn observation was offered, since it had once added a witness. Its retraction keeps the finding for good, so the offer was always taken. | Only what the collection's own rule calls a decider is offered. |
+| A witness was said to last because its finding had gone on past the floor. By the time of the answer, the floor had passed the rest of that finding too. | An offer says until which floor it lasts, and the puller judges by its present one. |
+
 ## Wrong guesses
 
 - That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.

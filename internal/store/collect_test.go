@@ -254,7 +254,7 @@ func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
 			offers, err := s.NextLasting(&l)
 			must(t, err)
 			for _, o := range offers {
-				if o.Finding == (claim.FindingID{}) {
+				if o.Until >= floor {
 					found = append(found, o.ID)
 				}
 			}

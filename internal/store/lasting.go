@@ -54,7 +54,7 @@ func (s *Store) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
 		for _, o := range offers {
 			_, held, err := v.Ledger.SeqOf(&o.ID)
 			wanted := !held
-			if wanted && err == nil && o.Finding != (claim.FindingID{}) {
+			if wanted && err == nil && o.Until < s.writer.floor.Load() {
 				_, wanted, err = v.Find(&o.Finding)
 			}
 			if err != nil {
@@ -86,8 +86,8 @@ func (s *Store) noteArrivals(head uint64) {
 	s.arrivals.Store(next)
 }
 
-// NextLasting carries a search a little further. A claim of Node, or of one that is Away, that adds a witness to a finding is offered
-// with that finding even if it does not seem to last. This store may not know yet that the finding has gone on; the peer does.
+// NextLasting carries a search a little further. A claim of Node, or of one that is Away, that decides a count is offered
+// even if it does not seem to last. This store may not know yet that the finding has gone on; the peer does.
 func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 	if len(l.Among) > 0 {
 		return s.lastingAmong(l)
@@ -102,7 +102,7 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 		l.At.Seq = max(l.At.Seq, came.earlier)
 	}
 	err = s.survey(func(v survey) (err error) {
-		from, passed, judged, reader := l.At.Seq, 0, 0, v.Ledger.Reader()
+		from, passed, judged, o := l.At.Seq, 0, 0, v.offering(l)
 		l.At.Seq = math.MaxUint64
 		since := new(seqset.Set)
 		if from < l.Taken.Seq && l.Taken.Clock < l.Before {
@@ -124,9 +124,10 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 				return true
 			}
 			judged++
-			offers, err = v.offer(offers, &reader, r, l, unseen)
+			err = o.consider(r, unseen)
 			return err == nil
 		})
+		offers = o.offers
 		return cmp.Or(err, scanErr)
 	})
 	return offers, err
@@ -134,56 +135,95 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 
 func (s *Store) lastingAmong(l *Lasting) (offers []expiry.Offer, err error) {
 	err = s.survey(func(v survey) error {
-		reader := v.Ledger.Reader()
+		o := v.offering(l)
 		for i := range l.Among {
-			seq, held, err := reader.SeqOf(&l.Among[i])
+			seq, held, err := o.reader.SeqOf(&l.Among[i])
 			var r tally.Row
 			if held && err == nil {
 				r, err = v.Row(seq)
 			}
 			if held && err == nil {
-				offers, err = v.offer(offers, &reader, &r, l, true)
+				err = o.consider(&r, true)
 			}
 			if err != nil {
 				return err
 			}
 		}
+		offers = o.offers
 		return nil
 	})
 	return offers, err
 }
 
-// offer appends a claim if it lasts, or if it adds a witness that the peer may not have seen.
-func (v survey) offer(offers []expiry.Offer, reader *ledger.Reader, r *tally.Row, l *Lasting, unseen bool) ([]expiry.Offer, error) {
-	lasts, witness, err := v.lasts(r, l)
-	if err != nil || !lasts && (!unseen || !witness) {
-		return offers, err
-	}
-	switch held, err := reader.Load(r.Seq); {
-	case err != nil || held.ID.Clock() >= l.Before:
-		return offers, err
-	case lasts:
-		return append(offers, expiry.Offer{ID: held.ID}), nil
-	default:
-		return append(offers, expiry.Offer{ID: held.ID, Finding: held.Finding()}), nil
-	}
+// offering is the offers of one NextLasting.
+type offering struct {
+	survey
+	*Lasting
+	reader ledger.Reader
+	offers []expiry.Offer
+	// decides holds, for each finding that has been looked into, the seqs of its deciders.
+	decides map[uint64]map[uint64]bool
 }
 
-// lasts reports whether a claim is a retraction, is in a pinned finding, or added a witness to one that has gone on since.
-func (v survey) lasts(r *tally.Row, l *Lasting) (lasts, witness bool, err error) {
-	if lasts = r.Kind == claim.Retract; !lasts && l.KeepCount > 0 {
-		lasts, err = v.CountAtLeast(r.Finding, l.KeepCount)
+func (v survey) offering(l *Lasting) *offering {
+	return &offering{survey: v, Lasting: l, reader: v.Ledger.Reader(), decides: map[uint64]map[uint64]bool{}}
+}
+
+// consider offers a claim that lasts. It also offers one that decides a count, if the peer may not have seen it.
+func (o *offering) consider(r *tally.Row, unseen bool) error {
+	until, err := o.lastsUntil(r)
+	if err != nil || until == 0 || until < o.Before && !unseen {
+		return err
 	}
-	if lasts || err != nil || r.Role != standing.Own {
-		return lasts, false, err
+	if until != expiry.ForGood {
+		if decides, err := o.isDecider(r); !decides {
+			return err
+		}
 	}
-	h, headErr := v.Head(r.Finding)
-	step, err := v.StepOf(r)
-	if err, witness = cmp.Or(headErr, err), step.Grown == r.Seq; err != nil || !witness || v.Ledger.WasDropped(h.Last) {
-		return false, witness, err
+	held, err := o.reader.Load(r.Seq)
+	if err == nil && held.ID.Clock() < o.Before {
+		o.offers = append(o.offers, expiry.Offer{ID: held.ID, Finding: held.Finding(), Until: until})
 	}
-	last, err := v.Row(h.Last)
-	return last.At >= l.Before, true, err
+	return err
+}
+
+// lastsUntil returns the highest floor at which a claim may be kept, or 0 for one that only a child could keep.
+func (o *offering) lastsUntil(r *tally.Row) (until uint64, err error) {
+	lasts := r.Kind == claim.Retract
+	if !lasts && o.KeepCount > 0 {
+		lasts, err = o.CountAtLeast(r.Finding, o.KeepCount)
+	}
+	if lasts {
+		return expiry.ForGood, err
+	} else if err != nil || r.Role != standing.Own {
+		return 0, err
+	}
+	h, err := o.Head(r.Finding)
+	var last tally.Row
+	if err == nil && !o.Ledger.WasDropped(h.Last) {
+		last, err = o.Row(h.Last)
+	}
+	return max(1, r.At, last.At), err
+}
+
+// isDecider asks only whether a claim added a witness, if its finding is too large to go through.
+func (o *offering) isDecider(r *tally.Row) (bool, error) {
+	h, err := o.Head(r.Finding)
+	if err != nil {
+		return false, err
+	} else if h.Claims-h.Relays >= mostSteps {
+		step, err := o.StepOf(r)
+		return err == nil && step.Grown == r.Seq, err
+	}
+	if o.decides[r.Finding] == nil {
+		var steps []standing.Claim
+		steps, err = o.Steps(r.Finding)
+		o.decides[r.Finding] = map[uint64]bool{}
+		for _, c := range expiry.Deciders(steps, o.Census(), o.Order(&err)) {
+			o.decides[r.Finding][c.Seq] = true
+		}
+	}
+	return err == nil && o.decides[r.Finding][r.Seq], err
 }
 
 // RetractionsDigest sums up the retractions below an id.
@@ -215,7 +255,7 @@ func (s *Store) nextRetractions(l *Lasting) (offers []expiry.Offer, err error) {
 		l.At.Below = ids[0]
 	}
 	for _, id := range ids {
-		offers = append(offers, expiry.Offer{ID: id})
+		offers = append(offers, expiry.Offer{ID: id, Until: expiry.ForGood})
 	}
 	return offers, err
 }

@@ -29,10 +29,12 @@ func TestAnOfferIsWantedOnlyForTheSakeOfAnotherClaim(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s := w.open(disktest.New())
 	held, witness, stranger, lasting := w.observe(1, "held"), w.observe(2, "held"), w.observe(1, "unknown"), w.observe(1, "lasts")
+	overtaken, floor := w.observe(1, "went on, but not far enough"), w.now()
 	ingest(t, s, held)
+	s.SetFloor(floor)
 	wanted, err := s.Wanted([]expiry.Offer{
-		{ID: held.id, Finding: held.Finding()}, {ID: held.id}, {ID: witness.id, Finding: witness.Finding()},
-		{ID: stranger.id, Finding: stranger.Finding()}, {ID: lasting.id},
+		{ID: held.id, Finding: held.Finding()}, {ID: held.id, Until: expiry.ForGood}, {ID: witness.id, Finding: witness.Finding()},
+		{ID: stranger.id, Finding: stranger.Finding()}, {ID: lasting.id, Until: floor}, {ID: overtaken.id, Finding: overtaken.Finding(), Until: floor - 1},
 	})
 	w.equal("the wanted", []any{wanted, err}, []any{[]claim.ID{witness.id, lasting.id}, nil})
 }
@@ -47,7 +49,24 @@ func TestWhatLastsIsToldAmongClaimsOfAnyAge(t *testing.T) {
 		collect(t, s, sweep)
 	}
 	offers, err := s.NextLasting(&Lasting{Before: w.now(), KeepCount: 2, Among: []claim.ID{pinned[1].id, cited.id, echo.id, absent.id}})
-	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{{ID: pinned[1].id}, {ID: cited.id, Finding: cited.Finding()}}, nil})
+	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{
+		{ID: pinned[1].id, Finding: pinned[1].Finding(), Until: expiry.ForGood}, {ID: cited.id, Finding: cited.Finding(), Until: echo.id.Clock()},
+	}, nil})
+}
+
+// The retraction keeps the finding at the peer for good, so an offer would always be taken.
+func TestOnlyAClaimThatDecidesACountIsOfferedWithItsFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, withdrawn, mistake := w.open(disktest.New()), w.observe(1, "x"), w.observe(1, "x")
+	retraction, first, repeat, last := w.retract(1, mistake), w.observe(1, "x"), w.observe(1, "x"), w.observe(1, "x")
+	ingest(t, s, withdrawn, mistake, retraction, first, repeat, last)
+	offers, err := s.NextLasting(&Lasting{Before: w.now(), KeepCount: 2, Among: []claim.ID{withdrawn.id, mistake.id, first.id, repeat.id, last.id}})
+	must(t, err)
+	var ids []claim.ID
+	for _, o := range offers {
+		ids = append(ids, o.ID)
+	}
+	w.equal("the offers", ids, []claim.ID{first.id, last.id})
 }
 
 func TestRetractionsAreOfferedUnlessThePeerHasTheSame(t *testing.T) {
@@ -60,7 +79,7 @@ func TestRetractionsAreOfferedUnlessThePeerHasTheSame(t *testing.T) {
 	below := claim.MakeID(sweep.Horizon, [32]byte{})
 	digest, err := s.RetractionsDigest(below)
 	must(t, err)
-	for theirs, want := range map[uint64][]expiry.Offer{digest: nil, 0: {{ID: retraction.id}}} {
+	for theirs, want := range map[uint64][]expiry.Offer{digest: nil, 0: {{ID: retraction.id, Until: expiry.ForGood}}} {
 		offers, err := s.NextLasting(&Lasting{Before: sweep.Horizon, Retractions: theirs, At: expiry.Cursor{Below: below}})
 		w.equal("the offers", []any{offers, err}, []any{want, nil})
 	}

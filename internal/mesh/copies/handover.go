@@ -7,10 +7,11 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // A handover is a series of requests, which one process must answer. The first is for the log and the pool. A peer
-// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps.
+// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps for good.
 type handover struct {
 	*Copies
 	whole *Request
@@ -67,7 +68,7 @@ func (h handover) nameOld(first *Request, rest store.Lasting) {
 	h.work(func() error {
 		offers, err := h.store.NextLasting(&rest)
 		for _, o := range offers {
-			if o.Finding == (claim.FindingID{}) { // the peer's pull has chosen among the others
+			if o.Until == expiry.ForGood { // the peer's pull has chosen among the others
 				ids = append(ids, o.ID)
 			}
 		}

@@ -56,7 +56,11 @@ func (m *Trace) fields(c *codec) {
 func (m *Traced) fields(c *codec) {
 	c.ids(&m.Found)
 	c.ids(&m.Rest)
-	list(c, &m.Offers, len(claim.ID{})+len(claim.FindingID{}), func(c *codec, o *expiry.Offer) { c.fixed(o.ID[:]); c.fixed(o.Finding[:]) })
+	list(c, &m.Offers, len(claim.ID{})+len(claim.FindingID{})+8, func(c *codec, o *expiry.Offer) {
+		c.fixed(o.ID[:])
+		c.fixed(o.Finding[:])
+		c.uint64(&o.Until)
+	})
 	c.cursor(&m.Next)
 }
 

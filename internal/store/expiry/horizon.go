@@ -3,6 +3,7 @@
 package expiry
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -76,11 +77,15 @@ func (c Collection) MayLack(peer Collection) bool {
 	return c.Policy == peer.Policy && c.Horizon == peer.Horizon && (c.Digest != peer.Digest || peer.Since > 0)
 }
 
-// Offer is an old claim that a peer should take: in any case or, if Finding is set, only if it holds that.
+// Offer is an old claim that a peer should take if its floor is no later than Until, or if it holds the Finding.
 type Offer struct {
 	ID      claim.ID
 	Finding claim.FindingID
+	Until   uint64
 }
+
+// ForGood is the Until of a retraction, and of a claim in a pinned finding.
+const ForGood = math.MaxUint64
 
 // Cursor is where a search for such claims has got to. It goes down the retractions' ids until Below is zero, and then up the seqs.
 type Cursor struct {
