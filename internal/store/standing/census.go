@@ -6,6 +6,7 @@
 package standing
 
 import (
+	"hash/crc32"
 	"math/bits"
 	"slices"
 
@@ -18,6 +19,7 @@ import (
 type Census struct {
 	members []member
 	nodes   []uint32 // for each enrolment, the first on its node
+	digests []uint32 // and of its origin's name, which are far quicker to search than members
 	// special is the enrolments that cannot be counted as bits: those that are
 	// revoked, voided or unknown, or that share an origin.
 	special lineage.Set
@@ -47,6 +49,7 @@ func (e *Enroller) Add(s identity.Signer) {
 	n := uint32(len(c.members))
 	m := member{s, firstWith(e.origins, s.Origin, n)}
 	c.nodes = append(c.nodes, firstWith(e.nodes, s.Node, n))
+	c.digests = append(c.digests, digestOf(s.Origin))
 	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
 	if m.origin != n || s.RevokedAt != 0 || s.Origin == "" || len(s.Voids) > 0 {
 		c.special = slices.Clone(c.special)
@@ -54,6 +57,8 @@ func (e *Enroller) Add(s identity.Signer) {
 		c.special.Add(n)
 	}
 }
+
+func digestOf(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 func firstWith(first map[string]uint32, name string, n uint32) uint32 {
 	if earlier, ok := first[name]; ok {
@@ -72,7 +77,7 @@ func (c *Census) Heeded() uint64 { return c.heeded }
 
 // Heeding returns the Census as it was after fewer revocations and voids.
 func (c *Census) Heeding(withdrawals uint64) Census {
-	return Census{c.members, c.nodes, c.special, withdrawals, c.voids}
+	return Census{c.members, c.nodes, c.digests, c.special, withdrawals, c.voids}
 }
 
 // Len returns the number of enrolments.
@@ -89,8 +94,9 @@ func (c *Census) Origin(enrolment uint32) uint32 { return c.members[enrolment].o
 
 // Enrolments returns an origin's enrolments in ascending order.
 func (c *Census) Enrolments(name string) (found []uint32) {
-	for i := range c.members {
-		if c.members[i].Origin == name {
+	sought := digestOf(name)
+	for i, digest := range c.digests {
+		if digest == sought && c.members[i].Origin == name {
 			found = append(found, uint32(i))
 		}
 	}
