@@ -70,10 +70,10 @@ class Request:
             "subject": self.subject,
             "verdict": self.verdict,
             "body": self.body,
-            "parents": list(self.parents),
+            "parents": list(self.parents) or None,
             "evidence": [{"uri": e.uri, "sha256": e.sha256} for e in self.evidence] or None,
             "confidence": self.confidence,
-            "drop": list(self.drop),
+            "drop": list(self.drop) or None,
             "finding": self.finding,
             "run": self.run,
             "at" if self.at else "default_at": format_time(self.at or now),
@@ -297,20 +297,34 @@ def format_time(time: datetime) -> str:
 
 def parse(model: type[T], value: object) -> T:
     """Build a model from decoded JSON. Fields that a newer node adds are ignored."""
-    return typing.cast(T, _parser(typing.cast(Any, model))(value))
+    return typing.cast(T, _model_parser(typing.cast(Any, model))(value))
 
 
 @functools.cache
-def _parser(hint: Any) -> Callable[[Any], Any]:
+def _parser(hint: Any) -> Callable[[Any], Any] | None:
+    """Return None for a type that JSON gives as it is."""
     origin, arguments = typing.get_origin(hint), typing.get_args(hint)
     if origin is types.UnionType:
         return _parser(arguments[0])  # X | None, and a null never gets here
     if origin is tuple:
         item = _parser(arguments[0])
-        return lambda values: tuple(map(item, values))
+        return (lambda values: tuple(map(item, values))) if item else tuple
     if isinstance(hint, type) and is_dataclass(hint):
-        fields = {name: _parser(member) for name, member in typing.get_type_hints(hint).items()}
-        return lambda given: hint(**{n: p(given[n]) for n, p in fields.items() if given.get(n) is not None})
+        return _model_parser(hint)
     if hint is datetime:
         return datetime.fromisoformat
-    return Status if hint is Status else lambda value: value
+    return functools.cache(Status) if hint is Status else None
+
+
+@functools.cache
+def _model_parser(model: Any) -> Callable[[Any], Any]:
+    fields = [(name, _parser(member)) for name, member in typing.get_type_hints(model).items()]
+
+    def build(given: dict[str, Any]) -> Any:
+        values = {}
+        for name, parser in fields:
+            if (value := given.get(name)) is not None:
+                values[name] = parser(value) if parser else value
+        return model(**values)
+
+    return build
