@@ -89,7 +89,7 @@ surely stands if it is not possibly retracted. A test holds them against the def
 The other systems verify with the library alone, which is what their users can get. `--lend-verifier` gives them ours.
 
 Long bursts also broke our JetStream reader. Its library gives up on a fetch after a second, and with no acknowledgements the rest of that batch is gone: one run missed 150,180 deliveries. The reader now starts a new
-consumer where it left off, and a run of 60 s missed none. Both it and gossipsub fall 3 to 4 s behind in a burst on 32 vCPUs. Pebble reserved 70 MB for each of its logs, and so filled a disk with 22 GB in 20 s; it now reserves nothing.
+consumer where it left off, and a run of 60 s missed none. One later run died at the broker's limit of 1,000 consumers, because the old ones stayed for a minute; the reader now deletes them. Made to replace its consumer at every fetch, it died that way before the change and missed nothing after. Both it and gossipsub fall 3 to 4 s behind in a burst on 32 vCPUs. Pebble reserved 70 MB for each of its logs, and so filled a disk with 22 GB in 20 s; it now reserves nothing.
 
 `load` shares the nodes' cores, and in a burst reads 533,000 events a second. Picking out two fields takes 0.18 µs, and decoding the JSON and the id 2.3. For that it long had its own reader of
 feeds. But the cost was only the decoding, so it now takes undecoded events from the client's reader (`NextJSON`).

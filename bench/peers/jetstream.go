@@ -89,6 +89,14 @@ func (c *streamClient) consumerFrom(sequence uint64) (jetstream.Consumer, error)
 	})
 }
 
+// replace deletes the old consumer at once, since a stream may have only 1,000 and an idle one stays for a minute.
+func (c *streamClient) replace(old jetstream.Consumer, sequence uint64) (jetstream.Consumer, error) {
+	if err := c.js.DeleteConsumer(context.Background(), streamName, old.CachedInfo().Name); err != nil {
+		return nil, err
+	}
+	return c.consumerFrom(sequence)
+}
+
 // poll starts a new consumer after a fetch that the library may have given up on, whose rest would be lost.
 func (c *streamClient) poll(consumer jetstream.Consumer) {
 	const fetchPatience = time.Second
@@ -104,7 +112,7 @@ func (c *streamClient) poll(consumer jetstream.Consumer) {
 			records = append(records, m.Data())
 		}
 		if next += uint64(len(records)); time.Since(began) >= fetchPatience {
-			if consumer, err = c.consumerFrom(next); err != nil {
+			if consumer, err = c.replace(consumer, next); err != nil {
 				log.Fatal(err)
 			}
 		}
