@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -65,7 +66,7 @@ func (a *author) fill(upTo int) (report fillReport, err error) {
 // sendWaves ends with an empty wave.
 func (a *author) sendWaves(out io.Writer, upTo int) error {
 	for first, end := a.ledger.claims(), 0; ; first = end {
-		end = min(upTo, first/waveSize*waveSize+waveSize)
+		end = min(upTo, first/traffic.WaveSize*traffic.WaveSize+traffic.WaveSize)
 		wave, err := a.wave(first, end)
 		if err != nil {
 			return err
@@ -77,12 +78,12 @@ func (a *author) sendWaves(out io.Writer, upTo int) error {
 }
 
 func (a *author) wave(first, end int) ([]byte, error) {
-	var lanes [waveSize / laneSize][]byte
+	var lanes [traffic.WaveSize / traffic.LaneSize][]byte
 	var group errgroup.Group
 	for i := range lanes {
-		start := first/waveSize*waveSize + i*laneSize
+		start := first/traffic.WaveSize*traffic.WaveSize + i*traffic.LaneSize
 		group.Go(func() error {
-			for n := max(first, start); n < min(end, start+laneSize); n++ {
+			for n := max(first, start); n < min(end, start+traffic.LaneSize); n++ {
 				block, err := a.block(n)
 				if err != nil {
 					return err

@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -53,20 +54,20 @@ type keeper struct {
 }
 
 func newKeeper(s *store.Store) *keeper {
-	step := max(time.Second, (time.Duration(kept()*claimGap / *steps) * time.Microsecond).Round(time.Second))
+	step := max(time.Second, (time.Duration(kept()) * traffic.ClaimGap / time.Duration(*steps)).Round(time.Second))
 	return &keeper{store: s, policy: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}}
 }
 
 // pace takes as many of some blocks as come while a collection runs, and returns the rest. It starts one if that is due.
 func (k *keeper) pace(blocks []claim.Block) (rest []claim.Block, err error) {
-	if now := firstAt + k.store.Head()*claimGap; kept() > 0 && k.ended == nil && now >= k.due {
+	if now := traffic.ArchiveTime(int(k.store.Head())); kept() > 0 && k.ended == nil && now >= k.due {
 		err = k.start(now)
 	}
 	for k.ended != nil && len(blocks) > 0 && err == nil {
 		select {
 		case err = <-k.ended:
 			k.ended = nil
-		case <-time.After(peakBatch * claimGap * time.Microsecond):
+		case <-time.After(peakBatch * traffic.ClaimGap):
 			n, began := min(peakBatch, len(blocks)), time.Now()
 			err = errors.Join(ingest(k.store, blocks[:n]), k.store.Sync())
 			blocks, k.WorstIngest = blocks[n:], max(k.WorstIngest, time.Since(began))
@@ -109,7 +110,7 @@ func (k *keeper) finish() (_ keepReport, err error) {
 		select {
 		case err = <-k.ended:
 			k.ended = nil
-		case <-time.After(peakBatch * claimGap * time.Microsecond):
+		case <-time.After(peakBatch * traffic.ClaimGap):
 			err = k.notePeaks()
 		}
 	}
@@ -132,13 +133,13 @@ func probeKept(l *lab, a *author, last bool) (err error) {
 	defer func() { err = errors.Join(err, s.Close()) }()
 	n, held := a.ledger.claims(), 0
 	for range *samples {
-		sample, origins := rand.IntN(n), map[int]bool{}
+		sample := rand.IntN(n)
 		got, err := s.Claim(*a.ledger.id(sample))
 		if errors.Is(err, store.ErrNotFound) && sample < n-kept() {
 			continue
 		}
-		if a.origins(sample, origins); err != nil || got.Count != len(origins) {
-			return fmt.Errorf("claim %d counts %d, not %d (error: %v)", sample, got.Count, len(origins), err)
+		if want := a.Count(sample); err != nil || got.Count != want {
+			return fmt.Errorf("claim %d counts %d, not %d (error: %v)", sample, got.Count, want, err)
 		}
 		held++
 	}
@@ -163,7 +164,7 @@ func compareWithCopy(l *lab, s *store.Store) (err error) {
 	var blocks []claim.Block
 	flush := func() error { defer func() { blocks = blocks[:0] }(); return ingest(fresh, blocks) }
 	err = s.Export(context.Background(), func(_ claim.ID, b claim.Block) error {
-		if blocks = append(blocks, claim.Block{Signature: b.Signature, Payload: slices.Clone(b.Payload)}); len(blocks) < waveSize {
+		if blocks = append(blocks, claim.Block{Signature: b.Signature, Payload: slices.Clone(b.Payload)}); len(blocks) < traffic.WaveSize {
 			return nil
 		}
 		return flush()

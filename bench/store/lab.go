@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -65,16 +66,16 @@ func (l *lab) dropCache() error {
 	})
 }
 
-// author signs a workload's claims.
+// author signs an archive's claims.
 type author struct {
-	workload
+	traffic.Archive
 	lab    claim.LabID
 	keys   []*identity.AgentKey
 	ledger ledger
 }
 
-func newAuthor(l *lab, w workload, ids ledger) (*author, error) {
-	a := &author{workload: w, lab: l.registry.Lab(), ledger: ids}
+func newAuthor(l *lab, archive traffic.Archive, ids ledger) (*author, error) {
+	a := &author{Archive: archive, lab: l.registry.Lab(), ledger: ids}
 	for _, agent := range l.agents {
 		key, err := identity.ReadAgentKey(filepath.Join(l.nodeDir, node.AgentsDir, agent.Name+identity.KeySuffix))
 		if err != nil {
@@ -92,12 +93,11 @@ func (a *author) seal(c claim.Claim, agent int) (claim.Block, claim.ID, error) {
 
 // block signs claim n and notes its id. Its parents' ids must be in the ledger.
 func (a *author) block(n int) (block claim.Block, err error) {
-	p := a.plan(n)
-	c := a.content(n, p)
-	for _, parent := range p.parents {
+	c, agent, parents := a.Claim(n)
+	for _, parent := range parents {
 		c.Parents = append(c.Parents, *a.ledger.id(parent))
 	}
-	block, *a.ledger.id(n), err = a.seal(c, p.agent)
+	block, *a.ledger.id(n), err = a.seal(c, agent)
 	return block, err
 }
 

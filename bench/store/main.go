@@ -22,6 +22,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tallowreach.example/echomem/internal/load/traffic"
 )
 
 var (
@@ -33,7 +35,7 @@ var (
 	large       = flag.Bool("large", false, "add bodies and evidence, for about 700 bytes a claim")
 	summaries   = flag.Int("summaries", 1, "derivations with 32 to 255 parents in 10,000 claims")
 	cores       = flag.Int("cores", 8, "cores for the store; GOMAXPROCS limits the signing")
-	batch       = flag.Int("batch", waveSize, "claims in each call of Ingest; a live wave has about 200")
+	batch       = flag.Int("batch", traffic.WaveSize, "claims in each call of Ingest; a live wave has about 200")
 	sweep       = flag.Int("sweep", 0, "MiB of other memory to touch between calls, as a busy machine does; its time is not counted")
 	trusted     = flag.Bool("trusted", false, "skip the signature checks, to see the rest more clearly")
 	samples     = flag.Int("samples", 1000, "claims and subjects to read and check at each stage; 0 skips the reads")
@@ -69,7 +71,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	a, err := newAuthor(l, workload{seed: *seed, agents: len(l.agents), large: *large, summaries: *summaries, kept: kept()}, ids)
+	a, err := newAuthor(l, traffic.Archive{Seed: *seed, Agents: len(l.agents), Large: *large, Summaries: *summaries, Kept: kept()}, ids)
 	for _, upTo := range stages {
 		if err == nil && upTo >= ids.claims() {
 			err = runStage(l, a, upTo, upTo == slices.Max(stages))
@@ -81,7 +83,7 @@ func run() error {
 func parseStages(list string) (stages []int, err error) {
 	for field := range strings.SplitSeq(list, ",") {
 		size, err := strconv.ParseFloat(field, 64)
-		if err != nil || size*1e6 < waveSize {
+		if err != nil || size*1e6 < traffic.WaveSize {
 			return nil, fmt.Errorf("-millions: %q is not a number of at least 0.01", field)
 		}
 		stages = append(stages, int(size*1e6))

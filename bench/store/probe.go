@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -21,12 +22,12 @@ type probe struct {
 	*author
 	lab   *lab
 	store *store.Store
-	want  *expected
+	want  *traffic.Sample
 }
 
 // runProbes restarts the killed store with a cold cache, and reads it.
 func runProbes(l *lab, a *author) (err error) {
-	p := &probe{author: a, lab: l, want: a.expect(a.ledger.claims(), *samples)}
+	p := &probe{author: a, lab: l, want: a.Sample(a.ledger.claims(), *samples)}
 	if err := l.dropCache(); err != nil {
 		return err
 	}
@@ -38,8 +39,8 @@ func runProbes(l *lab, a *author) (err error) {
 	fmt.Printf("  %-22s cold %.2f s\n", "restart after kill", time.Since(began).Seconds())
 
 	return errors.Join(
-		p.time("count of a claim", len(p.want.claims), p.count),
-		p.time("subject's first page", len(p.want.subjects), p.firstPage),
+		p.time("count of a claim", len(p.want.Claims), p.count),
+		p.time("subject's first page", len(p.want.Subjects), p.firstPage),
 		p.timeMinCount(2), p.timeMinCount(5), p.timeMinCount(20),
 		p.timeSearches(), p.checkFindings(),
 	)
@@ -70,17 +71,17 @@ func (p *probe) time(name string, n int, call func(i int) error) error {
 }
 
 func (p *probe) count(i int) error {
-	got, err := p.store.Claim(*p.ledger.id(p.want.claims[i]))
-	if err == nil && got.Count != p.want.counts[i] {
-		return fmt.Errorf("%v counts %d, not %d", got.ID, got.Count, p.want.counts[i])
+	got, err := p.store.Claim(*p.ledger.id(p.want.Claims[i]))
+	if err == nil && got.Count != p.want.Counts[i] {
+		return fmt.Errorf("%v counts %d, not %d", got.ID, got.Count, p.want.Counts[i])
 	}
 	return err
 }
 
 func (p *probe) firstPage(i int) error {
-	subject := p.want.subjects[i]
+	subject := p.want.Subjects[i]
 	page, _, err := p.store.Findings(context.Background(), store.FindingQuery{Subject: subject, Limit: pageLimit})
-	if want := min(pageLimit, len(p.want.findings[subject])); err == nil && len(page) != want {
+	if want := min(pageLimit, len(p.want.Findings[subject])); err == nil && len(page) != want {
 		return fmt.Errorf("%s has %d findings on its first page, not %d", subject, len(page), want)
 	}
 	return err
@@ -111,7 +112,7 @@ func (p *probe) checkFindings() error {
 		return err
 	}
 	checked := 0
-	for subject, want := range p.want.findings {
+	for subject, want := range p.want.Findings {
 		got, err := p.allFindings(store.FindingQuery{Subject: subject})
 		if err != nil {
 			return err
@@ -120,25 +121,25 @@ func (p *probe) checkFindings() error {
 			return fmt.Errorf("%s has findings %v, not %v", subject, got[subject], want)
 		}
 		for verdict, t := range want {
-			if (t.count >= least) != (listed[subject][verdict] == t) {
-				return fmt.Errorf("%s, %s counts %d, but min_count=%d gives %v", subject, verdict, t.count, least, listed[subject][verdict])
+			if (t.Count >= least) != (listed[subject][verdict] == t) {
+				return fmt.Errorf("%s, %s counts %d, but min_count=%d gives %v", subject, verdict, t.Count, least, listed[subject][verdict])
 			}
 		}
 		checked += len(want)
 	}
-	fmt.Printf("  %d counts and %d findings equal a plain walk\n", len(p.want.claims), checked)
+	fmt.Printf("  %d counts and %d findings equal a plain walk\n", len(p.want.Claims), checked)
 	return nil
 }
 
-func (p *probe) allFindings(q store.FindingQuery) (map[string]map[string]tally, error) {
-	all := map[string]map[string]tally{}
+func (p *probe) allFindings(q store.FindingQuery) (map[string]map[string]traffic.Tally, error) {
+	all := map[string]map[string]traffic.Tally{}
 	for {
 		page, next, err := p.store.Findings(context.Background(), q)
 		for _, f := range page {
 			if all[f.Subject] == nil {
-				all[f.Subject] = map[string]tally{}
+				all[f.Subject] = map[string]traffic.Tally{}
 			}
-			all[f.Subject][f.Verdict] = tally{f.Count, f.Cited, f.Claims}
+			all[f.Subject][f.Verdict] = traffic.Tally{Count: f.Count, Cited: f.Cited, Claims: f.Claims}
 		}
 		if q.After = next; next == "" || err != nil {
 			return all, err

@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -33,7 +34,7 @@ func probeReconcile(l *lab, a *author, name string, span int) (err error) {
 
 	blocks, want := make([]claim.Block, *differences), make([]claim.ID, *differences)
 	for i := range blocks {
-		at := firstAt + uint64(a.ledger.claims()-rand.IntN(span))*claimGap
+		at := traffic.ArchiveTime(a.ledger.claims() - rand.IntN(span))
 		c := claim.Claim{Kind: claim.Observe, At: at, Subject: fmt.Sprint("difference ", rand.Uint64()), Verdict: "late"}
 		if blocks[i], want[i], err = a.seal(c, 0); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -16,7 +17,7 @@ import (
 // to. The first cold search also makes the filters that the later ones use.
 func (p *probe) timeSearches() error {
 	claims := p.ledger.claims()
-	oldest := subjectText(p.statement(p.plan(0)).subject)
+	oldest := p.Subject(0)
 	has := func(subject string) func([]store.Finding) bool {
 		return func(page []store.Finding) bool {
 			return slices.ContainsFunc(page, func(f store.Finding) bool { return f.Subject == subject })
@@ -38,8 +39,8 @@ func (p *probe) timeSearches() error {
 		{"search, short id", store.FindingQuery{Search: p.ledger.id(0).String()[17:27]}, has(oldest)},
 		{"sort=count", store.FindingQuery{ByCount: true}, full},
 		{"sort=count, common", store.FindingQuery{ByCount: true, Search: "lib"}, full},
-		{"since a minute", store.FindingQuery{Since: firstAt + uint64(claims)*claimGap - 60e6}, full},
-		{"since an hour", store.FindingQuery{Since: firstAt + uint64(claims)*claimGap - 3600e6}, full},
+		{"since a minute", store.FindingQuery{Since: traffic.ArchiveTime(claims) - 60e6}, full},
+		{"since an hour", store.FindingQuery{Since: traffic.ArchiveTime(claims) - 3600e6}, full},
 		{"verdict, absent", store.FindingQuery{Verdict: "unheard-of"}, empty},
 	} {
 		c.query.Limit = pageLimit

@@ -4,6 +4,9 @@
 // It shares no counting code with the store, so it can serve as the store's
 // oracle. A seed gives the same claims for as long as every publish is stored;
 // after a failure, later claims cite others in place of the failed one.
+//
+// A Generator plans live requests, and remembers every claim to follow its fate.
+// An Archive draws from the same mix with no memory, for a store too large for that.
 package traffic
 
 import (

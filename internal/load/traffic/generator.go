@@ -182,12 +182,9 @@ func (g *Generator) seen(c *Claim) bool {
 	return c.Due <= g.now-wait && !g.failed(c)
 }
 
-// recent draws a claim that any agent can have seen, or nil. Its age is
-// log-uniform: most are seconds old, and some go back to the start.
+// recent draws a claim that any agent can have seen, or nil.
 func (g *Generator) recent() *Claim {
-	const newest = 200
-	back := newest*math.Pow(1+float64(max(0, g.spread-g.episodeStart()))/newest, g.rng.Float64()) - newest
-	return g.citable(g.spread - 1 - int(back))
+	return g.citable(g.spread - 1 - citedAge(g.rng.Float64(), max(1, g.spread-g.episodeStart())))
 }
 
 // own draws one of the latest observations and derivations of the request's agent, or nil.

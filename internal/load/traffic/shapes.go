@@ -35,25 +35,25 @@ type motifs struct {
 	summary  *Claim
 }
 
-// mixed is 40% observations, 42% relays and 18% derivations.
+// mixed is a usual day, some of whose relays and derivations make patterns.
 func (g *Generator) mixed() *Claim {
 	switch p := g.rng.Float64(); {
-	case p < 0.34:
+	case p < newEnd:
 		return g.observeNew()
-	case p < 0.40:
+	case p < observeEnd:
 		return g.reproduce()
 	case p < 0.70:
 		return g.relay(g.recent())
 	case p < 0.78:
 		return g.echo(60)
-	case p < 0.82:
+	case p < relayEnd:
 		return g.chain()
 	case p < 0.84:
 		return g.conclude()
 	case p < 0.998:
-		return g.derive(g.several(1+int(g.rng.ExpFloat64()*2), g.recent), g.rng.IntN(4) == 0)
+		return g.derive(g.several(usualParents(g.rng.ExpFloat64()), g.recent), g.rng.IntN(4) == 0)
 	default:
-		return g.derive(g.several(32+g.rng.IntN(225), g.recent), false)
+		return g.derive(g.several(leastSummary+g.rng.IntN(summarySpread+1), g.recent), false)
 	}
 }
 
@@ -189,9 +189,9 @@ func (g *Generator) summaries() *Claim {
 // hot puts every claim on one finding.
 func (g *Generator) hot() *Claim {
 	switch p := g.rng.Float64(); {
-	case p < 0.40 || g.spread == 0:
+	case p < observeEnd || g.spread == 0:
 		return g.observe(g.text.hotStatement())
-	case p < 0.82:
+	case p < relayEnd:
 		return g.relay(g.recent())
 	default:
 		return g.derive(g.several(1+g.rng.IntN(4), g.recent), true)
@@ -202,9 +202,9 @@ func (g *Generator) hot() *Claim {
 func (g *Generator) old() *Claim {
 	ancient := func() *Claim { return g.citable(int(g.rng.Float64()*float64(g.spread/2+1)) - 1) }
 	switch p := g.rng.Float64(); {
-	case p < 0.40:
+	case p < observeEnd:
 		return g.observeNew()
-	case p < 0.82:
+	case p < relayEnd:
 		return g.relay(ancient())
 	default:
 		return g.derive(g.several(1+g.rng.IntN(4), ancient), g.rng.IntN(4) == 0)
