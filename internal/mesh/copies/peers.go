@@ -88,7 +88,8 @@ func (c *Copies) ask(r *Request, uplink *links.Link) {
 		r.dueAt = c.links.After(retryAfter)
 		return
 	}
-	if best.has(r) {
+	if best.has(r) { // its patience has grown since it was asked
+		r.dueAt = c.links.After(c.overdueAt(best) - c.links.Now())
 		return
 	}
 	if len(best.waiting) == 0 {
@@ -116,13 +117,15 @@ func (p *peer) cost(r *Request, uplink *links.Link) int {
 }
 
 func (c *Copies) unresponsive(p *peer) bool {
-	since := p.waitingSince
+	return len(p.asked)+len(p.waiting) > 0 && c.links.Now() >= c.overdueAt(p)
+}
+
+// overdueAt returns when a peer that has been asked something is to be passed over.
+func (c *Copies) overdueAt(p *peer) time.Duration {
 	if len(p.asked) > 0 {
-		since = p.asked[0].at
-	} else if len(p.waiting) == 0 {
-		return false
+		return p.asked[0].at + c.patience(hedge)
 	}
-	return c.links.Now() >= since+c.patience(hedge)
+	return p.waitingSince + c.patience(hedge)
 }
 
 // patience stretches a wait, so that a slow peer is not taken for a silent one.

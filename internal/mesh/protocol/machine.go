@@ -125,23 +125,22 @@ func (m *Machine) observe(now time.Duration) {
 // Advance returns all that is due at now.
 func (m *Machine) Advance(now time.Duration) links.Output {
 	m.observe(now)
-	if before := m.tree.Members(); m.tree.Count() {
+	if m.tree.Count() {
 		m.coverage.SetMembers(m.tree.Members())
-		if m.spread.Announce(); m.coverage.Admitted() {
-			m.rounds.Joined(before, m.tree.Members())
-		}
+		m.spread.Announce()
 	}
 	m.judge()
 	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
 	late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2
-	settled := m.verdict.Ready && m.coverage.Healing(now) == 0 && !late
+	healing := m.coverage.Healing(now) > 0
+	settled := m.verdict.Ready && !healing && !late
 	if m.inTree() {
 		m.tree.Search(settled, m.verdict.Connected)
 	}
 	if m.disk.Writable() {
-		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Late: late, Settled: settled})
+		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Late: late, Healing: healing, Settled: settled})
 		m.levelLinks()
 	}
 	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)
@@ -149,7 +148,7 @@ func (m *Machine) Advance(now time.Duration) links.Output {
 	m.spread.Advance(m.tree.Leads())
 	m.links.Advance()
 	lag, queued := m.spread.Lag()
-	if m.coverage.Healing(now) > 0 || m.repair.Busy() {
+	if (healing || m.repair.Busy()) && !m.throttle.Overloaded() {
 		lag, queued = 0, 0 // a backlog slows every node, and fewer publishes would hardly help
 	}
 	m.refuse = 1 - m.throttle.Share(now, lag, queued)

@@ -13,10 +13,6 @@ import (
 )
 
 const (
-	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
-	catchUpClaims, mendClaims = 64, 4096
-	// A comparison is dear once it has cost so many bytes, beside findingBytes for each missing id, as a lone one takes.
-	dearBytes, findingBytes = 32 << 10, 1 << 10
 	// firstPace is about how many ids a pull lists at first. It may yet have to give way to another, or be declined.
 	firstPace = 256
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
@@ -56,6 +52,7 @@ type pull struct {
 	// oldest is the least clock that has been fetched.
 	oldest uint64
 	intake
+	rivalry
 	// termEnds is when the pull must have brought another termClaims, or termBytes, of which it has these so far.
 	termEnds              time.Duration
 	termClaims, termBytes int
@@ -65,15 +62,6 @@ type pull struct {
 func (r *Repair) start(s *session) {
 	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now(), oldest: math.MaxUint64}
 	s.pull.termEnds, s.due = r.links.Now()+term, 0
-}
-
-// isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long
-// break, is dear before it has found anything: so it is with a peer that has since collected.
-func (r *Repair) isBacklog(s *session) bool {
-	if s.pull.kind == CatchUp || r.noTree || !r.ready || s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
-		return len(s.pull.missing) > catchUpClaims || s.pull.cost > dearBytes
-	}
-	return len(s.pull.missing) > mendClaims
 }
 
 // abandons drops the link of a pull that has stalled or goes on for nothing, and reports whether it has.
@@ -96,20 +84,12 @@ func (r *Repair) keepPulling(s *session) {
 	if r.abandons(s) {
 		return
 	}
+	r.noteWait(p)
 	if r.ingest(s); p.working || p.asked || r.takeOld(s) {
 		return
 	}
-	if !p.backlog && p.expected == 0 {
-		backlog := r.isBacklog(s)
-		if (backlog || len(p.missing) > 0) && (r.Busy() || r.backlogAt > p.began) { // another pull brings the same claims
-			r.end(s)
-			s.due = p.kind
-			return
-		}
-		p.backlog = backlog
-	}
-	if p.backlog && !p.turn {
-		r.considerTurn(p)
+	if !p.backlog && p.expected == 0 && r.givesWay(s) || p.backlog && !p.turn && !r.considerTurn(s) {
+		return
 	}
 	if p.granted || p.comparedAt != 0 && (p.backlog || p.kind != Audit) {
 		r.fetch(s)
@@ -230,7 +210,7 @@ func (r *Repair) finish(s *session) {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
 	}
 	if p.granted {
-		r.search.since = r.links.Now()
+		r.search.used(r.links.Now())
 	}
 	r.links.NotePulled(l, p.head)
 	p.mark.Order = r.links.Roster().OrderOf(p.mark.Keys)

@@ -1,7 +1,8 @@
 // Package repair pulls from a peer all that it holds and this node lacks, and serves such pulls.
 //
-// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once. A dear
-// one also needs a turn at the peer, which serves few at once, so that the work is shared among all who can do it.
+// Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once, unless its
+// peer keeps it waiting. A dear one also needs a turn at the peer, which serves few at once, so that the work is shared
+// among all who can do it.
 package repair
 
 import (
@@ -183,7 +184,7 @@ func (r *Repair) crowded() bool {
 		if s.pull != nil {
 			pulls++
 		}
-		return s.pull != nil && (s.pull.backlog || pulls == maxPulls)
+		return s.pull != nil && (s.pull.backlog && !r.isStarved(s.pull) || pulls == maxPulls)
 	}) != nil
 }
 

@@ -27,8 +27,9 @@ type Standing struct {
 	// Members is its tree, and Uplink is nil at the root.
 	Members roster.Set
 	Uplink  *links.Link
-	// Late is set if it or the lab is overloaded, and Settled if it is ready, and neither late nor in a heal.
-	Ready, Late, Settled bool
+	// Late is set if it or the lab is overloaded, Healing while a backlog is being pulled anywhere in its tree, and
+	// Settled if it is ready and neither.
+	Ready, Late, Healing, Settled bool
 }
 
 // Rounds chooses the pulls that no link calls for: from nodes that the tree does not reach, from any that may
@@ -38,8 +39,10 @@ type Rounds struct {
 	// sweep is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
 	sweep, contacts                []uint64
 	nextStep, nextSweep, nextAudit time.Duration
-	auditsUplink, putOff           bool
-	nextSeek                       time.Duration
+	auditsUplink, putOff, healing  bool
+	// unasked is the keys left in this pass of asking for a turn.
+	unasked  []uint64
+	nextSeek time.Duration
 }
 
 // NewRounds returns the rounds of a node that has just started.
@@ -58,7 +61,7 @@ func (r *Rounds) Met(peer *identity.Node) {
 // Advance asks for the pulls that are due.
 func (r *Rounds) Advance(s Standing) {
 	t := r.repair.links
-	if r.repair.crowded() {
+	if r.watchForHeal(s.Healing); r.repair.crowded() {
 		return
 	}
 	r.keepSeeking()
@@ -85,7 +88,7 @@ func (r *Rounds) Advance(s Standing) {
 func (r *Rounds) outside(key uint64, members roster.Set) (peer *identity.Node, stale bool) {
 	t := r.repair.links
 	rank, found := slices.BinarySearch(t.Roster().Keys, key)
-	if !found || members.Has(rank) {
+	if !found || rank == t.Roster().Rank || members.Has(rank) {
 		return nil, false
 	}
 	peer = &t.Roster().Nodes[rank]
@@ -108,15 +111,13 @@ func (r *Rounds) refreshContact(members roster.Set) {
 
 func (r *Rounds) keepSweeping(s Standing) {
 	t := r.repair.links
-	keys := t.Roster().Keys
-	gap := sweepEvery / time.Duration(len(keys)-s.Members.Len())
+	gap := sweepEvery / time.Duration(t.Roster().Len()-s.Members.Len())
 	if s.Uplink == nil || !s.Ready {
 		gap = min(gap, eagerSweep)
 	}
 	r.nextSweep = min(max(r.nextSweep, t.Now()-step), t.Now()+gap)
 	if len(r.sweep) == 0 && r.nextSweep <= t.Now() {
-		r.sweep = slices.Clone(keys)
-		t.Rand.Shuffle(len(keys), func(i, j int) { r.sweep[i], r.sweep[j] = r.sweep[j], r.sweep[i] })
+		r.sweep = r.shuffled()
 	}
 	for ; len(r.sweep) > 0 && r.nextSweep <= t.Now(); r.sweep = r.sweep[1:] {
 		if peer, stale := r.outside(r.sweep[0], s.Members); stale {
@@ -135,16 +136,34 @@ func (r *Rounds) audit(s Standing) {
 	}
 }
 
-// keepSeeking asks one random peer after another for a turn, but none that this node is level with.
+// keepSeeking asks one random peer after another for a turn, but none that this node is level with. Only a node that is
+// behind goes straight on to the next, or all that have finished would fall on the few that have not.
 func (r *Rounds) keepSeeking() {
 	t := r.repair.links
 	if !r.repair.seeking() || !t.Due(r.nextSeek) {
 		return
 	}
 	r.nextSeek = t.After(t.Jitter(seekEvery))
-	if peer := r.randomPeer(); peer != nil && t.Now() > r.repair.host.Watermark(peer)+refresh {
-		r.repair.Pull(peer, CatchUp)
+	for range t.Roster().Len() {
+		if len(r.unasked) == 0 {
+			r.unasked = r.shuffled()
+		}
+		peer, stale := r.outside(r.unasked[0], nil)
+		if r.unasked = r.unasked[1:]; stale {
+			r.repair.Pull(peer, CatchUp)
+		}
+		if stale || !r.repair.isBehind() {
+			return
+		}
 	}
+}
+
+// shuffled returns the keys of all nodes, in random order.
+func (r *Rounds) shuffled() []uint64 {
+	t := r.repair.links
+	keys := slices.Clone(t.Roster().Keys)
+	t.Rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return keys
 }
 
 // randomPeer returns nil if the roster has no other node.
@@ -157,18 +176,21 @@ func (r *Rounds) randomPeer() *identity.Node {
 	return &t.Roster().Nodes[(t.Roster().Rank+1+t.Rand.IntN(others))%t.Roster().Len()]
 }
 
-// Joined sees a split heal, and looks for a peer on the other side. Through the tree, each node would have to wait
-// until its uplink had pulled everything.
-func (r *Rounds) Joined(before, members roster.Set) {
-	t := r.repair.links
-	stale, joined := 0, false
+// watchForHeal starts a search when a heal begins anywhere in the tree, if this node has long been apart from a quarter
+// of the lab. Through the tree, each node would have to wait until its uplink had pulled everything.
+func (r *Rounds) watchForHeal(healing bool) {
+	began := healing && !r.healing
+	if r.healing = healing; !began {
+		return
+	}
+	t, stale := r.repair.links, 0
 	for rank := range t.Roster().Nodes {
 		peer := &t.Roster().Nodes[rank]
-		if members.Has(rank) && rank != t.Roster().Rank && !peer.Joining && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
-			stale, joined = stale+1, joined || !before.Has(rank)
+		if rank != t.Roster().Rank && !peer.Joining && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
+			stale++
 		}
 	}
-	if joined && stale > 1 && 4*stale >= members.Len() {
+	if stale > 1 && 4*stale >= t.Roster().Len() {
 		r.repair.seek()
 	}
 }

@@ -17,27 +17,48 @@ const (
 	turnKept = 250 * time.Millisecond
 )
 
-// search is the time in which this node asks random peers for a turn. It begins anew when a turn has been used.
-type search struct{ since, until time.Duration }
+// search is the time in which this node asks random peers for a turn.
+type search struct {
+	since, until time.Duration
+	// fed is set once a turn has been used, and changes counts the slow peers that have been left.
+	fed     bool
+	changes int
+}
+
+// used notes the end of a turn. If that brought only a part, the next may be shared at once, and with one other only.
+func (s *search) used(now time.Duration) { s.since, s.fed = now-aloneFor, true }
 
 func (r *Repair) seeking() bool { return r.links.Now() < r.search.until }
+
+// isBehind reports whether this node is not ready, or knows of a backlog and has had none of it.
+func (r *Repair) isBehind() bool { return !r.ready || r.seeking() && !r.search.fed }
 
 func (r *Repair) seek() {
 	now := r.links.Now()
 	if !r.seeking() {
-		r.search.since = now
+		r.search = search{since: now}
 		r.links.After(1)
 	}
 	r.search.until = now + seekFor
 }
 
-// considerTurn has a pull ask for a turn if it is large or dear. Other peers are worth asking only if this node is
-// known to be behind: by that size, by its own state, or because the peer is pulling a backlog itself.
-func (r *Repair) considerTurn(p *pull) {
-	large := len(p.missing)+p.exchange.Left() > mendClaims
-	if p.turn = large || p.cost > dearBytes; large || p.mark.Busy || p.turn && !r.ready {
+// considerTurn has a pull ask for a turn if it is large or dear, and reports whether it goes on. Other peers are worth
+// asking only if this node is known to be behind: by that size, by its own state, or because the peer is pulling a
+// backlog itself.
+//
+// Comparing costs as much as two sets differ, whichever is ahead. So a node that is not behind leaves a busy peer alone,
+// or all that had finished a heal would fall on the few that had not.
+func (r *Repair) considerTurn(s *session) bool {
+	p, large := s.pull, s.pull.isLarge()
+	if p.turn = large || p.isDear(); p.turn && !large && p.peerIsBusy() && !r.isBehind() {
+		r.rest(s)
+		r.end(s)
+		return false
+	}
+	if large || p.peerIsBusy() || p.turn && !r.ready {
 		r.seek()
 	}
+	return true
 }
 
 // share returns the Share to ask for.

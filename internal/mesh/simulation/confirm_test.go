@@ -139,6 +139,23 @@ func TestASecondCopyDespiteAnUplinkThatTalksButNeverConfirms(t *testing.T) {
 	w.storedWithin(25*time.Millisecond, leaf.publish())
 }
 
+// The node's patience grows a little while it waits.
+func TestASecondCopyDespiteALateTimer(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20})
+	w.run(30 * time.Second)
+	leaf := w.all[19]
+	leaf.uplink().tamper = func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Confirmed); ok {
+			return &wire.Records{}
+		}
+		return message
+	}
+	w.after(245*time.Millisecond, leaf.pause)
+	w.after(260*time.Millisecond, leaf.resume)
+	w.storedWithin(350*time.Millisecond, leaf.publish())
+}
+
 // Its peers are each in the middle of a long pull, and have yet to get the claim's ancestors.
 func TestASecondCopyInAHealBringsItsAncestors(t *testing.T) {
 	t.Parallel()

@@ -197,7 +197,7 @@ func TestLeavesHoldNoSecondCopies(t *testing.T) {
 
 func TestLiveClaimsDoNotPileUpInThePoolOfANodeThatIsFilling(t *testing.T) {
 	t.Parallel()
-	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
+	w, n := pullingFrom(t, 10_000, func(*wire.Supply) wire.Message { return &wire.Records{} })
 	tip := int32(0)
 	for range 1000 {
 		tip = w.all[1].publish(tip)

@@ -127,9 +127,9 @@ func TestANodeThatIsFillingPoolsFewLiveClaims(t *testing.T) {
 }
 
 // pullingFrom returns a wiped node that has begun to pull a backlog from the root, which has lied as it supplied it.
-func pullingFrom(t *testing.T, supply func(*wire.Supply) wire.Message) (w *world, n *node) {
+func pullingFrom(t *testing.T, claims int, supply func(*wire.Supply) wire.Message) (w *world, n *node) {
 	w = running(t, setup{nodes: 3})
-	w.fill(w.all[1], 10_000)
+	w.fill(w.all[1], claims)
 	w.run(time.Second)
 	supplied := false
 	w.all[0].lie(func(message wire.Message) wire.Message {
@@ -146,24 +146,31 @@ func pullingFrom(t *testing.T, supply func(*wire.Supply) wire.Message) (w *world
 	return w, n
 }
 
+// No other peer's pull replaces the smaller backlog, which is too small to be worth a turn.
+var backlogs = []int{10_000, 1000}
+
 func TestAPullFromAFrozenPeerIsLeftForAnother(t *testing.T) {
 	t.Parallel()
-	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
-	w.all[0].pause()
-	w.within(8*time.Second, "filled", func() error { return unless(len(n.store.log) == 10_000) })
+	for _, claims := range backlogs {
+		w, n := pullingFrom(t, claims, func(*wire.Supply) wire.Message { return &wire.Records{} })
+		w.all[0].pause()
+		w.within(8*time.Second, "filled", n.has(claims))
+	}
 }
 
 func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
 	t.Parallel()
-	w, n := pullingFrom(t, func(*wire.Supply) wire.Message { return &wire.Records{} })
-	chatter, _ := wire.Append(nil, &wire.Records{}, nil)
-	w.within(60*time.Second, "filled", func() error {
-		for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
-			if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {
-				e.send(chatter)
-				e.other.send(chatter) // or the liar would hang up as idle
+	for _, claims := range backlogs {
+		w, n := pullingFrom(t, claims, func(*wire.Supply) wire.Message { return &wire.Records{} })
+		chatter, _ := wire.Append(nil, &wire.Records{}, nil)
+		w.within(60*time.Second, "filled", func() error {
+			for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
+				if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {
+					e.send(chatter)
+					e.other.send(chatter) // or the liar would hang up as idle
+				}
 			}
-		}
-		return unless(len(n.store.log) == 10_000)
-	})
+			return n.has(claims)()
+		})
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 func TestAnOverloadedLabRefusesWhatItCannotTake(t *testing.T) {
@@ -109,4 +111,32 @@ func TestTheBacklogOfAPauseIsNotLag(t *testing.T) {
 	w.all[1].resume()
 	w.run(3 * time.Second)
 	atMost(t, "publishes refused", w.refused, 0)
+}
+
+func TestAMarkThatIsStillQueuedIsLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 100})
+	w.all[1].tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Stream); ok {
+			m.Mark = nil
+		}
+		return message
+	}
+	w.within(1500*time.Millisecond, "overloaded", func() error { return unless(w.all[0].status().Refuse > 0) })
+}
+
+// A node that falls far behind pulls what it lacks as a backlog, and so do its neighbours after it.
+func TestABacklogInAnOverloadIsNoHeal(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 15})
+	w.slowTo(time.Second, 200)
+	w.rate = 400
+	w.run(20 * time.Second)
+	n := w.all[14]
+	w.split(w.isolate([]*node{n}))
+	w.run(6 * time.Second)
+	w.heal()
+	claims := len(w.claims)
+	w.run(20 * time.Second)
+	atMost(t, "claims taken in a second", (len(w.claims)-claims)/20, 210)
 }

@@ -112,7 +112,7 @@ func TestAShortBreakIsMendedForAWholeSubtree(t *testing.T) {
 // The world fails the test if the node becomes ready on the strength of such a pull.
 func TestAPeerThatKeepsBackWhatItListedIsLeftForAnother(t *testing.T) {
 	t.Parallel()
-	w, n := pullingFrom(t, func(m *wire.Supply) wire.Message { return &wire.Supply{Last: m.Last} })
+	w, n := pullingFrom(t, 10_000, func(m *wire.Supply) wire.Message { return &wire.Supply{Last: m.Last} })
 	w.within(time.Second, "shunned", func() error { return unless(len(w.endsTo(n, w.all[0])) == 0) })
 	w.within(10*time.Second, "filled", func() error { return unless(len(n.store.log) == 10_000) })
 }

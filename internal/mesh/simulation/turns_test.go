@@ -57,6 +57,19 @@ func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
 	}
 }
 
+// The tree hears of a heal, and only a third of the lab can have the backlog.
+func TestASearchWastesNoTimeOnLevelPeers(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	for _, n := range w.all[20:] {
+		n.kill()
+	}
+	w.run(10 * time.Second)
+	w.all[0].input(w.all[0].machine.Released)
+	dials := w.dials
+	w.within(2*time.Second, "ten asked by each", func() error { return unless(w.dials-dials >= 20*10) })
+}
+
 // Every neighbour is pulling too, so none is asked.
 func TestAHealGoesOnWhenItsLinksBreak(t *testing.T) {
 	t.Parallel()

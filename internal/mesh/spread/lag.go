@@ -40,6 +40,14 @@ func (s *Spread) noteLag(st *stream, mark links.Heard) {
 	s.links.NoteLate(waited)
 }
 
+// noteUnmarked takes a child's frame of so many claims that has no mark. One that is overdue is queued behind it, and has
+// waited longer than the last. But behind a bulk of claims it may yet say that they are a backlog.
+func (s *Spread) noteUnmarked(st *stream, claims int) {
+	if due := s.links.Now() - leafMarks; claims < fullWave && due > st.lag.heardAt {
+		st.lag.waited, st.lag.heardAt = st.lag.waited+due-st.lag.heardAt, due
+	}
+}
+
 func (s *Spread) measured(st *stream) bool {
 	return st.link.Held() || s.links.Now() < st.frameAt+lagLasts
 }

@@ -141,6 +141,8 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 		}
 		if st.up && len(s.streams) > 1 {
 			s.log.noteFresh(frame.Blocks, results)
+		} else if !st.up && frame.Mark == nil {
+			s.noteUnmarked(st, len(results))
 		}
 		s.received(st, frame)
 	})

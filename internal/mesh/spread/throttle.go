@@ -23,8 +23,12 @@ const (
 type Throttle struct {
 	// cut is the slow part, as the logarithm of the share that it takes.
 	cut float64
-	at  time.Duration
+	// at is when the share was last worked out, and refusedAt when it was last under 1.
+	at, refusedAt time.Duration
 }
+
+// Overloaded reports whether publishes have lately been refused. A backlog is then a result of the lag, and not its cause.
+func (t *Throttle) Overloaded() bool { return t.at < t.refusedAt+settling }
 
 // Share returns the share to take at the lab's lag. How long that news has queued tells of a growing queue sooner. But
 // it differs from node to node, so it is kept out of the slow part, or some would come to refuse for all the others.
@@ -33,6 +37,7 @@ func (t *Throttle) Share(now, lag, queued time.Duration) float64 {
 	if t.at = now; lag+queued <= MaxLag && t.cut == 0 {
 		return 1
 	}
+	t.refusedAt = now
 	t.cut = min(0, max(t.cut-excess(lag)*elapsed.Seconds()/settling.Seconds(), math.Log(leastShare)))
 	return max(leastShare, math.Exp(t.cut-steepness*max(0, excess(lag+queued))))
 }

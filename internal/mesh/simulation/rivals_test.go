@@ -1,0 +1,219 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/spread"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// interleave splits the even ranks from the odd, and gives each side so many claims, whose ids alternate.
+func (w *world) interleave(claims int) {
+	w.split(func(from, to int) bool { return from%2 != to%2 })
+	w.run(8 * time.Second)
+	for range claims / 1000 {
+		w.all[0].confirm(w.batch(w.all[0], 1000)...)
+		w.all[1].confirm(w.batch(w.all[1], 1000)...)
+		w.run(100 * time.Millisecond)
+	}
+	w.run(5 * time.Second)
+}
+
+func (n *node) has(claims int) func() error {
+	return func() error { return unless(len(n.store.log) >= claims) }
+}
+
+func seemBusy(message wire.Message) wire.Message {
+	if m, ok := message.(*wire.Compared); ok && m.Mark != nil {
+		m.Mark.Busy = true
+	}
+	return message
+}
+
+func hideGaps(message wire.Message) wire.Message {
+	if m, ok := message.(*wire.Stream); ok {
+		m.Gap = 0
+	}
+	return message
+}
+
+// The slow node would have to hash every id that it holds for each comparison, and none would find anything.
+func TestNodesThatHaveHealedLeaveASlowOneToFinish(t *testing.T) {
+	t.Parallel()
+	const missing = 12_000
+	w := running(t, setup{nodes: 16})
+	w.interleave(missing)
+	w.slowTo(4*time.Second, missing)
+	slow := w.all[15]
+	slow.perBlock, slow.slowness = 10*slow.perBlock, 500*time.Millisecond
+	w.heal()
+	w.run(15 * time.Second)
+	asked := 0
+	for _, n := range w.all {
+		n.tamper = func(message wire.Message) wire.Message {
+			if m, ok := message.(*wire.Compare); ok && n != slow {
+				asked += len(m.Request)
+			}
+			return message
+		}
+	}
+	w.run(20 * time.Second)
+	atMost(t, "bytes of the others' requests", asked, 3*2*missing*8) // three comparisons, at 8 bytes an id
+	w.converge(40 * time.Second)
+}
+
+// The last node holds old claims that no peer will take, so each comparison that it makes is dear before it finds anything.
+func TestANodeThatIsBehindComparesWithBusyPeers(t *testing.T) {
+	t.Parallel()
+	const missing = 12_000
+	w := running(t, setup{nodes: 8, backdated: true})
+	w.fill(w.all[0], 20_000)
+	w.backdated = false
+	w.interleave(missing)
+	n := w.all[7]
+	w.backdated = true
+	w.keep(n, 20_000)
+	for _, o := range w.all {
+		o.tamper = seemBusy
+	}
+	n.lie(func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Compared); ok {
+			return &wire.Records{}
+		}
+		return hideGaps(message)
+	})
+	w.slowTo(30*time.Second, missing)
+	w.heal()
+	w.within(15*time.Second, "pulling", n.has(len(n.store.log)+1000))
+}
+
+// keep gives n new claims as if they were a backlog, so that they stay off the tree.
+func (w *world) keep(n *node, claims int) (blocks []claim.Block) {
+	for range claims {
+		blocks = append(blocks, w.claims[w.newClaim(n, nil)].block)
+	}
+	n.takeBacklog(blocks)
+	return blocks
+}
+
+func (n *node) takeBacklog(blocks []claim.Block) {
+	_, err := n.store.Ingest(blocks, store.IngestOptions{Source: spread.Backlog})
+	n.w.must(err)
+}
+
+// The root, which is asked first, would take two minutes.
+func TestASlowPeerIsLeftForAQuickerOne(t *testing.T) {
+	t.Parallel()
+	const claims = 30_000
+	w := running(t, setup{nodes: 3})
+	w.fill(w.all[1], claims)
+	w.run(time.Second)
+	w.all[0].perBlock = 16 * time.Millisecond
+	n := w.all[2]
+	n.wipe()
+	n.start()
+	w.within(10*time.Second, "filled", n.has(claims))
+}
+
+func TestPeersThatAreAllSlowAreSeldomChanged(t *testing.T) {
+	t.Parallel()
+	const claims = 30_000
+	w := running(t, setup{nodes: 5})
+	w.fill(w.all[1], claims)
+	w.run(time.Second)
+	w.slowTo(4*time.Minute, claims)
+	n, turns := w.all[4], 0
+	n.wipe()
+	n.perBlock, n.tamper = 0, func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compare); ok && m.Share > 0 {
+			turns++
+		}
+		return message
+	}
+	n.start()
+	w.within(70*time.Second, "filled", n.has(claims))
+	atMost(t, "turns asked for", turns, 8)
+}
+
+func TestWhatEveryChildHasLeftOutIsFetchedOnce(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 9})
+	w.run(10 * time.Second)
+	root := w.all[0]
+	blocks, received := w.keep(w.all[1], 50), root.blocksReceived
+	for _, n := range slices.Backward(w.all[1:]) {
+		n.takeBacklog(blocks)
+		n.publish()
+	}
+	w.converge(2 * time.Second)
+	atMost(t, "blocks that the root received", root.blocksReceived-received, 60)
+}
+
+// The node is level with the peer, so it would take what it finds there for what a short break has left out.
+func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	w.run(10 * time.Second)
+	root, peer := w.all[0], w.all[1]
+	blocks, streamed := w.keep(peer, 1000), 0
+	peer.lie(func(message wire.Message) wire.Message { return seemBusy(hideGaps(message)) })
+	root.tamper = func(message wire.Message) wire.Message {
+		if _, is := message.(*wire.Stream); is {
+			streamed += blocksIn(message)
+		}
+		return message
+	}
+	peer.publish(int32(len(w.claims) - 1)) // an orphan at the root
+	w.within(2*time.Second, "pulled", root.has(len(blocks)))
+	w.run(time.Second)
+	atMost(t, "blocks that the root passed on", streamed, 10)
+}
+
+// Counts alone do not show how much the two lack, for each holds as many as the other.
+func TestAPullThatIsDeclinedHasListedFewIDs(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2})
+	w.interleave(30_000)
+	listed, asked := 0, false
+	w.all[0].tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compared); ok && !asked {
+			listed += len(m.Answer)
+		}
+		return message
+	}
+	w.all[1].tamper = func(message wire.Message) wire.Message {
+		m, ok := message.(*wire.Compare)
+		asked = asked || ok && m.Share > 0
+		return message
+	}
+	w.heal()
+	w.converge(5 * time.Second)
+	atMost(t, "ids listed before it asked for a turn", listed/34, 10_000)
+}
+
+// Rank 0 cannot be dialled, so it stays a tree of its own, and only rank 2 meets it.
+func TestWhatFollowsABacklogFromAnotherTreeIsNotSentUp(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	other, n := w.all[0], w.all[2]
+	w.split(w.isolate([]*node{other}))
+	w.run(8 * time.Second)
+	w.batch(other, 200)
+	w.unlisted = map[int]bool{0: true}
+	w.split(func(from, to int) bool { return from+to == 1 })
+	w.within(5*time.Second, "pulled", n.has(200))
+	w.batch(other, 10)
+	sent := 0
+	n.tamper = func(message wire.Message) wire.Message {
+		if _, is := message.(*wire.Stream); is {
+			sent += blocksIn(message)
+		}
+		return message
+	}
+	w.converge(3 * time.Second)
+	atMost(t, "blocks sent up", sent, 0)
+}
