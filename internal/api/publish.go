@@ -47,7 +47,7 @@ type publication struct {
 	confirmed bool // a second node has flushed it, if the lab has one
 	// held is the claim as it stood before the flush. A batch keeps only its pending ones, which inherit nothing.
 	held   *store.Resolved
-	single bool
+	single bool  // it came alone, and not in a batch
 	err    error // if refused: why
 }
 
@@ -93,7 +93,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if err := s.charge(c, p); err != nil {
 		return err
 	}
-	defer s.Store.Publishing().Done()
+	defer s.Store.Publishing().Done() // a collection waits for this, to know whether the claim got a second copy
 	if err := s.publishWithOthers(c, params, p); err != nil {
 		return err
 	}
@@ -154,6 +154,7 @@ func (s *server) classify(p *publication, result store.Result) {
 		p.err = refusalOfResult(result)
 		return
 	}
+	// It is Local until a second node has it. A batch reads its accepted claims later, one at a time.
 	if p.status = client.Local; result.Status != store.Pending && !p.single {
 		return
 	}

@@ -22,7 +22,7 @@ type sealer struct {
 	latest map[side]uint64
 }
 
-// A side is a finding's retractions, or its statements.
+// A side is a finding's retractions, or else its observations and derivations. A claim must be later than the other side.
 type side struct {
 	finding     claim.FindingID
 	retractions bool
@@ -44,6 +44,7 @@ func (s *sealer) seal(data []byte, now time.Time) *publication {
 	return p
 }
 
+// sealInto parses, checks and signs a request, and fills in p.
 func (s *sealer) sealInto(p *publication, data []byte, now time.Time) error {
 	var r request
 	c, err := r.parse(data, now)
@@ -67,7 +68,8 @@ func (s *sealer) sealInto(p *publication, data []byte, now time.Time) error {
 	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(c.Parents), s.checkHorizon(&c)); err != nil {
 		return err
 	}
-	after, err := s.follows(p, &c, r.Finding != nil)
+	// Unless the agent chose the time, a claim that is too early to have its effect is signed again with a later one.
+	after, err := s.clockToPass(p, &c, r.Finding != nil)
 	if err != nil || r.At != nil || p.id.Clock() > after {
 		return err
 	}
@@ -118,13 +120,13 @@ func (s *sealer) checkCitations(parents []claim.ID) error {
 	return invalid("parents", "%s is a retraction, which cannot be cited; to stand by a statement again, observe it again", parents[i])
 }
 
-// follows returns the clock that a claim must pass to have its effect. A statement must
+// clockToPass returns the clock that a claim must pass to have its effect. A statement must
 // follow its origin's retractions in the finding, and a retraction its origin's statements.
-func (s *sealer) follows(p *publication, c *claim.Claim, asSpelt bool) (clock uint64, err error) {
+func (s *sealer) clockToPass(p *publication, c *claim.Claim, asSpelt bool) (clock uint64, err error) {
 	origin := s.call.agent.Name()
 	switch {
 	case c.Kind == claim.Retract:
-		if p.finding, err = s.findingToLeave(c.Parents[0]); err != nil {
+		if p.finding, err = s.retractedFinding(c.Parents[0]); err != nil {
 			return 0, err
 		}
 		clock, err = s.Store.StatedUntil(origin, p.finding)
@@ -140,8 +142,8 @@ func (s *sealer) follows(p *publication, c *claim.Claim, asSpelt bool) (clock ui
 	return max(clock, s.latest[side{p.finding, c.Kind != claim.Retract}]), err
 }
 
-// findingToLeave checks a retraction's parent, and returns its finding. That is zero if the parent is not held.
-func (s *sealer) findingToLeave(parent claim.ID) (none claim.FindingID, err error) {
+// retractedFinding checks a retraction's parent, and returns its finding. That is zero if the parent is not held.
+func (s *sealer) retractedFinding(parent claim.ID) (none claim.FindingID, err error) {
 	held := store.Resolved{Agent: s.call.agent.Name()}
 	if earlier := s.earlier[parent]; earlier != nil {
 		held.Kind, held.Finding = earlier.kind, earlier.finding

@@ -23,7 +23,6 @@ const (
 
 	segmentHeaderSize = len(magic) + 8
 	recordHeaderSize  = 12 + len(sig.Signature{})
-	maxRecordSize     = recordHeaderSize + claim.MaxPayload
 )
 
 // ErrDamaged means that a record fails its checksum, or is not there.

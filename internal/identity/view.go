@@ -18,13 +18,12 @@ const rankDomain = "echomem rank 1\n"
 type Node struct {
 	Name      string
 	Enrolment claim.EnrolmentID
-	Key       sig.PublicKey
 	// Address is where peers dial it, and Host names its machine. Host is spelt by
 	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
 	// Release is the version that it announced with its address, if any.
 	Release string
-	// Rank is a hash of Key. It orders the roster.
+	// Rank is a hash of its key. It orders the roster.
 	Rank             [sha256.Size]byte
 	Retired, Revoked bool
 	// Joining is set until a node that is no founder has first been level with the lab.
@@ -33,11 +32,10 @@ type Node struct {
 
 // Agent is an agent's latest enrolment.
 type Agent struct {
-	Name      string
-	Node      string
-	Enrolment claim.EnrolmentID
-	Revoked   bool
-	ReadOnly  bool
+	Name     string
+	Node     string
+	Revoked  bool
+	ReadOnly bool
 }
 
 // Signer is what a store needs to know about one agent enrolment.
@@ -175,7 +173,7 @@ func (v *View) revokedAt(enrolment *record) uint64 {
 
 func (v *View) node(enrolment *record) Node {
 	n := Node{
-		Name: enrolment.Name, Enrolment: enrolment.id, Key: enrolment.Key,
+		Name: enrolment.Name, Enrolment: enrolment.id,
 		Rank: sha256.Sum256(append([]byte(rankDomain), enrolment.Key[:]...)),
 	}
 	_, n.Retired = v.ended(enrolment, retirement, n.Name)
@@ -189,7 +187,7 @@ func (v *View) node(enrolment *record) Node {
 
 func (v *View) agent(enrolment *record) Agent {
 	return Agent{
-		Name: enrolment.Name, Node: enrolment.Node, Enrolment: enrolment.id,
+		Name: enrolment.Name, Node: enrolment.Node,
 		Revoked: v.revokedAt(enrolment) != 0, ReadOnly: enrolment.ReadOnly,
 	}
 }

@@ -34,34 +34,14 @@ func (s *Store) Has(id claim.ID) (held bool, err error) {
 	return held, err
 }
 
-// Blocks returns the blocks of those ids that are accepted, in that order. It
+// AnyBlocks returns the blocks of those ids that are accepted or pending, in that order. It
 // stops once it has maxBytes, and says how many of the ids it has been through.
-func (s *Store) Blocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
-	return s.blocks(ids, maxBytes, func(*claim.ID) (block claim.Block, held bool, err error) { return block, false, nil })
-}
-
-// AnyBlocks is Blocks, with those in the pool too.
 func (s *Store) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
-	return s.blocks(ids, maxBytes, func(id *claim.ID) (block claim.Block, held bool, err error) {
-		if waiting, err := s.pool.Find(id); err != nil {
-			return block, false, err
-		} else if waiting != nil {
-			return waiting.Block, true, nil
-		}
-		// It may have just left the pool.
-		err = s.readLedger(func(later ledger.Reader) (err error) { block, held, err = later.Block(id); return err })
-		return block, held, err
-	})
-}
-
-func (s *Store) blocks(
-	ids []claim.ID, maxBytes int, otherwise func(*claim.ID) (claim.Block, bool, error),
-) (blocks []claim.Block, consumed int, err error) {
 	err = s.readLedger(func(r ledger.Reader) error {
 		for bytes := 0; consumed < len(ids) && bytes < maxBytes; consumed++ {
 			block, held, err := r.Block(&ids[consumed])
 			if !held && err == nil {
-				block, held, err = otherwise(&ids[consumed])
+				block, held, err = s.pendingBlock(&ids[consumed])
 			}
 			if err != nil {
 				return err
@@ -73,6 +53,17 @@ func (s *Store) blocks(
 		return nil
 	})
 	return blocks, consumed, err
+}
+
+// pendingBlock finds a block in the pool or, since it may have just left that, among the claims accepted by now.
+func (s *Store) pendingBlock(id *claim.ID) (block claim.Block, held bool, err error) {
+	if waiting, err := s.pool.Find(id); err != nil {
+		return block, false, err
+	} else if waiting != nil {
+		return waiting.Block, true, nil
+	}
+	err = s.readLedger(func(later ledger.Reader) (err error) { block, held, err = later.Block(id); return err })
+	return block, held, err
 }
 
 // IDs returns up to limit accepted ids above after, in order.

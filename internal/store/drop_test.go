@@ -76,7 +76,7 @@ func (w *world) holdsExactly(s *Store, claims []*made) {
 	for _, m := range w.claims {
 		all = append(all, m.id)
 	}
-	blocks, _, err := s.Blocks(all, 1<<30)
+	blocks, _, err := s.AnyBlocks(all, 1<<30)
 	w.equal("blocks, and claims", []any{len(blocks), int(s.Stats().Claims), err}, []any{len(want), len(want), nil})
 	ids, err := s.IDs(claim.ID{}, len(all))
 	must(w.t, err)

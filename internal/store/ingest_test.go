@@ -204,7 +204,7 @@ func TestBlocksTakeNoMoreMemoryThanTheirSize(t *testing.T) {
 		return stats.HeapAlloc
 	}
 	before := heapInUse()
-	blocks, _, err := s.Blocks(slices.Repeat(ids, 30), 1<<20)
+	blocks, _, err := s.AnyBlocks(slices.Repeat(ids, 30), 1<<20)
 	must(t, err)
 	if after := heapInUse(); after > before+16<<20 {
 		t.Errorf("%d small blocks grew the heap from %d to %d bytes", len(blocks), before, after)

@@ -200,7 +200,7 @@ func (o *oracle) resolve(m *made) Resolved {
 	}
 	f := o.findings[findingOf(m)]
 	r := Resolved{
-		ID: m.id, Block: m.block, Kind: m.Kind, Enrolment: m.by.id, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
+		ID: m.id, Block: m.block, Kind: m.Kind, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
 		Parents: m.Parents, Drop: m.Drop, Source: source.id, Hops: len(relays), AssertedBy: source.by.Origin,
 		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawn(source), Subject: f.Subject, Verdict: f.Verdict,
 		Body: source.Body, Run: source.Run, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,

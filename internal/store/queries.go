@@ -19,13 +19,10 @@ type (
 	Explanation    = query.Explanation
 	SharedEvidence = query.SharedEvidence
 	GivenEvidence  = query.GivenEvidence
-	Reason         = query.Reason
 	Uncounted      = query.Uncounted
 	Changed        = query.Changed
-	Preview        = query.Preview
 	Fall           = query.Fall
 	AgentStats     = query.AgentStats
-	Feed           = query.Feed
 	FeedEvent      = query.FeedEvent
 	Watch          = query.Watch
 	WatchQuery     = query.WatchQuery

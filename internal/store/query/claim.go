@@ -22,7 +22,6 @@ type Resolved struct {
 	Missing []claim.ID
 
 	Kind        claim.Kind
-	Enrolment   claim.EnrolmentID
 	Agent, Node string
 	Revoked     bool // it was signed under a revoked enrolment
 	At          uint64
@@ -84,7 +83,7 @@ func (v *view) lookUp(id *claim.ID) (Resolved, error) {
 func (v *view) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 	signer, _ := v.signers.Signer(c.Enrolment)
 	return Resolved{
-		ID: id, Block: block, Kind: c.Kind, Enrolment: c.Enrolment, Agent: signer.Origin, Node: signer.Node,
+		ID: id, Block: block, Kind: c.Kind, Agent: signer.Origin, Node: signer.Node,
 		At: c.At, Parents: c.Parents, Drop: c.Drop, Revoked: signer.RevokedAt != 0 && signer.RevokedAt <= v.census.Heeded(),
 	}
 }
