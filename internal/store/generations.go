@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -18,7 +19,7 @@ const (
 	// Columns lose a prefix of generations once this share of its claims, and of its last generation's, is dropped.
 	worthDropping = 0.5
 	// carryBytes is about how much one turn of the writer carries forward.
-	carryBytes = 256 << 10
+	carryBytes = 64 << 10
 )
 
 func generationSize() uint64 { return 8 * uint64(1+len(indexColumns)) }
@@ -83,12 +84,15 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 	if row == nil || err != nil {
 		return err
 	}
+	var extents []extent
 	for end := binary.BigEndian.Uint64(row); seq < end; {
-		var extents []extent
 		err := s.Read(func(p tally.Pinned) (err error) {
-			extents, seq, err = gatherExtents(p, tracer, seq, end)
+			extents, seq, err = gatherExtents(extents[:0], p, tracer, seq, end)
 			return errors.Join(err, ctx.Err())
 		})
+		if err == nil {
+			err = s.checkpoints.takeIfDue(1) // or twice as much would gather in memory
+		}
 		if err == nil {
 			err = s.write(func(w *writer) error {
 				for _, e := range extents {
@@ -113,17 +117,16 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 	})
 }
 
-// gatherExtents reads what some survivors need, from a held seq on, and returns the next.
-func gatherExtents(p tally.Pinned, tracer Tracer, seq, end uint64) (extents []extent, next uint64, err error) {
-	bytes := 0
+// gatherExtents appends what some survivors need, from a held seq on, and returns the next.
+func gatherExtents(extents []extent, p tally.Pinned, tracer Tracer, seq, end uint64) (_ []extent, next uint64, err error) {
+	contents := make([]byte, 0, carryBytes+carryBytes/8)
 	keep := func(column string, offset, size uint64) {
-		e := extent{column, offset, seq, make([]byte, size)}
-		if size > 0 && err == nil {
-			err = p.Index.Column(column).ReadAt(e.content, offset)
-			extents, bytes = append(extents, e), bytes+len(e.content)
+		if at := len(contents); size > 0 && err == nil {
+			contents = slices.Grow(contents, int(size))[:at+int(size)]
+			extents, err = append(extents, extent{column, offset, seq, contents[at:]}), p.Index.Column(column).ReadAt(contents[at:], offset)
 		}
 	}
-	for ; seq < end && bytes < carryBytes && err == nil; seq = p.Ledger.Next(seq + 1) {
+	for ; seq < end && len(contents) < carryBytes && err == nil; seq = p.Ledger.Next(seq + 1) {
 		for _, spec := range indexColumns {
 			keep(spec.Name, seq*uint64(spec.Row), uint64(spec.Row))
 		}

@@ -12,25 +12,37 @@ import (
 // Tracer says what the index keeps for whom, so that the room of dropped claims can be taken back.
 // One serves one Reclaim, during which nothing is dropped.
 type Tracer struct {
-	// outliving is the findings that live though their first claim has gone. It spares a look at each one's head.
-	outliving *seqset.Set
-	block     [MostBlock]byte
+	// These sets of findings spare a look at each one's head. The outliving live though their first claim has gone. The thinned
+	// are those that have lost a claim, and the loose those of them whose Floor is above every dropped claim.
+	outliving, thinned, loose seqset.Set
+	surveyed                  bool
+	block                     [MostBlock]byte
+}
+
+func (t *Tracer) survey(ix *Index) (err error) {
+	if !t.surveyed {
+		err = ix.eachHead(0, ix.held.Whole, func(finding uint64, h *Head) bool {
+			if !h.Thinned() || ix.held.WasDropped(h.Speaker) {
+				return true
+			}
+			if t.thinned.Add(finding); h.Speaker != finding {
+				t.outliving.Add(finding)
+			}
+			if h.Floor >= ix.held.Whole {
+				t.loose.Add(finding)
+			}
+			return true
+		})
+	}
+	t.surveyed = err == nil
+	return err
 }
 
 // Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
 func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
 	ix := Read(p)
-	if t.outliving == nil {
-		outliving := new(seqset.Set)
-		if ix.eachHead(0, ix.held.Whole, func(finding uint64, h *Head) bool {
-			if h.Speaker != finding && !ix.held.WasDropped(h.Speaker) {
-				outliving.Add(finding)
-			}
-			return true
-		}) != nil {
-			return nil
-		}
-		t.outliving = outliving
+	if t.survey(&ix) != nil {
+		return nil
 	}
 	dead := func(finding uint64) bool { return ix.held.WasDropped(finding) && !t.outliving.Contains(finding) }
 	allDead := func(b Block) bool {
@@ -93,7 +105,7 @@ func (ix *Index) lacks(block uint64, kind listKind, verdict uint32, buffer []byt
 }
 
 // Extents names the notes and lineage records that a claim wrote or refers to.
-func (*Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, size uint64)) error {
+func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, size uint64)) error {
 	ix := Read(p)
 	r, err := ix.Row(seq)
 	if err != nil {
@@ -115,20 +127,16 @@ func (*Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, si
 			return err
 		}
 	}
-	var records []uint64
+	records := make([]uint64, 0, 4)
 	if r.Kind == claim.Derive {
 		records = append(records, r.Origins.Ref, uint64(r.Anchor))
 	}
-	if r.Role != standing.Bystander && !r.Starts() {
-		h, err := ix.Head(r.Finding)
-		if err != nil {
-			return err
-		}
+	if summed, err := t.keepsSum(&ix, &r); err != nil {
+		return err
+	} else if summed {
 		s, err := ix.StepOf(&r)
-		if err != nil {
+		if records = append(records, s.Own.Ref, s.Cited.Ref); err != nil {
 			return err
-		} else if seq >= h.Floor {
-			records = append(records, s.Own.Ref, s.Cited.Ref)
 		}
 	}
 	for _, ref := range records {
@@ -139,4 +147,15 @@ func (*Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, si
 		keep("lineage", offset, size)
 	}
 	return nil
+}
+
+// keepsSum reports whether a claim is a step whose sum has sets of its own, and may still be read.
+func (t *Tracer) keepsSum(ix *Index, r *Row) (bool, error) {
+	if err := t.survey(ix); err != nil || r.Role == standing.Bystander || r.Starts() || r.Seq < ix.held.Whole && t.loose.Contains(r.Finding) {
+		return false, err
+	} else if !t.thinned.Contains(r.Finding) {
+		return true, nil
+	}
+	h, err := ix.Head(r.Finding)
+	return r.Seq >= h.Floor, err
 }
