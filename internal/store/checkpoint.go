@@ -58,6 +58,8 @@ const (
 
 	// Ingest waits for a checkpoint that is this many times overdue.
 	overdue = 2
+	// A collection takes one this early. It fills one table after another, and each keeps room for as much again.
+	whileCollecting = 0.25
 )
 
 // checkpoints commits the index, each time after the log that it covers.
@@ -80,18 +82,19 @@ type checkpoints struct {
 }
 
 // due reports whether that many checkpoints' worth has gathered.
-func (c *checkpoints) due(times int64) bool {
+func (c *checkpoints) due(times float64) bool {
 	limit := int64(c.bytes)
 	if limit == 0 {
 		grown := leastCheckpointBytes * math.Sqrt(float64(c.writer.published().ledger.Held())/leastUpToClaims)
 		limit = max(min(int64(grown), mostCheckpointBytes)-c.pool.Size().Memory, leastCheckpointBytes)
 		limit += limit * c.jitter / 100
 	}
-	return c.writer.unflushed.Load() >= times*limit || c.writer.uncovered.Load() >= times*mostUncoveredLog
+	limit = max(int64(times*float64(limit)), min(limit, leastCheckpointBytes))
+	return c.writer.unflushed.Load() >= limit || float64(c.writer.uncovered.Load()) >= times*mostUncoveredLog
 }
 
 // takeIfDue takes a checkpoint if that many are due, and the disk is thought to take it.
-func (c *checkpoints) takeIfDue(times int64) error {
+func (c *checkpoints) takeIfDue(times float64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if reason := c.health.unwritable.Load(); reason != nil {

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
@@ -308,4 +310,18 @@ func TestTheIndexStaysNearWhatTheKeptClaimsNeed(t *testing.T) {
 	if has, needs := s.Stats().IndexBytes, fresh.Stats().IndexBytes; has > needs*3/2 {
 		t.Errorf("the index has %d bytes, and a new one %d", has, needs)
 	}
+}
+
+// A moment has the set of all survivors, so one for each finding that was ever read would outweigh the rest of a node.
+func TestAFindingThatWasReadDoesNotKeepItsMomentInMemory(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	for night := range 20 {
+		ingest(t, s, w.scan(night%2, "x", fmt.Sprint(night)))
+	}
+	_, _, err := s.Finding(findingOf(w.claims[0]))
+	must(t, err)
+	then := weak.Make(s.now())
+	ingest(t, s, w.observe(0, "y"))
+	eventually(t, func() bool { runtime.GC(); return then.Value() == nil })
 }

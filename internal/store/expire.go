@@ -57,7 +57,7 @@ func (s *Store) repair(ctx context.Context, change func(*tally.Writer) error) er
 		return err
 	}
 	// A large collection repairs more than should gather in memory.
-	if err := s.checkpoints.takeIfDue(1); err != nil && !errors.Is(err, ErrUnwritable) {
+	if err := s.checkpoints.takeIfDue(whileCollecting); err != nil && !errors.Is(err, ErrUnwritable) {
 		return err
 	}
 	return s.writer.turn(func(w *writer) error {

@@ -91,7 +91,7 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 			return errors.Join(err, ctx.Err())
 		})
 		if err == nil {
-			err = s.checkpoints.takeIfDue(1) // or twice as much would gather in memory
+			err = s.checkpoints.takeIfDue(whileCollecting)
 		}
 		if err == nil {
 			err = s.write(func(w *writer) error {

@@ -58,6 +58,8 @@ type dossiers struct {
 	mu     sync.Mutex
 	kept   map[uint64]*dossier
 	weight int
+	// dropped is how many claims the store had dropped when forgetStale last ran.
+	dropped uint64
 }
 
 const (
@@ -88,6 +90,22 @@ func (c *dossiers) get(finding, dropped uint64) *dossier {
 	return c.kept[finding]
 }
 
+// forgetStale frees the dossiers that a drop has made useless: those of the findings that have ended or are thinned.
+func (c *dossiers) forgetStale(tip *ledger.Tip) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tip.Dropped <= c.dropped {
+		return
+	}
+	c.dropped = tip.Dropped
+	for finding, d := range c.kept {
+		if d.dropped != 0 || tip.WasDropped(finding) {
+			c.weight -= d.weight
+			delete(c.kept, finding)
+		}
+	}
+}
+
 // weigh notes a dossier's size, and drops others at random while all are too large.
 func (c *dossiers) weigh(finding uint64, d *dossier, bytes int) {
 	c.mu.Lock()
@@ -110,6 +128,9 @@ func (c *dossiers) weigh(finding uint64, d *dossier, bytes int) {
 func (v *view) withDossier(s *stage, fn func(d *dossier, n int) error) (err error) {
 	thinned, d := s.head.Thinned(), new(dossier)
 	keep := s.Steps >= leastKeptSteps || thinned && s.head.Claims >= leastKeptSteps
+	if keep {
+		v.dossiers.forgetStale(v.Tip)
+	}
 	if keep && thinned {
 		d = v.dossiers.get(s.finding, v.Dropped+1)
 	} else if keep {

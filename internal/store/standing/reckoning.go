@@ -89,7 +89,7 @@ type Reckoning struct {
 
 	// What Extend was last given.
 	claims []Claim
-	census *Census
+	census Census // a copy, since the caller's may lie in something large that a kept Reckoning should not hold on to
 	order  Order
 }
 
@@ -114,7 +114,7 @@ func NewReckoning() *Reckoning {
 // Extend takes in the claims beyond those that it has, which must come first.
 // The census may have more enrolments than before, but must heed the same records.
 func (r *Reckoning) Extend(claims []Claim, census *Census, order Order) {
-	r.claims, r.census, r.order = claims, census, order
+	r.claims, r.census, r.order = claims, *census, order
 	for i := len(r.fates); i < len(claims); i++ {
 		r.fates, r.links = append(r.fates, Inert), append(r.links, links{none, none})
 		switch c := &claims[i]; {
