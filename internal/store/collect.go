@@ -133,7 +133,7 @@ func (s *Store) Collect(ctx context.Context, sweep Sweep) (outcome Outcome, err 
 		}
 	}
 	if err == nil || errors.Is(err, ErrFull) {
-		err = errors.Join(err, s.Reclaim(ctx, new(tally.Tracer)))
+		err = errors.Join(err, s.dropper.reclaim(ctx, new(tally.Tracer)))
 	}
 	return outcome, err
 }
@@ -162,12 +162,12 @@ func (s *Store) dropMarked(ctx context.Context, marking *expiry.Marking, horizon
 		}
 		return marking.Follow(ctx, v)
 	}
-	plan, err := s.planDrop(ctx, doomed)
+	plan, err := s.dropper.planDrop(ctx, doomed)
 	for patience := firstPatience; err == nil; patience *= 2 {
 		if err = s.survey(catchUp); err != nil {
 			break
 		}
-		err = s.dropAsPlanned(ctx, plan, doomed, func(now tally.Pinned) error {
+		err = s.dropper.dropAsPlanned(ctx, plan, doomed, func(now tally.Pinned) error {
 			v := survey{s.Survey(now), now}
 			if !valid(v) {
 				return ErrRecordsChanged

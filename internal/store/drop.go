@@ -1,41 +1,61 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Doomed is the claims that a Drop takes.
+// Doomed is the claims that a drop takes.
 type Doomed = ledger.Doomed
 
-// Drop makes the store lack some claims, at once and all together. choose runs as
+// dropper takes claims out of the store, once something has chosen them, and then takes back their room.
+type dropper struct {
+	writer      *writer
+	checkpoints *checkpoints
+	health      *health
+
+	read         func(func(tally.Pinned) error) error
+	write        func(func(*writer) error) error
+	awaitReaders func(context.Context) error // those that have begun
+	resumeWrites func() error
+	isSigned     func(claim.Block) bool
+
+	mu     sync.Mutex    // held for a drop or a reclaim
+	before atomic.Uint64 // see Store.DroppedBefore
+}
+
+// drop makes the store lack some claims, at once and all together. choose runs as
 // the writer, so that no claim comes to cite one of them unseen, and must put the
 // tally right for their going. If it has written to the tally, it must not fail.
 //
 // ErrUnwritable means that they are gone but could come back after a crash, or else that choose did not run.
-// Drop works on a full disk, and Reclaim then makes room.
-func (s *Store) Drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, error)) error {
-	s.collecting.Lock()
-	defer s.collecting.Unlock()
-	return s.checkpoints.drop(func(w *writer) (dropped *Doomed, err error) {
-		err = s.Read(func(now tally.Pinned) error {
+// It works on a full disk, and reclaim then makes room.
+func (d *dropper) drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, error)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.checkpoints.drop(func(w *writer) (dropped *Doomed, err error) {
+		err = d.read(func(now tally.Pinned) error {
 			doomed, err := choose(w.tally, now)
 			if err != nil {
 				return err
 			}
-			if doomed.Before > s.DroppedBefore() {
-				s.droppedBefore.Store(doomed.Before)
+			if doomed.Before > d.before.Load() {
+				d.before.Store(doomed.Before)
 				dropped = &Doomed{Seqs: new(seqset.Set), Before: doomed.Before}
 			}
 			if doomed.Seqs == nil || doomed.Seqs.Len() == 0 {
 				return nil
 			}
 			if err := w.ledger.Drop(doomed); err != nil {
-				return s.health.fail(err)
+				return d.health.fail(err)
 			}
 			dropped = &doomed
 			w.publish()
@@ -62,10 +82,10 @@ func (c *checkpoints) drop(turn func(*writer) (*Doomed, error)) error {
 	return c.takeLocked()
 }
 
-// DroppedBefore returns the greatest Before of any Drop, even one that took nothing. It outlives the index.
-func (s *Store) DroppedBefore() uint64 { return s.droppedBefore.Load() }
+// DroppedBefore returns the greatest Before of any drop, even one that took nothing. It outlives the index.
+func (s *Store) DroppedBefore() uint64 { return s.dropper.before.Load() }
 
-// proposeDrop prepares the log for the last Drop, if it has yet to hear, and returns the serial that an index must be committed with.
+// proposeDrop prepares the log for the last drop, if it has yet to hear, and returns the serial that an index must be committed with.
 // After a crash, the log then follows the index. It needs mu.
 func (c *checkpoints) proposeDrop() (serial uint64, err error) {
 	if c.unlogged == nil {
@@ -85,7 +105,7 @@ func (c *checkpoints) proposeDrop() (serial uint64, err error) {
 	return serial, c.health.judgeWrite(err)
 }
 
-// logDrop carries out the last Drop in the log, if that is yet to be done. It comes after the index's commit, unless
+// logDrop carries out the last drop in the log, if that is yet to be done. It comes after the index's commit, unless
 // the disk has no room for that. A crash then costs a rebuild. It needs mu.
 func (c *checkpoints) logDrop() error {
 	if c.unlogged == nil {

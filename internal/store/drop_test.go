@@ -31,7 +31,7 @@ func (w *world) loners(n, bodySize int) (claims []*made) {
 }
 
 func drop(s *Store, claims []*made) error {
-	return s.Drop(func(_ *tally.Writer, now tally.Pinned) (Doomed, error) {
+	return s.dropper.drop(func(_ *tally.Writer, now tally.Pinned) (Doomed, error) {
 		d := Doomed{Seqs: new(seqset.Set)}
 		for _, m := range claims {
 			seq, held, err := now.Ledger.SeqOf(&m.id)
@@ -110,7 +110,7 @@ func TestDroppedClaimsGoAndTheirRoomComesBack(t *testing.T) {
 			held = append([]*made{root}, kept...)
 			must(t, drop(s, doomed))
 			w.holdsExactly(s, held)
-			must(t, s.Reclaim(t.Context(), keepTally{}))
+			must(t, s.dropper.reclaim(t.Context(), keepTally{}))
 			w.holdsExactly(s, held)
 			switch w.rng.IntN(3) {
 			case 0:
@@ -140,7 +140,7 @@ func TestTheColumnsLoseTheirOldGenerations(t *testing.T) {
 		must(t, s.checkpoints.take())
 	}
 	kept, doomed := w.part(claims, 2500, 20)
-	must(t, errors.Join(drop(s, doomed), s.Reclaim(t.Context(), keepTally{})))
+	must(t, errors.Join(drop(s, doomed), s.dropper.reclaim(t.Context(), keepTally{})))
 	must(t, s.Read(func(p tally.Pinned) error {
 		w.equal("the first row", p.Ledger.First(), uint64(2500))
 		return nil
@@ -158,12 +158,12 @@ func TestAPowerCutInACollectionLosesNoSurvivor(t *testing.T) {
 		must(t, s.Sync())
 		kept, doomed := w.part(claims, 500, 10)
 		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 12, 150)), seed)
-		must(t, errors.Join(drop(s, doomed), s.Reclaim(t.Context(), keepTally{})))
+		must(t, errors.Join(drop(s, doomed), s.dropper.reclaim(t.Context(), keepTally{})))
 		after := w.open(cmp.Or(cut.happened(), fs.Crash(nil)))
 		if int(after.Stats().Claims) == len(claims) {
 			must(t, drop(after, doomed))
 		}
-		must(t, after.Reclaim(t.Context(), keepTally{}))
+		must(t, after.dropper.reclaim(t.Context(), keepTally{}))
 		w.holdsExactly(after, kept)
 	})
 }
@@ -183,7 +183,7 @@ func TestACollectionMakesRoomOnADiskThatHasNone(t *testing.T) {
 	if err := drop(s, doomed); !errors.Is(err, ErrFull) {
 		must(t, err)
 	}
-	must(t, s.Reclaim(t.Context(), keepTally{}))
+	must(t, s.dropper.reclaim(t.Context(), keepTally{}))
 	ingest(t, s, late...)
 	must(t, s.Sync())
 	w.holdsExactly(w.open(fs.Crash(nil)), append(kept, late...))
@@ -194,7 +194,7 @@ func TestTheHorizonNeverFallsAndOutlivesTheIndex(t *testing.T) {
 	s, claims := w.open(fs), w.loners(10, 10)
 	ingest(t, s, claims...)
 	horizon := claims[5].id.Clock()
-	must(t, s.Drop(func(*tally.Writer, tally.Pinned) (Doomed, error) { return Doomed{Before: horizon}, nil }))
+	must(t, s.dropper.drop(func(*tally.Writer, tally.Pinned) (Doomed, error) { return Doomed{Before: horizon}, nil }))
 	w.equal("after a drop of nothing", w.open(fs.Crash(nil)).DroppedBefore(), horizon)
 	must(t, errors.Join(drop(s, claims[:2]), s.Close(), removeIndex(s.options)))
 	w.equal("after a lower one and a rebuild", w.open(fs).DroppedBefore(), horizon)

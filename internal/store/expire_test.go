@@ -51,14 +51,14 @@ func (w *world) expire(t *testing.T, s *Store, kept claimSet, late func() []*mad
 		}
 		return nil
 	}))
-	plan, err := s.planDrop(t.Context(), doomed)
+	plan, err := s.dropper.planDrop(t.Context(), doomed)
 	must(t, err)
 	fresh := late()
 	ingest(t, s, fresh...)
 	for _, m := range fresh {
 		kept[m] = true
 	}
-	must(t, s.dropAsPlanned(t.Context(), plan, doomed, func(tally.Pinned) error {
+	must(t, s.dropper.dropAsPlanned(t.Context(), plan, doomed, func(tally.Pinned) error {
 		for m := range withAncestors(kept) {
 			if seq, was := seqs[m]; was {
 				doomed.Seqs.Remove(seq)
@@ -100,7 +100,7 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 			}
 			w.expire(t, s, withAncestors(kept), func() []*made { return w.episode(10) })
 			w.check(s, w.claims)
-			must(t, s.Reclaim(t.Context(), new(tally.Tracer)))
+			must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
 			w.check(s, w.claims)
 			w.checkSurvey(t, s)
 			w.equal("findings", int(s.Stats().Findings), len(w.oracle(w.claims).findings))
@@ -245,7 +245,7 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 					}
 				}
 				w.expire(t, s, before.deciders(kept), func() []*made { return nil })
-				must(t, s.Reclaim(t.Context(), new(tally.Tracer)))
+				must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
 				after := w.oracle(w.claims)
 				for id, was := range before.findings {
 					is, _, err := s.Finding(id)

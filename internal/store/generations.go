@@ -73,10 +73,10 @@ type extent struct {
 }
 
 // dropGenerations drops the columns' oldest generations, once it has carried their survivors forward. The next checkpoint frees their room.
-func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
+func (d *dropper) dropGenerations(ctx context.Context, tracer Tracer) error {
 	var row []byte
 	var seq uint64
-	err := s.Read(func(p tally.Pinned) (err error) {
+	err := d.read(func(p tally.Pinned) (err error) {
 		seq = p.Ledger.Next(p.Ledger.First())
 		row, err = lastWorthDropping(p)
 		return err
@@ -86,15 +86,15 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 	}
 	var extents []extent
 	for end := binary.BigEndian.Uint64(row); seq < end; {
-		err := s.Read(func(p tally.Pinned) (err error) {
+		err := d.read(func(p tally.Pinned) (err error) {
 			extents, seq, err = gatherExtents(extents[:0], p, tracer, seq, end)
 			return errors.Join(err, ctx.Err())
 		})
 		if err == nil {
-			err = s.checkpoints.takeIfDue(whileCollecting)
+			err = d.checkpoints.takeIfDue(whileCollecting)
 		}
 		if err == nil {
-			err = s.write(func(w *writer) error {
+			err = d.write(func(w *writer) error {
 				for _, e := range extents {
 					w.db.Column(e.column).Carry(e.content, e.offset, e.owner)
 				}
@@ -106,7 +106,7 @@ func (s *Store) dropGenerations(ctx context.Context, tracer Tracer) error {
 			return err
 		}
 	}
-	return s.write(func(w *writer) error {
+	return d.write(func(w *writer) error {
 		for i, spec := range indexColumns {
 			if !spec.Whole {
 				w.db.Column(spec.Name).DropBefore(binary.BigEndian.Uint64(row[8*(1+i):]))

@@ -141,7 +141,7 @@ func TestWhatWasReadAheadOfADropIsNotUsedAfterIt(t *testing.T) {
 	<-checked.done
 	w.claims = w.claims[:n]
 	w.expire(t, s, kept, func() []*made { return nil })
-	must(t, s.Reclaim(t.Context(), new(tally.Tracer)))
+	must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
 	ingest(t, s, parent) // under another seq
 	_, err := s.Ingest(blocks, IngestOptions{Checked: checked})
 	must(t, err)

@@ -163,7 +163,11 @@ func (s *Store) assemble() error {
 	}
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.arrivals.Store(&arrivals{h.Head.Claims, h.Head.Claims, h.Head.Claims == 0 && s.log.Bytes() == 0})
-	s.droppedBefore.Store(s.log.Horizon())
+	s.dropper = &dropper{
+		writer: s.writer, checkpoints: s.checkpoints, health: s.health,
+		read: s.Read, write: s.write, awaitReaders: s.readers.awaitEarlier, resumeWrites: s.resumeWrites, isSigned: s.checker.isSigned,
+	}
+	s.dropper.before.Store(s.log.Horizon())
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
 	if h.LogSerial != s.log.Serial() {

@@ -20,41 +20,37 @@ type Tracer interface {
 	Extents(p tally.Pinned, seq uint64, keep func(column string, offset, size uint64)) error
 }
 
-// Reclaim takes back the room of dropped claims, where there is enough to be worth
+// reclaim takes back the room of dropped claims, where there is enough to be worth
 // copying the survivors. It changes no answer, and may be stopped and repeated at will.
-func (s *Store) Reclaim(ctx context.Context, tracer Tracer) error {
-	s.collecting.Lock()
-	defer s.collecting.Unlock()
-	err := s.checkpoints.finishDrop()
+func (d *dropper) reclaim(ctx context.Context, tracer Tracer) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.checkpoints.finishDrop()
 	if err == nil {
-		err = s.readers.awaitEarlier(ctx)
+		err = d.awaitReaders(ctx)
 	}
 	if err == nil {
-		err = s.health.judgeWrite(s.log.Reclaim(ctx, s.isSigned))
+		err = d.health.judgeWrite(d.writer.log.Reclaim(ctx, func(r blocklog.Record) bool { return d.isSigned(r.Block) }))
 	}
 	// The index comes second: it needs room, and may drop only what its last commit knows to be dead.
 	if err == nil {
-		err = s.resumeWrites()
+		err = d.resumeWrites()
 	}
 	if err == nil {
-		err = s.dropGenerations(ctx, tracer)
+		err = d.dropGenerations(ctx, tracer)
 	}
 	if err == nil {
-		err = s.checkpoints.take()
+		err = d.checkpoints.take()
 	}
 	if err != nil {
 		return err
 	}
-	return s.health.judgeWrite(s.sieve(ctx, tracer))
+	return d.health.judgeWrite(d.sieve(ctx, tracer))
 }
 
-func (s *Store) isSigned(r blocklog.Record) bool {
-	return s.checker.isSigned(r.Block)
-}
-
-func (s *Store) sieve(ctx context.Context, tracer Tracer) error {
+func (d *dropper) sieve(ctx context.Context, tracer Tracer) error {
 	for _, table := range append(slices.Clip(indexTables), index.TableSpec{Name: index.Carried}) {
-		err := s.Read(func(p tally.Pinned) error {
+		err := d.read(func(p tally.Pinned) error {
 			var dead func(key, value []byte) bool
 			switch table.Name {
 			case rangesTable.Name:
@@ -67,7 +63,7 @@ func (s *Store) sieve(ctx context.Context, tracer Tracer) error {
 					return nil
 				}
 			}
-			return s.db.Sieve(ctx, table.Name, dead)
+			return d.writer.db.Sieve(ctx, table.Name, dead)
 		})
 		if err != nil {
 			return err

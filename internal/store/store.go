@@ -68,14 +68,13 @@ type Store struct {
 	checker      *checker
 	ranges       *ranges
 	checkpoints  *checkpoints
+	dropper      *dropper
 
-	droppedBefore atomic.Uint64
-	collected     atomic.Pointer[collection]
-	readers       readers
-	publishes     readers
-	arrivals      atomic.Pointer[arrivals]
-	pins          knownPins  // Collect's alone
-	collecting    sync.Mutex // held for a Drop or a Reclaim
+	collected atomic.Pointer[collection]
+	readers   readers
+	publishes readers
+	arrivals  atomic.Pointer[arrivals]
+	pins      knownPins // Collect's alone
 
 	changes  beacon
 	flushed  atomic.Uint64
