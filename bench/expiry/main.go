@@ -18,6 +18,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -84,7 +86,7 @@ func measure(ctx context.Context, lab *load.Lab, policy client.Retention, opts l
 		return err
 	}
 	if policy.Claims > 0 {
-		if err := refill(ctx, lab, last); err != nil {
+		if err := refill(ctx, lab, policy, last); err != nil {
 			return err
 		}
 	}
@@ -111,14 +113,17 @@ func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (report *
 }
 
 // peaks is the most that any node had in a span of time.
-type peaks struct{ taken, held, disk, memory float64 }
+type peaks struct {
+	from                      time.Time
+	taken, held, disk, memory float64
+}
 
 // watch prints the peaks of each window, and returns those of the last.
 func watch(ctx context.Context, lab *load.Lab, window time.Duration) (last peaks) {
 	const looks = 16
 	fmt.Println("taken in    held  disk MB  memory MiB   (the most on any node, in each span)")
 	for {
-		var p peaks
+		p := peaks{from: time.Now()}
 		for i := range looks {
 			select {
 			case <-ctx.Done():
@@ -154,7 +159,7 @@ func diskOf(lab *load.Lab, n cluster.Node) (bytes float64) {
 }
 
 // refill wipes a node, lets it fill, and has it verify what it holds.
-func refill(ctx context.Context, lab *load.Lab, last peaks) error {
+func refill(ctx context.Context, lab *load.Lab, policy client.Retention, last peaks) error {
 	n := lab.Nodes[0]
 	atRest := diskOf(lab, n)
 	if err := errors.Join(lab.Processes[0].Stop(), os.RemoveAll(dataOf(lab, n)), lab.Restart(ctx, 0)); err != nil {
@@ -177,9 +182,31 @@ func refill(ctx context.Context, lab *load.Lab, last peaks) error {
 	needed := diskOf(lab, n)
 	fmt.Printf("a wiped node took the %d kept claims, in %.1f MB; the last span's peak is %.2f times that, and the disk at rest %.2f\n",
 		own.Claims, needed/1e6, last.disk/needed, atRest/needed)
+	// What the policy keeps swings with the episodes, and the run may end at any point of one.
+	older, err := mostOlderKept(lab, last.from)
+	if err != nil {
+		return err
+	}
+	kept := float64(policy.Claims + older)
+	fmt.Printf("from that span on the policy kept up to %.0f claims; the peak is %.2f times what they need\n", kept, last.disk/(needed*kept/float64(own.Claims)))
 	verified, err := node.Verify(ctx, lab.NodeDir(n), nil, func(_, _ uint64) {})
 	if err == nil && len(verified.Problems) > 0 {
 		err = fmt.Errorf("it does not verify: %v", verified.Problems)
 	}
 	return err
+}
+
+var collectedLine = regexp.MustCompile(`(?m)^time=(\S+) .*msg=collected .*older_kept=(\d+)`)
+
+// mostOlderKept returns the most claims from before its horizon that a collection on the last node has left, since a time.
+func mostOlderKept(lab *load.Lab, since time.Time) (most int, err error) {
+	text, err := os.ReadFile(filepath.Join(lab.NodeDir(lab.Nodes[len(lab.Nodes)-1]), cluster.LogFile))
+	for _, line := range collectedLine.FindAllStringSubmatch(string(text), -1) {
+		at, timeErr := time.Parse(time.RFC3339, line[1])
+		older, numberErr := strconv.Atoi(line[2])
+		if err = errors.Join(err, timeErr, numberErr); at.After(since) {
+			most = max(most, older)
+		}
+	}
+	return most, err
 }
