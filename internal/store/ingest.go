@@ -41,15 +41,19 @@ type Result struct {
 type IngestOptions struct {
 	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
 	Source uint64
-	// Vouched is a horizon under which the blocks are known to be kept. Unless it is at
-	// least Expiry's Floor, new blocks from before that are refused with ErrExpired.
+
+	// A new block is old if it is from before Expiry's Floor, the horizon that the store has collected or is
+	// collecting to. An old block is refused with ErrExpired, unless one of these three gives a reason to take it.
+
+	// Vouched is a horizon under which the blocks are known to be kept. It must be at least the floor.
 	Vouched uint64
-	// AnyAge takes such blocks all the same. The next collection judges them, after a
+	// AnyAge takes every old block. The next collection judges them, after a
 	// pause, since others may be on their way that keep these.
 	AnyAge bool
-	// SecondCopy takes those that a collection might keep: retractions, claims that join a
+	// SecondCopy takes the old blocks that a collection might keep: retractions, claims that join a
 	// finding which is held, and the parents of the other blocks that it takes.
 	SecondCopy bool
+
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.

@@ -36,9 +36,9 @@ func (q *question) about(r *Request) bool {
 	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
 }
 
-// feed asks about all that is waiting, in one message. A tree link has carried a new claim already, and a peer
+// askWaiting asks about all that is waiting, in one message. A tree link has carried a new claim already, and a peer
 // may have much of a handover from an earlier try. Otherwise, or once a peer has lacked them, the blocks go along.
-func (c *Copies) feed(p *peer) {
+func (c *Copies) askWaiting(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
 	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading {
 		return
@@ -96,7 +96,7 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 	})
 }
 
-// noteHere takes how this node holds some of r's claims. A second copy must be held as well as the first, so one that
+// noteHere takes how this node holds some of r's claims. A second copy must be held no worse than the first, so one that
 // has been purged from the pool needs none in a handover, nor does one that has expired.
 func (r *Request) noteHere(indexes []int, here []store.Status, horizon uint64) {
 	if r.needs == nil {

@@ -64,8 +64,8 @@ type Request struct {
 	handover bool
 	process  uint64
 	excluded []identity.Node
-	// part is the request that a whole handover has got to. floor is the peer's, and old is set if the claims are from before it.
-	part  *Request
+	// step is the request that a whole handover has got to. floor is the peer's, and old is set if the claims are from before it.
+	step  *Request
 	floor uint64
 	old   bool
 }
@@ -84,10 +84,10 @@ type Copies struct {
 	manyHosts bool
 	hostsOf   *roster.Roster
 
-	// lone is at least the number of acknowledged claims that have only this disk. clearing is the handover that will make
+	// lone is at least the number of acknowledged claims that have only this disk. makingUp is the handover that will make
 	// up for the first of them, and holders has the process of each peer that has confirmed anything.
 	lone     uint64
-	clearing *Request
+	makingUp *Request
 	holders  map[string]uint64
 }
 
@@ -138,8 +138,8 @@ func (c *Copies) Cancel(r *Request) {
 	if !r.over && !r.handover {
 		c.lone += uint64(len(r.open))
 	}
-	if r.over = true; r.part != nil {
-		r.part.over = true
+	if r.over = true; r.step != nil {
+		r.step.over = true
 	}
 }
 
@@ -170,8 +170,8 @@ func (c *Copies) Opened(l *links.Link) {
 
 // Advance asks about all that is due. The uplink, which may be nil, is preferred because it gets the claims anyway.
 func (c *Copies) Advance(uplink *links.Link) {
-	if lone := c.lone; lone > 0 && c.clearing == nil && !c.links.Roster().Alone() {
-		c.clearing = c.handOver(nil, true, func() { c.lone, c.clearing = c.lone-lone, nil })
+	if lone := c.lone; lone > 0 && c.makingUp == nil && !c.links.Roster().Alone() {
+		c.makingUp = c.handOver(nil, true, func() { c.lone, c.makingUp = c.lone-lone, nil })
 	}
 	c.keepLinks()
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })
@@ -181,7 +181,7 @@ func (c *Copies) Advance(uplink *links.Link) {
 		}
 	}
 	for _, p := range c.peers {
-		c.feed(p)
+		c.askWaiting(p)
 	}
 }
 

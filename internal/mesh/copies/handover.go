@@ -41,7 +41,7 @@ func (h handover) work(job func() error, next func()) {
 }
 
 func (h handover) request(r *Request, ids []claim.ID) {
-	r.handover, r.excluded, h.whole.part = true, h.whole.excluded, r
+	r.handover, r.excluded, h.whole.step = true, h.whole.excluded, r
 	h.begin(r, ids)
 }
 

@@ -74,7 +74,7 @@ var rules = []rule{
 	{"a holder is a sibling", "TheRootGetsFew", "copies/peers.go", "c.host.IsSibling(rank)", negated},
 	{"a new link is asked at once", "EveryNodeGets", "copies/copies.go", "r.dueAt = 0", skipped},
 	{"a wiped holder's copies are void", "ACopyIsVoid", "copies/copies.go", "c.lone += c.host.Head()", skipped},
-	{"claims with one copy are handed over", "TheGauge", "copies/copies.go", "lone > 0 && c.clearing", negated},
+	{"claims with one copy are handed over", "TheGauge", "copies/copies.go", "lone > 0 && c.makingUp", negated},
 	{"a handover has one holder", "AHandoverStartsAgain", "copies/confirm.go", "r.reopen()", skipped},
 	{"a copy link that does not answer is dropped", "ACopyLinkThat", "copies/peers.go", "len(p.asked) > 0 && c.links.Due", negated},
 	{"an idle copy link is dropped", "AnIdleCopyLink", "copies/peers.go", "l.Open() && l.Purpose() == wire.Copy", negated},
