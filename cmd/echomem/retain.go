@@ -82,7 +82,7 @@ func (s *session) printExpiry(e client.Expiry) {
 	table.Row("of them older", e.KeptOld)
 	table.Print(s.out)
 	if len(e.Holders) > 0 {
-		s.print("\nThese claims keep the most old ones, by resting on them:")
+		s.print("\nThese claims keep the most old ones, by resting on them or by keeping a finding of many runs alive:")
 		holders := terminal.Table{Indent: "  "}
 		holders.Row("HOLDS", "AGENT", "CLAIM", "SUBJECT")
 		for _, h := range e.Holders {

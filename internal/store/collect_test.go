@@ -138,7 +138,10 @@ func TestALateCopyOfARunDoesNotCountWhileItsFindingIsKept(t *testing.T) {
 		ingest(t, s, w.scan(0, "x", run), w.scan(1, "x", run), w.scan(1, "x", run), w.scan(1, "x", run))
 		collect(t, s, sweep)
 	}
-	held := s.Stats().Claims
+	held, last := s.Stats().Claims, w.claims[len(w.claims)-1]
+	forecast, err := s.Forecast(t.Context(), identity.Retention{Claims: 1, Step: time.Microsecond, KeepCount: 2}, w.now())
+	must(t, err)
+	w.equal("what a dry run names", []any{len(forecast.Holders), forecast.Holders[0].ID, forecast.Holders[0].Holds}, []any{1, last.id, uint64(3 * nights)})
 	counts := func(what string, late *made) {
 		ingest(t, s, late)
 		f, _, err := s.Finding(findingOf(late))

@@ -18,7 +18,7 @@ type Forecast struct {
 	Holders       []Holder
 }
 
-// Holder is a claim that keeps so many from before the horizon, by resting on them.
+// Holder is a claim that keeps so many from before the horizon.
 type Holder struct {
 	Resolved
 	Holds uint64
