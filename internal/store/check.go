@@ -18,7 +18,7 @@ import (
 type batch struct {
 	results []Result
 	pieces  []*piece
-	sound   []*candidate // those that the checks gave no outcome, in id order
+	sound   []*candidate // what the checks left open in all the pieces, in id order
 }
 
 var (

@@ -34,14 +34,14 @@ type writer struct {
 	ledger     *ledger.Writer
 	tally      *tally.Writer
 	plan       plan
-	generation uint64 // the seq at which the last one ended
+	generation uint64 // the seq at which the columns' last generation ended
 
 	runs  runs
 	floor atomic.Uint64 // see Expiry; changed under mu
 	// old counts the blocks from before the floor that readers can see, and unjudged, sooner, those that nobody vouched for.
 	old, unjudged atomic.Uint64
 	restoredAt    atomic.Pointer[time.Time]
-	// What has gathered since the last freeze: the index's memory, and the log's bytes.
+	// What has gathered since the last freeze: the index's memory, and the bytes of log that no checkpoint covers.
 	unflushed, uncovered atomic.Int64
 }
 
@@ -81,7 +81,8 @@ func (w *writer) signersChanged() {
 	}
 }
 
-// admit accepts, pools or refuses each of some verified blocks, which are in id order.
+// admit accepts, pools or refuses each of some verified blocks, which are in id order. It enters each in the plan, or
+// sets it aside as an orphan. Accept then writes the plan to the log, indexes it and shows it to readers, and hold pools the orphans.
 func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	w.plan.start(w.ledger.Claims())
 	if err := w.refuseExpired(candidates, &o); err != nil {

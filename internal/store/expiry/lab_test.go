@@ -425,7 +425,7 @@ func (l *lab) settle() {
 func (l *lab) astray() (kept, below, above int) {
 	world := newDisk(l.records)
 	for _, b := range l.blocks {
-		if !b.lost {
+		if !b.lost || l.nodes[0].holds(b) { // an old disk may have brought it back
 			world.add(b)
 		}
 	}
