@@ -59,6 +59,38 @@ func TestAPauseIsNotLag(t *testing.T) {
 	}
 }
 
+// These are long enough to look like an overload, and too short for a link to count as stalled.
+func TestABriefPauseIsNotLag(t *testing.T) {
+	t.Parallel()
+	for _, paused := range [][]int{{0}, {1}, {0, 1, 2}} {
+		w := running(t, setup{nodes: 3, rate: 200})
+		for pause := 300 * time.Millisecond; pause <= time.Second; pause += 20 * time.Millisecond {
+			w.run(6*time.Second + w.upTo(time.Second))
+			for _, rank := range paused {
+				w.all[rank].pause()
+			}
+			w.run(pause)
+			for _, rank := range paused {
+				w.all[rank].resume()
+			}
+		}
+		w.run(time.Second)
+		atMost(t, fmt.Sprint("publishes refused after pauses of ", paused), w.refused, 0)
+	}
+}
+
+func TestALinkThatWasCutIsNotLag(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 2, rate: 500})
+	w.all[1].perBlock = 100 * time.Microsecond
+	w.run(10 * time.Second)
+	w.split(w.isolate(w.all[:1]))
+	w.run(2 * time.Second)
+	w.heal()
+	w.run(3 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
+}
+
 func TestDistanceIsNotLag(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{nodes: 30, rate: 100})

@@ -16,6 +16,9 @@ const (
 	lagLasts = 2 * time.Second
 	// A link with no frame for stalled was not queueing: one of its ends was paused or cut off.
 	stalled = time.Second
+	// A node with a queue has an input at least with each mark. One that had none for a hiccup was idle or stood still,
+	// so no queue of claims grew meanwhile.
+	hiccup = innerMarks + 50*time.Millisecond
 )
 
 type linkLag struct {
@@ -25,10 +28,10 @@ type linkLag struct {
 	nodes int
 }
 
-// forgiveStall starts a link's lag afresh if the link, or this node, has stood still since a moment. A queue grows no
-// faster than time passes, so the frames which waited out the stall, and are now read at once, add little.
-func (s *Spread) forgiveStall(st *stream, since time.Duration) {
-	if now := s.links.Now(); now > since+stalled {
+// forgiveStall starts a link's lag afresh if the link has stood still. A queue grows no faster
+// than time passes, so the frames which waited out the stall, and are now read at once, add little.
+func (s *Spread) forgiveStall(st *stream) {
+	if now := s.links.Now(); now > st.frameAt+stalled {
 		st.lag = linkLag{heardAt: now, nodes: st.lag.nodes}
 	}
 }

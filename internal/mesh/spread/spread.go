@@ -65,7 +65,9 @@ func (s *Spread) Follow(elapsed time.Duration) {
 	now := s.links.Now()
 	s.log.follow(now)
 	for _, st := range s.streams {
-		s.forgiveStall(st, now-elapsed)
+		if elapsed > hiccup {
+			st.lag.heardAt = now // the lag stays as it was
+		}
 	}
 }
 
@@ -125,7 +127,7 @@ func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) 
 	if st.frameAt == 0 {
 		st.peerStart = frame.Gap
 	}
-	s.forgiveStall(st, st.frameAt)
+	s.forgiveStall(st)
 	st.frameAt, st.peerGap = s.links.Now(), frame.Gap
 	l.Need(frame.Gap)
 	if len(frame.Blocks) == 0 {
