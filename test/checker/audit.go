@@ -20,7 +20,7 @@ func (k *checker) judgeAudit() {
 		switch {
 		case c.held():
 			k.judgeHeld(c)
-		case c.clock < horizon && !c.waiting && !c.unfounded && (!c.accepted() || c.request.Kind != httpapi.Retract && !c.finding.pinned):
+		case c.clock < horizon && !c.waiting && !c.unfounded && (len(c.acks) == 0 || c.request.Kind != httpapi.Retract && !c.finding.pinned):
 			if len(c.acks) > 0 {
 				k.report.Expired++
 			}

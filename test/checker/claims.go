@@ -68,6 +68,8 @@ func (k *checker) judgeRead(v view) {
 	case v.mayHaveExpired(c):
 	case v.Code == http.StatusGone && c.expires > v.End:
 		k.fail(Keeps, v.Event, "410 for %s, which no horizon can have passed", c.id)
+	case c.expires <= v.End && c.lasts <= v.Start:
+		k.fail(Keeps, v.Event, "%d for %s, which the policy keeps for good", v.Code, c.id)
 	case v.ownAck(c):
 		k.fail(Survives, v.Event, "%d for %s, which it acknowledged", v.Code, c.id)
 	case c.everywhere <= v.Start:

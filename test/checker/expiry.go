@@ -74,7 +74,7 @@ func (m *model) clocksRunAhead() bool {
 
 // mayHaveExpired reports whether the node can have collected c.
 func (v view) mayHaveExpired(c *claim) bool {
-	return c.expires != never && c.expires <= v.End && c.request.Kind != httpapi.Retract
+	return c.expires != never && c.expires <= v.End && c.request.Kind != httpapi.Retract && c.lasts > v.Start
 }
 
 // mayBeBeforeHorizon reports whether the node's horizon can have passed a clock.
@@ -99,6 +99,14 @@ func (m *model) learnWholes() {
 			}
 		}
 		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= keepCount
+	}
+	for _, c := range slices.Backward(m.claims) {
+		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract) {
+			c.lasts = min(c.lasts, c.everywhere)
+		}
+		for _, parent := range c.parents {
+			parent.lasts = min(parent.lasts, c.lasts)
+		}
 	}
 }
 
@@ -141,11 +149,3 @@ func (k *checker) judgeHorizons() history.Time {
 	}
 	return horizon
 }
-
-// sentAgain reports whether its agent had repeated c by a time, to a node that took it though others can have collected it.
-func (c *claim) sentAgain(by history.Time) bool {
-	return slices.ContainsFunc(c.acks, func(a ack) bool { return c.sent < a.start && a.start <= by && c.expires <= a.end })
-}
-
-// mayComeBack reports whether a node that has collected c can have a reason to fetch it again.
-func (c *claim) mayComeBack() bool { return c.cited || len(c.finding.claims) > 1 }

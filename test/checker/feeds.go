@@ -15,6 +15,7 @@ type stream struct {
 	drained  bool
 	position []int32        // by claim index, from 1; 0 if absent
 	seen     []history.Time // by claim index: the earliest event so far
+	repeats  []repeat
 }
 
 func (k *checker) judgeFeed(e *history.Event) {
@@ -34,36 +35,24 @@ func (k *checker) judgeFeed(e *history.Event) {
 		case c.unfounded:
 			k.fail(AncestorsFirst, e, "announced %s, which has an ancestor that never existed", c.id)
 			continue
+		}
+		// The count is from some moment after the claim was sent.
+		moment.Start, moment.End = c.sent, item.Seen
+		k.judgeCount(moment, c, item.Count)
+		switch {
 		case s.position[c.index] != 0:
 			// Stretches are judged in any order, so the repeat is whichever event is later.
-			k.judgeRepeat(e, c, max(s.seen[c.index], item.Seen))
+			s.repeats = append(s.repeats, repeat{c, max(s.seen[c.index], item.Seen)})
 			s.seen[c.index] = min(s.seen[c.index], item.Seen)
 			s.position[c.index] = min(s.position[c.index], int32(e.Feed.First+i+1))
 			continue
 		case c.sent <= s.opened && c.expires <= item.Seen && (c.mayComeBack() || k.keptAgain(c, item.Seen)):
 			continue // its first event can have come before the stream opened
 		}
-		// The count is from some moment after the claim was sent.
-		moment.Start, moment.End = c.sent, item.Seen
-		k.judgeCount(moment, c, item.Count)
 		s.position[c.index], s.seen[c.index] = int32(e.Feed.First+i+1), item.Seen
 		arrivals = append(arrivals, arrival{c, item.Seen})
 	}
 	k.timeArrivals(e.Node, arrivals)
-}
-
-// judgeRepeat allows a second event only for a claim that has expired, and that something brought back.
-func (k *checker) judgeRepeat(e *history.Event, c *claim, seen history.Time) {
-	switch {
-	case c.expires > seen:
-		k.fail(Interface, e, "announced %s twice", c.id)
-	case !c.mayComeBack() && !c.sentAgain(seen) && !k.keptAgain(c, seen):
-		k.fail(Keeps, e, "announced %s again, at %v, though nothing needs it", c.id, seen)
-	default:
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.report.Calls["fetched again"]++
-	}
 }
 
 func (k *checker) streamOf(e *history.Event) *stream {
@@ -88,6 +77,9 @@ func (k *checker) judgeStreams() {
 }
 
 func (k *checker) judgeStream(s *stream) {
+	for _, r := range s.repeats {
+		k.judgeRepeat(s, r)
+	}
 	for _, c := range k.claims {
 		at := s.position[c.index]
 		if at == 0 {

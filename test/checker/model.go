@@ -37,6 +37,7 @@ type claim struct {
 	unknown bool // some attempt has an outcome that promises nothing either way
 
 	parents    []*claim
+	children   []*claim
 	unfounded  bool         // some ancestor was never sent, so it can never be accepted
 	finding    *finding     // nil if unfounded
 	origins    int          // distinct origins beneath it, revoked ones included
@@ -50,7 +51,7 @@ type claim struct {
 
 	expires history.Time // from when some node's horizon can have passed it
 	whole   bool         // see learnWholes
-	cited   bool
+	lasts   history.Time // from when every node holds it for good: it or a descendant is pinned, or a retraction
 
 	listedBy      []string // nodes whose whole list at the audit has it
 	waiting       bool     // some node's pool has it at the audit
@@ -203,7 +204,7 @@ func (m *model) sighted(agent, at, id string) *claim {
 	s := signature{agent, parseTime(at)}
 	c := m.bySignature[s]
 	if c == nil {
-		c = &claim{signature: s, sent: never, everywhere: never}
+		c = &claim{signature: s, sent: never, everywhere: never, lasts: never}
 		m.bySignature[s] = c
 	}
 	c.id = cmp.Or(c.id, id)
@@ -231,7 +232,7 @@ func (m *model) link(clockError time.Duration) {
 			c.clock = max(c.clock, clockOf(id)+1)
 			parent := m.byID[id]
 			if parent != nil {
-				c.parents, parent.cited = append(c.parents, parent), true
+				c.parents, parent.children = append(c.parents, parent), append(parent.children, c)
 			}
 			c.unfounded = c.unfounded || parent == nil || parent.unfounded
 		}
