@@ -110,10 +110,9 @@ func (m *model) learnWholes() {
 	}
 }
 
-// mustReflect reports whether the count of c's finding has to be at least as if the node held c. A claim
-// with a run is left out once it can have gone: it may have been dropped as a copy, and be none now.
+// mustReflect reports whether the count of c's finding has to be at least as if the node held c.
 func (v view) mustReflect(c *claim) bool {
-	return v.mustHold(c) || c.run == "" && c.finding.pinned && !v.Final && (c.whole && c.everywhere <= v.Start || v.covers(c))
+	return v.mustHold(c) || c.finding.pinned && !v.Final && (c.whole && c.everywhere <= v.Start || v.covers(c))
 }
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
@@ -123,17 +122,9 @@ func (k *checker) judgeKept(f *finding) {
 	}
 	final := view{model: k.model, Event: &history.Event{Start: never, End: never, Final: true}}
 	count := final.countOf(f).most
-	countWith := func(gone func(*claim) bool) int {
-		final.alsoHeld = gone
-		return final.countOf(f).most
-	}
-	least := countWith(func(c *claim) bool { return c.whole && c.run == "" })
-	if count < least {
-		k.fail(Keeps, nil, "finding %v ends with count %d, and had %d before its claims expired", f.statement, count, least)
-	}
-	// An original that went leaves its copies standing.
-	if most := countWith(func(c *claim) bool { return c.whole }); count > most {
-		k.fail(Keeps, nil, "finding %v ends with count %d, and would have %d with its expired claims", f.statement, count, most)
+	final.alsoHeld = func(c *claim) bool { return c.whole }
+	if want := final.countOf(f).most; count != want {
+		k.fail(Keeps, nil, "finding %v ends with count %d, and would have %d with its expired claims", f.statement, count, want)
 	}
 }
 
