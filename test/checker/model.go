@@ -305,9 +305,6 @@ func (m *model) hostsLost(since history.Time) int {
 	return len(distinct(hosts))
 }
 
-// accepted reports whether c was acknowledged as more than pending.
-func (c *claim) accepted() bool { return c.answered(httpapi.Stored) || c.answered(httpapi.Local) }
-
 func (c *claim) answered(status string) bool {
 	return slices.ContainsFunc(c.acks, func(a ack) bool { return a.status == status })
 }
