@@ -77,6 +77,8 @@ func (k *checker) judgeHeld(c *claim) {
 }
 
 func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
+	// Other nodes' copies of a pending claim go with the horizon, as the claim would if it had been accepted.
+	copiesStay := c.clock >= horizon || c.request.Kind == httpapi.Retract
 	switch {
 	case c.answered(httpapi.Stored):
 		k.fail(Survives, nil, "%s got a 201 from %s at %v and is lost", c.id, c.node, c.acks[0].end)
@@ -90,11 +92,13 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v, and only a peer still has it", c.id, c.node, c.acks[0].end)
 	case c.waiting:
 		k.report.StillPending++
-	case k.owes(c, never, never, httpapi.Pending):
+	case k.owes(c, never, never, httpapi.Pending) && (k.audited(c.node) || copiesStay):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is neither held nor pending", c.id, c.node, c.acks[0].end)
-	// The second copy of a pending claim goes with the horizon, as the claim would if it had been accepted.
-	case (c.clock >= horizon || c.request.Kind == httpapi.Retract) &&
-		slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
+	case copiesStay && slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool {
+		return k.owes(c, e.Start, e.End, httpapi.Pending) && k.hostsLost(e.Start) < 3
+	}):
+		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)
+	case copiesStay && slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
 		k.fail(OrphansWait, nil, "%s got a 202 pending with two copies from %s at %v, and is lost with one disk", c.id, c.node, c.acks[0].end)
 	case len(c.acks) > 0:
 		k.report.LostWithDisk++
