@@ -109,6 +109,24 @@ func (h events) expireMerge(keep int, horizon history.Time) {
 	}
 }
 
+// announceAgain lets every claim expire, and repeats the feed's event for one of them after a node has had them all.
+func (h events) announceAgain(n int) {
+	h.witness(6)
+	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 1, Step: time.Microsecond, KeepCount: 3}}
+	feed := h["feed"].Feed
+	feed.Items = append(feed.Items, feed.Items[n-1])
+	feed.Items[4].Seen = 2 * late
+}
+
+// readGone has a read of Ann's relay get 410 under a policy, after all nodes held both witnesses.
+func (h events) readGone(keepCount int) {
+	h.witness(6)
+	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 1, Step: time.Microsecond, KeepCount: keepCount}}
+	h["bob"].Code, h["bob"].Claims = 201, []httpapi.Claim{h["n0"].Claims[1]}
+	h["bob"].Claims[0].Status = "stored"
+	h["read"].Start, h["read"].End, h["read"].Code, h["read"].Claims = 2*late, 2*late, 410, nil
+}
+
 // late is well after every call of the sound history.
 const late = history.Time(50_000)
 
@@ -221,16 +239,20 @@ func TestDoctoredHistories(t *testing.T) {
 		"a fall with no cause": {checker.Falls, func(h events) {
 			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
 		}},
-		"a claim that the policy lets go": {kept, func(h events) { h.expireMerge(1, 5) }},
-		"a claim lost after the horizon":  {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
-		"a horizon that keeps too few":    {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
-		"a 410 with no policy":            {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
-		"a reply with no headers":         {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
-		"retracted with no cause":         {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
-		"too few roots standing":          {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
-		"too few nodes":                   {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
-		"a gap in the feed":               {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
-		"a server error":                  {checker.Interface, func(h events) { h["roots"].Code = 500 }},
+		"a claim that the policy lets go":             {kept, func(h events) { h.expireMerge(1, 5) }},
+		"a claim lost after the horizon":              {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
+		"a horizon that keeps too few":                {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
+		"a 410 for an expired claim":                  {kept, func(h events) { h.readGone(3) }},
+		"a 410 for a pinned claim":                    {checker.Keeps, func(h events) { h.readGone(2) }},
+		"a parent that comes again with no new child": {checker.Keeps, func(h events) { h.announceAgain(3) }},
+		"a parent that comes again for a late child":  {kept, func(h events) { h.announceAgain(3); h["feed"].Feed.Items[3].Seen = 2 * late }},
+		"a 410 with no policy":                        {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
+		"a reply with no headers":                     {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
+		"retracted with no cause":                     {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
+		"too few roots standing":                      {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
+		"too few nodes":                               {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
+		"a gap in the feed":                           {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
+		"a server error":                              {checker.Interface, func(h events) { h["roots"].Code = 500 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := sound()

@@ -6,9 +6,9 @@ import (
 	"tallowreach.example/echomem/test/history"
 )
 
-// A node that has collected a claim has one kind of reason to take it again: something that can make the
-// policy keep it has reached the node since. That is a claim above it, a claim of its finding, or the
-// same for either of those; the claim itself, from its agent; or a record of the authority's.
+// The claims that can need a claim are those above it, those of its finding, and the same for each of them. A node
+// that has collected it may take it again if one of those has reached the node since, or a record of the authority's
+// bears on one. It may also take it from a peer that keeps it for lack of one which would release it.
 
 // repeat is a claim's event on a feed that had already announced it.
 type repeat struct {
@@ -35,7 +35,7 @@ func (k *checker) broughtBack(s *stream, r repeat) bool {
 	visited, findings := map[*claim]bool{r.claim: true}, map[*finding]bool{}
 	for queue := []*claim{r.claim}; len(queue) > 0; queue = queue[1:] {
 		c := queue[0]
-		if c.sentAgain(r.seen) || c != r.claim && (s.cameSince(c, r) || k.withdrawnByRecord(c, r.seen)) {
+		if c.sentAgain(r.seen) || c != r.claim && (s.cameSince(c, r) || c.everywhere >= r.expires && c.mayRelease() || k.withdrawnByRecord(c, r.seen)) {
 			return true
 		}
 		next := c.children
@@ -57,6 +57,13 @@ func (s *stream) cameSince(c *claim, r repeat) bool {
 		return at > s.position[r.index] && s.seen[c.index] >= r.expires
 	}
 	return c.everywhere >= r.expires
+}
+
+// mayRelease reports whether a node can keep less for having c: it withdraws claims, or takes the place of one of its origin's.
+func (c *claim) mayRelease() bool {
+	return c.withdraws() || !c.unfounded && c.states() && slices.ContainsFunc(c.finding.claims, func(other *claim) bool {
+		return other != c && other.agent == c.agent && other.states()
+	})
 }
 
 func (m *model) withdrawnByRecord(c *claim, by history.Time) bool {
