@@ -45,7 +45,7 @@ neighbour that collected later, to the same digest, saw no reason to pull. We in
 | Let the search look back to the puller's watermark for the peer | On paper. Cheap, but a puller that restarted in the split has none, and a search of everything at each restart offers every pinned claim. |
 | **Every door names a reason, judged at one moment** (4a8ab48) | Kept. |
 
-So a second copy is taken only if it is a retraction, joins a finding that is held, or is cited by another block that is taken. Otherwise the peer says
+So a second copy is taken only if it is a retraction, or joins a finding that is held. Otherwise the peer says
 that it has expired, and the publisher's handover later names it if it lasts. After a time apart a pull compares the range before the peer's horizon, and asks the
 peer about each id that it lacks. A collection waits, between marking and dropping, for the pulls that have fetched from before its horizon. A node tells how
 many old claims it has taken since it collected.
@@ -62,6 +62,15 @@ The checker had excused the return of any claim that was ever cited, or shared a
 | --- | --- |
 | A withdrawn observation was offered, since it had once added a witness. Its retraction keeps the finding for good, so the offer was always taken. | Only what the collection's own rule calls a decider is offered. |
 | A witness was said to last because its finding had gone on past the floor. By the time of the answer, the floor had passed the rest of that finding too. | An offer says until which floor it lasts, and the puller judges by its present one. |
+
+A second reader, with three tests on real stores, and further runs then found these.
+
+| Fault | Fix |
+| --- | --- |
+| To stop a rare return we had let a handover name only what lasts for good, and left deciders to the pull (aed4ea8). But a level link makes no pull. With `--keep-count` 0 or 3, a `drain` exited 0 with a witness on that disk alone. | It names deciders again, as plain second copies, which the peer takes if it holds their finding. |
+| "Has gone on" was judged by the claim that was accepted last, not the newest. | The finding's latest time. |
+| A second copy brought the ancestors that it cited, but not the other witnesses of their findings. So a count came back as 1 for 2. | Ancestors come only by a pull's trace, which brings deciders. That made the store's rule shorter too. |
+| After a restart, a node whose only neighbour was an hour slow worked out no horizon, lowered its floor, and took 71 expired claims back. | The floor falls only if the node's own clock says so too. |
 
 ## Wrong guesses
 

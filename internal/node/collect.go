@@ -127,10 +127,17 @@ func (c *collector) look(ctx context.Context, policy identity.Retention) (err er
 		c.policy, c.least, c.heldBack = policy, 0, false
 	}
 	var horizon uint64
-	if now := expiry.Now(uint64(max(0, time.Now().UnixMicro())), heard.Clocks); c.hasLeisure(policy) || full {
+	clock := uint64(max(0, time.Now().UnixMicro()))
+	if now := expiry.Now(clock, heard.Clocks); c.hasLeisure(policy) || full {
 		horizon, err = c.store.HorizonOf(policy, now, c.least)
 	} else {
 		horizon, err = c.store.NextHorizon(policy, now, c.least, heard.Collections)
+	}
+	if before := c.store.Expiry().Horizon; horizon < before && err == nil && !full {
+		// The floor may fall for a looser policy, but not because the few clocks heard since a start are slow.
+		if own, err := c.store.HorizonOf(policy, clock, c.least); own >= before || err != nil {
+			return err
+		}
 	}
 	switch {
 	case err != nil:

@@ -147,43 +147,24 @@ func (q *highestFirst) take() claim.ID {
 	return id
 }
 
-// refuseExpired refuses those of some blocks, which are in id order, that are from before the floor, are not held, and
-// that the options give no reason to take.
-func (w *writer) refuseExpired(candidates []*candidate, o *IngestOptions) error {
-	floor := w.floor.Load()
-	if len(candidates) == 0 || max(candidates[0].ID.Clock(), o.Vouched) >= floor {
-		return nil
+// refuseExpired refuses a block from before the floor that is not held, unless the options give a reason to take it.
+func (w *writer) refuseExpired(c *candidate, o *IngestOptions) (refused bool, err error) {
+	if max(c.ID.Clock(), o.Vouched) >= w.floor.Load() {
+		return false, nil
 	}
-	cited := map[claim.ID]bool{}
-	for _, c := range slices.Backward(candidates) {
-		if c.ID.Clock() < floor {
-			if err := w.judgeOld(c, o, cited[c.ID]); err != nil {
-				return err
-			}
-		}
-		for i := 0; i < len(c.Claim.Parents) && o.SecondCopy && c.result.Status != Refused; i++ {
-			cited[c.Claim.Parents[i]] = true
-		}
+	if _, held, err := w.find(&c.ID, &c.hints[0]); held || err != nil {
+		return false, err
 	}
-	return nil
-}
-
-func (w *writer) judgeOld(c *candidate, o *IngestOptions, cited bool) error {
-	_, held, err := w.find(&c.ID, &c.hints[0])
-	if held || err != nil {
-		return err
-	}
-	mayBeKept := cited || c.Claim.Kind == claim.Retract
-	if o.SecondCopy && !mayBeKept {
-		mayBeKept, err = w.tally.Joins(&c.Entry)
-	}
-	switch {
-	case o.AnyAge:
+	taken := o.AnyAge || o.SecondCopy && c.Claim.Kind == claim.Retract
+	if o.AnyAge {
 		w.restoredAt.Store(new(time.Now()))
-	case !o.SecondCopy || !mayBeKept:
-		c.refuse(ErrExpired)
-		return err
+	} else if o.SecondCopy && !taken {
+		taken, err = w.tally.Joins(&c.Entry)
 	}
-	w.unjudged.Add(1)
-	return err
+	if taken {
+		w.unjudged.Add(1)
+	} else {
+		c.refuse(ErrExpired)
+	}
+	return !taken, err
 }

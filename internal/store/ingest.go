@@ -50,8 +50,7 @@ type IngestOptions struct {
 	// AnyAge takes every old block. The next collection judges them, after a
 	// pause, since others may be on their way that keep these.
 	AnyAge bool
-	// SecondCopy takes the old blocks that a collection might keep: retractions, claims that join a
-	// finding which is held, and the parents of the other blocks that it takes.
+	// SecondCopy takes the old blocks that a collection might keep: retractions, and claims that join a finding which is held.
 	SecondCopy bool
 
 	// RefuseMissing refuses a block that would have to wait.

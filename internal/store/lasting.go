@@ -199,11 +199,17 @@ func (o *offering) lastsUntil(r *tally.Row) (until uint64, err error) {
 		return 0, err
 	}
 	h, err := o.Head(r.Finding)
-	var last tally.Row
-	if err == nil && !o.Ledger.WasDropped(h.Last) {
-		last, err = o.Row(h.Last)
+	if err != nil {
+		return 0, err
+	} else if !o.Ledger.WasDropped(h.LastStep) {
+		last, err := o.Step(h.LastStep)
+		return max(1, last.Last.At), err
 	}
-	return max(1, r.At, last.At), err
+	steps, err := o.Steps(r.Finding)
+	for i := range steps {
+		until = max(until, steps[i].At)
+	}
+	return max(1, until), err
 }
 
 // isDecider asks only whether a claim added a witness, if its finding is too large to go through.

@@ -12,16 +12,15 @@ import (
 func TestAnOldSecondCopyIsTakenOnlyIfItMightBeKept(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s := w.open(disktest.New())
-	first, alone, mistake, grandparent := w.observe(1, "goes on"), w.observe(1, "alone"), w.observe(1, "mistake"), w.observe(1, "cited")
-	parent, retraction, orphan := w.relay(1, grandparent), w.retract(1, mistake), w.relay(1, w.observe(1, "absent"))
+	first, alone, mistake := w.observe(1, "goes on"), w.observe(1, "alone"), w.observe(1, "mistake")
+	retraction, orphan := w.retract(1, mistake), w.relay(1, w.observe(1, "absent"))
 	echo, sweep := w.relay(2, first), sweepTo(w.now(), 2)
 	ingest(t, s, alone, w.observe(2, "goes on"))
 	w.equal("the collection", collect(t, s, sweep), Outcome{Dropped: 1})
-	child := w.relay(2, parent)
-	results, err := s.Ingest(blocksOf(alone, orphan, echo, first, mistake, retraction, grandparent, parent, child), IngestOptions{SecondCopy: true})
+	results, err := s.Ingest(blocksOf(alone, orphan, echo, first, retraction), IngestOptions{SecondCopy: true})
 	must(t, err)
 	w.equal("the refusals", []error{results[0].Err, results[1].Err, results[2].Err}, []error{ErrExpired, ErrExpired, ErrExpired})
-	w.holds(s, "what might be kept", true, first, mistake, retraction, grandparent, parent, child)
+	w.equal("what might be kept", []Status{results[3].Status, results[4].Status}, []Status{Accepted, Pending})
 	w.equal("what the store vouches for", s.Expiry().Collected.Horizon, uint64(0))
 }
 
@@ -50,7 +49,7 @@ func TestWhatLastsIsToldAmongClaimsOfAnyAge(t *testing.T) {
 	}
 	offers, err := s.NextLasting(&Lasting{Before: w.now(), KeepCount: 2, Among: []claim.ID{pinned[1].id, cited.id, echo.id, absent.id}})
 	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{
-		{ID: pinned[1].id, Finding: pinned[1].Finding(), Until: expiry.ForGood}, {ID: cited.id, Finding: cited.Finding(), Until: echo.id.Clock()},
+		{ID: pinned[1].id, Finding: pinned[1].Finding(), Until: expiry.ForGood}, {ID: cited.id, Finding: cited.Finding(), Until: cited.id.Clock()},
 	}, nil})
 }
 

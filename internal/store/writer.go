@@ -85,15 +85,14 @@ func (w *writer) signersChanged() {
 // sets it aside as an orphan. Accept then writes the plan to the log, indexes it and shows it to readers, and hold pools the orphans.
 func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
 	w.plan.start(w.ledger.Claims())
-	if err := w.refuseExpired(candidates, &o); err != nil {
-		return err
-	}
 	var orphans []*candidate
 	for i, c := range candidates {
 		if i+prefetchDistance < len(candidates) {
 			w.prefetch(candidates[i+prefetchDistance])
 		}
-		if c.result.Status == Refused {
+		if refused, err := w.refuseExpired(c, &o); err != nil {
+			return err
+		} else if refused {
 			continue
 		}
 		c.source, c.copy = o.Source, o.Source != 0 || o.AnyAge || o.SecondCopy

@@ -148,6 +148,7 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 				answer.Missing = append(answer.Missing, results[i].Missing...)
 			}
 		}
+		c.wantOld(l, answer.Missing)
 		for i, id := range msg.IDs {
 			if answer.Held[i] == wire.Absent && expired[id] {
 				answer.Held[i] = wire.Expired
@@ -156,6 +157,14 @@ func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
 		c.links.Send(l, answer, nil)
 	})
 	return true
+}
+
+// wantOld has a pull fetch those of some parents that may have expired here, for it brings what decides their counts too.
+func (c *Copies) wantOld(l *links.Link, parents []claim.ID) {
+	floor := c.store.Expiry().Floor
+	if old := slices.DeleteFunc(slices.Clone(parents), func(id claim.ID) bool { return id.Clock() >= floor }); len(old) > 0 {
+		c.host.Want(l.Peer(), old)
+	}
 }
 
 // Answered takes a Confirmed, and reports whether it fits a question.
@@ -211,7 +220,7 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 		c.lone += uint64(len(expired))
 	}
 	progress = len(r.open) < before
-	if !r.handover || r.old { // other ancestors come with the log
+	if !r.handover { // its ancestors come with the log, or by a pull
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
 		r.parents = msg.Missing
 	}

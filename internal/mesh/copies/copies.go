@@ -35,6 +35,8 @@ type Host interface {
 	// Members and IsSibling are those of package tree.
 	Members() roster.Set
 	IsSibling(rank int) bool
+	// Want is that of package repair.
+	Want(peer *identity.Node, ids []claim.ID)
 }
 
 // Request is one request for second copies.
@@ -64,7 +66,7 @@ type Request struct {
 	handover bool
 	process  uint64
 	excluded []identity.Node
-	// step is the request that a whole handover has got to. floor is the peer's, and old is set if the claims are from before it.
+	// step is the request that a whole handover has got to. floor is the peer's, and old is set if it must take claims from before that.
 	step  *Request
 	floor uint64
 	old   bool

@@ -11,7 +11,7 @@ import (
 )
 
 // A handover is a series of requests, which one process must answer. The first is for the log and the pool. A peer
-// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps for good.
+// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps.
 type handover struct {
 	*Copies
 	whole *Request
@@ -64,28 +64,38 @@ func (h handover) nameOld(first *Request, rest store.Lasting) {
 		h.complete(h.whole)
 		return
 	}
-	var ids []claim.ID
+	var forGood, deciders []claim.ID
 	h.work(func() error {
 		offers, err := h.store.NextLasting(&rest)
 		for _, o := range offers {
-			if o.Until == expiry.ForGood { // the peer's pull has chosen among the others
-				ids = append(ids, o.ID)
+			if o.Until == expiry.ForGood {
+				forGood = append(forGood, o.ID)
+			} else if o.Until >= rest.Before {
+				deciders = append(deciders, o.ID)
 			}
 		}
 		return err
 	}, func() {
-		if len(ids) == 0 {
-			h.nameOld(first, rest)
-			return
-		}
-		r := &Request{old: true, process: first.process}
-		r.done = func() {
-			if r.process == first.process {
-				h.nameOld(first, rest)
-			} else {
-				h.start()
-			}
-		}
-		h.request(r, ids)
+		// The peer takes a decider if it holds the finding, which it does unless that too has expired since.
+		h.name(first, forGood, true, func() {
+			h.name(first, deciders, false, func() { h.nameOld(first, rest) })
+		})
 	})
+}
+
+// name asks about some claims, if there are any, and then goes on. It starts again if another process answers.
+func (h handover) name(first *Request, ids []claim.ID, old bool, next func()) {
+	if len(ids) == 0 {
+		next()
+		return
+	}
+	r := &Request{old: old, process: first.process}
+	r.done = func() {
+		if r.process == first.process {
+			next()
+		} else {
+			h.start()
+		}
+	}
+	h.request(r, ids)
 }

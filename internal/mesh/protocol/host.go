@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -21,6 +22,8 @@ func (h host) Members() roster.Set { return h.tree.Members() }
 func (h host) IsSibling(rank int) bool { return h.tree.IsSibling(rank) }
 
 func (h host) Flush(l *links.Link, position uint64) bool { return h.spread.Flush(l, position) }
+
+func (h host) Want(peer *identity.Node, ids []claim.ID) { h.repair.Want(peer, ids) }
 
 func (h host) Watermark(peer *identity.Node) time.Duration {
 	return h.coverage.At(h.links.Roster().RankOf(*peer))

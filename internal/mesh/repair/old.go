@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
@@ -77,9 +78,22 @@ func (r *Repair) noteOrphans(p *pull, results []store.Result) {
 	}
 }
 
+// Want asks for a pull that also fetches some claims from before the floor. It may lapse as Pull does.
+func (r *Repair) Want(peer *identity.Node, ids []claim.ID) {
+	r.Pull(peer, Mend)
+	for _, s := range r.sessions {
+		if s.link.Peer().Name == peer.Name && (s.pull != nil || s.due != 0) && len(s.wanted) < maxTraced {
+			s.wanted = sortedSet(append(s.wanted, ids...))
+		}
+	}
+}
+
 // takeOld does the next step for the old claims, and reports whether the rest of the pull must wait.
 func (r *Repair) takeOld(s *session) bool {
 	p, o := s.pull, &s.pull.old
+	if p.mark.Mark != nil {
+		o.wanted, s.wanted = append(o.wanted, s.wanted...), nil
+	}
 	switch {
 	case r.askWhatLasts(s):
 	case o.sifting:

@@ -85,6 +85,8 @@ type session struct {
 	// due is the kind of pull to make next, if any.
 	due  Kind
 	pull *pull
+	// wanted is claims from before the floor for that pull, or the one under way, to fetch.
+	wanted []claim.ID
 	supply
 }
 

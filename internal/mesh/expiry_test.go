@@ -1,0 +1,114 @@
+package mesh
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+func newLabThatExpires(t *testing.T, nodes int, keepCount uint32) (*lab, identity.Retention) {
+	l, policy := newLab(t, nodes), identity.Retention{Claims: 1, Step: time.Second, KeepCount: keepCount}
+	l.Retain(policy)
+	l.start(l.nodes...)
+	return l, policy
+}
+
+// witness has the node accept an agent's observation of the one finding, dated a while ago.
+func (n *node) witness(by *node, ago time.Duration) claim.ID {
+	c := n.lab.observation(by.agent, 1)
+	c.Subject, c.Verdict, c.At = "x", "crashes", c.At-uint64(ago.Microseconds())
+	block, id := n.lab.seal(c, by.agent)
+	_, err := n.store.Ingest([]claim.Block{block}, store.IngestOptions{})
+	n.lab.must(err)
+	return id
+}
+
+func (n *node) collect(policy identity.Retention, horizon time.Time) {
+	_, err := n.store.Collect(n.lab.t.Context(), store.Sweep{
+		Policy: policy, Horizon: uint64(horizon.UnixMicro()), Unspread: math.MaxUint64, Holds: func() bool { return true },
+	})
+	n.lab.must(err)
+}
+
+func (n *node) mustHold(what string, id claim.ID) {
+	n.lab.t.Helper()
+	if held, err := n.store.Has(id); !held {
+		n.lab.t.Errorf("%s lacks %s (error: %v)", n.key.Name(), what, err)
+	}
+}
+
+// Two nodes drop a lone witness. Its finding then goes on, before the third has collected.
+func TestADrainHandsOverWhatDecidesTheCountOfAFindingThatWentOn(t *testing.T) {
+	for _, keepCount := range []uint32{0, 2, 3} {
+		t.Run(fmt.Sprint(keepCount), func(t *testing.T) {
+			t.Parallel()
+			l, policy := newLabThatExpires(t, 3, keepCount)
+			last, now := l.nodes[2], time.Now()
+			first := last.witness(l.nodes[0], time.Hour)
+			l.agree(1, l.nodes...)
+			last.collect(policy, now.Add(-3*time.Hour))
+			last.collect(policy, now.Add(-2*time.Hour))
+			for _, n := range l.nodes[:2] {
+				n.collect(policy, now.Add(-time.Minute))
+			}
+			last.witness(last, 0)
+			_, err := last.mesh.Drain(t.Context())
+			l.must(err)
+			for _, n := range l.nodes[:2] {
+				n.mustHold("the first witness", first)
+			}
+		})
+	}
+}
+
+// The finding's newest claim is not the one that the peer accepted last.
+func TestAPullTakesTheOldWitnessesOfAFindingThatWentOnInAnyOrder(t *testing.T) {
+	for name, ages := range map[string][]time.Duration{"oldest first": {time.Hour, 0}, "oldest last": {0, time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, policy := newLabThatExpires(t, 2, 3)
+			away, peer := l.nodes[0], l.nodes[1]
+			peer.collect(policy, time.Now().Add(-2*time.Hour))
+			away.collect(policy, time.Now().Add(-time.Minute))
+			away.stop()
+			ids := []claim.ID{peer.witness(away, ages[0]), peer.witness(peer, ages[1])}
+			away.restart(false)
+			away.store.SetFloor(away.store.Expiry().Horizon)
+			l.eventually("covered", func() bool { return away.mesh.Status().Connected == 2 })
+			for i, id := range ids {
+				away.mustHold(fmt.Sprint("the witness of ", ages[i], " ago"), id)
+			}
+		})
+	}
+}
+
+// Two nodes drop both witnesses of a finding. One is then cited, before the third node has collected.
+func TestADrainHandsOverWhatDecidesTheCountOfACitedFinding(t *testing.T) {
+	t.Parallel()
+	l, policy := newLabThatExpires(t, 3, 3)
+	last, now := l.nodes[2], time.Now()
+	cited, other := last.witness(l.nodes[0], time.Hour), last.witness(l.nodes[1], time.Hour)
+	l.agree(2, l.nodes...)
+	last.collect(policy, now.Add(-3*time.Hour))
+	last.collect(policy, now.Add(-2*time.Hour))
+	for _, n := range l.nodes[:2] {
+		n.collect(policy, now.Add(-time.Minute))
+	}
+	c := l.observation(last.agent, 1)
+	c.Kind, c.Parents = claim.Derive, []claim.ID{cited}
+	block, id := l.seal(c, last.agent)
+	_, err := last.store.Ingest([]claim.Block{block}, store.IngestOptions{})
+	l.must(err)
+	last.confirm(30*time.Second, []claim.ID{id})
+	_, err = last.mesh.Drain(t.Context())
+	l.must(err)
+	for _, n := range l.nodes[:2] {
+		n.mustHold("the cited witness", cited)
+		n.mustHold("the other", other)
+	}
+}
