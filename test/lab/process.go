@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"testing"
 	"time"
 
 	"tallowreach.example/echomem/test/history"
@@ -100,6 +101,20 @@ func (l *Lab) signal(what string, signal syscall.Signal, nodes []int) {
 
 func (l *Lab) note(what string, nodes []int) {
 	l.record(history.Event{Op: history.Fault, Note: fmt.Sprint(what, " ", nodes)}, history.Now())
+}
+
+// Favour gives the test, and the nodes that it starts from now on, the processor ahead of other tests. It needs Isolate.
+func Favour(t testing.TB) {
+	const niceness = -10
+	mustBeIsolated(t)
+	// Each thread has a niceness of its own, and only a group's can be set at once.
+	err := syscall.Setpgid(0, 0)
+	if err == nil {
+		err = syscall.Setpriority(syscall.PRIO_PGRP, 0, niceness)
+	}
+	if err != nil {
+		t.Logf("this test shares the processor evenly with others: %v", err)
+	}
 }
 
 // CPU returns the processor time that a running node has used.
