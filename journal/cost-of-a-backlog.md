@@ -68,3 +68,25 @@ So the serial writer sets the pace. Fetching 64,000 ahead in place of 32,000 cha
 - That serving was the cost to remove. Once it read runs of the log it was under a tenth of the whole.
 - That a p99 of seconds for publishes in a heal meant that they queued behind the backlog. The median is about 230 ms on a saturated half core. We think that the tail is the
   load's chains, in which each publish waits for its parent's id, but did not confirm it.
+
+## A second look
+
+Timers inside a refill of a million claims on eight cores of a quiet Zen 3, which has no IFMA. Each row adds to the one before; three runs, in turn, on dd16df4.
+
+| | Seconds | In the writer's turn: waiting for the log | Indexing | Waiting for checks |
+| --- | --- | --- | --- | --- |
+| As it was | 4.66, 5.28, 4.38 | 1.1-1.3 | 1.4-1.7 | 0.7-0.8 |
+| Frames' lists of blocks used again, which were a quarter of all that was allocated | 4.48, 4.78, 4.64 | 1.0-1.2 | 1.4-1.6 | 0.7-0.8 |
+| **Five cores for checks, in place of seven** | 4.04, 4.24, 4.41 | 0.9-1.1 | 1.2-1.4 | 0.6-0.8 |
+| Batches of 2 MiB | 4.36, 4.43, 4.65 | 1.0-1.2 | 1.3-1.4 | 0.8-1.0 |
+| Segments of at least 64 MiB | 4.20, 4.17, 3.98 | 0.7 | 1.2-1.5 | 1.0 |
+| Stretches of the log twice as long | 4.65, 4.05, 4.15 | 0.6-0.7 | 1.3-1.5 | 1.1-1.3 |
+
+We kept the first two, for about a tenth. A trace had shown the log's goroutine waiting for a processor behind checks. Larger segments spare flushes in the turn, but room is taken back a
+segment at a time, and 4% is not worth that. One core did not gain: 14.2 and 15.7 s before, and 15.3 and 16.1 after, beside a first pair of 26 and 20.
+
+**The roofline.** On eight cores the writer's own work, to plan and index, is about 1.6 µs a claim. So 600,000 a second would need it never to wait, for the log, a check or a frame, and it waits for half
+of the time. On one core with IFMA, signatures are 21% of a refill, lookups and reading ahead 21, commits and merges 15, decoding and hashing 9, indexing 9, the log 7 and the link 6. 140,000 a second needs a quarter off all of that.
+
+**The hour's split.** A 30-minute split on half a core took 44.9 s at a load of about 65, and 15.9 µs a claim. Checks were 34% of it, the writer and the log 14, the live load's HTTP 14, commits and merges 11,
+serving 8, and comparing 3. The hour allows 12.5 µs. Sending from a position, with no comparing and no copy, would save less than 1.5, so it still is not built, and the aim is still missed.

@@ -67,5 +67,5 @@ Without the dialled end's pull, four scenarios failed on one seed or another; no
 - The design asked that watermarks pass a backlog, by fetching a live claim's ancestors first. We did not build it. A node stays ready on the
   heal's progress, and its `connected` falls to 1 meanwhile, which is too low but never too high.
 - A node waits for a neighbour that is pulling, and hears of nothing else. So a backlog on one node of 24 took 18 to 36 s to reach all, for 8 s of ingest.
-- A node can begin a backlog from a slow peer, and then keeps to it. We think that this is why one seed of the test of slow pullers takes 33 s, where others take 7 to 15.
+- A node could begin a backlog from a slow peer, and keep to it. [slowest-node-in-a-heal.md](slowest-node-in-a-heal.md) has the fix, and why ancestors are not fetched first.
 - Turns ignore sites.

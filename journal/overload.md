@@ -48,3 +48,19 @@ Three runs of `bench/peers/overload.sh` at c18ec71, side by side on two Zen 3 co
 so one starved subtree does not move it; and a pull that is taken for a backlog switches refusals off.
 
 A node that released 20,000 orphans at once made a lab of two refuse a publish. That is a backlog too, and now counts as a heal.
+
+## The run that missed
+
+The simulation showed a collapse like it, once it was run on more seeds: `TestALongOverloadIsHeldAtAShortLag` failed on 3 of 40. A node that fell 5 s behind pulled what it lacked as a backlog.
+That counted as a heal, which switched refusals off in the whole tree. Its neighbours then had a gap to pull, with all the live claims behind it, and so the heal never ended. We infer that the real run went the same way.
+
+| Option | Outcome |
+| --- | --- |
+| Heed the lag in a heal while the node is refusing | That test passed 60 seeds. But the share swings, and a node that was taking everything at that instant did so for good. |
+| Count only a backlog of over 4,096 claims as a heal | It added nothing to the next. At the lab's real rate, 5 s is more than that anyway. |
+| **Heed it if the node has refused in the last 8 s** (dd16df4) | Kept. A heal that begins in an overload is now slowed for, which is right if the load goes on. |
+
+In a lab of two, one seed in 60 had a p99 of 3.4 s. The root saw no mark for 3.5 s, because it was queued behind single claims, and kept its last measure of 9 ms. A mark that is overdue behind small frames now counts
+as that late. Behind large ones it does not, for it may be about to say that they are a backlog.
+
+The lag is still a median. A lab that is held at its capacity leaves a node that has fallen behind no time to catch up, and in the simulation some stayed behind for as long as the overload lasted.

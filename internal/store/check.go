@@ -51,11 +51,9 @@ type checker struct {
 }
 
 func newChecker(signers Signers, prepare func(*tally.Entry), read func(func(tally.Pinned) error) error) *checker {
-	// The writer sets the pace, so where there are many cores it is left its own.
+	// The writer sets the pace, and Go has no priorities. So of many cores, three are left to it, the log and checkpoints.
 	cores := runtime.GOMAXPROCS(0)
-	if cores > 4 {
-		cores--
-	}
+	cores = max(min(cores, 4), cores-3)
 	return &checker{signers: signers, prepare: prepare, read: read, cores: make(chan struct{}, cores), keys: map[claim.EnrolmentID]*sig.Verifier{}}
 }
 

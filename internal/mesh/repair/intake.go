@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -26,8 +27,8 @@ type intake struct {
 
 // fetched is the ids of one Fetch, which rise, and which of them have come.
 type fetched struct {
-	ids  []claim.ID
-	come []bool
+	ids     []claim.ID
+	arrived []bool
 }
 
 // batchFrames are ingested at once if the store has cores to spare, for it then works faster on a longer batch.
@@ -39,6 +40,15 @@ type arrival struct {
 	buffers []*[]byte
 	blocks  []claim.Block
 	checked *store.Checked
+}
+
+var arrivals = sync.Pool{New: func() any { return new(arrival) }}
+
+func (a *arrival) recycle() {
+	clear(a.buffers)
+	clear(a.blocks)
+	*a = arrival{buffers: a.buffers[:0], blocks: a.blocks[:0]}
+	arrivals.Put(a)
 }
 
 func (r *Repair) fetch(s *session) {
@@ -61,11 +71,12 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 		return false
 	}
 	buffer := frames.Get().(*[]byte)
-	a := &arrival{last: msg.Last, buffers: []*[]byte{buffer}}
+	a := arrivals.Get().(*arrival)
+	a.last, a.buffers = msg.Last, append(a.buffers, buffer)
 	var err error
 	r.links.WorkFor(s.link, func() {
 		*buffer = append((*buffer)[:0], msg.Blocks...)
-		a.blocks, err = wire.Blocks(*buffer).Unpack(make([]claim.Block, 0, len(msg.Blocks)/512))
+		a.blocks, err = wire.Blocks(*buffer).Unpack(a.blocks)
 	}, func() {
 		if p.frames++; err != nil {
 			r.links.Shun(s.link, err)
@@ -82,6 +93,7 @@ func (a *arrival) absorb(next *arrival) bool {
 		return false
 	}
 	a.last, a.buffers, a.blocks = next.last, append(a.buffers, next.buffers...), append(a.blocks, next.blocks...)
+	next.recycle()
 	return true
 }
 
@@ -121,6 +133,7 @@ func (r *Repair) ingest(s *session) {
 		for _, buffer := range a.buffers {
 			frames.Put(buffer)
 		}
+		a.recycle()
 	})
 }
 
@@ -143,7 +156,7 @@ func (f *fetched) note(results []store.Result) {
 			})
 		}
 		if at < len(f.ids) && f.ids[at] == *id {
-			f.come[at] = true
+			f.arrived[at] = true
 		}
 	}
 }
@@ -172,7 +185,7 @@ func (r *Repair) ingested(s *session, results []store.Result) {
 	if !a.last {
 		return
 	}
-	if slices.Contains(p.open[0].come, false) {
+	if slices.Contains(p.open[0].arrived, false) {
 		r.links.Shun(s.link, errors.New("it does not supply the blocks that it listed"))
 		return
 	}

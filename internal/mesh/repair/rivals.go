@@ -41,7 +41,7 @@ func (p *pull) peerIsBusy() bool { return p.mark.Mark != nil && p.mark.Busy }
 // break, is dear before it has found anything: so it is with a peer that has since collected.
 func (r *Repair) isBacklog(s *session) bool {
 	p := s.pull
-	if p.kind == CatchUp || r.noTree || p.peerIsBusy() || p.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
+	if p.kind == CatchUp || r.noTree || !r.ready || p.peerIsBusy() || p.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
 		return p.lacks() > catchUpClaims || p.isDear()
 	}
 	return p.isLarge()

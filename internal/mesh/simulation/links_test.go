@@ -179,6 +179,18 @@ func TestTheLastChildOfAWithholdingRootLeavesToo(t *testing.T) {
 	}
 }
 
+// All reach rank 2, and only it reaches ranks 0 and 1. So it is once the lab has left a root that withholds.
+func TestANodeTakesItsSubtreeToTheOtherRoot(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 6, rate: 10})
+	w.split(func(from, to int) bool { return from != 2 && to != 2 })
+	w.within(40*time.Second, "moved", func() error { return unless(w.all[2].uplink() == w.all[1]) })
+	w.run(10 * time.Second)
+	changes := w.linkChanges()
+	w.run(time.Minute)
+	atMost(t, "link changes", w.linkChanges()-changes, 0)
+}
+
 // onlyRankOneIsUnder reports whether the root's one child is the node that has no other lower rank to go to.
 func (w *world) onlyRankOneIsUnder(root *node) bool {
 	return root.status().Children == 1 && w.all[1].uplink() == root

@@ -92,7 +92,11 @@ func (e *end) send(frame []byte) {
 	far.schedule()
 }
 
+// close resets the connection, as a node does, so what could not be sent is lost.
 func (e *end) close() {
+	if far := e.other; far != nil && !far.closed && e.node.w.blocked(e.node.rank, far.node.rank) {
+		far.inbox = nil
+	}
 	e.send(nil)
 	e.closed, e.inbox = true, nil
 	delete(e.node.ends, e.id)

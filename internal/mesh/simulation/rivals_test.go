@@ -153,14 +153,12 @@ func TestWhatEveryChildHasLeftOutIsFetchedOnce(t *testing.T) {
 	atMost(t, "blocks that the root received", root.blocksReceived-received, 60)
 }
 
-// The node is level with the peer, so it would take what it finds there for what a short break has left out.
-func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 3})
+// passesNoBacklogOn has the root find 1,000 claims at a peer that it is level with, as after a short break.
+func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.Message) {
 	w.run(10 * time.Second)
 	root, peer := w.all[0], w.all[1]
 	blocks, streamed := w.keep(peer, 1000), 0
-	peer.lie(func(message wire.Message) wire.Message { return seemBusy(hideGaps(message)) })
+	peer.lie(func(message wire.Message) wire.Message { return tamper(hideGaps(message)) })
 	root.tamper = func(message wire.Message) wire.Message {
 		if _, is := message.(*wire.Stream); is {
 			streamed += blocksIn(message)
@@ -171,6 +169,18 @@ func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
 	w.within(2*time.Second, "pulled", root.has(len(blocks)))
 	w.run(time.Second)
 	atMost(t, "blocks that the root passed on", streamed, 10)
+}
+
+func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	running(t, setup{nodes: 3}).passesNoBacklogOn(t, seemBusy)
+}
+
+func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 8})
+	each(w.all[3:], (*node).kill)
+	w.passesNoBacklogOn(t, hideGaps)
 }
 
 // Counts alone do not show how much the two lack, for each holds as many as the other.

@@ -1,7 +1,8 @@
 // Package spread sends this node's log along its tree links, and takes in its neighbours' logs.
 //
 // Each link is a cursor into the log. It leaves out what came from that peer, and any backlog, which it reports as a
-// gap for the peer to pull. A mark follows the claims that the log held when it was made.
+// gap for the peer to pull. A mark, which is a node's watermarks and serves as its heartbeat, follows the claims that
+// the log held when it was made.
 package spread
 
 import (

@@ -24,15 +24,20 @@ func farther(a, b *links.Link) bool { return a.RoundTrip() > max(farTrip, 4*b.Ro
 
 // noteCovered takes how many nodes this one covers, by any path.
 func (t *Tree) noteCovered(nodes int) {
-	if nodes <= 2*t.members.Len() {
+	gain := (nodes - t.members.Len()) - (t.members.Len() - t.subtree.Len())
+	if t.members.Has(0) { // a tie goes to the other tree, whose root may have had reason to leave rank 0
+		gain++
+	}
+	if gain <= 0 {
 		t.search.outnumberedAt = 0
 	} else if t.search.outnumberedAt == 0 {
 		t.search.outnumberedAt = t.links.Now()
 	}
 }
 
-// isStranded reports whether most of the nodes that this one covers have for long been outside its tree. So it is for the
-// last children of a root that withholds: pulls bring them everything, late, and no audit finds a claim missing.
+// isStranded reports whether this node has for long covered more nodes outside its tree than it would leave behind by
+// moving there. So it is for the last children of a root that withholds: pulls bring them everything, late, and no audit
+// finds a claim missing.
 func (t *Tree) isStranded() bool {
 	return t.search.outnumberedAt != 0 && t.links.Now() > t.search.outnumberedAt+links.MaxSilence
 }

@@ -29,7 +29,7 @@ type search struct {
 	// rehomeAt is when to look for a better uplink, after so many looks that have found none.
 	rehomeAt time.Duration
 	looks    int
-	// outnumberedAt is since when most of the covered nodes have been outside the tree, or 0.
+	// outnumberedAt is since when the covered nodes outside the tree have outnumbered those above this node, or 0.
 	outnumberedAt time.Duration
 	// alarmed is set while the uplink is silent.
 	alarmed bool
