@@ -36,7 +36,7 @@ unreachable functions serve tests. The twins below were found by reading.
   else with an orphan. One function would need a policy argument, and be harder to read than the three.
 - **The API refuses a relay's own subject, and so does `claim`.** Only the request shows an empty field that was sent, and only
   the payload comes from a peer.
-- **The load tool parses the feed by hand**, beside the client's parser, because it shares cores with the nodes that it times.
+- **The load tool parsed the feed by hand**, beside the client's parser, because it shares cores with the nodes that it times. It [no longer does](one-of-each.md).
 - **`reconcile.Memory` serves only tests.** The package's own tests use it and its private names, so a package for it would
   make a cycle.
 - **"Record" and "view" each mean several things:** a log entry and a signed statement of membership; the store's reader, the
@@ -135,9 +135,6 @@ served tests. As before, what mattered was found by reading.
 Left as they are:
 
 - **`Store` has over 80 methods.** The collection is the next part to take out.
-- **There are three hash tables**: the memtable's, which is read while it is written; the pool's; and the plan's, which is
-  emptied every turn.
-- **`load` and the features benchmark each read event streams by hand.** The first is [for speed](measuring.md), and the second
-  times plain HTTP with no client. The store's benchmark has its own generator of claims.
+- **There were three hash tables, three readers of event streams and two generators of claims.** They have since been [merged](one-of-each.md).
 - **Claims from before the horizon travel by five routes**: a peer's vouching, ancestors, retractions, what lasts, and offers.
   This is the least simple part of the design, and the first place to look for another fault.

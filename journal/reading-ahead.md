@@ -66,5 +66,5 @@ Counted with callgrind, the instructions are spread thin: no function of the tal
 - Each agent's first retraction copied the map of all who had retracted: 1% of a heal on 800 nodes. Readers now share one map that only grows (768b825).
 - Signers are posted a page at a time, and readers scanned the rows of the unfinished page. That made the list of a quiet agent's claims take 1.1 ms, against the release's 0.55. The page's signers
   are now kept in memory, which also spares the writer reading the rows again. It is still 0.51 to 0.66 ms against 0.45 to 0.58. We guessed at the search through every enrolment's name,
-  but a compact list of their hashes changed nothing.
+  but a compact list of their hashes changed nothing that we could measure. [It did](slower-reads.md), once the builds took turns call by call.
 - At 100 million claims reading ahead is 30% of the store's CPU, against 16% in a small store: a third of it the filters that say a finding is new, and a third fetching and checking old pages.

@@ -80,3 +80,4 @@ arguments are checked in a middleware.
 Five calls of `observe` each, against one node with 1.1 million claims, over TLS on a busy machine (cbee7e3). On a new finding they
 took 6 to 24 ms. On one with 19,500 pieces of evidence among 136,500 claims they took 220 to 264 ms, because the guard reads every
 piece. Sending the pieces to the node to look up would need an index of evidence, which every claim would pay for.
+That was wrong: `explain` already keeps digests of a busy finding's evidence in memory, and the guard [now uses them](slower-reads.md).

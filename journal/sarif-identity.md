@@ -117,6 +117,9 @@ We chose the last, because a false count is the worse error, and it is the only 
 tool without fingerprints: Flawfinder's two equal lines split again when they move. To keep what the report does tell, the function's name is now tried before the position.
 A hash of the snippet around a twin would part more of them. It was left out: it depends on the scanner's flags, and may be a hash of a secret.
 
+Flawfinder 2.0.19 was run on three trees of one file with three functions. Two checkouts with an unsafe copy in the first two functions met, before and after the change. A tree with it in
+the last two had taken over both findings, and now shares none.
+
 A lone fingerprint has the same doubt, since its line may be deleted and an equal one written elsewhere in the file. There we take the tool's word.
 
 ## Where the specification and real files part
