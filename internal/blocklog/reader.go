@@ -28,6 +28,9 @@ type Reader struct {
 // Reader returns a new Reader.
 func (l *Log) Reader() *Reader { return &Reader{log: l} }
 
+// ReusingReader returns a Reader that makes no garbage, and whose payloads are valid only until its next read.
+func (l *Log) ReusingReader() *Reader { return &Reader{log: l, reused: new([]byte)} }
+
 // Read returns the record at a position, or ErrDamaged.
 func (r *Reader) Read(at Position) (Record, error) { return r.ReadSized(at, leastReadAhead) }
 

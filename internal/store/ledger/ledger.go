@@ -202,6 +202,9 @@ type Reader struct {
 // Reader returns a new Reader.
 func (s State) Reader() Reader { return Reader{s, s.log.Reader()} }
 
+// ReusingReader returns a Reader for many claims, each of which is valid only until the next is read.
+func (s State) ReusingReader() Reader { return Reader{s, s.log.ReusingReader()} }
+
 // Record reads a claim's record.
 func (r Reader) Record(seq uint64) (blocklog.Record, error) {
 	if !r.Holds(seq) {

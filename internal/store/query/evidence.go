@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -30,7 +32,7 @@ type piece struct {
 type evidence struct {
 	pieces  []piece // of the first read claims
 	read    int
-	digests map[uint64]int32 // the first piece with each
+	digests hashtable.Table // of URIs and hashes: the first piece with each, counted from 1
 	givers  givers
 
 	// The last answers, each for so many claims under an edition of the census.
@@ -41,7 +43,7 @@ type evidence struct {
 }
 
 func (e *evidence) bytes() int {
-	return 32*len(e.pieces) + 24*len(e.digests) + 32*len(e.givers.first) + 128*len(e.shared)
+	return 32*len(e.pieces) + 16*e.digests.Len() + 32*len(e.givers.first) + 128*len(e.shared)
 }
 
 var pieceSeed = maphash.MakeSeed()
@@ -64,39 +66,45 @@ func (d *dossier) piecesOf(v *view, n int) ([]piece, error) {
 	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= n })], err
 }
 
-// A busy finding's claims are read from the log by up to mostReaders goroutines, in parts of partClaims.
-const mostReaders, partClaims = 4, 1024
+// A busy finding's claims are read from the log by up to mostReaders goroutines, each taking at least leastShare.
+const mostReaders, leastShare = 8, 1024
 
-// readPieces adds the pieces of the claims below n.
+// readPieces adds the pieces of the claims below n, or of as many as are read before the caller gives up.
 func (d *dossier) readPieces(v *view, n int) error {
-	if n-d.read <= partClaims {
-		pieces, err := d.piecesBetween(v.Reader, d.read, n)
-		if err == nil {
-			d.pieces, d.read = append(d.pieces, pieces...), max(d.read, n)
-		}
-		return err
-	}
-	parts := make([][]piece, (n-d.read+partClaims-1)/partClaims)
-	var readers errgroup.Group
-	readers.SetLimit(mostReaders)
-	started := 0
-	for ; started < len(parts) && v.ctx.Err() == nil; started++ {
-		part, from := &parts[started], d.read+started*partClaims
-		readers.Go(func() (err error) {
-			*part, err = d.piecesBetween(v.State.Reader(), from, min(from+partClaims, n))
+	const mostAtOnce = 1 << 16
+	for d.read < n {
+		from, size := d.read, min(n-d.read, mostAtOnce)
+		shares := make([][]piece, min(max(size/leastShare, 1), mostReaders))
+		read := func(i int) (err error) {
+			shares[i], err = d.piecesBetween(v.ReusingReader(), from+i*size/len(shares), from+(i+1)*size/len(shares))
 			return err
-		})
+		}
+		var others errgroup.Group
+		for i := 1; i < len(shares); i++ {
+			others.Go(func() error { return read(i) })
+		}
+		if err := errors.Join(read(0), others.Wait()); err != nil {
+			return err
+		}
+		added := 0
+		for _, share := range shares {
+			added += len(share)
+		}
+		d.pieces, d.read = slices.Grow(d.pieces, added), from+size
+		for _, share := range shares {
+			d.pieces = append(d.pieces, share...)
+		}
+		if err := v.ctx.Err(); err != nil {
+			return err
+		}
 	}
-	if err := readers.Wait(); err != nil {
-		return err
-	}
-	d.pieces, d.read = append(d.pieces, slices.Concat(parts...)...), min(d.read+started*partClaims, n)
-	return v.ctx.Err()
+	return nil
 }
 
 func (d *dossier) piecesBetween(log ledger.Reader, from, to int) (pieces []piece, err error) {
 	var decoder claim.Decoder
 	var c claim.Claim
+	pieces = make([]piece, 0, 2*(to-from))
 	for i := from; i < to; i++ {
 		record, err := log.Record(d.claims[i].Seq)
 		if err != nil {
@@ -117,19 +125,28 @@ func (d *dossier) piecesBetween(log ledger.Reader, from, to int) (pieces []piece
 
 // markRepeats enters the pieces from one on in digests. Most are given once, and so need no more thought.
 func (d *dossier) markRepeats(from int) {
-	if from == 0 && len(d.pieces) > 0 {
-		d.digests = make(map[uint64]int32, 2*len(d.pieces))
+	if from == 0 {
+		d.digests = hashtable.New(2 * len(d.pieces))
 	}
 	for i := from; i < len(d.pieces); i++ {
 		p := &d.pieces[i]
 		for _, digest := range [...]uint64{p.uri, p.hash} {
-			if first, seen := d.digests[digest]; seen {
-				d.pieces[first].repeated, p.repeated = true, true
-			} else if digest != 0 {
-				d.digests[digest] = int32(i)
+			if digest == 0 {
+				continue
+			}
+			if place := d.digests.Seek(tagOf(digest), d.has(digest)); place.Number == 0 {
+				d.digests.Set(place, uint32(i+1))
+			} else {
+				d.pieces[place.Number-1].repeated, p.repeated = true, true
 			}
 		}
 	}
+}
+
+func tagOf(digest uint64) uint32 { return uint32(digest >> 32) }
+
+func (e *evidence) has(digest uint64) hashtable.Match {
+	return func(n uint32) bool { return e.pieces[n-1].uri == digest || e.pieces[n-1].hash == digest }
 }
 
 // likeness names some pieces that are all the same as some other.

@@ -49,7 +49,8 @@ func (d *dossier) countOwnEvidence(v *view, n int, counts func(i int) bool) (int
 		}
 		enter(p)
 		for _, digest := range [...]uint64{p.uri, p.hash} {
-			if first, ok := d.digests[digest]; ok && int(first) < g.pieces { // which was left out if p is its first repeat
+			// The first piece with it was left out, if p is its first repeat.
+			if first := int(d.digests.Get(tagOf(digest), d.has(digest))) - 1; digest != 0 && first >= 0 && first < g.pieces {
 				enter(pieces[first])
 			}
 		}
