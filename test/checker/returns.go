@@ -35,7 +35,7 @@ func (k *checker) broughtBack(s *stream, r repeat) bool {
 	visited, findings := map[*claim]bool{r.claim: true}, map[*finding]bool{}
 	for queue := []*claim{r.claim}; len(queue) > 0; queue = queue[1:] {
 		c := queue[0]
-		if c.sentAgain(r.seen) || c != r.claim && (s.cameSince(c, r) || c.everywhere >= r.expires && c.mayRelease() || k.withdrawnByRecord(c, r.seen)) {
+		if c.sentAgain(r.seen) || k.withdrawnByRecord(c, r.seen) || c != r.claim && (s.cameSince(c, r) || c.everywhere >= r.expires && c.mayRelease()) {
 			return true
 		}
 		next := c.children
