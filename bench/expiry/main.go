@@ -95,8 +95,9 @@ func measure(ctx context.Context, lab *load.Lab, policy client.Retention, opts l
 	return nil
 }
 
-// loadTopics makes one run for each topic, since each run has subjects of its own. It returns the last one's report.
-func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (report *load.Report, err error) {
+// loadTopics makes one run for each topic, since each run has subjects of its own. It returns the report with the worst p99.
+func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (worst *load.Report, err error) {
+	var report *load.Report
 	opts.Duration /= time.Duration(*topics)
 	for i := 0; i < *topics && err == nil; i++ {
 		// The nodes cannot agree while the runaway goes on.
@@ -105,11 +106,13 @@ func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (report *
 		timer := time.AfterFunc(opts.Warmup+opts.Duration, stop)
 		if report, err = load.Run(ctx, nodes, opts); err == nil && report.Wrong > 0 {
 			err = errors.New(report.String())
+		} else if err == nil && (worst == nil || report.Counted.NodeP99.Worst > worst.Counted.NodeP99.Worst) {
+			worst = report
 		}
 		timer.Stop()
 		stop()
 	}
-	return report, err
+	return worst, err
 }
 
 // peaks is the most that any node had in a span of time.
@@ -188,7 +191,7 @@ func refill(ctx context.Context, lab *load.Lab, policy client.Retention, last pe
 		return err
 	}
 	kept := float64(policy.Claims + older)
-	fmt.Printf("from that span on the policy kept up to %.0f claims; the peak is %.2f times what they need\n", kept, last.disk/(needed*kept/float64(own.Claims)))
+	fmt.Printf("from that span on the policy kept up to %.0f claims; scaled up to those, the peak is %.2f times what they need\n", kept, last.disk/(needed*kept/float64(own.Claims)))
 	verified, err := node.Verify(ctx, lab.NodeDir(n), nil, func(_, _ uint64) {})
 	if err == nil && len(verified.Problems) > 0 {
 		err = fmt.Errorf("it does not verify: %v", verified.Problems)

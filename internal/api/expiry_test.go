@@ -135,3 +135,19 @@ func TestNoRouteShowsWithheldText(t *testing.T) {
 	}
 	equal(t, "enough was asked", answered > 60, true)
 }
+
+// The claims that it has yet to reach are all there, so nothing is amiss until it comes to their finding.
+func TestAWatchThatACollectionOvertakesIsToldSo(t *testing.T) {
+	n := newTestNode(t)
+	for i := range 3 {
+		n.publish(n.ann, dated(observe("s", "v"), lastWeek.Add(time.Duration(i)*time.Second)))
+	}
+	watch := must(n.ann.Watch(soon(t), client.Threshold{MinCount: 1}, ""))
+	must(watch.Next())
+	watch.Close()
+	n.publish(n.ann, observe("s", "v"))
+	n.collectTo(lastWeek.Add(time.Hour))
+	resumed := must(n.ann.With(client.RetryFor(time.Second)).Watch(soon(t), client.Threshold{MinCount: 1}, watch.LastEventID()))
+	_, err := resumed.Next()
+	equal(t, "the status", client.StatusCode(err), http.StatusGone)
+}

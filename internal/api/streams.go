@@ -145,6 +145,12 @@ func (s *stream[E]) run() (err error) {
 		s.out.WriteString(":\n\n")
 	}
 	// A stream has no natural end, so a caller resumes after any, and learns the cause then.
+	// Its own id may look sound until the stream has got as far again, so it is given one that does not.
+	if errors.Is(err, store.ErrGone) {
+		s.out.Reset()
+		s.out.WriteString("id: " + store.GoneEventID + "\n\n")
+		err = errors.Join(err, s.flush())
+	}
 	s.server.Log.Debug("stream ended", "route", s.call.request.Pattern, "cause", err)
 	return nil
 }

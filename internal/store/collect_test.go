@@ -328,3 +328,20 @@ func TestAFindingThatWasReadDoesNotKeepItsMomentInMemory(t *testing.T) {
 	ingest(t, s, w.observe(0, "y"))
 	eventually(t, func() bool { runtime.GC(); return then.Value() == nil })
 }
+
+// Its agent was told that it is stored, not that it is pending, and its parent will never come again.
+func TestAnOwnClaimThatDamageOrphanedExpires(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, root := w.open(fs), w.observe(0, "x")
+	ingest(t, s, root, w.relay(0, root))
+	must(t, errors.Join(s.Close(), removeIndex(s.options), fs.FlipBit(fs.Files("data/" + logDir)[0], 8*100)))
+	must(t, w.open(fs).Close())
+	s = w.open(fs)
+	w.equal("pending after the damage", s.Stats().Pending, uint64(1))
+	sweep := sweepTo(w.now(), 2)
+	ingest(t, s, w.observe(1, "y"))
+	collect(t, s, sweep)
+	w.equal("pending after a collection", s.Stats().Pending, uint64(0))
+	must(t, s.Close())
+	w.equal("pending after a restart", w.open(fs).Stats().Pending, uint64(0))
+}

@@ -39,3 +39,6 @@ var (
 	ErrBadCursor = query.ErrBadCursor
 	ErrGone      = query.ErrGone
 )
+
+// GoneEventID is query.GoneEventID.
+var GoneEventID = query.GoneEventID

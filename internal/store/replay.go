@@ -116,6 +116,8 @@ func (w *writer) replay(pieces []*piece, records []blocklog.Record) (leftOut int
 		orphan, err := w.enter(c)
 		if orphan {
 			// The record stays in the log whatever the pool says, and repair brings it again.
+			// Nobody was told that it is pending, so it may go with the horizon, as a copy does.
+			c.copy = true
 			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) || c.result.Status == Refused {
 				leftOut, err = leftOut+1, nil
 			}

@@ -1,6 +1,14 @@
 package query
 
-import "context"
+import (
+	"context"
+	"math"
+
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// GoneEventID is of no history, so to resume from it is ErrGone on any store.
+var GoneEventID = token(ledger.Mark{Claims: math.MaxUint64}, nil)
 
 // stream is what a feed and a watch share. Each is only a position, so a slow reader costs no memory.
 type stream[E any] struct {
