@@ -115,8 +115,13 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 				l.At.Seq = r.Seq
 				return false
 			}
-			if r.At >= l.Before || r.At < horizon && r.Seq < came.earlier {
+			if r.At >= l.Before {
 				return true
+			} else if r.At < horizon && r.Seq < came.earlier {
+				var clock uint64
+				if clock, err = v.clockOf(r); err != nil || clock < horizon {
+					return err == nil
+				}
 			}
 			node := v.Census().Node(r.Signer)
 			unseen := node == l.Node || l.Away != nil && l.Away(node)
@@ -161,12 +166,13 @@ type offering struct {
 	*Lasting
 	reader ledger.Reader
 	offers []expiry.Offer
-	// decides holds, for each finding that has been looked into, the seqs of its deciders.
+	// These hold, for each finding that has been looked into, the seqs of its deciders and its newestClock.
 	decides map[uint64]map[uint64]bool
+	newest  map[uint64]uint64
 }
 
 func (v survey) offering(l *Lasting) *offering {
-	return &offering{survey: v, Lasting: l, reader: v.Ledger.Reader(), decides: map[uint64]map[uint64]bool{}}
+	return &offering{survey: v, Lasting: l, reader: v.Ledger.Reader(), decides: map[uint64]map[uint64]bool{}, newest: map[uint64]uint64{}}
 }
 
 // consider offers a claim that lasts. It also offers one that decides a count, if the peer may not have seen it.
@@ -198,18 +204,45 @@ func (o *offering) lastsUntil(r *tally.Row) (until uint64, err error) {
 	} else if err != nil || r.Role != standing.Own {
 		return 0, err
 	}
-	h, err := o.Head(r.Finding)
+	return o.newestClock(r.Finding)
+}
+
+// newestClock returns that of a finding's claims, whatever their kind and order of arrival. Of a
+// finding that is too large to go through it takes the last to come, and the newest that can stand.
+func (o *offering) newestClock(finding uint64) (newest uint64, err error) {
+	if newest = o.newest[finding]; newest != 0 {
+		return newest, nil
+	}
+	h, err := o.Head(finding)
 	if err != nil {
 		return 0, err
-	} else if !o.Ledger.WasDropped(h.LastStep) {
+	}
+	var from uint64
+	if h.Claims >= mostSteps && !o.Ledger.WasDropped(h.LastStep) {
 		last, err := o.Step(h.LastStep)
-		return max(1, last.Last.At), err
+		if err != nil {
+			return 0, err
+		}
+		from, newest = h.Last, max(last.Clock, last.Last.At)
 	}
-	steps, err := o.Steps(r.Finding)
-	for i := range steps {
-		until = max(until, steps[i].At)
+	listErr := o.Survey.EachInFinding(finding, from, func(r *tally.Row) bool {
+		var clock uint64
+		clock, err = o.clockOf(r)
+		newest = max(newest, clock, 1)
+		return err == nil
+	})
+	o.newest[finding] = newest
+	return newest, cmp.Or(err, listErr)
+}
+
+// clockOf returns the clock of a claim's id, which is after its At if a parent's is.
+// A bystander's is not in the index, but is then all but that of a claim of its finding.
+func (v survey) clockOf(r *tally.Row) (uint64, error) {
+	if r.Kind == claim.Observe || r.Role == standing.Bystander {
+		return r.At, nil
 	}
-	return max(1, until), err
+	step, err := v.StepOf(r)
+	return step.Clock, err
 }
 
 // isDecider asks only whether a claim added a witness, if its finding is too large to go through.

@@ -49,7 +49,7 @@ func TestWhatLastsIsToldAmongClaimsOfAnyAge(t *testing.T) {
 	}
 	offers, err := s.NextLasting(&Lasting{Before: w.now(), KeepCount: 2, Among: []claim.ID{pinned[1].id, cited.id, echo.id, absent.id}})
 	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{
-		{ID: pinned[1].id, Finding: pinned[1].Finding(), Until: expiry.ForGood}, {ID: cited.id, Finding: cited.Finding(), Until: cited.id.Clock()},
+		{ID: pinned[1].id, Finding: pinned[1].Finding(), Until: expiry.ForGood}, {ID: cited.id, Finding: cited.Finding(), Until: echo.id.Clock()},
 	}, nil})
 }
 
@@ -114,4 +114,43 @@ func TestAWitnessThatComesWhileACollectionWaitsKeepsItsFinding(t *testing.T) {
 	}
 	collect(t, s, sweep)
 	w.holds(s, "the witnesses", true, first, second)
+}
+
+func TestAWitnessLastsAsLongAsTheNewestClaimOfItsFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, witness, mistake := w.open(disktest.New()), w.observe(1, "x"), w.observe(2, "x")
+	ingest(t, s, witness, mistake)
+	late := w.observe(1, "x")
+	backdated := claim.Claim{Kind: claim.Derive, Subject: "x", Verdict: "exploitable", At: 1}
+	for _, next := range []func() []*made{
+		func() []*made { return []*made{w.relay(3, witness)} },
+		func() []*made { return []*made{w.retract(2, mistake)} },
+		func() []*made {
+			other := w.observe(1, "y")
+			return []*made{other, w.make(w.enrolments[3], backdated, other)}
+		},
+		func() []*made { return []*made{w.relay(2, witness), late} },
+	} {
+		var newest uint64
+		for _, m := range next() {
+			ingest(t, s, m)
+			newest = max(newest, m.id.Clock())
+		}
+		offers, err := s.NextLasting(&Lasting{Before: w.now(), Among: []claim.ID{witness.id}})
+		w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{{ID: witness.id, Finding: witness.Finding(), Until: newest}}, nil})
+	}
+}
+
+// A peer compares the ids from before the horizon, so the search must take all the others.
+func TestABackdatedDerivationIsSearchedByTheClockOfItsID(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, sweep := w.open(disktest.New()), sweepTo(w.now(), 2)
+	root := w.observe(1, "root")
+	conclusion := w.make(w.enrolments[1], claim.Claim{Kind: claim.Derive, Subject: "x", Verdict: "exploitable", At: 1}, root)
+	floor := w.now()
+	ingest(t, s, root, conclusion, w.observe(2, "x"))
+	collect(t, s, sweep)
+	collect(t, s, sweep)
+	offers, err := s.NextLasting(&Lasting{Before: floor, KeepCount: 2})
+	w.equal("the offers", []any{offers, err}, []any{[]expiry.Offer{{ID: conclusion.id, Finding: conclusion.Finding(), Until: expiry.ForGood}}, nil})
 }
