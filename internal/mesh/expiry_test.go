@@ -78,7 +78,6 @@ func TestAPullTakesTheOldWitnessesOfAFindingThatWentOnInAnyOrder(t *testing.T) {
 			away.stop()
 			ids := []claim.ID{peer.witness(away, ages[0]), peer.witness(peer, ages[1])}
 			away.restart(false)
-			away.store.SetFloor(away.store.Expiry().Horizon)
 			l.eventually("covered", func() bool { return away.mesh.Status().Connected == 2 })
 			for i, id := range ids {
 				away.mustHold(fmt.Sprint("the witness of ", ages[i], " ago"), id)
@@ -110,5 +109,29 @@ func TestADrainHandsOverWhatDecidesTheCountOfACitedFinding(t *testing.T) {
 	for _, n := range l.nodes[:2] {
 		n.mustHold("the cited witness", cited)
 		n.mustHold("the other", other)
+	}
+}
+
+// The witness is from before the third node's own horizon, and stayed there only as an ancestor.
+func TestADrainHandsOverAWitnessThatItsOwnCollectionHasPassed(t *testing.T) {
+	t.Parallel()
+	l, policy := newLabThatExpires(t, 3, 2)
+	last, now := l.nodes[2], time.Now()
+	first, c := last.witness(l.nodes[0], 4*time.Hour), l.observation(last.agent, 1)
+	c.Kind, c.Parents, c.At = claim.Derive, []claim.ID{first}, uint64(now.Add(-time.Hour).UnixMicro())
+	block, _ := l.seal(c, last.agent)
+	_, err := last.store.Ingest([]claim.Block{block}, store.IngestOptions{})
+	l.must(err)
+	l.agree(2, l.nodes...)
+	last.collect(policy, now.Add(-3*time.Hour))
+	last.collect(policy, now.Add(-2*time.Hour))
+	for _, n := range l.nodes[:2] {
+		n.collect(policy, now.Add(-time.Minute))
+	}
+	last.witness(last, 0)
+	_, err = last.mesh.Drain(t.Context())
+	l.must(err)
+	for _, n := range l.nodes[:2] {
+		n.mustHold("the first witness", first)
 	}
 }

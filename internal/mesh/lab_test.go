@@ -104,6 +104,7 @@ func (n *node) restart(assumeReady bool) {
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)
+	n.store.SetFloor(n.store.Expiry().Horizon)
 	_ = n.reserved.Close()
 	n.mesh, err = Start(Config{
 		Store: n.store, Registry: n.registry, Self: n.key, Listen: n.address, AssumeReady: assumeReady,

@@ -40,6 +40,9 @@ type Lasting struct {
 	// nor on one that is Away. So does a store that is filling.
 	Own  bool
 	Node string
+	// Rejoined also looks at claims from before the horizon, if their finding has gained one lately.
+	// The peer may have dropped them just before that. It costs a look at each such claim's finding.
+	Rejoined bool
 	// Away, if set, reports whether the peer has not covered a node since its floor.
 	Away func(node string) bool
 	// Among, if set, is the only claims to look at, however old.
@@ -118,8 +121,8 @@ func (s *Store) NextLasting(l *Lasting) (offers []expiry.Offer, err error) {
 			if r.At >= l.Before {
 				return true
 			} else if r.At < horizon && r.Seq < came.earlier {
-				var clock uint64
-				if clock, err = v.clockOf(r); err != nil || clock < horizon {
+				var had bool
+				if had, err = o.peersHaveHad(r, horizon, came); had || err != nil {
 					return err == nil
 				}
 			}
@@ -173,6 +176,15 @@ type offering struct {
 
 func (v survey) offering(l *Lasting) *offering {
 	return &offering{survey: v, Lasting: l, reader: v.Ledger.Reader(), decides: map[uint64]map[uint64]bool{}, newest: map[uint64]uint64{}}
+}
+
+// peersHaveHad reports whether to pass over a claim that came long ago, and is dated before the horizon.
+func (o *offering) peersHaveHad(r *tally.Row, horizon uint64, came *arrivals) (bool, error) {
+	if clock, err := o.clockOf(r); clock >= horizon || err != nil || !o.Rejoined {
+		return clock < horizon, err
+	}
+	h, err := o.Head(r.Finding)
+	return h.Last < came.earlier, err
 }
 
 // consider offers a claim that lasts. It also offers one that decides a count, if the peer may not have seen it.

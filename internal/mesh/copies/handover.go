@@ -51,7 +51,9 @@ func (h handover) start() {
 		first := &Request{needs: slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))}
 		first.done = func() {
 			policy, _ := h.links.Registry.View().Retention()
-			h.nameOld(first, store.Lasting{Before: first.floor, KeepCount: int(policy.KeepCount), Own: h.own, Node: h.links.Roster().Self.Name})
+			h.nameOld(first, store.Lasting{
+				Before: first.floor, KeepCount: int(policy.KeepCount), Own: h.own, Rejoined: !h.own, Node: h.links.Roster().Self.Name,
+			})
 		}
 		h.request(first, pool)
 	})

@@ -1,0 +1,172 @@
+package mesh
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+var seeds = flag.Uint64("seeds", 18, "how many histories each case of TestWhatANodeKeepsReachesAPeerThatCollectedFurther tries")
+
+// history is random claims that one node accepts, dated by minutes of a past that is 1,000 long.
+type history struct {
+	*lab
+	rng      *rand.Rand
+	policy   identity.Retention
+	began    time.Time
+	agents   []*identity.AgentKey
+	claims   []entry
+	subjects int
+	// The behind signs all the claims. The ahead collects to minute 500.
+	behind, ahead *node
+}
+
+type entry struct {
+	claim.Claim
+	id claim.ID
+	by *identity.AgentKey
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	h := &history{lab: newLab(t, 2), rng: rand.New(rand.NewPCG(seed, 7)), began: time.Now().Add(-1000 * time.Minute)}
+	h.policy = identity.Retention{Claims: 1, Step: time.Second, KeepCount: []uint32{2, 3, 0}[seed%3]}
+	h.behind, h.ahead = h.nodes[seed/3%2], h.nodes[1-seed/3%2]
+	h.Retain(h.policy)
+	for i := range 4 {
+		h.agents = append(h.agents, h.AddAgent(fmt.Sprint("agent-", i), h.behind.key.Name()))
+	}
+	h.start(h.nodes...)
+	return h
+}
+
+func (h *history) at(minute int) time.Time { return h.began.Add(time.Duration(minute) * time.Minute) }
+
+// draw returns a claim of any kind, which may be dated before its parent.
+func (h *history) draw(minute int) entry {
+	e := entry{by: h.agents[h.rng.IntN(len(h.agents))]}
+	e.Claim = claim.Claim{Kind: claim.Observe, Verdict: "crashes"}
+	if h.subjects++; h.rng.IntN(2) == 0 {
+		e.Subject = fmt.Sprint(h.rng.IntN(h.subjects))
+	} else {
+		e.Subject = fmt.Sprint(h.subjects)
+	}
+	var parent entry
+	cites := false
+	if len(h.claims) > 0 {
+		parent = h.claims[h.rng.IntN(len(h.claims))]
+		held, err := h.behind.store.Has(parent.id)
+		h.must(err)
+		cites = held && parent.Kind != claim.Retract
+	}
+	switch share, parents := h.rng.IntN(20), []claim.ID{parent.id}; {
+	case cites && share < 2:
+		e.Claim = claim.Claim{Kind: claim.Relay, Parents: parents}
+	case cites && share < 5:
+		e.Kind, e.Parents = claim.Derive, parents
+	case cites && share < 6 && parent.Kind != claim.Relay:
+		e.Claim, e.by = claim.Claim{Kind: claim.Retract, Parents: parents}, parent.by
+	case share > 15:
+		e.Run = fmt.Sprint(h.rng.IntN(2))
+	}
+	e.Lab, e.Enrolment, e.At = h.id, e.by.Enrolment(), uint64(h.at(minute).UnixMicro())+uint64(h.subjects)
+	return e
+}
+
+// grow adds so many claims, but for those that the node's floor refuses. It asks for a second copy of half.
+func (h *history) grow(n, from, to int) {
+	for range n {
+		e := h.draw(from + h.rng.IntN(to-from))
+		var block claim.Block
+		block, e.id = h.seal(e.Claim, e.by)
+		results, err := h.behind.store.Ingest([]claim.Block{block}, store.IngestOptions{})
+		if h.must(err); results[0].Status != store.Accepted {
+			continue
+		}
+		if h.claims = append(h.claims, e); h.ahead.mesh != nil && h.rng.IntN(2) == 0 {
+			h.behind.confirm(2*time.Second, []claim.ID{e.id})
+		}
+	}
+}
+
+// goOnApart has the nodes collect to different horizons, and then adds claims that may join what the ahead has dropped.
+func (h *history) goOnApart() {
+	h.behind.collect(h.policy, h.at(50))
+	h.behind.collect(h.policy, h.at(100))
+	h.ahead.collect(h.policy, h.at(500))
+	h.grow(15, 150, 1000)
+}
+
+func (h *history) comeBack() {
+	h.ahead.restart(false)
+	h.eventually("covered", func() bool { return h.ahead.mesh.Status().Connected == 2 })
+}
+
+// judge lets the behind collect alone, to learn what the policy keeps. The ahead must already have the same counts.
+func (h *history) judge() {
+	h.must(h.behind.mesh.Close())
+	h.behind.mesh = nil
+	defer func() { h.must(h.behind.store.Close()) }()
+	h.behind.collect(h.policy, h.at(500))
+	for i, e := range h.claims {
+		kept, err := h.behind.store.Claim(e.id)
+		if err != nil {
+			continue
+		}
+		what := fmt.Sprintf("claim %d, a %v of %q at minute %d", i, e.Kind, kept.Subject, (int64(e.id.Clock())-h.began.UnixMicro())/60e6)
+		if e.Kind == claim.Retract || e.id.Clock() >= uint64(h.at(500).UnixMicro()) {
+			h.ahead.mustHold(what, e.id)
+		}
+		want, _, err := h.behind.store.Finding(kept.Finding)
+		h.must(err)
+		// A collection picks deciders among the old claims alone, and so may keep one more than a search offers, with its
+		// ancestors. The ahead may lack their findings, but then whole.
+		pinned := h.policy.KeepCount > 0 && want.Count >= int(h.policy.KeepCount)
+		if got, _, err := h.ahead.store.Finding(kept.Finding); got.Count != want.Count && (pinned || !errors.Is(err, store.ErrNotFound)) {
+			h.t.Errorf("under %+v, the finding of %s counts %d, and %d at the peer", h.policy, what, got.Count, want.Count)
+		}
+	}
+}
+
+func TestWhatANodeKeepsReachesAPeerThatCollectedFurther(t *testing.T) {
+	for name, goOn := range map[string]func(*history){
+		"by a drain": func(h *history) {
+			h.goOnApart()
+			_, err := h.behind.mesh.Drain(h.t.Context())
+			h.must(err)
+		},
+		"after a restart": func(h *history) {
+			h.goOnApart()
+			h.ahead.stop()
+			h.comeBack()
+		},
+		"after a time away": func(h *history) {
+			h.ahead.collect(h.policy, h.at(500))
+			h.ahead.stop()
+			h.grow(20, 0, 400)
+			for _, minute := range []int{50, 100, 150} {
+				h.behind.collect(h.policy, h.at(minute))
+			}
+			h.grow(15, 150, 1000)
+			h.comeBack()
+		},
+	} {
+		for seed := range *seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				h := newHistory(t, seed)
+				h.behind.collect(h.policy, h.at(-10))
+				h.grow(30, 0, 300)
+				h.agree(len(h.claims), h.nodes...)
+				goOn(h)
+				h.judge()
+			})
+		}
+	}
+}
