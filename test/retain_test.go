@@ -13,9 +13,11 @@ import (
 
 // retainLittle starts a load on a lab that keeps its last five seconds, and waits for the first collection.
 // Most splits and outages are then longer than anything is kept.
-func retainLittle(t *testing.T, l *lab.Lab) *recorded {
+func retainLittle(t *testing.T, l *lab.Lab) *recorded { return retainPinning(t, l, 2) }
+
+func retainPinning(t *testing.T, l *lab.Lab, keepCount int) *recorded {
 	run := record(t, l)
-	l.Retain(history.Policy{Claims: int(5 * run.Rate), AtLeast: 2 * time.Second, Step: time.Second, KeepCount: 2}, 0)
+	l.Retain(history.Policy{Claims: int(5 * run.Rate), AtLeast: 2 * time.Second, Step: time.Second, KeepCount: keepCount}, 0)
 	eventually(t, "a horizon", func() bool { return l.Status(0).Horizon > history.Now().Add(-time.Minute).String() })
 	return run
 }
@@ -46,6 +48,17 @@ func TestExpiryThroughSplits(t *testing.T) {
 	lab.Isolate(t, func() {
 		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12)})
 		run := retainLittle(t, l)
+		l.Inflict(*seed, *rounds, lab.Splits)
+		run.checkExpiry("publish local", "publish pending")
+	})
+}
+
+// With no finding pinned, most claims go, and so do findings that a watch has reported.
+func TestExpiryWithNothingPinned(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12)})
+		run := retainPinning(t, l, 0)
 		l.Inflict(*seed, *rounds, lab.Splits)
 		run.checkExpiry("publish local", "publish pending")
 	})

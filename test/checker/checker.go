@@ -36,13 +36,14 @@ type checker struct {
 	report  *Report
 	streams map[int]*stream
 	watches map[int][]*history.Event // by stream
+	empty   map[place][]history.Time
 	timings timings
 }
 
 // Check reads the history twice: once to learn what was sent, and once to judge
 // every answer. An error means that it could not be read, and says nothing of the lab.
 func Check(events history.Source, options Options) (*Report, error) {
-	k := &checker{model: newModel(), Options: options, report: newReport(), streams: map[int]*stream{}, watches: map[int][]*history.Event{}}
+	k := &checker{model: newModel(), Options: options, report: newReport(), streams: map[int]*stream{}, watches: map[int][]*history.Event{}, empty: map[place][]history.Time{}}
 	err := events(func(e *history.Event) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -63,6 +64,7 @@ func Check(events history.Source, options Options) (*Report, error) {
 	k.judgeAudit()
 	k.judgeStreams()
 	k.judgeWatches()
+	k.judgeStalls()
 	k.summarise()
 	return k.report, nil
 }
@@ -78,8 +80,10 @@ func (k *checker) judge(e *history.Event) {
 	case history.Read:
 		k.judgeRead(v)
 	case history.Followed:
+		k.noteEmpty(e)
 		k.judgeFeed(e)
 	case history.Watched:
+		k.noteEmpty(e)
 		k.learnWatch(e)
 	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
 		history.AllClaims, history.AllFindings, history.AllPending, history.AllBlocks:

@@ -251,8 +251,13 @@ func TestDoctoredHistories(t *testing.T) {
 		"retracted with no cause":                     {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
 		"too few roots standing":                      {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
 		"too few nodes":                               {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
-		"a gap in the feed":                           {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
-		"a server error":                              {checker.Interface, func(h events) { h["roots"].Code = 500 }},
+		"a stream that ends each time that it is resumed": {checker.Interface, func(h events) {
+			for i := range 10 {
+				h[fmt.Sprint("resume ", i)] = &history.Event{Op: history.Followed, Node: "n1", Start: late, End: late, Feed: &history.Feed{First: 4}}
+			}
+		}},
+		"a gap in the feed": {checker.Interface, func(h events) { h["feed"].Feed.Items = h["feed"].Feed.Items[:3] }},
+		"a server error":    {checker.Interface, func(h events) { h["roots"].Code = 500 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := sound()

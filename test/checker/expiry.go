@@ -83,10 +83,9 @@ func (v view) mayBeBeforeHorizon(clock history.Time) bool { return v.passed(cloc
 // learnWholes marks the claims that every node held before anything of their finding could go. A node
 // then keeps what they add to its count, or drops the whole finding. It may not if that count is high enough.
 func (m *model) learnWholes() {
-	keepCount := 0
 	for _, e := range m.policies {
-		if keepCount = max(keepCount, e.Policy.KeepCount); e.Policy.KeepCount == 0 {
-			keepCount = len(m.claims) + 1
+		if m.keepCount = max(m.keepCount, e.Policy.KeepCount); e.Policy.KeepCount == 0 {
+			m.keepCount = len(m.claims) + 1
 		}
 	}
 	ever := view{model: m, Event: &history.Event{Start: never - 1, End: never - 1}}
@@ -98,7 +97,7 @@ func (m *model) learnWholes() {
 				origins = append(origins, c.agent)
 			}
 		}
-		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= keepCount
+		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= m.keepCount
 	}
 	for _, c := range slices.Backward(m.claims) {
 		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract) {

@@ -107,6 +107,7 @@ type model struct {
 	voided      map[string][]*history.Event // by agent
 	revoked     map[string]*history.Event   // by agent
 	policies    []*history.Event
+	keepCount   int                                                          // from which every policy pins a finding
 	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
 	faults      []*history.Event
 	agreement   *history.Event

@@ -34,6 +34,9 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 			}
 			// The event tells of some moment before it was seen.
 			f, v := known.(*finding), view{model: k.model, Event: &history.Event{Op: e.Op, Node: e.Node, End: item.Seen}}
+			if !item.Fell && v.mayHaveEnded(f, threshold) {
+				up[f] = false
+			}
 			switch {
 			case item.Fell != up[f] || item.Fell != (item.Count < threshold):
 				k.fail(Falls, e, "at %v, count %d and fell %v for %v, which it last reported as standing: %v", item.Seen, item.Count, item.Fell, f.statement, up[f])
@@ -51,12 +54,17 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 	if !drained {
 		return
 	}
-	final := view{model: k.model, Event: &history.Event{Start: never, End: never, Final: true}}
+	final := view{model: k.model, Event: &history.Event{Start: never - 1, End: never - 1, Final: true}}
 	for _, f := range k.findings {
-		if count := final.countOf(f); up[f] && count.most < threshold || !up[f] && count.least >= threshold {
+		if count := final.countOf(f); up[f] && count.most < threshold && !final.mayHaveEnded(f, threshold) || !up[f] && count.least >= threshold {
 			k.fail(Falls, nil, "%v ends with count %v, and the watch on %s last reported it as standing: %v", f.statement, count, stretches[0].Node, up[f])
 		}
 	}
+}
+
+// mayHaveEnded reports whether f can have expired whole while it had a count, of which a watch says nothing.
+func (v view) mayHaveEnded(f *finding, count int) bool {
+	return count < v.keepCount && !f.pinned && slices.ContainsFunc(f.claims, v.mayHaveExpired)
 }
 
 // mayHaveFallen reports whether c can have stood, and then not.
