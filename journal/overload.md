@@ -63,4 +63,20 @@ That counted as a heal, which switched refusals off in the whole tree. Its neigh
 In a lab of two, one seed in 60 had a p99 of 3.4 s. The root saw no mark for 3.5 s, because it was queued behind single claims, and kept its last measure of 9 ms. A mark that is overdue behind small frames now counts
 as that late. Behind large ones it does not, for it may be about to say that they are a backlog.
 
-The lag is still a median. A lab that is held at its capacity leaves a node that has fallen behind no time to catch up, and in the simulation some stayed behind for as long as the overload lasted.
+### On real processes it is not cured
+
+Six labs of 60 nodes side by side, each on two Zen 3 cores and offered 2,200 a second for 40 s. The host was so disturbed that they could take only 350 to 690, so this is three to six times their
+capacity, and not twice. The commits ran in turn. Each cell has the six labs' worst p99, in seconds.
+
+| Round | Before (267364f) | After (d2fa858) |
+| --- | --- | --- |
+| 1 | 3.1 to 63; five labs failed the final checks | 13 to 34; all passed them |
+| 2 | 1.7 to 2.2 | 1.5 to 2.6 |
+| 3 | 1.6 to 7.3; one failed them | 1.2 to 1.5 |
+
+We kept only the number of failed checks, which was that of a lab that has not agreed in its 40 s. So 6 of 18 labs collapsed before, and none after. But 6 were within 2 s before and only 10 after, and we do not know what slowed all six of one round.
+
+One more lab, offered about ten times what it could take on a machine at a load of over 100, did collapse on d2fa858. It took 27,000 claims, and spread some after 75 s. By our reading, frames then come
+over a second apart, which counts as a stall and not as lag, so the share creeps back up. The next thing to try is to hold the share down while a node that has been refusing is itself late.
+
+The lag is also still a median. A lab that is held at its capacity leaves a node that has fallen behind no time to catch up, and in the simulation some stayed behind for as long as the overload lasted.

@@ -44,6 +44,9 @@ had finished. **The fix has not run on 800 nodes.** At 32 µs a claim and 0.8 of
 A simulation of 200 nodes that were 60,000 claims short, with a price for each id read, showed little: 19.3 and 20.3 s before, and 18.6 and 18.4 after. Its comparisons end before the watermarks that they
 bring have aged, so searches die out. Its slowest nodes take as long as slow ones that serve two backlogs would.
 
+`TestHeal/tree -long`, on 16 nodes, had taken 46 s and 319 s of CPU on a machine of 8 cores. We ran it twice on 32 cores, which were busy with other work. At a load of 170 it took 22.8 s, and so failed
+(160 s of CPU, 84b275f). At about 110, with priority, it took 19.0 s (141 s, d2fa858). It has not run on a quiet machine, and 8 cores could hardly meet its 20 s.
+
 ## What many seeds showed
 
 We ran the whole simulation on seeds 5 to 17, and later on more. Every fault below passed on seeds 1 to 4.
@@ -64,7 +67,7 @@ every peer is slow. With five equally slow peers, a node asked for about 30 turn
 Two rules that we tried went again. Asking a peer that had declined once more as soon as it could be shared changed nothing in 60 heals. Nor did listing no span whole in a small pull.
 One that we deleted came back: without it, nodes that are not ready sent up to 0.9 blocks along the tree for each claim, on a quarter of the seeds.
 
-Two tests of delay still fail on some seeds, as they did before: that of a deep tree on about one in ten, and that of a burst on one that we saw. In the deep tree, the slowest 1% are claims
+Two tests of delay still fail on some seeds: that of a deep tree on 7 of 55 (4 before), and that of a burst on 2 of 40 (1 before). In the deep tree, the slowest 1% are claims
 that cite a parent which their own node lacks. They wait for a wave to bring it, and then for another. We left that.
 
 ## Fetching a live claim's ancestors first
