@@ -70,7 +70,7 @@ A second reader, with three tests on real stores, and further runs then found th
 | To stop a rare return we had let a handover name only what lasts for good, and left deciders to the pull (aed4ea8). But a level link makes no pull. With `--keep-count` 0 or 3, a `drain` exited 0 with a witness on that disk alone. | It names deciders again, as plain second copies, which the peer takes if it holds their finding. |
 | "Has gone on" was judged by the claim that was accepted last, not the newest. | The finding's latest time. |
 | A second copy brought the ancestors that it cited, but not the other witnesses of their findings. So a count came back as 1 for 2. | Ancestors come only by a pull's trace, which brings deciders. That made the store's rule shorter too. |
-| After a restart, a node whose only neighbour was an hour slow worked out no horizon, lowered its floor, and took 71 expired claims back. | The floor falls only if the node's own clock says so too. |
+| After a restart, a node whose only neighbour was an hour slow worked out no horizon, lowered its floor, and took 71 expired claims back. | The floor falls only if it would by the latest clock known. Our first fix trusted the node's own, and the next run made that the slow one. |
 
 ## Wrong guesses
 

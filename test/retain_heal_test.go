@@ -46,19 +46,25 @@ func TestWhatTheOtherSideHasCollectedAndKeptIsCovered(t *testing.T) {
 	})
 }
 
-// After a restart, the only clock that a node hears is an hour slow. It must go on refusing claims from before its horizon.
+// After a restart, a node's clock or the only one that it hears is an hour slow. It must go on refusing claims from before its horizon.
 func TestOneSlowClockDoesNotUndoAHorizonAfterARestart(t *testing.T) {
 	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 2, Binary: lab.SkewableBinary(t)})
-	l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
-	pushHorizon(t, l, history.Now(), 0)
-	l.Stop(0, 1)
-	l.Wipe(1) // so that it has no horizon of its own
-	l.Skew(1, -time.Hour)
-	l.Start(0, 1)
-	l.AwaitReady(0, 1)
-	slow := agentOf(t, l, 1, 0)
-	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-		slow.publishAs(httpapi.Local, observation(history.Now().String()))
+	for slow, name := range []string{"its own", "its peer's"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 2, Binary: lab.SkewableBinary(t)})
+			l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
+			pushHorizon(t, l, history.Now(), 0)
+			l.Stop(0, 1)
+			l.Wipe(1) // so that it has no horizon of its own
+			l.Skew(slow, -time.Hour)
+			l.Start(0, 1)
+			l.AwaitReady(0, 1)
+			for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+				old := observation(history.Now().String())
+				old.At = history.Now().Add(-time.Hour).String()
+				agentOf(t, l, 1, 0).publishAs(httpapi.Local, old)
+			}
+		})
 	}
 }

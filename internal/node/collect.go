@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -134,8 +135,8 @@ func (c *collector) look(ctx context.Context, policy identity.Retention) (err er
 		horizon, err = c.store.NextHorizon(policy, now, c.least, heard.Collections)
 	}
 	if before := c.store.Expiry().Horizon; horizon < before && err == nil && !full {
-		// The floor may fall for a looser policy, but not because the few clocks heard since a start are slow.
-		if own, err := c.store.HorizonOf(policy, clock, c.least); own >= before || err != nil {
+		// The floor may fall for a looser policy, but not, after a start, for a slow clock here or at a peer.
+		if latest, err := c.store.HorizonOf(policy, slices.Max(append(heard.Clocks, clock)), c.least); latest >= before || err != nil {
 			return err
 		}
 	}
