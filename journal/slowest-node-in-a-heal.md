@@ -32,6 +32,8 @@ with the offers, and the simulation could not miss them. It charges nothing for 
 | End the search with the pull | Not built. A pull from a peer that is still filling brings only a part. |
 | **Give up such a comparison, unless this node is not ready or has yet to pull its own backlog** (dd16df4) | Kept. |
 
+At first any finished turn counted as that backlog. On two seeds of 31, a node spent its turn on a peer that had nothing, and then gave up on all the rest.
+
 | Measure | Without | With |
 | --- | --- | --- |
 | Simulation of 16 nodes, one slow: the others' requests in 20 s, ten seeds | 1.1-13.5 MB | 0.001-0.17 MB |

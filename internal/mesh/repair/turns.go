@@ -20,23 +20,25 @@ const (
 // search is the time in which this node asks random peers for a turn.
 type search struct {
 	since, until time.Duration
-	// fed is set once a turn has been used, and changes counts the slow peers that have been left.
-	fed     bool
-	changes int
+	// repaired is what Repaired returned as it began, and changes counts the slow peers that have been left.
+	repaired uint64
+	changes  int
 }
 
 // used notes the end of a turn. If that brought only a part, the next may be shared at once, and with one other only.
-func (s *search) used(now time.Duration) { s.since, s.fed = now-aloneFor, true }
+func (s *search) used(now time.Duration) { s.since = now - aloneFor }
 
 func (r *Repair) seeking() bool { return r.links.Now() < r.search.until }
 
-// isBehind reports whether this node is not ready, or knows of a backlog and has had none of it.
-func (r *Repair) isBehind() bool { return !r.ready || r.seeking() && !r.search.fed }
+// isBehind reports whether this node is not ready, or knows of a large backlog and has yet to pull one.
+func (r *Repair) isBehind() bool {
+	return !r.ready || r.seeking() && r.repaired <= r.search.repaired+mendClaims
+}
 
 func (r *Repair) seek() {
 	now := r.links.Now()
 	if !r.seeking() {
-		r.search = search{since: now}
+		r.search = search{since: now, repaired: r.repaired}
 		r.links.After(1)
 	}
 	r.search.until = now + seekFor
