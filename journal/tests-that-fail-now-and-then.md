@@ -40,11 +40,16 @@ over 240 threads waiting for 32 cores. Such a lab is overloaded, and its 429s ar
 Excusing 429s would have let a broken throttle pass. Running these four alone would cost 40 s, and other packages would still run beside them. They now
 run at a niceness of -10, with the same load and limits. On six cores beside 90 busy loops, all four failed without that (one run), and passed with it (two runs).
 
+That was not all either. `TestTheFoundersAnswerWhileOthersJoin` then failed with four 429s as its newcomers started. In its history, reads stayed at 1 to 3 ms while
+every publish of 650 ms ended at one instant: the shared disk had stalled. So in short runs these four labs are also on tmpfs. With `-long` they are on the disk.
+
 ## A test took the horizon for the end of a collection
 
 `TestAReleasedStoreIsCollected` failed once in 30 runs. It took its count from the first status that had a horizon. But the horizon has to move before
 the claims go, or a missing claim would get 404. With 50 ms of sleep between the two, the old test failed, and the one that waits for the claims to go passed 10 times of 10.
 
 ## Known, and left
+
+A flush that stalls for 0.5 to 1 s can still count as lag, and cause a few 429s. I think that it was a flush of new records, which holds up a tree link, but did not prove it.
 
 The real-process tests share 50 blocks of ports on a machine. One run on 32 cores fits; several at once do not.

@@ -17,10 +17,15 @@ import (
 // A node that refused everything would keep every promise. These tests say where it may not.
 
 // availableLab is a lab whose nodes all cover each other, under a load with enough reads to meet a short refusal.
-// A lab that other tests starve of CPU is overloaded, and right to refuse.
+// A lab that other tests starve of CPU or of disk is overloaded, and right to refuse.
 func availableLab(t *testing.T, nodes int) (*lab.Lab, *recorded) {
 	lab.Favour(t)
-	l := lab.Up(t, lab.Plan{Nodes: nodes})
+	l := lab.New(t, lab.Plan{Nodes: nodes})
+	if !*long { // with it the test runs alone
+		l.QuietDisk()
+	}
+	l.Start(l.All()...)
+	l.AwaitReady(l.All()...)
 	l.Await("joined", func(s httpapi.Status) bool { return s.Connected == nodes }, l.All()...)
 	return l, recordWith(t, l, func(c *workload.Config) { c.Reads = sized(300.0, 1000) })
 }

@@ -42,17 +42,8 @@ func (l *Lab) Copy(node int) (putBack func()) {
 // SmallDisk moves a stopped node's whole folder to a file system of its own.
 // fill uses up the space that is left, and free gives it back. It needs Isolate.
 func (l *Lab) SmallDisk(node int, bytes int64) (fill, free func()) {
-	mustBeIsolated(l.t)
 	dir := l.NodeDir(node)
-	l.must(os.Rename(dir, dir+".moved"))
-	l.must(os.Mkdir(dir, 0o700))
-	l.must(syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes)))
-	l.t.Cleanup(func() { l.must(syscall.Unmount(dir, syscall.MNT_DETACH)) })
-	entries, err := os.ReadDir(dir + ".moved")
-	l.must(err)
-	for _, entry := range entries {
-		run(l.t, "", "mv", filepath.Join(dir+".moved", entry.Name()), dir)
-	}
+	l.moveToMemory(dir, bytes)
 	filler := filepath.Join(dir, "filler")
 	fill = func() {
 		l.note("fill the disk of", []int{node})
@@ -65,4 +56,20 @@ func (l *Lab) SmallDisk(node int, bytes int64) (fill, free func()) {
 		l.must(os.Remove(filler))
 	}
 	return fill, free
+}
+
+// QuietDisk moves the folders of all nodes, stopped or yet to be enrolled, where no other test's writes delay a flush. It needs Isolate.
+func (l *Lab) QuietDisk() { l.moveToMemory(filepath.Dir(l.NodeDir(0)), 4<<30) }
+
+func (l *Lab) moveToMemory(dir string, bytes int64) {
+	mustBeIsolated(l.t)
+	l.must(os.Rename(dir, dir+".moved"))
+	l.must(os.Mkdir(dir, 0o700))
+	l.must(syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes)))
+	l.t.Cleanup(func() { l.must(syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	entries, err := os.ReadDir(dir + ".moved")
+	l.must(err)
+	for _, entry := range entries {
+		run(l.t, "", "mv", filepath.Join(dir+".moved", entry.Name()), dir)
+	}
 }
