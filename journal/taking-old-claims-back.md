@@ -72,6 +72,24 @@ A second reader, with three tests on real stores, and further runs then found th
 | A second copy brought the ancestors that it cited, but not the other witnesses of their findings. So a count came back as 1 for 2. | Ancestors come only by a pull's trace, which brings deciders. That made the store's rule shorter too. |
 | After a restart, a node whose only neighbour was an hour slow worked out no horizon, lowered its floor, and took 71 expired claims back. | The floor falls only if it would by the latest clock known. Our first fix trusted the node's own, and the next run made that the slow one. |
 
+## Random histories on two real stores
+
+Three hand-picked cases had each failed, so we wrote the property down (`internal/mesh/kept_test.go`). One node has collected further than another. After a drain of the other, or once it
+covers the other after a restart, it must have the counts of all that the other's own collection to that horizon keeps. The other's collection is the oracle, and shares only `Deciders` with the search.
+
+| Commit | Drains that failed | Pulls that failed | Cause, and fix |
+| --- | --- | --- | --- |
+| c71bf2b | 12 of 20 | 9 of 180 | The faults above. Also, the search went by a claim's `at` and the comparison by its id's clock, so a derivation dated before its parent fell between them. |
+| 3f7e472 | Several; not counted | Several | "The finding's latest time" came from its sum, which leaves out relays, retractions and borrowed derivations. Now the newest clock of any claim. |
+| 7e17d0e | 10 of 90 | 0 of 180 | A witness from before the drained node's own horizon, which stayed there for another claim's sake and which the peers had just dropped. A test by hand lost one at the default `--keep-count`. A drain now looks at older claims whose finding has lately gained one. |
+| 8461c1a | 0 of 1,200 | 0 of 2,400 | One more of these runs failed because its port was taken. |
+
+Before 8461c1a we loosened the oracle once, for 4 runs in 2,400. A collection picks deciders among the old claims alone, and a search among all. So the collection may keep a derivation that a younger claim
+has replaced, and its ancestors. The peer then lacks those findings whole, and no count differs.
+
+What is left: a node drops a lone witness, and a second comes before a neighbour has collected. The two then say 1 and 2, both at full `connected`, until that neighbour has collected and
+been pulled from. A level link makes no pull, and a pull from a covered peer searches only what came lately. By reading, a drain in the moment between that collection and that pull would still miss the witness.
+
 ## Wrong guesses
 
 - That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -54,8 +56,16 @@ func newLab(t testing.TB, nodes int) *lab {
 	return l
 }
 
+// ownLoopback returns an address for one node, so that no other takes its port while it is stopped. Only Linux has so many.
+func ownLoopback() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+}
+
 func (l *lab) enrol(name string) *node {
-	reserved, err := net.Listen("tcp", "127.0.0.1:0")
+	reserved, err := net.Listen("tcp", ownLoopback()+":0")
 	l.must(err)
 	n := &node{lab: l, address: reserved.Addr().String(), reserved: reserved}
 	n.key, n.agent = l.AddNode(name, n.address), l.AddAgent(name+"-a", name)
