@@ -143,6 +143,6 @@ Each documented limit was judged as a possible fault.
 | Hearsay republished as an observation counts | Cannot be seen in the graph. `run` and the guards narrow it. |
 | `stale=true` and `--assume-ready` give old counts | Asked for by name. |
 | A finding that has expired whole starts again from 0 | What the policy asks for. |
-| A copy of a `run` counts if its original has gone | **A count that is too high**, for a late copy of any but a finding's four newest runs. It remains, and the checker allows it. |
+| A copy of a `run` counts if its original has gone | It was a count that is too high, and is fixed: [late-copies-of-a-run.md](late-copies-of-a-run.md). |
 | A pending claim's second copy goes with the horizon | Loses only a claim that is older than the lab keeps, and only with its disk. |
 | A long enough split outlasts the 60 s | Costs time. Meanwhile answers say what they cover. |
