@@ -3,13 +3,13 @@
 ## The problem
 
 CI had failed on a test that usually passes, and the cause was a real fault. One green run said little, so every step of CI was run many
-times from built test binaries, with its log kept. The machine had 32 cores and was shared: its load was between 40 and 170 throughout.
+times from built test binaries, with its log kept. The machine had 32 cores and was shared: its load was mostly between 40 and 170.
 
 ## What was tried
 
 | Method | What it found |
 | --- | --- |
-| Each package over and over, on all cores and on two | The three causes below |
+| Each package over and over, and once on two cores (not `test` or the simulation) | The three causes below |
 | Every simulated world's hash of delivered messages, compared between runs | Nothing. All 325 were equal, though keys are random, so the simulation cannot fail by chance. |
 | The property tests with 3,000 to 20,000 cases in place of 100 | Nothing |
 | The count of breaches that each planted bug causes | No miss. The thinnest is the pool that is forgotten at a restart. |
@@ -34,14 +34,14 @@ times from built test binaries, with its log kept. The machine had 32 cores and 
 
 ## The availability tests were starved by their neighbours
 
-They allow no refusal, and failed in 2 of 14 runs of the whole package. I hoped that the fix above was the whole cause, but the second failure came after it, with
+They allow no refusal, and failed in 2 of 12 runs of the whole package. I hoped that the fix above was the whole cause, but the second failure came after it, with
 over 240 threads waiting for 32 cores. Such a lab is overloaded, and its 429s are right.
 
 Excusing 429s would have let a broken throttle pass. Running these four alone would cost 40 s, and other packages would still run beside them. They now
 run at a niceness of -10, with the same load and limits. On six cores beside 90 busy loops, all four failed without that (one run), and passed with it (two runs).
 
 That was not all either. `TestTheFoundersAnswerWhileOthersJoin` then failed with four 429s as its newcomers started. In its history, reads stayed at 1 to 3 ms while
-every publish of 650 ms ended at one instant: the shared disk had stalled. So in short runs these four labs are also on tmpfs. With `-long` they are on the disk.
+every publish of 650 ms ended at one instant: the shared disk had stalled. So in short runs these four labs are also on tmpfs. With `-long` they are on the disk. That makes them weaker in CI: they no longer meet a slow flush.
 
 ## A test took the horizon for the end of a collection
 
