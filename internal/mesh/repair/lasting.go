@@ -99,6 +99,20 @@ func (l *lasting) advance(to expiry.Cursor) (further bool) {
 	return further
 }
 
+// admitSearch lets the peer of s go on with its search. A node that is behind serves one at a time. It has not collected, so all
+// that find it stale must search it, and together they would starve its own pull. A search keeps the others out for a term at most.
+func (r *Repair) admitSearch(s *session) bool {
+	now := r.links.Now()
+	searches := func(o *session) bool { return o.searchBegan != 0 && now < o.searchBegan+term }
+	if !searches(s) {
+		if (!r.ready || r.Busy()) && r.find(searches) != nil {
+			return false
+		}
+		s.searchBegan = now
+	}
+	return true
+}
+
 // searchFor returns the job that answers one part of a peer's search. This node's marks carry the
 // watermarks of nodes that the peer has not covered, so it offers their old claims as it does its own.
 func (r *Repair) searchFor(msg *wire.Trace, answer *wire.Traced) func() error {

@@ -145,11 +145,17 @@ func (r *Repair) onTrace(s *session, msg *wire.Trace) bool {
 		answer.Found, answer.Rest, err = r.store.Ancestors(msg.From, maxTraced)
 		return err
 	}
-	if msg.Search.Before != 0 {
+	if msg.Search.Before != 0 && len(msg.From) == 0 && !r.admitSearch(s) {
+		r.links.Send(s.link, &wire.Traced{Declined: true}, nil)
+		return true
+	} else if msg.Search.Before != 0 {
 		job = r.searchFor(msg, answer)
 	}
 	var err error
 	r.links.WorkFor(s.link, func() { err = job() }, func() {
+		if answer.Next.Seq == math.MaxUint64 {
+			s.searchBegan = 0
+		}
 		if r.rangesRead(s.link, err) {
 			r.links.Send(s.link, answer, nil)
 		}
@@ -162,6 +168,11 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 	p := s.pull
 	if p == nil || p.old.asked == nil {
 		return false
+	}
+	if msg.Declined {
+		r.rest(s)
+		r.end(s)
+		return true
 	}
 	var offered []claim.ID
 	var held []store.Status

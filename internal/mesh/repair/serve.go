@@ -38,6 +38,8 @@ type supply struct {
 	activeAt time.Duration
 	// vouched is the horizon that this node had collected to as the peer's pull began.
 	vouched uint64
+	// searchBegan is when the peer's search for what lasts did, or 0 once that has ended.
+	searchBegan time.Duration
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {

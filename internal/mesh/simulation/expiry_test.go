@@ -142,3 +142,41 @@ func TestAClaimThatHasExpiredAtThePeerIsNeitherStoredNorWaitedFor(t *testing.T) 
 		t.Errorf("it has a second copy: %v; claims with one: %d", r.Held[0], lone)
 	}
 }
+
+// The node restarts in a lab that lacks its majority, so it stays behind. It has not collected, and all the others pull from it.
+func TestANodeThatIsBehindIsSearchedByOneAtATime(t *testing.T) {
+	t.Parallel()
+	const claims = 50
+	w := running(t, setup{nodes: 12, noTree: true})
+	_, err := w.registry.Add(w.lab.Retain(policy))
+	w.must(err)
+	behind, up := w.all[0], w.all[1:5]
+	for _, n := range w.all[5:] {
+		n.kill()
+	}
+	shared := w.batch(behind, claims)
+	for _, n := range up {
+		n.ingest(shared...)
+	}
+	w.run(10 * time.Second)
+	behind.slowness = 20 * time.Millisecond
+	open, most, ended := 0, 0, 0
+	behind.tamper = func(message wire.Message) wire.Message {
+		if m, is := message.(*wire.Traced); is && m.Next.Seq == 1 {
+			open++
+			most = max(most, open)
+		} else if is && m.Next.Seq == math.MaxUint64 && open > 0 {
+			open, ended = open-1, ended+1
+		}
+		return message
+	}
+	behind.kill()
+	for _, n := range up {
+		n.collect()
+	}
+	behind.start()
+	w.within(2*time.Minute, "searched by each", func() error { return unless(ended >= len(up)) })
+	if most != 1 || behind.status().Ready {
+		t.Errorf("it served %d searches at once; it is ready: %v", most, behind.status().Ready)
+	}
+}

@@ -93,6 +93,7 @@ var rules = []rule{
 	{"what a peer collected apart is sifted", "WhatAPeerKept", "repair/lasting.go", "!r.coveredSince(s.link.Peer(), horizon)", negated},
 	{"a block that the floor refuses is asked about", "WhatTheFloorPasses", "repair/old.go", "p.old.doubted = append(p.old.doubted, results[i].ID)", skipped},
 	{"vouching must hold at the fetch", "APeerThatHasStopped", "repair/old.go", "found > 0 && e.Collected", negated},
+	{"a node that is behind serves one search at a time", "ANodeThatIsBehindIs", "repair/lasting.go", "r.find(searches) != nil", negated},
 	{"a collection can wait for a pull", "APullIsUnfinished", "repair/intake.go", "p.oldest = min(p.oldest, ids[0].Clock())", skipped},
 	{"a collection calls for another pull", "EachChangeInWhat", "horizons/horizons.go", "p.takenAt < t.collectedAt", negated},
 	{"one pull is enough for what a peer keeps", "EachChangeInWhat", "horizons/horizons.go", "p.taken != told.Collected", always},

@@ -33,11 +33,12 @@ type Search struct {
 }
 
 // Traced answers Trace with the first so many ids that the sender holds, and those from which it would go on.
-// It answers a Search with Offers, and with where the Next part starts.
+// It answers a Search with Offers, and with where the Next part starts, unless the sender is serving others and has Declined it.
 type Traced struct {
 	Found, Rest []claim.ID
 	Offers      []expiry.Offer
 	Next        expiry.Cursor
+	Declined    bool
 }
 
 func (*Trace) kind() kind  { return kindTrace }
@@ -62,6 +63,7 @@ func (m *Traced) fields(c *codec) {
 		c.uint64(&o.Until)
 	})
 	c.cursor(&m.Next)
+	c.flag(&m.Declined)
 }
 
 func (c *codec) cursor(at *expiry.Cursor) {

@@ -39,7 +39,7 @@ func examples() []Message {
 		&Supply{Last: true, Blocks: blocks},
 		&Taken{},
 		&Trace{From: ids, Search: Search{Retractions: 7, Before: 8, At: expiry.Cursor{Below: ids[0], Seq: 9}, Taken: expiry.Taken{Seq: 5, Clock: 6}, Covered: []uint64{1, 2}}},
-		&Traced{Found: ids, Rest: ids, Next: expiry.Cursor{Below: ids[0], Seq: 9}, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}, Until: 2}}},
+		&Traced{Declined: true, Found: ids, Rest: ids, Next: expiry.Cursor{Below: ids[0], Seq: 9}, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}, Until: 2}}},
 	}
 }
 
