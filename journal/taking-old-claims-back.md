@@ -90,6 +90,15 @@ has replaced, and its ancestors. The peer then lacks those findings whole, and n
 What is left: a node drops a lone witness, and a second comes before a neighbour has collected. The two then say 1 and 2, both at full `connected`, until that neighbour has collected and
 been pulled from. A level link makes no pull, and a pull from a covered peer searches only what came lately. By reading, a drain in the moment between that collection and that pull would still miss the witness.
 
+## Searched to death
+
+On 800 nodes (93d8228), 26 nodes that had been cut off for 13 s were still catching up 100 s later, at full CPU. Their peers had collected meanwhile, and they could not until they were ready.
+A profile on 400 nodes put 81% of such a node's CPU in serving searches. Every healthy node found it stale and pulled from it, each with a whole search, and its own pull starved.
+A search had become dearer that day, and these nodes had 0.44 of a core where the run before had given them a whole one.
+
+Comparisons had long needed a turn, and searches had not. A node that is behind now serves one at a time, and declines the rest. Serving none would leave a lab stuck after a cold start, when nobody is ready and nobody vouches.
+[real-machines.md](real-machines.md) has the run that checked it.
+
 ## Wrong guesses
 
 - That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.

@@ -41,7 +41,8 @@ Excusing 429s would have let a broken throttle pass. Running these four alone wo
 run at a niceness of -10, with the same load and limits. On six cores beside 90 busy loops, all four failed without that (one run), and passed with it (two runs).
 
 That was not all either. `TestTheFoundersAnswerWhileOthersJoin` then failed with four 429s as its newcomers started. In its history, reads stayed at 1 to 3 ms while
-every publish of 650 ms ended at one instant: the shared disk had stalled. So in short runs these four labs are also on tmpfs. With `-long` they are on the disk. That makes them weaker in CI: they no longer meet a slow flush.
+every publish of 650 ms ended at one instant: the shared disk had stalled. So in short runs these four labs are also on tmpfs. With `-long` they are on the disk.
+A second reader judged these two changes weaker than the tests that they replaced. So CI also runs the four as they were, in a step with nothing beside them (`-alone`). That makes them weaker in CI: they no longer meet a slow flush.
 
 ## A test took the horizon for the end of a collection
 

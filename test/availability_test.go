@@ -19,9 +19,9 @@ import (
 // availableLab is a lab whose nodes all cover each other, under a load with enough reads to meet a short refusal.
 // A lab that other tests starve of CPU or of disk is overloaded, and right to refuse.
 func availableLab(t *testing.T, nodes int) (*lab.Lab, *recorded) {
-	lab.Favour(t)
 	l := lab.New(t, lab.Plan{Nodes: nodes})
-	if !*long { // with it the test runs alone
+	if !*long && !*alone {
+		lab.Favour(t)
 		l.QuietDisk()
 	}
 	l.Start(l.All()...)

@@ -18,6 +18,7 @@ var (
 	seed   = flag.Uint64("seed", 1, "seed of the faults and the workload")
 	rounds = flag.Int("rounds", 1, "times that a fault test inflicts each of its faults")
 	long   = flag.Bool("long", false, "run at the lab's own sizes: 1,333 claims a second, a 10-minute split, 800,000 orphans")
+	alone  = flag.Bool("alone", false, "nothing else runs, so the availability tests use the real disk and get no priority")
 )
 
 func TestMain(m *testing.M) { lab.Main(m) }
