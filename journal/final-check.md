@@ -10,6 +10,52 @@ because the heal, the cold start, overload and the index were rebuilt after the 
 was cut, and a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what ran on separate machines.
 [promise-list.md](promise-list.md) lists each promise, and what held it.
 
+## A second reading of the checker's rules for expiry
+
+Another model that wrote no product code read the rules against the promises. The three narrowings of 56a2f25 were right, but more was excused than any promise allows.
+
+| It excused | Now |
+| --- | --- |
+| Any repeat on a feed of a claim that was ever cited, or shared its finding | Something that can need the claim must have reached that node since, or a peer must have been able to lack what releases it. |
+| A 410 in mid-run for a pinned claim, or for an ancestor of one or of a retraction | A breach |
+| A pending retraction, or a pending claim of a pinned finding, that vanished | A breach |
+| Any count on a repeated event; a changed count where a `run` was involved | Judged as all others are |
+| A stream that is resumed with 200 for ever, and gives nothing | A breach |
+
+It also asked for three things that nothing promises, and no longer does. A second reader read the first two.
+
+| It wanted | Now |
+| --- | --- |
+| Equal digests of old ids under load and a policy, before a second wipe. That was what failed seeds 7102 and 7106. | Every node must cover the whole lab as of the loss. If that word is untrue, the next wipe loses a 201. |
+| A retired node's pending claims from before the horizon to stay somewhere | They go as other copies do. Later ones must stay. |
+| A fall on a watch for a finding that expires whole, which only `--keep-count` 0 or over 2 allows | No fall is wanted then. |
+
+The rule about repeats was wrong twice: it forgot that a peer may lack a retraction, and then that it may lack a revocation of the claim's own signer.
+The checker still cannot see a lost decider of a finding that went on after some node had dropped it.
+
+| Found on | By | Fault | Outcome |
+| --- | --- | --- | --- |
+| 267364f, 4a8ab48 | The rule about repeats | A retracted observation was offered as a witness, and an offer was judged against an old floor | aed4ea8 |
+| 534c99c | Long seed 7302 | Expired 201s were pending for ever after damage to the log | 2cfaef2 |
+| 534c99c, 2cfaef2 | `TestExpiryWithSkewedClocks`, 8831 and 8874 | After a restart, one slow clock (a peer's, then the node's own) undid the floor | 3f7e472, 02e9083 |
+| c71bf2b | A run with `--keep-count 0` that took a minute too long | An overtaken watch was never told, and heard nothing more | 2cfaef2 |
+| 93d8228 | Long seed 9021 | A node did not flush a store that had been copied into place. A power cut 32 s later took half its log, with the ancestors of later 201s; peers refilled it. | **Open** |
+| 93d8228 | [800 nodes](real-machines.md#after-the-doors-for-old-claims-were-rebuilt-93d8228) | Laggards were starved by others' searches; a heal took 150 s | e6d4de8 for the first; the second is **open** |
+
+Every run of `TestExpiryThroughAllFaults -long`, at a load of 10 to 180 on 32 cores. None gave a wrong count or lost a claim for good, and none stalled.
+
+| Product | Passed | Failed |
+| --- | --- | --- |
+| 4a8ab48 | | 7102, 7106, 7501 and 7104, with 15, 7, 11 and 23 repeats under the first form of the new rule |
+| 534c99c | 7104, 7102 | 7302: pending for ever |
+| c71bf2b | 7106 | 7501: three repeats, which were the rule's mistake |
+| 3f7e472 | 9011 | 7302: as before, and 16 repeats that we did not trace |
+| 2cfaef2 | 7302, 7501 | |
+| 93d8228 | 7102, 7104, 7106, 9022 | 9021: the store that was not flushed |
+
+Of 267 short runs of expiry on fresh seeds, six failed: one for the retracted witness, two each for the floor and the watch, and one in which the test could not unmount a disk.
+The last 40, on 02e9083, passed.
+
 ## After the mesh and the store were rebuilt, with expiry
 
 A model that wrote no product code ran the fault tests on fresh seeds as the code moved, mostly on virtual machines of 8 cores, and

@@ -7,7 +7,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 - A name with a package is the product's own test. It was matched by its name and run, not read.
 - *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/promises.md.
 - Probes of rows up to 77 were made on 7ddb540. Those of rows 19, 30, 41 and 67 were repeated in part on 9ba244b, as the index had changed.
-  **No probe was repeated after the mesh and the store were rebuilt**, so a row that names only a probe is unchecked on today's code.
+  Rows that had only a probe now have a test in `manual_test.go`, or were probed again after the rebuild. Where a row names a test too, its probe was not repeated.
 - *Expiry* is the tests of `retain_test.go`. *Lab* is the recorded run on [real machines](real-machines.md).
 
 | | Promise | Held by |
@@ -36,7 +36,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 22 | A claim with missing parents waits, or gets 409 | Faults, `APendingClaim`, `ACrashDuringReleaseLosesNoOrphan`; store: `AClaimIsNeverReadAsWaitingForNothing` |
 | 23 | The pool holds 2,000,000 claims, and 800,000 from one agent | `ManyOrphans`, `OrphansOfInventedParents` |
 | 24 | A full pool refuses openly; only an operator can purge it | `AFullPoolRefusesOpenly`, probe |
-| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, lab. On 800 nodes it was **broken** on 7ddb540. On 89595a9, with a policy, digests took 79.5 s |
+| 25 | Connected nodes agree within 60 s of a heal | Faults, `Heal`, lab. On 800 nodes it was **broken** on 7ddb540. On 89595a9, with a policy, digests took 79.5 s. **Broken** on 93d8228: 150 s |
 | 26 | One working link joins two sides | `OneLinkJoinsTwoSides`; simulation: `OneLinkIsLeftAsASplitBegins` |
 | 27 | Both sides of an even split answer, a side under 45% refuses reads, and every side takes publishes | `BothSidesAnswerThroughAnEvenSplit`, `EverySideTakesPublishes`, `ASmallSideOfASplitRefusesReads`, lab |
 | 28 | A peer that lies or withholds cannot stop agreement | mesh: `FalseFingerprintsAndWithholding` |
@@ -49,15 +49,15 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 35 | The promises hold with any clocks | `SkewedClocks` |
 | 36 | Ids follow from the payload, sort parents first, and repeat with the same `at` | `IDs` |
 | 37 | The written format gives the same blocks and finding ids | `TheWrittenFormatGivesTheSameBlocks`, probe |
-| 38 | The log and the record files are laid out as written | Probe |
+| 38 | The log and the record files are laid out as written | `TheLogAndTheRecordFilesAreLaidOutAsWritten` |
 | 39 | Records and frames are laid out as written | identity: `ARecordIsLaidOutAsDocumented`; wire: `TheLayoutIsAsDocumented` |
-| 40 | An unknown version is refused by name | Probe (log, export); claim, index, wire: their own |
+| 40 | An unknown version is refused by name | `TheLogAndTheRecordFilesAreLaidOutAsWritten`; probe (export); claim, index, wire: their own |
 | 41 | A lost index is rebuilt | store: `AnUnreadableIndexIsRebuilt`, `AnIndexFromAnotherLogIsRebuilt` |
 | 42 | Subjects and verdicts are normalised, and bodies kept byte for byte | `TextIsNormalised` |
 | 43 | Each limit is inclusive, and the largest legal claim fits | `LimitsAreInclusive`, probe |
 | 44 | A bad request is a problem document that names the field, and changes nothing | `BadRequestsNameTheFieldAndChangeNothing` |
-| 45 | `null` is absent; repeated names and lone surrogates are refused | Probe |
-| 46 | 400, 404, 405, 409 and 413 come as listed | Probe |
+| 45 | `null` is absent; repeated names and lone surrogates are refused | `OddRequestsGetTheListedCodes` |
+| 46 | 400, 404, 405, 409 and 413 come as listed | `OddRequestsGetTheListedCodes` |
 | 47 | Load past each bound gets 429, and a stalled caller is dropped | api: `PublishesPastTheBudgetGet429`, `NoCallerHoldsAConnectionByStalling` |
 | 48 | Every `/v1` call needs a token; the open calls show no claim | `EveryCallNeedsAToken` |
 | 49 | A batch answers in order, and one bad item stops no other | `Batch`, probe |
@@ -69,14 +69,14 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 55 | A stream opens with an id, and has a comment every 15 s | api: `AQuietStreamHasHeartbeatsAndOutlivesEveryDeadline` |
 | 56 | Blocks are imported in any order, with an answer for each line | `ExportAndImport`, probe |
 | 57 | Digests are equal exactly when claims and membership are | `StatusAndDigest`, `RevocationDuringASplit` |
-| 58 | The status, roster, records and metrics have every listed field | Probe |
-| 59 | The metrics port serves nothing else | Probe |
+| 58 | The status, roster, records and metrics have every listed field | `TheNodeGivesEveryListedFieldAndMetric` |
+| 59 | The metrics port serves nothing else | `TheNodeGivesEveryListedFieldAndMetric` |
 | 60 | `cluster init` deals nodes in turn, keeps to its ports, and keeps secrets private | `ClusterInit`, probe |
 | 61 | `cluster up` starts a lab, and SIGTERM stops a node cleanly | `ClusterUp`, faults |
 | 62 | `demo` exits with 0, also from an archive and after `go install` | `DemoCommand`; deploy: `TheDemoPassesFromAnArchive` |
 | 63 | `verify` passes a sound node, and fails a damaged one | Faults, `FlippedBits` |
-| 64 | Commands have their listed flags, `--json` and exit codes | Probe; cmd: `Scripts` |
-| 65 | Commands escape control characters, and warn of a partial view | Probe |
+| 64 | Commands have their listed flags, `--json` and exit codes | `CommandsEscapeTextAndExitAsListed`, probe; cmd: `Scripts` |
+| 65 | Commands escape control characters, and warn of a partial view | `CommandsEscapeTextAndExitAsListed` |
 | 66 | `diff` lists exactly the ids that differ | nodediff: `DifferenceIsExact`, probe |
 | 67 | A restore brings back ids, counts and revocations; a cut export says so | deploy: `TheOperationsGuide`; client: `ACutExportIsAnError` |
 | 68 | An import reads files as people save them, and names a bad line | `ImportCommand`, probe |
@@ -96,9 +96,9 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 82 | Peers use BBR where the kernel has it | mesh: `APeerSocketUsesBBRWhereThereIsAny`; probe |
 | 83 | A kept block does not keep a much larger buffer | store: `BlocksTakeNoMoreMemoryThanTheirSize` |
 | 84 | Claims that come together share a flush and a second copy, and wait only briefly for it | api: `PublicationsThatComeMeanwhileShareAGroupAndItsFate`, `AStuckGroupHoldsUpTheNextOnlyBriefly` |
-| 85 | An index of another version is rebuilt with the same answers, and two protocols refuse each other by name | Probe, from 38dab9a to 9ba244b |
+| 85 | An index of another version is rebuilt with the same answers, and two protocols refuse each other by name | Probe, from 9f18561 to today's code |
 | 86 | A peer that stalls a pull, or supplies nothing, only delays repair | simulation: `APullFromAFrozenPeerIsLeftForAnother`, `APullThatBringsNothingIsLeftForAnother` |
-| 87 | Imports are not refused for overload | Probe |
+| 87 | Imports are not refused for overload | Probe: 51 of 51 taken while 1,493 batches got 429 |
 | 88 | At full `connected`, an answer reflects every acknowledgement from before `synced_at`, which is at most 5 s old | Faults, expiry, lab, `AHealGivesNoOldCountAtFullCoverage`, `WhatIsKeptFromBeforeTheHorizonIsCovered`. **Broken** for old retractions on 148c991 |
 | 89 | Every reply has the two headers, and no `reason` has the word `ready` | Faults, `EveryReplySaysWhatItCovers`; api: `ANodeThatCatchesUpSaysWhyWithoutTheWordReady` |
 | 90 | An empty or old disk makes no majority, and nobody ready | `lostdisk_test.go` |
@@ -118,7 +118,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 104 | One bug has one subject, one report counts once, and secrets are masked | `ImportCommand`; sarif: `OneBugHasOneSubject`, `DifferentBugsHaveDifferentSubjects`, `Runs`, `SecretsAreMasked` |
 | 105 | Expiry takes only what the policy lets go: no ancestor, retraction or pinned finding | Expiry, lab; expiry: `TheModelKeepsItsPromises` |
 | 106 | No kept count changes | Expiry, lab. **Broken** on 4720785 |
-| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 148c991, and still for a few claims on 5bd3804 |
+| 107 | Nothing expired goes round again, or returns as pending | Expiry, lab. **Broken** on 91b261c, eb03b81 and 148c991, and for a few claims until 02e9083 |
 | 108 | A collection is safe against kills and power cuts | `ExpiryThroughPowerCuts`, `ExpiryThroughAllFaults`; store: `APowerCutInACollectionLosesNoSurvivor` |
 | 109 | No one clock moves a horizon past `--at-least` | `ExpiryWithSkewedClocks` |
 | 110 | What is gone gives 410; cursors and `diff` cross a horizon | Expiry; api: `WhatIsBeforeTheHorizonIsGone`, `PageCursorsCrossAHorizon`; nodediff: `IDsThatOneNodeHasLetExpireAreNoDifference`. **Broken** for `/compare` on 4720785 |
@@ -131,6 +131,10 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 117 | Every processor gives a signature the same verdict | `EveryVerifierGivesTheSameVerdicts`, `AllFaultsTogether` |
 | 118 | What the release wrote opens with the same claims | node: `AReleasedNodeOpensWithTheSameClaims`, `AReleasedExportRestoresTheSameClaims`; deploy: `TheChangelogUpgradesAReleasedLab` |
 | 119 | No position or reference wraps | store: `PositionsAndReferencesPassTheirOldLimits` |
+| 120 | A late copy of a run does not count while its finding is kept | `ALateCopyOfAnOldRunDoesNotCount`. **Broken** on 267364f |
+| 121 | A stream that has missed expired claims gets 410 | Expiry; api: `AWatchThatACollectionOvertakesIsToldSo`. **Broken** until 2cfaef2 |
+| 122 | `--keep-count 0` pins nothing, and changes no kept count | `ExpiryWithNothingPinned` |
+| 123 | Withheld bytes go when their claim expires | `WithheldBytesLeaveTheDiskWhenTheyExpire` |
 
 ## Limits that can give a wrong answer or lose a claim
 
@@ -144,5 +148,5 @@ Each documented limit was judged as a possible fault.
 | `stale=true` and `--assume-ready` give old counts | Asked for by name. |
 | A finding that has expired whole starts again from 0 | What the policy asks for. |
 | A copy of a `run` counts if its original has gone | It was a count that is too high, and is fixed: [late-copies-of-a-run.md](late-copies-of-a-run.md). |
-| A pending claim's second copy goes with the horizon | Loses only a claim that is older than the lab keeps, and only with its disk. |
+| A pending claim's second copy goes with the horizon | Loses only a claim that is older than the lab keeps, and only with its disk or its node's retirement. |
 | A long enough split outlasts the 60 s | Costs time. Meanwhile answers say what they cover. |

@@ -199,6 +199,73 @@ The three runs, their rehearsal and the fault tests beside them took 706 core-ho
 | Seven nodes rebuilt their index after the power cut | It came in mid-collection | d5ff980 |
 | Bursts put 70 ms on the p99 | A wave was as long in a burst | Shorter waves. |
 
+## After the doors for old claims were rebuilt (93d8228)
+
+One run of 800 nodes and 4,000 agents on 50 virtual machines of 7 EPYC cores with IFMA, so 0.44 of a core for each node, where the last run had a whole
+one. That was all that we could afford. The load was `labcheck -seed 9001 -feeds 64`, and the policies and steps were as above, with each tenth out for 13 s.
+One machine of the tenth stayed cut off for 65 s, which is longer than the lab kept anything. The steps were first tried on 24 nodes on three machines.
+
+**No acknowledged claim was lost, and no answer was wrong. The fifth promise was broken, and 26 nodes were out for up to two minutes after a 13 s cut.**
+1,122,344 claims were sent, 1,037,143 held and 57,564 expired. Six 202s went with the wiped machine. `verify` was run on 25 stores that had lost power, and given 24 s:
+three finished, and were sound.
+
+| | Aim | Got | |
+| --- | --- | --- | --- |
+| Steady p99 to counted over 62 s, ms: all nodes | | 227 | |
+| The same, worst node | 250 | **278** | Nine of the 64 were over 250. Outside the bursts the worst had 203 to 227. |
+| p99 among the rest for 10 s: a tenth killed; frozen; cut off | 600 | 438; 383; 261 | The worst node had 527; 462; **3,074**. |
+| Equal digests after a split of 602 s | 20 s, and the promise's 60 | **150 s** | The median node had the final digest at 64 s. |
+| Most private memory, MiB | | 523 | 321 in the heal |
+
+The top was among the tenth each time. The cut came while 20 nodes had yet to recover from the freeze, and healthy nodes were already seeing delays of up to 10 s.
+The 720 others refused no read through those three faults. The killed were ready within 5 s of their start, and the 384 that lost only power within about 8 s.
+Three wiped nodes had not refilled when the split began, and so rightly refused reads until it healed.
+
+### A node that has not collected is searched by everybody
+
+After the cut, 26 nodes on three machines stayed `catching_up` for 60 to 121 s. They used all of their machines' cores, gained few claims, and shunned
+honest peers 452 times for a pull that "neither ends nor brings claims". They recovered soon after the policy was loosened for the split.
+
+Our first guess, from the logs, was that their own comparisons were dear, as on 3976ed8. The machines were nearly idle during the split, so we ran a second lab of 400 nodes beside one side.
+Two freezes of 13 s did not bring the fault back. One of 32 s did: 40 of 48 nodes were not ready 26 s later. **In their profiles 81% of the time went on other nodes' searches** for what lasts.
+Every healthy node finds a laggard stale and pulls from it. The laggard has not collected, so each must search it, and nothing limited how many did.
+
+Since e6d4de8 a node that is behind serves one search at a time. We froze two like machines of 16 nodes together for 32 s, in one lab of 368 under a steady 1,333 claims a second. One had the limit compiled out. One run.
+
+| Nodes ready, s after waking | 8 | 16 | 20 | 32 | 40 |
+| --- | --- | --- | --- | --- | --- |
+| With the limit | 9 | 14 | 16 | 16 | 16 |
+| Without | 0 | 0 | 0 | 0 | 3 |
+
+### The heal
+
+Each node was about 410,000 claims short. The load ended with the split. The lab then held more than its policy's 800,000, so nodes began to collect while they still pulled.
+
+| Seconds after the heal | 3 | 15 | 31 | 47 | 63 | 79 | 99 | 119 | 150 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Slowest node, thousands of claims | 680 | 776 | 890 | 1,010 | 1,037 | 1,037 | 1,037 | 1,037 | 1,037 |
+| Median node | 708 | 888 | 1,054 | 1,071 | 1,037 | 1,037 | 1,037 | 1,037 | 1,037 |
+| Nodes at the last horizon, of 799 | 0 | 0 | 1 | 27 | 438 | 598 | 735 | 787 | 799 |
+| Ready | 796 | 796 | 796 | 796 | 789 | 794 | 768 | 792 | 799 |
+
+The median machine was fully busy for 47 s. A claim cost 19 to 35 µs for the first 24 s, on the two slowest machines and on a median one alike; later figures
+are mixed with collecting. After that the time went on the nodes that had yet to collect. Their machines stayed fully busy while the median one was idle, single collections
+took up to a minute, **and 61 nodes refused reads on a quiet lab**, for up to 49 s (three were the wiped ones). Honest peers were shunned 341 times.
+
+We infer that these nodes too were being searched by all that had collected, but took no profile. They were ready at first, so the limit of e6d4de8 would not have held from the start.
+**No heal at this size has run on e6d4de8.** Nor did we compare digests from the horizon on, which is all that docs/promises.md asks within 60 s; a node that refuses reads fails that too.
+
+### Ten times the peak
+
+200 nodes, `labcheck -steady -rate 13333 -feeds 16`, with no policy. Neither run is the two minutes on 50 machines that was asked for.
+
+| Machines | For | Claims | p99 to counted, ms | Worst node | 429s | Promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 | 50 s | 666,775 | 181 | 210 | 0 | None broken in the calls; not audited |
+| 25, beside 400 nodes of the split lab and sharing its client machine | 120 s | 1,598,466 | 1,016 | 2,667 | 79,092 | Kept |
+
+All of this took 125 core-hours.
+
 ## What these runs cannot say
 
 The slow link ran with very large packets, so 1% loss hit few bytes. [lossy-links.md](lossy-links.md) has a measurement made for that.
@@ -215,3 +282,4 @@ Each figure is from one run. The workload pins three quarters of its claims, and
   with time for one fix. It should have followed the rehearsal at once.
 - That the aim would be met once the stalls were gone. It also takes enough cores, and the slowest machine's are the ones that count.
 - That a run just short of the heal's aim would meet it with better-spread feeds. The next one drew slower machines, and took twice as long.
+- That the long fault test on 16 nodes vouches for a change to old claims' pulls. It passed, and what failed on 800 was a cost that grows with the number of peers.

@@ -41,7 +41,8 @@ At first any finished turn counted as that backlog. On two seeds of 31, a node s
 | Its time | 31.8 s | 28.2 s |
 
 The real runs are one each, on a machine at a load of over 100, so only the CPU means much. Before the fix, answering comparisons was about 30% of that node's profile once the others
-had finished. **The fix has not run on 800 nodes.** At 32 µs a claim and 0.8 of a core, the slowest group would take about 18 s with its start (extrapolated).
+had finished. At 32 µs a claim and 0.8 of a core, the slowest group would take about 18 s with its start (extrapolated). The one [run on 800 nodes](real-machines.md#the-heal-1)
+since had half those cores, and collected in mid-heal, so it neither confirms nor refutes that.
 
 A simulation of 200 nodes that were 60,000 claims short, with a price for each id read, showed little: 19.3 and 20.3 s before, and 18.6 and 18.4 after. Its comparisons end before the watermarks that they
 bring have aged, so searches die out. Its slowest nodes take as long as slow ones that serve two backlogs would.
