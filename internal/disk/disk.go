@@ -143,6 +143,28 @@ func ReadFile(fsys FS, path string) (data []byte, err error) {
 	return data, err
 }
 
+// SyncAll makes a file durable, or a folder and all beneath it. It passes over whatever the disk cannot write.
+func SyncAll(fsys FS, path string) error {
+	names, err := fsys.List(path)
+	if errors.Is(err, syscall.ENOTDIR) {
+		var file File
+		if file, err = fsys.OpenFile(path, false); err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+	} else if err == nil {
+		for i := 0; i < len(names) && err == nil; i++ {
+			err = SyncAll(fsys, filepath.Join(path, names[i]))
+		}
+		if err == nil {
+			err = fsys.SyncDir(path)
+		}
+	}
+	if IsUnwritable(err) {
+		return nil
+	}
+	return err
+}
+
 // RemoveAll durably deletes dir and all beneath it. A missing dir is no error.
 // It is not atomic: a crash may leave any part of the content.
 func RemoveAll(fsys FS, dir string) error {

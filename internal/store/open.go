@@ -37,6 +37,10 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The folder may have just been copied into place, and a claim is only as durable as its ancestors.
+	if err = disk.SyncAll(s.options.FS, o.Dir); err != nil {
+		return nil, errors.Join(err, s.closeFiles())
+	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
 	if err = s.Sync(); err == nil && poolHasGap {
 		err = s.compactPool(context.Background())
