@@ -97,7 +97,10 @@ A profile on 400 nodes put 81% of such a node's CPU in serving searches. Every h
 A search had become dearer that day, and these nodes had 0.44 of a core where the run before had given them a whole one.
 
 Comparisons had long needed a turn, and searches had not. A node that is behind now serves one at a time, and declines the rest. Serving none would leave a lab stuck after a cold start, when nobody is ready and nobody vouches.
-[real-machines.md](real-machines.md) has the run that checked it.
+[real-machines.md](real-machines.md) has the run that checked it (e6d4de8).
+
+We had guessed that a ready node could afford any number. In the same run's heal it could not: nodes that had yet to collect kept whole machines busy on a quiet lab. One took 93 s over a collection
+that dropped 8 claims, and 0.7 s over the next, which dropped 52,625. So the limit now holds for every node. Only a ready node's neighbours in the tree are exempt, as its watermark travels through them.
 
 ## Wrong guesses
 

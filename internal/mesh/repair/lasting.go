@@ -6,6 +6,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
@@ -99,18 +100,23 @@ func (l *lasting) advance(to expiry.Cursor) (further bool) {
 	return further
 }
 
-// admitSearch lets the peer of s go on with its search. A node that is behind serves one at a time. It has not collected, so all
-// that find it stale must search it, and together they would starve its own pull. A search keeps the others out for a term at most.
+// admitSearch lets the peer of s go on with its search. All that find a node stale pull from it, and must search it until it has collected.
+// Together they would starve its pull or its collection, so it serves one at a time, and one keeps the others out for a term at most.
+// The neighbours of a node that is not behind need not wait, since its watermark travels through them.
 func (r *Repair) admitSearch(s *session) bool {
 	now := r.links.Now()
 	searches := func(o *session) bool { return o.searchBegan != 0 && now < o.searchBegan+term }
 	if !searches(s) {
-		if (!r.ready || r.Busy()) && r.find(searches) != nil {
+		if r.find(searches) != nil && (!r.ready || r.Busy() || !r.isNeighbour(s.link.Peer())) {
 			return false
 		}
 		s.searchBegan = now
 	}
 	return true
+}
+
+func (r *Repair) isNeighbour(peer *identity.Node) bool {
+	return slices.ContainsFunc(r.links.All(), func(l *links.Link) bool { return l.Open() && l.Purpose() == wire.Tree && l.Peer().Name == peer.Name })
 }
 
 // searchFor returns the job that answers one part of a peer's search. This node's marks carry the

@@ -143,25 +143,18 @@ func TestAClaimThatHasExpiredAtThePeerIsNeitherStoredNorWaitedFor(t *testing.T) 
 	}
 }
 
-// The node restarts in a lab that lacks its majority, so it stays behind. It has not collected, and all the others pull from it.
-func TestANodeThatIsBehindIsSearchedByOneAtATime(t *testing.T) {
-	t.Parallel()
-	const claims = 50
-	w := running(t, setup{nodes: 12, noTree: true})
+// searches has n's peers collect, and returns a function that runs until so many have searched n, and gives the most that did at once.
+func (w *world) searches(n *node, peers []*node) (mostAtOnce func(ends int) int) {
 	_, err := w.registry.Add(w.lab.Retain(policy))
 	w.must(err)
-	behind, up := w.all[0], w.all[1:5]
-	for _, n := range w.all[5:] {
-		n.kill()
-	}
-	shared := w.batch(behind, claims)
-	for _, n := range up {
-		n.ingest(shared...)
+	shared := w.batch(n, 50)
+	for _, peer := range peers {
+		peer.ingest(shared...)
 	}
 	w.run(10 * time.Second)
-	behind.slowness = 20 * time.Millisecond
+	n.slowness = 20 * time.Millisecond
 	open, most, ended := 0, 0, 0
-	behind.tamper = func(message wire.Message) wire.Message {
+	n.tamper = func(message wire.Message) wire.Message {
 		if m, is := message.(*wire.Traced); is && m.Next.Seq == 1 {
 			open++
 			most = max(most, open)
@@ -170,13 +163,52 @@ func TestANodeThatIsBehindIsSearchedByOneAtATime(t *testing.T) {
 		}
 		return message
 	}
-	behind.kill()
-	for _, n := range up {
-		n.collect()
+	return func(ends int) int {
+		for _, peer := range peers {
+			peer.collect()
+		}
+		if !n.awake() {
+			n.start()
+		}
+		w.within(2*time.Minute, "searched", func() error { return unless(ended >= ends) })
+		return most
 	}
-	behind.start()
-	w.within(2*time.Minute, "searched by each", func() error { return unless(ended >= len(up)) })
-	if most != 1 || behind.status().Ready {
+}
+
+// The node restarts in a lab that lacks its majority, so it stays behind. A new process must be searched afresh.
+func TestANodeThatIsBehindIsSearchedByOneAtATime(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 12})
+	behind, up := w.all[0], w.all[1:5]
+	for _, n := range w.all[5:] {
+		n.kill()
+	}
+	mostAtOnce := w.searches(behind, up)
+	behind.kill()
+	if most := mostAtOnce(len(up)); most != 1 || behind.status().Ready {
 		t.Errorf("it served %d searches at once; it is ready: %v", most, behind.status().Ready)
+	}
+}
+
+// With no tree, no peer is a neighbour.
+func TestAReadyNodeIsSearchedByOneStrangerAtATime(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 8, noTree: true})
+	n := w.all[0]
+	mostAtOnce := w.searches(n, w.all[1:])
+	n.kill()
+	n.startAssuming(true)
+	atMost(t, "searches at once", mostAtOnce(7), 1)
+}
+
+func TestAReadyNodesNeighboursSearchItTogether(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 8})
+	root := w.all[0]
+	mostAtOnce := w.searches(root, w.all[1:])
+	root.kill()
+	root.startAssuming(true)
+	if most := mostAtOnce(7); most < 2 {
+		t.Errorf("it served %d at once", most)
 	}
 }
