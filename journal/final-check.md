@@ -39,8 +39,9 @@ The checker still cannot see a lost decider of a finding that went on after some
 | 534c99c | Long seed 7302 | Expired 201s were pending for ever after damage to the log | 2cfaef2 |
 | 534c99c, 2cfaef2 | `TestExpiryWithSkewedClocks`, 8831 and 8874 | After a restart, one slow clock (a peer's, then the node's own) undid the floor | 3f7e472, 02e9083 |
 | c71bf2b | A run with `--keep-count 0` that took a minute too long | An overtaken watch was never told, and heard nothing more | 2cfaef2 |
-| 93d8228 | Long seed 9021 | A node did not flush a store that had been copied into place. A power cut 32 s later took half its log, with the ancestors of later 201s; peers refilled it. | **Open** |
+| 93d8228 | Long seed 9021 | A node did not flush a store that had been copied into place. A power cut 32 s later took half its log, with the ancestors of later 201s; peers refilled it. | 58e2dec |
 | 93d8228 | [800 nodes](real-machines.md#after-the-doors-for-old-claims-were-rebuilt-93d8228) | Laggards were starved by others' searches; a heal took 150 s | e6d4de8 for the first; the second is **open** |
+| 9b13445 | A heal of 160 nodes with a policy | A node panicked when its search was declined in mid-fetch | [A fix was tried](real-machines.md#the-heal-1) |
 
 Every run of `TestExpiryThroughAllFaults -long`, at a load of 10 to 180 on 32 cores. None gave a wrong count or lost a claim for good, and none stalled.
 
@@ -52,6 +53,7 @@ Every run of `TestExpiryThroughAllFaults -long`, at a load of 10 to 180 on 32 co
 | 3f7e472 | 9011 | 7302: as before, and 16 repeats that we did not trace |
 | 2cfaef2 | 7302, 7501 | |
 | 93d8228 | 7102, 7104, 7106, 9022 | 9021: the store that was not flushed |
+| 9b13445, with that fix | 9021 | |
 
 Of 267 short runs of expiry on fresh seeds, six failed: one for the retracted witness, two each for the floor and the watch, and one in which the test could not unmount a disk.
 The last 40, on 02e9083, passed.

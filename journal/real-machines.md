@@ -255,6 +255,17 @@ took up to a minute, **and 61 nodes refused reads on a quiet lab**, for up to 49
 We infer that these nodes too were being searched by all that had collected, but took no profile. They were ready at first, so the limit of e6d4de8 would not have held from the start.
 **No heal at this size has run on e6d4de8.** Nor did we compare digests from the horizon on, which is all that docs/promises.md asks within 60 s; a node that refuses reads fails that too.
 
+9b13445 made the limit hold on ready nodes too. We tried it on one quiet machine of 32 cores: 160 nodes, 3,000 claims a second, a split of 55 s, and a policy that bites only in the heal.
+**That lab is too small to show the fault, and it found a crash.**
+
+| | Equal digests, s | Nodes that refused reads |
+| --- | --- | --- |
+| 93d8228 | 25.4, 20.7, 21.7 | 0 |
+| 9b13445 | 22.1; in the other two runs, and a fourth elsewhere, a node panicked | 0 in the run that ended |
+| The same, dropping the link if a search is declined in mid-fetch (another machine, busy) | 33.2, 26.1, 19.8 | 0 |
+
+A declined search ended its pull while blocks of that pull were being ingested, and the job then found no pull.
+
 ### Ten times the peak
 
 200 nodes, `labcheck -steady -rate 13333 -feeds 16`, with no policy. Neither run is the two minutes on 50 machines that was asked for.
