@@ -102,6 +102,9 @@ Comparisons had long needed a turn, and searches had not. A node that is behind 
 We had guessed that a ready node could afford any number. In the same run's heal it could not: nodes that had yet to collect kept whole machines busy on a quiet lab. One took 93 s over a collection
 that dropped 8 claims, and 0.7 s over the next, which dropped 52,625. So the limit now holds for every node. Only a ready node's neighbours in the tree are exempt, as its watermark travels through them.
 
+That made declines common, and showed a crash in them. A search can be asked for in mid-fetch, and a decline ended the pull while a job still ingested for it. CI had passed. A heal of 160 real nodes
+panicked in 3 runs of 4 (9b13445), and in none of 3 once such a decline dropped the link instead. That lab was too small to show the slow heal, so the limit's effect on it is unmeasured.
+
 ## Wrong guesses
 
 - That the five cases were one rule in disguise. They are three answers to one question, and each of the ways to do without one of them fails somewhere above.

@@ -170,8 +170,12 @@ func (r *Repair) onTraced(s *session, msg *wire.Traced) bool {
 		return false
 	}
 	if msg.Declined {
-		r.rest(s)
-		r.end(s)
+		// Blocks that are on their way, or being ingested, still need their pull.
+		if r.rest(s); p.working || p.expected > 0 || len(p.arrived) > 0 || len(p.open) > 0 {
+			r.links.Drop(s.link, "it has declined a search in mid-fetch")
+		} else {
+			r.end(s)
+		}
 		return true
 	}
 	var offered []claim.ID

@@ -212,3 +212,23 @@ func TestAReadyNodesNeighboursSearchItTogether(t *testing.T) {
 		t.Errorf("it served %d at once", most)
 	}
 }
+
+// The floor rises in mid-pull, so the search is asked for while blocks are on their way.
+func TestASearchThatIsDeclinedInMidFetchIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	w, puller, peer, _ := apart(t)
+	w.batch(peer, 100_000)
+	puller.slowness = 5 * time.Millisecond
+	onFirst[*wire.Fetch](puller, func() { puller.store.expiry.Floor = 1 })
+	declined := false
+	peer.tamper = func(message wire.Message) wire.Message {
+		if _, is := message.(*wire.Traced); is {
+			answer := &wire.Traced{Declined: !declined, Next: expiry.Cursor{Seq: math.MaxUint64}}
+			declined = true
+			return answer
+		}
+		return message
+	}
+	w.heal()
+	w.within(time.Minute, "filled", func() error { return unless(declined && len(puller.store.log) == len(peer.store.log)) })
+}
