@@ -41,7 +41,7 @@ The checker still cannot see a lost decider of a finding that went on after some
 | c71bf2b | A run with `--keep-count 0` that took a minute too long | An overtaken watch was never told, and heard nothing more | 2cfaef2 |
 | 93d8228 | Long seed 9021 | A node did not flush a store that had been copied into place. A power cut 32 s later took half its log, with the ancestors of later 201s; peers refilled it. | 58e2dec |
 | 93d8228 | [800 nodes](real-machines.md#after-the-doors-for-old-claims-were-rebuilt-93d8228) | Laggards were starved by others' searches; a heal took 150 s | e6d4de8 for the first; the second is **open** |
-| 9b13445 | A heal of 160 nodes with a policy | A node panicked when its search was declined in mid-fetch | [A fix was tried](real-machines.md#the-heal-1) |
+| 9b13445 | A heal of 160 nodes with a policy | A node panicked when its search was declined in mid-fetch | a9f6f2e |
 
 Every run of `TestExpiryThroughAllFaults -long`, at a load of 10 to 180 on 32 cores. None gave a wrong count or lost a claim for good, and none stalled.
 
@@ -54,6 +54,7 @@ Every run of `TestExpiryThroughAllFaults -long`, at a load of 10 to 180 on 32 co
 | 2cfaef2 | 7302, 7501 | |
 | 93d8228 | 7102, 7104, 7106, 9022 | 9021: the store that was not flushed |
 | 9b13445, with that fix | 9021 | |
+| a9f6f2e (run by the code's author) | 7106, 7501 | 7102: a node would not start. The new flush at opening met an index file that was deleted meanwhile, and now passes over such a file. |
 
 Of 267 short runs of expiry on fresh seeds, six failed: one for the retracted witness, two each for the floor and the watch, and one in which the test could not unmount a disk.
 The last 40, on 02e9083, passed.

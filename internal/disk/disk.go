@@ -143,7 +143,7 @@ func ReadFile(fsys FS, path string) (data []byte, err error) {
 	return data, err
 }
 
-// SyncAll makes a file durable, or a folder and all beneath it. It passes over whatever the disk cannot write.
+// SyncAll makes a file durable, or a folder and all beneath it. It passes over whatever the disk cannot write, or is deleted meanwhile.
 func SyncAll(fsys FS, path string) error {
 	names, err := fsys.List(path)
 	if errors.Is(err, syscall.ENOTDIR) {
@@ -159,7 +159,7 @@ func SyncAll(fsys FS, path string) error {
 			err = fsys.SyncDir(path)
 		}
 	}
-	if IsUnwritable(err) {
+	if IsUnwritable(err) || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
