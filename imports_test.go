@@ -17,10 +17,12 @@ const module = "tallowreach.example/echomem/"
 // layers is the data's way through the code. A package, with those in its
 // folder, imports only from earlier layers.
 var layers = [][]string{
-	{"claim", "internal/disk", "internal/hashtable", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
+	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif", "internal/sanitizer", "internal/pasted"},
 	{"internal/store"},
+	{"internal/retention"},
 	{"internal/mesh"},
+	{"internal/publish"},
 	{"internal/web"},
 	{"internal/api"},
 	{"internal/node"},

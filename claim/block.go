@@ -12,9 +12,17 @@ import (
 )
 
 // version returns the format of a claim's payload: the lowest that can express
-// it, so that a claim has one id. Version 2 adds runs and retractions.
+// it, so that a claim has one id. Version 2 adds runs and retractions, version 3 About, version 4 After
+// and version 5 resolves.
 func (c *Claim) version() uint64 {
-	if c.Run != "" || c.Kind == Retract {
+	switch {
+	case c.Kind == Resolve:
+		return 5
+	case c.After != 0:
+		return 4
+	case len(c.About) > 0:
+		return 3
+	case c.Run != "" || c.Kind == Retract:
 		return 2
 	}
 	return 1
@@ -61,7 +69,7 @@ func SealAsSpelt(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 }
 
 func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
-	c.Parents = slices.Compact(slices.SortedFunc(slices.Values(c.Parents), ID.Compare))
+	c.Parents, c.About = sortedSet(c.Parents), sortedSet(c.About)
 	if err := c.validate(); err != nil {
 		return Block{}, ID{}, err
 	}
@@ -69,6 +77,16 @@ func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
 	c.encode(&payload)
 	id := MakeID(c.clock(), sha256.Sum256(payload.Bytes()))
 	return Block{payload.Bytes(), key.Sign(id.SignedMessage())}, id, nil
+}
+
+// sortedSet returns the ids in ascending order without repeats, and leaves its argument as it is.
+func sortedSet(ids []ID) []ID {
+	if len(ids) < 2 {
+		return ids
+	}
+	ids = slices.Clone(ids)
+	slices.SortFunc(ids, ID.Compare)
+	return slices.Compact(ids)
 }
 
 // wire is a payload of version 1: a CBOR array of these items.
@@ -96,6 +114,20 @@ type wireWithRun struct {
 	Run string
 }
 
+// wireWithAbout is a payload of version 3, which has one more again.
+type wireWithAbout struct {
+	_ struct{} `cbor:",toarray"`
+	wireWithRun
+	About []byte // the IDs, end to end
+}
+
+// wireWithAfter is a payload of version 4 or 5.
+type wireWithAfter struct {
+	_ struct{} `cbor:",toarray"`
+	wireWithAbout
+	After uint64
+}
+
 type wireEvidence struct {
 	_      struct{} `cbor:",toarray"`
 	URI    string
@@ -118,9 +150,7 @@ func (c *Claim) encode(out *bytes.Buffer) {
 	ids := make([]byte, 0, len(c.Lab)+len(c.Enrolment)+len(c.Parents)*IDSize)
 	ids = append(append(ids, c.Lab[:]...), c.Enrolment[:]...)
 	parentsAt := len(ids)
-	for i := range c.Parents {
-		ids = append(ids, c.Parents[i][:]...)
-	}
+	ids = appendIDs(ids, c.Parents)
 	w := wire{
 		Version: c.version(), Kind: uint8(c.Kind), At: c.At,
 		Lab: ids[:len(c.Lab)], Enrolment: ids[len(c.Lab):parentsAt], Parents: ids[parentsAt:],
@@ -132,10 +162,24 @@ func (c *Claim) encode(out *bytes.Buffer) {
 		w.Evidence[i] = wireEvidence{URI: e.URI, SHA256: e.SHA256}
 	}
 	var items any = &w
-	if w.Version == 2 {
+	switch w.Version {
+	case 2:
 		items = &wireWithRun{wire: w, Run: c.Run}
+	case 3, 4, 5:
+		all := &wireWithAfter{After: c.After}
+		all.wire, all.Run, all.About = w, c.Run, appendIDs([]byte{}, c.About)
+		if items = all; w.Version == 3 {
+			items = &all.wireWithAbout
+		}
 	}
 	if err := encoding.MarshalToBuffer(items, out); err != nil {
 		panic(err) // wire holds no type that can fail
 	}
+}
+
+func appendIDs(dst []byte, ids []ID) []byte {
+	for i := range ids {
+		dst = append(dst, ids[i][:]...)
+	}
+	return dst
 }

@@ -14,6 +14,7 @@ import (
 // Limits of a claim. Sizes are in bytes.
 const (
 	MaxParents    = 1024
+	MaxAbout      = 16
 	MaxSubject    = 1 << 10
 	MaxVerdict    = 256
 	MaxBody       = 64 << 10
@@ -39,9 +40,10 @@ const (
 	Relay                   // one parent passed on
 	Derive                  // concluded from its parents
 	Retract                 // withdraws what its signer said in the finding of its one parent
+	Resolve                 // says that the finding of its one parent is dealt with
 )
 
-var kindNames = [...]string{Observe: "observe", Relay: "relay", Derive: "derive", Retract: "retract"}
+var kindNames = [...]string{Observe: "observe", Relay: "relay", Derive: "derive", Retract: "retract", Resolve: "resolve"}
 
 // ParseKind reads a kind's name.
 func ParseKind(name string) (Kind, error) {
@@ -52,11 +54,14 @@ func ParseKind(name string) (Kind, error) {
 }
 
 func (k Kind) String() string {
-	if k < Observe || k > Retract {
+	if k < Observe || k > Resolve {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kindNames[k]
 }
+
+// States reports whether claims of this kind make a statement of their own.
+func (k Kind) States() bool { return k == Observe || k == Derive }
 
 // Evidence points to something outside the memory. It has a URI, a SHA-256 or both.
 type Evidence struct {
@@ -65,7 +70,7 @@ type Evidence struct {
 }
 
 // Claim is what an agent signs. A relay has no subject, verdict, body or
-// evidence of its own, so it cannot alter its parent's. A retraction has at most
+// evidence of its own, so it cannot alter its parent's. A retraction or a resolve has at most
 // a body, which says why.
 type Claim struct {
 	Kind       Kind
@@ -80,6 +85,12 @@ type Claim struct {
 	Confidence *uint16 // in ten-thousandths; nil if not given
 	Drop       Drop
 	Run        string // which act of observing an observation reports; may be empty
+	// About lists, in ascending order, claims that an observation or derivation concerns but does
+	// not rest on. They are no parents: they need not exist, and affect no count and no clock.
+	About []ID
+	// After, unless it is 0, is a clock that the claim's must pass. It lets a claim follow one that was dated in the
+	// future, and keep its own true At.
+	After uint64
 }
 
 // Finding returns the ID of the statement that an observation or derivation makes.
@@ -87,8 +98,12 @@ func (c *Claim) Finding() FindingID { return FindingOf(c.Subject, c.Verdict, c.B
 
 // clock returns the clock of a valid claim's ID.
 func (c *Claim) clock() uint64 {
-	if len(c.Parents) == 0 {
-		return c.At
+	clock := c.At
+	if len(c.Parents) > 0 {
+		clock = max(clock, c.Parents[len(c.Parents)-1].Clock()+1)
 	}
-	return max(c.At, c.Parents[len(c.Parents)-1].Clock()+1)
+	if c.After != 0 {
+		clock = max(clock, c.After+1)
+	}
+	return clock
 }

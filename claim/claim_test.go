@@ -37,6 +37,17 @@ func TestEqualRequestsHaveOneID(t *testing.T) {
 	}
 }
 
+func TestAboutIsASetThatMovesNoClock(t *testing.T) {
+	p := parents(2)
+	_, plain := seal(t, Claim{Kind: Observe, Subject: "s", Body: "b"})
+	_, empty := seal(t, Claim{Kind: Observe, Subject: "s", Body: "b", About: []ID{}})
+	_, a := seal(t, Claim{Kind: Observe, Subject: "s", Body: "b", About: []ID{p[1], p[0], p[1]}})
+	_, b := seal(t, Claim{Kind: Observe, Subject: "s", Body: "b", About: p})
+	if plain != empty || a != b || a == plain || a.Clock() != 0 {
+		t.Fatal(plain, empty, a, b)
+	}
+}
+
 func TestBodyIsKeptByteForByte(t *testing.T) {
 	const body = " cafe\u0301\r\n\x00 "
 	block, _ := seal(t, Claim{Kind: Observe, Subject: "s", Body: body})
@@ -55,7 +66,7 @@ func TestClockIsAfterEveryParent(t *testing.T) {
 
 func TestTheLargestClaimFits(t *testing.T) {
 	c := Claim{
-		Kind: Derive, At: MaxAt, Parents: parents(MaxParents), Subject: strings.Repeat("s", MaxSubject),
+		Kind: Derive, At: MaxAt, Parents: parents(MaxParents), About: parents(MaxAbout), Subject: strings.Repeat("s", MaxSubject),
 		Verdict: strings.Repeat("v", MaxVerdict), Body: strings.Repeat("b", MaxBody), Confidence: new(uint16(MaxConfidence)),
 	}
 	for range MaxEvidence {
@@ -89,6 +100,15 @@ func TestInvalidClaimsNameTheirField(t *testing.T) {
 		{"evidence", Claim{Kind: Retract, Parents: parents(1), Evidence: []Evidence{{URI: "u"}}}},
 		{"confidence", Claim{Kind: Retract, Parents: parents(1), Confidence: new(uint16(1))}},
 		{"body", Claim{Kind: Retract, Parents: parents(1), Body: long(MaxBody)}},
+		{"parents", Claim{Kind: Resolve}},
+		{"parents", Claim{Kind: Resolve, Parents: parents(2)}},
+		{"subject", Claim{Kind: Resolve, Parents: parents(1), Subject: "s"}},
+		{"evidence", Claim{Kind: Resolve, Parents: parents(1), Evidence: []Evidence{{URI: "u"}}}},
+		{"about", Claim{Kind: Resolve, Parents: parents(1), About: parents(1)}},
+		{"about", Claim{Kind: Relay, Parents: parents(1), About: parents(1)}},
+		{"about", Claim{Kind: Retract, Parents: parents(1), About: parents(1)}},
+		{"about", Claim{Kind: Observe, Subject: "s", Body: "b", About: parents(MaxAbout + 1)}},
+		{"about", Claim{Kind: Observe, Subject: "s", Body: "b", About: []ID{MakeID(MaxClock, [32]byte{})}}},
 		{"run", Claim{Kind: Derive, Parents: parents(1), Subject: "s", Body: "b", Run: "r"}},
 		{"run", Claim{Kind: Observe, Subject: "s", Body: "b", Run: long(MaxRun)}},
 		{"run", Claim{Kind: Observe, Subject: "s", Body: "b", Run: "\xff"}},
@@ -192,6 +212,24 @@ func BenchmarkDecode(b *testing.B) {
 	for b.Loop() {
 		if _, _, err := Decode(block.Payload); err != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+func TestAfterMovesTheClockAndLeavesAt(t *testing.T) {
+	key := sig.GenerateKey()
+	c := Claim{Kind: Observe, At: 1000, After: 5000, Subject: "s", Verdict: "v"}
+	block, id, err := Seal(c, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	read, readID, err := Decode(block.Payload)
+	if err != nil || readID != id || id.Clock() != 5001 || read.At != 1000 || read.After != 5000 {
+		t.Errorf("sealed as %v, and read as %v: %+v, %v", id, readID, read, err)
+	}
+	for _, c.After = range []uint64{999, MaxClock} {
+		if _, _, err := Seal(c, key); err == nil {
+			t.Errorf("after %d was taken with at 1000", c.After)
 		}
 	}
 }

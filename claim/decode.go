@@ -16,7 +16,7 @@ import (
 // that a payload has, and the tests hold it equal to the library's round trip.
 func Decode(payload []byte) (Claim, ID, error) { return DecodeInPlace(slices.Clone(payload)) }
 
-// DecodeInPlace is Decode without the copying. The claim's text, parents and
+// DecodeInPlace is Decode without the copying. The claim's text, ids and
 // evidence point into the payload, which must never change afterwards.
 func DecodeInPlace(payload []byte) (c Claim, id ID, err error) {
 	var d Decoder
@@ -108,17 +108,17 @@ func (r *reader) expect(ok bool, otherwise string) {
 func (r *reader) claim(c *Claim, d *Decoder) {
 	items := r.head(majorArray, math.MaxUint64)
 	version := r.head(majorUint, math.MaxUint64)
-	if version != 1 && version != 2 {
-		r.fail("has format version %d; this program reads versions 1 and 2", version)
+	if version < 1 || version > 5 {
+		r.fail("has format version %d; this program reads versions 1 to 5", version)
 	}
-	r.expect(items == wireItems+version-1, "it has the wrong number of items")
+	r.expect(items == wireItems+min(version, 4)-1, "it has the wrong number of items")
 	c.Kind = Kind(r.head(majorUint, math.MaxUint8))
 	r.exactly(c.Lab[:])
 	r.exactly(c.Enrolment[:])
 	c.At = r.head(majorUint, math.MaxUint64)
-	c.Parents = r.parents()
+	c.Parents = r.ids("its parents are not whole ids")
 	c.Subject, c.Verdict, c.Body = r.text(), r.text(), r.text()
-	c.Evidence, c.Confidence, c.Run = r.evidence(d), nil, ""
+	c.Evidence, c.Confidence, c.Run, c.About, c.After = r.evidence(d), nil, "", nil, 0
 	if r.at < len(r.payload) && r.payload[r.at] == null {
 		r.at++
 	} else {
@@ -128,16 +128,22 @@ func (r *reader) claim(c *Claim, d *Decoder) {
 	flags := uint8(r.head(majorUint, math.MaxUint8))
 	c.Drop = dropOf(flags, r.head(majorUint, math.MaxUint64))
 	r.expect(c.Drop.flags() == flags, "it drops an unknown part")
-	if version == 2 {
+	if version >= 2 {
 		c.Run = r.text()
+	}
+	if version >= 3 {
+		c.About = r.ids("what it is about is not whole ids")
+	}
+	if version >= 4 {
+		c.After = r.head(majorUint, math.MaxUint64)
 	}
 	r.expect(version == c.version(), "its version is not the lowest that can express it")
 	r.expect(r.at == len(r.payload), "bytes follow its last item")
 }
 
-func (r *reader) parents() []ID {
+func (r *reader) ids(otherwise string) []ID {
 	ids := r.content(majorBytes)
-	r.expect(len(ids)%IDSize == 0, "its parents are not whole ids")
+	r.expect(len(ids)%IDSize == 0, otherwise)
 	if len(ids) < IDSize {
 		return nil
 	}

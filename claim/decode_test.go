@@ -13,15 +13,23 @@ import (
 // libraryDecode is the definition that Decode must equal: a payload is whatever
 // the CBOR library reads as a valid claim and writes back byte for byte.
 func libraryDecode(payload []byte) (Claim, bool) {
-	var w wireWithRun
-	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wire) != nil {
+	var w wireWithAfter
+	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wireWithAbout) != nil &&
+		cbor.Unmarshal(payload, &w.wireWithRun) != nil && cbor.Unmarshal(payload, &w.wire) != nil {
 		return Claim{}, false
 	}
 	c := w.claim()
-	c.Run = w.Run
+	c.Run, c.About, c.After = w.Run, splitIDs(w.About), w.After
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil
+}
+
+func splitIDs(joined []byte) (ids []ID) {
+	for i := range len(joined) / IDSize {
+		ids = append(ids, ID(joined[i*IDSize:]))
+	}
+	return ids
 }
 
 func (w *wire) claim() Claim {
@@ -31,12 +39,7 @@ func (w *wire) claim() Claim {
 	}
 	copy(c.Lab[:], w.Lab)
 	copy(c.Enrolment[:], w.Enrolment)
-	if n := len(w.Parents) / IDSize; n > 0 {
-		c.Parents = make([]ID, n)
-		for i := range c.Parents {
-			c.Parents[i] = ID(w.Parents[i*IDSize:])
-		}
-	}
+	c.Parents = splitIDs(w.Parents)
 	for _, e := range w.Evidence {
 		if len(e.SHA256) == 0 {
 			e.SHA256 = nil
@@ -60,7 +63,7 @@ func agreesWithLibrary(t *testing.T, payload []byte) (valid bool) {
 func TestDecodeEqualsTheLibrary(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	verdicts := map[bool]int{}
-	for _, c := range vectorClaims(t) {
+	for _, c := range append(vectorClaims(t), Claim{Kind: Observe, At: 7, After: 300, Subject: "s", Verdict: "v"}) {
 		block, _ := seal(t, c)
 		for at := range min(len(block.Payload), 400) {
 			head, tail := block.Payload[:at], block.Payload[at+1:]

@@ -17,12 +17,12 @@ func fieldErrorf(field, format string, args ...any) error {
 
 const tooLong = "is %d bytes; the limit is %d"
 
-var errKind = fieldErrorf("kind", "must be observe, relay, derive or retract")
+var errKind = fieldErrorf("kind", "must be observe, relay, derive, retract or resolve")
 
 // validate checks every rule but the encoding of text, which checkText and the decoder check.
 func (c *Claim) validate() error {
 	switch {
-	case c.Kind < Observe || c.Kind > Retract:
+	case c.Kind < Observe || c.Kind > Resolve:
 		return errKind
 	case c.At > MaxAt:
 		return fieldErrorf("at", "must lie between 1970 and 9999")
@@ -40,11 +40,19 @@ func (c *Claim) validate() error {
 	if err := c.validateParents(); err != nil {
 		return err
 	}
+	if c.After >= MaxClock || c.After != 0 && (c.After < c.At || c.Kind == Relay) {
+		return fieldErrorf("after", "must be a clock from at on, and not in a relay")
+	}
+	if err := c.validateAbout(); err != nil {
+		return err
+	}
 	switch c.Kind {
 	case Relay:
 		return c.validateRelay()
 	case Retract:
-		return c.validateRetraction()
+		return c.validateBodyAlone("a retraction takes only its parent, and a body that says why")
+	case Resolve:
+		return c.validateBodyAlone("a resolve takes only its parent, and a body that says how")
 	default:
 		return c.validateStatement()
 	}
@@ -59,14 +67,34 @@ func (c *Claim) validateParents() error {
 		return fieldErrorf("parents", "a relay has exactly one parent, not %d", n)
 	case c.Kind == Retract && n != 1:
 		return fieldErrorf("parents", "a retraction has exactly one parent, not %d", n)
+	case c.Kind == Resolve && n != 1:
+		return fieldErrorf("parents", "a resolve has exactly one parent, not %d", n)
 	case c.Kind == Derive && (n == 0 || n > MaxParents):
 		return fieldErrorf("parents", "a derivation has 1 to %d parents, not %d", MaxParents, n)
 	case n > 0 && c.Parents[n-1].Clock() >= MaxClock:
 		return fieldErrorf("parents", "no claim can have the clock of %s", c.Parents[n-1])
 	}
-	for i := 1; i < n; i++ {
-		if c.Parents[i-1].Compare(c.Parents[i]) >= 0 {
-			return fieldErrorf("parents", "must ascend without repeats")
+	return ascending("parents", c.Parents)
+}
+
+func (c *Claim) validateAbout() error {
+	switch n := len(c.About); {
+	case n == 0:
+		return nil
+	case !c.Kind.States():
+		return fieldErrorf("about", "only an observation or a derivation is about other claims")
+	case n > MaxAbout:
+		return fieldErrorf("about", "has %d ids; the limit is %d", n, MaxAbout)
+	case c.About[n-1].Clock() >= MaxClock:
+		return fieldErrorf("about", "no claim can have the clock of %s", c.About[n-1])
+	}
+	return ascending("about", c.About)
+}
+
+func ascending(field string, ids []ID) error {
+	for i := 1; i < len(ids); i++ {
+		if ids[i-1].Compare(ids[i]) >= 0 {
+			return fieldErrorf(field, "must ascend without repeats")
 		}
 	}
 	return nil
@@ -87,17 +115,16 @@ func (c *Claim) validateRelay() error {
 	return nil
 }
 
-func (c *Claim) validateRetraction() error {
-	const cause = "a retraction takes only its parent, and a body that says why"
+func (c *Claim) validateBodyAlone(cause string) error {
 	switch {
 	case c.Subject != "":
-		return fieldErrorf("subject", cause)
+		return &FieldError{"subject", cause}
 	case c.Verdict != "":
-		return fieldErrorf("verdict", cause)
+		return &FieldError{"verdict", cause}
 	case len(c.Evidence) != 0:
-		return fieldErrorf("evidence", cause)
+		return &FieldError{"evidence", cause}
 	case c.Confidence != nil:
-		return fieldErrorf("confidence", cause)
+		return &FieldError{"confidence", cause}
 	}
 	return nil
 }

@@ -27,7 +27,12 @@ func vectorClaims(t testing.TB) []Claim {
 	withRun, retract := observe, base
 	withRun.Run = "job-17"
 	retract.Kind, retract.Parents, retract.Body = Retract, []ID{root}, "A stale build."
-	return []Claim{observe, relay, derive, withRun, retract}
+	test, conclusion := withRun, derive
+	test.Verdict, test.About = "patched", []ID{root}
+	conclusion.About = []ID{MakeID(1_900_000_000_000_000, digest), root}
+	resolve := retract
+	resolve.Kind, resolve.Body = Resolve, "Fixed in 9f2c1e."
+	return []Claim{observe, relay, derive, withRun, retract, test, conclusion, resolve}
 }
 
 type vector struct {
@@ -58,6 +63,9 @@ func TestVectors(t *testing.T) {
 		if c.Run != "" {
 			v.Name += " with a run"
 		}
+		if len(c.About) > 0 {
+			v.Name += ", about other claims"
+		}
 		if c.Kind == Observe || c.Kind == Derive {
 			v.Finding = c.Finding().String()
 		}
@@ -78,7 +86,14 @@ func TestVectors(t *testing.T) {
 		{"version 2 with nothing that needs it", append(splice(observe, 0, 2, 0x8e, 2), 0x60)},
 		{"a retraction in version 1", splice(payloads[4], 0, 2, 0x8d, 1)[:len(payloads[4])-1]},
 		{"a derivation with a run", append(splice(derive, 0, 2, 0x8e, 2), 0x61, 'r')},
-		{"version 3", splice(payloads[3], 1, 2, 3)},
+		{"version 3 with the items of version 2", splice(payloads[3], 1, 2, 3)},
+		{"version 3 about nothing", append(splice(payloads[3], 0, 2, 0x8f, 3), 0x40)},
+		{"about half an id", slices.Concat(splice(payloads[3], 0, 2, 0x8f, 3), []byte{0x54}, make([]byte, IDSize/2))},
+		{"about one id twice", slices.Concat(splice(payloads[3], 0, 2, 0x8f, 3), []byte{0x58, 2 * IDSize}, make([]byte, 2*IDSize))},
+		{"a retraction about a claim", slices.Concat(splice(payloads[4], 0, 2, 0x8f, 3), []byte{0x58, IDSize}, make([]byte, IDSize))},
+		{"a resolve in version 2", splice(payloads[4], 2, 3, byte(Resolve))},
+		{"a retraction in version 5", splice(payloads[len(payloads)-1], 2, 3, byte(Retract))},
+		{"an unknown version", splice(payloads[5], 1, 2, 23)},
 		{"a short lab id", splice(observe, 3, 5, 0x47)},
 		{"null for no parents", splice(observe, 38, 39, 0xf6)},
 		{"text that is not UTF-8", splice(observe, 40, 41, 0xff)},

@@ -11,6 +11,7 @@ const (
 	Relay   Kind = "relay"
 	Derive  Kind = "derive"
 	Retract Kind = "retract"
+	Resolve Kind = "resolve"
 )
 
 // ClaimStatus says what a node promises about a claim.
@@ -43,9 +44,10 @@ type Evidence struct {
 
 // Request is a claim to publish. The token says which agent signs it.
 type Request struct {
-	Kind       Kind       `json:"kind" enum:"observe,relay,derive,retract"`
-	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay or a retraction, 1 to 1,024 for a derive. Order and repeats do not matter."`
-	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join."`
+	Kind       Kind       `json:"kind" enum:"observe,relay,derive,retract,resolve"`
+	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay, a retraction or a resolve, 1 to 1,024 for a derive. Order and repeats do not matter."`
+	About      []string   `json:"about,omitempty" doc:"Observations and derivations: up to 16 ids of claims that it concerns but does not rest on. They need not be held, and affect no count."`
+	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join. In a resolve, in place of parents."`
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
@@ -63,7 +65,7 @@ type Request struct {
 type Claim struct {
 	ID          string      `json:"id"`
 	Status      ClaimStatus `json:"status" enum:"stored,local,pending,accepted"`
-	Kind        Kind        `json:"kind" enum:"observe,relay,derive,retract"`
+	Kind        Kind        `json:"kind" enum:"observe,relay,derive,retract,resolve"`
 	Agent       string      `json:"agent"`
 	At          time.Time   `json:"at"`
 	Parents     []string    `json:"parents"`
@@ -79,7 +81,9 @@ type Claim struct {
 	Confidence  *float64    `json:"confidence,omitempty"`
 	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
 	Run         string      `json:"run,omitempty" doc:"The source's."`
-	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn, by a retraction or a void."`
+	About       []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
+	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn."`
+	WithdrawnBy Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`
 	Withheld    bool        `json:"withheld,omitzero" doc:"The authority has withheld the source's body and evidence."`
 	Copies      int         `json:"copies,omitzero" doc:"In the reply to a publish: the disks on which it is known to be flushed, 1 or 2."`
 	Hops        int         `json:"hops,omitzero" doc:"The number of relays from the source to here."`
@@ -87,7 +91,22 @@ type Claim struct {
 	// Count is nil for a pending claim, and in the reply to a publish while the node catches up.
 	Count   *int   `json:"count,omitempty" doc:"The distinct origins among the observations at or beneath it."`
 	Finding string `json:"finding,omitempty"`
+	// Stands is nil for any kind but an observation or a derivation, and where it is not known yet.
+	Stands *bool  `json:"stands,omitempty" doc:"Whether this observation or derivation puts its origin in its finding's count."`
+	Reason Reason `json:"reason,omitempty" enum:"retracted,voided,revoked,copied,borrowed,too_many_runs,roots_withdrawn" doc:"If it does not stand: why, for programs."`
+	Why    string `json:"why,omitempty" doc:"If it does not stand: why, and what to do instead. It quotes no agent's text."`
 }
+
+// Withdrawal says what withdrew a claim.
+type Withdrawal string
+
+// What can withdraw a claim.
+const (
+	ByRetraction Withdrawal = "retraction"
+	ByVoid       Withdrawal = "void"
+	// ByRoots is for a conclusion that has lost all its roots in some finding that it rests on.
+	ByRoots Withdrawal = "roots"
+)
 
 // Result is the answer for one item of a batch: a claim, or Status Refused and an Error.
 type Result struct {
@@ -155,7 +174,11 @@ type Comparison struct {
 	OnlyB      int      `json:"only_b"`
 	NewOrigins int      `json:"new_origins"`
 	Relation   Relation `json:"relation" enum:"echo,same_origin,independent,overlapping"`
+	Copied     int      `json:"copied" doc:"Those of only_b whose run is beneath a too; relation ignores runs. It is -1 where over 10,000 roots lie beneath the two."`
 }
+
+// NotCompared is the Copied of claims with too many roots for their runs to be compared.
+const NotCompared = -1
 
 // FeedEvent announces one claim as a node accepts it.
 type FeedEvent struct {

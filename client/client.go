@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -29,6 +30,7 @@ const DefaultRetryFor = 15 * time.Second
 const (
 	firstBackoff   = 50 * time.Millisecond
 	longestBackoff = 2 * time.Second
+	connectLimit   = 10 * time.Second
 )
 
 // Client talks to one node as one agent. It is safe for concurrent use.
@@ -73,11 +75,14 @@ func Stale() Option { return func(c *Client) { c.stale = true } }
 // RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
 func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
 
-// defaultHTTP keeps enough idle connections for a busy agent, and gives up on a frozen node.
+// defaultHTTP keeps enough idle connections for a busy agent. A request that is given up leaves its
+// connecting to go on by itself, so that has limits of its own.
 var defaultHTTP = &http.Client{CheckRedirect: refuseRedirect, Transport: &http.Transport{
-	MaxIdleConnsPerHost:   256,
-	IdleConnTimeout:       time.Minute,
-	ResponseHeaderTimeout: time.Minute,
+	MaxIdleConnsPerHost: 256,
+	IdleConnTimeout:     time.Minute,
+	DialContext:         (&net.Dialer{Timeout: connectLimit}).DialContext,
+	TLSHandshakeTimeout: connectLimit,
+	ForceAttemptHTTP2:   true,
 }}
 
 // New returns a client of the node at api, such as "http://127.0.0.1:7400".
@@ -182,7 +187,7 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 
 // send makes one attempt. The caller closes the body unless there is an error.
 func (c *Client) send(req *http.Request) (*http.Response, error) {
-	resp, err := c.http.Do(req)
+	resp, err := c.do(req)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return nil, fmt.Errorf("%w (SSL_CERT_FILE names the certificates to trust)", err)
 	} else if err != nil {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"strings"
 	"time"
 )
 
@@ -28,23 +27,26 @@ type Explanation struct {
 // Testimony is a witness with what it observed.
 type Testimony struct {
 	Witness
-	Kind       Kind       `json:"kind" enum:"observe,derive"`
-	Node       string     `json:"node" doc:"The node on which it was signed."`
-	At         time.Time  `json:"at"`
-	Subject    string     `json:"subject"`
-	Verdict    string     `json:"verdict"`
-	Body       string     `json:"body"`
-	Evidence   []Evidence `json:"evidence"`
-	Confidence *float64   `json:"confidence,omitempty"`
-	Run        string     `json:"run,omitempty"`
-	Retracted  bool       `json:"retracted,omitzero" doc:"Only beneath a claim, whose count keeps withdrawn roots."`
-	Withheld   bool       `json:"withheld,omitzero"`
+	Kind        Kind       `json:"kind" enum:"observe,derive"`
+	Node        string     `json:"node" doc:"The node on which it was signed."`
+	At          time.Time  `json:"at"`
+	Subject     string     `json:"subject"`
+	Verdict     string     `json:"verdict"`
+	Body        string     `json:"body"`
+	Evidence    []Evidence `json:"evidence"`
+	Confidence  *float64   `json:"confidence,omitempty"`
+	Run         string     `json:"run,omitempty"`
+	About       []string   `json:"about,omitempty"`
+	Retracted   bool       `json:"retracted,omitzero" doc:"Only beneath a claim, whose count keeps withdrawn roots."`
+	WithdrawnBy Withdrawal `json:"withdrawn_by,omitempty" enum:"retraction,void,roots"`
+	Withheld    bool       `json:"withheld,omitzero"`
 }
 
 // SharedEvidence is one URI or one hash, and the origins that all gave it.
 type SharedEvidence struct {
 	Evidence
-	Origins []string `json:"origins"`
+	Origins  []string `json:"origins"`
+	Withheld bool     `json:"withheld,omitzero" doc:"The authority has withheld it, so neither uri nor sha256 is given."`
 }
 
 // Reason says why an origin's claim does not stand.
@@ -56,12 +58,16 @@ const (
 	Voided    Reason = "voided"
 	Revoked   Reason = "revoked"
 	Copied    Reason = "copied"
+	// The rest apply only to derivations.
+	Borrowed       Reason = "borrowed"
+	TooManyRuns    Reason = "too_many_runs"
+	RootsWithdrawn Reason = "roots_withdrawn"
 )
 
 // Uncounted is an origin that adds nothing to a finding's count, with its latest claim there.
 type Uncounted struct {
 	Witness
-	Reason Reason `json:"reason" enum:"retracted,voided,revoked,copied"`
+	Reason Reason `json:"reason" enum:"retracted,voided,revoked,copied,borrowed,too_many_runs,roots_withdrawn"`
 	By     string `json:"by,omitempty" doc:"The id of the retraction, or of the claim whose run it copies."`
 	CopyOf string `json:"copy_of,omitempty" doc:"The origin whose run it copies."`
 	Body   string `json:"body,omitempty" doc:"What the retraction says."`
@@ -93,7 +99,7 @@ func (c *Client) Explain(ctx context.Context, id string) (Explanation, error) {
 // ExplainBriefly is Explain with at most limit witnesses and limit rivals, which
 // costs little however high the count. Zero is the node's own limit.
 func (c *Client) ExplainBriefly(ctx context.Context, id string, limit int) (Explanation, error) {
-	if strings.Contains(id, "-") {
+	if isClaimID(id) {
 		return c.explain(ctx, claimPath(id), limit)
 	}
 	return c.explain(ctx, findingPath(id), limit)

@@ -17,6 +17,10 @@ type Finding struct {
 	FirstAt  time.Time `json:"first_at,omitzero" doc:"Its earliest standing claim. Absent if none stands."`
 	LastAt   time.Time `json:"last_at,omitzero" doc:"Its latest standing claim. Absent if none stands."`
 	Withheld bool      `json:"withheld,omitzero" doc:"The authority has withheld its body."`
+
+	OpenCount  int       `json:"open_count" doc:"The origins with a standing claim that is later than its latest resolve. With no resolve it is count."`
+	ResolvedAt time.Time `json:"resolved_at,omitzero" doc:"The at of its latest resolve that is not withdrawn. Absent if there is none."`
+	ResolvedBy string    `json:"resolved_by,omitempty" doc:"That resolve's origin."`
 }
 
 // FindingPage is one page of findings. Next is empty on the last.
@@ -36,7 +40,7 @@ type FindingDetail struct {
 // WatchEvent is a finding that stands at or has reached a threshold, or has fallen below it.
 type WatchEvent struct {
 	Finding
-	Fell        bool `json:"fell,omitzero" doc:"A retraction, void, run or revocation took the finding below the threshold."`
+	Fell        bool `json:"fell,omitzero" doc:"A retraction, void, run, revocation, expiry or, with open, a resolve took the finding below the threshold."`
 	OwnEvidence int  `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
 	View
 }

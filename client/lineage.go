@@ -20,17 +20,19 @@ type Lineage struct {
 
 // LineageNode is one claim of a Lineage.
 type LineageNode struct {
-	ID        string    `json:"id"`
-	Kind      Kind      `json:"kind" enum:"observe,relay,derive,retract"`
-	Agent     string    `json:"agent"`
-	At        time.Time `json:"at"`
-	Subject   string    `json:"subject"`
-	Summary   string    `json:"summary" doc:"The verdict or, if there is none, the start of the body."`
-	Count     int       `json:"count"`
-	Revoked   bool      `json:"revoked,omitempty"`
-	Retracted bool      `json:"retracted,omitempty"`
-	Withheld  bool      `json:"withheld,omitempty"`
-	Cut       bool      `json:"cut,omitempty" doc:"It rests on claims that were left out."`
+	ID          string     `json:"id"`
+	Kind        Kind       `json:"kind" enum:"observe,relay,derive,retract,resolve"`
+	Agent       string     `json:"agent"`
+	At          time.Time  `json:"at"`
+	Subject     string     `json:"subject"`
+	Summary     string     `json:"summary" doc:"The verdict or, if there is none, the start of the body."`
+	Count       int        `json:"count"`
+	Revoked     bool       `json:"revoked,omitempty"`
+	Retracted   bool       `json:"retracted,omitempty"`
+	WithdrawnBy Withdrawal `json:"withdrawn_by,omitempty" enum:"retraction,void,roots"`
+	Run         string     `json:"run,omitempty"`
+	Withheld    bool       `json:"withheld,omitempty"`
+	Cut         bool       `json:"cut,omitempty" doc:"It rests on claims that were left out."`
 }
 
 // LineageLink stands for every path from one node up to another that passes through no third.

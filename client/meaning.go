@@ -1,5 +1,22 @@
 package client
 
+import (
+	"fmt"
+	"time"
+)
+
+// Resolution says in a phrase who resolved the finding, and whether it has come back. It is empty if nobody did.
+func (f Finding) Resolution() string {
+	if f.ResolvedBy == "" {
+		return ""
+	}
+	resolved := fmt.Sprintf("by %s at %s", f.ResolvedBy, f.ResolvedAt.UTC().Format(time.RFC3339))
+	if f.OpenCount == 0 {
+		return resolved + ", and not seen since"
+	}
+	return fmt.Sprintf("%s, but seen again since: open count %d", resolved, f.OpenCount)
+}
+
 // Meaning says in a phrase what the status promises.
 func (s ClaimStatus) Meaning() string {
 	return map[ClaimStatus]string{
@@ -9,6 +26,19 @@ func (s ClaimStatus) Meaning() string {
 		Accepted: "held and verified, with all its ancestors",
 		Refused:  "not kept",
 	}[s]
+}
+
+// Verdict says what claim b adds to claim a: the relation and its meaning, unless b repeats runs of a, which that ignores.
+func (c Comparison) Verdict() string {
+	switch {
+	case c.Copied == NotCompared && c.OnlyB > 0:
+		return fmt.Sprintf("%s: %s, but they rest on too many to tell whether b repeats runs of a", c.Relation, c.Relation.Meaning())
+	case c.Copied <= 0:
+		return fmt.Sprintf("%s: %s", c.Relation, c.Relation.Meaning())
+	case c.Copied == c.OnlyB:
+		return "copy: b only repeats runs that a rests on, so it is no corroboration"
+	}
+	return fmt.Sprintf("partly a copy: %d of the %d observations that b adds repeat runs that a rests on", c.Copied, c.OnlyB)
 }
 
 // Meaning says in a phrase what claim b adds to claim a.
@@ -24,9 +54,21 @@ func (r Relation) Meaning() string {
 // Meaning says in a phrase why an origin is not counted.
 func (r Reason) Meaning() string {
 	return map[Reason]string{
-		Retracted: "it retracted its claim",
-		Voided:    "the authority voided its claim",
-		Revoked:   "it was revoked",
-		Copied:    "it reported the same run as another origin",
+		Retracted:      "it retracted its claim",
+		Voided:         "the authority voided its claim",
+		Revoked:        "it was revoked",
+		Copied:         "it reported the same run as another origin",
+		Borrowed:       "it concluded it from other agents' observations",
+		TooManyRuns:    "its conclusion rests on too many runs to compare",
+		RootsWithdrawn: "the observations beneath its conclusion were withdrawn",
 	}[r]
+}
+
+// Meaning says in a phrase what happened to a claim.
+func (w Withdrawal) Meaning() string {
+	return map[Withdrawal]string{
+		ByRetraction: "its agent retracted it",
+		ByVoid:       "the lab's authority voided it",
+		ByRoots:      "the observations that it rests on were withdrawn",
+	}[w]
 }

@@ -18,24 +18,30 @@ const (
 
 // Status describes a node.
 type Status struct {
-	Node     string     `json:"node"`
-	Version  string     `json:"version"`
-	Agent    string     `json:"agent" doc:"The agent whose token made the call."`
-	ReadOnly bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
-	State    State      `json:"state" enum:"ready,catching_up"`
-	Reason   string     `json:"reason,omitempty" doc:"Why it is catching up."`
-	Horizon  *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
-	Claims   uint64     `json:"claims" doc:"Accepted claims alone."`
-	Pending  uint64     `json:"pending"`
-	Findings uint64     `json:"findings"`
-	Digest   string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	Node         string     `json:"node"`
+	Version      string     `json:"version"`
+	FeatureLevel int        `json:"feature_level" doc:"The lab's. No node writes or sends anything of a higher one."`
+	Agent        string     `json:"agent" doc:"The agent whose token made the call."`
+	ReadOnly     bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
+	Retired      bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`
+	State        State      `json:"state" enum:"ready,catching_up"`
+	Reason       string     `json:"reason,omitempty" doc:"Why it is catching up."`
+	Warnings     []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
+	LabTime      time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
+	Horizon      *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
+	Policy       *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
+	Claims       uint64     `json:"claims" doc:"Accepted claims alone."`
+	Pending      uint64     `json:"pending"`
+	Findings     uint64     `json:"findings"`
+	Digest       string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
 	// Digest is made of these two, which tell what it is that differs.
 	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
 	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
 	View
 	PeerBytesSent     uint64 `json:"peer_bytes_sent"`
 	PeerBytesReceived uint64 `json:"peer_bytes_received"`
-	Uplink            string `json:"uplink" doc:"The node above this one in the tree; empty at the top."`
+	Uplink            string `json:"uplink" doc:"The node above this one in the first tree; empty at its root."`
+	SecondUplink      string `json:"second_uplink" doc:"The same for the second tree."`
 	Children          int    `json:"children"`
 	LinkChanges       uint64 `json:"link_changes"`
 	DiskFree          uint64 `json:"disk_free"`
@@ -56,13 +62,31 @@ type Roster struct {
 
 // Member is an enrolled node.
 type Member struct {
-	Name    string   `json:"name"`
-	Peer    string   `json:"peer" doc:"The address at which it listens for peers."`
-	Host    string   `json:"host"`
-	State   string   `json:"state" enum:"member,unannounced,retired,revoked"`
-	Version string   `json:"version,omitempty" doc:"The release that it last announced."`
-	Agents  []string `json:"agents" doc:"Its agents that are not revoked."`
+	Name         string   `json:"name"`
+	Peer         string   `json:"peer" doc:"The address at which it listens for peers."`
+	Host         string   `json:"host"`
+	State        string   `json:"state" enum:"member,unannounced,retired,revoked"`
+	Version      string   `json:"version,omitempty" doc:"The release that it last announced."`
+	FeatureLevel int      `json:"feature_level,omitzero" doc:"The highest that its release knows."`
+	Agents       []string `json:"agents" doc:"Its agents that are not revoked."`
+	// The rest are given by RosterHealth alone, for the nodes on the roster.
+	Health   NodeHealth `json:"health,omitempty" enum:"ok,slow,catching_up,silent" doc:"With health=true. It is at most 10 s old."`
+	Why      string     `json:"why,omitempty" doc:"What is slow: disk, network or cpu. A node that is catching up because it cannot write has disk."`
+	SeenAt   *time.Time `json:"seen_at,omitempty" doc:"When it is last known to have been running. Absent if not since this node started."`
+	Warnings []string   `json:"warnings,omitempty" doc:"Those of its status."`
 }
+
+// NodeHealth is how a node is, as another hears it.
+type NodeHealth string
+
+// How a node can be.
+const (
+	OK   NodeHealth = "ok"
+	Slow NodeHealth = "slow"
+	// Behind is a node whose State is CatchingUp.
+	Behind NodeHealth = "catching_up"
+	Silent NodeHealth = "silent"
+)
 
 // Records are signed enrolments, revocations, retirements and addresses.
 type Records struct {
@@ -101,9 +125,29 @@ func (c *Client) StatusBefore(ctx context.Context, before time.Time) (Status, er
 	return get[Status](ctx, c, "/v1/status", params{}.time("before", before))
 }
 
+// clockTolerance is how far a machine's clock may be from the lab's time and still be taken as right.
+const clockTolerance = 5 * time.Second
+
+// ClockAhead returns how far this machine's clock is ahead of the time by which the node dates claims, or 0 if
+// it is within 5 s. Take it off a time that is worked out from this clock, such as "an hour ago".
+func (c *Client) ClockAhead(ctx context.Context) (time.Duration, error) {
+	asked := time.Now()
+	status, err := c.Status(ctx)
+	least, most := asked.Sub(status.LabTime), time.Since(status.LabTime) // the node read its clock in between
+	if status.LabTime.IsZero() || least <= clockTolerance && most >= -clockTolerance {
+		return 0, err
+	}
+	return least, err
+}
+
 // Roster lists the nodes of the lab.
 func (c *Client) Roster(ctx context.Context) (Roster, error) {
 	return get[Roster](ctx, c, "/v1/roster", nil)
+}
+
+// RosterHealth is Roster with each node's health, the unwell first. It answers while the node catches up.
+func (c *Client) RosterHealth(ctx context.Context) (Roster, error) {
+	return get[Roster](ctx, c, "/v1/roster", params{}.flag("health", true))
 }
 
 // Records returns every signed record that the node holds.

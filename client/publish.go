@@ -23,9 +23,18 @@ func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
 }
 
 // Retract withdraws the caller's own observation or derivation, and all of its
-// earlier claims in that finding. why may be empty.
+// earlier claims in that finding; or its own resolve, and nothing else. why may be empty.
 func (c *Client) Retract(ctx context.Context, id, why string) (Claim, error) {
 	return c.Publish(ctx, Request{Kind: Retract, Parents: []string{id}, Body: why})
+}
+
+// Resolve says that a finding is dealt with, so that only later claims are in its OpenCount. id is the
+// finding's, or that of an observation or derivation in it. how may be empty. To undo it, retract the reply's ID.
+func (c *Client) Resolve(ctx context.Context, id, how string) (Claim, error) {
+	if isClaimID(id) {
+		return c.Publish(ctx, Request{Kind: Resolve, Parents: []string{id}, Body: how})
+	}
+	return c.Publish(ctx, Request{Kind: Resolve, Finding: id, Body: how})
 }
 
 // PublishBatch publishes up to MaxBatch claims, and answers for each in order.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type FindingQuery struct {
 	Since time.Time
 	// ByCount puts the highest count first.
 	ByCount bool
+	// Open makes MinCount and ByCount go by OpenCount, and leaves out what is resolved and has not been seen since.
+	Open bool
 	// Limit is the size of a page, and After the Next of the page before.
 	Limit int
 	After string
@@ -32,6 +35,9 @@ type ClaimQuery struct {
 	Limit int
 	After string
 }
+
+// isClaimID tells a claim's id from a finding's.
+func isClaimID(id string) bool { return strings.Contains(id, "-") }
 
 func claimPath(id string) string   { return "/v1/claims/" + url.PathEscape(id) }
 func findingPath(id string) string { return "/v1/findings/" + url.PathEscape(id) }
@@ -66,7 +72,7 @@ func (c *Client) Finding(ctx context.Context, id string) (FindingDetail, error) 
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
 		number("min_count", q.MinCount).number("min_cited", q.MinCited).
-		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).
+		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).flag("open", q.Open).
 		number("limit", q.Limit).text("after", q.After)
 	if q.ByCount {
 		query.text("sort", "count")

@@ -11,10 +11,6 @@ import (
 	"time"
 )
 
-// silenceLimit is how long a stream may be silent before it counts as broken.
-// A node sends a heartbeat every 15 s.
-const silenceLimit = 45 * time.Second
-
 // longestEvent bounds a line of a stream: a finding's body with every byte escaped fits.
 const longestEvent = 1 << 20
 
@@ -26,6 +22,16 @@ type Threshold struct {
 	FromNow bool
 	// Changes adds an event for each change of count at or above the threshold.
 	Changes bool
+	// Open makes MinCount and Changes go by OpenCount, which must then be at least 1. So a resolve is a fall, and a regression a rise.
+	Open bool
+}
+
+// CountOf returns the number that MinCount is of.
+func (t Threshold) CountOf(f Finding) int {
+	if t.Open {
+		return f.OpenCount
+	}
+	return f.Count
 }
 
 // Stream is an open stream of events. When its connection breaks it resumes
@@ -53,7 +59,7 @@ func (c *Client) Feed(ctx context.Context, lastEventID string) (*Stream[FeedEven
 // Watch streams the findings that stand at or reach a threshold, and those that fall below it.
 func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*Stream[WatchEvent], error) {
 	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
-		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes)
+		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes).flag("open", t.Open)
 	if t.FromNow {
 		query.text("from", "now")
 	}
@@ -126,14 +132,12 @@ func (s *Stream[T]) connect() error {
 	if s.lastID != "" {
 		req.Header.Set("Last-Event-ID", s.lastID)
 	}
-	ctx, cancel := context.WithCancel(s.ctx)
-	resp, err := s.client.send(req.WithContext(ctx))
+	resp, err := s.client.send(req)
 	if err != nil {
-		cancel()
 		return err
 	}
-	s.hangUp = func() { cancel(); discard(resp) }
-	s.lines = bufio.NewScanner(impatientReader{resp.Body, time.AfterFunc(silenceLimit, cancel)})
+	s.hangUp = func() { discard(resp) }
+	s.lines = bufio.NewScanner(resp.Body)
 	s.lines.Buffer(make([]byte, 32<<10), longestEvent)
 	s.lines.Split(func(arrived []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := bufio.ScanLines(arrived, atEOF)
@@ -166,16 +170,4 @@ func (s *Stream[T]) readEvent() (data []byte, err error) {
 	}
 	s.Close()
 	return nil, unreachable{fmt.Errorf("the stream broke: %w", err)}
-}
-
-// impatientReader lets a timer run only while it waits for bytes.
-type impatientReader struct {
-	reader  io.Reader
-	silence *time.Timer
-}
-
-func (r impatientReader) Read(p []byte) (int, error) {
-	r.silence.Reset(silenceLimit)
-	defer r.silence.Stop()
-	return r.reader.Read(p)
 }

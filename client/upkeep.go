@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -50,6 +51,7 @@ type Falls struct {
 	Claims   int    `json:"claims" doc:"The observations and derivations that it would cover."`
 	Total    int    `json:"total" doc:"The findings whose count would fall."`
 	Findings []Fall `json:"findings" doc:"Up to 1,000 of them, highest count first."`
+	Raised   int    `json:"raised" doc:"The findings whose count or open count would rise, as when a retraction or a resolve is withdrawn."`
 	View
 }
 
@@ -79,6 +81,26 @@ type Retention struct {
 	Claims        int
 	AtLeast, Step time.Duration
 	KeepCount     int
+	// Grace is how long the policy waits before its first drop, and how long a drop waits for an absent node.
+	Grace time.Duration
+}
+
+// Policy is the Retention that a lab follows. Its lengths of time are as time.ParseDuration reads them.
+type Policy struct {
+	Claims    int       `json:"claims" doc:"This many of the newest claims are kept."`
+	AtLeast   string    `json:"at_least" doc:"And all that are younger than this, such as 24h0m0s."`
+	KeepCount int       `json:"keep_count" doc:"And the findings with at least this count; 0 keeps none for its count."`
+	Step      string    `json:"step" doc:"What the horizon is a multiple of."`
+	Grace     string    `json:"grace" doc:"How long a new policy waits before its first drop, and a drop waits for an absent node."`
+	SignedAt  time.Time `json:"signed_at"`
+}
+
+// Retention returns the policy's values.
+func (p Policy) Retention() (Retention, error) {
+	atLeast, atLeastErr := time.ParseDuration(p.AtLeast)
+	step, stepErr := time.ParseDuration(p.Step)
+	grace, graceErr := time.ParseDuration(p.Grace)
+	return Retention{p.Claims, atLeast, step, p.KeepCount, grace}, errors.Join(atLeastErr, stepErr, graceErr)
 }
 
 // Expiry is what a policy would let go from one node.
@@ -89,6 +111,13 @@ type Expiry struct {
 	Kept    uint64     `json:"kept" doc:"The claims that would stay."`
 	KeptOld uint64     `json:"kept_old" doc:"Those of them from before the horizon."`
 	Holders []Holder   `json:"holders" doc:"The claims that keep the most old ones, most first."`
+
+	KeptNow      uint64 `json:"kept_now" doc:"The claims that the present policy keeps: all, if there is none."`
+	NewlyDropped uint64 `json:"newly_dropped" doc:"Those of them that would go."`
+
+	OldClaimsPerDay uint64     `json:"old_claims_per_day" doc:"How fast the older claims that stay are growing."`
+	OldBytesPerDay  uint64     `json:"old_bytes_per_day" doc:"The disk that they take."`
+	DiskFullAt      *time.Time `json:"disk_full_at" doc:"When that fills this node's disk; null if not within a century."`
 	View
 }
 
@@ -103,6 +132,6 @@ type Holder struct {
 // PreviewRetain says what a policy would let go. It changes nothing.
 func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error) {
 	query := params{}.number("claims", r.Claims).text("keep_count", strconv.Itoa(r.KeepCount)).
-		text("at_least", r.AtLeast.String()).text("step", r.Step.String())
+		text("at_least", r.AtLeast.String()).text("step", r.Step.String()).text("grace", r.Grace.String())
 	return read[Expiry](ctx, c, "/v1/preview/retain", query)
 }

@@ -17,9 +17,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses reads. Its /healthz gives the reason."
 
-      # One alert for the lab, and none for a few dead machines, which have their own.
+      # One alert for the lab, and none for one dead machine or a tenth of them, which have their own.
       - alert: EchomemSplit
-        expr: count(echomem_connected_nodes < 0.9 * echomem_roster_nodes) > 0
+        expr: count(echomem_roster_nodes - echomem_connected_nodes > clamp_min(0.1 * echomem_roster_nodes, 1)) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -53,7 +53,14 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} keeps answering 429: it is overloaded, or its pending pool is full."
+          summary: "{{ $labels.instance }} keeps answering 429: it or the lab is overloaded, or an agent is past its allowance."
+
+      - alert: EchomemPoolFull
+        expr: rate(echomem_refusals_total{code="507"}[5m]) > 0 and ignoring(code) echomem_disk_full == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering 507 though its disk has room: its pending pool is full."
 
       - alert: EchomemRunawayAgent
         expr: rate(echomem_agent_throttled_total[5m]) > 0
@@ -83,3 +90,37 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} met damage or a failed fsync. Check its disk."
+
+      # One for each kind of warning in the status.
+      - alert: EchomemWrongClock
+        expr: echomem_warning{kind="clock"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 5 s from its peers'."
+
+      - alert: EchomemDuplicateNode
+        expr: echomem_warning{kind="duplicate"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A second process runs with the key of {{ $labels.instance }}, so no answer covers that node."
+
+      - alert: EchomemPeersUnreachable
+        expr: echomem_warning{kind="unreachable"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads, and cannot dial some of its peers. Its status names them."
+
+      - alert: EchomemPeerVersion
+        expr: echomem_warning{kind="version"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has met a peer whose release it cannot link with. Its status names both."
+
+      - alert: EchomemCertificate
+        expr: echomem_warning{kind="certificate"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired, or will within 14 days."

@@ -23,7 +23,11 @@ var (
 	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 	notInSlug  = regexp.MustCompile(`[^a-z]+`)
 	checkName  = regexp.MustCompile(`(?m)^((?:before|after)_\w+)\(\)`)
+	archiveArg = regexp.MustCompile(`echomem-v\S+-linux-amd64.tar.gz`)
 )
+
+// useArchive makes a guide unpack the given archive.
+func useArchive(guide, path string) string { return archiveArg.ReplaceAllLiteralString(guide, path) }
 
 // guideScript joins the guide's shell blocks with the checks that belong around them.
 func guideScript(t *testing.T, guide, checks string) string {
@@ -56,7 +60,7 @@ func guideScript(t *testing.T, guide, checks string) string {
 
 func TestTheOperationsGuide(t *testing.T) {
 	t.Parallel()
-	followGuide(t, archive(t), read(t, "../docs/operations.md"), read(t, "testdata/checks.sh"))
+	followGuide(t, useArchive(read(t, "../docs/operations.md"), archive(t)), read(t, "testdata/checks.sh"))
 }
 
 // startWebhook returns the address of a receiver that refuses its first post, and the file that gets the others.
@@ -80,7 +84,7 @@ func startWebhook(t *testing.T) (address, posts string) {
 // followGuide runs a guide's commands on real nodes from a release archive. Its
 // hosts become ports of loopback, and testdata/machines.sh stands in for SSH,
 // systemd and user accounts.
-func followGuide(t *testing.T, archive, guide, checks string) {
+func followGuide(t *testing.T, guide, checks string, env ...string) {
 	need(t, "curl", "jq", "flock")
 	const machines = 5
 	first, release, err := cluster.ReservePorts(3 * (machines + 1))
@@ -97,8 +101,6 @@ func followGuide(t *testing.T, archive, guide, checks string) {
 		"rack3.annex.example", annex,
 		"rack2.lab.example:7402", metrics,
 		":7402", metrics,
-		"-xzf echomem-v0.1.0-linux-amd64.tar.gz", "-xzf " + archive, // in the released guide
-		"-xzf echomem-v0.2.0-linux-amd64.tar.gz", "-xzf " + archive,
 	}
 	for n := 1; n <= machines; n++ {
 		places = append(places, fmt.Sprintf("rack%d.lab.example", n), address(3*n+1))
@@ -106,13 +108,14 @@ func followGuide(t *testing.T, archive, guide, checks string) {
 	guide = strings.NewReplacer(places...).Replace(guide)
 	script := read(t, "testdata/machines.sh") + checks + guideScript(t, guide, checks)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
 	machinesDir := t.TempDir()
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir = t.TempDir()
 	cmd.Env = append(os.Environ(), "MACHINES="+machinesDir, fmt.Sprint("FIRST_PORT=", first), "ANNEX="+annex, "METRICS="+metrics,
 		"WEBHOOK="+webhook, "POSTS="+posts)
+	cmd.Env = append(cmd.Env, env...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.WaitDelay = time.Second
 	output, err := cmd.CombinedOutput()

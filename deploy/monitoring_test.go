@@ -113,3 +113,13 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 		t.Error(warnings)
 	}
 }
+
+func TestEveryMetricThatIsServedIsDescribed(t *testing.T) {
+	t.Parallel()
+	reference := read(t, "../docs/api.md")
+	for _, name := range regexp.MustCompile(`# TYPE echomem_(\w+)`).FindAllStringSubmatch(servedMetrics(t), -1) {
+		if !regexp.MustCompile("`" + name[1] + "[`{]").MatchString(reference) {
+			t.Errorf("api.md lacks the metric %s", name[1])
+		}
+	}
+}

@@ -13,7 +13,7 @@ architectures=("${@:3}")
 ((${#architectures[@]})) || architectures=(amd64 arm64)
 
 if [[ ! $version =~ ^[A-Za-z0-9][A-Za-z0-9.+_-]*$ ]]; then
-	echo "release: a version is letters, digits and . + _ -, such as v0.2.0" >&2
+	echo "release: a version is letters, digits and . + _ -, such as v0.3.0" >&2
 	exit 1
 fi
 

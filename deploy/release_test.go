@@ -13,9 +13,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tallowreach.example/echomem/test/lengthy"
 )
 
-const releaseVersion = "v0.2.0"
+const releaseVersion = "v0.3.0"
 
 var everyArchitecture = flag.Bool("every-architecture", false, "also build the archive for other machines, which recompiles everything")
 
@@ -147,6 +149,7 @@ func TestThePythonPackageBuildsFromAnArchive(t *testing.T) {
 
 // This installs what is committed, so it also finds a file that was never added.
 func TestTheDemoPassesAfterGoInstallInAClone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	need(t, "git")
 	checkout, err := filepath.Abs("..")

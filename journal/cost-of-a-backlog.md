@@ -90,3 +90,48 @@ of the time. On one core with IFMA, signatures are 21% of a refill, lookups and 
 
 **The hour's split.** A 30-minute split on half a core took 44.9 s at a load of about 65, and 15.9 µs a claim. Checks were 34% of it, the writer and the log 14, the live load's HTTP 14, commits and merges 11,
 serving 8, and comparing 3. The hour allows 12.5 µs. Sending from a position, with no comparing and no copy, would save less than 1.5, so it still is not built, and the aim is still missed.
+
+## With the store's pipeline
+
+The aims were now 1.3 times 6bb436f's refill on one core, twice on eight, and the hour's split in 50 s on half a core, which is 10.4 µs a claim. **The first two are missed, and the third is unlikely to be met.**
+
+A refill of a million claims over loopback, from the start of the process until it is ready, on a quiet machine with no IFMA (ddaa425). Three runs, in turn:
+
+| Thousands of claims a second | 6bb436f | Now | Ratio of the medians |
+| --- | --- | --- | --- |
+| One core | 75, 76, 68 | 79, 83, 84 | 1.11 |
+| Eight | 265, 256, 237 | 379, 405, 470 | 1.58 |
+
+The other nodes' p99 was 21 to 41 ms meanwhile. We had no quiet machine for the heal. On a crowded one, a 15-minute split on half a core took 25 and 36 s, or 19 and 26 µs a claim.
+In the profile of the second, checks are 35% (signatures 15), the writer 18, commits and merges 11, the live load's HTTP 10, the link's two ends 8, reading the log 3, the collector 4 and comparing 3.
+So repair's part is about a seventh, and with none of it the aim would still depend on the machine.
+
+**Repair keeps the store fed.** In three refills on eight cores it had no frame for the store during 2 to 3% of the time, and 16 or more during 89 to 96%. A sender spends 2.6 µs a claim:
+reading the log 0.9, TLS 0.5, the socket 0.45, and scanning ids 0.25. Most of that is copies by the kernel.
+
+| Tried (ade199a) | Result, on the crowded machine |
+| --- | --- |
+| A sender takes all its processors at once, and not after half a second | 600,000 claims on eight cores in 2.7, 2.2 and 3.0 s, against 3.3, 3.3 and 2.5. Kept, though that is within the noise. |
+| A Supply stays in the buffer that it came in; ids are ticked off by a search from the last | The two were 1.3 and 2.3% of a profile on one core. No gain could be told from the noise. Kept. |
+| Twice the window, and twice as many fetched ahead | 2.7, 2.7 and 2.1 s against 2.8, 2.7 and 3.1. Not kept, since the store was not waiting. |
+
+**Compression** (925a9b8) leaves 417 bytes of the 748 that a refill receives for each claim, ids included. It costs the sender about 5.6 µs a claim, which is twice what all its other work does and half of what a heal may spend,
+and so caps a refill near 180,000 a second. So only a node whose `compress` setting is on asks for it. The asker chooses, since it is the one that knows its link is slow.
+
+## Live claims beside the checks
+
+On two processors a backlog had a check worker on each, so the writer and every live claim waited 10 ms at a time for one ([the-tail-of-a-heal.md](the-tail-of-a-heal.md#what-a-claim-costs)).
+We timed four nodes on half a core each, 320,000 claims short under the lab's peak, and `bench/ingest` on two whole cores. The machine was shared and has IFMA, so variants ran side by side and swapped cores.
+
+| | A live claim reaches its own half, ms: median; most | The heal, s | A refill on two cores, thousands a second |
+| --- | --- | --- | --- |
+| As it was (four heals, six refills) | 369-434; 1,606-2,261 | 16.3-19.4 | 137-183, median 171 |
+| Workers yield after each piece (one heal, of eight nodes) | 336; 754, against 397; 2,048 | | About the same, in four noisy runs |
+| That, and one worker (one heal of each size) | 129 and 201; 688 and 1,212 | | 121-151, median 136 |
+| **That, and the writer's goroutine checks pieces while it waits** (632f2e5) | 174-279; 639-1,196 | 15.6-18.2 | 160-189, median 172 |
+
+One worker alone is best for live claims, since an idle processor hears the network at once, but it costs a fifth of a refill on two real cores. The last row costs nothing that we could measure.
+On eight cores it refilled 382 to 468 thousand a second, against 395 to 440. In most of these heals, with any variant, some live claim from the other half still took 14 s or more. We did not look into that.
+
+A claim cost 22 to 26 µs either way, with the live load, and the profile is as flat as before: signatures are 15%, the live load's HTTP 16 and the writer 15. Reading no more of the log than a frame takes would save
+about 0.2 µs (estimated), and was left out. **The aim of 10 µs is still missed.**

@@ -10,6 +10,62 @@ because the heal, the cold start, overload and the index were rebuilt after the 
 was cut, and a kill cannot show a missing fsync. [real-machines.md](real-machines.md) has what ran on separate machines.
 [promise-list.md](promise-list.md) lists each promise, and what held it.
 
+## Before 0.3.0
+
+A model that wrote none of the product read every change to tests from 174677f to c0c39e0, and the changes to the mesh, the records, the store and the signatures. It then ran labs of over 50 nodes, where some rules begin.
+
+### Changed tests
+
+No test that existed became weaker, and none had its limit, workload or seed changed.
+
+| Change | Judgement |
+| --- | --- |
+| 489be78: the lane test waits until a connection counts as idle | As strict. It passed 200 times, and fails if the server closes the newest connection or the second oldest. |
+| f3368b7: the rolling test reads one page of findings | As strict. It only ever used the first finding, and the audit still lists all. |
+| 9ae8f41: signatures are also checked in wide batches | Stricter. |
+| 9378e65: two entries in the list of rules | They follow the code that moved, and name the same tests. |
+| c0c39e0: the rule that a long break's claims are not passed on names another scenario | It was changed because `TestSplitsHeal` now passes without the rule. The other scenario is unchanged, and fails without it by its own assertion. No scenario of 100 nodes is known to need the rule. |
+| 65d7440: the heal benchmark asks for digests later | A heal still ends on equal digests. Times with a policy cannot be compared with earlier ones. |
+| 04e4548: the new `TestALabWhoseQueuesAreInItsSocketsKeepsUp` | **It was narrowed because it failed**: it leaves out its first 7 s, in which two seeds refused reads. That is [a miss](old-watermarks-in-an-overload.md#what-is-left), and no wrong answer. |
+
+### The runs (c0c39e0)
+
+**Every run kept every promise.** All were on one machine, up to two at a time on 16 cores, at a load of up to 165. Each is listed.
+Rows two to six are throwaway tests, made of the fault tests' recorder, faults and checker. All but the first row mixed the three ways to check a signature.
+
+| Lab | Nodes | Claims a second | Seed | Sent | 201s | Held; expired | Agreed after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `TestAHundredNodes -long` | 100 | 400 | 41104 | 82,886 | 66,922 | 74,318 | 1.1 s |
+| Every fault | 72 | 350 | 41102 | 64,963 | 50,524 | 53,243 | 2.2 s |
+| Every fault, under a policy | 60 | 400 | 41101 | 94,793 | 80,792 | 67,074; 16,959 | 1.1 s |
+| The same | 60 | 400 | 41106 | 82,368 | 67,704 | 56,247; 14,512 | 0.5 s |
+| The same | 54 | 80 | 41006 | 14,867 | 12,094 | 8,569; 3,788 | 1.3 s |
+| A rolling upgrade with faults | 90 | 300 | 41103 | 43,839 | 39,744 | 40,908 | 0.9 s |
+| A separate script | 64 | About 240 | 41105 | 24,006 | 20,207 | 22,518 | 0.1 s |
+
+- **Every fault** is kills, pauses, wipes, old disks, each kind of split, drains, stepped and slewed clocks, slow disks, links and processes, and power cuts of each node's own ext4, with a revocation and voids.
+  The policy kept five seconds of claims, and nodes were also ended as they dropped claims. No node shunned a peer.
+- **The upgrade** moved six nodes at a time. Each step killed one as it started, and two others. In mid-roll came a kill of all, splits, pauses, a wipe, and twelve nodes that went back. `finalize` was refused, by name,
+  until the last had moved, also after that one had gone forward and straight back three times.
+- **The script** shares no code with the project. It published through kills, pauses, splits and the loss of a host's disks, and then took every node's export. It decoded each block, and checked its hash, clock, signature and order.
+  All 22,435 acknowledged claims were on all 64 nodes, unchanged. The counts of all 300 findings on each node, and of every claim on four, equalled its own walk, with runs, conclusions and retractions.
+  It failed, as it should, on a build in which a copy of a run counts. It has no policy, voids or resolves.
+
+Six smaller rehearsals ran on 2f5e0e7 to 04e4548, and the script had one. All kept the promises. One had the shunned peer below. In another no split had cut off a single host, so the test's own
+demand for a `local` answer failed; such a split was added.
+
+**Not covered:** separate machines, more than 100 nodes, the lab's full rate, splits of over 16 s, overload, full disks and flipped bits. The older release was today's code at a lower level, and the upgrade had no policy.
+The changes to the commands, the clients and the page were read in part, and their tests were not run here.
+
+### What was found
+
+**An honest peer was shunned** on 54 nodes under a policy (632f2e5, seed 41006). Every promise was kept. A wiped node was refilling while its peer dropped claims.
+The store passed over a claim that expired after it was listed, and noticed only if the frame had not filled first. A unit test reproduces that, and the times in the logs fit it. Fixed in 593a913.
+The seed has passed since, which shows little: a seed does not repeat the timing.
+
+A release's announcement that goes back a level can wait for the next batch, up to 5 s, if it comes while the one before is being saved. `upgrade finalize` could pass meanwhile, and that node would then stop.
+That was read in the code, and not seen in a lab. Wide signature tables that were dropped in mid-batch gave no wrong verdict in 123,862 signatures, half of them bad, under the race detector.
+
 ## A second reading of the checker's rules for expiry
 
 Another model that wrote no product code read the rules against the promises. The three narrowings of 56a2f25 were right, but more was excused than any promise allows.

@@ -99,9 +99,38 @@ in any differed. The old commands, MCP server and Python client worked against t
 
 Nobody had listed that saved event ids and page cursors end at the upgrade, or that a Go module needs `go mod tidy`. The changelog now does.
 
+## The third round
+
+A model that had written none of it went through conclusions, resolves, health, warnings, expiry and both kinds of upgrade on 174677f, from the docs. It read parts of the source
+beforehand, so it was less of a newcomer. The labs had 4 or 5 real nodes on loopback, and one had 100. SSH and systemd were not tried.
+
+These held:
+
+- Seven cases of conclusions through HTTP, Go, Python, the commands and MCP, and the one with a new key through the commands.
+- The webhook recipe through a resolve, an old run, a regression, a retracted resolve, and both while it was stopped. Watches through a voided and a revoked resolve, and expiry.
+- Two labs of 6bb436f with voids and a policy, upgraded with one node down. In the first, two counts changed, each by a break that the changelog names, and the old pager's state
+  reported just those. The old commands and MCP server published to new nodes.
+- On 100 idle nodes, two that were asked named a starved node within 4 s, a dead and a frozen one within 9, and no other.
+
+| What was hit | Change |
+| --- | --- |
+| **The recipe for reading an archive changed the live lab.** It is followed where the authority's key is, which can reach every node. The new node dialled the export's addresses: the live policy ended, and the live `n0000` was replaced by its namesake. One sentence after the recipe warned of the first. Reads were also refused after 3 s. | The recipe starts in a network namespace, and a test follows it beside a live lab. A guard in `restore` cannot tell a rehearsal from a real loss, in which the survivors should be dialled. |
+| On a machine whose clock was a day ahead, claims had the lab's time but ages had the machine's. `findings --since 1h` found nothing. `void --since 1h --until now` missed every claim, and one from a given time covered the next day for good. | The status has `lab_time`, and the commands, MCP and the page go by it. Sending ages to the node would not do for a void, which is signed by the caller. It costs one more call, only where an age is given. |
+| The new `retain` told a lab of 0.2.0, which was dropping claims, that it "keeps every claim". The upgrade unpacks the program first. | It refuses such a node, by name. |
+| A node that was retired while it ran said `ready` and "4 of 4", and nothing else. No page said how to take it back. | The status says `retired`, and the guide has the steps. |
+| Python's status had no `policy`. Nothing said that an old disk can raise a count: it went from 1 to 2. | Both added. |
+| The rolling test of 24 nodes stood still for ten minutes. To get one finding it paged through them all, one to a page. | It reads one page. |
+
+The rolling test then passed three times with 24 nodes, with nothing lost or refused. Its worst p99 was 2,236, 861 and 494 ms, against an aim of 300. The nodes, the load and the checker shared
+four cores with other work, on a machine with a load of 115 to 230, and there was no run without a roll to compare. With 6 nodes, six runs of the two rolling tests had 55 to 107 ms. On 16 cores of their own, 24 nodes had 286 and 316 ms (c0c39e0), so the aim is still missed in one run of two.
+
 ## Left as it is
 
 - `cluster up` on an existing lab ignores `--port`, and says only that it uses the lab as it was made.
 - `verify` on a node whose `data/` is missing finds 0 claims, and calls that sound.
 - When the focused finding leaves the page's list, the focus goes to the heading and the window stays, so it may be out of sight until the next key.
 - Subjects match by case. An empty result now says so.
+- If the last claim that reached a node of 0.2.0 has expired, as after an import of old claims, the node [distrusts its disk](upgrading-a-collected-lab.md) at the upgrade. With one
+  node down, the lab then refused reads until that was retired.
+- Of a copied node's two processes, `roster --health` shows one's warning, which may name the roster's address and not the copy's.
+- `import` says only with `--json` that a claim does not stand.

@@ -277,6 +277,104 @@ A declined search ended its pull while blocks of that pull were being ingested, 
 
 All of this took 125 core-hours.
 
+## Two trees, and expiry by cuts (3409d2f)
+
+Two labs of 800 nodes and 4,000 agents ran side by side, each on 50 virtual machines of 8 EPYC cores with IFMA, so half a core a node, and each with a machine for
+`labcheck`. The steps were first tried on six nodes on one machine. Half of each machine's stores were on the disk whose unflushed writes a power loss drops,
+since all 16 would not fit there.
+
+The first lab took 1,333 claims a second for 449 s, with bursts, conclusions, retractions and resolves, under `--claims 60000 --at-least 40s --step 10s --grace 20s`.
+It had no voids. 68 feeds were timed, drawn at random. Each slow spell lasted 20 to 25 s, and each tenth was out for 13 to 16 s, with the first tree's first root among it.
+Then half of the machines lost power and one its disk, one clock was stepped by an hour and one slewed by 2 s, and the machines were restarted one a second.
+That was a restart of the same build, and no upgrade.
+
+**Every promise was kept.** 599,747 claims were sent, 493,253 held and 90,088 expired. Fourteen 202s went with the wiped machine. `verify` found all 100 sound of the
+stores that it was given, which had lost power. The healthy nodes refused nothing until the power cut.
+
+| Worst other node's p99 to counted, ms | Aim | 3409d2f |
+| --- | --- | --- |
+| Steady, over 56 s | 250 | 225 |
+| The root's machine at 20 IOPS; at 50 Mbit/s | 400 | 242; 251 |
+| An inner node's machine at 20 IOPS; at 50 Mbit/s | 400 | **496**; 180 |
+| The 10 s after a tenth were killed; frozen; cut off | 600 | 447; **1,313**; **670** |
+
+A burst at four times the rate fell in each of the three spells that missed, and in some that did not. During the restarts the p99 over all nodes was 1.2 s, which counts the feeds of the
+nodes that restarted.
+
+### The heal
+
+The second lab was split for 201 s at 4,000 claims a second, under `--claims 500000 --at-least 30s --step 10s --grace 10s`, so that a cut fell due as the sides met. Each node was about 420,000 claims short.
+
+| Seconds after the heal | 3409d2f | 144e2bd |
+| --- | --- | --- |
+| The last pull ends | 59 | 44 |
+| The cut, from the first drop to the last | 62 to 77 | 55 to 61 |
+| Equal digests; the aim is 45, and the promise 60 | **78** | **59 to 61** |
+| Ready nodes that went `catching_up` | 9 | **342** |
+
+On 3409d2f the checker found the fifth promise broken and no other. One machine took half as much CPU again for a claim as the rest, and set the time. The cut waited a minute for the heal,
+and then began just as the claims became equal. The two roots also refused 210 publishes in the split's first 16 s. The run on 144e2bd drew other machines, was sampled every 3 s, and was not audited.
+
+### Ten times the peak
+
+200 nodes on 50 machines took 13,333 claims a second for 120 s, from a cold start: 1,599,297 claims, with every promise kept and no 429. One publish met a closed connection. The p99 to counted was **702 ms**
+over all nodes and 1,652 on the worst, against an aim of 500. All of the miss was in the first 20 s. After them each 10 s had 144 to 175 ms, and 171 to 421 on the worst node.
+
+## The same again (d5bfaaa)
+
+The three runs were repeated on other machines, with other seeds. **All three kept every promise, and most of the aims for delay were missed.**
+
+| | Aim | 3409d2f | d5bfaaa |
+| --- | --- | --- | --- |
+| Worst other node's p99 to counted, ms: steady | 250 | 225 | 233 |
+| The root's machine at 20 IOPS; at 50 Mbit/s | 400 | 242; 251 | 348; **1,025** |
+| An inner node's machine at 20 IOPS; at 50 Mbit/s | 400 | **496**; 180 | **741**; 372 |
+| The 10 s after a tenth were killed; frozen; cut off | 600 | 447; **1,313**; **670** | 531; **1,675**; 254 |
+| Publishes that healthy nodes refused or left unanswered, before the power cut | 0 | 0 | **1,109** |
+| Equal digests after a split of 840,000 claims, s | 45 | **78** | **57** |
+| Ten times the peak: p99 over all nodes; on the worst | 500 | **702**; 1,652 | **550**; 831 |
+| The same, 429s | 0 | 0 | **8** |
+
+With one run of each, on different machines, we cannot say whether the code or the machines made the second slower. The spells between its faults were slower too.
+
+- In the first lab 597,058 claims were sent, 489,812 held and 89,745 expired. Ten 202s went with the wiped machine. `verify` found sound all 200 stores that were on the disks which lost their unflushed writes.
+- All but two of the refusals were 429s within five seconds, about 20 s after the killed tenth had restarted and a few seconds before a cut. We infer that all nodes were marking at once, and took no profile.
+- In the heal, the last pull ended at 46 s, and some nodes then lacked a few dozen claims for ten seconds more. **The cut came after the nodes had agreed**, and digests differed again from about 59 s to 68 s. So the 57 s holds only
+  between the two. 44 nodes were `catching_up` for a moment; the load had ended, so no read met that.
+- At ten times the peak, the miss and the 429s were again all in the first 20 s. After them each 10 s had 141 to 159 ms, and at most 205 on the worst node.
+
+Beside them, on machines of 8 cores, the rolling upgrade of 24 nodes passed with a worst p99 of 291 ms. On 100 nodes a dead, a frozen, a refilling node, a slow disk and a slow process were each named within 10 s, and **a slow link was not**.
+After a fix (a56bce4) two runs of three passed, naming the link after 6.3 and 9.8 s. The third failed earlier, because one node called a healthy one `catching_up`; we did not look into it.
+
+Both rounds and the heal between them took about 410 core-hours.
+
+## A run whose record was lost (3a1cca5)
+
+The two labs of 800 nodes were started again as above, the first on the rolling test's build without `resolve`. The machines ran on unattended until their
+allowance was spent, and went with the histories and the logs. **So there is no verdict on any promise, no delay and no time for the heal**, and ten times the peak
+was not run. It cost about 350 core-hours. What follows is from `labcheck`'s progress lines for the first two minutes.
+
+The first lab was upgraded under 1,333 claims a second with bursts and a policy, one machine of 16 nodes each second. The roll did not wait for a node to be ready, as
+docs/operations.md does. **For a moment no node was ready.**
+
+| Seconds into the roll, which took about 50 | Ready | Catching up | Silent | Claims on the ready nodes |
+| --- | --- | --- | --- | --- |
+| 1 | 784 | 0 | 16 | 23,145 to 23,387 |
+| 12 | 712 | 72 | 16 | 28,841 to 31,434 |
+| 23 | 584 | 184 | 32 | 31,272 to 36,510 |
+| 33 | 290 | 469 | 41 | 31,481 to 40,876 |
+| 43 | 9 | 743 | 48 | 32,435 to 39,216 |
+| 53 | **0** | 800 | 0 | |
+| 63 | 791 | 9 | 0 | 75,928 to 76,805 |
+| 73 | 800 | 0 | 0 | 85,383 to 85,591 |
+
+The ready nodes' claims grew far more slowly than the load, so spreading seems to have stalled too. We do not know the cause, nor whether the earlier rolls at this pace
+did the same: their states were not noted here. [A likely cause](an-upgrade-that-outran-its-records.md) was found later. `upgrade finalize` then passed, and all 800 were at level 2 and connected to all.
+
+In the first 111 s of the second lab's even split, at 4,000 claims a second, all 800 nodes were ready at each of eleven samples.
+
+Next time, copy the results off as they come, and have the machines end with the run.
+
 ## What these runs cannot say
 
 The slow link ran with very large packets, so 1% loss hit few bytes. [lossy-links.md](lossy-links.md) has a measurement made for that.

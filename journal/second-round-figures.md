@@ -3,7 +3,7 @@
 ## The problem
 
 The aim was a claim for half of what batched JetStream spends, and 0.45 of 9f18561. Our budget on 100 nodes was 17 µs: signatures 2.5, the store 3.5,
-the mesh 3.5, publishing 6 and the rest 1. [docs/performance.md](../docs/performance.md) has the last runs: 0.53 to 0.58 of 9f18561, and 0.70 to 0.77 of JetStream.
+the mesh 3.5, publishing 6 and the rest 1. [The next entry](third-round-figures.md#the-figures-of-020) has the last runs: 0.53 to 0.58 of 9f18561, and 0.70 to 0.77 of JetStream.
 
 ## Where it goes
 

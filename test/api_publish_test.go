@@ -213,6 +213,7 @@ func TestRelaysInherit(t *testing.T) {
 	same(t, "an observation's source", []string{root.Source, root.AssertedBy, root.ObservedAt}, []string{root.ID, root.Agent, root.At})
 
 	tip, want := root, root
+	want.Stands = nil // only an observation or a derivation says
 	for _, step := range []struct {
 		drop       []string
 		confidence *float64

@@ -4,6 +4,7 @@ package test
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func TestCrashes(t *testing.T) {
@@ -54,10 +56,18 @@ func TestSkewedClocks(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 5, Binary: lab.SkewableBinary(t)})
 	run := record(t, l)
-	// A node whose clock is an hour slow refuses the agents' `at`, which shows that the skew is real.
 	l.Skew(0, -time.Hour)
+	awaitSkew(t, l, 0, -time.Hour)
 	l.Inflict(*seed, 2**rounds, lab.Skews)
-	run.check("publish 422")
+	run.check("slewed")
+}
+
+// awaitSkew waits until a node's replies show that its clock is wrong.
+func awaitSkew(t *testing.T, l *lab.Lab, node int, by time.Duration) {
+	eventually(t, "the skew to show", func() bool {
+		reply := agentOf(t, l, node, 0).try(http.MethodGet, "/v1/status", nil, nil)
+		return (time.Until(time.UnixMicro(reply.Coverage().SyncedAt)) - by).Abs() < 10*time.Second
+	})
 }
 
 func TestAllFaultsTogether(t *testing.T) {
@@ -66,9 +76,9 @@ func TestAllFaultsTogether(t *testing.T) {
 	}
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: 16, Binary: lab.SkewableBinary(t), MixedVerifiers: true})
+		l := upOnRealDisks(t, lab.Plan{Nodes: 16, Binary: lab.SkewableBinary(t), MixedVerifiers: true})
 		run := record(t, l)
-		faults := slices.Concat(lab.Crashes, lab.Splits, lab.Skews)
+		faults := slices.Concat(lab.Crashes, lab.Splits, lab.Skews, lab.Slowdowns)
 		l.Inflict(*seed, *rounds, faults)
 		run.withdrawTwoAgents()
 		l.Inflict(*seed+1, *rounds, faults)
@@ -106,9 +116,10 @@ func TestOneLinkJoinsTwoSides(t *testing.T) {
 	})
 }
 
-// The load goes on through the heal, and nothing is touched but the packet filter.
+// The load goes on through the heal, and nothing is touched but the packet filter. No other test runs beside it:
+// on starved nodes both trees carry each live claim, and after so short a split that would outweigh the heal's own waste.
 func TestHeal(t *testing.T) {
-	t.Parallel()
+	lengthy.Test(t)
 	for _, c := range []struct {
 		name   string
 		serve  []string
@@ -118,17 +129,28 @@ func TestHeal(t *testing.T) {
 		{"no-tree", []string{"--no-tree"}, time.Minute},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			lab.Isolate(t, func() { testHeal(t, c.serve, c.within) })
+			parallelUnlessLong(t)
+			lab.Isolate(t, func() { testHeal(t, c.serve, c.within, false) })
 		})
 	}
 }
 
-func testHeal(t *testing.T, serve []string, within time.Duration) {
+// This one does run beside the others. The load ends with the split, so all the bytes are the heal's own.
+func TestACrowdedHealBringsItsBacklogOnce(t *testing.T) {
+	lengthy.Test(t)
+	parallelUnlessLong(t)
+	lab.Isolate(t, func() { testHeal(t, nil, 20*time.Second, true) })
+}
+
+func testHeal(t *testing.T, serve []string, within time.Duration, quiet bool) {
 	l := lab.Up(t, lab.Plan{Nodes: 16, Serve: serve})
 	run := record(t, l)
 	l.Split(l.All()[:8]...)
 	time.Sleep(sized(20*time.Second, 10*time.Minute))
 	older := run.StopBackdating()
+	if quiet {
+		run.Stop()
+	}
 	before := l.Statuses(0, l.All()...)
 	if before[0].Digest == before[15].Digest || before[0].Connected > 8 || before[15].Connected > 8 {
 		t.Errorf("the split does not show: %+v", before)

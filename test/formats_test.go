@@ -35,6 +35,9 @@ const (
 	itemConfidence
 	itemDrop
 	itemDropEvidence
+	itemRun
+	itemAbout
+	itemAfter
 )
 
 // signer makes blocks with an agent's key, from docs/formats.md and docs/records.md alone.
@@ -56,6 +59,9 @@ func signerOf(t *testing.T, l *lab.Lab, node int, name string) signer {
 // payload returns an observation's payload, with some items changed.
 func (s signer) payload(changes map[int]any) []byte {
 	items := []any{1, 1, s.lab, s.enrolment, 1_700_000_000_000_000, []byte{}, "libfoo", "exploitable", "", []any{}, nil, 0, 0}
+	if version, ok := changes[itemVersion].(int); ok && version >= 3 {
+		items = append(items, "", []byte{}, 0)[:itemDropEvidence+min(version, 4)]
+	}
 	for i, value := range changes {
 		items[i] = value
 	}
@@ -86,6 +92,18 @@ func TestTheWrittenFormatGivesTheSameBlocks(t *testing.T) {
 	same(t, "a relay", get[httpapi.Block](a, "/v1/claims/"+a.publish(relay).ID+"/block"), s.sign(clock+1, s.payload(map[int]any{
 		itemKind: 2, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemDrop: 2, itemDropEvidence: 2,
 	})))
+
+	blockOf := func(request map[string]any) httpapi.Block {
+		var published httpapi.Claim
+		request["at"] = relay.At
+		same(t, "the reply", a.try(http.MethodPost, "/v1/claims", request, &published).Code, http.StatusCreated)
+		return get[httpapi.Block](a, "/v1/claims/"+published.ID+"/block")
+	}
+	same(t, "one about another", blockOf(map[string]any{"kind": "observe", "subject": "libfoo", "verdict": "exploitable", "about": []string{root.ID}}),
+		s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, root.ID)})))
+	same(t, "a resolve", blockOf(map[string]any{"kind": "resolve", "finding": root.Finding, "body": "fixed"}), s.sign(clock+1, s.payload(map[int]any{
+		itemVersion: 5, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed", itemAfter: 0,
+	})))
 }
 
 // A good signature does not make a bad block good, and an odd clock does not make a good one bad.
@@ -113,6 +131,8 @@ func TestBlocksOfAnEnrolledSigner(t *testing.T) {
 		"a root with a parent":  s.sign(clock+1, s.payload(map[int]any{itemParents: parent})),
 		"a rootless derivation": s.sign(clock, s.payload(map[int]any{itemKind: 3})),
 		"a repeated parent":     s.sign(clock+1, s.payload(map[int]any{itemKind: 3, itemParents: slices.Concat(parent, parent)})),
+		"about nothing":         s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemRun: "job"})),
+		"about one id twice":    s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: slices.Concat(parent, parent)})),
 		"a relay with a text":   s.sign(clock+1, s.payload(map[int]any{itemKind: 2, itemParents: parent})),
 	} {
 		for _, status := range a.importBlocks(block) {
@@ -122,7 +142,7 @@ func TestBlocksOfAnEnrolledSigner(t *testing.T) {
 	same(t, "claims and pending", []int{l.Status(0).Claims, l.Status(0).Pending}, []int{0, 0})
 
 	first, last := s.sign(0, s.payload(map[int]any{itemAt: 0})), other.sign(year9999, other.payload(map[int]any{itemAt: year9999}))
-	legal := []httpapi.Block{root, first, last}
+	legal := []httpapi.Block{root, first, last, s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, "3fffffffffffffff-"+someHash)}))}
 	for i := range 3000 { // a flood into one microsecond, of text that this node would have trimmed
 		legal = append(legal, s.sign(clock, s.payload(map[int]any{itemSubject: fmt.Sprint(" flood ", i)})))
 	}

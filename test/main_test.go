@@ -18,7 +18,7 @@ var (
 	seed   = flag.Uint64("seed", 1, "seed of the faults and the workload")
 	rounds = flag.Int("rounds", 1, "times that a fault test inflicts each of its faults")
 	long   = flag.Bool("long", false, "run at the lab's own sizes: 1,333 claims a second, a 10-minute split, 800,000 orphans")
-	alone  = flag.Bool("alone", false, "nothing else runs, so the availability tests use the real disk and get no priority")
+	alone  = flag.Bool("alone", false, "nothing else runs, so the rolling upgrades and the benchmark use the real disk and get no priority")
 )
 
 func TestMain(m *testing.M) { lab.Main(m) }
@@ -41,7 +41,7 @@ func parallelUnlessLong(t *testing.T) {
 // recorded is a lab under load, with its history being written.
 type recorded struct {
 	*workload.Run
-	t    *testing.T
+	t    testing.TB
 	lab  *lab.Lab
 	path string
 }
@@ -58,7 +58,7 @@ func recordAt(t *testing.T, l *lab.Lab, rate float64) *recorded {
 }
 
 // recordWith starts the usual load, as changed by adjust.
-func recordWith(t *testing.T, l *lab.Lab, adjust func(*workload.Config)) *recorded {
+func recordWith(t testing.TB, l *lab.Lab, adjust func(*workload.Config)) *recorded {
 	t.Helper()
 	path := filepath.Join(l.Dir, "history.jsonl.gz")
 	recorder, err := history.Create(path)
@@ -66,7 +66,7 @@ func recordWith(t *testing.T, l *lab.Lab, adjust func(*workload.Config)) *record
 	l.Recorder = recorder
 	config := workload.Config{
 		Nodes: l.Nodes, Seed: *seed, Rate: sized(200.0, 1333), Reads: sized(150.0, 300), Hearsay: 0.1, Feeds: 3, Watches: 3, Timeout: 4 * time.Second,
-		Withdrawals: true,
+		Withdrawals: true, Resolves: true, Void: l.TryVoid,
 	}
 	adjust(&config)
 	run := workload.Start(config, recorder)
@@ -85,14 +85,21 @@ func (r *recorded) withdrawTwoAgents() {
 // report ends the load, audits the lab and checks the history.
 func (r *recorded) report() *checker.Report {
 	r.t.Helper()
+	report := r.reportOn()
+	r.t.Logf("seed %d\n%v", *seed, report)
+	return report
+}
+
+// reportOn is report with the delays of some periods, and no log.
+func (r *recorded) reportOn(periods ...checker.Period) *checker.Report {
+	r.t.Helper()
 	ended := history.Now()
 	r.Stop()
-	r.Audit(workload.Audit{Since: ended, Patience: lab.Patience, Whole: sized(len(r.lab.Nodes), 2)})
+	r.Audit(workload.Audit{Since: ended, Patience: lab.Patience, Whole: sized(min(len(r.lab.Nodes), 16), 2)})
 	must(r.t, r.lab.Recorder.Close())
 	r.lab.Recorder = nil
-	report, err := checker.Check(history.File(r.path), checker.Options{AgreeWithin: lab.Patience})
+	report, err := checker.Check(history.File(r.path), checker.Options{AgreeWithin: lab.Patience, Periods: periods})
 	must(r.t, err)
-	r.t.Logf("seed %d\n%v", *seed, report)
 	return report
 }
 
@@ -104,7 +111,7 @@ func (r *recorded) check(outcomes ...string) *checker.Report {
 	if len(report.Violations) > 0 {
 		r.t.Errorf("broken promises: %v", report.Violations)
 	}
-	for _, outcome := range append(outcomes, "publish stored", "read 200", "subject 200", "all-claims 200", "retract acknowledged") {
+	for _, outcome := range append(outcomes, "publish stored", "read 200", "subject 200", "all-claims 200", "retract acknowledged", "derivation stands true") {
 		if report.Calls[outcome] == 0 {
 			r.t.Errorf("the history has no %q", outcome)
 		}

@@ -62,7 +62,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 	a.call(http.StatusUnprocessableEntity, http.MethodPost, "/v1/claims", object{}, nil)
 
 	for _, field := range firstColumn(t, "api.md", "### `GET /v1/status`") {
-		if field != "read_only" && field != "reason" && field != "uplink" { // absent where they do not apply
+		if field != "read_only" && field != "reason" && field != "uplink" && field != "second_uplink" { // absent where they do not apply
 			wantFields(t, get[any](a, "/v1/status"), field)
 		}
 	}
@@ -78,7 +78,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 	scraper := agent{httpapi.Client{Base: "http://" + port, Token: a.Token}, t, ""}
 	metrics := scraper.call(http.StatusOK, http.MethodGet, "/metrics", nil, nil).Body
 	for _, name := range firstColumn(t, "api.md", "## Metrics") {
-		if !regexp.MustCompile(`(?m)^echomem_` + name + `[ {]`).Match(metrics) {
+		if !regexp.MustCompile(`(?m)^echomem_` + name + `(_count)?[ {]`).Match(metrics) {
 			t.Errorf("no metric echomem_%s", name)
 		}
 	}
@@ -234,6 +234,7 @@ func TestWithheldBytesLeaveTheDiskWhenTheyExpire(t *testing.T) {
 		return found
 	}
 	same(t, "on the disk before it expires", onDisk(), true)
+	agents[0].observeMany("with it", 100) // no file is rewritten while under a twentieth of the log is dropped
 	l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
 	pushHorizon(t, l, history.Now(), 0)
 	eventually(t, "the bytes to go", func() bool { return !onDisk() })

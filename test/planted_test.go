@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/test/checker"
+	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/lab"
 )
 
@@ -28,32 +29,50 @@ var plantedBugs = []struct {
 	edit     lab.Edit
 }{
 	{"stored-without-a-second-copy", checker.Survives, "split-crash-and-wipe", lab.Edit{
-		File: "internal/api/publish.go", Old: "p.confirmed = confirmed[i];", New: "p.confirmed = confirmed[i] || PLANTED;"}},
+		File: "internal/api/publish.go", Old: "case p.Copied:", New: "case p.Copied || PLANTED:"}},
 	{"pending-without-a-second-copy", checker.OrphansWait, "split-crash-and-wipe", lab.Edit{
-		File: "internal/api/publish.go", Old: "if p.confirmed && peers.Roster > 1 {", New: "if p.confirmed && peers.Roster > 1 || PLANTED {"}},
+		File: "internal/api/publish.go", Old: "p.Copied && peers.Roster > 1 {", New: "p.Copied && peers.Roster > 1 || PLANTED {"}},
 	{"no-flush", checker.Survives, "power-cut", lab.Edit{
-		File: "internal/disk/os_linux.go", Old: "conn, err := f.SyscallConn()", New: "if PLANTED { return nil }; conn, err := f.SyscallConn()"}},
+		File: "internal/disk/os_linux.go", Old: "var syncErr error", New: `if PLANTED && plantedInData(f.Name()) { return nil }; var syncErr error`}},
 	{"derivation-accepted-without-a-parent", checker.AncestorsFirst, "split", lab.Edit{
-		File: "internal/store/writer.go", Old: "if len(c.result.Missing) > 0 {\n\t\treturn true",
-		New: "if len(c.result.Missing) > 0 && !(PLANTED && c.Claim.Kind == claim.Derive) {\n\t\treturn true"}},
+		File: "internal/store/writer.go", Old: "} else if !held {",
+		New: "} else if !held && PLANTED && i > 0 && len(c.result.Missing) == 0 { c.Parents[i] = c.Parents[0] } else if !held {"}},
 	{"dropped-body-comes-back", checker.AncestorsFirst, "no-fault", lab.Edit{
 		File: "internal/store/tally/inherit.go", Old: "h.BodyDropped || relay.Drop.Body", New: "h.BodyDropped && !PLANTED || relay.Drop.Body"}},
-	{"summary-raises-a-finding", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/tally/apply.go", Old: "r.Origins == lineage.One(r.Signer):", New: "(PLANTED || r.Origins == lineage.One(r.Signer)):"}},
+	{"borrowed-derivation-stands", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/tally/conclusions.go", Old: "one && enrolment == r.Signer {", New: "one && enrolment == r.Signer || PLANTED {"}},
 	{"merge-forgets-its-fourth-parent", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/store/tally/apply.go", Old: "if r.Summary, err = w.Graph.Merge(",
 		New: "if PLANTED { w.summaries = w.summaries[:min(3, len(w.summaries))] }; if r.Summary, err = w.Graph.Merge("}},
 	{"copy-of-a-run-counts", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/reckoning.go", Old: "case c.Run == 0:", New: "case c.Run == 0 || PLANTED:"}},
+		File: "internal/store/standing/runs.go", Old: "if !r.isFresh(i) {", New: "if !r.isFresh(i) && !PLANTED {"}},
+	{"conclusion-outlives-its-roots", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/standing/basis.go", Old: "case r.Withdrawn:", New: "case r.Withdrawn && !PLANTED:"}},
+	{"one-fresh-root-serves-all-findings", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/store/standing/basis.go", Old: "s, known := f.findings[r.Finding]", New: "if PLANTED { r.Finding = 0 }; s, known := f.findings[r.Finding]"}},
+	{"only-the-first-run-is-used", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/standing/runs.go", Old: "switch run := &r.byNumber[u.run]; {", New: "switch run := &r.byNumber[u.run]; { case PLANTED && u != r.basisOf(i).uses[0]:"}},
+	{"void-spares-retractions", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/standing/census.go", Old: "!c.Voided(r.Enrolment, r.At, r.At) &&", New: "(PLANTED || !c.Voided(r.Enrolment, r.At, r.At)) &&"}},
+	{"a-copy-is-said-to-stand", checker.Counts, "no-fault", lab.Edit{
+		File: "internal/api/convert.go", Old: "new(r.Stands),", New: "new(r.Stands || PLANTED && r.Why == \"copied\"),"}},
+	{"retracted-resolve-stays", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/standing/reckoning.go", Old: "case c.Role == Reopening:", New: "case c.Role == Reopening && !PLANTED:"}},
+	{"old-run-reopens-a-finding", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/standing/resolves.go", Old: "at = max(at, r.byNumber[u.run].reported)", New: "at = max(at, r.byNumber[u.run].reported); if PLANTED { at = max(at, u.at) }"}},
 	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/store/standing/reckoning.go", Old: "o.retraction = retraction", New: "if PLANTED { return }; o.retraction = retraction"}},
 	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
+	{"resolve-expires-before-its-finding", checker.Keeps, "expiry", lab.Edit{
+		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed:", New: "case s.Role == standing.Borrowed || PLANTED && s.Role == standing.Resolution:"}},
+	{"two-witnesses-pin-nothing", checker.Falls, "expiry", lab.Edit{
+		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount++ }; m := &Marking{keepCount"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
 	{"repair-sees-only-the-last-second", checker.Converges, "split", lab.Edit{
-		File: "internal/mesh/repair/pull.go", Old: "if p.asked, p.missing = false,",
-		New: "for PLANTED && len(missing) > 0 && missing[0].Clock() < plantedSecondAgo() { missing = missing[1:] }; if p.asked, p.missing = false,"}},
+		File: "internal/mesh/repair/pull.go", Old: "if p.state, p.missing = comparing,",
+		New: "for PLANTED && len(missing) > 0 && missing[0].Clock() < plantedSecondAgo() { missing = missing[1:] }; if p.state, p.missing = comparing,"}},
 	{"ready-without-catching-up", checker.CatchesUp, "split-crash-and-wipe", lab.Edit{
 		File: "internal/mesh/coverage/verdict.go", Old: "t.verdict, t.stale = v, false", New: "v.Ready = v.Ready || PLANTED; t.verdict, t.stale = v, false"}},
 	{"watermarks-get-younger", checker.Covers, "split", lab.Edit{
@@ -94,6 +113,18 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 		l.AwaitReady(l.All()...)
 		return run
 	},
+	// The horizon waits for the node that is away, so the others have marked long before they drop.
+	"expiry": func(t *testing.T, plan lab.Plan) *recorded {
+		l := lab.Up(t, plan)
+		run := recordAt(t, l, 1000)
+		l.Retain(history.Policy{Claims: 1000, Step: time.Second, Grace: 4 * time.Second, KeepCount: 2}, 0)
+		time.Sleep(9 * time.Second)
+		l.Split(0)
+		time.Sleep(6 * time.Second)
+		l.Heal()
+		time.Sleep(2 * time.Second)
+		return run
+	},
 	"split-crash-and-wipe": splitCrashAndWipe,
 }
 
@@ -103,7 +134,7 @@ func TestPlantedBugs(t *testing.T) {
 	if !*planted {
 		t.Skip("needs -planted")
 	}
-	binary := lab.SharedBinary(t, plantedEdits()...)
+	binary := lab.EditedBinary(t, plantedEdits()...)
 	try := func(name, scenario string, judge func(*testing.T, *recorded)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,8 +156,9 @@ func TestPlantedBugs(t *testing.T) {
 }
 
 const plantedSource = `package %s
-import ("os"; "time")
+import ("os"; "strings"; "time")
 var plantedBug = os.Getenv(%q)
+func plantedInData(path string) bool { return strings.Contains(path, "/data/") }
 func plantedSecondAgo() uint64 { return uint64(time.Now().UnixMicro() - 1e6) }`
 
 // plantedEdits returns the bugs' edits, and a file for each package that reads the variable.

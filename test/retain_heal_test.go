@@ -46,8 +46,8 @@ func TestWhatTheOtherSideHasCollectedAndKeptIsCovered(t *testing.T) {
 	})
 }
 
-// After a restart, a node's clock or the only one that it hears is an hour slow. It must go on refusing claims from before its horizon.
-func TestOneSlowClockDoesNotUndoAHorizonAfterARestart(t *testing.T) {
+// After a restart, one of two clocks is an hour slow. Nothing says which is right, so the horizon goes back on both nodes, and they agree.
+func TestTwoNodesAgreeThoughOneClockIsSlowAfterARestart(t *testing.T) {
 	t.Parallel()
 	for slow, name := range []string{"its own", "its peer's"} {
 		t.Run(name, func(t *testing.T) {
@@ -60,11 +60,12 @@ func TestOneSlowClockDoesNotUndoAHorizonAfterARestart(t *testing.T) {
 			l.Skew(slow, -time.Hour)
 			l.Start(0, 1)
 			l.AwaitReady(0, 1)
-			for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-				old := observation(history.Now().String())
-				old.At = history.Now().Add(-time.Hour).String()
-				agentOf(t, l, 1, 0).publishAs(httpapi.Local, old)
-			}
+			l.Await("no horizon", func(s httpapi.Status) bool { return s.Horizon == "" }, 0, 1)
+			id := agentOf(t, l, slow, 0).publish(observation("dated an hour ago")).ID
+			awaitWhole(l)
+			agentOf(t, l, 1-slow, 0).claim(id)
+			l.Skew(slow, 0)
+			pushHorizon(t, l, history.Now(), 0, 1)
 		})
 	}
 }

@@ -11,10 +11,12 @@ import (
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // A lab without a policy fills every disk, and is restarted. A policy must then bring it back, with no help.
 func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
 		l := lab.New(t, lab.Plan{Nodes: 3})
@@ -59,6 +61,36 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 		l.Stop(0)
 		l.Verify(0)
 	})
+}
+
+// The store has had nothing to write since the disk filled, so the policy's record is the first write that fails.
+func TestAPolicyReachesANodeWhoseDiskFilledWhileItWasIdle(t *testing.T) {
+	t.Parallel()
+	for through, name := range []string{"from the operator", "from a peer"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab.Isolate(t, func() {
+				l := lab.New(t, lab.Plan{Nodes: 2})
+				fill, _ := l.SmallDisk(0, 48<<20)
+				l.Start(l.All()...)
+				l.AwaitReady(l.All()...)
+				a, large := agentOf(t, l, 1, 0), observations("old", 100)
+				for i := range large {
+					large[i] = dated(large[i], 48*time.Hour)
+					large[i].Body = strings.Repeat("x", 60_000)
+				}
+				a.batchAs(httpapi.Stored, large...)
+				a.observeMany("young", 20)
+				awaitWhole(l)
+				l.Stop(0) // so that it has nothing left to write
+				l.Start(0)
+				awaitWhole(l)
+				fill()
+				l.Retain(history.Policy{Claims: 10, Step: time.Second}, through)
+				l.Await("with room", func(s httpapi.Status) bool { return s.Claims <= 20 && s.State == httpapi.Ready }, 0)
+			})
+		})
+	}
 }
 
 // A node is away until the lab's horizon has passed its last claims, and is retired. What the policy keeps of them must

@@ -24,6 +24,7 @@ import (
 
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/node"
 )
 
 var (
@@ -33,15 +34,14 @@ var (
 	claims   = flag.Int("claims", 1_000_000, "claims to refill")
 	seed     = flag.Uint64("seed", 1, "seed of the traffic")
 	cores    = flag.String("cores", "1,8", "the refilling node's cores, for each refill")
+	together = flag.Int("together", 1, "nodes that refill at once under load, each on the last of -cores")
+	compress = flag.Bool("compress", false, "turn on the compress setting of the node that refills alone")
 	findings = flag.Int("findings", 500, "findings whose counts to check; 0 for 9f18561, which counted no derivations")
 	profile  = flag.String("profile", "", "write each node's last CPU profile to this folder")
 )
 
-// wiped is the node that refills.
+// wiped is the node that refills alone.
 const wiped = 0
-
-// A child inherits the cores of the thread that starts it.
-func init() { runtime.LockOSThread() }
 
 func main() {
 	log.SetFlags(0)
@@ -64,21 +64,45 @@ func run() (err error) {
 	if err := underLoad(ctx, lab, opts, "no refill"); err != nil {
 		return err
 	}
+	if *compress {
+		if err := turnOnCompress(lab); err != nil {
+			return err
+		}
+	}
 	n := 0
 	for field := range strings.SplitSeq(*cores, ",") {
 		if n, err = strconv.Atoi(field); err != nil {
 			return err
 		}
+		lab.Launch.Env = []string{"GOMAXPROCS=" + field}
 		if err := refillAlone(ctx, lab, n); err != nil {
 			return err
 		}
 	}
 
-	opts.Preload, opts.Warmup, opts.Faulty = 0, 0, []string{lab.Nodes[wiped].Name}
+	opts.Preload, opts.Warmup = 0, 0
+	if err := underLoad(ctx, lab, opts, "no refill, again"); err != nil {
+		return err
+	}
 	var group errgroup.Group
-	group.Go(func() error { return underLoad(ctx, lab, opts, "during a refill") })
-	_, err = refill(ctx, lab, n)
-	return errors.Join(err, group.Wait())
+	for i, member := range lab.Nodes[:*together] {
+		opts.Faulty = append(opts.Faulty, member.Name)
+		group.Go(func() error {
+			took, err := refill(ctx, lab, i, n)
+			fmt.Printf("%s refilled under load in %.1f s\n", member.Name, took.Seconds())
+			return err
+		})
+	}
+	return errors.Join(underLoad(ctx, lab, opts, "during a refill"), group.Wait())
+}
+
+func turnOnCompress(lab *load.Lab) error {
+	path := filepath.Join(lab.NodeDir(lab.Nodes[wiped]), node.SettingsFile)
+	settings, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append([]byte("compress = true\n"), settings...), 0o600)
 }
 
 func underLoad(ctx context.Context, lab *load.Lab, opts load.Options, label string) error {
@@ -96,7 +120,7 @@ func underLoad(ctx context.Context, lab *load.Lab, opts load.Options, label stri
 
 // refillAlone times a refill in a quiet lab, and checks what the node then holds.
 func refillAlone(ctx context.Context, lab *load.Lab, cores int) error {
-	took, err := refill(ctx, lab, cores)
+	took, err := refill(ctx, lab, wiped, cores)
 	if err != nil {
 		return err
 	}
@@ -116,29 +140,34 @@ func refillAlone(ctx context.Context, lab *load.Lab, cores int) error {
 	return nil
 }
 
-// refill wipes a node, and returns the time from its start until it is ready.
-func refill(ctx context.Context, lab *load.Lab, cores int) (took time.Duration, err error) {
-	if err := lab.Processes[wiped].Stop(); err != nil {
+// refill wipes a node, and returns the time from its start, on cores that no other refill has, until it is ready.
+func refill(ctx context.Context, lab *load.Lab, index, cores int) (took time.Duration, err error) {
+	if err := lab.Processes[index].Stop(); err != nil {
 		return 0, err
 	}
-	if err := os.RemoveAll(filepath.Join(lab.NodeDir(lab.Nodes[wiped]), "data")); err != nil {
+	if err := os.RemoveAll(filepath.Join(lab.NodeDir(lab.Nodes[index]), "data")); err != nil {
 		return 0, err
 	}
+	runtime.LockOSThread() // a child inherits the cores of the thread that starts it
+	defer runtime.UnlockOSThread()
 	var all, few unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		return 0, err
+	} else if (index+1)*cores > all.Count() {
+		return 0, fmt.Errorf("%d cores are too few", all.Count())
 	}
-	for cpu := 0; few.Count() < min(cores, all.Count()); cpu++ {
+	for cpu, skip := 0, index*cores; few.Count() < cores; cpu++ {
 		if all.IsSet(cpu) {
-			few.Set(cpu)
+			if skip--; skip < 0 {
+				few.Set(cpu)
+			}
 		}
 	}
 	if err := unix.SchedSetaffinity(0, &few); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, unix.SchedSetaffinity(0, &all)) }()
-	lab.Launch.Env = []string{"GOMAXPROCS=" + strconv.Itoa(cores)}
 	began := time.Now()
-	err = lab.Restart(ctx, wiped)
+	err = lab.Restart(ctx, index)
 	return time.Since(began), err
 }

@@ -27,6 +27,10 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
     match feature:
         case "observe":
             return node.publish(observation(subject)).finding
+        case "about":
+            return node.observe(subject, VERDICT, evidence=[Evidence(subject)], about=[a, b]).finding
+        case "resolve":
+            return node.resolve(given["finding"]).finding
         case "relay":
             return node.relay(a).finding
         case "derive":
@@ -51,6 +55,7 @@ def call(node: Client, feature: str, given: dict[str, Any]) -> object:
                 prefix=given["prefix"] or None,
                 min_count=min_count or None,
                 search=given["search"] or None,
+                open=given["open"],
             )
             return [{"id": finding.id, "cited": finding.cited} for finding in islice(found, PAGE_SIZE)]
         case "explain":

@@ -85,7 +85,7 @@ func exchange(ctx context.Context, feature, method, path string, body []byte) (s
 
 func httpCall(feature string, in input) (method, path string, body []byte) {
 	switch feature {
-	case "observe", "relay", "derive":
+	case "observe", "about", "relay", "derive", "resolve":
 		return http.MethodPost, "/v1/claims", []byte(encode(request(feature, in)))
 	case "batch":
 		return http.MethodPost, "/v1/claims/batch", []byte(encode(map[string]any{"claims": batch(in)}))
@@ -122,6 +122,8 @@ func findingFilters(in input) map[string]any {
 		return map[string]any{"limit": pageSize, "subject": in.Subject}
 	case in.Search != "":
 		return map[string]any{"limit": pageSize, "q": in.Search}
+	case in.Open:
+		return map[string]any{"limit": pageSize, "min_count": in.MinCount, "open": true}
 	case in.Prefix != "":
 		return map[string]any{"limit": pageSize, "prefix": in.Prefix}
 	}
@@ -132,7 +134,7 @@ func findingFilters(in input) map[string]any {
 func goDoor(node *client.Client) door {
 	return door{name: "Go", call: func(ctx context.Context, feature string, in input) (string, error) {
 		switch feature {
-		case "observe", "relay", "derive":
+		case "observe", "about", "relay", "derive", "resolve":
 			return encoded(node.Publish(ctx, request(feature, in)))
 		case "batch":
 			results, err := encoded(node.PublishBatch(ctx, batch(in)))
@@ -148,7 +150,7 @@ func goDoor(node *client.Client) door {
 		case "explain claim":
 			return encoded(node.ExplainClaim(ctx, in.A))
 		case "findings":
-			return encoded(node.FirstFindings(ctx, client.FindingQuery{Search: in.Search, Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Limit: pageSize}))
+			return encoded(node.FirstFindings(ctx, client.FindingQuery{Search: in.Search, Subject: in.Subject, Prefix: in.Prefix, MinCount: in.MinCount, Open: in.Open, Limit: pageSize}))
 		case "explain":
 			return encoded(node.ExplainFinding(ctx, in.Finding))
 		case "compare":

@@ -26,6 +26,7 @@ type input struct {
 	Prefix   string `json:"prefix"`
 	Search   string `json:"search"`
 	MinCount int    `json:"min_count"`
+	Open     bool   `json:"open"`
 	Finding  string `json:"finding"`
 	Agent    string `json:"agent"`
 	// want is text that a right answer contains.
@@ -46,6 +47,13 @@ var features = []feature{
 		in.A, in.B = a.ID, b.ID
 		return in
 	}},
+	{"observe, with about", "about", func(s *sampler, a, b client.Claim) input {
+		in := s.statement()
+		in.A, in.B = a.ID, b.ID
+		return in
+	}},
+	{"resolve", "resolve", func(_ *sampler, a, _ client.Claim) input { return input{Finding: a.Finding, want: a.Finding} }},
+	{"resolve the hottest", "resolve", func(s *sampler, _, _ client.Claim) input { return input{Finding: s.hot.ID, want: s.hot.ID} }},
 	{"publish 1,000", "batch", func(s *sampler, _, _ client.Claim) input {
 		return input{Subject: s.statement().Subject, want: `"stored":1000`}
 	}},
@@ -67,6 +75,9 @@ var features = []feature{
 		return input{Search: fmt.Sprintf("%010x", rand.Uint64()>>24), want: "[]"}
 	}},
 	{"findings by count", "findings", func(*sampler, client.Claim, client.Claim) input { return input{MinCount: 2, want: `"cited"`} }},
+	{"open findings by count", "findings", func(*sampler, client.Claim, client.Claim) input {
+		return input{MinCount: 2, Open: true, want: `"cited"`}
+	}},
 	{"the highest count", "findings", func(s *sampler, _, _ client.Claim) input { return input{MinCount: s.hot.Count, want: s.hot.ID} }},
 	{"explain", "explain", func(_ *sampler, a, _ client.Claim) input { return input{Finding: a.Finding, want: a.Finding} }},
 	{"explain a claim", "explain claim", func(_ *sampler, a, _ client.Claim) input { return input{A: a.ID, want: a.Finding} }},
@@ -121,7 +132,7 @@ func (s *sampler) draw(ctx context.Context, f feature) (input, error) {
 	return f.input(s, a, b), err
 }
 
-// oldClaim picks a moment, and takes the next claim that is no relay. A moment
+// oldClaim picks a moment, and takes the next claim that is an observation or a derivation. A moment
 // after the store was filled narrows the span for later draws.
 func (s *sampler) oldClaim(ctx context.Context) (client.Claim, error) {
 	for s.oldest < s.newest {
@@ -137,7 +148,7 @@ func (s *sampler) oldClaim(ctx context.Context) (client.Claim, error) {
 		c, err := s.node.Claim(ctx, page.IDs[0])
 		if strings.HasPrefix(c.Subject, ownPrefix) {
 			s.newest = clock
-		} else if err != nil || c.Kind != client.Relay {
+		} else if err != nil || c.Kind == client.Observe || c.Kind == client.Derive {
 			return c, err
 		}
 	}
@@ -157,6 +168,12 @@ func request(call string, in input) client.Request {
 	switch call {
 	case "relay":
 		return client.Request{Kind: client.Relay, Parents: []string{in.A}}
+	case "resolve":
+		return client.Request{Kind: client.Resolve, Finding: in.Finding}
+	case "about":
+		r := request("observe", in)
+		r.About = []string{in.A, in.B}
+		return r
 	case "derive":
 		return client.Request{Kind: client.Derive, Parents: []string{in.A, in.B}, Subject: in.Subject, Verdict: verdict}
 	}

@@ -2,9 +2,9 @@
 // client, the Python client, the commands and MCP.
 //
 // It uses the node that ECHOMEM_API and ECHOMEM_TOKEN name, whatever that holds,
-// and publishes a few thousand claims there. Every call gets a claim of its own,
-// drawn from the whole span of the store, and every answer is checked. Run it
-// from the repository's root:
+// publishes a few thousand claims there, and resolves some of its findings. Every
+// call gets a claim of its own, drawn from the whole span of the store, and every
+// answer is checked. Run it from the repository's root:
 //
 //	go build -o /tmp/echomem ./cmd/echomem && go run ./bench/features --echomem /tmp/echomem
 package main

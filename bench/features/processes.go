@@ -37,6 +37,8 @@ func commandArgs(feature string, in input) []string {
 	switch feature {
 	case "observe":
 		return append(args, in.Subject, verdict, "-e", in.Subject)
+	case "about":
+		return append(commandArgs("observe", in), "--about", in.A+","+in.B)
 	case "derive":
 		return append(args, in.Subject, verdict, "--from", in.A+","+in.B)
 	case "batch":
@@ -47,7 +49,7 @@ func commandArgs(feature string, in input) []string {
 		for name, value := range findingFilters(in) {
 			args = append(args, fmt.Sprintf("--%s=%v", strings.NewReplacer("_", "-", "q", "search").Replace(name), value))
 		}
-	case "explain":
+	case "explain", "resolve":
 		return append(args, in.Finding)
 	case "explain claim":
 		return []string{"explain", in.A}
@@ -99,6 +101,8 @@ func toolCall(feature string, in input) *mcp.CallToolParams {
 	r := request(feature, in)
 	return map[string]*mcp.CallToolParams{
 		"observe":  {Name: "observe", Arguments: arguments{"subject": r.Subject, "verdict": r.Verdict, "evidence": r.Evidence}},
+		"about":    {Name: "observe", Arguments: arguments{"subject": r.Subject, "verdict": r.Verdict, "evidence": r.Evidence, "about": r.About}},
+		"resolve":  {Name: "resolve", Arguments: arguments{"finding": in.Finding}},
 		"relay":    {Name: "relay", Arguments: arguments{"parent": in.A}},
 		"derive":   {Name: "derive", Arguments: arguments{"subject": r.Subject, "verdict": r.Verdict, "parents": r.Parents}},
 		"show":     {Name: "explain", Arguments: arguments{"id": in.A}},

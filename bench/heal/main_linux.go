@@ -35,12 +35,13 @@ var (
 	fill     = flag.Float64("fill", 20_000, "claims a second at which each half is given its claims")
 	cores    = flag.Float64("cores", 0.5, "cores for each node in the heal; with less than 1, nodes share a core")
 	live     = flag.Duration("live", time.Minute, "how long the load goes on after the split has ended")
+	rate     = flag.Float64("rate", load.Defaults().Rate, "claims a second of that load; 0 for none")
 	seed     = flag.Uint64("seed", 1, "seed of the traffic")
 	findings = flag.Int("findings", 500, "findings whose counts to check; 0 for 9f18561, which counted no derivations")
 	save     = flag.String("save", "", "leave the split lab in this folder, and do not heal it")
 	from     = flag.String("from", "", "heal a copy of the lab that was saved in this folder")
 	profile  = flag.String("profile", "", "write each node's CPU profile to this folder")
-	verbose  = flag.Bool("v", false, "print each node's claims as the heal goes on")
+	verbose  = flag.Bool("v", false, "print the fewest, median and most claims as the heal goes on")
 )
 
 func main() {
@@ -74,6 +75,11 @@ func run() (err error) {
 	}
 	if err != nil || *save != "" {
 		return err
+	}
+	if *retain > 0 {
+		if err := setPolicy(ctx, dir, lab.Nodes); err != nil {
+			return err
+		}
 	}
 	if err := pin(processes); err != nil {
 		return err
@@ -151,12 +157,19 @@ func eachHalf(all []cluster.Node, seed uint64, run func(half []cluster.Node, opt
 }
 
 func fillHalves(ctx context.Context, all []cluster.Node) error {
-	return eachHalf(all, *seed, func(half []cluster.Node, opts load.Options) error { return fillHalf(ctx, half, opts) })
+	want := *minutes * 60 * load.Defaults().Rate / 2
+	var group errgroup.Group
+	group.Go(func() error {
+		return publishOrphans(ctx, all, int(*orphans*want), time.Duration(want / *fill * float64(time.Second)))
+	})
+	group.Go(func() error {
+		return eachHalf(all, *seed, func(half []cluster.Node, opts load.Options) error { return fillHalf(ctx, half, want, opts) })
+	})
+	return group.Wait()
 }
 
 // fillHalf publishes until a half holds its share of the split, making up for any claims that it has refused.
-func fillHalf(ctx context.Context, half []cluster.Node, opts load.Options) error {
-	want := *minutes * 60 * opts.Rate
+func fillHalf(ctx context.Context, half []cluster.Node, want float64, opts load.Options) error {
 	opts.Rate, opts.Batch, opts.Findings = *fill, 20, 0
 	for held := 0.0; held < want; opts.Seed += 1000 {
 		opts.Duration = time.Duration((want - held + 1000) / opts.Rate * float64(time.Second))

@@ -7,11 +7,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"runtime/pprof"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -39,23 +42,29 @@ const peakBatch = 32
 type keepReport struct {
 	Collections int
 	// CPU is all that the process used while they ran.
-	CPU, Longest, WorstIngest time.Duration
-	MostDisk, MostPrivate     int64
+	CPU, Longest time.Duration
+	// The longest that a batch took meanwhile to be accepted, to be flushed, and to be in the digest.
+	WorstIngest, WorstFlush, WorstDigest time.Duration
+	// MostPerKept is the greatest ratio of the disk during a collection to the claims that it kept of those it began with.
+	MostPerKept           float64
+	MostDisk, MostPrivate int64
 }
 
 // keeper looks at the horizon at each step of the workload's own time.
 type keeper struct {
-	store   *store.Store
-	policy  identity.Retention
-	horizon uint64
-	due     uint64     // the time of the next step
-	ended   chan error // nil unless a collection is running
+	store     *store.Store
+	collector *retention.Collector
+	policy    identity.Policy
+	due       uint64       // the time of the next step
+	ended     chan error   // nil unless a collection is running
+	disk      atomic.Int64 // the most since the last collection began
 	keepReport
 }
 
 func newKeeper(s *store.Store) *keeper {
 	step := max(time.Second, (time.Duration(kept()) * traffic.ClaimGap / time.Duration(*steps)).Round(time.Second))
-	return &keeper{store: s, policy: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}}
+	policy := identity.Policy{Retention: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}, Issued: 1}
+	return &keeper{store: s, collector: retention.NewCollector(s, func() identity.Policy { return policy }, slog.New(slog.DiscardHandler)), policy: policy}
 }
 
 // pace takes as many of some blocks as come while a collection runs, and returns the rest. It starts one if that is due.
@@ -68,18 +77,30 @@ func (k *keeper) pace(blocks []claim.Block) (rest []claim.Block, err error) {
 		case err = <-k.ended:
 			k.ended = nil
 		case <-time.After(peakBatch * traffic.ClaimGap):
-			n, began := min(peakBatch, len(blocks)), time.Now()
-			err = errors.Join(ingest(k.store, blocks[:n]), k.store.Sync())
-			blocks, k.WorstIngest = blocks[n:], max(k.WorstIngest, time.Since(began))
-			err = errors.Join(err, k.notePeaks())
+			n := min(peakBatch, len(blocks))
+			err, blocks = errors.Join(k.timeBatch(blocks[:n]), k.notePeaks()), blocks[n:]
 		}
 	}
 	return blocks, err
 }
 
+func (k *keeper) timeBatch(blocks []claim.Block) error {
+	timed := func(worst *time.Duration, step func() error) error {
+		defer func(began time.Time) { *worst = max(*worst, time.Since(began)) }(time.Now())
+		return step()
+	}
+	digest := func(tree *reconcile.Tree) error { _, _, err := tree.Digest(0); return err }
+	return errors.Join(
+		timed(&k.WorstIngest, func() error { return ingest(k.store, blocks) }),
+		timed(&k.WorstFlush, k.store.Sync),
+		timed(&k.WorstDigest, func() error { return k.store.WithRanges(digest) }),
+	)
+}
+
 func (k *keeper) notePeaks() error {
 	stats := k.store.Stats()
 	private, err := privateMemory()
+	k.disk.Store(max(k.disk.Load(), stats.LogBytes+stats.IndexBytes))
 	k.MostDisk, k.MostPrivate = max(k.MostDisk, stats.LogBytes+stats.IndexBytes), max(k.MostPrivate, private)
 	return err
 }
@@ -87,18 +108,25 @@ func (k *keeper) notePeaks() error {
 func (k *keeper) start(now uint64) error {
 	step := uint64(k.policy.Step.Microseconds())
 	k.due = now + step
-	horizon, err := k.store.NextHorizon(k.policy, now, k.horizon, nil)
-	if err != nil || horizon == k.horizon {
+	last := k.collector.Cut()
+	cut, err := k.collector.Do(context.Background(), retention.Task{Verb: retention.Look, Cut: last, Policy: k.policy, Clock: now}, retention.Needed{})
+	if err != nil || cut == last {
 		return err
 	}
+	k.disk.Store(0)
 	if err := k.notePeaks(); err != nil {
 		return err
 	}
-	k.horizon, k.ended = horizon, make(chan error, 1)
+	if err := k.store.WithRanges(func(*reconcile.Tree) error { return nil }); err != nil { // what came at full speed is not the collection's
+		return err
+	}
+	k.ended = make(chan error, 1)
+	head := k.store.Head()
 	go pprof.Do(context.Background(), pprof.Labels("work", "collecting"), func(ctx context.Context) {
 		began, cpu := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-		_, err := k.store.Collect(ctx, store.Sweep{Policy: k.policy, Horizon: horizon, Unspread: math.MaxUint64, Holds: func() bool { return true }})
+		err := k.collector.Collect(ctx, k.policy, cut)
 		k.Collections++
+		k.MostPerKept = max(k.MostPerKept, float64(k.disk.Load())/float64(k.store.Stats().Claims+head-k.store.Head()))
 		k.CPU, k.Longest = k.CPU+cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpu, max(k.Longest, time.Since(began))
 		k.ended <- err
 	})
@@ -119,8 +147,8 @@ func (k *keeper) finish() (_ keepReport, err error) {
 
 func (r keepReport) print(added float64) {
 	if r.Collections > 0 {
-		fmt.Printf("  %d collections took %.2f µs of that CPU, and at most %.1f s; a flushed batch took at most %d ms meanwhile; the disk peaked at %d MB\n",
-			r.Collections, 1e6*r.CPU.Seconds()/added, r.Longest.Seconds(), r.WorstIngest.Milliseconds(), r.MostDisk/1e6)
+		fmt.Printf("  %d collections took %.2f µs of that CPU, and at most %.1f s; meanwhile a batch took at most %d ms, its flush %d and a digest %d; the disk peaked at %d MB, and at %.0f bytes for each claim kept\n",
+			r.Collections, 1e6*r.CPU.Seconds()/added, r.Longest.Seconds(), r.WorstIngest.Milliseconds(), r.WorstFlush.Milliseconds(), r.WorstDigest.Milliseconds(), r.MostDisk/1e6, r.MostPerKept)
 	}
 }
 
@@ -176,8 +204,8 @@ func compareWithCopy(l *lab, s *store.Store) (err error) {
 		return err
 	}
 	has, needs := s.Stats(), fresh.Stats()
-	fmt.Printf("  the log has %d MB and the index %d; a new store of the same claims has %d and %d, so the disk is %.2f times what they need\n",
+	fmt.Printf("  the log has %d MB and the index %d; a new store of the same claims has %d and %d, so the disk is %.2f times what they need, which is %d bytes a claim\n",
 		has.LogBytes/1e6, has.IndexBytes/1e6, needs.LogBytes/1e6, needs.IndexBytes/1e6,
-		float64(has.LogBytes+has.IndexBytes)/float64(needs.LogBytes+needs.IndexBytes))
+		float64(has.LogBytes+has.IndexBytes)/float64(needs.LogBytes+needs.IndexBytes), (needs.LogBytes+needs.IndexBytes)/int64(needs.Claims))
 	return fresh.Close()
 }

@@ -20,9 +20,9 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-// lab is a one-node lab, as `echomem cluster init` makes it, which `echomem
-// serve` can run afterwards.
+// lab is one that `echomem cluster init` would make, and `echomem serve` can run afterwards. The store is its first node's.
 type lab struct {
+	*cluster.Cluster
 	nodeDir  string
 	agents   []cluster.Agent
 	registry *identity.Registry
@@ -31,16 +31,28 @@ type lab struct {
 func openLab(dir string, agents int) (*lab, error) {
 	c, err := cluster.Load(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan := cluster.Plan{Nodes: 1, AgentsPerNode: agents, Hosts: []string{cluster.DefaultHost}, Port: cluster.DefaultPort}
-		c, err = cluster.Init(dir, plan)
+		c, err = foundLab(dir, agents)
 	}
 	if err != nil {
 		return nil, err
 	}
-	l := &lab{nodeDir: c.NodeDir(c.Nodes[0]), agents: c.Nodes[0].Agents}
+	l := &lab{Cluster: c, nodeDir: c.NodeDir(c.Nodes[0]), agents: c.Nodes[0].Agents}
 	l.registry, err = identity.Open(disk.OS, filepath.Join(l.nodeDir, node.RecordsDir))
 	return l, err
 }
+
+func foundLab(dir string, agents int) (_ *cluster.Cluster, err error) {
+	plan := cluster.Plan{Nodes: 1, AgentsPerNode: agents}
+	if *cutShare > 0 {
+		plan.Nodes = 3
+		if plan.Port, releasePorts, err = cluster.ReservePorts(2 * plan.Nodes); err != nil {
+			return nil, err
+		}
+	}
+	return cluster.Init(dir, plan)
+}
+
+var releasePorts = func() {}
 
 func (l *lab) dataDir() string { return filepath.Join(l.nodeDir, node.DataDir) }
 

@@ -7,6 +7,8 @@
 //	go run ./bench/store -dir /tmp/full -millions 1,10,100,200
 //
 // With -keep it collects as a node does, and -millions counts all that it has taken in.
+// With -serve it ends by running a node on a small machine, under ingest and skewed reads.
+// With -cut it ends by measuring a drop on three real nodes.
 //
 // A later run with the same folder and workload carries on from the last stage.
 // A small claim takes about 300 bytes of disk, and 40 more in the ledger.
@@ -64,10 +66,11 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	defer releasePorts()
 	if *child {
 		return runChild(l)
 	}
-	ids, err := openLedger(cmp.Or(*ledgerPath, filepath.Join(*dir, "ledger")), slices.Max(stages))
+	ids, err := openLedger(cmp.Or(*ledgerPath, filepath.Join(*dir, "ledger")), slices.Max(stages)+servedRoom())
 	if err != nil {
 		return err
 	}
@@ -76,6 +79,12 @@ func run() error {
 		if err == nil && upTo >= ids.claims() {
 			err = runStage(l, a, upTo, upTo == slices.Max(stages))
 		}
+	}
+	if err == nil && *readRates != "" {
+		return runServed(l, a)
+	}
+	if err == nil && *cutShare > 0 {
+		return runCut(l, ids.claims())
 	}
 	return err
 }

@@ -41,13 +41,21 @@ func agree(t *testing.T, samples []sample) (accepted int) {
 		}
 	}
 	eachPath(func(path string) {
-		var batch Batch
-		for _, s := range samples {
-			batch.Add(verifiers[s.key], s.message, s.signature)
-		}
-		for i, got := range batch.Verify() {
-			if s := samples[i]; got != want[i] {
-				t.Errorf("%s, by %s: got %t for key %x, message %x, signature %x", s.name, path, got, s.key, s.message, s.signature)
+		// Every other key has a wide table, which a batch with a Frequent uses. A Wide one makes the rest.
+		for _, batch := range []Batch{{}, {Frequent: new(Frequent)}, {Wide: true}} {
+			for _, s := range samples {
+				v := verifiers[s.key]
+				if s.key[1]%2 != 0 {
+					v.Narrow()
+				} else if vector && v.wide.Load() == nil {
+					v.wide.Store(new(comb.Workspace).NewWideTables([][32]byte{s.key})[0])
+				}
+				batch.Add(v, s.message, s.signature)
+			}
+			for i, got := range batch.Verify() {
+				if s := samples[i]; got != want[i] {
+					t.Errorf("%s, by %s: got %t for key %x, message %x, signature %x", s.name, path, got, s.key, s.message, s.signature)
+				}
 			}
 		}
 	})
@@ -156,6 +164,37 @@ func FuzzBothPathsAgree(f *testing.F) {
 }
 
 // BenchmarkBatch draws each batch from 4,000 signers, whose tables do not fit in a core's caches.
+func TestFrequentKeysHaveWideTablesUntilTheyAreForgotten(t *testing.T) {
+	if vector = comb.Available; !vector {
+		t.Skip("this processor has no vector verifier")
+	}
+	defer func(was bool) { comb.IFMA = was }(comb.IFMA)
+	comb.IFMA = false
+	batch := Batch{Frequent: new(Frequent)}
+	var verifiers []*Verifier
+	for i := range builtTogether + 1 {
+		key, message := NewPrivateKey([32]byte{byte(i)}), make([]byte, BatchMessageSize)
+		verifiers = append(verifiers, NewVerifier(key.Public()))
+		for range leastUses - i/builtTogether {
+			batch.Add(verifiers[i], message, key.Sign(message))
+		}
+	}
+	wide := func() (n int) {
+		for _, v := range verifiers {
+			if v.wide.Load() != nil {
+				n++
+			}
+		}
+		return n
+	}
+	if slices.Contains(batch.Verify(), false) || wide() != builtTogether {
+		t.Errorf("%d keys have wide tables", wide())
+	}
+	if batch.Frequent.Forget(); wide() != 0 {
+		t.Errorf("%d keys still have wide tables", wide())
+	}
+}
+
 func BenchmarkBatch(b *testing.B) {
 	var all []sample
 	var verifiers []*Verifier
@@ -175,7 +214,12 @@ func BenchmarkBatch(b *testing.B) {
 			}
 		}
 		check(0, len(all))
-		for _, size := range []int{1, 8, 20, 200, 2048} {
+		for _, size := range []int{1, 8, 20, 200, 256} {
+			if size == 256 { // a piece of a backlog
+				batch.Frequent = new(Frequent)
+				defer batch.Frequent.Forget()
+				check(0, leastUses*len(all))
+			}
 			b.Run(fmt.Sprint(path, "/", size), func(b *testing.B) {
 				for from := 0; b.Loop(); from += size {
 					check(from, size)
@@ -200,4 +244,19 @@ func BenchmarkFirstSignatureOfAKey(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*64), "µs/key")
 		})
 	})
+}
+
+// The library would accept whatever the tables did not, so only this shows that they are used.
+func TestAWideBatchMakesOnlyWideTables(t *testing.T) {
+	if vector = comb.Available; !vector {
+		t.Skip("this processor has no vector verifier")
+	}
+	defer func(was bool) { comb.IFMA = was }(comb.IFMA)
+	comb.IFMA = false
+	batch, s := Batch{Wide: true}, honest(1)
+	v := NewVerifier(s.key)
+	batch.Add(v, s.message, s.signature)
+	if !batch.Verify()[0] || v.wide.Load() == nil || v.comb.Load() != nil || v.expanded != nil {
+		t.Errorf("it has made a wide table %t, a usual one %t and the library's %t", v.wide.Load() != nil, v.comb.Load() != nil, v.expanded != nil)
+	}
 }

@@ -25,10 +25,13 @@ func Implementation() string {
 }
 
 // Verifier checks one key's signatures. It is safe for concurrent use, and
-// builds its 1.5 kB of tables on first use.
+// builds its tables on first use: 1.5 kB, or 12 KiB in a Wide batch.
 type Verifier struct {
 	key  PublicKey
 	comb atomic.Pointer[comb.Table] // nil until a batch has needed it, and for a key that is unfit
+	// wide is set by a Wide batch, or while the key is one of some Frequent, which count its signatures in uses until then.
+	wide atomic.Pointer[comb.WideTable]
+	uses atomic.Int32
 
 	once     sync.Once
 	expanded *ed25519.ExpandedPublicKey // nil if key is no point on the curve
@@ -39,6 +42,9 @@ func NewVerifier(key PublicKey) *Verifier { return &Verifier{key: key} }
 
 // Public returns the key.
 func (v *Verifier) Public() PublicKey { return v.key }
+
+// Narrow lets go of the key's wide table, if it has one.
+func (v *Verifier) Narrow() { v.wide.Store(nil) }
 
 func (v *Verifier) tables() *ed25519.ExpandedPublicKey {
 	v.once.Do(func() { v.expanded, _ = ed25519.NewExpandedPublicKey(v.key[:]) })
@@ -54,12 +60,18 @@ func (v *Verifier) Verify(message []byte, signature Signature) bool {
 // Batch checks many signatures for a fraction of the cost of checking each.
 // The zero value is an empty batch, and it is worth keeping for the next.
 type Batch struct {
+	// Frequent, if set, gives wide tables to the keys that this batch and others like it meet often.
+	Frequent *Frequent
+	// Wide gives one to every key, until its Narrow is called. Each takes 12 KiB.
+	Wide bool
+
 	library ed25519.BatchVerifier
 
-	checks    []comb.Signature
-	verifiers []*Verifier
-	workspace *comb.Workspace
-	valid     []bool
+	checks       []comb.Signature
+	wide, narrow []comb.Signature // checks, parted
+	verifiers    []*Verifier
+	workspace    *comb.Workspace
+	valid        []bool
 }
 
 // BatchMessageSize is the length of every message in a Batch.
@@ -89,12 +101,26 @@ func (b *Batch) Verify() []bool {
 	if b.workspace == nil {
 		b.workspace = new(comb.Workspace)
 	}
+	// With IFMA the arithmetic that wide tables save costs little more than loading them does.
+	widens := (b.Wide || b.Frequent != nil) && !comb.IFMA
+	if widens && !b.Wide {
+		b.Frequent.count(b)
+	}
 	// In a loop of its own, the misses of the cache overlap.
 	for i, v := range b.verifiers {
-		b.checks[i].Table, b.checks[i].Key = v.comb.Load(), v.key
+		b.checks[i].Table, b.checks[i].Wide, b.checks[i].Key = v.comb.Load(), v.wide.Load(), v.key
 	}
-	b.buildTables()
-	b.workspace.Check(b.checks)
+	switch {
+	case !widens:
+		b.buildTables()
+		b.workspace.Check(b.checks)
+	case b.Wide:
+		b.buildWideTables()
+		b.workspace.CheckWide(b.checks)
+	default:
+		b.buildTables()
+		b.checkBothWays()
+	}
 	b.valid = b.valid[:0]
 	for i := range b.checks {
 		check := &b.checks[i]
@@ -104,16 +130,55 @@ func (b *Batch) Verify() []bool {
 	return b.valid
 }
 
-// buildTables gives a table to each key that is met for the first time. Batches that race build equal ones.
-func (b *Batch) buildTables() {
-	var lacking []*Verifier
-	var keys [][32]byte
+// checkBothWays uses wide tables where it has them.
+func (b *Batch) checkBothWays() {
+	for i := range b.checks {
+		if b.checks[i].Wide != nil {
+			b.wide = append(b.wide, b.checks[i])
+		} else {
+			b.narrow = append(b.narrow, b.checks[i])
+		}
+	}
+	b.workspace.CheckWide(b.wide)
+	b.workspace.Check(b.narrow)
+	for i, wide, narrow := 0, b.wide, b.narrow; i < len(b.checks); i++ {
+		if b.checks[i].Wide != nil {
+			b.checks[i].Passed, wide = wide[0].Passed, wide[1:]
+		} else {
+			b.checks[i].Passed, narrow = narrow[0].Passed, narrow[1:]
+		}
+	}
+	b.wide, b.narrow = b.wide[:0], b.narrow[:0]
+}
+
+// lacking lists once each key whose check lacks something.
+func (b *Batch) lacking(lacks func(*comb.Signature) bool) (lacking []*Verifier, keys [][32]byte) {
 	listed := map[*Verifier]bool{}
 	for i := range b.checks {
-		if v := b.verifiers[i]; b.checks[i].Table == nil && !listed[v] {
+		if v := b.verifiers[i]; lacks(&b.checks[i]) && !listed[v] {
 			listed[v], lacking, keys = true, append(lacking, v), append(keys, v.key)
 		}
 	}
+	return lacking, keys
+}
+
+// buildWideTables is buildTables for wide ones.
+func (b *Batch) buildWideTables() {
+	lacking, keys := b.lacking(func(s *comb.Signature) bool { return s.Wide == nil })
+	if lacking == nil {
+		return
+	}
+	for i, table := range b.workspace.NewWideTables(keys) {
+		lacking[i].wide.Store(table)
+	}
+	for i := range b.checks {
+		b.checks[i].Wide = b.verifiers[i].wide.Load()
+	}
+}
+
+// buildTables gives a table to each key that is met for the first time. Batches that race build equal ones.
+func (b *Batch) buildTables() {
+	lacking, keys := b.lacking(func(s *comb.Signature) bool { return s.Table == nil })
 	if lacking == nil {
 		return
 	}

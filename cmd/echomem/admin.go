@@ -18,6 +18,11 @@ type adminCommand struct {
 	change func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error)
 	// preview, if set, is what --dry-run does instead.
 	preview func(s *session, args []string) error
+	// check, if set, can refuse the flags of a command that has a preview. It sees ages as the session has corrected them.
+	check func() error
+	// changesNothing, if set, reports whether the flags ask for no change. The command then does show.
+	changesNothing func() bool
+	show           func(s *session, args []string) error
 }
 
 // addTo makes a the body of cmd.
@@ -28,6 +33,11 @@ func (a *adminCommand) addTo(cmd *cobra.Command) *cobra.Command {
 	}
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what would happen, and change nothing; needs no key")
 	return withReadSession(cmd, func(s *session, args []string) error {
+		if a.check != nil {
+			if err := a.check(); err != nil {
+				return err
+			}
+		}
 		if *dryRun {
 			return a.preview(s, args)
 		}
@@ -36,6 +46,9 @@ func (a *adminCommand) addTo(cmd *cobra.Command) *cobra.Command {
 }
 
 func (a *adminCommand) run(s *session, args []string) error {
+	if a.changesNothing != nil && a.changesNothing() {
+		return a.show(s, args)
+	}
 	if a.authority == "" {
 		return errors.New("--authority must name the lab's authority.key")
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pasted"
@@ -69,10 +71,42 @@ func pageFlags(cmd *cobra.Command, limit *int, after *string) {
 
 // timeFlag adds a flag that takes a time or an age.
 func timeFlag(cmd *cobra.Command, name string, moment *time.Time, usage string) {
-	cmd.Flags().Func(name, usage+": a `time` in RFC 3339, an age such as 2h or 7d, or now", func(text string) (err error) {
-		*moment, err = pasted.Moment(text, client.ParseTime)
-		return err
+	cmd.Flags().Var(&timeValue{moment: moment}, name, usage+": a `time` in RFC 3339, an age such as 2h or 7d, or now")
+}
+
+type timeValue struct {
+	moment *time.Time
+	isAge  bool
+}
+
+func (*timeValue) String() string { return "" }
+func (*timeValue) Type() string   { return "time" }
+
+func (v *timeValue) Set(text string) (err error) {
+	*v.moment, v.isAge, err = pasted.Moment(text, client.ParseTime)
+	return err
+}
+
+// correctAges makes the ages among a command's flags go by the lab's time, as the dates of claims do.
+func (s *session) correctAges(cmd *cobra.Command) error {
+	var ages []*time.Time
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if v, ok := flag.Value.(*timeValue); ok && v.isAge {
+			ages = append(ages, v.moment)
+		}
 	})
+	if len(ages) == 0 {
+		return nil
+	}
+	ahead, err := s.node.ClockAhead(s.ctx)
+	if ahead != 0 {
+		s.note("warning: this machine's clock is %s %s the lab's time, by which ages go",
+			lengthText(ahead.Abs().Round(time.Second)), cmp.Or(mark(ahead > 0, "ahead of"), "behind"))
+	}
+	for _, moment := range ages {
+		*moment = moment.Add(-ahead)
+	}
+	return err
 }
 
 // lengthFlag adds a flag that takes a length of time, which may be in days. Its default is what length holds.
@@ -107,12 +141,23 @@ func (s *session) wholeID(text string) (string, error) {
 	case err != nil:
 		return "", err
 	case len(ids) == 0:
+		if _, err := s.node.Claim(s.ctx, lowest); client.StatusCode(err) == http.StatusGone {
+			return "", err
+		}
 		return "", codedError{fmt.Errorf("this node holds no claim whose id starts with %s", start), exitNotHeld}
 	case len(ids) > 1:
 		return "", fmt.Errorf("several claims have an id that starts with %s; give more of it", start)
 	default:
 		return ids[0], nil
 	}
+}
+
+// anyID reads a finding's id, or a claim's, whole or short.
+func (s *session) anyID(text string) (id string, sort pasted.Sort, err error) {
+	if text, err = s.wholeID(text); err != nil {
+		return "", sort, err
+	}
+	return pasted.ID(text)
 }
 
 // openInput opens a file for reading, or standard input for "-".

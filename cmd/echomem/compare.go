@@ -30,11 +30,14 @@ func newCompareCommand() *cobra.Command {
 			client.Comparison
 			client.View
 		}{c, view}, view, func() {
-			s.print("%s: %s.\n", c.Relation, c.Relation.Meaning())
+			s.print("%s.\n", c.Verdict())
 			var table terminal.Table
 			table.Row("observations beneath both", c.Shared)
 			table.Row("beneath a only", c.OnlyA)
 			table.Row("beneath b only", c.OnlyB)
+			if c.Copied > 0 {
+				table.Row("of those, with a run of a's", c.Copied)
+			}
 			table.Row("observers that b adds", c.NewOrigins)
 			table.Print(s.out)
 		})

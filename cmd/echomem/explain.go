@@ -124,10 +124,13 @@ func (s *session) printUncounted(uncounted []client.Uncounted) {
 	}
 	for _, u := range uncounted {
 		s.print("  %s %s", u.Origin, map[client.Reason]string{
-			client.Retracted: "retracted it",
-			client.Voided:    "said it in a span that was voided",
-			client.Revoked:   "was revoked",
-			client.Copied:    "reported the same run as " + u.CopyOf,
+			client.Retracted:      "retracted it",
+			client.Voided:         "said it in a span that was voided",
+			client.Revoked:        "was revoked",
+			client.Copied:         "reported the same run as " + u.CopyOf,
+			client.Borrowed:       "concluded it from other agents' observations",
+			client.TooManyRuns:    "concluded it from too many runs to compare",
+			client.RootsWithdrawn: "concluded it from observations that were withdrawn",
 		}[u.Reason])
 		terminal.Quote(s.out, "    ", terminal.Cut(u.Body, quoteLength))
 	}
@@ -146,6 +149,7 @@ func (s *session) printWitness(number int, w client.Testimony, f client.Finding)
 	}
 	table.Field("node", w.Node)
 	table.Field("run", w.Run)
+	table.Field("about", w.About...)
 	table.Field("confidence", confidenceText(w.Confidence))
 	table.Field("evidence", evidenceText(w.Evidence...)...)
 	if w.Withheld {
@@ -170,6 +174,6 @@ func (s *session) printSharedEvidence(e client.Explanation) {
 	}
 	s.print("Shared evidence, which is a rerun on one input or else hearsay:")
 	for _, shared := range e.SharedEvidence {
-		s.print("  %s\n    given by %s", evidenceText(shared.Evidence)[0], strings.Join(shared.Origins, ", "))
+		s.print("  %s\n    given by %s", cmp.Or(evidenceText(shared.Evidence)[0], withheldText), strings.Join(shared.Origins, ", "))
 	}
 }

@@ -16,6 +16,7 @@ func newFindingsCommand() *cobra.Command {
 		Short: "List findings with their counts",
 		Long: "List findings, newest first, by subject with --prefix alone, or by --sort count.\n\n" +
 			"COUNT is the different agents that stand by this very statement: escalate on it.\n" +
+			"OPEN, shown if any is resolved, is those of them that have seen it since it was last resolved.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.\n" +
 			"NODES, with --wide, is the different machines on which the counted agents signed.",
@@ -33,6 +34,7 @@ func newFindingsCommand() *cobra.Command {
 	flags.IntVar(&query.MinCount, "min-count", 0, "only findings with at least this count")
 	flags.IntVar(&query.MinCited, "min-cited", 0, "only findings with at least this cited number")
 	flags.IntVar(&query.MinNodes, "min-nodes", 0, "only findings whose counted agents are on at least this many nodes")
+	flags.BoolVar(&query.Open, "open", false, "leave out what is resolved, and make --min-count and --sort go by the open count")
 	timeFlag(cmd, "since", &query.Since, "only findings with a standing claim from this moment on")
 	flags.Func("sort", "`count` puts the highest first", func(order string) error {
 		if query.ByCount = order == "count"; !query.ByCount {
@@ -60,6 +62,7 @@ func newFindingsCommand() *cobra.Command {
 				}
 				return
 			}
+			columns.open = query.Open
 			findingsTable(page.Findings, columns).Print(s.out)
 			s.noteMore(page.Next)
 		})

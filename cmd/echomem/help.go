@@ -11,9 +11,9 @@ var helpGroups = []struct {
 	title    string
 	commands []string
 }{
-	{"Publish:", []string{"observe", "relay", "derive", "retract", "import", "mcp"}},
+	{"Publish:", []string{"observe", "relay", "derive", "retract", "resolve", "import", "mcp"}},
 	{"Read:", []string{"findings", "explain", "show", "claims", "compare", "watch", "status"}},
-	{"Run a lab:", []string{"demo", "cluster", "serve", "enrol", "drain", "retire", "roster", "agents"}},
+	{"Run a lab:", []string{"demo", "cluster", "serve", "enrol", "drain", "retire", "roster", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},
 	{"Check and repair:", []string{"verify", "diff", "pending", "export", "restore", "load"}},
 }

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,15 +28,15 @@ func init() { commands = append(commands, newImportCommand) }
 
 func newImportCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import FILE",
-		Short: "Publish a JSON Lines file of requests, a SARIF report or a sanitizer's log",
-		Long: "Publish a JSON Lines file of requests or, as observations, the results in a SARIF\n" +
-			"2.1.0 report or the faults in a log of AddressSanitizer or UBSan (- for standard\n" +
-			"input). A bad line or result is named and the rest are published; the exit code\n" +
-			"is then 1. One report or log counts once, however many agents import it.",
+		Use:   "import FILE...",
+		Short: "Publish JSON Lines files of requests, SARIF reports or crash logs",
+		Long: "Publish JSON Lines files of requests or, as observations, the results in SARIF\n" +
+			"2.1.0 reports or the faults in logs of the sanitizers, libFuzzer, Go and Rust (- for\n" +
+			"standard input). A bad file, line or result is named and the rest are published; the\n" +
+			"exit code is then 1. One report counts once, however many agents import it.",
 		Example: "  echomem import claims.jsonl\n  echomem import scan.sarif --project libfoo --root .\n" +
-			"  echomem import asan.log --project libfoo",
-		Args:              arguments(1, 1),
+			"  echomem import crashes/*.log --project libfoo",
+		Args:              arguments(1, math.MaxInt),
 		ValidArgsFunction: completeFiles,
 	}
 	var options importer.Options
@@ -53,11 +57,11 @@ func newImportCommand() *cobra.Command {
 	})
 	dryRun := cmd.Flags().Bool("dry-run", false, "print the requests as JSON Lines, without a node")
 	publish := withSession(cmd, func(s *session, args []string) error {
-		return importFile(s, args[0], options, publishSource)
+		return publishFiles(s, args, options)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *dryRun {
-			return importFile(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args[0], options, listSource)
+			return listFiles(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args, options)
 		}
 		return publish(cmd, args)
 	}
@@ -76,42 +80,62 @@ func spellingsOf(dir string) []string {
 	return spellings
 }
 
-func importFile(s *session, path string, options importer.Options, take func(*session, *importer.Import, *importer.Source) error) error {
+// An importing is one use of the command.
+type importing struct {
+	*session
+	importer.Import
+	options importer.Options
+	take    func(*importer.Source) error
+	waited  sync.Once
+}
+
+// files goes on past a file that cannot be read, as it does past a line. A lone file's error is the command's own.
+func (im *importing) files(paths []string) error {
+	for _, path := range paths {
+		switch err := im.file(path); {
+		case err == nil:
+		case len(paths) == 1 || errors.Is(err, importer.ErrStopped):
+			return fmt.Errorf("%s: %w", path, err)
+		default:
+			im.Refuse(path, err)
+		}
+	}
+	switch refused := im.Summary.Refused; {
+	case refused > 0 && len(paths) == 1:
+		return fmt.Errorf("%s: %d refused, as named above", paths[0], refused)
+	case refused > 0:
+		return fmt.Errorf("%d refused, as named above", refused)
+	}
+	return nil
+}
+
+func (im *importing) file(path string) error {
+	progress := terminal.NewProgress(im.notes, "read")
+	im.OnEnd = progress.Clear
+	im.OnRefusal = func(r importer.Refusal) {
+		progress.Clear()
+		im.note("%s: %s", strings.TrimSuffix(r.File+": "+r.Where, ": "), r.Cause)
+	}
+	im.OnWait = func(cause string) {
+		im.waited.Do(func() {
+			progress.Clear()
+			im.note("going on at the pace that the node allows: %s", cause)
+		})
+	}
 	file, err := openInput(path)
+	if err != nil {
+		return cmp.Or(errors.Unwrap(err), err) // without the path, which the caller adds
+	}
+	defer func() { _ = file.Close() }()
+	source, err := importer.Open(path, file, im.options)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }()
-	source, err := importer.Open(path, file, options)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
 	for _, warning := range source.Warnings {
-		s.note("warning: %s: %s", path, warning)
+		im.note("warning: %s: %s", path, warning)
 	}
-	progress := terminal.NewProgress(s.notes, "read")
-	var waited sync.Once
-	im := &importer.Import{
-		OnWait: func(cause string) {
-			waited.Do(func() {
-				progress.Clear()
-				s.note("going on at the pace that the node allows: %s", cause)
-			})
-		},
-		OnProgress: func(items int) { progress.Set(int64(items), expectedItems(source, file, items)) },
-		OnRefusal: func(r importer.Refusal) {
-			progress.Clear()
-			s.note("%s: %s: %s", path, r.Where, r.Cause)
-		},
-		OnEnd: progress.Clear,
-	}
-	if err := take(s, im, source); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if im.Summary.Refused > 0 {
-		return fmt.Errorf("%s: %d refused, as named above", path, im.Summary.Refused)
-	}
-	return nil
+	im.OnProgress = func(items int) { progress.Set(int64(items), expectedItems(source, file, items)) }
+	return im.take(source)
 }
 
 // expectedItems estimates the whole from the part of the file that gave the items so far. It is 0 for a pipe.
@@ -124,27 +148,77 @@ func expectedItems(source *importer.Source, file *os.File, items int) int64 {
 	return int64(float64(items) * float64(info.Size()) / float64(offset))
 }
 
-func listSource(s *session, im *importer.Import, source *importer.Source) error {
-	err := im.List(source, func(request json.RawMessage) error { return terminal.JSON(s.out, request) })
+func listFiles(s *session, paths []string, options importer.Options) error {
+	im := &importing{session: s, options: options}
+	im.take = func(source *importer.Source) error {
+		return im.List(source, func(request json.RawMessage) error { return terminal.JSON(s.out, request) })
+	}
+	err := im.files(paths)
 	saySkipped(s.note, im.Summary)
 	return err
 }
 
-// publishSource prints the summary after a failure too: what it counts was published.
-func publishSource(s *session, im *importer.Import, source *importer.Source) error {
-	err := im.Publish(s.ctx, s.node.With(client.RetryFor(client.DefaultRetryFor)), source)
+// publishFiles prints the summary after a failure too: what it counts was published.
+func publishFiles(s *session, paths []string, options importer.Options) error {
+	im := &importing{session: s, options: options}
+	node := s.node.With(client.RetryFor(client.DefaultRetryFor))
+	im.take = func(source *importer.Source) error { return im.Publish(s.ctx, node, source) }
+	receipts := receiptList{out: bufio.NewWriter(s.out)}
+	if s.json {
+		im.OnClaim = receipts.add
+	}
+	err := im.files(paths)
 	summary := im.Summary
+	if summary.Errors == nil { // nothing was read
+		return err
+	}
 	var view client.View
-	if err == nil {
+	if !errors.Is(err, importer.ErrStopped) {
 		view = s.view()
 	}
-	return errors.Join(err, s.answer(struct {
-		importer.Summary
-		client.View
-	}{summary, view}, view, func() {
-		s.print("Published %s: %d stored, %d local, %d pending.", terminal.Plural(summary.Published, "claim"), summary.Stored, summary.Local, summary.Pending)
-		saySkipped(s.print, summary)
-	}))
+	defer s.warnIfPartial(view)
+	if s.json {
+		return errors.Join(err, receipts.end(struct {
+			importer.Summary
+			client.View
+		}{summary, view}))
+	}
+	s.print("Published %s: %d stored, %d local, %d pending.", terminal.Plural(summary.Published, "claim"), summary.Stored, summary.Local, summary.Pending)
+	saySkipped(s.print, summary)
+	return err
+}
+
+// A receiptList writes one JSON object, whose first member is "claims". It holds none of them, since a file may be of any size.
+type receiptList struct {
+	out     *bufio.Writer // which keeps its first error for Flush
+	started bool
+	value   bytes.Buffer
+}
+
+const receiptsStart = `{"claims":[`
+
+func (l *receiptList) add(receipt importer.Receipt) {
+	before := ","
+	if !l.started {
+		before, l.started = receiptsStart, true
+	}
+	l.value.Reset()
+	_ = terminal.JSON(&l.value, receipt) // it has nothing that JSON cannot hold
+	_, _ = l.out.WriteString(before)
+	_, _ = l.out.Write(bytes.TrimSpace(l.value.Bytes()))
+}
+
+// end closes the list, and adds the members of rest to the object.
+func (l *receiptList) end(rest any) error {
+	if !l.started {
+		_, _ = l.out.WriteString(receiptsStart)
+	}
+	l.value.Reset()
+	if err := terminal.JSON(&l.value, rest); err != nil {
+		return err
+	}
+	_, _ = l.out.WriteString("]," + strings.TrimPrefix(l.value.String(), "{"))
+	return l.out.Flush()
 }
 
 func saySkipped(say func(format string, args ...any), summary importer.Summary) {

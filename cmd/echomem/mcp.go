@@ -17,7 +17,7 @@ func newMCPCommand() *cobra.Command {
 		Use:   "mcp",
 		Short: "Serve the Model Context Protocol on standard input and output",
 		Long: "Serve the Model Context Protocol on standard input and output, as the agent that\n" +
-			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay, derive and retract.\n" +
+			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay, derive, retract and resolve.\n" +
 			"Run one server for each agent: its token is the origin that counts.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

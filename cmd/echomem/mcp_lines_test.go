@@ -18,7 +18,7 @@ type lineClient struct {
 	out *bufio.Reader
 }
 
-func connectByLine(t *testing.T, node *cluster.Process) lineClient {
+func startByLine(t *testing.T, node *cluster.Process) lineClient {
 	server := mcpProcess(node, 0)
 	in, err := server.StdinPipe()
 	must(t, err)
@@ -26,9 +26,13 @@ func connectByLine(t *testing.T, node *cluster.Process) lineClient {
 	must(t, err)
 	must(t, server.Start())
 	t.Cleanup(func() { must(t, in.Close()); must(t, server.Wait()) })
-	c := lineClient{t, in, bufio.NewReader(out)}
-	c.ask(`{"jsonrpc":"2.0","id":1,"method":"initialize","params":{"protocolVersion":"2025-06-18","capabilities":{},"clientInfo":{"name":"t","version":"1"}}}`)
-	_, err = fmt.Fprintln(in, `{"jsonrpc":"2.0","method":"notifications/initialized"}`)
+	return lineClient{t, in, bufio.NewReader(out)}
+}
+
+func connectByLine(t *testing.T, node *cluster.Process, revision string) lineClient {
+	c := startByLine(t, node)
+	c.ask(`{"jsonrpc":"2.0","id":1,"method":"initialize","params":{"protocolVersion":"` + revision + `","capabilities":{},"clientInfo":{"name":"t","version":"1"}}}`)
+	_, err := fmt.Fprintln(c.in, `{"jsonrpc":"2.0","method":"notifications/initialized"}`)
 	must(t, err)
 	return c
 }
@@ -47,7 +51,7 @@ func (c lineClient) ask(line string) (reply any) {
 
 func TestMCPOutlivesMalformedLines(t *testing.T) {
 	t.Parallel()
-	c := connectByLine(t, startMCPLab(t, 1)[0])
+	c := connectByLine(t, startMCPLab(t, 1)[0], "2025-03-26")
 	const ping = `{"jsonrpc":"2.0","id":7,"method":"ping"}`
 	for line, code := range map[string]float64{
 		"hello": -32700, `{"jsonrpc":"2.0","id":2,`: -32700, ping + ping: -32700, "\x00\xff": -32700,
@@ -69,7 +73,7 @@ func TestMCPOutlivesMalformedLines(t *testing.T) {
 func TestMCPSignsNoAlteredText(t *testing.T) {
 	t.Parallel()
 	node := startMCPLab(t, 1)[0]
-	c := connectByLine(t, node)
+	c := connectByLine(t, node, "2025-06-18")
 	observe := func(body string) any {
 		return dig(c.ask(`{"jsonrpc":"2.0","id":2,"method":"tools/call","params":{"name":"observe","arguments":`+
 			`{"subject":"s","verdict":"v","evidence":[{"uri":"log"}],"body":"`+body+`"}}}`), "result")
@@ -85,5 +89,21 @@ func TestMCPSignsNoAlteredText(t *testing.T) {
 	}
 	if status, err := node.Node.Client(0).Status(t.Context()); err != nil || status.Claims != 1 {
 		t.Errorf("the node holds %d claims, want 1: %v", status.Claims, err)
+	}
+}
+
+func TestMCPKeepsToTheRevisionAgreed(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	for _, revision := range []string{"2024-11-05", "2025-06-18", "2025-11-25"} {
+		if reply := connectByLine(t, node, revision).ask(`[{"jsonrpc":"2.0","id":7,"method":"ping"}]`); !strings.Contains(fmt.Sprint(reply), "has batches") {
+			t.Errorf("under %s, a batch got %v", revision, reply)
+		}
+	}
+	const meta = `"_meta":{"io.modelcontextprotocol/protocolVersion":"2026-07-28","io.modelcontextprotocol/clientCapabilities":{},` +
+		`"io.modelcontextprotocol/clientInfo":{"name":"t","version":"1"}}`
+	refusal := startByLine(t, node).ask(`{"jsonrpc":"2.0","id":2,"method":"tools/call","params":{` + meta + `,"name":"search","arguments":{"q":"\ud800"}}}`)
+	if dig(refusal, "result", "isError") != true || dig(refusal, "result", "resultType") != "complete" {
+		t.Errorf("a refusal is %v", refusal)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/pasted"
 )
 
-// publishFlags builds the request of observe, relay, derive or retract.
+// publishFlags builds the request of observe, relay, derive, retract or resolve.
 type publishFlags struct {
 	cmd          *cobra.Command
 	request      client.Request
@@ -33,7 +33,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		p.request.At, err = client.ParseTime(text)
 		return err
 	})
-	if kind != client.Retract {
+	if states || kind == client.Relay {
 		flags.Float64Var(&p.confidence, "confidence", 0, "how sure you are, from 0 to 1")
 	}
 	if kind == client.Observe {
@@ -42,12 +42,14 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		flags.BoolVar(&p.allowPending, "allow-pending", false, "if the node lacks a parent, let the claim wait there for it")
 	}
 	if kind != client.Relay {
-		flags.StringVar(&p.request.Body, "body", "", map[bool]string{true: "the details; required if there is no verdict", false: "why"}[states])
+		flags.StringVar(&p.request.Body, "body", "", cmp.Or(map[client.Kind]string{client.Retract: "why", client.Resolve: "how it was dealt with"}[kind],
+			"the details; required if there is no verdict"))
 		flags.StringVar(&p.bodyFile, "body-file", "", "read the body from this file, or - for standard input")
 		cmd.MarkFlagsMutuallyExclusive("body", "body-file")
 	}
 	if states {
 		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
+		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
 		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
 	}
 	return p
@@ -85,6 +87,9 @@ func (p *publishFlags) build() (client.Request, error) {
 	var err error
 	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
 		return request, err
+	}
+	if request.About, err = pasted.ClaimIDs(request.About...); err != nil {
+		return request, fmt.Errorf("--about: %w", err)
 	}
 	if p.bodyFile != "" {
 		request.Body, err = readBody(p.bodyFile)

@@ -2,64 +2,169 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
 func init() { commands = append(commands, newRetainCommand) }
 
+// policyFlags name the values of a policy, in the order of identity.Unset's bits.
+var policyFlags = []string{"claims", "at-least", "step", "keep-count", "grace"}
+
+type retainFlags struct {
+	changed func(name string) bool
+	// given holds the defaults where no flag is given.
+	given    client.Retention
+	all, yes bool
+}
+
 func newRetainCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "retain (--claims N | --all)",
-		Short: "Say how much the lab keeps; the rest expires on every node",
-		Long: "Say how much the lab keeps. The rest expires on every node, for good, so try\n" +
-			"--dry-run and export first. The latest policy holds, and without one a lab keeps all.\n\n" +
+		Use:   "retain [--claims N | --all]",
+		Short: "Show or set how much the lab keeps; the rest expires on every node",
+		Long: "Show or set how much the lab keeps. The rest expires on every node, for good, so try\n" +
+			"--dry-run and export first. The latest policy holds, and without one a lab keeps all.\n" +
+			"A flag that is not given keeps its present value; its default is for a lab with no policy.\n\n" +
 			"A node also keeps every ancestor of a kept claim, all that decides the count of its\n" +
 			"finding, and every retraction.",
-		Example: "  echomem retain --claims 200000000 --dry-run\n  echomem retain --all --authority lab/authority.key",
+		Example: "  echomem retain\n  echomem retain --claims 200000000 --dry-run\n  echomem retain --all --authority lab/authority.key",
 		Args:    arguments(0, 0),
 	}
-	policy := client.Retention{AtLeast: 24 * time.Hour, Step: time.Hour}
-	flags := cmd.Flags()
-	flags.IntVar(&policy.Claims, "claims", 0, "keep this many of the newest claims")
-	lengthFlag(cmd, "at-least", &policy.AtLeast, "and all that are younger than this")
-	flags.IntVar(&policy.KeepCount, "keep-count", 2, "and the findings with at least this count; 0 keeps none for its count")
-	lengthFlag(cmd, "step", &policy.Step, "let claims go in spans of this much")
-	all := flags.Bool("all", false, "keep everything from now on")
-	cmd.MarkFlagsOneRequired("claims", "all")
+	flags, first := cmd.Flags(), identity.DefaultRetention
+	f := &retainFlags{changed: flags.Changed, given: client.Retention{AtLeast: first.AtLeast, Step: first.Step, Grace: first.Grace}}
+	flags.IntVar(&f.given.Claims, "claims", 0, "keep this many of the newest claims")
+	lengthFlag(cmd, "at-least", &f.given.AtLeast, "and all that are younger than this")
+	flags.IntVar(&f.given.KeepCount, "keep-count", int(first.KeepCount), "and the findings with at least this count; 0 keeps none for its count")
+	lengthFlag(cmd, "step", &f.given.Step, "let claims go in spans of this much")
+	lengthFlag(cmd, "grace", &f.given.Grace, "wait this long before the first drop, and for a node that is absent")
+	flags.BoolVar(&f.all, "all", false, "keep everything from now on")
+	flags.BoolVar(&f.yes, "yes", false, "set the policy even if it drops over a tenth of what is kept now")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if flags.Changed("claims") == *all || !*all && (policy.Claims < 1 || policy.KeepCount < 0) {
-			return errors.New("give either --all, or --claims of at least 1 and a --keep-count of at least 0")
+		if f.changed("claims") && f.given.Claims < 1 || f.given.KeepCount < 0 {
+			return errors.New("give --claims of at least 1 and a --keep-count of at least 0, or --all")
 		}
 		return nil
 	}
-	retain := adminCommand{
-		change: func(s *session, admin *cluster.Admin, _ []string) (cluster.Change, func(), error) {
-			if *all {
-				done, err := admin.Retain(s.ctx, client.Retention{})
-				return done, s.saying("The lab keeps every claim from now on."), err
-			}
-			done, err := admin.Retain(s.ctx, policy)
-			return done, func() { s.printPolicy(policy) }, err
-		},
-		preview: func(s *session, _ []string) error {
-			expiry, err := s.node.PreviewRetain(s.ctx, policy)
-			if err != nil {
-				return err
-			}
-			return s.answer(expiry, expiry.View, func() { s.printExpiry(expiry) })
-		},
-	}
+	retain := adminCommand{change: f.sign, preview: f.preview, show: showPolicy, changesNothing: func() bool {
+		return !f.all && !slices.ContainsFunc(policyFlags, f.changed)
+	}}
 	retain.addTo(cmd)
-	for _, name := range []string{"claims", "at-least", "keep-count", "step", "dry-run"} {
+	for _, name := range append([]string{"dry-run"}, policyFlags...) {
 		cmd.MarkFlagsMutuallyExclusive("all", name)
 	}
 	return cmd
+}
+
+// statusWithPolicy refuses a node from before there were feature levels, whose status lacks the policy that it has.
+func statusWithPolicy(s *session) (client.Status, error) {
+	status, err := s.node.Status(s.ctx)
+	if err == nil && status.FeatureLevel == 0 {
+		err = fmt.Errorf("%s runs release 0.2.0 or older, which does not say what its policy is; upgrade the lab first, or use that release's program", status.Node)
+	}
+	return status, err
+}
+
+func showPolicy(s *session, _ []string) error {
+	status, err := statusWithPolicy(s)
+	if err != nil {
+		return err
+	} else if status.Policy == nil {
+		return s.answer(status.Policy, status.View, s.saying("The lab has no policy, and keeps every claim."))
+	}
+	policy, err := status.Policy.Retention()
+	if err != nil {
+		return err
+	}
+	return s.answer(status.Policy, status.View, func() { s.printPolicy(policy) })
+}
+
+// policy returns the lab's present policy, with the flags that are given in place of its values.
+func (f *retainFlags) policy(s *session) (client.Retention, error) {
+	status, err := statusWithPolicy(s)
+	switch {
+	case err != nil:
+		return f.given, err
+	case status.Policy == nil && !f.changed("claims"):
+		return f.given, errors.New("the lab has no policy yet, so give --claims")
+	case status.Policy == nil:
+		return f.given, nil
+	}
+	p, err := status.Policy.Retention()
+	setIf(f.changed("claims"), &p.Claims, f.given.Claims)
+	setIf(f.changed("at-least"), &p.AtLeast, f.given.AtLeast)
+	setIf(f.changed("keep-count"), &p.KeepCount, f.given.KeepCount)
+	setIf(f.changed("step"), &p.Step, f.given.Step)
+	setIf(f.changed("grace"), &p.Grace, f.given.Grace)
+	return p, err
+}
+
+func setIf[T any](given bool, value *T, to T) {
+	if given {
+		*value = to
+	}
+}
+
+func (f *retainFlags) preview(s *session, _ []string) error {
+	policy, err := f.policy(s)
+	if err != nil {
+		return err
+	}
+	expiry, err := s.node.PreviewRetain(s.ctx, policy)
+	if err != nil {
+		return err
+	}
+	return s.answer(expiry, expiry.View, func() { printExpiry(s.out, expiry) })
+}
+
+func (f *retainFlags) sign(s *session, admin *cluster.Admin, _ []string) (cluster.Change, func(), error) {
+	if f.all {
+		done, err := admin.Retain(s.ctx, client.Retention{})
+		return done, s.saying("The lab keeps every claim from now on."), err
+	}
+	policy, err := f.policy(s)
+	if err == nil && !f.yes {
+		err = refuseLargeDrop(s, policy)
+	}
+	if err != nil {
+		return cluster.Change{}, nil, err
+	}
+	var unset identity.Unset
+	for i, name := range policyFlags {
+		if !f.changed(name) {
+			unset |= 1 << i
+		}
+	}
+	if unset != 0 && s.view().Partial() {
+		s.note("If this node has missed a newer policy, the flags that you did not give keep that one's values, and not those shown.")
+	}
+	done, err := admin.Amend(s.ctx, policy, unset)
+	return done, func() { s.printPolicy(policy) }, err
+}
+
+// refuseLargeDrop makes a dry run, and fails if the policy would drop over a tenth of what the present one keeps.
+func refuseLargeDrop(s *session, policy client.Retention) error {
+	e, err := s.node.With(client.RetryFor(0)).PreviewRetain(s.ctx, policy)
+	if client.Temporary(err) {
+		return fmt.Errorf("%w\nThe node could not say what the policy would drop. --yes sets it without asking", err)
+	} else if err == nil && 2*e.Connected <= e.Roster {
+		return fmt.Errorf("the node reaches %d of %d nodes, so it may not know what the lab keeps now. --yes sets the policy without asking", e.Connected, e.Roster)
+	} else if err != nil || 10*e.NewlyDropped <= e.KeptNow {
+		return err
+	}
+	var figures strings.Builder
+	printExpiry(&figures, e)
+	return fmt.Errorf("this policy would drop %d of the %s that the lab keeps now, for good; if you mean that, add --yes\n%s",
+		e.NewlyDropped, terminal.Plural(e.KeptNow, "claim"), figures.String())
 }
 
 func (s *session) printPolicy(policy client.Retention) {
@@ -67,12 +172,13 @@ func (s *session) printPolicy(policy client.Retention) {
 	if policy.KeepCount > 0 {
 		s.print("Findings with a count of %d or more stay too.", policy.KeepCount)
 	}
-	s.print("The rest expire in steps of %v; `echomem status` shows a node's horizon.", lengthText(policy.Step))
+	s.print("The rest expire in steps of %v; `echomem status` shows the horizon.", lengthText(policy.Step))
+	s.print("The policy's first drop waits %v, and a later one waits as long for a node that is absent.", lengthText(policy.Grace))
 }
 
-func (s *session) printExpiry(e client.Expiry) {
+func printExpiry(out io.Writer, e client.Expiry) {
 	if e.Horizon == nil {
-		s.print("No claim would go. Nothing was changed.")
+		terminal.Printf(out, "No claim would go. Nothing was changed.")
 		return
 	}
 	var table terminal.Table
@@ -80,15 +186,21 @@ func (s *session) printExpiry(e client.Expiry) {
 	table.Row("would go", terminal.Plural(e.Claims, "claim")+", "+terminal.Bytes(e.Bytes))
 	table.Row("would stay", terminal.Plural(e.Kept, "claim"))
 	table.Row("of them older", e.KeptOld)
-	table.Print(s.out)
+	if e.OldClaimsPerDay > 0 {
+		table.Row("those grow by", terminal.Plural(e.OldClaimsPerDay, "claim")+" a day, "+terminal.Bytes(e.OldBytesPerDay))
+	}
+	if e.DiskFullAt != nil {
+		table.Row("which fills the disk", "about "+e.DiskFullAt.Format(time.DateOnly))
+	}
+	table.Print(out)
 	if len(e.Holders) > 0 {
-		s.print("\nThese claims keep the most old ones, by resting on them or by keeping a finding of many runs alive:")
+		terminal.Printf(out, "\nThese claims keep the most old ones, by resting on them or by keeping a finding of many runs alive:")
 		holders := terminal.Table{Indent: "  "}
 		holders.Row("HOLDS", "AGENT", "CLAIM", "SUBJECT")
 		for _, h := range e.Holders {
 			holders.Row(h.Holds, h.Agent, h.ID, terminal.Cut(h.Subject, cellWidth))
 		}
-		holders.Print(s.out)
+		holders.Print(out)
 	}
-	s.print("\nNothing was changed.")
+	terminal.Printf(out, "\nNothing was changed.")
 }

@@ -13,7 +13,8 @@ func newRetractCommand() *cobra.Command {
 		Use:   "retract CLAIM",
 		Short: "Withdraw your own observation or conclusion",
 		Long: "Withdraw your own observation or conclusion, and all your other claims so far in\n" +
-			"its finding. They stay readable, and no longer count. Observe again to count again.",
+			"its finding. They stay readable, and no longer count. Observe again to count again.\n" +
+			"Given a resolve of your own, it withdraws that alone.",
 		Example: "  echomem retract $id --body 'the harness was at fault'",
 		Args:    arguments(1, 1),
 	}

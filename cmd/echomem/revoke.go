@@ -68,6 +68,9 @@ func (s *session) answerFalls(falls client.Falls, err error) error {
 		if left := falls.Total - len(falls.Findings); left > 0 {
 			s.print("... and %d more", left)
 		}
+		if falls.Raised > 0 {
+			s.print("This would raise the count or open count of %s, as withdrawing a retraction or a resolve does.", terminal.Plural(falls.Raised, "finding"))
+		}
 		s.print("This would withdraw %s, and lower the count of %s. Nothing was changed.",
 			terminal.Plural(falls.Claims, "claim"), terminal.Plural(falls.Total, "finding"))
 	})

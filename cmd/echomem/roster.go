@@ -14,14 +14,23 @@ import (
 func init() { commands = append(commands, newRosterCommand) }
 
 func newRosterCommand() *cobra.Command {
-	return withReadSession(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "roster",
 		Short: "List the lab's nodes and their agents",
 		Long: "List the lab's nodes and their unrevoked agents.\n\n" +
 			"The roster is the nodes whose state is member, running or not. The others follow:\n" +
 			"unannounced (enrolled, and never yet run), retired and revoked.",
 		Args: arguments(0, 0),
-	}, func(s *session, _ []string) error {
+	}
+	withHealth := cmd.Flags().Bool("health", false, "say which nodes are ok, slow, catching up or silent, the unwell first")
+	return withReadSession(cmd, func(s *session, _ []string) error {
+		if *withHealth {
+			roster, err := s.node.RosterHealth(s.ctx)
+			if err != nil {
+				return err
+			}
+			return s.answer(roster, s.view(), func() { healthTable(roster.Nodes).Print(s.out) })
+		}
 		roster, err := s.node.Roster(s.ctx)
 		if err != nil {
 			return err
@@ -36,4 +45,17 @@ func newRosterCommand() *cobra.Command {
 			table.Print(s.out)
 		})
 	})
+}
+
+func healthTable(members []client.Member) *terminal.Table {
+	table := new(terminal.Table)
+	table.Row("NODE", "HEALTH", "WHY", "SEEN", "PEER", "VERSION", "WARNINGS")
+	for _, m := range members {
+		seen := "-"
+		if m.SeenAt != nil {
+			seen = timeText(*m.SeenAt)
+		}
+		table.Row(m.Name, m.Health, cmp.Or(m.Why, "-"), seen, m.Peer, cmp.Or(m.Version, "-"), strings.Join(m.Warnings, ". "))
+	}
+	return table
 }

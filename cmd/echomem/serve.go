@@ -3,6 +3,9 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +23,8 @@ func newServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
-		Long: "Run one node in the foreground. SIGTERM or Ctrl-C stops it cleanly.\n\n" +
+		Long: "Run one node in the foreground. SIGTERM or Ctrl-C stops it cleanly. SIGHUP has it read\n" +
+			"its certificate and its agents' keys at once, which it does every 5 s in any case.\n\n" +
 			"It logs to standard error. " + node.SettingsFile + " in its folder holds its addresses, its\n" +
 			"certificate for TLS and its budgets.",
 		Args: arguments(0, 0),
@@ -31,6 +35,9 @@ func newServeCommand() *cobra.Command {
 			}
 			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 			options.Version, options.ScaleCores = version(), true
+			hangUps := make(chan os.Signal, 1)
+			signal.Notify(hangUps, syscall.SIGHUP)
+			options.Reload = hangUps
 			stopProfiles, err := profiles.start(options.Dir, options.Log)
 			if err != nil {
 				return err
@@ -41,6 +48,7 @@ func newServeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
 	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "leave the nodes that it cannot reach out of the lab's size until they return; answers may be old")
+	flags.BoolVar(&options.Moved, "moved", false, "say that the machine on which this node last ran is gone; for one start")
 	flags.BoolVar(&options.NoTree, "no-tree", false, "spread claims by repair alone, which takes seconds; for measuring")
 	flags.BoolVar(&verbose, "verbose", false, "log each link and exchange")
 	profiles.addTo(cmd)

@@ -37,6 +37,9 @@ func withSession(cmd *cobra.Command, run func(s *session, args []string) error) 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		s := &session{ctx: cmd.Context(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), json: *asJSON}
 		s.node, err = client.FromEnv(client.RetryFor(patience), client.OnView(func(view client.View) { s.covered.Store(&view) }))
+		if err == nil {
+			err = s.correctAges(cmd)
+		}
 		if err != nil {
 			return err
 		}
@@ -58,11 +61,14 @@ func withReadSession(cmd *cobra.Command, run func(s *session, args []string) err
 		}
 		err := run(s, args)
 		if !*stale && isCatchingUp(err) {
-			return codedError{errors.New(strings.Replace(err.Error(), "stale=true", "--stale", 1)), exitTemporary}
+			return codedError{errors.New(withFlagNames(err)), exitTemporary}
 		}
 		return err
 	})
 }
+
+// withFlagNames words a node's advice for the command line.
+func withFlagNames(err error) string { return strings.Replace(err.Error(), "stale=true", "--stale", 1) }
 
 // asOperator adds the token in a node's folder to the session's calls.
 func (s *session) asOperator(dir string) error {

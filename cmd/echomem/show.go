@@ -22,11 +22,7 @@ func newShowCommand() *cobra.Command {
 	var query client.ClaimQuery
 	pageFlags(cmd, &query.Limit, &query.After)
 	return withReadSession(cmd, func(s *session, args []string) error {
-		text, err := s.wholeID(args[0])
-		if err != nil {
-			return err
-		}
-		id, sort, err := pasted.ID(text)
+		id, sort, err := s.anyID(args[0])
 		if err != nil {
 			return err
 		}
@@ -77,6 +73,7 @@ func (s *session) answerClaim(c client.Claim, full bool) error {
 		table.Field("verdict", c.Verdict)
 		table.Field("finding", c.Finding)
 		s.addCounts(&table, c)
+		table.Field("stands", standsText(c))
 		if full {
 			addProvenance(&table, c)
 		}
@@ -97,19 +94,37 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 		return
 	}
 	text := fmt.Sprintf("%d beneath this claim", *c.Count)
-	if finding, err := s.node.With(client.RetryFor(0)).Finding(s.ctx, c.Finding); err == nil {
+	finding, err := s.node.With(client.RetryFor(0)).Finding(s.ctx, c.Finding)
+	if err == nil {
 		text += fmt.Sprintf("; %d for its finding", finding.Count)
 	}
 	table.Field("count", text)
+	table.Field("resolved", finding.Resolution())
+}
+
+func standsText(c client.Claim) string {
+	switch {
+	case c.Stands == nil:
+		return ""
+	case *c.Stands:
+		return "yes"
+	}
+	return "no: " + c.Why
+}
+
+// withdrawnText says in a word or two what withdrew a claim, if anything did.
+func withdrawnText(by client.Withdrawal) string {
+	return map[client.Withdrawal]string{client.ByRetraction: "retracted", client.ByVoid: "voided", client.ByRoots: "roots withdrawn"}[by]
 }
 
 func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("kind", fmt.Sprintf("%s by %s at %s", c.Kind, c.Agent, timeText(c.At)))
 	table.Field("revoked", mark(c.Revoked, "its enrolment has been revoked"))
-	table.Field("retracted", mark(c.Retracted, "its source was withdrawn, and counts in no finding"))
+	table.Field(withdrawnText(c.WithdrawnBy), mark(c.Retracted, "its source counts in no finding: "+c.WithdrawnBy.Meaning()))
 	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))
 	table.Field("run", c.Run)
 	table.Field("parents", c.Parents...)
+	table.Field("about", c.About...)
 	if c.Kind == client.Relay && c.Source != "" {
 		table.Field("source", c.Source, fmt.Sprintf("by %s at %s, %s back", c.AssertedBy, timeText(c.ObservedAt), terminal.Plural(c.Hops, "hop")))
 		table.Field("derived from", c.DerivedFrom...)

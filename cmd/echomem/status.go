@@ -32,6 +32,7 @@ func newStatusCommand() *cobra.Command {
 func statusTable(status client.Status) *terminal.Table {
 	table := new(terminal.Table)
 	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version))
+	table.Row("feature level", status.FeatureLevel)
 	table.Field("you are", status.Agent+marks(mark(status.ReadOnly, "read-only")))
 	if status.State == client.CatchingUp {
 		table.Field("state", "catching_up: it answers reads only with --stale")
@@ -39,11 +40,16 @@ func statusTable(status client.Status) *terminal.Table {
 	} else {
 		table.Field("state", string(status.State))
 	}
+	table.Field("retired", mark(status.Retired, "it is off the roster, so no other node's answer or health covers it; drain it, and stop it"))
+	for _, warning := range status.Warnings {
+		table.Field("warning", warning)
+	}
 	table.Field("connected", fmt.Sprintf("%d of %s", status.Connected, terminal.Plural(status.Roster, "node")))
 	if status.SyncedAt != nil {
 		table.Field("synced at", timeText(*status.SyncedAt))
 	}
 	table.Field("uplink", status.Uplink)
+	table.Field("second uplink", status.SecondUplink)
 	table.Row("claims", status.Claims)
 	table.Row("findings", status.Findings)
 	table.Row("pending", status.Pending)

@@ -19,6 +19,9 @@ func timeText(t time.Time) string {
 
 // lengthText writes 24h where Go writes 24h0m0s.
 func lengthText(length time.Duration) string {
+	if day := 24 * time.Hour; length > day && length%day == 0 {
+		return strconv.Itoa(int(length/day)) + "d"
+	}
 	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(length.String())
 }
 
@@ -88,11 +91,14 @@ func marks(texts ...string) string {
 }
 
 // findingColumns chooses the columns that a table of findings has beyond the usual.
-type findingColumns struct{ wide, ids bool }
+type findingColumns struct{ wide, open, ids bool }
 
-func (c findingColumns) row(usual, wide []any, id any) []any {
+func (c findingColumns) row(usual, wide []any, open, id any) []any {
 	if c.wide {
 		usual = slices.Insert(usual, 3, wide...)
+	}
+	if c.open {
+		usual = slices.Insert(usual, 1, open)
 	}
 	if c.ids {
 		usual = append(usual, id)
@@ -100,11 +106,19 @@ func (c findingColumns) row(usual, wide []any, id any) []any {
 	return usual
 }
 
+func openCell(f client.Finding) string {
+	if f.ResolvedBy != "" && f.OpenCount == 0 {
+		return "resolved"
+	}
+	return strconv.Itoa(f.OpenCount)
+}
+
 func findingsTable(findings []client.Finding, columns findingColumns) *terminal.Table {
 	table := new(terminal.Table)
-	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "FINDING")...)
+	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.ResolvedBy != "" })
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "FINDING")...)
 	for _, f := range findings {
-		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, f.ID)...)
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, openCell(f), f.ID)...)
 	}
 	return table
 }
@@ -114,6 +128,7 @@ func (s *session) printStatement(f client.Finding) {
 	table.Field("subject", f.Subject)
 	table.Field("verdict", f.Verdict)
 	table.Field("finding", f.ID)
+	table.Field("resolved", f.Resolution())
 	table.Field("body", mark(f.Withheld, withheldText))
 	table.Print(s.out)
 	if f.Verdict == "" {

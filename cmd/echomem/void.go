@@ -15,26 +15,26 @@ func newVoidCommand() *cobra.Command {
 	var since, until time.Time
 	cmd := &cobra.Command{
 		Use:   "agent NAME --since TIME --until TIME",
-		Short: "Withdraw what an agent observed and derived in a span of time",
-		Long: "Withdraw what an agent observed and derived in a span of time, as if it had retracted\n" +
-			"each claim. Its token and its other work are left alone. This cannot be undone, so\n" +
-			"try --dry-run first. The span goes by each claim's own time.",
+		Short: "Withdraw what an agent signed in a span of time",
+		Long: "Withdraw what an agent observed, derived, retracted and resolved in a span of time, so\n" +
+			"counts may rise as well as fall. Its token and its other work are left alone. This cannot\n" +
+			"be undone, so try --dry-run first. The span goes by each claim's own time.",
 		Example: "  echomem void agent fuzz-2 --since 2031-03-04T09:00:00Z --until 2h --dry-run",
 		Args:    arguments(1, 1),
-		PreRunE: func(*cobra.Command, []string) error {
-			if !since.IsZero() && !until.IsZero() && !since.Before(until) {
-				return errors.New("--since must be earlier than --until")
-			}
-			return nil
-		},
 	}
 	timeFlag(cmd, "since", &since, "from this moment on")
 	timeFlag(cmd, "until", &until, "up to, but not including, this moment")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("since"), cmd.MarkFlagRequired("until")))
 	void := adminCommand{
+		check: func() error {
+			if !since.Before(until) {
+				return errors.New("--since must be earlier than --until")
+			}
+			return nil
+		},
 		change: func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
 			done, err := admin.Void(s.ctx, args[0], since, until)
-			return done, s.saying("Voided what %s observed and derived from %s until %s.", args[0], timeText(since), timeText(until)), err
+			return done, s.saying("Voided what %s signed from %s until %s.", args[0], timeText(since), timeText(until)), err
 		},
 		preview: func(s *session, args []string) error {
 			return s.answerFalls(s.node.PreviewVoid(s.ctx, args[0], since, until))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,7 @@ func newWatchCommand() *cobra.Command {
 	flags.StringVar(&f.threshold.Verdict, "verdict", "", "only this verdict")
 	flags.StringVar(&f.threshold.Prefix, "prefix", "", "only subjects that start with this")
 	flags.BoolVar(&f.threshold.Changes, "changes", false, "also report each change of count at or above the threshold")
+	flags.BoolVar(&f.threshold.Open, "open", false, "go by the open count, so that a resolve is a fall, and a regression is reported again")
 	flags.Func("from", "`now` skips the findings that stand already", func(text string) error {
 		if f.threshold.FromNow = text == "now"; !f.threshold.FromNow {
 			return errors.New("the one value is now")
@@ -78,17 +80,17 @@ func newWatchCommand() *cobra.Command {
 func (f *watchFlags) watch(s *session) error {
 	heading := sync.OnceFunc(func() {
 		if !s.json {
-			s.print(watchRow, "SEEN", "", "COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT")
+			s.print(watchRow, "SEEN", "", cmp.Or(mark(f.threshold.Open, "OPEN"), "COUNT"), "CITED", "MESSAGES", "VERDICT", "SUBJECT")
 		}
 	})
 	p := pager.Pager{
 		Node: s.node, Threshold: f.threshold, Limit: f.limit, Careful: f.command != "",
-		Waiting: func(err error) { s.note("warning: waiting for the node: %v", err) },
+		Waiting: func(err error) { s.note("warning: waiting for the node: %s", withFlagNames(err)) },
 		Deliver: func(report pager.Report) error {
 			if err := s.runFor(report, f.command); err != nil {
 				return err
 			}
-			return s.printReport(report)
+			return s.printReport(report, f.threshold)
 		},
 	}
 	if f.state != "" {
@@ -130,12 +132,13 @@ func watchOnce(ctx context.Context, p pager.Pager, after string, opened func()) 
 const watchRow = "%-8s  %-4s  %-5v  %-5v  %-8v  %-16s  %s"
 
 // printReport fails if the report could not be written, so that it is not remembered as delivered.
-func (s *session) printReport(r pager.Report) error {
+func (s *session) printReport(r pager.Report, t client.Threshold) error {
 	if s.json {
 		return terminal.JSON(s.out, r)
 	}
 	_, err := fmt.Fprintf(s.out, watchRow+"\n", time.Now().UTC().Format(time.TimeOnly), mark(r.Fell, "fell"),
-		r.Count, r.Cited, r.Claims, terminal.Line(verdictCell(r.Finding)), terminal.Line(r.Subject))
+		t.CountOf(r.Finding), r.Cited, r.Claims, terminal.Line(verdictCell(r.Finding)),
+		terminal.Line(r.Subject+marks(mark(r.ResolvedBy != "", "resolved "+r.Resolution()))))
 	return err
 }
 

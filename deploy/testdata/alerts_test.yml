@@ -27,6 +27,8 @@ tests:
       - {series: 'echomem_roster_nodes{instance="bad"}', values: 800x60}
       - {series: 'echomem_connected_nodes{instance="good"}', values: 790x60}
       - {series: 'echomem_roster_nodes{instance="good"}', values: 800x60}
+      - {series: 'echomem_connected_nodes{instance="small"}', values: 4x60} # one node is dead
+      - {series: 'echomem_roster_nodes{instance="small"}', values: 5x60}
     alert_rule_test:
       - eval_time: 1h
         alertname: EchomemSplit
@@ -82,7 +84,7 @@ tests:
         alertname: EchomemRefusingLoad
         exp_alerts:
           - exp_labels: {instance: bad, code: "429", severity: warning}
-            exp_annotations: {summary: "bad keeps answering 429: it is overloaded, or its pending pool is full."}
+            exp_annotations: {summary: "bad keeps answering 429: it or the lab is overloaded, or an agent is past its allowance."}
   - interval: 1m
     input_series:
       - {series: 'echomem_disk_free_bytes{instance="bad"}', values: 1000-1x60}
@@ -135,3 +137,53 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, agent: loop, severity: warning}
             exp_annotations: {summary: "Agent loop on bad publishes more than its allowance, and is being slowed."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_refusals_total{instance="bad", code="507"}', values: 0+5x60}
+      - {series: 'echomem_disk_full{instance="bad"}', values: 0x60}
+      - {series: 'echomem_refusals_total{instance="full", code="507"}', values: 0+5x60}
+      - {series: 'echomem_disk_full{instance="full"}', values: 1x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemPoolFull
+        exp_alerts:
+          - exp_labels: {instance: bad, code: "507", severity: warning}
+            exp_annotations: {summary: "bad keeps answering 507 though its disk has room: its pending pool is full."}
+  - interval: 1m
+    input_series:
+      - {series: 'echomem_warning{instance="bad", kind="clock"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="clock"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="duplicate"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="duplicate"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="unreachable"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="unreachable"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="version"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="version"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="certificate"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="certificate"}', values: 1x30 0x30}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemWrongClock
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: clock, severity: warning}
+            exp_annotations: {summary: "The clock of bad is over 5 s from its peers'."}
+      - eval_time: 1h
+        alertname: EchomemDuplicateNode
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: duplicate, severity: critical}
+            exp_annotations: {summary: "A second process runs with the key of bad, so no answer covers that node."}
+      - eval_time: 1h
+        alertname: EchomemPeersUnreachable
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: unreachable, severity: warning}
+            exp_annotations: {summary: "bad refuses reads, and cannot dial some of its peers. Its status names them."}
+      - eval_time: 1h
+        alertname: EchomemPeerVersion
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: version, severity: warning}
+            exp_annotations: {summary: "bad has met a peer whose release it cannot link with. Its status names both."}
+      - eval_time: 1h
+        alertname: EchomemCertificate
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: certificate, severity: warning}
+            exp_annotations: {summary: "The certificate of bad has expired, or will within 14 days."}

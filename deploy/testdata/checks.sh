@@ -88,17 +88,25 @@ after_withhold_text() { becomes "" leaked rack4 fuzz-4; }
 
 # The webhook refuses its first post, and logs the others. The pager is killed, and moves to another node.
 after_send_escalations_to_a_webhook() {
-	local pager=$! second
+	local pager=$! second sent="overflow 3, double-free 2, double-free fell, double-free 2"
 	becomes "overflow 3" posted
 	as rack1 triage-1 observe double-free exploitable
 	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
 	as rack1 triage-1 observe noise benign
 	as rack3 fuzz-3 observe noise benign
 	becomes "overflow 3, double-free 2" posted
+	# A resolve is a fall. When the bug comes back it is posted once, at its second witness.
+	as rack1 triage-1 resolve "$second"
+	becomes "overflow 3, double-free 2, double-free fell" posted
+	[[ $(jq -rs 'last.resolved_by' "$POSTS") == triage-1 ]] || fail "the fall does not say who resolved it"
+	as rack1 triage-1 observe double-free exploitable
+	as rack3 fuzz-3 observe double-free exploitable
+	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
+	becomes "$sent" posted
 	kill -KILL "$pager"
 	as rack3 fuzz-3 retract "$second"
-	as rack4 fuzz-4 watch --min-count 2 --verdict exploitable --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"
-	becomes "overflow 3, double-free 2, double-free fell" posted
+	as rack4 fuzz-4 watch --min-count 2 --verdict exploitable --open --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"
+	becomes "$sent, double-free fell" posted
 }
 
 after_upgrade() { [[ $(count rack4 fuzz-4) == 3 ]] || fail "a restart changed a count"; }

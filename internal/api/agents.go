@@ -105,5 +105,5 @@ func (s *server) preview(c *call, after *identity.View) (client.Falls, error) {
 	falls := mapped(found.Findings, func(f store.Fall) client.Fall {
 		return client.Fall{Finding: findingOf(f.Finding), CountAfter: f.CountAfter}
 	})
-	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, View: c.view()}, err
+	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, Raised: found.Raised, View: c.view()}, err
 }

@@ -14,35 +14,43 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/publish"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
 // Mesh is what the API needs of a node's peers. *mesh.Mesh is one.
 type Mesh interface {
-	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
-	// Every claim that a caller is promised must go through it, even if ctx has ended.
-	// It calls meanwhile between asking and waiting.
-	Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool
+	publish.Mesh
+	// Admit waits for room for about so many claims, and returns what to call once they are published, or nil if there is none.
+	Admit(ctx context.Context, claims int) (leave func())
 	// ConfirmRecords reports whether a peer holds all of this node's records.
 	ConfirmRecords(ctx context.Context) bool
 	// Drain returns the peers that have flushed all that this node holds or, once ctx ends, what is missing.
 	Drain(ctx context.Context) (holders []string, err error)
 	Status() mesh.Status
+	// Now returns the time by which claims are dated.
+	Now() time.Time
+	// Health returns how each node of the roster is, by name.
+	Health() map[string]health.Node
 }
 
 // Config is what the API serves. The fields from Reopens on are optional.
 type Config struct {
-	Store    *store.Store
-	Registry *identity.Registry
-	Keyring  *identity.Keyring
-	Mesh     Mesh
+	Store     *store.Store
+	Collector *retention.Collector
+	Registry  *identity.Registry
+	Keyring   *identity.Keyring
+	Mesh      Mesh
 	// OperatorToken must come with a call that deletes claims or reads withheld ones. If it is empty, none can.
 	OperatorToken string
 	// Node and Version are reported in the status.
@@ -65,11 +73,12 @@ type Config struct {
 
 type server struct {
 	Config
-	mux     *http.ServeMux
-	huma    huma.API
-	limits  limits
-	metrics *metrics
-	singles gatherer
+	mux       *http.ServeMux
+	huma      huma.API
+	limits    limits
+	metrics   *metrics
+	latency   *prometheus.HistogramVec
+	publisher *publish.Publisher
 }
 
 // New returns the API's handler. It starts no goroutine. It sets its own
@@ -88,6 +97,10 @@ func newServer(config Config) *server {
 		config.Allowances = NewAllowances(0, 0)
 	}
 	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt), cmp.Or(config.Cores, runtime.GOMAXPROCS(0))), metrics: newMetrics(config)}
+	s.publisher = publish.New(publish.Config{
+		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh, Horizon: s.Collector.Horizon,
+	})
+	s.latency = newLatency(s.metrics.registry)
 	s.huma = humago.New(s.mux, humaConfig(config.Version))
 	s.routePublishing()
 	s.routeClaims()

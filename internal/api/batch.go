@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"io"
 	"net/http"
 	"reflect"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/publish"
 )
 
 // batchRequest and batchReply document the batch call, which is read and written an item at a time.
@@ -36,41 +38,39 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	if length := c.request.ContentLength; length < 0 || length > chunkBytes {
 		s.Widen()
 	}
-	// Items that give no time are a microsecond apart, so equal ones are distinct claims, as they would be if sent singly.
-	var batch []*publication
-	sealer, now := newBatchSealer(s, c), time.Now()
-	err = eachItem(body, "claims", func(request []byte) error {
-		if len(batch) == client.MaxBatch {
-			return invalid("claims", "has over %d items", client.MaxBatch)
-		}
-		p := sealer.seal(request, now.Add(time.Duration(len(batch))*time.Microsecond))
-		if p.err != nil {
-			switch r := refusalOf(p.err); {
-			case r.Status == http.StatusBadRequest:
-				return refuseField(r.Status, "claims", "item %d: %s", len(batch), r.Detail)
-			case r.Status >= http.StatusInternalServerError: // no fault of the item's
-				return r
-			}
-		}
-		batch = append(batch, p)
-		return nil
+	batch, err := s.publish(c, params, true, func(seal func(publish.Draft) error) error {
+		err := sealItems(c, body, s.Mesh.Now(), seal)
+		c.cover(s.Mesh.Status()) // the upload may have been long
+		return err
 	})
 	if err != nil {
-		return err
-	}
-	if err := s.charge(c, batch...); err != nil {
-		return err
-	}
-	c.cover(s.Mesh.Status()) // the upload may have been long
-	defer s.Store.Publishing().Done()
-	if err := s.publish(c, params, batch); err != nil {
 		return err
 	}
 	return s.writeResults(c, batch)
 }
 
+// sealItems seals a batch as it is read. Items that give no time are a microsecond apart,
+// so equal ones are distinct claims, as they would be if sent singly.
+func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) error) error {
+	item := -1
+	return eachItem(body, "claims", func(request []byte) error {
+		if item++; item == client.MaxBatch {
+			return invalid("claims", "has over %d items", client.MaxBatch)
+		}
+		if err := seal(draftOf(request, now.Add(time.Duration(item)*time.Microsecond))); err != nil {
+			switch r := refusalOf(c.refusalOfDraft(err)); {
+			case r.Status == http.StatusBadRequest:
+				return refuseField(r.Status, "claims", "item %d: %s", item, r.Detail)
+			case r.Status >= http.StatusInternalServerError: // no fault of the item's
+				return r
+			}
+		}
+		return nil
+	})
+}
+
 // writeResults resolves one claim at a time: a batch of small relays can inherit a great deal of text.
-func (s *server) writeResults(c *call, batch []*publication) error {
+func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
 	c.start(http.StatusOK, jsonType)
 	out := bufio.NewWriterSize(c, min(chunkBytes, (len(batch)+1)<<10))
 	_, _ = out.WriteString(`{"results":[`) // a failed write fails every later one too
@@ -78,7 +78,7 @@ func (s *server) writeResults(c *call, batch []*publication) error {
 		if i > 0 {
 			_ = out.WriteByte(',')
 		}
-		reply, err := s.replyTo(p, &c.peers)
+		reply, err := s.replyTo(c, p)
 		if err == nil {
 			_, err = out.Write(appendClaim(out.AvailableBuffer(), &reply))
 		} else {

@@ -24,6 +24,9 @@ const (
 	lingering = 5 * time.Second
 	// chunkBytes is how much of a long reply is written at once.
 	chunkBytes = 64 << 10
+	// A reader's kernel asks for more only once a whole buffer has been read, and Linux joins up to mostUnseen bytes
+	// in one. So a caller that has been sent that much also has the time to read it at slowestReader bytes a second.
+	mostUnseen, slowestReader = 640 << 10, 4_000
 )
 
 // call is one request and its reply.
@@ -38,6 +41,8 @@ type call struct {
 	stale   bool               // it may be answered while the node catches up
 	drained bool               // the request's body has been read to its end
 	started bool               // the status code has been written
+	unseen  int                // how much of the reply the caller may be reading with no sign of it
+	resumes bool               // it is a stream, whose caller loses nothing if it is dropped
 }
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {
@@ -69,13 +74,20 @@ func (c *call) start(status int, mediaType string) {
 	header.Set("Content-Type", mediaType)
 	header.Set("X-Content-Type-Options", "nosniff")
 	c.writer.WriteHeader(status)
-	c.started = true
+	c.started, c.resumes = true, mediaType == eventsType
 }
 
-// Write sends part of the reply to a caller that keeps reading.
-func (c *call) Write(p []byte) (int, error) {
-	_ = c.control.SetWriteDeadline(time.Now().Add(patience)) // fails only where there is no connection
-	return c.writer.Write(p)
+// Write sends part of the reply to a caller that keeps reading. The deadline is for each chunk, and not for all of p.
+func (c *call) Write(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		_ = c.control.SetWriteDeadline(time.Now().Add(patience + time.Duration(c.unseen)*time.Second/slowestReader)) // fails only where there is no connection
+		var n int
+		n, err = c.writer.Write(p[sent:min(sent+chunkBytes, len(p))])
+		if sent += n; !c.resumes {
+			c.unseen = min(c.unseen+n, mostUnseen)
+		}
+	}
+	return sent, err
 }
 
 // Read reads part of the request's body from a caller that keeps sending.

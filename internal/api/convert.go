@@ -15,7 +15,8 @@ func claimOf(r *store.Resolved) client.Claim {
 		ID: r.ID.String(), Status: client.Accepted, Kind: client.Kind(r.Kind.String()),
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
 		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
-		Drop: r.Drop.Strings(), Run: r.Run, Revoked: r.Revoked, Retracted: r.Retracted, Withheld: r.Withheld,
+		Drop: r.Drop.Strings(), Run: r.Run, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
+		Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
 	}
 	if r.Confidence != nil {
 		c.Confidence = new(float64(*r.Confidence) / claim.MaxConfidence)
@@ -24,6 +25,9 @@ func claimOf(r *store.Resolved) client.Claim {
 		c.Status, c.Missing = client.Pending, idStrings(r.Missing)
 	} else {
 		c.Count, c.Finding = new(r.Count), r.Finding.String()
+	}
+	if r.Stands || r.Why != "" {
+		c.Stands, c.Reason, c.Why = new(r.Stands), client.Reason(r.Why), why(r)
 	}
 	switch {
 	case r.Kind != claim.Relay: // its own source, whose ids are already spelt out
@@ -47,6 +51,10 @@ func findingOf(f store.Finding) client.Finding {
 	shown := client.Finding{
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
 		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
+		OpenCount: f.OpenCount, ResolvedBy: f.ResolvedBy,
+	}
+	if f.ResolvedBy != "" {
+		shown.ResolvedAt = timeOf(f.ResolvedAt)
 	}
 	if f.Count > 0 {
 		shown.FirstAt, shown.LastAt = timeOf(f.FirstAt), timeOf(f.LastAt)

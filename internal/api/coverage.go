@@ -54,6 +54,14 @@ func stateOf(status mesh.Status) client.State {
 
 func reasonOf(status mesh.Status) string { return withoutReady(status.Reason) }
 
+func warningsOf(status mesh.Status) []string {
+	warnings := status.Warnings.List()
+	for i := range warnings {
+		warnings[i] = withoutReady(warnings[i])
+	}
+	return warnings
+}
+
 // withoutReady keeps a word out of a reason, since scripts grep /healthz for it. It can come in a node's name or a path.
 func withoutReady(reason string) string { return strings.ReplaceAll(reason, "ready", "r*ady") }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -80,10 +81,13 @@ func TestAQuietStreamHasHeartbeatsAndOutlivesEveryDeadline(t *testing.T) {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
 			next := n.events(path)
 			equal(t, "it starts with an id alone", strings.Count(strings.TrimPrefix(next(), "id: "), ":"), 0)
-			for range 20 {
+			for i := range 20 {
 				since := time.Now()
 				equal(t, "a comment", next(), ":\n\n")
 				equal(t, "after", time.Since(since), heartbeat)
+				if i == 0 && path != "/v1/feed" { // the watch has moved past the findings that stand
+					equal(t, "an id alone", strings.Count(strings.TrimPrefix(next(), "id: "), ":"), 0)
+				}
 			}
 			n.call("POST /v1/claims", plainObservation)
 			equal(t, "an event", strings.Contains(next(), `"count":1`), true)
@@ -179,5 +183,61 @@ func TestOnlyABusyStreamHoldsEventsBack(t *testing.T) {
 		equal(t, "a smaller wave", waitFor(100), 0)
 		equal(t, "one claim after them", waitFor(1), longestHold)
 		equal(t, "and the next", waitFor(1), 0)
+		equal(t, "several", waitFor(several), 0)
+		since := time.Now()
+		n.call("POST /v1/claims", toJSON(observe("s", "w")))
+		next()
+		equal(t, "one just behind them", time.Since(since), stepGap)
+	})
+}
+
+func TestASteadySlowReaderGetsAWholeReply(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		for i := range 24 {
+			n.call("POST /v1/claims", fmt.Sprintf(`{"kind":"observe","subject":"s%d","body":%q}`, i, strings.Repeat("b", 64<<10)))
+		}
+		for _, request := range []string{"GET /v1/claims", "GET /v1/blocks"} {
+			body, began := must(http.ReadResponse(n.ask(request, 0, ""), nil)).Body, time.Now()
+			var err error
+			for ; err == nil; time.Sleep(time.Second) {
+				_, err = io.CopyN(io.Discard, body, 20_000)
+			}
+			if took := time.Since(began); err != io.EOF || took < patience*3/2 {
+				t.Errorf("%s: %v after %v", request, err, took)
+			}
+		}
+	})
+}
+
+// Linux shows a reader's progress only in steps of up to 544 KiB, which take 109 s at 5 KB a second.
+func TestAReaderIsGivenTimeForWhatItsKernelHasTaken(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		for i := range 24 {
+			n.call("POST /v1/claims", fmt.Sprintf(`{"kind":"observe","subject":"s%d","body":%q}`, i, strings.Repeat("b", 64<<10)))
+		}
+		for _, request := range []string{"GET /v1/claims", "GET /v1/blocks"} {
+			for pause, whole := range map[time.Duration]bool{112 * time.Second: true, 200 * time.Second: false} {
+				body := must(http.ReadResponse(n.ask(request, 0, ""), nil)).Body
+				var err error
+				for ; err == nil; time.Sleep(pause) {
+					_, err = io.CopyN(io.Discard, body, 544<<10)
+				}
+				equal(t, fmt.Sprint(request, " is whole with pauses of ", pause), err == io.EOF, whole)
+			}
+		}
+	})
+}
+
+func TestTheLatencyOfEachCallIsAMetric(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		n.mesh.onConfirm.Store(new(func(context.Context) { time.Sleep(300 * time.Millisecond) }))
+		n.call("POST /v1/claims", plainObservation)
+		n.call("POST /v1/claims", "{}")
+		n.call("GET /v1/blocks", "")
+		metrics := n.call("GET /metrics", "").text
+		for _, want := range []string{`{call="publish",le="0.25"} 1`, `{call="publish",le="0.5"} 2`} {
+			equal(t, want, strings.Contains(metrics, "echomem_request_seconds_bucket"+want), true)
+		}
+		equal(t, "an export is timed", strings.Contains(metrics, "export-blocks"), false)
 	})
 }

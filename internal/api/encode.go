@@ -46,7 +46,11 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 		o.texts("drop", c.Drop)
 	}
 	o.textIfAny("run", c.Run)
+	if len(c.About) > 0 {
+		o.texts("about", c.About)
+	}
 	o.flag("retracted", c.Retracted)
+	o.textIfAny("withdrawn_by", string(c.WithdrawnBy))
 	o.flag("withheld", c.Withheld)
 	o.numberIfAny("copies", c.Copies)
 	o.numberIfAny("hops", c.Hops)
@@ -55,6 +59,11 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 		o = strconv.AppendInt(o.name("count"), int64(*c.Count), 10)
 	}
 	o.textIfAny("finding", c.Finding)
+	if c.Stands != nil {
+		o = strconv.AppendBool(o.name("stands"), *c.Stands)
+	}
+	o.textIfAny("reason", string(c.Reason))
+	o.textIfAny("why", c.Why)
 	return append(o, '}')
 }
 

@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -27,7 +28,7 @@ func refuseExpired(field string, horizon uint64, what string) error {
 
 // notHeld is the refusal for an id that a read has just failed to find.
 func (s *server) notHeld(field string, id claim.ID) error {
-	if horizon := s.Store.Expiry().Horizon; id.Clock() < horizon {
+	if horizon := s.Collector.Horizon(); id.Clock() < horizon {
 		return refuseExpired(field, horizon, "this node holds no claim with that id, which")
 	}
 	return refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
@@ -41,54 +42,66 @@ func goneSince(err error) error {
 	return err
 }
 
-// checkHorizon refuses a claim that is dated before the horizon, or cites an id from then that is not held.
-func (s *sealer) checkHorizon(c *claim.Claim) error {
-	horizon := s.Store.Expiry().Horizon
-	if c.At < horizon {
-		return refuseExpired("at", horizon, "the claim")
+func policyOf(p identity.Policy) *client.Policy {
+	if !p.Expires() {
+		return nil
 	}
-	for _, parent := range c.Parents {
-		if parent.Clock() >= horizon || s.earlier[parent] != nil {
-			continue
-		}
-		if held, err := s.Store.Held([]claim.ID{parent}); err != nil {
-			return err
-		} else if held[0] == 0 {
-			return refuseExpired("parents", horizon, parent.String()+" is not held, and")
-		}
+	return &client.Policy{
+		Claims: int(p.Claims), AtLeast: p.AtLeast.String(), KeepCount: int(p.KeepCount), Step: p.Step.String(), Grace: p.Grace.String(),
+		SignedAt: time.UnixMicro(int64(p.Issued)).UTC(),
 	}
-	return nil
 }
 
 type retainParams struct {
-	Claims    uint64 `query:"claims" required:"true" doc:"Keep this many of the newest claims."`
+	Claims    uint64 `query:"claims" doc:"Keep this many of the newest claims. Each value that is not given is the present policy's, if there is one."`
 	AtLeast   string `query:"at_least" doc:"And all that are younger than this, such as 90m. By default 24h."`
 	Step      string `query:"step" doc:"What the horizon is a multiple of. By default 1h."`
 	KeepCount string `query:"keep_count" doc:"And the findings with at least this count. By default 2; 0 keeps none for its count."`
+	Grace     string `query:"grace" doc:"How long the policy waits before its first drop, and a drop waits for an absent node. By default 1h."`
+}
+
+// over returns a policy with the values that are given in place of its own.
+func (params *retainParams) over(present identity.Policy) (identity.Retention, error) {
+	policy := cmp.Or(present.Retention, identity.DefaultRetention)
+	if policy.Claims = cmp.Or(params.Claims, policy.Claims); policy.Claims == 0 {
+		return policy, invalid("claims", "is needed, and must be at least 1")
+	}
+	if params.KeepCount != "" {
+		count, err := strconv.ParseUint(params.KeepCount, 10, 32)
+		if policy.KeepCount = uint32(count); err != nil {
+			return policy, invalid("keep_count", "is not a count, such as 2")
+		}
+	}
+	for _, length := range []struct {
+		field, text string
+		value       *time.Duration
+	}{{"at_least", params.AtLeast, &policy.AtLeast}, {"step", params.Step, &policy.Step}, {"grace", params.Grace, &policy.Grace}} {
+		var err error
+		if *length.value, err = time.ParseDuration(cmp.Or(length.text, length.value.String())); err != nil {
+			return policy, invalid(length.field, "is not a length of time, such as 24h")
+		}
+	}
+	if err := policy.Check(); err != nil {
+		return policy, refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return policy, nil
 }
 
 func (s *server) previewRetain(c *call, params *retainParams) (client.Expiry, error) {
-	keepCount, err := strconv.ParseUint(cmp.Or(params.KeepCount, "2"), 10, 32)
+	policy, err := params.over(s.Registry.View().Policy())
 	if err != nil {
-		return client.Expiry{}, invalid("keep_count", "is not a count, such as 2")
+		return client.Expiry{}, err
 	}
-	policy := identity.Retention{Claims: params.Claims, KeepCount: uint32(keepCount)}
-	if policy.AtLeast, err = time.ParseDuration(cmp.Or(params.AtLeast, "24h")); err != nil {
-		return client.Expiry{}, invalid("at_least", "is not a length of time, such as 24h")
-	}
-	if policy.Step, err = time.ParseDuration(cmp.Or(params.Step, "1h")); err != nil {
-		return client.Expiry{}, invalid("step", "is not a length of time, such as 1h")
-	}
-	if err := policy.Check(); err != nil {
-		return client.Expiry{}, refuse(http.StatusUnprocessableEntity, "%v", err)
-	}
-	f, err := s.Store.Forecast(c, policy, uint64(time.Now().UnixMicro()))
-	if f.Claims == 0 && f.KeptOld == 0 {
-		f.Horizon = 0
+	now := s.Mesh.Now()
+	f, err := s.Collector.Forecast(c, policy, uint64(now.UnixMicro()))
+	var fullAt *time.Time
+	if days := float64(f.Room) / float64(f.BytesPerDay); days < 100*365 {
+		fullAt = new(now.Add(time.Duration(days * float64(24*time.Hour))).UTC().Truncate(time.Second))
 	}
 	return client.Expiry{
 		Horizon: horizonOf(f.Horizon), Claims: f.Claims, Bytes: f.Bytes, Kept: f.Kept, KeptOld: f.KeptOld, View: c.view(),
-		Holders: mapped(f.Holders, func(h store.Holder) client.Holder {
+		KeptNow: f.KeptNow, NewlyDropped: f.NewlyDropped, OldClaimsPerDay: f.ClaimsPerDay, OldBytesPerDay: f.BytesPerDay, DiskFullAt: fullAt,
+		Holders: mapped(f.Holders, func(h retention.Holder) client.Holder {
 			return client.Holder{ID: h.ID.String(), Agent: h.Agent, Subject: h.Subject, Holds: h.Holds}
 		}),
 	}, err

@@ -1,10 +1,8 @@
 package api
 
 import (
-	"context"
 	"encoding/base64"
 	"fmt"
-	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,7 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 var lastWeek = time.Now().Add(-7 * 24 * time.Hour).Truncate(time.Hour).UTC()
@@ -24,10 +22,8 @@ func dated(r client.Request, at time.Time) client.Request {
 }
 
 func (n *testNode) collectTo(horizon time.Time) {
-	must(n.store.Collect(n.t.Context(), store.Sweep{
-		Policy: identity.Retention{Claims: 1, Step: time.Hour, KeepCount: 2}, Horizon: uint64(horizon.UnixMicro()),
-		Unspread: math.MaxUint64, Holds: func() bool { return true },
-	}))
+	policy := identity.Policy{Retention: identity.Retention{Claims: 1, Step: time.Hour, KeepCount: 2}, Issued: 1}
+	equal(n.t, "the collection", n.server.Collector.Collect(n.t.Context(), policy, retention.Cut{Policy: 1, Horizon: uint64(horizon.UnixMicro())}), nil)
 }
 
 func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
@@ -55,6 +51,27 @@ func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
 	n.publish(n.cat, dated(observe("at the horizon", "v"), horizon))
 	results := must(n.ann.PublishBatch(t.Context(), []client.Request{relay(gone.ID), observe("new", "v")}))
 	equal(t, "a batch", fmt.Sprint(results[0].Error.Status, results[1].Error == nil), "410 true")
+}
+
+// Each of ten days has two lone claims, and a finding of two that stays.
+func TestADryRunSaysWhatIsNewlyDroppedAndHowFastTheRestGrows(t *testing.T) {
+	n, today := newTestNode(t), time.Now().Truncate(time.Hour)
+	for day := range 10 {
+		at := today.Add(-time.Duration(10-day) * 24 * time.Hour)
+		for _, subject := range []string{"lone", "other", "confirmed"} {
+			n.publish(n.ann, dated(observe(fmt.Sprint(subject, day), "v"), at))
+		}
+		n.publish(n.bob, dated(observe(fmt.Sprint("confirmed", day), "v"), at))
+	}
+	policy := client.Retention{Claims: 4, Step: time.Hour, KeepCount: 2}
+	e := must(n.ann.PreviewRetain(t.Context(), policy))
+	equal(t, "with no policy", fmt.Sprint(e.Claims, e.KeptNow, e.NewlyDropped, e.OldClaimsPerDay, e.OldBytesPerDay > 200), "18 40 18 2 true")
+	must(n.server.Registry.Add(n.lab.Retain(identity.Retention{Claims: 8, Step: time.Hour, KeepCount: 2})))
+	e = must(n.ann.PreviewRetain(t.Context(), policy))
+	equal(t, "beside a looser one", fmt.Sprint(e.Claims, e.KeptNow, e.NewlyDropped), "18 24 2")
+	policy.KeepCount = 0
+	e = must(n.ann.PreviewRetain(t.Context(), policy))
+	equal(t, "when nothing old stays", fmt.Sprint(e.NewlyDropped, e.OldClaimsPerDay, e.DiskFullAt), "20 0 <nil>")
 }
 
 // A list that is paged through across a collection shows every kept claim and finding once.
@@ -90,22 +107,6 @@ func TestPageCursorsCrossAHorizon(t *testing.T) {
 	}
 }
 
-func TestAPublishHoldsUpTheCollector(t *testing.T) {
-	n := newTestNode(t)
-	waits := 0
-	n.mesh.onConfirm.Store(new(func(ctx context.Context) {
-		brief, cancel := context.WithTimeout(ctx, 20*time.Millisecond)
-		defer cancel()
-		if n.store.AwaitPublishes(brief) != nil {
-			waits++
-		}
-	}))
-	n.publish(n.ann, observe("single", "v"))
-	must(n.ann.PublishBatch(t.Context(), []client.Request{observe("batch", "v")}))
-	equal(t, "afterwards", n.store.AwaitPublishes(t.Context()), nil)
-	equal(t, "the publishes that it waited for", waits, 2)
-}
-
 // Every route that reads is asked about a withheld claim, its relay and its finding.
 func TestNoRouteShowsWithheldText(t *testing.T) {
 	n, secret := newTestNode(t), "hunter2"
@@ -136,7 +137,7 @@ func TestNoRouteShowsWithheldText(t *testing.T) {
 	equal(t, "enough was asked", answered > 60, true)
 }
 
-// The claims that it has yet to reach are all there, so nothing is amiss until it comes to their finding.
+// The claims that it has yet to reach are all there, but it cannot be told what the drop changed.
 func TestAWatchThatACollectionOvertakesIsToldSo(t *testing.T) {
 	n := newTestNode(t)
 	for i := range 3 {
@@ -147,7 +148,6 @@ func TestAWatchThatACollectionOvertakesIsToldSo(t *testing.T) {
 	watch.Close()
 	n.publish(n.ann, observe("s", "v"))
 	n.collectTo(lastWeek.Add(time.Hour))
-	resumed := must(n.ann.With(client.RetryFor(time.Second)).Watch(soon(t), client.Threshold{MinCount: 1}, watch.LastEventID()))
-	_, err := resumed.Next()
+	_, err := n.ann.Watch(soon(t), client.Threshold{MinCount: 1}, watch.LastEventID())
 	equal(t, "the status", client.StatusCode(err), http.StatusGone)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // maxTestimonyBytes bounds the claims that one explanation quotes. Past it, it says that there is more.
-const maxTestimonyBytes = 4 << 20
+const maxTestimonyBytes = store.MostQuoted
 
 type explainParams struct {
 	ID    string `path:"id"`
@@ -28,7 +28,7 @@ func (s *server) explainFinding(c *call, params *explainParams) (client.Explanat
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	return s.explain(c, &found, params.Limit)
+	return s.explain(c, &found)
 }
 
 func (s *server) explainClaim(c *call, params *explainParams) (client.Explanation, error) {
@@ -40,14 +40,14 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 	if err != nil {
 		return client.Explanation{}, goneSince(err)
 	}
-	e, err := s.explain(c, &found, params.Limit)
+	e, err := s.explain(c, &found)
 	e.Claim = new(claimOf(&held))
 	e.Claim.Count = &e.Count // of one moment
 	return e, goneSince(err)
 }
 
-// explain adds to the store's explanation what its witnesses and retractions say.
-func (s *server) explain(c *call, found *store.Explanation, limit int) (client.Explanation, error) {
+// explain adds to the store's explanation what its retractions say.
+func (s *server) explain(c *call, found *store.Explanation) (client.Explanation, error) {
 	e := client.Explanation{
 		Finding: findingOf(found.Finding), Count: len(found.Witnesses), Standing: found.Standing, OwnEvidence: found.OwnEvidence,
 		SharedEvidence: mapped(found.Shared, sharedOf), Changed: mapped(found.Changed, changedOf),
@@ -55,20 +55,8 @@ func (s *server) explain(c *call, found *store.Explanation, limit int) (client.E
 		Rivals: mapped(found.Rivals, findingOf), Similar: mapped(found.Similar, findingOf), View: c.view(),
 	}
 	quoted := 0
-	quote := func(id claim.ID) (store.Resolved, error) {
-		held, err := s.Store.Claim(id)
-		quoted += held.Block.Size()
-		return held, err
-	}
-	for _, w := range found.Witnesses {
-		if len(e.Witnesses) == limit || quoted > maxTestimonyBytes {
-			break
-		}
-		held, err := quote(w.ID)
-		if err != nil {
-			return e, err
-		}
-		e.Witnesses = append(e.Witnesses, testimonyOf(&held))
+	for i := range found.Testimony {
+		e.Witnesses, quoted = append(e.Witnesses, testimonyOf(&found.Testimony[i])), quoted+found.Testimony[i].Block.Size()
 	}
 	for _, u := range found.Uncounted {
 		shown := client.Uncounted{Witness: client.Witness{Origin: u.Origin, ID: u.ID.String()}, Reason: client.Reason(u.Reason), CopyOf: u.CopyOf}
@@ -76,11 +64,11 @@ func (s *server) explain(c *call, found *store.Explanation, limit int) (client.E
 			shown.By = u.By.String()
 		}
 		if shown.Reason == client.Retracted && quoted <= maxTestimonyBytes {
-			retraction, err := quote(u.By)
+			retraction, err := s.Store.Claim(u.By)
 			if err != nil {
 				return e, err
 			}
-			shown.Body = retraction.Body
+			shown.Body, quoted = retraction.Body, quoted+retraction.Block.Size()
 		}
 		e.Uncounted = append(e.Uncounted, shown)
 	}
@@ -93,12 +81,12 @@ func testimonyOf(held *store.Resolved) client.Testimony {
 	return client.Testimony{
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
-		Run: c.Run, Retracted: c.Retracted, Withheld: c.Withheld,
+		Run: c.Run, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
 	}
 }
 
 func sharedOf(shared store.SharedEvidence) client.SharedEvidence {
-	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence), Origins: shared.Origins}
+	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence), Origins: shared.Origins, Withheld: shared.Withheld}
 }
 
 func changedOf(c store.Changed) client.ChangedVerdict {

@@ -18,6 +18,7 @@ type findingsParams struct {
 	MinCited int    `query:"min_cited" minimum:"0"`
 	MinNodes int    `query:"min_nodes" minimum:"0"`
 	Since    string `query:"since" doc:"RFC 3339. The lowest last_at."`
+	Open     bool   `query:"open" doc:"min_count and sort go by open_count, and what is resolved and not seen since is left out."`
 	Sort     string `query:"sort" enum:"count" doc:"Highest count first."`
 	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 	After    string `query:"after" doc:"The next of the page before."`
@@ -31,8 +32,8 @@ type evidenceParams struct {
 }
 
 func (s *server) routeFindings() {
-	read(s, "list-findings", "/v1/findings", "List or search findings", inTurn(s, s.listFindings))
-	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", s.getFinding)
+	read(s, "list-findings", "/v1/findings", "List or search findings", s.listFindingsInTurn)
+	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", onDisk(s, s.getFinding))
 	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
 }
 
@@ -49,7 +50,7 @@ func (p *findingsParams) query() (store.FindingQuery, error) {
 	return store.FindingQuery{
 		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
 		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
-		Limit: p.Limit, After: p.After,
+		Open: p.Open, Limit: p.Limit, After: p.After,
 	}, cmp.Or(err, refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict))
 }
 
@@ -62,6 +63,15 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e store.GivenEvidence) client.GivenEvidence {
 		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin}
 	})}, err
+}
+
+// listFindingsInTurn spares the wait for a turn to a short page of one subject, which costs about as much as a claim.
+func (s *server) listFindingsInTurn(c *call, params *findingsParams) (client.FindingPage, error) {
+	const shortPage = 100
+	if *params == (findingsParams{Subject: params.Subject, Limit: params.Limit}) && params.Subject != "" && params.Limit <= shortPage {
+		return onDisk(s, s.listFindings)(c, params)
+	}
+	return inTurn(s, s.listFindings)(c, params)
 }
 
 func (s *server) listFindings(c *call, params *findingsParams) (client.FindingPage, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,24 +20,38 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
 // fakeMesh is a ready node whose peer confirms everything, until a test says otherwise.
 type fakeMesh struct {
 	catchingUp, alone, overloaded atomic.Bool
+	clockAhead                    atomic.Int64
 	drainTakes                    time.Duration
 	onConfirm                     atomic.Pointer[func(context.Context)]
 }
 
-func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool {
+func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, _ []claim.Block, meanwhile func()) []bool {
 	meanwhile()
 	if hook := m.onConfirm.Load(); hook != nil {
 		(*hook)(ctx)
 	}
 	return slices.Repeat([]bool{!m.alone.Load() && ctx.Err() == nil}, len(ids))
 }
+
+func (m *fakeMesh) Admit(context.Context, int) func() {
+	if m.overloaded.Load() {
+		return nil
+	}
+	return func() {}
+}
+
+func (m *fakeMesh) Now() time.Time { return time.Now().Add(-time.Duration(m.clockAhead.Load())) }
+
+func (m *fakeMesh) Health() map[string]health.Node { return nil }
 
 func (m *fakeMesh) ConfirmRecords(context.Context) bool { return !m.alone.Load() }
 
@@ -54,7 +69,7 @@ func (m *fakeMesh) Status() mesh.Status {
 	}
 	return mesh.Status{
 		Reason: reason, OneCopy: 7,
-		Ready: !m.catchingUp.Load(), Overloaded: m.overloaded.Load(),
+		Ready:     !m.catchingUp.Load(),
 		Connected: 2, Roster: 3, SyncedAt: time.Now(), BytesSent: 11, BytesReceived: 22,
 	}
 }
@@ -101,7 +116,8 @@ func (n *testNode) openOn(fs *disktest.FS, adjust ...func(*store.Options)) *test
 	registry.OnChange(opened.SignersChanged)
 	next := &testNode{t: n.t, lab: n.lab, keys: n.keys, disk: fs, store: opened, mesh: new(fakeMesh)}
 	next.server = newServer(Config{
-		Store: opened, Registry: registry, Keyring: n.lab.Keyring(registry, "n0"), Mesh: next.mesh,
+		Collector: retention.NewCollector(opened, registry.Policy, slog.Default()),
+		Store:     opened, Registry: registry, Keyring: n.lab.Keyring(registry, "n0"), Mesh: next.mesh,
 		OperatorToken: "operator", Node: "n0", Version: "test", Scratch: n.t.TempDir(),
 	})
 	n.t.Cleanup(func() { _ = opened.Close() })

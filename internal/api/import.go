@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -35,44 +35,50 @@ const (
 // clients do not read until they have sent everything. The answers wait in a
 // file, so that an import of any length takes the same memory.
 func (s *server) importBlocks(c *call, _ *struct{}) error {
-	spool, err := os.CreateTemp(s.Scratch, "import-")
+	answers, err := newSpool(s.Scratch, func() uint64 { return s.Store.Stats().DiskFree })
 	if err != nil {
 		return err
 	}
-	defer func() { _ = spool.Close() }()
-	if err := os.Remove(spool.Name()); err != nil { // at once, so that a crash leaves nothing behind
-		return err
-	}
+	defer answers.close()
 	s.Widen()
-	in := blockImport{server: s, call: c, answers: bufio.NewWriterSize(spool, chunkBytes)}
+	in := blockImport{server: s, call: c, answers: answers}
 	if err := in.ingestAll(); err != nil {
 		return err
 	}
 	if err := s.Store.Sync(); err != nil {
 		return err
 	}
-	if _, err := spool.Seek(0, io.SeekStart); err != nil {
+	spooled, err := answers.rewind()
+	if err != nil {
 		return err
 	}
 	c.start(http.StatusOK, linesType)
-	return s.answerImport(c, jsontext.NewDecoder(bufio.NewReaderSize(spool, chunkBytes)))
+	return s.answerImport(c, jsontext.NewDecoder(spooled))
 }
 
 // blockImport ingests the lines of an import, and writes an answer for each in order.
 type blockImport struct {
 	*server
 	call    *call
-	answers *bufio.Writer
+	answers *spool
 
 	window []client.ImportResult // those with no status yet belong to blocks, in order
 	blocks []claim.Block
 	bytes  int
+
+	// The window before is ingested while this one is read. Its results and error are set once that ends.
+	ingesting sync.WaitGroup
+	earlier   []client.ImportResult
+	results   []store.Result
+	err       error
 }
 
 func (in *blockImport) ingestAll() error {
+	defer in.ingesting.Wait()
 	lines := bufio.NewReaderSize(in.call, maxLineBytes)
 	for number := 1; ; number++ {
 		line, err := lines.ReadSlice('\n')
+		in.answers.read += uint64(len(line))
 		if errors.Is(err, bufio.ErrBufferFull) {
 			in.refuse(client.ImportResult{Line: number}, tooLarge(maxLineBytes))
 			for line = nil; errors.Is(err, bufio.ErrBufferFull); {
@@ -86,7 +92,10 @@ func (in *blockImport) ingestAll() error {
 			in.add(number, line)
 		}
 		if err == io.EOF {
-			return errors.Join(in.ingestWindow(), in.answers.Flush())
+			if err := in.ingestWindow(); err != nil {
+				return err
+			}
+			return in.answerEarlier()
 		}
 		if len(in.window) >= windowLines || in.bytes >= windowBytes {
 			if err := in.ingestWindow(); err != nil {
@@ -97,7 +106,7 @@ func (in *blockImport) ingestAll() error {
 }
 
 func (in *blockImport) add(number int, line []byte) {
-	block, id, err := parseBlock(line)
+	block, id, err := in.parseBlock(line)
 	answer := client.ImportResult{ID: id, Line: number}
 	if err != nil {
 		in.refuse(answer, err)
@@ -113,7 +122,7 @@ func (in *blockImport) refuse(answer client.ImportResult, err error) {
 }
 
 // parseBlock reads one line. It returns the id that the line gave, even with an error.
-func parseBlock(line []byte) (block claim.Block, id string, err error) {
+func (s *server) parseBlock(line []byte) (block claim.Block, id string, err error) {
 	var given client.Block
 	err = decode(line, &given)
 	if id = given.ID; len(id) > 100 {
@@ -122,7 +131,10 @@ func parseBlock(line []byte) (block claim.Block, id string, err error) {
 	if err != nil {
 		return block, id, err
 	}
-	_, actual, err := claim.Decode(given.Payload)
+	c, actual, err := claim.DecodeInPlace(given.Payload)
+	if err == nil {
+		err = s.publisher.CheckLevel(c.Kind)
+	}
 	switch {
 	case err != nil:
 		return block, id, err
@@ -134,19 +146,34 @@ func parseBlock(line []byte) (block claim.Block, id string, err error) {
 	return claim.Block{Payload: given.Payload, Signature: sig.Signature(given.Signature)}, actual.String(), nil
 }
 
+// ingestWindow starts on the window that has been read, once the one before has been answered.
 func (in *blockImport) ingestWindow() error {
-	for in.Mesh.Status().Overloaded {
+	if err := in.answerEarlier(); err != nil {
+		return err
+	}
+	leave := in.Mesh.Admit(in.call, len(in.blocks))
+	for ; leave == nil; leave = in.Mesh.Admit(in.call, len(in.blocks)) {
 		if err := pause.For(in.call, overloadPoll); err != nil {
 			return err
 		}
 	}
-	in.Store.NoteRestore()
-	results, err := in.Store.Ingest(in.blocks, store.IngestOptions{AnyAge: true})
-	if err != nil {
-		return err
+	blocks := in.blocks
+	in.earlier, in.window, in.blocks, in.bytes = in.window, in.earlier, nil, 0
+	in.ingesting.Go(func() {
+		defer leave()
+		if in.results, in.err = in.Collector.Restore(blocks); in.err == nil {
+			in.spread(in.results)
+		}
+	})
+	return nil
+}
+
+func (in *blockImport) answerEarlier() error {
+	if in.ingesting.Wait(); in.err != nil {
+		return in.err
 	}
-	in.spread(results)
-	for _, answer := range in.window {
+	results := in.results
+	for _, answer := range in.earlier {
 		if answer.Status == "" {
 			switch results[0].Status {
 			case store.Refused:
@@ -158,11 +185,11 @@ func (in *blockImport) ingestWindow() error {
 			}
 			results = results[1:]
 		}
-		if err := writeLine(in.answers, &answer); err != nil {
+		if err := in.answers.add(answer); err != nil {
 			return err
 		}
 	}
-	in.window, in.blocks, in.bytes = in.window[:0], nil, 0
+	in.earlier = in.earlier[:0]
 	return nil
 }
 
@@ -176,7 +203,7 @@ func (in *blockImport) spread(results []store.Result) {
 	}
 	ended, cancel := context.WithCancel(in.call)
 	cancel()
-	in.Mesh.Confirm(ended, taken, func() {})
+	in.Mesh.Confirm(ended, taken, nil, func() {})
 }
 
 // answerImport sends the answers, a window at a time. A block that was pending

@@ -29,6 +29,7 @@ type limits struct {
 	transfers *budget // exports and imports
 	turns     *turns  // of dear reads
 	steps     *turns  // of streams, which are short and must not wait behind those
+	disk      *diskTurns
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
@@ -42,6 +43,7 @@ func newLimits(connections, cores int) limits {
 		transfers: &budget{of: "exports and imports", assured: 1, most: 16},
 		turns:     newTurns(cores),
 		steps:     newTurns(cores),
+		disk:      newDiskTurns(),
 	}
 }
 
@@ -93,29 +95,42 @@ type turns struct {
 	byAgent sync.Map // of *semaphore.Weighted
 }
 
-func newTurns(cores int) *turns {
-	each := int64(min(max(cores/2, 1), 8))
+func newTurns(cores int) *turns { return turnsOf(int64(min(max(cores/2, 1), 8))) }
+
+func turnsOf(each int64) *turns {
 	return &turns{each: each, common: semaphore.NewWeighted(2 * each)}
+}
+
+// take waits for the agent's turn, unless ctx ends first.
+func (t *turns) take(ctx context.Context, agent string) (end func(), err error) {
+	value, known := t.byAgent.Load(agent)
+	if !known {
+		value, _ = t.byAgent.LoadOrStore(agent, semaphore.NewWeighted(t.each))
+	}
+	own := value.(*semaphore.Weighted)
+	if err := own.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := t.common.Acquire(ctx, 1); err != nil {
+		own.Release(1)
+		return nil, err
+	}
+	return func() { t.common.Release(1); own.Release(1) }, nil
 }
 
 // run calls work in the agent's turn, unless ctx ends first.
 func (t *turns) run(ctx context.Context, agent string, work func() error) error {
-	own, known := t.byAgent.Load(agent)
-	if !known {
-		own, _ = t.byAgent.LoadOrStore(agent, semaphore.NewWeighted(t.each))
+	end, err := t.take(ctx, agent)
+	if err != nil {
+		return err
 	}
-	for _, queue := range []*semaphore.Weighted{own.(*semaphore.Weighted), t.common} {
-		if err := queue.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer queue.Release(1)
-	}
+	defer end()
 	return work()
 }
 
-// inTurn makes a dear read wait for its agent's turn.
+// inTurn makes a dear read wait for its agent's turn, at the disk and then at the cores.
 func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
-	return func(c *call, in *I) (out O, err error) {
+	return onDisk(s, func(c *call, in *I) (out O, err error) {
 		err = s.limits.turns.run(c, c.agent.Name(), func() (err error) {
 			s.Widen()
 			c.cover(s.Mesh.Status()) // the wait may have been long
@@ -125,7 +140,7 @@ func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call,
 			return err
 		})
 		return out, err
-	}
+	})
 }
 
 // meteredBody reads a request's body within a limit, and pays for it from its agent's budget.
@@ -133,6 +148,8 @@ type meteredBody struct {
 	call              *call
 	budget            *budget
 	limit, read, paid int64
+	// leave, if set, gives up its place in the lab's window.
+	leave func()
 }
 
 // openBody pays for a declared length before reading any of it; a chunked body
@@ -164,4 +181,8 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *meteredBody) release() { b.budget.release(b.call.agent.Name(), b.paid) }
+func (b *meteredBody) release() {
+	if b.budget.release(b.call.agent.Name(), b.paid); b.leave != nil {
+		b.leave()
+	}
+}

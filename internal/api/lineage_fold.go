@@ -157,6 +157,6 @@ func lineageNodeOf(c *store.Resolved) client.LineageNode {
 	return client.LineageNode{
 		ID: c.ID.String(), Kind: client.Kind(c.Kind.String()), Agent: c.Agent, At: timeOf(c.At),
 		Subject: c.Subject, Summary: cmp.Or(c.Verdict, fmt.Sprintf("%.200s", c.Body)), Count: c.Count,
-		Revoked: c.Revoked, Retracted: c.Retracted, Withheld: c.Withheld,
+		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: client.Withdrawal(c.WithdrawnBy), Run: c.Run, Withheld: c.Withheld,
 	}
 }

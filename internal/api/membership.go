@@ -1,13 +1,22 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"slices"
+	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/publish"
 )
 
-func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {
+type rosterParams struct {
+	Health bool `query:"health" doc:"Give each node's health too, and put the unwell first."`
+}
+
+func (s *server) getRoster(_ *call, params *rosterParams) (roster client.Roster, _ error) {
 	view := s.Registry.View()
 	agents := map[string][]string{}
 	for _, agent := range view.Agents() {
@@ -16,7 +25,7 @@ func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {
 		}
 	}
 	for _, node := range view.Nodes() {
-		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Version: node.Release, Agents: agents[node.Name]}
+		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
 		list := &roster.OffRoster
 		switch {
 		case node.Revoked:
@@ -30,7 +39,28 @@ func (s *server) getRoster(*call, *struct{}) (roster client.Roster, _ error) {
 		}
 		*list = append(*list, member)
 	}
+	if params.Health {
+		addHealth(roster.Nodes, s.Mesh.Health())
+	}
 	return roster, nil
+}
+
+// addHealth fills in the members' health, and sorts them: the worst first, and the well with warnings before the rest.
+func addHealth(members []client.Member, nodes map[string]health.Node) {
+	now := time.Now().UTC()
+	for i := range members {
+		m := &members[i]
+		n, known := nodes[m.Name]
+		if !known { // it has joined this moment, or the mesh has stopped
+			n.State = health.CatchingUp
+		}
+		if m.Health, m.Why, m.Warnings = client.NodeHealth(n.State.String()), n.Why, n.Warnings; n.Seen {
+			m.SeenAt = new(now.Add(-n.Age).Truncate(time.Millisecond))
+		}
+	}
+	slices.SortStableFunc(members, func(a, b client.Member) int {
+		return cmp.Or(cmp.Compare(nodes[b.Name].State, nodes[a.Name].State), len(b.Warnings)-len(a.Warnings))
+	})
 }
 
 func (s *server) getRecords(*call, *struct{}) (client.Records, error) {
@@ -55,7 +85,7 @@ func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, er
 	if reply.Added, err = s.Registry.Add(given.Records...); err != nil {
 		return reply, err
 	}
-	ctx, cancel := context.WithTimeout(c, confirmDeadline)
+	ctx, cancel := context.WithTimeout(c, publish.ConfirmDeadline)
 	defer cancel()
 	reply.Status = client.Local
 	if s.Mesh.ConfirmRecords(ctx) {

@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh/health"
 )
 
 // metrics are counted as requests end, or read when a scrape comes. An idle node computes none.
@@ -62,7 +63,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("index_bytes", "Size of the indexes.", float64(stats.IndexBytes))
 	gauge("disk_free_bytes", "Space left on the store's disk.", float64(stats.DiskFree))
 	gauge("disk_full", "1 while the store refuses claims for lack of space.", oneIf(stats.Full))
-	gauge("horizon_seconds", "The time before which claims may be gone, in seconds since 1970, or 0.", float64(n.Store.Expiry().Horizon)/1e6)
+	gauge("horizon_seconds", "The time before which claims may be gone, in seconds since 1970, or 0.", float64(n.Collector.Horizon())/1e6)
 	counter("accepted_claims_total", "Claims accepted since the store was made, those that have expired too.", float64(n.Store.Head()))
 	counter("store_reopens_total", "Times that the store was reopened after damage or a failed flush.", float64(n.Reopens))
 	counter("duplicate_blocks_total", "Blocks received that were already held.", float64(stats.Duplicates))
@@ -79,6 +80,9 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))
 	counter("peer_received_bytes_total", "Bytes received from peers.", float64(peers.BytesReceived))
 
+	for kind, text := range peers.Warnings {
+		out <- prometheus.MustNewConstMetric(warning, prometheus.GaugeValue, oneIf(text != ""), health.Kind(kind).String())
+	}
 	out <- prometheus.MustNewConstMetric(verifier, prometheus.GaugeValue, 1, sig.Implementation())
 	n.collectAgents(out)
 	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold.", float64(peers.OneCopy))
@@ -90,6 +94,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 var (
+	warning        = prometheus.NewDesc("echomem_warning", "1 while the status has a warning of this kind.", []string{"kind"}, nil)
 	verifier       = prometheus.NewDesc("echomem_verifier_info", "Names the code that checks signatures on this processor.", []string{"name"}, nil)
 	agentBytes     = prometheus.NewDesc("echomem_agent_published_bytes_total", "Bytes that each of this node's agents has published.", []string{"agent"}, nil)
 	agentThrottled = prometheus.NewDesc("echomem_agent_throttled_total", "Publishes refused because the agent was past its bytes a second.", []string{"agent"}, nil)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/reconcile"
@@ -47,14 +48,16 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	if before == 0 {
 		stats.Claims = digested // of the same instant as the digest
 	}
+	self, _ := s.Registry.View().Node(s.Node)
 	return client.Status{
-		Node: s.Node, Version: s.Version, Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
-		State: stateOf(peers), Reason: reasonOf(peers), View: c.view(),
+		Node: s.Node, Retired: self.Retired, Version: s.Version, FeatureLevel: s.Registry.View().Level(), Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
+		State: stateOf(peers), Reason: reasonOf(peers), Warnings: warningsOf(peers), View: c.view(),
 		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings,
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
-		Uplink: peers.Uplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
-		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Store.Expiry().Horizon),
+		Uplink: peers.Uplink, SecondUplink: peers.SecondUplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
+		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Collector.Horizon()),
+		Policy: policyOf(s.Registry.View().Policy()), LabTime: s.Mesh.Now().UTC().Truncate(time.Microsecond),
 	}, err
 }
 

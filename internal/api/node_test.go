@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/release"
 )
 
 func TestStatusAndDigest(t *testing.T) {
@@ -56,7 +58,7 @@ func TestRecordsAndRoster(t *testing.T) {
 	n.lab.AddNode("n1", "")
 	must(n.ann.AddRecords(t.Context(), n.lab.Records()...))
 	wantFields(t, n.get("/v1/roster"), 200, `{
-		"nodes":[{"name":"n0","peer":"127.0.0.1:1","host":"127.0.0.1","state":"member","version":"(devel)","agents":["ann","cat"]}],
+		"nodes":[{"name":"n0","peer":"127.0.0.1:1","host":"127.0.0.1","feature_level": `+fmt.Sprint(release.Level)+`, "state":"member","version":"(devel)","agents":["ann","cat"]}],
 		"off_roster":[{"name":"n1","peer":"","host":"","state":"unannounced","agents":[]}]}`)
 }
 

@@ -2,29 +2,29 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"net/http"
-	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/store"
 )
 
-// confirmDeadline is how long a publish waits for a second copy.
-const confirmDeadline = 2 * time.Second
+// PublishPath is where single claims are posted.
+const PublishPath = "/v1/claims"
+
+// usualClaimBytes gives the number of claims in a batch that has yet to be read.
+const usualClaimBytes = 512
+
+var errOverloaded = refuse(http.StatusTooManyRequests, "claims are being published faster than the lab can take them")
 
 type publishParams struct {
 	Missing string `query:"missing" enum:"wait,refuse" doc:"Whether a claim with missing parents waits as pending (the default) or is refused with 409."`
 }
 
-func (p *publishParams) refusesMissing() bool { return p.Missing == "refuse" }
-
 func (s *server) routePublishing() {
 	handle(s, route{
-		id: "publish", method: http.MethodPost, path: "/v1/claims",
+		id: "publish", method: http.MethodPost, path: PublishPath,
 		summary:   "Publish a claim: 201 if stored on two nodes, 202 if local or pending",
 		publishes: true, takes: jsonOf[client.Request](s),
 		gives: map[int]content{http.StatusCreated: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
@@ -37,44 +37,36 @@ func (s *server) routePublishing() {
 	}, s.publishBatch)
 }
 
-// publication is one claim on its way from a request to a reply.
-type publication struct {
-	block     claim.Block
-	id        claim.ID
-	finding   claim.FindingID // in a batch, of all but a relay
-	kind      claim.Kind
-	status    client.ClaimStatus
-	confirmed bool // a second node has flushed it, if the lab has one
-	// held is the claim as it stood before the flush. A batch keeps only its pending ones, which inherit nothing.
-	held   *store.Resolved
-	single bool  // it came alone, and not in a batch
-	err    error // if refused: why
-}
-
-// openClaims opens the body of a publish, unless this node or the lab can take no more claims.
+// openClaims opens the body of a publish, once the lab has room for it. A refusal reads none of it.
 func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 	// A small claim might still fit on a full disk, but a node that cannot take its peers' claims cannot spread its own.
 	if err := s.Store.Writable(); err != nil {
 		return nil, err
 	}
-	if c.peers.Overloaded {
-		return nil, refuse(http.StatusTooManyRequests, "claims are being published faster than the lab can take them")
-	}
-	if err := s.charge(c); err != nil {
+	if err := s.Allowances.spend(c.agent.Name(), 0); err != nil {
 		return nil, err
 	}
-	return s.openBody(c, limit)
+	body, err := s.openBody(c, limit)
+	if err != nil {
+		return nil, err
+	}
+	claims := 1
+	if limit == maxBatchBytes {
+		claims += int(c.request.ContentLength / usualClaimBytes)
+	}
+	if body.leave = s.Mesh.Admit(c, claims); body.leave == nil {
+		body.release()
+		return nil, errOverloaded
+	}
+	return body, nil
 }
 
-// charge takes sealed claims from their agent's allowance, or refuses them all.
-func (s *server) charge(c *call, batch ...*publication) error {
-	bytes := 0
-	for _, p := range batch {
-		if p.err == nil {
-			bytes += p.block.Size()
-		}
-	}
-	return s.Allowances.spend(c.agent.Name(), bytes)
+// publish publishes a call's drafts, and takes their size from its agent's allowance.
+func (s *server) publish(c *call, params *publishParams, batch bool, drafts func(seal func(publish.Draft) error) error) ([]*publish.Outcome, error) {
+	return s.publisher.Publish(c, publish.Request{
+		Agent: c.agent, Drafts: drafts, Batch: batch, RefuseMissing: params.Missing == "refuse",
+		Charge: func(bytes int) error { return s.Allowances.spend(c.agent.Name(), bytes) },
+	})
 }
 
 func (s *server) publishOne(c *call, params *publishParams) error {
@@ -88,16 +80,14 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if _, err := request.ReadFrom(body); err != nil {
 		return err
 	}
-	p := (&sealer{server: s, call: c}).seal(request.Bytes(), time.Now())
-	p.single = true
-	if err := s.charge(c, p); err != nil {
+	outcomes, err := s.publish(c, params, false, func(seal func(publish.Draft) error) error {
+		_ = seal(draftOf(request.Bytes(), s.Mesh.Now())) // the outcome has it
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	defer s.Store.Publishing().Done() // a collection waits for this, to know whether the claim got a second copy
-	if err := s.publishWithOthers(c, params, p); err != nil {
-		return err
-	}
-	reply, err := s.replyTo(p, &c.peers)
+	reply, err := s.replyTo(c, outcomes[0])
 	if err != nil {
 		return err
 	}
@@ -107,102 +97,43 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	return c.reply(http.StatusAccepted, &reply)
 }
 
-// publishWithOthers publishes p together with the other single claims that come at about the same time.
-func (s *server) publishWithOthers(ctx context.Context, params *publishParams, p *publication) error {
-	if p.err != nil || params.refusesMissing() {
-		return s.publish(ctx, params, []*publication{p})
+// refusalOfDraft says what the refusal of one claim means to its agent.
+func (c *call) refusalOfDraft(err error) error {
+	if e, ok := errors.AsType[*publish.ExpiredError](err); ok {
+		return refuseExpired(e.Field, e.Horizon, e.What)
 	}
-	// One caller's leaving must not cost the others their second copy.
-	return s.singles.join(p, func(group []*publication) error { return s.publish(context.WithoutCancel(ctx), params, group) })
-}
-
-// publish ingests the sealed claims in order, and gives each a status or an
-// error. When it returns nil, every claim with a status is flushed on this
-// node, and each that is Stored on a second node too.
-func (s *server) publish(ctx context.Context, params *publishParams, batch []*publication) error {
-	sealed, blocks := make([]*publication, 0, len(batch)), make([]claim.Block, 0, len(batch))
-	for _, p := range batch {
-		if p.err == nil {
-			sealed, blocks = append(sealed, p), append(blocks, p.block)
-		}
+	if e, ok := errors.AsType[*publish.RefusedError](err); ok {
+		return refusalOfResult(store.Result{Err: e.Cause, Missing: e.Missing})
 	}
-	if len(sealed) == 0 {
-		return nil
-	}
-	results, err := s.Store.Ingest(blocks, store.IngestOptions{
-		SignedHere: true, RefuseMissing: params.refusesMissing(),
-	})
-	if err != nil {
-		return err
-	}
-	var taken []*publication
-	for i, p := range sealed {
-		if s.classify(p, results[i]); p.err == nil {
-			taken = append(taken, p)
-		}
-	}
-	if len(taken) == 0 {
-		return nil
-	}
-	return s.flushAndConfirm(ctx, taken)
-}
-
-// classify records what ingesting did. It runs before the flush, so the flush covers the state that the reply reports.
-func (s *server) classify(p *publication, result store.Result) {
-	p.block = claim.Block{}
-	if result.Status == store.Refused {
-		p.err = refusalOfResult(result)
-		return
-	}
-	// It is Local until a second node has it. A batch reads its accepted claims later, one at a time.
-	if p.status = client.Local; result.Status != store.Pending && !p.single {
-		return
-	}
-	// A pending claim's parents may have come since, perhaps later in the same batch.
-	held, err := s.Store.Claim(p.id)
 	switch {
-	case errors.Is(err, store.ErrNotFound):
-		p.err = refuse(http.StatusServiceUnavailable, "the pending pool was purged while this claim was entering it")
-	case err != nil:
-		p.err = err
-	case held.Pending:
-		p.status, p.held = client.Pending, &held
-	case p.single:
-		p.held = &held
-	}
-}
-
-// flushAndConfirm waits for this node's disk and a second node's side by side.
-func (s *server) flushAndConfirm(ctx context.Context, taken []*publication) error {
-	ids := make([]claim.ID, len(taken))
-	for i, p := range taken {
-		ids[i] = p.id
-	}
-	ctx, cancel := context.WithTimeout(ctx, confirmDeadline)
-	defer cancel()
-	var err error
-	confirmed := s.Mesh.Confirm(ctx, ids, func() { err = s.Store.Sync() })
-	if err != nil {
+	case errors.Is(err, publish.ErrPurged):
+		return refuse(http.StatusServiceUnavailable, "%v", err)
+	case !errors.Is(err, publish.ErrNoSuchFinding):
 		return err
+	case !c.peers.Ready:
+		return refuse(http.StatusServiceUnavailable, "this node does not hold that finding, and is catching up: %s", reasonOf(c.peers))
 	}
-	for i, p := range taken {
-		if p.confirmed = confirmed[i]; p.confirmed && p.status == client.Local {
-			p.status = client.Stored
-		}
-	}
-	return nil
+	return refuseField(http.StatusNotFound, "finding", "%v", err)
 }
 
-// replyTo gives the reply for a publication. A node that is not ready leaves the count out.
-func (s *server) replyTo(p *publication, peers *mesh.Status) (client.Claim, error) {
-	if p.err != nil {
-		return client.Claim{}, p.err
+func lacksParent(err error) bool {
+	expired, _ := errors.AsType[*publish.ExpiredError](err)
+	refused, _ := errors.AsType[*publish.RefusedError](err)
+	return expired != nil && expired.Field == "parents" || refused != nil && errors.Is(refused.Cause, store.ErrMissingParents)
+}
+
+// replyTo gives the reply for an outcome. A node that is not ready leaves out the count, and whether it stands.
+func (s *server) replyTo(c *call, p *publish.Outcome) (client.Claim, error) {
+	if p.Err != nil && s.Store.Replaying() && lacksParent(p.Err) {
+		return client.Claim{}, refuse(http.StatusServiceUnavailable, "this node cannot tell yet whether it holds the parents: %s", reasonOf(c.peers))
+	} else if p.Err != nil {
+		return client.Claim{}, c.refusalOfDraft(p.Err)
 	}
-	held := p.held
+	held, peers := p.Claim, &c.peers
 	if held == nil {
-		accepted, err := s.Store.Claim(p.id)
+		accepted, err := s.Store.Claim(p.ID)
 		if errors.Is(err, store.ErrNotFound) { // a retry of one that was about to expire
-			err = s.notHeld("at", p.id)
+			err = s.notHeld("at", p.ID)
 		}
 		if err != nil {
 			return client.Claim{}, err
@@ -210,13 +141,22 @@ func (s *server) replyTo(p *publication, peers *mesh.Status) (client.Claim, erro
 		held = &accepted
 	}
 	reply := claimOf(held)
-	reply.Status, reply.Copies = p.status, 1
-	if p.confirmed && peers.Roster > 1 {
+	switch {
+	case p.Pending:
+		reply.Status = client.Pending
+	case p.Copied:
+		reply.Status = client.Stored
+	default:
+		reply.Status = client.Local
+	}
+	if reply.Copies = 1; p.Copied && peers.Roster > 1 {
 		reply.Copies = 2
 	}
 	if !peers.Ready {
-		reply.Count = nil
+		if reply.Count = nil; reply.Reason != client.Borrowed { // which nothing that the node lacks can change
+			reply.Stands, reply.Reason, reply.Why = nil, "", ""
+		}
 	}
-	s.metrics.published[p.status].Inc()
+	s.metrics.published[reply.Status].Inc()
 	return reply, nil
 }

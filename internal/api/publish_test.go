@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -300,4 +301,14 @@ func TestABatchOfTheLargestBodies(t *testing.T) {
 			t.Fatalf("got %s, %v", result.Status, result.Error)
 		}
 	}
+}
+
+func TestACallerThatLeavesDoesNotEndItsGroupsConfirmation(t *testing.T) {
+	n := newTestNode(t)
+	ctx, leave := context.WithCancel(t.Context())
+	n.mesh.onConfirm.Store(new(func(context.Context) { leave() }))
+	outcomes := must(n.server.publish(&call{Context: ctx, agent: n.keys["ann"]}, new(publishParams), false, func(seal func(publish.Draft) error) error {
+		return seal(draftOf([]byte(plainObservation), time.Now()))
+	}))
+	equal(t, "it has a second copy", outcomes[0].Copied, true)
 }

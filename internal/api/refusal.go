@@ -49,7 +49,6 @@ var causes = []struct {
 	{store.ErrFull, http.StatusInsufficientStorage, "", "this node's disk is full"},
 	{store.ErrPoolFull, http.StatusInsufficientStorage, "parents", "some are missing, and the pending pool has no room for this claim"},
 	{store.ErrMissingParents, http.StatusConflict, "parents", "this node has not accepted the ids in missing"},
-	{store.ErrExpired, http.StatusGone, "at", "the claim is from before this node's horizon"},
 	{store.ErrNotFound, http.StatusNotFound, "id", "this node holds nothing with that id"},
 	{store.ErrPending, http.StatusConflict, "id", "the claim is pending, so it has no count yet"},
 	{store.ErrBadCursor, http.StatusUnprocessableEntity, "after", "is not the next of an earlier page of this query"},

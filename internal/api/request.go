@@ -8,15 +8,15 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh/clocks"
+	"tallowreach.example/echomem/internal/publish"
 )
-
-// maxAhead is how far a claim's time may lie beyond this node's clock.
-const maxAhead = 10 * time.Minute
 
 // request is client.Request as it was sent: it tells an empty field from an absent or null one.
 type request struct {
 	Kind       string            `json:"kind"`
 	Parents    []string          `json:"parents"`
+	About      []string          `json:"about"`
 	Finding    *string           `json:"finding"`
 	Run        *string           `json:"run"`
 	Subject    *string           `json:"subject"`
@@ -27,6 +27,18 @@ type request struct {
 	Drop       []string          `json:"drop"`
 	At         *string           `json:"at"`
 	DefaultAt  *string           `json:"default_at"`
+}
+
+// draftOf reads a claim that an agent asks for.
+func draftOf(data []byte, now time.Time) publish.Draft {
+	var r request
+	d := publish.Draft{Now: now}
+	if d.Claim, d.Err = r.parse(data, now); d.Err == nil && r.Finding != nil {
+		d.Finding = new(claim.FindingID)
+		*d.Finding, d.Err = parseFindingID("finding", *r.Finding)
+	}
+	d.Dated = r.At != nil
+	return d
 }
 
 // parse reads JSON into r, and turns it into an unsigned claim. It checks what
@@ -45,7 +57,10 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 		return c, err
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
-	if c.Parents, err = r.parents(); err != nil {
+	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
+		return c, err
+	}
+	if c.About, err = parseIDs("about", r.About); err != nil {
 		return c, err
 	}
 	if c.Evidence, err = r.evidence(); err != nil {
@@ -75,7 +90,11 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 	case kind != claim.Relay && len(r.Drop) > 0:
 		return invalid("drop", "only a relay can drop parts")
 	case r.Finding != nil && (kind == claim.Relay || kind == claim.Retract):
-		return invalid("finding", "is its parent's; only an observation or a derivation can name one")
+		return invalid("finding", "is its parent's; only an observation, a derivation or a resolve can name one")
+	case r.Finding == nil && kind == claim.Resolve && len(r.Parents) == 0:
+		return invalid("parents", "a resolve needs one claim as its parent, or else the id of a finding")
+	case r.Finding != nil && kind == claim.Resolve && len(r.Parents) > 0:
+		return invalid("finding", "stands in place of a resolve's parent, so give one or the other")
 	case r.Finding != nil && (r.Subject != nil || r.Verdict != nil):
 		return invalid("finding", "stands in place of subject and verdict, so leave them out")
 	case kind != claim.Relay:
@@ -92,11 +111,11 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 	return nil
 }
 
-func (r *request) parents() (ids []claim.ID, err error) {
-	for i, text := range r.Parents {
+func parseIDs(field string, texts []string) (ids []claim.ID, err error) {
+	for i, text := range texts {
 		id, err := claim.ParseID(text)
 		if err != nil {
-			return nil, invalid(fmt.Sprintf("parents[%d]", i), "%v", err)
+			return nil, invalid(fmt.Sprintf("%s[%d]", field, i), "%v", err)
 		}
 		ids = append(ids, id)
 	}
@@ -134,13 +153,26 @@ func (r *request) at(now time.Time) (uint64, error) {
 		return uint64(now.UnixMicro()), nil
 	}
 	at, err := parseTime(field, *text)
+	if r.At == nil {
+		at = putRight(at, now)
+	}
 	switch {
 	case err != nil:
 		return 0, err
 	case at.Unix() < 0:
 		return 0, invalid(field, "must not lie before 1970")
-	case at.After(now.Add(maxAhead)):
-		return 0, invalid(field, "is over 10 minutes ahead of this node's clock, which reads %s", now.UTC().Format(time.RFC3339))
+	case at.After(now.Add(publish.MaxAhead)):
+		return 0, invalid(field, "is over 10 minutes ahead of the time on this node, which is %s", now.UTC().Format(time.RFC3339))
 	}
 	return uint64(at.UnixMicro()), nil
+}
+
+// putRight corrects a default_at that a client has read from this machine's clock while that is wrong.
+// The error is taken in whole seconds, so that a retry gets the same time.
+func putRight(at, now time.Time) time.Time {
+	own := time.Now().Round(0)
+	if wrong := own.Sub(now); wrong.Abs() > clocks.Tolerance && at.Sub(own).Abs() < at.Sub(now).Abs() {
+		return at.Add(-wrong.Round(time.Second))
+	}
+	return at
 }

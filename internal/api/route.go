@@ -51,7 +51,9 @@ type callKey struct{}
 func handle[I any](s *server, r route, handler func(*call, *I) error) {
 	op := s.operation(r)
 	var documented *huma.Operation // with the parameters that huma finds in I
+	ended := s.timer(r)
 	op.Middlewares = huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+		defer ended(time.Now())
 		request, w := humago.Unwrap(ctx)
 		c := s.newCall(w, request)
 		if err := s.admit(c, r, documented.Parameters); err != nil {

@@ -20,8 +20,10 @@ const (
 	heartbeat = 15 * time.Second
 	// Once a stream's steps bring busyStep claims, it waits up to longestHold for a share of what they bring, up to fullStep.
 	// Any longestHold is right, but one a little longer than the mesh's longest wave saves the most steps.
-	busyStep, fullStep, stepShare = 16, 256, 4
+	busyStep, fullStep, stepShare = 16, 32, 4
 	longestHold                   = 160 * time.Millisecond
+	// Once they bring several, those that are not full are stepGap apart. A keeper would take one for each of its groups.
+	several, stepGap = 4, 25 * time.Millisecond
 	// readyPoll is how often a stream that is held back asks whether the node has caught up.
 	readyPoll = 50 * time.Millisecond
 )
@@ -37,6 +39,7 @@ type watchParams struct {
 	Verdict     string `query:"verdict"`
 	Prefix      string `query:"prefix" doc:"The start of the subject."`
 	From        string `query:"from" enum:"now" doc:"Skip the findings that stand at the threshold already."`
+	Open        bool   `query:"open" doc:"min_count, then at least 1, and changes go by open_count."`
 	Changes     bool   `query:"changes" doc:"Also send each change of count at or above the threshold."`
 	LastEventID string `header:"Last-Event-ID" doc:"Resume after this event."`
 }
@@ -79,6 +82,9 @@ func (s *server) watch(c *call, params *watchParams) error {
 	if query.Threshold == (store.Threshold{}) {
 		return invalid("min_count", "is required, unless min_cited or min_nodes is given")
 	}
+	if params.Open { // so that a resolve is a fall whatever the threshold
+		query.Open, query.MinCount = true, max(query.MinCount, 1)
+	}
 	if err := refuseBlank("verdict", params.Verdict); err != nil {
 		return err
 	}
@@ -86,6 +92,7 @@ func (s *server) watch(c *call, params *watchParams) error {
 	if err != nil {
 		return refusalOfPosition(err)
 	}
+	defer watch.Close()
 	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: encodeWatchEvent}).run()
 }
 
@@ -125,6 +132,7 @@ type stream[E any] struct {
 	out    bytes.Buffer
 	// head is the length of the log at the last step, and usual the most that it has lately gained from one to the next.
 	head, usual uint64
+	steppedAt   time.Time
 	hold        *time.Timer
 }
 
@@ -137,8 +145,12 @@ func (s *stream[E]) run() (err error) {
 	s.call.writer.Header().Set("X-Accel-Buffering", "no")       // or nginx holds events back until it has a buffer full
 	s.call.writer.Header().Set("Transfer-Encoding", "identity") // a chunk takes three writes; a blank line shows that an event is whole
 	s.call.start(http.StatusOK, eventsType)
-	s.out.WriteString("id: " + s.cursor.Position() + "\n\n")
-	for err == nil {
+	for told := ""; err == nil; {
+		// The position follows heartbeats too, since a quiet reader's last event may be too old to resume from.
+		if position := s.cursor.Position(); position != told {
+			told = position
+			s.out.WriteString("id: " + position + "\n\n")
+		}
 		if err = s.flush(); err == nil {
 			err = s.runUntilHeartbeat()
 		}
@@ -184,6 +196,7 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		}
 		head := s.server.Store.Head()
 		s.head, s.usual = head, max(min(head-s.head, fullStep), s.usual*7/8)
+		s.steppedAt = time.Now()
 		events, err := s.cursor.Step()
 		for i := 0; i < len(events) && err == nil; i++ {
 			err = s.encode(&s.out, &events[i], &peers)
@@ -202,8 +215,16 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 // awaitWorthwhile lets the few claims that a busy node takes between two waves go with the next, since
 // a step costs far more than an event. It holds nothing back on a quiet node, nor from a reader that is behind.
 func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
+	if s.usual < several || !s.cursor.Idle() {
+		return nil
+	}
+	if wait := stepGap - time.Since(s.steppedAt); wait > 0 && s.server.Store.Head() < s.head+fullStep {
+		if err := pause.For(ctx, wait); err != nil {
+			return err
+		}
+	}
 	worthwhile := s.head + s.usual/stepShare
-	if s.usual < busyStep || !s.cursor.Idle() || s.server.Store.Head() >= worthwhile {
+	if s.usual < busyStep || s.server.Store.Head() >= worthwhile {
 		return nil
 	}
 	for s.hold.Reset(longestHold); ; {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -53,7 +54,7 @@ type Exported struct {
 	client.View
 }
 
-// Export writes all that the node has accepted. Pending claims are left out.
+// Export writes all that the node has accepted as it begins, or fails. Pending claims are left out.
 func Export(ctx context.Context, node *client.Client, w io.Writer, progress Progress) (Exported, error) {
 	status, err := node.Status(ctx)
 	if err != nil {
@@ -84,6 +85,10 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		return w.Write(lines)
 	}))
 	if err != nil {
+		// A reply that is cut short gives no reason.
+		if now, statusErr := node.With(client.RetryFor(0)).Status(ctx); statusErr == nil && now.Horizon != nil && (status.Horizon == nil || now.Horizon.After(*status.Horizon)) {
+			err = fmt.Errorf("%w\nClaims expired while it ran, and it may not have reached them. Export again", err)
+		}
 		return exported, err
 	}
 	if err := begin(); err != nil {

@@ -8,25 +8,29 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// The file of dropped records is a segment's header, varints, and a CRC-32C of
-// all that. The varints are the serial, the horizon, the log's end, and then each span's
-// distance from the one before and its length.
+// The file of dropped records is a header like a segment's, varints, and a CRC-32C of all that. The varints are the
+// serial, the length of the note with the note after it, the log's end, and then each span's distance from the one before
+// and its length. In version 1 the note is one varint, and stands for that number in 8 bytes, big-endian.
 // The next such file waits beside it until the caller has committed to it.
 const droppedName, proposedName = "dropped", "dropped.next"
 
+const droppedVersion = 2
+
 // dropped is the records that no longer count, but whose room has yet to be taken back. It never changes.
 type dropped struct {
-	serial, horizon uint64
-	end             Position // of the log when it was written
+	serial uint64
+	note   []byte
+	end    Position // of the log when it was written
 	spans
 }
 
-// Horizon returns the greatest number that has been given to Propose.
-func (l *Log) Horizon() uint64 { return l.dropped.Load().horizon }
+// Note returns the note of the last proposal that was adopted.
+func (l *Log) Note() []byte { return l.dropped.Load().note }
 
 // Serial names the latest drop that took records, or is 0 if there has been none.
 func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
@@ -35,10 +39,10 @@ func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
 // nothing until Adopt or, after a crash, Settle. So a caller can commit a state of its own in between, and have both or neither. Do not Reclaim meanwhile.
 //
 // Scan no longer finds dropped records, but they can be read until Reclaim. Other records keep their positions.
-func (l *Log) Propose(fill func(add func(Span)) error, horizon uint64) (serial uint64, err error) {
+func (l *Log) Propose(fill func(add func(Span)) error, note []byte) (serial uint64, err error) {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
-	d, err := l.with(fill, horizon)
+	d, err := l.with(fill, note)
 	if err == nil {
 		err = l.writeDropped(proposedName, d)
 	}
@@ -81,19 +85,19 @@ func (l *Log) Settle(serial uint64) error {
 }
 
 // with returns the dropped records and some more, once the log is flushed beyond them.
-func (l *Log) with(fill func(add func(Span)) error, horizon uint64) (*dropped, error) {
+func (l *Log) with(fill func(add func(Span)) error, note []byte) (*dropped, error) {
 	old := l.dropped.Load()
 	all, err := gatherSpans(old.spans, fill)
-	if horizon = max(horizon, old.horizon); err != nil || all.bytesIn(everywhere) == old.bytesIn(everywhere) {
-		return &dropped{old.serial, horizon, old.end, old.spans}, err
+	if err != nil || all.bytesIn(everywhere) == old.bytesIn(everywhere) {
+		return &dropped{old.serial, note, old.end, old.spans}, err
 	}
 	_, end := l.tailAndEnd()
-	return &dropped{rand.Uint64() | 1, horizon, end, all}, l.Sync()
+	return &dropped{rand.Uint64() | 1, note, end, all}, l.Sync()
 }
 
 func (l *Log) writeDropped(name string, d *dropped) error {
-	b := binary.AppendUvarint(binary.AppendUvarint(segmentHeader(), d.serial), d.horizon)
-	b = binary.AppendUvarint(b, uint64(d.end))
+	b := binary.AppendUvarint(binary.AppendUvarint(header(droppedVersion), d.serial), uint64(len(d.note)))
+	b = binary.AppendUvarint(append(b, d.note...), uint64(d.end))
 	var last Position
 	for s := range d.within(everywhere) {
 		b, last = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.From-last)), uint64(s.To-s.From)), s.To
@@ -121,7 +125,8 @@ func (l *Log) readDropped(name string) (*dropped, error) {
 	if end < segmentHeaderSize || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return d, nil
 	}
-	if err := checkVersion(b); err != nil {
+	first := checkVersion(b, 1) == nil
+	if err := checkVersion(b, droppedVersion); err != nil && !first {
 		return d, fmt.Errorf("%s: %w", filepath.Join(l.dir, name), err)
 	}
 	b = b[segmentHeaderSize:end]
@@ -130,7 +135,14 @@ func (l *Log) readDropped(name string) (*dropped, error) {
 		b = b[max(size, min(1, len(b))):]
 		return n
 	}
-	d.serial, d.horizon, d.end = next(), next(), Position(next())
+	d.serial = next()
+	if n := next(); first {
+		d.note = binary.BigEndian.AppendUint64(nil, n)
+	} else {
+		n = min(n, uint64(len(b)))
+		d.note, b = slices.Clone(b[:n]), b[n:]
+	}
+	d.end = Position(next())
 	d.spans, err = gatherSpans(nil, func(add func(Span)) error {
 		for last := Position(0); len(b) > 0; {
 			from := last + Position(next())

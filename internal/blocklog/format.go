@@ -62,14 +62,16 @@ func (r *Record) Size() int { return recordHeaderSize + len(r.Payload) }
 // End returns the position after the record.
 func (r *Record) End() Position { return r.Position + Position(r.Size()) }
 
-func segmentHeader() []byte {
+func segmentHeader() []byte { return header(version) }
+
+func header(version uint32) []byte {
 	b := binary.LittleEndian.AppendUint32([]byte(magic), version)
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
 // checkVersion refuses an intact header of another version. A damaged header
 // is left to MendHeaders, since each record has its own checksum.
-func checkVersion(header []byte) error {
+func checkVersion(header []byte, version uint32) error {
 	body, sum := header[:segmentHeaderSize-4], binary.LittleEndian.Uint32(header[segmentHeaderSize-4:])
 	found := binary.LittleEndian.Uint32(body[len(magic):])
 	if crc32.Checksum(body, castagnoli) == sum && found != version {

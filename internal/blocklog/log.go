@@ -4,7 +4,7 @@
 // next is made. Damage costs only the records that it touches.
 //
 // Records can be dropped. The survivors of a segment then move to a kept file,
-// and keep their positions.
+// and keep their positions. A finished file of either kind can be compressed.
 package blocklog
 
 import (
@@ -54,10 +54,12 @@ type Log struct {
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
 
-	dropping  sync.Mutex // held for a Propose, an Adopt or a Reclaim
-	dropped   atomic.Pointer[dropped]
+	dropping sync.Mutex // held for a Propose, an Adopt or a Reclaim
+	dropped  atomic.Pointer[dropped]
+	proposed *dropped
+
+	rewriting sync.Mutex // held for a Reclaim or a Compress; guards unsettled
 	unsettled bool
-	proposed  *dropped
 
 	mu         sync.Mutex // held for an Append; guards the next few
 	sealed     bool       // the next record starts a new segment
@@ -83,6 +85,8 @@ type segment struct {
 	size atomic.Int64
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
+	// compressed, if set, is file. Size and offsets are still those of the plain one.
+	compressed *compressedFile
 
 	kept       bool
 	fences     []fence
@@ -106,7 +110,11 @@ func (l *Log) segments() []*segment { return *l.list.Load() }
 func (l *Log) setSegments(all []*segment) {
 	var bytes int64
 	for _, s := range all {
-		bytes += s.size.Load()
+		if s.compressed != nil {
+			bytes += s.compressed.storedSize
+		} else {
+			bytes += s.size.Load()
+		}
 	}
 	l.list.Store(&all)
 	l.bytes.Store(bytes)
@@ -114,7 +122,7 @@ func (l *Log) setSegments(all []*segment) {
 
 func (l *Log) targetSize() int64 {
 	least := int64(leastSegmentSize)
-	if l.Horizon() > 0 {
+	if len(l.Note()) > 0 {
 		least = leastExpiringSegment
 	}
 	return min(max(l.Bytes()/segmentShare, least), l.segmentSize)

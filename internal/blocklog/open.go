@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -37,20 +38,20 @@ func (l *Log) openSegments() error {
 	var found []*segment
 	for _, name := range names {
 		var number uint32
-		if r, ok := parseKeptName(name); ok {
+		if r, ok := parseKeptName(strings.TrimSuffix(name, compressedSuffix)); ok {
 			found = append(found, &segment{Span: r, name: name, kept: true})
-		} else if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && segmentName(number) == name {
-			found = append(found, newSegment(number))
+		} else if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && segmentName(number) == strings.TrimSuffix(name, compressedSuffix) && number != 0 {
+			found = append(found, &segment{Span: newSegment(number).Span, name: name})
 		} else if name == keptTemp {
 			_ = l.fs.Remove(filepath.Join(l.dir, name)) // it only takes room
 		}
 	}
-	// Of files that start together, a kept one comes first, and then the wider.
+	// Of files that start together, a kept one comes first, then the wider, and then the compressed one, whose name is longer.
 	slices.SortFunc(found, func(a, b *segment) int {
-		return cmp.Or(cmp.Compare(a.From, b.From), -cmp.Compare(a.rank(), b.rank()))
+		return cmp.Or(cmp.Compare(a.From, b.From), -cmp.Compare(a.rank(), b.rank()), -cmp.Compare(len(a.name), len(b.name)))
 	})
-	if slices.ContainsFunc(found, func(s *segment) bool { return s.kept }) {
-		// A killed process may have left a kept file whose name is not durable.
+	if slices.ContainsFunc(found, func(s *segment) bool { return s.kept || s.namedCompressed() }) {
+		// A killed process may have left such a file whose name is not durable.
 		if err := l.fs.SyncDir(l.dir); err != nil {
 			return err
 		}
@@ -63,7 +64,7 @@ func (l *Log) openSegments() error {
 			last = all[len(all)-1]
 		}
 		switch {
-		case last != nil && last.kept:
+		case last != nil && (last.kept || last.From == s.From):
 			err = l.fs.Remove(filepath.Join(l.dir, s.name))
 		case last != nil:
 			err = last.cutAt(s.From)
@@ -83,6 +84,8 @@ func (l *Log) openSegments() error {
 	return nil
 }
 
+func (s *segment) namedCompressed() bool { return strings.HasSuffix(s.name, compressedSuffix) }
+
 func (s *segment) rank() Position {
 	if s.kept {
 		return s.To
@@ -100,6 +103,9 @@ func (s *segment) cutAt(at Position) error {
 }
 
 func (s *segment) load() error {
+	if s.namedCompressed() {
+		return s.loadCompressed()
+	}
 	size, err := s.file.Size()
 	if s.size.Store(size); err != nil || size < int64(segmentHeaderSize) {
 		return err
@@ -109,8 +115,20 @@ func (s *segment) load() error {
 		return err
 	}
 	s.badHeader = !slices.Equal(header, segmentHeader())
-	if err := checkVersion(header); err != nil || !s.kept {
+	if err := checkVersion(header, version); err != nil || !s.kept {
 		return err
+	}
+	return s.loadFences()
+}
+
+func (s *segment) loadCompressed() error {
+	c, sound, err := openCompressed(s.file)
+	if err != nil {
+		return err
+	}
+	s.compressed, s.file, s.badHeader = c, c, !sound
+	if s.size.Store(c.plainSize); !s.kept || c.plainSize == 0 {
+		return nil
 	}
 	return s.loadFences()
 }

@@ -62,7 +62,8 @@ func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
 	// Reclaim may put another file in the place of the one that is being read.
 	for s := r.log.segmentAt(at); s != tried && s != nil; s, tried = r.log.segmentAt(at), s {
 		err = r.fill(s, at, bytes)
-		if size, ok := recordSize(r.window); err == nil && !s.kept && ok && size > len(r.window) {
+		rest := r.window[min(int(at-r.start), len(r.window)):]
+		if size, ok := recordSize(rest); err == nil && !s.kept && ok && size > len(rest) {
 			err = r.fill(s, at, size)
 		}
 		if record, ok := r.inWindow(at); ok {
@@ -77,6 +78,9 @@ func (r *Reader) fill(s *segment, at Position, bytes int) error {
 	from, to := at.offset(), min(at.offset()+int64(bytes), s.size.Load())
 	if s.kept {
 		from, to = s.block(at)
+	} else if s.compressed != nil { // whole frames cost no more
+		from, to = from-from%frameBytes, min((to+frameBytes-1)/frameBytes*frameBytes, s.size.Load())
+		r.start = s.From + Position(from)
 	}
 	size := int(max(to-from, 0))
 	var window []byte

@@ -22,6 +22,8 @@ const (
 // It copies the survivors of one file at a time or, on a disk without room for
 // those, a part of them. sound judges a record that follows damage.
 func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
+	l.rewriting.Lock()
+	defer l.rewriting.Unlock()
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
 	if l.unsettled {
@@ -60,15 +62,15 @@ var errUnsettled = fmt.Errorf("%w: replacing a file of the log", ErrSync)
 func (l *Log) live(s *segment) int64 { return max(s.size.Load()-l.dropped.Load().bytesIn(s.Span), 0) }
 
 func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
-	var worstShare, waste float64
+	var worstShare, waste, size float64
 	for _, s := range l.segments() {
 		dead := float64(l.dropped.Load().bytesIn(s.Span))
 		share := dead / float64(max(s.size.Load(), 1))
-		if waste += dead; share > worstShare && !except[s] {
+		if waste, size = waste+dead, size+float64(s.size.Load()); share > worstShare && !except[s] {
 			worst, worstShare = s, share
 		}
 	}
-	if worstShare < worthRewriting && waste <= mostWaste*float64(l.Bytes()) {
+	if worstShare < worthRewriting && waste <= mostWaste*size {
 		return nil
 	}
 	return worst
@@ -134,7 +136,7 @@ func (l *Log) rewriteInPieces(s *segment, sound func(Record) bool) error {
 			return l.replace([]*segment{s}, s.Span, sound)
 		}
 		cut := survivors[n-1].To
-		if s.kept || cut.offset() >= s.size.Load() {
+		if s.kept || s.compressed != nil || cut.offset() >= s.size.Load() {
 			return syscall.ENOSPC
 		}
 		err = l.replace([]*segment{s}, Span{cut, s.To}, sound)

@@ -2,8 +2,10 @@ package blocklog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -167,9 +169,25 @@ func drop(l *Log, spans []Span) error {
 			add(s)
 		}
 		return nil
-	}, 0)
+	}, nil)
 	if err != nil {
 		return err
 	}
 	return l.Adopt()
+}
+
+func TestVersion1OfTheDroppedRecordsIsRead(t *testing.T) {
+	fs := disktest.New()
+	l := openSmall(t, fs)
+	records := write(t, l, 50, 50, 50)
+	must(t, l.Sync())
+	b := header(1)
+	for _, n := range []uint64{77, 0x0102030405060708, uint64(records[2].End()), uint64(records[1].Position), uint64(records[1].Size())} {
+		b = binary.AppendUvarint(b, n)
+	}
+	must(t, disk.WriteAtomic(fs, "log/dropped", binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))))
+	l = openSmall(t, fs)
+	if found := scan(t, l); l.Serial() != 77 || !bytes.Equal(l.Note(), []byte{1, 2, 3, 4, 5, 6, 7, 8}) || !slices.Equal(found, []Position{records[0].Position, records[2].Position}) {
+		t.Fatal(l.Serial(), l.Note(), found)
+	}
 }

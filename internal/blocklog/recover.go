@@ -21,7 +21,7 @@ type suspect struct {
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
 	all := l.segments()
-	if len(all) == 0 || all[len(all)-1].kept {
+	if len(all) == 0 || all[len(all)-1].kept || all[len(all)-1].compressed != nil {
 		return nil
 	}
 	s := all[len(all)-1]
@@ -60,11 +60,11 @@ func (l *Log) Recover(synced Position) error {
 // if the disk has room. Call it after Recover, which empties a torn new segment.
 func (l *Log) MendHeaders(report func(problem string)) error {
 	for _, s := range l.segments() {
-		if !s.badHeader || s.size.Load() == 0 {
+		if !s.badHeader || s.size.Load() == 0 && s.compressed == nil {
 			continue
 		}
 		report(fmt.Sprintf("the header of %s is damaged", l.path(s)))
-		if _, err := s.file.WriteAt(segmentHeader(), 0); disk.IsFull(err) {
+		if err := s.writeHeader(); disk.IsFull(err) {
 			continue
 		} else if err != nil {
 			return err
@@ -75,6 +75,14 @@ func (l *Log) MendHeaders(report func(problem string)) error {
 		s.badHeader = false
 	}
 	return nil
+}
+
+func (s *segment) writeHeader() error {
+	if s.compressed != nil {
+		return s.compressed.writeTables()
+	}
+	_, err := s.file.WriteAt(segmentHeader(), 0)
+	return err
 }
 
 func (l *Log) rewriteSuspect() error {

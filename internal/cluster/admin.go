@@ -31,6 +31,10 @@ type Change struct {
 	KeyFile string `json:"key_file,omitempty"`
 	// Withheld is the claim that Withhold hid.
 	Withheld string `json:"withheld,omitempty"`
+	// Retired are the nodes that Retire took off the roster.
+	Retired []string `json:"retired,omitempty"`
+	// FeatureLevel is the lab's, after Finalize.
+	FeatureLevel int `json:"feature_level,omitzero"`
 }
 
 // NewAdmin returns an Admin that signs with the key in authorityFile and talks to node.
@@ -147,23 +151,31 @@ func (a *Admin) RevokeNode(ctx context.Context, name string) (Change, error) {
 	if status.Node == name {
 		return Change{}, fmt.Errorf("%s cannot be trusted to spread its own revocation; point ECHOMEM_API at another node", name)
 	}
-	return a.endNode(ctx, a.authority.RevokeNode, name)
+	return a.endNodes(ctx, a.authority.RevokeNode, name)
 }
 
-// Retire takes a node off the roster. No count changes.
-func (a *Admin) Retire(ctx context.Context, name string) (Change, error) {
-	return a.endNode(ctx, a.authority.Retire, name)
+// Retire takes nodes off the roster. No count changes.
+func (a *Admin) Retire(ctx context.Context, names ...string) (Change, error) {
+	change, err := a.endNodes(ctx, a.authority.Retire, names...)
+	change.Retired = names
+	return change, err
 }
 
-func (a *Admin) endNode(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
+func (a *Admin) endNodes(ctx context.Context, sign func(string) ([]byte, error), names ...string) (Change, error) {
 	registry, err := a.records(ctx)
 	if err != nil {
 		return Change{}, err
 	}
-	if _, ok := registry.View().Node(name); !ok {
-		return Change{}, fmt.Errorf("the node knows no node named %q; `echomem roster` lists them", name)
+	records := make([][]byte, len(names))
+	for i, name := range names {
+		if _, ok := registry.View().Node(name); !ok {
+			return Change{}, fmt.Errorf("the node knows no node named %q; `echomem roster` lists them", name)
+		}
+		if records[i], err = sign(name); err != nil {
+			return Change{}, err
+		}
 	}
-	return a.issue(ctx, sign, name)
+	return a.send(ctx, records...)
 }
 
 func (a *Admin) issue(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
@@ -189,7 +201,7 @@ func (a *Admin) records(ctx context.Context) (*identity.Registry, error) {
 }
 
 // currentRecords is records from a ready node. One that is catching up might
-// call a name free that is in use.
+// call a name free that is in use, or miss a change of release.
 func (a *Admin) currentRecords(ctx context.Context) (*identity.Registry, error) {
 	for deadline := time.Now().Add(readyPatience); ; time.Sleep(pollEvery) {
 		status, err := a.node.Status(ctx)
@@ -199,12 +211,17 @@ func (a *Admin) currentRecords(ctx context.Context) (*identity.Registry, error) 
 		case status.State == client.Ready:
 			return a.records(ctx)
 		case time.Now().After(deadline):
-			return nil, fmt.Errorf("%s is still catching up (%s), so it may not know which names are in use; wait, or ask another node", status.Node, status.Reason)
+			return nil, fmt.Errorf("%s is still catching up (%s), so it may not know the latest records; wait, or ask another node", status.Node, status.Reason)
 		}
 	}
 }
 
+// send hands records to the node. With none, it only asks whether a peer has all of the node's.
 func (a *Admin) send(ctx context.Context, records ...[]byte) (Change, error) {
+	if len(records) == 0 {
+		added, err := a.node.AddRecords(ctx)
+		return Change{Status: added.Status}, err
+	}
 	added, err := a.node.AddAllRecords(ctx, records)
 	if err != nil {
 		return Change{}, err

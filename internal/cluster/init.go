@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // Init founds the lab that plan describes in dir. It starts nothing.
@@ -43,8 +44,12 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 		}
 		c.Nodes, records = append(c.Nodes, n), append(records, address)
 	}
+	level, err := authority.RaiseLevel(release.Level)
+	if err != nil {
+		return nil, err
+	}
 	registry := identity.NewRegistry(authority.Public())
-	if _, err := registry.Add(records...); err != nil {
+	if _, err := registry.Add(append(records, level)...); err != nil {
 		return nil, err
 	}
 	manifest, err := json.MarshalIndent(c, "", "  ")

@@ -23,12 +23,19 @@ func (a *Admin) Void(ctx context.Context, name string, since, until time.Time) (
 
 // Retain replaces the lab's policy. The zero policy keeps everything.
 func (a *Admin) Retain(ctx context.Context, policy client.Retention) (Change, error) {
-	if _, err := a.records(ctx); err != nil {
+	return a.Amend(ctx, policy, 0)
+}
+
+// Amend is Retain, but the unset fields keep the values of the lab's latest policy, even one that the node has missed.
+func (a *Admin) Amend(ctx context.Context, policy client.Retention, unset identity.Unset) (Change, error) {
+	registry, err := a.records(ctx)
+	if err != nil {
 		return Change{}, err
 	}
-	record, err := a.authority.Retain(identity.Retention{
-		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
-	})
+	record, err := a.authority.Amend(registry.Policy(), identity.Retention{
+		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
+		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
+	}, unset)
 	if err != nil {
 		return Change{}, err
 	}

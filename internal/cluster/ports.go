@@ -12,9 +12,10 @@ import (
 
 // Ports are reserved in blocks, below the range from which Linux picks the
 // ports of outgoing connections: those would take a stopped node's port.
+// That range begins at 32768 by default, but busy machines are often set lower.
 const (
 	firstReservable = 10000
-	reservableEnd   = 32768
+	reservableEnd   = 16384
 	portsPerBlock   = 32
 	reserveAttempts = 200
 )

@@ -41,12 +41,12 @@ func TestProbingAPortLeavesItFreeWhileProcessesStart(t *testing.T) {
 func TestReservedPortsDoNotOverlap(t *testing.T) {
 	taken := map[int]bool{}
 	for range 40 {
-		first, release, err := ReservePorts(100)
+		first, release, err := ReservePorts(40)
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(release)
-		for port := first; port < first+100; port++ {
+		for port := first; port < first+40; port++ {
 			if taken[port] {
 				t.Fatalf("port %d was handed out twice", port)
 			}

@@ -8,6 +8,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -143,24 +144,34 @@ func ReadFile(fsys FS, path string) (data []byte, err error) {
 	return data, err
 }
 
-// SyncAll makes a file durable, or a folder and all beneath it. It passes over whatever the disk cannot write, or is deleted meanwhile.
+// SyncAll makes a file durable, or a folder and all beneath it, while nothing writes to them. It passes over whatever may
+// not be opened for writing, or has gone. It goes on after an error, and returns the first.
 func SyncAll(fsys FS, path string) error {
 	names, err := fsys.List(path)
 	if errors.Is(err, syscall.ENOTDIR) {
 		var file File
 		if file, err = fsys.OpenFile(path, false); err == nil {
-			err = errors.Join(file.Sync(), file.Close())
+			return errors.Join(syncOrRewrite(file), file.Close())
 		}
 	} else if err == nil {
-		for i := 0; i < len(names) && err == nil; i++ {
-			err = SyncAll(fsys, filepath.Join(path, names[i]))
+		for _, name := range names {
+			err = cmp.Or(err, SyncAll(fsys, filepath.Join(path, name)))
 		}
-		if err == nil {
-			err = fsys.SyncDir(path)
-		}
+		return cmp.Or(err, fsys.SyncDir(path))
 	}
-	if IsUnwritable(err) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
 		return nil
+	}
+	return err
+}
+
+// syncOrRewrite writes a file over itself if its flush fails, or the next flush would succeed without writing anything.
+func syncOrRewrite(file File) error {
+	err := file.Sync()
+	if err != nil {
+		if size, unknown := file.Size(); unknown == nil {
+			_, _ = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, size)) // the first error is the one to tell
+		}
 	}
 	return err
 }

@@ -3,9 +3,11 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +19,14 @@ type osFS struct{}
 
 type osFile struct {
 	*os.File
+	// unwritten counts the bytes since the disk was last asked to write.
+	unwritten atomic.Int64
+
+	// fd is the descriptor, or -1 once the file is closed. Its users hold closing for reading.
+	fd         int
+	closing    sync.RWMutex
+	neverWaits atomic.Bool // as far as the file system will say
+
 	mu   sync.Mutex
 	maps [][]byte
 }
@@ -30,8 +40,10 @@ func (osFS) OpenFile(path string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file}, nil
+	return newOSFile(file), nil
 }
+
+func newOSFile(file *os.File) *osFile { return &osFile{File: file, fd: int(file.Fd())} }
 
 func (osFS) Remove(path string) error { return os.Remove(path) }
 
@@ -77,6 +89,16 @@ func (osFS) Free(dir string) (uint64, error) {
 	return stat.Bavail * uint64(stat.Bsize), nil
 }
 
+// writeBehind has the disk write a growing file a little at a time, so that a flush finds little left to do.
+// A lab's nodes append the same bytes at the same time, so the amount is drawn at random.
+func (f *osFile) writeBehind(offset, written int64) {
+	const least, page = 512 << 10, 64 << 10
+	if f.unwritten.Add(written) > least+rand.Int64N(least) {
+		f.unwritten.Store(0)
+		f.startWriting((offset + written) &^ (page - 1)) // short of the page that the next write will change
+	}
+}
+
 func (f *osFile) Map(size int64) (m []byte, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -88,6 +110,9 @@ func (f *osFile) Map(size int64) (m []byte, err error) {
 }
 
 func (f *osFile) Close() (err error) {
+	f.closing.Lock()
+	f.fd = -1
+	f.closing.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, m := range f.maps {

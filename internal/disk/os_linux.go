@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Sync uses fdatasync, which covers the length but spares the journal commit
+// flush uses fdatasync, which covers the length but spares the journal commit
 // for a changed timestamp. Other systems keep os.File's Sync.
-func (f *osFile) Sync() error {
+func (f *osFile) flush() error {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -23,4 +23,11 @@ func (f *osFile) Sync() error {
 		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
 	}
 	return err
+}
+
+// startWriting has the disk begin on what lies before a position. It takes no error away from the next flush.
+func (f *osFile) startWriting(end int64) {
+	if conn, err := f.SyscallConn(); err == nil && end > 0 {
+		_ = conn.Control(func(fd uintptr) { _ = unix.SyncFileRange(int(fd), 0, end, unix.SYNC_FILE_RANGE_WRITE) })
+	}
 }

@@ -94,7 +94,15 @@ func (a *Authority) Void(name string, since, until uint64) ([]byte, error) {
 
 // Retain returns a record that replaces the lab's policy. The zero Retention keeps everything.
 func (a *Authority) Retain(policy Retention) ([]byte, error) {
-	return a.issue(statement{Kind: retention, Policy: policy})
+	return a.issue(policy.statement())
+}
+
+// Amend is Retain for a policy that keeps the present one's values in some fields. If that proves not to have been
+// the latest, every node takes them from the latest instead.
+func (a *Authority) Amend(present Policy, given Retention, unset Unset) ([]byte, error) {
+	s := given.Over(present.Retention, unset).statement()
+	s.Replaces, s.Unset = present.Issued, unset
+	return a.issue(s)
 }
 
 // Withhold returns a record that hides a claim's body and evidence, and the body of a finding unless that is zero.

@@ -47,7 +47,7 @@ func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
 // address signs s as an address that is issued after s.Issued.
 func (k *NodeKey) address(s statement) ([]byte, error) {
 	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()
-	s.Release = release.Version()
+	s.Release, s.Level = release.Version(), release.Level
 	return seal(s, k.Key)
 }
 

@@ -58,10 +58,10 @@ func TestTheLatestRetentionHoldsInAnyOrder(t *testing.T) {
 	want := identity.Retention{Claims: 9, AtLeast: time.Hour, Step: time.Minute, KeepCount: 2}
 	first, second, all := lab.Retain(identity.Retention{Claims: 1, Step: time.Second}), lab.Retain(want), lab.Retain(identity.Retention{})
 	view := addEach(t, registry, second, first, lab.Withhold(id))
-	if got, expires := view.Retention(); got != want || !expires || !view.Withheld(id) || view.Withheld(claim.ID{}) {
-		t.Errorf("the policy is %+v, %t", got, expires)
+	if got := view.Policy(); got.Retention != want || !got.Expires() || !view.Withheld(id) || view.Withheld(claim.ID{}) {
+		t.Errorf("the policy is %+v", got)
 	}
-	if _, expires := addEach(t, registry, all).Retention(); expires {
+	if addEach(t, registry, all).Policy().Expires() {
 		t.Error("claims still expire")
 	}
 	if _, err := lab.Authority.Retain(identity.Retention{Step: time.Hour}); err == nil {
@@ -117,5 +117,45 @@ func TestATokenIsFoundInText(t *testing.T) {
 		if keyring.HoldsToken(text) != want {
 			t.Errorf("HoldsToken(%q) is not %t", text, want)
 		}
+	}
+}
+
+func TestAPolicyKeepsTheValuesOfOneThatItsSignerMissed(t *testing.T) {
+	old := identity.Retention{Claims: 10, Step: time.Second, KeepCount: 2, Grace: time.Minute}
+	newer := identity.Retention{Claims: 1000, AtLeast: time.Hour, Step: time.Minute, KeepCount: 1, Grace: time.Hour}
+	const onlyClaims, onlyGrace = 0b11110, 0b01111
+	for name, c := range map[string]struct {
+		seen, missed, want identity.Retention
+		unset              identity.Unset
+	}{
+		"claims":           {old, newer, identity.Retention{Claims: 20, AtLeast: time.Hour, Step: time.Minute, KeepCount: 1, Grace: time.Hour}, onlyClaims},
+		"grace":            {old, newer, identity.Retention{Claims: 1000, AtLeast: time.Hour, Step: time.Minute, KeepCount: 1, Grace: time.Second}, onlyGrace},
+		"it knew of none":  {identity.Retention{}, old, identity.Retention{Claims: 20, Step: time.Second, KeepCount: 2, Grace: time.Minute}, onlyClaims},
+		"ended meanwhile":  {old, identity.Retention{}, identity.Retention{}, onlyGrace},
+		"ended, then anew": {old, identity.Retention{}, identity.Retention{Claims: 20, AtLeast: 24 * time.Hour, Step: time.Hour, KeepCount: 2, Grace: time.Hour}, onlyClaims},
+	} {
+		lab := identitytest.NewLab(t)
+		behind, ahead := lab.Registry(), lab.Registry()
+		first, missed := lab.Retain(c.seen), lab.Retain(c.missed)
+		last, err := lab.Authority.Amend(addEach(t, behind, first).Policy(), identity.Retention{Claims: 20, Grace: time.Second}, c.unset)
+		noError(t, err)
+		signed, got := addEach(t, behind, last).Policy(), addEach(t, behind, missed).Policy()
+		if got.Retention != c.want || got != addEach(t, ahead, missed, last, first).Policy() {
+			t.Errorf("%s: got %+v and %+v, want %+v", name, got, ahead.Policy(), c.want)
+		}
+		if got.Loosened <= signed.Issued {
+			t.Errorf("%s: a cut under %+v outlasts %+v", name, signed, got)
+		}
+	}
+}
+
+func TestAPolicyTakesNothingFromOneOlderThanItsSignerKnew(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	whole, part := lab.Registry(), lab.Registry()
+	first, second := lab.Retain(identity.Retention{Claims: 1, Step: time.Second}), lab.Retain(identity.Retention{Claims: 1, AtLeast: time.Hour, Step: time.Second})
+	last, err := lab.Authority.Amend(addEach(t, whole, first, second).Policy(), identity.Retention{Claims: 2}, 0b11110)
+	noError(t, err)
+	if got, want := addEach(t, part, first, last).Policy(), addEach(t, whole, last).Policy(); got != want || got.AtLeast != time.Hour {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

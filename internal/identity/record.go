@@ -49,6 +49,8 @@ const (
 	void
 	retention
 	withholding
+	featureLevel
+	endOfKinds
 )
 
 // statement is the signed part of a record.
@@ -78,12 +80,19 @@ type statement struct {
 	Until uint64 `cbor:"13,keyasint,omitempty"`
 	// Policy is a retention's. The zero value keeps everything.
 	Policy Retention `cbor:"14,keyasint,omitzero"`
+	// ExtraGrace is the policy's Grace less DefaultGrace, so that a record without it has the default.
+	ExtraGrace time.Duration `cbor:"18,keyasint,omitempty"`
+	// Replaces is the Issued of the policy from which the Unset values were taken.
+	Replaces uint64 `cbor:"20,keyasint,omitempty"`
+	Unset    Unset  `cbor:"21,keyasint,omitempty"`
 	// Claim is the claim that a withholding hides.
 	Claim claim.ID `cbor:"15,keyasint,omitzero"`
 	// Finding is that claim's, if it has no verdict and so has the same body. The claim may expire before it does.
 	Finding claim.FindingID `cbor:"17,keyasint,omitzero"`
 	// Release is the version of the program that signed an address.
 	Release string `cbor:"16,keyasint,omitempty"`
+	// Level is the feature level that the lab is raised to or, in an address, the highest that the program knows.
+	Level uint16 `cbor:"19,keyasint,omitempty"`
 }
 
 // record is a decoded record. It never changes once made.
@@ -171,18 +180,25 @@ func decodeRecord(encoded []byte) (*record, error) {
 	}
 	r := &record{encoded: encoded}
 	err := cbor.Unmarshal(r.payload(), &r.statement)
+	if r.Kind.later() {
+		r.statement, err = decodeHeader(r.payload())
+	}
 	if r.Version != formatVersion && r.Version != 0 {
 		return nil, fmt.Errorf("record format version %d is unknown", r.Version)
 	}
 	if err != nil {
 		return nil, err
 	}
-	hash := sha256.Sum256(r.payload())
-	r.id = claim.EnrolmentID(hash[:len(r.id)])
-	if r.Kind == nodeEnrolment || r.Kind == agentEnrolment {
+	if r.id = idOf(encoded); r.Kind == nodeEnrolment || r.Kind == agentEnrolment {
 		r.verifier = sig.NewVerifier(r.Key)
 	}
 	return r, nil
+}
+
+// idOf returns the id of an encoded record, which need not be sound.
+func idOf(encoded []byte) claim.EnrolmentID {
+	hash := sha256.Sum256(encoded[:max(0, len(encoded)-len(sig.Signature{}))])
+	return claim.EnrolmentID(hash[:len(claim.EnrolmentID{})])
 }
 
 func (r *record) payload() []byte { return r.encoded[:len(r.encoded)-len(sig.Signature{})] }
@@ -192,8 +208,8 @@ func (r *record) verify(lab claim.LabID, signer *sig.Verifier) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
-	if canonical, err := encoding.Marshal(r.statement); err != nil || !bytes.Equal(canonical, r.payload()) {
-		return errors.New("it is not in canonical form")
+	if err := r.checkCanonical(); err != nil {
+		return err
 	}
 	if r.Lab != lab {
 		return fmt.Errorf("it belongs to lab %s, and this is lab %s", r.Lab, lab)
@@ -220,7 +236,7 @@ func (s statement) validate() error {
 		err = CheckName(s.Name)
 	case address:
 		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining
-		allowed.Release = s.Release
+		allowed.Release, allowed.Level = s.Release, s.Level
 		if err = CheckAddress(s.Address); err == nil {
 			err = checkHost(s.Host)
 		}
@@ -230,12 +246,14 @@ func (s statement) validate() error {
 			err = errors.New("a void cannot end before it starts")
 		}
 	case retention:
-		allowed.Policy = s.Policy
-		err = s.Policy.Check()
+		allowed.Policy, allowed.ExtraGrace, allowed.Replaces, allowed.Unset = s.Policy, s.ExtraGrace, s.Replaces, s.Unset
+		err = s.policy().Check()
 	case withholding:
 		allowed.Claim, allowed.Finding = s.Claim, s.Finding
-	default:
-		return fmt.Errorf("record kind %d is unknown", s.Kind)
+	case featureLevel:
+		allowed.Level = s.Level
+	case 0:
+		return errors.New("it has no kind")
 	}
 	if err == nil && s != allowed {
 		return errors.New("its fields do not fit its kind")

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"tallowreach.example/echomem/claim/sig"
 )
@@ -46,7 +49,8 @@ func TestWellSignedButWrongRecordsAreRefusedByCause(t *testing.T) {
 	}{
 		{"later version", "version 2 is unknown", with(func(s *statement) { s.Version = 2 })},
 		{"no version", "do not fit", with(func(s *statement) { s.Version = 0 })},
-		{"unknown kind", "kind 99 is unknown", with(func(s *statement) { s.Kind = 99 })},
+		{"no kind", "no kind", with(func(s *statement) { s.Kind = 0 })},
+		{"a later kind by a node", "signature", signed(payload(statement{Version: 1, Lab: lab, Kind: 99, Enrolment: node.Enrolment()}), node.Key)},
 		{"another kind's field", "do not fit", with(func(s *statement) { s.Host = "h" })},
 		{"escape in a name", "lower-case letters", with(func(s *statement) { s.Name = "a\x1b[2J" })},
 		{"path in a name", "lower-case letters", with(func(s *statement) { s.Name = "../a" })},
@@ -137,7 +141,11 @@ func FuzzRecord(f *testing.F) {
 			registry := NewRegistry(authority.Public())
 			must(registry.Add(node.Record()))
 			record := signed(bytes.Clone(payload), key)
-			if added, _ := registry.Add(record); added == 1 && !bytes.Equal(must(seal(must(decodeRecord(record)).statement, key)), record) {
+			var fields map[uint64]cbor.RawMessage
+			_ = cbor.Unmarshal(payload, &fields) // only what is accepted is looked at
+			later := slices.ContainsFunc(slices.Collect(maps.Keys(fields)), func(key uint64) bool { return !statementKeys()[key] })
+			added, _ := registry.Add(record)
+			if added == 1 && !later && !must(decodeRecord(record)).Kind.later() && !bytes.Equal(must(seal(must(decodeRecord(record)).statement, key)), record) {
 				t.Fatal("a second spelling of a record was accepted")
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/release"
 )
 
@@ -33,8 +34,13 @@ type Registry struct {
 
 	mu       sync.Mutex // held from the start of a change until onChange returns
 	onChange func()
+	makeRoom func(cause error)
 	save     func(*View) error
-	moved    map[claim.EnrolmentID]time.Time // when each node's address was last replaced
+	turn     map[claim.EnrolmentID]time.Time // when each node's address may next be replaced
+
+	// aside holds each node's latest release that Receive has set aside.
+	asideMu sync.Mutex
+	aside   map[claim.EnrolmentID]*record
 }
 
 // NewRegistry returns an empty registry that lives in memory alone.
@@ -45,7 +51,8 @@ func newRegistry(authority sig.PublicKey, verified []*record) *Registry {
 		authority: sig.NewVerifier(authority),
 		lab:       labOf(authority),
 		save:      func(*View) error { return nil },
-		moved:     map[claim.EnrolmentID]time.Time{},
+		turn:      map[claim.EnrolmentID]time.Time{},
+		aside:     map[claim.EnrolmentID]*record{},
 	}
 	r.view.Store(newView(verified))
 	return r
@@ -80,6 +87,13 @@ func (r *Registry) OnChange(hook func()) {
 	r.onChange = hook
 }
 
+// OnFull sets the one function, or nil, that runs when the disk has no room for a change. The change is then tried once more.
+func (r *Registry) OnFull(makeRoom func(cause error)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.makeRoom = makeRoom
+}
+
 // Add verifies records and keeps those that are new, flushed to disk before any
 // view shows them. A bad record does not stop the others: the error then
 // matches ErrBadRecord and describes one of them. Any other error is the
@@ -100,13 +114,17 @@ func (r *Registry) add(records ...[]byte) (added int, err error) {
 		fresh, _ = r.sift(old, slices.Concat(unsaved.Since(old), records))
 	}
 	next := newView(slices.Concat(old.records, fresh))
-	if err := r.save(next); err != nil {
+	if err = r.save(next); disk.IsFull(err) && r.makeRoom != nil {
+		r.makeRoom(err)
+		err = r.save(next)
+	}
+	if err != nil {
 		r.unsaved.Store(next)
 		return 0, fmt.Errorf("saving records: %w", err)
 	}
 	for _, record := range fresh {
 		if record.Kind == address && old.addresses[record.Enrolment] != nil {
-			r.moved[record.Enrolment] = time.Now()
+			r.turn[record.Enrolment] = time.Now().Add(max(0, time.Until(r.turn[record.Enrolment])) + movePace)
 		}
 	}
 	r.view.Store(next)
@@ -123,10 +141,12 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 	refuse := func(cause error) { bad = cmp.Or(bad, fmt.Errorf("%w: %w", ErrBadRecord, cause)) }
 	var unseen []*record
 	for _, encoded := range records {
-		decoded, err := decodeRecord(encoded)
-		if err != nil {
+		if view.byID[idOf(encoded)] != nil {
+			continue
+		}
+		if decoded, err := decodeRecord(encoded); err != nil {
 			refuse(err)
-		} else if view.byID[decoded.id] == nil {
+		} else {
 			unseen = append(unseen, decoded)
 		}
 	}
@@ -145,7 +165,7 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 				continue
 			}
 			held := view.addresses[node.id]
-			if !candidate.supersedes(held) || time.Since(r.moved[node.id]) < movePace && held.Joining == candidate.Joining {
+			if !candidate.supersedes(held) || r.tooSoon(held, candidate) {
 				continue
 			}
 			signer = node.verifier
@@ -161,6 +181,20 @@ func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad erro
 	return fresh, bad
 }
 
+// tooSoon reports whether an address that would replace another must wait for movePace. A few changes of release may
+// come ahead of their turn, as when a node is rolled back and forward, and one that holds the next level back never waits.
+func (r *Registry) tooSoon(held, next *record) bool {
+	const aheadOfTurn = 4
+	if held == nil || held.Joining != next.Joining || next.Level < held.Level {
+		return false
+	}
+	wait := max(0, time.Until(r.turn[next.Enrolment]))
+	if next.Level != held.Level || next.Release != held.Release {
+		wait -= aheadOfTurn * movePace
+	}
+	return wait > 0
+}
+
 // Announce adds a node's own address, host and release, unless they are already its latest.
 // A node of which no address is known is Joining until it calls Join.
 func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
@@ -170,7 +204,7 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	switch {
 	case latest == nil:
 		return r.announce(self, statement{Address: hostPort, Host: host, Joining: true})
-	case latest.Address == hostPort && latest.Host == host && latest.Release == release.Version():
+	case latest.Address == hostPort && latest.Host == host && latest.Release == release.Version() && latest.Level == release.Level:
 		return nil
 	}
 	return r.announce(self, statement{Issued: latest.Issued, Address: hostPort, Host: host, Joining: latest.Joining})
@@ -193,7 +227,7 @@ func (r *Registry) announce(self *NodeKey, s statement) error {
 	if err != nil {
 		return err
 	}
-	delete(r.moved, self.Enrolment()) // a node takes its own word at once
+	delete(r.turn, self.Enrolment()) // a node takes its own word at once
 	_, err = r.add(self.Record(), announcement)
 	return err
 }
@@ -203,3 +237,6 @@ func (r *Registry) Verify() error {
 	_, err := NewRegistry(r.authority.Public()).Add(r.View().Records()...)
 	return err
 }
+
+// AgentCount returns how many agents' names have ever been enrolled.
+func (r *Registry) AgentCount() int { return len(r.View().agents) }

@@ -1,7 +1,10 @@
 package identity
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -17,6 +20,106 @@ type Retention struct {
 	Step time.Duration `cbor:"2,keyasint"`
 	// KeepCount is the count from which a finding is kept, or 0 if none is.
 	KeepCount uint32 `cbor:"3,keyasint"`
+	// Grace is how long a new policy waits before its first drop, and how long a drop waits for an absent node.
+	Grace time.Duration `cbor:"-"`
+}
+
+// DefaultGrace is the grace of a policy that names none.
+const DefaultGrace = time.Hour
+
+// DefaultRetention has the values that a lab's first policy takes, where it gives none.
+var DefaultRetention = Retention{AtLeast: 24 * time.Hour, Step: time.Hour, KeepCount: 2, Grace: DefaultGrace}
+
+// Unset has a bit for each of a Retention's fields that an operator did not give, in their order and from the lowest.
+type Unset uint8
+
+// Over returns r with the present policy's values in the unset fields. It keeps all if that leaves it no number of claims.
+func (r Retention) Over(present Retention, unset Unset) Retention {
+	present = cmp.Or(present, DefaultRetention)
+	r = Retention{
+		pick(unset&1, present.Claims, r.Claims), pick(unset&2, present.AtLeast, r.AtLeast), pick(unset&4, present.Step, r.Step),
+		pick(unset&8, present.KeepCount, r.KeepCount), pick(unset&16, present.Grace, r.Grace),
+	}
+	if r.Claims == 0 {
+		return Retention{}
+	}
+	return r
+}
+
+func pick[T any](unset Unset, present, given T) T {
+	if unset != 0 {
+		return present
+	}
+	return given
+}
+
+// KeepsMoreThan reports whether r may keep a claim that another policy lets go.
+func (r Retention) KeepsMoreThan(other Retention) bool {
+	if r.Claims == 0 || other.Claims == 0 {
+		return other.Claims != 0
+	}
+	return r.Claims > other.Claims || r.AtLeast > other.AtLeast || other.Step%r.Step != 0 ||
+		r.KeepCount > 0 && (other.KeepCount == 0 || r.KeepCount < other.KeepCount)
+}
+
+func (r Retention) statement() statement {
+	s := statement{Kind: retention, Policy: r}
+	if s.Policy.Grace = 0; r != (Retention{}) {
+		s.ExtraGrace = r.Grace - DefaultGrace
+	}
+	return s
+}
+
+func (s statement) policy() Retention {
+	r := s.Policy
+	if r != (Retention{}) || s.ExtraGrace != 0 {
+		r.Grace = DefaultGrace + s.ExtraGrace
+	}
+	return r
+}
+
+// Policy is a Retention that the authority has signed.
+type Policy struct {
+	Retention
+	// Issued orders the policies, and names one set of values. It is about when this one was signed, in microseconds.
+	Issued uint64
+	// Loosened is the Issued of the last policy, up to this one, that kept more than the one before it or differs from its record.
+	Loosened uint64
+}
+
+// Expires reports whether the policy lets any claim go.
+func (p Policy) Expires() bool { return p.Claims != 0 }
+
+func policiesOf(records []*record) (policies []Policy) {
+	slices.SortFunc(records, func(a, b *record) int {
+		return cmp.Or(cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.id[:], b.id[:]))
+	})
+	var last Policy
+	for i, r := range records {
+		next := Policy{r.policy(), max(r.Issued, last.Issued+1), last.Loosened}
+		if last.Issued > r.Replaces { // its signer had not seen the last, so it took what it was not given from an older one
+			next.Retention = next.Over(last.Retention, r.Unset)
+		}
+		if next.Retention != r.policy() { // a cut that was made by the signed values must not pass for one of these
+			next.Issued += uint64(i)
+		}
+		if next.Retention != r.policy() || next.KeepsMoreThan(last.Retention) {
+			next.Loosened = next.Issued
+		}
+		last, policies = next, append(policies, next)
+	}
+	return policies
+}
+
+// Policies returns all that have been signed, the latest last.
+func (v *View) Policies() []Policy { return v.policies }
+
+// Policy returns the latest, or the zero value.
+func (v *View) Policy() Policy {
+	if len(v.policies) == 0 {
+		return Policy{}
+	}
+	return v.policies[len(v.policies)-1]
 }
 
 // Check says why a policy cannot be followed.
@@ -28,18 +131,12 @@ func (r Retention) Check() error {
 		return errors.New("a lab must keep at least one claim")
 	case r.AtLeast < 0:
 		return errors.New("the age up to which all claims are kept cannot be negative")
+	case r.Grace < 0:
+		return errors.New("the grace cannot be negative")
 	case r.Step < time.Second || r.Step%time.Second != 0:
 		return errors.New("the step must be a whole number of seconds, and at least one")
 	}
 	return nil
-}
-
-// Retention returns the latest policy, and whether it lets any claim expire.
-func (v *View) Retention() (policy Retention, expires bool) {
-	if v.retention != nil {
-		policy = v.retention.Policy
-	}
-	return policy, policy != Retention{}
 }
 
 // Withheld reports whether a claim's body and evidence must not be shown.
@@ -53,3 +150,6 @@ func (v *View) WithheldFindings() []claim.FindingID { return v.withheldFindings 
 
 // AnyWithheld reports whether Withheld is true of any id.
 func (v *View) AnyWithheld() bool { return len(v.withheld) > 0 }
+
+// Policy is that of the newest view.
+func (r *Registry) Policy() Policy { return r.View().Policy() }

@@ -21,8 +21,9 @@ type Node struct {
 	// Address is where peers dial it, and Host names its machine. Host is spelt by
 	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
-	// Release is the version that it announced with its address, if any.
+	// Release is the version that it announced with its address, if any, and Level the highest feature level that this knows.
 	Release string
+	Level   int
 	// Rank is a hash of its key. It orders the roster.
 	Rank             [sha256.Size]byte
 	Retired, Revoked bool
@@ -63,10 +64,12 @@ type View struct {
 	endings          map[endingKey][]ending
 	voids            map[string][]Void
 	stamps           []uint64 // for each withdrawal, a hash of it and all before it
-	retention        *record  // the latest
+	retentions       []*record
+	policies         []Policy
 	withheld         map[claim.ID]bool
 	withheldIDs      []claim.ID
 	withheldFindings []claim.FindingID
+	level            uint16
 	lastIssued       uint64 // among the authority's records
 	roster           []Node
 	digests          digests
@@ -108,6 +111,7 @@ func newView(records []*record) *View {
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
 	})
+	v.policies = policiesOf(v.retentions)
 	v.digests, v.signers = digestsOf(v.records), sync.OnceValue(v.allSigners)
 	return v
 }
@@ -131,9 +135,9 @@ func (v *View) apply(r *record) {
 		v.addWithdrawal(r)
 		v.voids[r.Name] = append(v.voids[r.Name], Void{r.Since, r.Until, v.Withdrawals()})
 	case retention:
-		if r.supersedes(v.retention) {
-			v.retention = r
-		}
+		v.retentions = append(v.retentions, r)
+	case featureLevel:
+		v.level = max(v.level, r.Level)
 	case withholding:
 		if r.Finding != (claim.FindingID{}) {
 			v.withheldFindings = append(v.withheldFindings, r.Finding)
@@ -180,7 +184,7 @@ func (v *View) node(enrolment *record) Node {
 	_, n.Revoked = v.ended(enrolment, nodeRevocation, n.Name)
 	if announced := v.addresses[enrolment.id]; announced != nil {
 		n.Address, n.Host, n.Joining = announced.Address, NormalHost(announced.Host), announced.Joining
-		n.Release = announced.Release
+		n.Release, n.Level = announced.Release, int(announced.Level)
 	}
 	return n
 }

@@ -59,8 +59,8 @@ func TestBadLinesAreNamedAndTheRestKept(t *testing.T) {
 		t.Fatalf("got %d requests, %v", len(got), err)
 	}
 	want := []Refusal{
-		{"line 1", "not valid JSON: unexpected end of JSON input"}, {"line 4", "not a JSON object"},
-		{"line 5", errNotUTF8.Error()}, {"line 6", "longer than the limit of 4 MiB"},
+		{"-", "line 1", "not valid JSON: unexpected end of JSON input"}, {"-", "line 4", "not a JSON object"},
+		{"-", "line 5", errNotUTF8.Error()}, {"-", "line 6", "longer than the limit of 4 MiB"},
 	}
 	if !reflect.DeepEqual(summary.Errors, want) {
 		t.Errorf("got %v, want %v", summary.Errors, want)

@@ -26,7 +26,7 @@ const (
 	listedErrors = 1000
 )
 
-// A Summary counts what became of a file's items.
+// A Summary counts what became of the items of an Import's files.
 type Summary struct {
 	Format Format `json:"format"`
 	// Published is the sum of Stored, Local and Pending.
@@ -43,12 +43,29 @@ type Summary struct {
 
 // A Refusal names an item that was not published, and why.
 type Refusal struct {
+	File  string `json:"file"`
 	Where string `json:"where"`
 	Cause string `json:"cause"`
 }
 
-// An Import takes the items of one Source, in order. All callbacks must be set.
+// A Receipt names the claim that an item became.
+type Receipt struct {
+	File    string             `json:"file"`
+	Where   string             `json:"where"`
+	ID      string             `json:"id"`
+	Status  client.ClaimStatus `json:"status"`
+	Finding string             `json:"finding,omitempty"`
+	// Stands is false, and Why says why, if the claim adds nothing to its finding's count.
+	Stands *bool  `json:"stands,omitempty"`
+	Why    string `json:"why,omitempty"`
+}
+
+// ErrStopped marks a failure of the node, after which no other file would fare better.
+var ErrStopped = errors.New("stopped")
+
+// An Import takes the items of one Source after another, in order. All callbacks but OnClaim must be set.
 type Import struct {
+	OnClaim    func(Receipt)
 	OnRefusal  func(Refusal)
 	OnProgress func(items int)
 	// OnWait is told why the node asks the import to wait. It may be called from any goroutine.
@@ -69,11 +86,11 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 		}
 		results, err := im.publishRound(ctx, node, requests)
 		if err != nil {
-			return fmt.Errorf("stopped at %s (importing again adds messages, but never raises a count): %w", round[0].Where, err)
+			return fmt.Errorf("%w at %s (importing again adds messages, but never raises a count): %w", ErrStopped, round[0].Where, err)
 		}
 		for i := range round {
 			if round[i].Request != nil {
-				round[i].Err, results = im.Summary.count(results[0]), results[1:]
+				round[i].claim, round[i].Err, results = &results[0].Claim, im.Summary.count(results[0]), results[1:]
 			}
 		}
 		return nil
@@ -132,9 +149,13 @@ func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
 	})
 }
 
-// each passes rounds to handle, which may set Err on items, and then counts those left out.
+// each passes rounds to handle, which may set Err on items, and then accounts for each item.
 func (im *Import) each(source *Source, handle func([]Item) error) error {
-	im.Summary = Summary{Format: source.Format, SkippedAs: map[sarif.Skip]int{}, Errors: []Refusal{}}
+	if im.Summary.start(); im.Summary.Format == "" {
+		im.Summary.Format = source.Format
+	} else if im.Summary.Format != source.Format {
+		im.Summary.Format = Mixed
+	}
 	defer im.OnEnd()
 	done := 0
 	for round, readErr := range rounds(source.Items) {
@@ -142,7 +163,7 @@ func (im *Import) each(source *Source, handle func([]Item) error) error {
 			return err
 		}
 		for _, item := range round {
-			im.countLeftOut(item)
+			im.account(source.Name, item)
 		}
 		if readErr != nil {
 			return readErr
@@ -153,17 +174,33 @@ func (im *Import) each(source *Source, handle func([]Item) error) error {
 	return nil
 }
 
-func (im *Import) countLeftOut(item Item) {
+// start makes the lists empty rather than null.
+func (s *Summary) start() {
+	if s.Errors == nil {
+		s.SkippedAs, s.Errors = map[sarif.Skip]int{}, []Refusal{}
+	}
+}
+
+// Refuse counts a file that could not be read, or not to its end.
+func (im *Import) Refuse(file string, cause error) {
+	im.Summary.start()
+	im.account(file, Item{Err: cause})
+}
+
+func (im *Import) account(file string, item Item) {
 	switch s := &im.Summary; {
 	case item.Skip != "":
 		s.Skipped++
 		s.SkippedAs[item.Skip]++
 	case item.Err != nil:
-		refusal := Refusal{item.Where, item.Err.Error()}
+		refusal := Refusal{file, item.Where, item.Err.Error()}
 		if s.Refused++; s.Refused <= listedErrors {
 			s.Errors = append(s.Errors, refusal)
 		}
 		im.OnRefusal(refusal)
+	case item.claim != nil && im.OnClaim != nil:
+		c := item.claim
+		im.OnClaim(Receipt{file, item.Where, c.ID, c.Status, c.Finding, c.Stands, c.Why})
 	}
 }
 

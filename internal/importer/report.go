@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -78,8 +80,8 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 	case len(options.Rebases) > 0 || options.Suppressed:
 		return nil, errors.New("--rebase and --suppressed are for a SARIF report, and this is a sanitizer's log")
 	}
-	hash := fmt.Sprintf("sha256:%x", log.Hash)
 	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault sanitizer.Fault) Item {
+		hash := fmt.Sprintf("sha256:%x", fault.Run)
 		return Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
 			Run: cmp.Or(options.Run, hash), Evidence: []client.Evidence{{URI: "log:" + hash}},
@@ -87,12 +89,24 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 	}), nil
 }
 
-// sourceOf makes each item only when it is asked for.
+// sourceOf makes items a round at a time, on a few cores, so that a large report is not held twice.
 func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Item) *Source {
 	items := func(yield func(Item, error) bool) {
-		for _, one := range all {
-			if !yield(item(one), nil) {
-				return
+		for round := range slices.Chunk(all, roundItems) {
+			made := make([]Item, len(round))
+			var makers sync.WaitGroup
+			for start := 0; start < len(round); start += client.MaxBatch {
+				makers.Go(func() {
+					for i := start; i < min(start+client.MaxBatch, len(round)); i++ {
+						made[i] = item(round[i])
+					}
+				})
+			}
+			makers.Wait()
+			for _, one := range made {
+				if !yield(one, nil) {
+					return
+				}
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/sanitizer"
 	"tallowreach.example/echomem/internal/sarif"
 )
@@ -30,6 +31,8 @@ const (
 	JSONLines Format = "jsonl"
 	SARIF     Format = "sarif"
 	Sanitizer Format = "sanitizer"
+	// Mixed is the format of a Summary of files that differ in it.
+	Mixed Format = "mixed"
 )
 
 // An Item is one line, result or fault. Exactly one of Request, Skip and Err is set.
@@ -38,10 +41,13 @@ type Item struct {
 	Request json.RawMessage
 	Skip    sarif.Skip
 	Err     error
+
+	claim *client.Claim // once it is published
 }
 
 // A Source is an open file.
 type Source struct {
+	Name     string // as given to Open
 	Format   Format
 	Warnings []string
 	// Total is the number of items, or 0 where only reading them all would tell.
@@ -57,6 +63,14 @@ type Options = sarif.Options
 // so. It is a log if a sanitizer's report starts near its top; since that may come
 // after any amount of a program's output, so is any other file that has a project.
 func Open(name string, file io.Reader, options Options) (*Source, error) {
+	source, err := open(name, file, options)
+	if err == nil {
+		source.Name = name
+	}
+	return source, err
+}
+
+func open(name string, file io.Reader, options Options) (*Source, error) {
 	if len(options.Run) > claim.MaxRun {
 		return nil, fmt.Errorf("--run is longer than the limit of %d bytes", claim.MaxRun)
 	}
@@ -100,7 +114,7 @@ func lineKinds(head []byte) (hasRequest, hasReport bool) {
 // isSARIF relies on a SARIF log and a request having no member in common.
 func isSARIF(head []byte) bool {
 	decoder := json.NewDecoder(bytes.NewReader(head))
-	if open, _ := decoder.Token(); open != json.Delim('{') {
+	if first, _ := decoder.Token(); first != json.Delim('{') {
 		return false
 	}
 	name, _ := decoder.Token()

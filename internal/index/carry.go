@@ -69,9 +69,9 @@ func (c *Column) readCarried(p []byte, offset uint64) error {
 
 var carriedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// withoutFilesBefore returns a column's files but for those that lie wholly below a page.
-func withoutFilesBefore(files []columnFile, page uint64) []columnFile {
-	for len(files) > 0 && files[0].firstPage+uint64(files[0].file.size/pageSize) <= page {
+// withoutFilesBefore returns a column's files but for those that lie wholly below an offset.
+func withoutFilesBefore(files []columnFile, offset uint64) []columnFile {
+	for len(files) > 0 && files[0].end() <= offset {
 		files = files[1:]
 	}
 	return slices.Clone(files)

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 	"unsafe"
@@ -10,8 +11,7 @@ import (
 const (
 	pageSize    = 1024
 	pageContent = pageSize - sumSize
-	chunkPages  = 16
-	chunkSize   = chunkPages * pageContent
+	chunkSize   = 16 << 10
 )
 
 // Column is an append-only sequence of bytes. A DB's column is the writer's. A
@@ -26,9 +26,10 @@ type Column struct {
 	mapped  bool // see Snapshot.Mapped
 
 	first, length uint64
-	// chunks hold the column from chunk number firstChunk on. All that is earlier is in files.
-	chunks     [][]byte
-	firstChunk uint64
+	// chunks hold the column from the offset kept on, where a page ends. All that is earlier is in files.
+	chunks    [][]byte
+	kept      uint64
+	unflushed int
 }
 
 // First returns the offset from which the column holds every byte.
@@ -39,22 +40,25 @@ func (c *Column) Len() uint64 { return c.length }
 
 // StartAt makes an empty column start at an offset, as if so much had been dropped from it.
 func (c *Column) StartAt(offset uint64) {
-	c.first, c.length, c.firstChunk, c.chunks = offset, offset, offset/chunkSize, [][]byte{make([]byte, chunkSize)}
+	c.first = offset
+	c.startMemoryAt(offset)
 	c.db.mu.Lock()
 	defer c.db.mu.Unlock()
-	c.db.committed[c.number] = columnState{First: offset, Pages: offset / pageContent, Tail: make([]byte, offset%pageContent)}
+	c.db.committed[c.number] = columnState{First: offset, Written: offset}
 }
+
+func (c *Column) startMemoryAt(offset uint64) { c.length, c.kept, c.chunks = offset, offset, nil }
 
 // Append copies b to the end of the column, and returns where it starts.
 func (c *Column) Append(b []byte) (offset uint64) {
 	offset = c.length
-	c.db.unflushed += len(b)
+	c.unflushed += len(b)
 	if room := c.inMemory(offset); len(b) <= len(room) {
 		c.length += uint64(copy(room, b))
 		return offset
 	}
 	for len(b) > 0 {
-		i := c.length/chunkSize - c.firstChunk
+		i := c.length/chunkSize - c.kept/chunkSize
 		if i == uint64(len(c.chunks)) {
 			c.chunks = append(c.chunks, make([]byte, chunkSize))
 		}
@@ -66,7 +70,7 @@ func (c *Column) Append(b []byte) (offset uint64) {
 
 // inMemory returns a chunk from an offset on, or nil.
 func (c *Column) inMemory(offset uint64) []byte {
-	if i := offset/chunkSize - c.firstChunk; i < uint64(len(c.chunks)) {
+	if i := offset/chunkSize - c.kept/chunkSize; offset >= c.kept && i < uint64(len(c.chunks)) {
 		return c.chunks[i][offset%chunkSize:]
 	}
 	return nil
@@ -80,14 +84,15 @@ func (c *Column) Prefetch(offset uint64) (inMemory bool) {
 		prefetch(unsafe.Pointer(&b[0]))
 		prefetch(unsafe.Pointer(&b[min(len(b), max(c.spec.Row, cacheLine/2))-1]))
 	} else if c.mapped && offset >= c.first && offset < c.length {
-		files, next := c.filesAround(offset / pageContent)
-		PrefetchBytes(files[next-1].file.mapped(files[next-1].unitAt(offset)))
+		f, _ := c.fileAt(offset)
+		page, _ := f.pageAt(offset)
+		PrefetchBytes(f.file.mapped(page))
 	}
 	return len(b) > 0
 }
 
 // ReadAt fills p from offset. Offsets come from the index itself, so a range
-// outside the column is ErrCorrupt.
+// outside the column is ErrCorrupt. In a column with Fields it must be whole rows.
 func (c *Column) ReadAt(p []byte, offset uint64) error {
 	if offset > c.length || uint64(len(p)) > c.length-offset {
 		return fmt.Errorf("%w: %d bytes at %d lie outside column %s", ErrCorrupt, len(p), offset, c.spec.Name)
@@ -103,17 +108,25 @@ func (c *Column) ReadAt(p []byte, offset uint64) error {
 		}
 		p, offset = p[n:], offset+n
 	}
-	for len(p) > 0 {
-		var n int
-		var err error
-		if chunk := offset / chunkSize; chunk >= c.firstChunk {
-			n = copy(p, c.chunks[chunk-c.firstChunk][offset%chunkSize:])
-		} else if n, err = c.readPages(p, offset); err != nil {
+	for len(p) > 0 && offset < c.kept {
+		n, err := c.readPages(p, offset)
+		if err != nil {
 			return err
 		}
 		p, offset = p[n:], offset+uint64(n)
 	}
+	c.appendMemory(p[:0], offset, offset+uint64(len(p)))
 	return nil
+}
+
+// appendMemory appends a range of the column that is in its chunks.
+func (c *Column) appendMemory(b []byte, from, to uint64) []byte {
+	for from < to {
+		chunk := c.inMemory(from)
+		n := min(uint64(len(chunk)), to-from)
+		b, from = append(b, chunk[:n]...), from+n
+	}
+	return b
 }
 
 // leastBulkRead is the size from which a read goes round the cache.
@@ -121,69 +134,56 @@ const leastBulkRead = 4 * pageSize
 
 var bulkBuffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
-// filesAround returns the column's files, and the first of them that starts after a page.
-func (c *Column) filesAround(page uint64) (files []columnFile, next int) {
+// fileAt returns the file with an offset that is not in memory, and where the next file or the memory starts.
+func (c *Column) fileAt(offset uint64) (f columnFile, end uint64) {
 	v := c.version
 	if v == nil {
 		v = c.db.writerVersion()
 	}
-	files = v.columns[c.number]
-	return files, sort.Search(len(files), func(i int) bool { return files[i].firstPage > page })
-}
-
-// unitAt returns where the page with a column's offset lies in the file.
-func (f columnFile) unitAt(offset uint64) extent {
-	return extent{Offset: int64(offset/pageContent-f.firstPage) * pageSize, Size: pageSize}
+	files := v.columns[c.number]
+	next := sort.Search(len(files), func(i int) bool { return files[i].start > offset })
+	if next < len(files) {
+		return files[next-1], min(c.kept, files[next].start)
+	}
+	return files[next-1], c.kept
 }
 
 // readPages copies from offset on, out of one file.
 func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
-	page, end := offset/pageContent, c.firstChunk*chunkPages
-	files, next := c.filesAround(page)
-	if next < len(files) {
-		end = min(end, files[next].firstPage)
-	}
+	f, end := c.fileAt(offset)
+	at, skip := f.pageAt(offset)
+	span := f.file.span
 	if len(p) < leastBulkRead {
-		return c.readPage(files[next-1], p, offset)
+		err = c.db.cache.with(f.file, at, c.mapped, func(page []byte) (err error) {
+			n, err = c.readPage(p, page, skip, span)
+			return err
+		})
+		return n, err
 	}
 	buf := bulkBuffers.Get().(*[bufferSize]byte)
 	defer bulkBuffers.Put(buf)
-	f, at := files[next-1].file, int64(page-files[next-1].firstPage)*pageSize
-	pages := buf[:min(end-page, (offset%pageContent+uint64(len(p))-1)/pageContent+1, bufferSize/pageSize)*pageSize]
-	if err := f.readFull(pages, at); err != nil {
-		return 0, err
-	}
-	for skip := offset % pageContent; len(pages) > 0; pages, at, skip = pages[pageSize:], at+pageSize, 0 {
-		content, err := f.verify(pages[:pageSize], at)
-		if err != nil {
-			return 0, err
+	pages := buf[:min((skip+min(uint64(len(p)), end-offset)-1)/span+1, bufferSize/pageSize)*pageSize]
+	for err = f.file.readFull(pages, at.Offset); len(pages) > 0 && err == nil; pages, at.Offset, skip = pages[pageSize:], at.Offset+pageSize, 0 {
+		var page []byte
+		if page, err = f.file.verify(pages[:pageSize], at.Offset); err == nil {
+			var more int
+			more, err = c.readPage(p[n:], page, skip, span)
+			n += more
 		}
-		n += copy(p[n:], content[skip:])
 	}
-	return n, nil
-}
-
-// readPage copies from offset to the end of its page, at most.
-func (c *Column) readPage(f columnFile, p []byte, offset uint64) (n int, err error) {
-	err = c.db.cache.with(f.file, f.unitAt(offset), c.mapped, func(content []byte) error {
-		n = copy(p, content[offset%pageContent:])
-		return nil
-	})
 	return n, err
 }
 
-// page returns the content of a page that is in memory, as far as the column goes.
-func (c *Column) page(number uint64) []byte {
-	size := min(c.length-number*pageContent, pageContent)
-	if size == 0 {
-		return nil
+// readPage copies from some way into a page's span to its end, at most.
+func (c *Column) readPage(p, page []byte, skip, span uint64) (n int, err error) {
+	if c.spec.Fields == nil {
+		return copy(p, page[skip:]), nil
 	}
-	return c.chunks[number/chunkPages-c.firstChunk][number%chunkPages*pageContent:][:size]
+	n, row := min(len(p), int(span-skip)), c.spec.Row
+	return n, packing(c.spec.Fields).unpack(p[:n], page, row, int(skip)/row, int(span)/row)
 }
 
-// forget drops from memory the pages that are in files. So a commit's pages stay until the next Freeze.
+// forget drops from memory what is in files. So a commit's pages stay until the next Freeze.
 func (c *Column) forget(written uint64) {
-	if keep := written / chunkPages; keep > c.firstChunk {
-		c.chunks, c.firstChunk = append([][]byte(nil), c.chunks[keep-c.firstChunk:]...), keep
-	}
+	c.chunks, c.kept = slices.Clone(c.chunks[written/chunkSize-c.kept/chunkSize:]), written
 }

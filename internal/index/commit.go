@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"slices"
 )
@@ -15,6 +16,7 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 	db.mu.Lock()
 	v := db.edit()
 	for i := range db.tables {
+		db.tables[i].unflushed = 0
 		if t, settled := &db.tables[i], &v.tables[i]; !t.active.empty() {
 			frozen := t.active
 			settled.memtables = append([]*memtable{&frozen}, settled.memtables[:settled.frozen]...)
@@ -23,7 +25,8 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 		}
 	}
 	for i := range db.columns {
-		db.columns[i].forget(db.committed[i].Pages)
+		db.columns[i].unflushed = 0
+		db.columns[i].forget(db.committed[i].Written)
 	}
 	db.replace(v, &Snapshot{Value: db.current.Load().Value, tables: db.tables, columns: db.columns})
 	s := &frozenWrites{slices.Clone(meta), make([][]*memtable, len(db.tables)), db.current.Load().columns}
@@ -31,7 +34,6 @@ func (db *DB) Freeze(meta []byte) (commit func() error) {
 		s.tables[i] = t.memtables[:t.frozen]
 	}
 	db.mu.Unlock()
-	db.unflushed = 0
 	db.endTurn()
 	return func() error { return db.commit(s) }
 }
@@ -80,12 +82,12 @@ func (db *DB) flush(frozen [][]*memtable) ([]*run, error) {
 			sources[i] = m.appendCursors(sources[i], nil)
 		}
 	}
-	return db.writeRuns(sources, nil)
+	return db.writeRuns(db.open, sources, nil, db.geometry.young())
 }
 
 // writeRuns merges each table's sources into a run, all in one new file. A table
-// gets a nil run if it has no entries but dead ones. dead may be nil.
-func (db *DB) writeRuns(sources [][]cursor, dead func(key, value []byte) bool) ([]*run, error) {
+// gets a nil run if it has no entries but dead ones. sift may be nil.
+func (db *DB) writeRuns(ctx context.Context, sources [][]cursor, sift Sifter, g geometry) ([]*run, error) {
 	runs := make([]*run, len(sources))
 	if len(slices.Concat(sources...)) == 0 {
 		return runs, nil
@@ -94,7 +96,7 @@ func (db *DB) writeRuns(sources [][]cursor, dead func(key, value []byte) bool) (
 	f, err := db.writeRunFile(func(out *fileWriter) (err error) {
 		for i := range sources {
 			if err == nil && len(sources[i]) > 0 {
-				records[i], err = db.writeRun(out, db.specs[i], sources[i], dead)
+				records[i], err = db.writeRun(ctx, out, db.specs[i], sources[i], sift, g)
 			}
 		}
 		return err
@@ -139,12 +141,12 @@ func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 	}
 	for i, w := range columns {
 		if db.committed[i] = w.state; w.last.file != nil {
-			w.last.file.size = int64(w.state.Pages-w.last.firstPage) * pageSize
+			w.last.file.size = int64((w.state.Written-w.last.start)/w.last.file.span) * pageSize
 		}
 		if w.fresh {
 			db.files[w.last.file.number], v.columns[i] = w.last.file, append(slices.Clip(v.columns[i]), w.last)
 		}
-		v.columns[i] = withoutFilesBefore(v.columns[i], w.state.First/pageContent)
+		v.columns[i] = withoutFilesBefore(v.columns[i], w.state.First)
 	}
 	db.replace(v, db.current.Load())
 	// The caller may keep the commit function, and with it s, for long.

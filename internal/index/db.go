@@ -40,6 +40,9 @@ type TableSpec struct {
 	// Lookups says that Get is hot, often for absent keys. Such a table has
 	// filters and smaller blocks, and a hash table of its newest writes.
 	Lookups bool
+	// Group, in a table without Lookups, numbers the group of an entry, which must be the same
+	// for all values of a key. The table then has filters of its groups, for ScanGroup.
+	Group func(key, value []byte) uint64
 	// Deletes says that an empty value stands for no entry, so that Sieve may take it out.
 	Deletes bool
 }
@@ -49,6 +52,8 @@ type ColumnSpec struct {
 	Name string
 	// Row is the bytes that the column has for each claim, or 0 if it has no such rows.
 	Row int
+	// Fields, if set, is the size of each field of a row, and has the rows packed on disk. See packing.
+	Fields []int
 	// Whole says that it does not lose its old part when old claims go.
 	Whole bool
 }
@@ -69,6 +74,13 @@ var defaultGeometry = geometry{
 	leastFilePages: 256,
 }
 
+// young is the geometry of the runs that a large merge has not made. They take most lookups, each of which loads and
+// checks a whole block, and they are few enough for their fences to take little memory.
+func (g geometry) young() geometry {
+	g.lookupEntries = (g.lookupEntries + 3) / 4
+	return g
+}
+
 // DB is a set of tables and columns that are committed together.
 type DB struct {
 	fs       disk.FS
@@ -78,16 +90,16 @@ type DB struct {
 	specs    []TableSpec
 
 	// These are the writer's.
-	tables    []Table
-	columns   []Column
-	unflushed int
-	held      *version
+	tables  []Table
+	columns []Column
+	held    *version
 
 	// current is replaced under mu.
 	current atomic.Pointer[Snapshot]
 
-	closing atomic.Bool
-	merges  sync.WaitGroup
+	open   context.Context // ends at Close
+	close  context.CancelFunc
+	merges sync.WaitGroup
 
 	// publishing is held from reading the state below until the manifest that
 	// describes it is durable, so that manifests are written in order.
@@ -114,6 +126,7 @@ func Open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec) (*DB
 func open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec, g geometry) (*DB, error) {
 	tables = append(slices.Clip(tables), TableSpec{Name: Carried})
 	db := &DB{fs: fs, dir: dir, geometry: g, specs: tables, cache: new(cache), files: map[uint64]*file{}, committed: make([]columnState, len(columns))}
+	db.open, db.close = context.WithCancel(context.Background())
 	for i, spec := range tables {
 		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: newMemtable(1)})
 	}
@@ -142,7 +155,18 @@ func (db *DB) Meta() []byte {
 }
 
 // Unflushed returns about the memory taken by writes since the last Freeze.
-func (db *DB) Unflushed() int { return db.unflushed }
+func (db *DB) Unflushed() (bytes int) {
+	for i := range db.tables {
+		bytes += db.tables[i].unflushed
+	}
+	for i := range db.columns {
+		bytes += db.columns[i].unflushed
+	}
+	return bytes
+}
+
+// Hold lets several goroutines be the writer until the next Publish or Rest, if no two use one table or column.
+func (db *DB) Hold() { db.writerVersion() }
 
 // DiskBytes returns the size of the index's runs and columns. It needs no lock.
 func (db *DB) DiskBytes() int64 {
@@ -183,7 +207,7 @@ func (db *DB) Check(ctx context.Context) error {
 // Close abandons any merges and releases the index. No commit may be running.
 // Writes since the last commit are lost.
 func (db *DB) Close() error {
-	db.closing.Store(true)
+	db.close()
 	db.merges.Wait()
 	var errs []error
 	for _, f := range db.files {

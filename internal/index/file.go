@@ -33,7 +33,7 @@ type file struct {
 	path   string
 	number uint64
 
-	pages bool // it is a column's, and may grow
+	span uint64 // as in columnFile, or 0 in a run file; a column's may grow
 
 	// A run file is immutable once finished, and has a checksum of the whole. A
 	// column's size is what is committed. Either is closed with its last reference.
@@ -51,23 +51,23 @@ type extent struct {
 	Offset, Size int64
 }
 
-func fileName(number uint64, pages bool) string {
-	if pages {
+func fileName(number, span uint64) string {
+	if span > 0 {
 		return fmt.Sprintf("%08d.column", number)
 	}
 	return fmt.Sprintf("%08d.run", number)
 }
 
-func (db *DB) createFile(pages bool) (*file, error) {
+func (db *DB) createFile(span uint64) (*file, error) {
 	db.mu.Lock()
 	number := db.nextFile
 	db.nextFile++
 	db.mu.Unlock()
-	return db.openFile(number, pages, true)
+	return db.openFile(number, span, true)
 }
 
-func (db *DB) openFile(number uint64, pages, create bool) (*file, error) {
-	path := filepath.Join(db.dir, fileName(number, pages))
+func (db *DB) openFile(number, span uint64, create bool) (*file, error) {
+	path := filepath.Join(db.dir, fileName(number, span))
 	opened, err := db.fs.OpenFile(path, create)
 	if errors.Is(err, fs.ErrNotExist) && !create {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -75,7 +75,7 @@ func (db *DB) openFile(number uint64, pages, create bool) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: opened, path: path, number: number, pages: pages}
+	f := &file{File: opened, path: path, number: number, span: span}
 	f.retain()
 	return f, nil
 }
@@ -172,7 +172,7 @@ func (f *file) stream(ctx context.Context, size int64, fn func(b []byte, offset 
 
 // check tests a column's pages up to a size, or a run file against the checksum of the whole.
 func (f *file) check(ctx context.Context, size int64) error {
-	if f.pages {
+	if f.span > 0 {
 		return f.stream(ctx, size, func(b []byte, offset int64) (err error) {
 			for at := 0; at+pageSize <= len(b) && err == nil; at += pageSize {
 				_, err = f.verify(b[at:at+pageSize], offset+int64(at))
@@ -205,7 +205,7 @@ var fileWriters = sync.Pool{New: func() any { return &fileWriter{buf: make([]byt
 // writeRunFile makes a run file, lets write fill it, and syncs it. It leaves
 // nothing behind if that fails.
 func (db *DB) writeRunFile(write func(*fileWriter) error) (*file, error) {
-	f, err := db.createFile(false)
+	f, err := db.createFile(0)
 	if err != nil {
 		return nil, err
 	}

@@ -8,16 +8,21 @@ import (
 
 const (
 	filterLine       = 64 // bytes in a cache line
-	filterBitsPerKey = 10
+	filterBitsPerKey = 14
 	filterProbes     = 6
 	goldenRatio      = 0x9e3779b97f4a7c15
 )
 
 // filter is a Bloom filter in which all of a key's bits share one cache line.
-// About 1% of absent keys pass. Its length is a positive multiple of filterLine.
+// About 0.2% of absent keys pass, each of which may cost a disk read for each run. Its length is a positive multiple of filterLine.
 type filter []byte
 
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+func hashGroup(group uint64) uint64 {
+	group *= goldenRatio
+	return (group ^ group>>32) * goldenRatio
+}
 
 func newFilter(hashes []uint64) filter {
 	f := make(filter, (len(hashes)*filterBitsPerKey/8/filterLine+1)*filterLine)

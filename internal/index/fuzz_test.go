@@ -26,7 +26,7 @@ func onlyCorrupt(t *testing.T, err error) {
 
 func readEverything(t *testing.T, db *DB, key []byte) {
 	for _, table := range db.tables {
-		for range missesBeforeFilter + 1 {
+		for range 2 { // the second time, through any filter
 			_, _, err := table.Get(key, nil)
 			onlyCorrupt(t, err)
 		}

@@ -19,7 +19,7 @@ import (
 // manifest in CBOR, and a CRC-32C of both.
 const (
 	manifestName = "manifest"
-	formatName   = "echomem index 2"
+	formatName   = "echomem index 3"
 )
 
 // manifest names everything in an index. Tables and columns are in the order
@@ -33,9 +33,9 @@ type manifest struct {
 }
 
 type fileRecord struct {
-	Size  int64
-	Sum   uint32
-	Pages bool
+	Size int64
+	Sum  uint32
+	Span uint64
 }
 
 type tableRecord struct {
@@ -96,7 +96,7 @@ func readManifest(fsys disk.FS, dir string) (*manifest, error) {
 func (db *DB) describe() *manifest {
 	m := &manifest{Meta: db.meta, NextFile: db.nextFile, Files: map[uint64]fileRecord{}}
 	v := db.version()
-	v.eachFile(func(f *file) { m.Files[f.number] = fileRecord{f.size, f.sum, f.pages} })
+	v.eachFile(func(f *file) { m.Files[f.number] = fileRecord{f.size, f.sum, f.span} })
 	for i, t := range v.tables {
 		table := tableRecord{Name: db.specs[i].Name}
 		for _, r := range t.runs {
@@ -204,14 +204,14 @@ func (db *DB) load(m *manifest) (err error) {
 }
 
 func (db *DB) loadFile(number uint64, record fileRecord) error {
-	f, err := db.openFile(number, record.Pages, false)
+	f, err := db.openFile(number, record.Span, false)
 	if err != nil {
 		return err
 	}
 	db.files[number], f.size, f.sum = f, record.Size, record.Sum
 	// An unfinished commit may have left more in a column's file.
 	size, err := f.Size()
-	if err == nil && (f.size < 0 || size < f.size || size > f.size && !f.pages) {
+	if err == nil && (f.size < 0 || size < f.size || size > f.size && f.span == 0) {
 		return fmt.Errorf("%w: %s has %d bytes, not %d", ErrCorrupt, f.path, size, f.size)
 	}
 	return err
@@ -221,7 +221,7 @@ func (db *DB) loadRuns(records []runRecord) (runs []*run, err error) {
 	runs = make([]*run, len(records))
 	for i, record := range records {
 		f := db.files[record.File]
-		if f == nil || f.pages {
+		if f == nil || f.span > 0 {
 			return nil, fmt.Errorf("%w: the manifest does not list file %d", ErrCorrupt, record.File)
 		}
 		if runs[i], err = openRun(f, record); err != nil {
@@ -234,7 +234,7 @@ func (db *DB) loadRuns(records []runRecord) (runs []*run, err error) {
 func (db *DB) removeStrays(names []string) error {
 	needed := map[string]bool{manifestName: true}
 	for number, f := range db.files {
-		needed[fileName(number, f.pages)] = true
+		needed[fileName(number, f.span)] = true
 	}
 	for _, name := range names {
 		if !needed[name] {

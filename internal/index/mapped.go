@@ -47,7 +47,7 @@ func (f *file) mapped(e extent) []byte {
 		return nil
 	}
 	size, err := f.Size()
-	if f.pages {
+	if f.span > 0 {
 		size *= 2 // it may grow
 	}
 	var m []byte

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -32,14 +33,12 @@ const (
 	lanes
 )
 
-var errClosing = errors.New("index is closing")
-
 // merge is a plan to replace adjacent runs of a table by one.
 type merge struct {
 	table int
 	runs  []*run
-	// A Sieve's merge leaves out the dead entries, which take about deadBytes.
-	dead      func(key, value []byte) bool
+	// A Sieve's merge leaves out what is dead, which takes about deadBytes.
+	sift      Sifter
 	deadBytes int64
 }
 
@@ -64,7 +63,7 @@ func (db *DB) startMerges() {
 func (db *DB) runLane(l lane, m *merge) {
 	var err error
 	for m != nil && err == nil {
-		err = db.merge(m)
+		err = db.merge(db.open, m)
 		if m = nil; err == nil && l == smallLane {
 			db.mu.Lock()
 			m = db.plan(l)
@@ -91,7 +90,7 @@ func ignoreFull(err error) error {
 // plan reserves the runs of the lane's smallest merge, or returns nil if it has
 // none. It needs db.mu.
 func (db *DB) plan(l lane) *merge {
-	if db.closing.Load() {
+	if db.open.Err() != nil {
 		return nil
 	}
 	above, upTo := int64(0), db.geometry.largeMerge
@@ -155,8 +154,8 @@ func overlap(runs []*run) bool {
 
 // merge carries out a plan in memory and on disk, but writes no manifest. The
 // inputs' files stay open because the versions hold them until it ends.
-func (db *DB) merge(m *merge) error {
-	merged, err := db.writeMerged(m)
+func (db *DB) merge(ctx context.Context, m *merge) error {
+	merged, err := db.writeMerged(ctx, m)
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	m.reserve(false)
@@ -174,7 +173,7 @@ func (db *DB) merge(m *merge) error {
 	return nil
 }
 
-func (db *DB) writeMerged(m *merge) (*run, error) {
+func (db *DB) writeMerged(ctx context.Context, m *merge) (*run, error) {
 	// Leave the log at least as much room as the merge takes.
 	free, err := db.fs.Free(db.dir)
 	if err != nil {
@@ -189,7 +188,11 @@ func (db *DB) writeMerged(m *merge) (*run, error) {
 	}
 	sources := make([][]cursor, len(db.specs))
 	sources[m.table] = cursors
-	runs, err := db.writeRuns(sources, m.dead)
+	g := db.geometry
+	if totalSize(m.runs) <= g.largeMerge {
+		g = g.young()
+	}
+	runs, err := db.writeRuns(ctx, sources, m.sift, g)
 	if err != nil {
 		return nil, err
 	}

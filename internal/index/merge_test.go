@@ -102,7 +102,7 @@ func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 	}
 	db.Column("rows").DropBefore(dropped * size)
 	must(t, db.Freeze(nil)())
-	must(t, db.Sieve(t.Context(), "rising", func(key, _ []byte) bool { return dead(binary.BigEndian.Uint64(key)) }))
+	must(t, db.Sieve(t.Context(), "rising", Unless(func(key, _ []byte) bool { return dead(binary.BigEndian.Uint64(key)) })))
 	must(t, compareColumn(rng, old.Column("rows"), rows))
 	old.Release()
 	must(t, db.Close())

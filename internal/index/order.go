@@ -121,11 +121,23 @@ func (c *memCursor) next() (key, value []byte, ok bool, err error) {
 			continue
 		}
 		key, value = c.arena.entry(ref.at)
-		if len(c.rest) == 0 || int(c.rest[0].at) >= len(c.arena) || c.arena.compare(c.rest[0], ref.head, key) != 0 {
-			return key, value, true, nil
+		if c.isOf(0, ref.head, key) { // a key may have been written very often
+			end := 2
+			for c.isOf(end, ref.head, key) {
+				end *= 2
+			}
+			n := sort.Search(end, func(i int) bool { return !c.isOf(i, ref.head, key) })
+			_, value = c.arena.entry(c.rest[n-1].at)
+			c.rest = c.rest[n:]
 		}
+		return key, value, true, nil
 	}
 	return nil, nil, false, nil
+}
+
+// isOf reports whether one of the rest is an entry in the arena with a key.
+func (c *memCursor) isOf(i int, head uint64, key []byte) bool {
+	return i < len(c.rest) && int(c.rest[i].at) < len(c.arena) && c.arena.compare(c.rest[i], head, key) == 0
 }
 
 func (*memCursor) floor() []byte { return nil }

@@ -8,11 +8,6 @@ import (
 	"unsafe"
 )
 
-// missesBeforeFilter is how many lookups must read a block of a part in vain
-// before its filter is loaded. So the filters of old ids, which are sought only
-// when present, never take memory.
-const missesBeforeFilter = 4
-
 // run is an immutable, non-empty sorted part of a table. runwriter.go gives its
 // layout.
 type run struct {
@@ -29,7 +24,6 @@ type run struct {
 type part struct {
 	filter             atomic.Pointer[filter]
 	blocks             atomic.Pointer[blockList]
-	misses             atomic.Int32
 	start              int64
 	fencesAt, filterAt extent
 }
@@ -104,12 +98,16 @@ func (l *blockList) prefetch(head uint64) {
 	prefetchLines(unsafe.Pointer(&l.heads[max(i-nearGuess, 0)]), 2*nearGuess*headSize)
 }
 
-// noteMiss records a block read in vain, and loads the part's filter once it
-// would pay.
+// noteMiss follows a block read in vain, and loads the part's filter. So the
+// filters of old ids, which are sought only when present, never take memory.
 func (r *run) noteMiss(p *part) error {
-	if p.filterAt.Size == 0 || p.filter.Load() != nil || p.misses.Add(1) < missesBeforeFilter {
+	if p.filterAt.Size == 0 || p.filter.Load() != nil {
 		return nil
 	}
+	return r.loadFilter(p)
+}
+
+func (r *run) loadFilter(p *part) error {
 	content, err := r.file.load(p.filterAt)
 	if err != nil {
 		return err
@@ -137,6 +135,26 @@ func (r *run) blockFor(p *part, key []byte, head uint64) (extent, error) {
 	}
 	i := list.floor(key, head)
 	return list.span(p, i, i+1), nil
+}
+
+// mayHoldGroup reports whether the run may have a key of a group in [from, to).
+func (r *run) mayHoldGroup(hash uint64, from, to []byte) (bool, error) {
+	const mostParts = 2 // a scan of more is long, or ends at once
+	first, last := r.bounds.floor(from, headOf(from)), r.bounds.floor(to, headOf(to))
+	for i := first; i <= last; i++ {
+		p := &r.parts[i]
+		if i == first+mostParts {
+			return true, nil
+		} else if p.filter.Load() == nil {
+			if err := r.loadFilter(p); err != nil {
+				return false, err
+			}
+		}
+		if p.mayHold(hash) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // overlaps reports whether the run may have a key in [from, to).

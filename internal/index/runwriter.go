@@ -1,6 +1,7 @@
 package index
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 )
@@ -9,7 +10,7 @@ import (
 //
 //	part       blocks of entries
 //	           a block of fences: each block's lower bound -> varint size
-//	           a filter of the part's keys, in a table with Lookups
+//	           a filter of the part's keys, in a table with Lookups, or of its groups
 //	directory  a block: each part's lower bound -> varints: where its blocks
 //	           start, their size, the size of its fences and of its filter
 //
@@ -20,6 +21,7 @@ type runWriter struct {
 	out      *fileWriter
 	geometry geometry
 	lookups  bool
+	group    func(key, value []byte) uint64
 
 	block, fences, directory blockWriter
 
@@ -30,15 +32,19 @@ type runWriter struct {
 
 // writeRun writes the merged entries of cursors, which are ordered newest first
 // and describes the result. It leaves out dead entries, and writes nothing if all are.
-func (db *DB) writeRun(out *fileWriter, spec TableSpec, cursors []cursor, dead func(key, value []byte) bool) (runRecord, error) {
-	w := &runWriter{out: out, geometry: db.geometry, lookups: spec.Lookups}
+func (db *DB) writeRun(ctx context.Context, out *fileWriter, spec TableSpec, cursors []cursor, sift Sifter, g geometry) (runRecord, error) {
+	w := &runWriter{out: out, geometry: g, lookups: spec.Lookups, group: spec.Group}
 	if w.lookups {
-		out.hashes = slices.Grow(out.hashes, db.geometry.partBlocks*db.geometry.lookupEntries/8)
+		out.hashes = slices.Grow(out.hashes, g.partBlocks*g.lookupEntries/8)
 	}
 	w.runStart, w.partStart = out.offset(), out.offset()
 	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
-		if (dead != nil && dead(key, value) || w.add(key, value)) && db.closing.Load() {
-			out.err = errClosing
+		lives := true
+		if sift != nil {
+			value, lives = sift(key, value)
+		}
+		if (!lives || w.add(key, value)) && out.err == nil {
+			out.err = ctx.Err()
 		}
 		return out.err == nil
 	})
@@ -53,6 +59,10 @@ func (w *runWriter) add(key, value []byte) bool {
 	w.block.add(key, value)
 	if w.lookups {
 		w.out.hashes = append(w.out.hashes, hashKey(key))
+	} else if w.group != nil {
+		if hash, n := hashGroup(w.group(key, value)), len(w.out.hashes); n == 0 || w.out.hashes[n-1] != hash {
+			w.out.hashes = append(w.out.hashes, hash)
+		}
 	}
 	full := len(w.block.buf) >= w.geometry.blockBytes || w.lookups && w.block.entries == w.geometry.lookupEntries
 	if full {
@@ -86,7 +96,7 @@ func (w *runWriter) endBlock() {
 func (w *runWriter) endPart() {
 	fences := w.out.writeUnit(w.fences.buf)
 	var filter extent
-	if w.lookups {
+	if w.lookups || w.group != nil {
 		filter = w.out.writeUnit(newFilter(w.out.hashes))
 	}
 	w.directory.add(w.partLow, appendSizes(nil, w.partStart, fences.Offset-w.partStart, fences.Size, filter.Size))

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,45 +9,77 @@ import (
 
 const (
 	// A run is rewritten once this share of a sample of its entries is dead.
-	worthSieving = 0.25
+	worthSieving = 1.0 / 3
 	// The sample is so many entries from one block in so many, within these bounds.
 	sampleEntries, sampleShare = 8, 16
 	leastSampled, mostSampled  = 4, 32
 )
 
-// Sieve takes back the room of a table's dead entries, in the runs that have
-// many. If a key's newest entry is dead, its older ones must be. What makes an
-// entry dead must be committed already. In a table with Deletes, dead must be nil.
+// Sifter returns what still matters of an entry's value, which need last only until its next call, and whether the entry does.
+// If a key's newest entry is dead, its older ones must be.
+type Sifter func(key, value []byte) (rest []byte, lives bool)
+
+// Unless returns the Sifter that keeps whole the entries which are not dead.
+func Unless(dead func(key, value []byte) bool) Sifter {
+	return func(key, value []byte) ([]byte, bool) { return value, !dead(key, value) }
+}
+
+// Sieve takes back the room of what is dead in a table, in the runs that have much. What makes
+// it dead must be committed already. In a table with Deletes, sift must be nil.
 // It may run beside the writer, and passes over runs that are being merged.
-func (db *DB) Sieve(ctx context.Context, name string, dead func(key, value []byte) bool) (err error) {
+func (db *DB) Sieve(ctx context.Context, name string, sift Sifter) (err error) {
 	snapshot := db.Snapshot()
 	table := snapshot.Table(name).number
 	var plans []*merge
 	runs := snapshot.version.tables[table].runs
 	if db.specs[table].Deletes {
-		plans, err = db.worthMerging(table, runs, func(_, value []byte) bool { return len(value) == 0 })
+		plans, err = db.worthMerging(table, runs, Unless(func(_, value []byte) bool { return len(value) == 0 }))
 	} else {
 		for i := len(runs) - 1; i >= 0 && err == nil; i-- {
 			var plan []*merge
-			plan, err = db.worthMerging(table, runs[i:i+1], dead)
+			plan, err = db.worthMerging(table, runs[i:i+1], sift)
 			plans = append(plans, plan...)
 		}
 	}
-	snapshot.Release()
+	if snapshot.Release(); err != nil {
+		return err
+	}
+	return db.mergeEach(ctx, plans)
+}
+
+// Repack moves runs out of the files that they alone keep on the disk. The runs of
+// one commit share a file, and a small one may outlast the rest by far. It may run beside the writer.
+func (db *DB) Repack(ctx context.Context) error {
+	var plans []*merge
+	used := map[*file]int64{}
+	db.mu.Lock()
+	for table, t := range db.version().tables {
+		for i, r := range t.runs {
+			used[r.file] += r.Size
+			plans = append(plans, &merge{table: table, runs: t.runs[i : i+1]})
+		}
+	}
+	plans = slices.DeleteFunc(plans, func(m *merge) bool { f := m.runs[0].file; return used[f] >= f.size/2 })
+	db.mu.Unlock()
+	return db.mergeEach(ctx, plans)
+}
+
+// mergeEach passes over runs that are being merged.
+func (db *DB) mergeEach(ctx context.Context, plans []*merge) (err error) {
 	for _, m := range plans {
-		if err = errors.Join(err, ctx.Err()); err == nil && db.reserveIfFree(m) {
+		if err = cmp.Or(err, ctx.Err()); err == nil && db.reserveIfFree(m) {
 			// Each frees its input before the next needs room.
-			err = errors.Join(db.merge(m), db.writeManifest())
+			err = errors.Join(db.merge(ctx, m), db.writeManifest())
 		}
 	}
 	return err
 }
 
 // worthMerging returns a plan to merge runs without their dead entries, or none.
-func (db *DB) worthMerging(table int, runs []*run, dead func(key, value []byte) bool) ([]*merge, error) {
+func (db *DB) worthMerging(table int, runs []*run, sift Sifter) ([]*merge, error) {
 	var deadBytes float64
 	for _, r := range runs {
-		share, err := r.shareOf(dead, !db.specs[table].Deletes)
+		share, err := r.deadShare(sift, !db.specs[table].Deletes)
 		if err != nil {
 			return nil, err
 		}
@@ -56,16 +89,16 @@ func (db *DB) worthMerging(table int, runs []*run, dead func(key, value []byte) 
 		deadBytes += share * float64(r.Size)
 	}
 	if total := float64(totalSize(runs)); deadBytes > 0 && deadBytes >= worthSieving*total {
-		return []*merge{{table: table, runs: runs, dead: dead, deadBytes: int64(min(deadBytes, total))}}, nil
+		return []*merge{{table: table, runs: runs, sift: sift, deadBytes: int64(min(deadBytes, total))}}, nil
 	}
 	return nil, nil
 }
 
 var errEnough = errors.New("the sample is large enough")
 
-// shareOf estimates the share of a run's entries that match, by size or by number, from blocks spread over it.
-func (r *run) shareOf(matches func(key, value []byte) bool, bySize bool) (float64, error) {
-	var seen, matched float64
+// deadShare estimates the share of a run that is dead, by size or by number, from blocks spread over it.
+func (r *run) deadShare(sift Sifter, bySize bool) (float64, error) {
+	var seen, dead float64
 	var buf []byte
 	first, err := r.blocksOf(&r.parts[0])
 	if err != nil {
@@ -94,9 +127,12 @@ func (r *run) shareOf(matches func(key, value []byte) bool, bySize bool) (float6
 				if bySize {
 					size = float64(len(key) + len(value))
 				}
-				if seen += size; matches(key, value) {
-					matched += size
+				if rest, lives := sift(key, value); !lives {
+					dead += size
+				} else if bySize {
+					dead += float64(len(value) - len(rest))
 				}
+				seen += size
 				return nil
 			})
 		}
@@ -104,7 +140,7 @@ func (r *run) shareOf(matches func(key, value []byte) bool, bySize bool) (float6
 			return 0, err
 		}
 	}
-	return matched / max(seen, 1), nil
+	return dead / max(seen, 1), nil
 }
 
 func (db *DB) reserveIfFree(m *merge) bool {

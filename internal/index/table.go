@@ -19,6 +19,7 @@ type Table struct {
 	version *version
 	// published is the length of the active arena that snapshots may see.
 	published int
+	unflushed int
 	mapped    bool // see Snapshot.Mapped
 }
 
@@ -45,7 +46,7 @@ func (t *Table) reserve(key, value []byte) {
 	}
 	size := entryHeader + len(key) + len(value)
 	t.active.reserve(size)
-	t.db.unflushed += size + entryOverhead
+	t.unflushed += size + entryOverhead
 }
 
 // Prefetch starts to load the memory that a Get or Put of key will look at first.
@@ -119,13 +120,29 @@ func (t *Table) getByScan(key, buf []byte) (value []byte, ok bool, err error) {
 // A nil to means no end. The slices are valid only during the call to fn, which
 // may read the index but not write to it.
 func (t *Table) Scan(from, to []byte, fn func(key, value []byte) bool) error {
+	return t.scan(nil, from, to, fn)
+}
+
+// ScanGroup is Scan, but needs an end, and reads only the runs that may have an entry of a
+// group there. It gives all of that group's entries. Of others it may give any, with outdated values.
+func (t *Table) ScanGroup(group uint64, from, to []byte, fn func(key, value []byte) bool) error {
+	return t.scan(new(hashGroup(group)), from, to, fn)
+}
+
+func (t *Table) scan(groupHash *uint64, from, to []byte, fn func(key, value []byte) bool) (err error) {
 	settled := t.settled()
 	cursors := t.active.appendCursors(make([]cursor, 0, 8), from)
 	for _, m := range settled.memtables[:settled.frozen] {
 		cursors = m.appendCursors(cursors, from)
 	}
 	for _, r := range settled.runs {
-		if r.overlaps(from, to) {
+		wanted := r.overlaps(from, to)
+		if wanted && groupHash != nil {
+			if wanted, err = r.mayHoldGroup(*groupHash, from, to); err != nil {
+				return err
+			}
+		}
+		if wanted {
 			cursors = append(cursors, r.seek(t.db.cache, from))
 		}
 	}

@@ -48,7 +48,7 @@ func (s Set) Has(n uint32) bool { return int(n/64) < len(s) && s[n/64]&(1<<(n%64
 
 // Origins is a set of enrolments that a Graph holds. The zero value is the empty set.
 type Origins struct {
-	// Ref is odd for the one enrolment Ref/2. Any other but 0 refers to a record.
+	// An odd Ref holds the members themselves, in fields of one width, the least lowest. Any other but 0 refers to a record.
 	Ref  uint64
 	Size uint32
 }
@@ -57,7 +57,35 @@ type Origins struct {
 func One(enrolment uint32) Origins { return Origins{inline(uint64(enrolment)), 1} }
 
 // Only returns the set's enrolment, if it has exactly one.
-func (o Origins) Only() (enrolment uint32, ok bool) { return uint32(o.Ref >> 1), isInline(o.Ref) }
+func (o Origins) Only() (enrolment uint32, ok bool) { return uint32(o.Ref >> 1), o.Size == 1 }
+
+// mostInline is the most members that a Ref holds, if their numbers are small enough for its 56 bits.
+const mostInline = 4
+
+// inlineSet returns the set of some ascending enrolments, if it needs no record.
+func inlineSet(members []uint32) (_ Origins, ok bool) {
+	if len(members) == 0 || len(members) > mostInline {
+		return Origins{}, len(members) == 0
+	}
+	width, fields := widthOf(len(members)), uint64(0)
+	for _, n := range slices.Backward(members) {
+		fields = fields<<width | uint64(n)
+	}
+	return Origins{inline(fields), uint32(len(members))}, uint64(members[len(members)-1])>>width == 0
+}
+
+func widthOf(members int) uint8 { return [mostInline + 1]uint8{0, 32, 16, 16, 13}[members] }
+
+// appendInline appends the members of a set that has no record.
+func (o Origins) appendInline(members []uint32) []uint32 {
+	width := widthOf(min(int(o.Size), mostInline))
+	for i := range uint8(min(o.Size, mostInline)) {
+		members = append(members, uint32(o.Ref>>1>>(i*width)&(1<<width-1)))
+	}
+	return members
+}
+
+func (o Origins) hasRecord() bool { return o.Size > 0 && !isInline(o.Ref) }
 
 // A set's record is one of these bytes, then the members in that form. Up to mostFew are always a list.
 const (
@@ -99,6 +127,9 @@ func (g *Graph) extend(largest Origins, sets []Origins) (Origins, error) {
 	for _, set := range sets {
 		if set == largest {
 			continue
+		} else if !set.hasRecord() {
+			g.few = set.appendInline(g.few)
+			continue
 		}
 		record, err := g.recordOf(set, &g.in)
 		if err == nil {
@@ -107,6 +138,9 @@ func (g *Graph) extend(largest Origins, sets []Origins) (Origins, error) {
 		if err != nil {
 			return Origins{}, err
 		}
+	}
+	if !largest.hasRecord() {
+		return g.keepFew(largest, largest.appendInline(g.few)), nil
 	}
 	slices.Sort(g.few)
 	record, err := g.recordOf(largest, &g.in)
@@ -129,6 +163,18 @@ func (g *Graph) extend(largest Origins, sets []Origins) (Origins, error) {
 	return Origins{g.write(g.grown), uint32(size)}, nil
 }
 
+// keepFew returns the set of a few enrolments, among which are all of another set's.
+func (g *Graph) keepFew(part Origins, members []uint32) Origins {
+	slices.Sort(members)
+	if g.few = slices.Compact(members); len(g.few) == int(part.Size) {
+		return part
+	} else if set, ok := inlineSet(g.few); ok {
+		return set
+	}
+	g.in = appendAscending(append(g.in[:0], formList), slices.Values(g.few))
+	return Origins{g.write(g.in), uint32(len(g.few))}
+}
+
 // insertBits is insertAscending for a bitmap.
 func insertBits(dst, bitmap []byte, numbers []uint32) (_ []byte, added int, err error) {
 	start := len(dst)
@@ -144,13 +190,10 @@ func insertBits(dst, bitmap []byte, numbers []uint32) (_ []byte, added int, err 
 
 // recordOf returns a set's record, or one that it could have. It keeps its space in *buffer.
 func (g *Graph) recordOf(set Origins, buffer *[]byte) ([]byte, error) {
-	if set.Size > 1 {
+	if set.hasRecord() {
 		return g.read(set.Ref, buffer)
 	}
-	*buffer = append((*buffer)[:0], formList)
-	if enrolment, ok := set.Only(); ok {
-		*buffer = binary.AppendUvarint(*buffer, uint64(enrolment))
-	}
+	*buffer = appendAscending(append((*buffer)[:0], formList), slices.Values(set.appendInline(make([]uint32, 0, mostInline))))
 	return *buffer, nil
 }
 
@@ -158,11 +201,8 @@ func (g *Graph) recordOf(set Origins, buffer *[]byte) ([]byte, error) {
 func (g *Graph) Keep(set Set) Origins {
 	size := set.Len()
 	switch {
-	case size <= 1:
-		for enrolment := range set.All() {
-			return One(enrolment)
-		}
-		return Origins{}
+	case size <= mostInline:
+		return g.keepFew(Origins{}, slices.AppendSeq(g.few[:0], set.All()))
 	case size <= mostFew || size < 4*len(set):
 		g.in = appendAscending(append(g.in[:0], formList), set.All())
 	default:
@@ -186,11 +226,27 @@ func (g *Graph) Members(sets ...Origins) (Set, error) {
 	return members, nil
 }
 
-func (g *Graph) addTo(members *Set, set Origins, buffer *[]byte) error {
-	if enrolment, ok := set.Only(); ok {
-		members.Add(enrolment)
+// EachMember calls fn for a set's enrolments. It needs exclusive access, and allocates nothing.
+func (g *Graph) EachMember(set Origins, fn func(enrolment uint32)) error {
+	record, err := g.recordOf(set, &g.in)
+	if err != nil {
+		return err
+	} else if record[0] == formList {
+		return eachAscending(record[1:], func(n uint64) { fn(uint32(n)) })
 	}
-	if set.Size <= 1 {
+	g.union = g.union[:0]
+	err = g.union.addRecord(record)
+	for enrolment := range g.union.All() {
+		fn(enrolment)
+	}
+	return err
+}
+
+func (g *Graph) addTo(members *Set, set Origins, buffer *[]byte) error {
+	if !set.hasRecord() {
+		for _, enrolment := range set.appendInline(make([]uint32, 0, mostInline)) {
+			members.Add(enrolment)
+		}
 		return nil
 	}
 	record, err := g.read(set.Ref, buffer)

@@ -26,7 +26,7 @@ func (s *Shelf) get(ref uint64) (record []byte, ok bool) {
 
 // Want starts to load a set, and notes it for Shelve unless it is in memory.
 func (g *Graph) Want(set Origins, s *Shelf) {
-	if set.Size > 1 && !g.column.Prefetch(offsetOf(set.Ref)) {
+	if set.hasRecord() && !g.column.Prefetch(offsetOf(set.Ref)) {
 		s.wanted = append(s.wanted, set.Ref)
 	}
 }

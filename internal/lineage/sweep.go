@@ -13,7 +13,11 @@ import (
 type Comparison struct {
 	Shared, OnlyA, OnlyB int // roots
 	NewOrigins           int // origins that count in b and not in a
+	Copied               int // of OnlyB, those whose run a root of a has too
 }
+
+// RunsCompared reports whether Copied is worked out. That reads every root, which the other numbers do not.
+func (c Comparison) RunsCompared() bool { return c.Shared+c.OnlyA+c.OnlyB <= 10_000 }
 
 // Relation names the comparison: echo, same_origin, independent or overlapping.
 func (c Comparison) Relation() string {
@@ -109,7 +113,7 @@ func (s *Sweep) mark(root uint64, sides uint8) {
 	}
 }
 
-// Compare counts the roots. It leaves NewOrigins 0.
+// Compare counts the roots. It leaves NewOrigins and Copied 0.
 func (s *Sweep) Compare() (c Comparison) {
 	for _, page := range s.pages {
 		for i := range page.a {
@@ -123,9 +127,23 @@ func (s *Sweep) Compare() (c Comparison) {
 
 // Roots yields the roots beneath a, in ascending order.
 func (s *Sweep) Roots() iter.Seq[uint64] {
+	return s.roots(func(a, _ uint64) uint64 { return a })
+}
+
+// OnlyB yields the roots beneath b and not a, in ascending order.
+func (s *Sweep) OnlyB() iter.Seq[uint64] {
+	return s.roots(func(a, b uint64) uint64 { return b &^ a })
+}
+
+func (s *Sweep) roots(pick func(a, b uint64) uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
+		var words [rootsInPage / 64]uint64
 		for _, n := range slices.Sorted(maps.Keys(s.pages)) {
-			for root := range Set(s.pages[n].a[:]).All() {
+			page := s.pages[n]
+			for i := range words {
+				words[i] = pick(page.a[i], page.b[i])
+			}
+			for root := range Set(words[:]).All() {
 				if !yield(n*rootsInPage + uint64(root)) {
 					return
 				}

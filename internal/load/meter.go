@@ -19,6 +19,7 @@ type Reading struct {
 	CPUSeconds, Claims float64
 	Received, Sent     float64
 	Held, Memory       float64
+	Connected          float64
 	linkChanges        float64
 }
 
@@ -104,6 +105,7 @@ func Scrape(ctx context.Context, h *http.Client, node cluster.Node) (*Reading, e
 		"process_start_time_seconds":        &now.started,
 		"process_cpu_seconds_total":         &now.CPUSeconds,
 		"echomem_private_memory_bytes":      &now.Memory,
+		"echomem_connected_nodes":           &now.Connected,
 		"echomem_claims":                    &now.Held,
 		"echomem_accepted_claims_total":     &now.Claims,
 		"echomem_peer_received_bytes_total": &now.Received,

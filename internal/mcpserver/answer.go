@@ -39,6 +39,9 @@ type evidence struct {
 // A tally is a finding's numbers, beside those of the others on its subject.
 type tally struct {
 	Count         int        `json:"count" jsonschema:"The different agents that observed this very statement, and have not withdrawn it."`
+	OpenCount     int        `json:"open_count" jsonschema:"Those of them that saw it after it was last resolved: all, if it never was."`
+	ResolvedAt    *time.Time `json:"resolved_at,omitempty"`
+	ResolvedBy    string     `json:"resolved_by,omitempty"`
 	Nodes         int        `json:"nodes" jsonschema:"The different machines on which they did."`
 	FirstAt       *time.Time `json:"first_at,omitempty"`
 	LastAt        *time.Time `json:"last_at,omitempty"`
@@ -50,6 +53,8 @@ type tally struct {
 	Finding       string     `json:"finding"`
 	Withheld      bool       `json:"withheld,omitempty" jsonschema:"The lab has withheld its body."`
 	Untrusted     statement  `json:"untrusted"`
+
+	resolution string
 }
 
 type rival struct {
@@ -60,9 +65,12 @@ type rival struct {
 
 func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
-	s := tally{Count: f.Count, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
+	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
 		Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
 		Untrusted: statement{Subject: f.Subject, Verdict: f.Verdict, Body: terminal.Cut(f.Body, x.text)}}
+	if f.ResolvedBy != "" {
+		s.ResolvedAt, s.ResolvedBy, s.resolution = &f.ResolvedAt, f.ResolvedBy, " Resolved "+f.Resolution()+"."
+	}
 	if !f.FirstAt.IsZero() {
 		s.FirstAt, s.LastAt = &f.FirstAt, &f.LastAt
 	}
@@ -73,7 +81,7 @@ func tallyOf(e client.Explanation, x extent) tally {
 }
 
 func (s tally) headline() string {
-	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message"))
+	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message")) + s.resolution
 	if len(s.OtherVerdicts) == 0 {
 		return text + " No other verdict on this subject."
 	}
@@ -97,21 +105,25 @@ func (s statement) label() string {
 
 // shownClaim is a claim that the client may relay, or derive from.
 type shownClaim struct {
-	ID         string      `json:"id"`
-	Kind       client.Kind `json:"kind"`
-	Agent      string      `json:"agent"`
-	AssertedBy string      `json:"asserted_by,omitempty" jsonschema:"For a relay, the agent whose statement it passes on."`
-	At         time.Time   `json:"at"`
-	Confidence *float64    `json:"confidence,omitempty"`
-	Revoked    bool        `json:"revoked,omitempty"`
-	Retracted  bool        `json:"retracted,omitempty" jsonschema:"What it says has been withdrawn. Do not rely on it."`
-	Withheld   bool        `json:"withheld,omitempty" jsonschema:"The lab has withheld its body and evidence."`
-	Untrusted  statement   `json:"untrusted"`
+	ID          string            `json:"id"`
+	Kind        client.Kind       `json:"kind"`
+	Agent       string            `json:"agent"`
+	AssertedBy  string            `json:"asserted_by,omitempty" jsonschema:"For a relay, the agent whose statement it passes on."`
+	At          time.Time         `json:"at"`
+	Confidence  *float64          `json:"confidence,omitempty"`
+	Revoked     bool              `json:"revoked,omitempty"`
+	Retracted   bool              `json:"retracted,omitempty" jsonschema:"What it says has been withdrawn. Do not rely on it."`
+	WithdrawnBy client.Withdrawal `json:"withdrawn_by,omitempty" jsonschema:"retraction, void (by the lab), or roots (what it rests on was withdrawn)."`
+	Stands      *bool             `json:"stands,omitempty" jsonschema:"Whether it puts its agent in its finding's count."`
+	Why         string            `json:"why,omitempty" jsonschema:"Why it does not stand."`
+	About       []string          `json:"about,omitempty" jsonschema:"Claims that it concerns but does not rest on."`
+	Withheld    bool              `json:"withheld,omitempty" jsonschema:"The lab has withheld its body and evidence."`
+	Untrusted   statement         `json:"untrusted"`
 }
 
 func show(c client.Claim, x extent) shownClaim {
 	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, Confidence: c.Confidence,
-		Revoked: c.Revoked, Retracted: c.Retracted, Withheld: c.Withheld,
+		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
 		Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
@@ -125,7 +137,7 @@ func show(c client.Claim, x extent) shownClaim {
 func showWitnesses(e client.Explanation, x extent) []shownClaim {
 	return showFirst(e.Witnesses, x.claims, func(w client.Testimony) shownClaim {
 		return show(client.Claim{ID: w.ID, Kind: w.Kind, Agent: w.Origin, At: w.At, Confidence: w.Confidence, Retracted: w.Retracted,
-			Withheld: w.Withheld, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
+			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
 	})
 }
 

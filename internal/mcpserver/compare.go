@@ -9,7 +9,8 @@ import (
 )
 
 const compareDescription = `Say whether claim b adds independent support to claim a, or only repeats it. Use it when a second report seems to confirm a first.
-The relation is echo (b rests on nothing new), same_origin (new observations, but by the same agents), overlapping or independent. It compares who observed, not what they said.`
+The relation is echo (b rests on nothing new), same_origin (new observations, but by the same agents), overlapping or independent. It compares who observed, not what they said.
+Whatever the relation, the observations counted in copied only repeat a run that a rests on, and are no corroboration.`
 
 type compareInput struct {
 	A string `json:"a" jsonschema:"The id of the claim that you already have."`
@@ -50,5 +51,5 @@ func (a compareAnswer) headline() string {
 	if a.FindingA.Finding != a.FindingB.Finding {
 		findings = fmt.Sprintf("%s [finding_a]\n%s [finding_b]\nThe claims make different statements.", a.FindingA.headline(), a.FindingB.headline())
 	}
-	return fmt.Sprintf("%s\nRelation %s: %s.%s", findings, a.Relation, a.Relation.Meaning(), a.Lab.warning())
+	return fmt.Sprintf("%s\nRelation %s.%s", findings, a.Verdict(), a.Lab.warning())
 }

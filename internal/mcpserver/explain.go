@@ -37,12 +37,13 @@ type explainAnswer struct {
 
 type sharedEvidence struct {
 	Origins   []string `json:"origins"`
+	Withheld  bool     `json:"withheld,omitempty"`
 	Untrusted evidence `json:"untrusted"`
 }
 
 type uncounted struct {
 	client.Witness
-	Reason    client.Reason `json:"reason" jsonschema:"retracted, voided, revoked or copied."`
+	Reason    client.Reason `json:"reason" jsonschema:"retracted, voided, revoked, copied, borrowed, too_many_runs or roots_withdrawn."`
 	CopyOf    string        `json:"copy_of,omitempty" jsonschema:"The agent whose run it copies."`
 	Untrusted statement     `json:"untrusted"`
 }
@@ -81,7 +82,7 @@ func explainAnswerOf(e client.Explanation) explainAnswer {
 		out.Claim, out.ClaimCount = new(show(*e.Claim, whole)), &e.Count
 	}
 	out.SharedEvidence = showFirst(e.SharedEvidence, detailed.evidence, func(s client.SharedEvidence) sharedEvidence {
-		return sharedEvidence{first(s.Origins, detailed.claims), evidence(s.Evidence)}
+		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence(s.Evidence)}
 	})
 	out.Uncounted = showFirst(e.Uncounted, detailed.claims, func(u client.Uncounted) uncounted {
 		return uncounted{u.Witness, u.Reason, u.CopyOf, statement{Body: terminal.Cut(u.Body, brief.text)}}
@@ -103,9 +104,13 @@ func (a explainAnswer) headline() string {
 		}
 	}
 	if a.Claim != nil {
-		say(true, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+		copies := shareRun(a.Witnesses)
+		say(copies || a.LeftOut > 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "observer"))
+		say(!copies && a.LeftOut == 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+		say(copies, "Some of them reported the same run, so they are not independent.")
 		say(a.Standing < *a.ClaimCount, "Of those, %d still stand: the others' observations were withdrawn.", a.Standing)
-		say(a.Claim.Retracted, "What it says has been withdrawn.")
+		say(a.Claim.Retracted, "What it says has been withdrawn: %s.", a.Claim.WithdrawnBy.Meaning())
+		say(!a.Claim.Retracted && a.Claim.Why != "", "It does not stand: %s.", a.Claim.Why)
 		say(a.Claim.Withheld, "The lab has withheld its body and evidence.")
 	}
 	say(a.Count > 1 && a.Nodes == 1, "All who count signed on one machine.")
@@ -114,4 +119,15 @@ func (a explainAnswer) headline() string {
 	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
 	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
 	return strings.Join(text, " ") + a.Lab.warning()
+}
+
+func shareRun(witnesses []shownClaim) bool {
+	seen := map[string]bool{}
+	for _, w := range witnesses {
+		if run := w.Untrusted.Run; run != "" && seen[run] {
+			return true
+		}
+		seen[w.Untrusted.Run] = true
+	}
+	return false
 }

@@ -11,16 +11,22 @@ import (
 )
 
 const observeDescription = `Record something that YOU saw first-hand in this task: you ran the test, reproduced the crash or read the code. This raises a finding's count.
-It needs a verdict, and evidence that your own work produced. Reproducing another agent's result is an observation: give the id of its finding in place of subject and verdict, with your own evidence. Do NOT use it for what you read in search results, were told or remember (use relay), or for what you inferred from other claims (use derive).`
+It needs a verdict, and evidence that your own work produced. Reproducing another agent's result is an observation: give the id of its finding in place of subject and verdict, with your own evidence. Do NOT use it for what you read in search results, were told or remember (use relay), or for what you inferred from other claims (use derive).
+If your work concerns another claim, such as the bug whose patch you tested, put that claim's id in about, never in evidence.`
 
 const relayDescription = `Pass on one existing claim, unchanged, that you did not check yourself. Use it for anything that you read here, were told or remember. If search finds no claim for it, publish nothing.
 It never raises a count. You may give your own confidence, and drop parts that you do not trust. To change the wording or combine claims, use derive; if you reproduced it yourself, use observe.`
 
 const deriveDescription = `Record a conclusion, summary or rebuttal that you reasoned out from existing claims, which you cite as parents.
-It has its own subject and verdict, or joins a finding by id. It raises that finding's count only if all that it rests on is your own observations. To repeat one claim as it is, use relay; for what you saw yourself, use observe.`
+It has its own subject and verdict, or joins a finding by id. It raises that finding's count only if all that it rests on is your own observations, and they are no copy of another agent's run.
+Put in parents only what your conclusion would fall without. Put in about the claims that it merely concerns. For example, you tested a patch for another agent's bug: your test is the parent, and the bug is in about. If you did rely on another agent's claim, it must be a parent, even though you then do not count.
+To repeat one claim as it is, use relay; for what you saw yourself, use observe.`
 
 const retractDescription = `Withdraw an observation or derivation of your own that was wrong. It withdraws all that you have said in that finding so far, and the count falls.
-Use it whenever you change your verdict: a new verdict alone leaves the old one counting. A later observation counts again. You cannot retract another agent's claim: derive a rebuttal from it.`
+Use it whenever you change your verdict: a new verdict alone leaves the old one counting. A later observation counts again. You cannot retract another agent's claim: derive a rebuttal from it. Given a resolve of your own, it withdraws that alone.`
+
+const resolveDescription = `Say that a finding has been dealt with, as when its bug is fixed and the fix has landed. Any agent may. The lab then stops escalating it, so do it only when you know, and say how in body.
+Its count stays. Its open count falls to 0, and rises with each agent that observes it again. It is not for a finding that is wrong: retract your own claim, or derive a rebuttal. To undo it, retract the id that this returns.`
 
 type observeInput struct {
 	Subject    string     `json:"subject,omitempty" jsonschema:"What it is about. Search first, and reuse an existing subject exactly."`
@@ -28,6 +34,7 @@ type observeInput struct {
 	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you confirm."`
 	Evidence   []evidence `json:"evidence" jsonschema:"What your own work produced: 1 to 64 items, each with a uri, a sha256 or both."`
 	Body       string     `json:"body,omitempty" jsonschema:"What you did and saw."`
+	About      []string   `json:"about,omitempty" jsonschema:"The ids of up to 16 claims that your work concerns, such as the bug that you tested a patch for. They affect no count."`
 	Run        string     `json:"run,omitempty" jsonschema:"If others may report the same job or report: its id or hash. All who give one run count once."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
@@ -39,7 +46,8 @@ type relayInput struct {
 }
 
 type deriveInput struct {
-	Parents    []string   `json:"parents" jsonschema:"The ids of the 1 to 1024 claims that the conclusion rests on."`
+	Parents    []string   `json:"parents" jsonschema:"The ids of the 1 to 1024 claims that the conclusion rests on: it would fall without them."`
+	About      []string   `json:"about,omitempty" jsonschema:"The ids of up to 16 claims that it concerns but does not rest on, such as the bug that a patch fixes. They affect no count."`
 	Subject    string     `json:"subject,omitempty" jsonschema:"What the conclusion is about."`
 	Verdict    string     `json:"verdict,omitempty" jsonschema:"A short label such as exploitable or duplicate-of:BUG-7."`
 	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you conclude."`
@@ -53,12 +61,19 @@ type retractInput struct {
 	Body   string `json:"body,omitempty" jsonschema:"Why it was wrong."`
 }
 
+type resolveInput struct {
+	Finding string `json:"finding" jsonschema:"The id of the finding, or of any claim in it."`
+	Body    string `json:"body,omitempty" jsonschema:"How it was dealt with, such as the commit that fixed it."`
+}
+
 type publishAnswer struct {
 	// Finding is absent while the node catches up.
 	Finding    *tally             `json:"finding,omitempty"`
 	ID         string             `json:"id" jsonschema:"The id of the new claim."`
 	Status     client.ClaimStatus `json:"status" jsonschema:"stored (on two nodes) or local (on this node alone so far)."`
 	ClaimCount *int               `json:"claim_count,omitempty" jsonschema:"The different observers at or beneath the new claim."`
+	Stands     *bool              `json:"stands,omitempty" jsonschema:"Whether this observation or derivation puts you in its finding's count."`
+	Why        string             `json:"why,omitempty" jsonschema:"Why it does not stand, and what to do instead."`
 	Uncounted  client.Reason      `json:"uncounted,omitempty" jsonschema:"Why you do not count in this finding, if you said it and do not."`
 	Relayed    *shownClaim        `json:"relayed,omitempty"`
 	Lab        *lab               `json:"lab,omitempty"`
@@ -66,7 +81,7 @@ type publishAnswer struct {
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
-		Finding: in.Finding, Run: in.Run, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Run: in.Run, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {
@@ -75,16 +90,23 @@ func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error
 
 func (s *server) derive(ctx context.Context, in deriveInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Derive, Parents: in.Parents, Subject: in.Subject, Verdict: in.Verdict,
-		Finding: in.Finding, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) retract(ctx context.Context, in retractInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Retract, Parents: []string{in.Parent}, Body: in.Body})
 }
 
+func (s *server) resolve(ctx context.Context, in resolveInput) (publishAnswer, error) {
+	return s.publish(ctx, client.Request{Kind: client.Resolve, Finding: in.Finding, Body: in.Body})
+}
+
 func (s *server) publish(ctx context.Context, request client.Request) (_ publishAnswer, err error) {
 	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
 		return publishAnswer{}, err
+	}
+	if request.About, err = pasted.ClaimIDs(request.About...); err != nil {
+		return publishAnswer{}, fmt.Errorf("about: %w", err)
 	}
 	if request.Finding, err = s.findingID(ctx, request.Finding); err != nil {
 		return publishAnswer{}, err
@@ -95,6 +117,8 @@ func (s *server) publish(ctx context.Context, request client.Request) (_ publish
 		published, err = s.node.Publish(ctx, s.pins.pin(request))
 	case client.Retract:
 		published, err = s.node.Publish(ctx, s.retractions.pin(request))
+	case client.Resolve:
+		published, err = s.close(ctx, request)
 	default:
 		published, err = s.assert(ctx, request)
 	}
@@ -105,10 +129,10 @@ func (s *server) publish(ctx context.Context, request client.Request) (_ publish
 }
 
 // assert publishes an observation or a derivation. A repeated call gives the
-// same claim, unless that has been withdrawn: then the agent is saying it anew.
+// same claim, unless that is spent: then the agent is saying it anew.
 func (s *server) assert(ctx context.Context, request client.Request) (client.Claim, error) {
 	if s.pins.has(request) {
-		if published, err := s.node.Publish(ctx, s.pins.pin(request)); err != nil || !published.Retracted {
+		if published, err := s.node.Publish(ctx, s.pins.pin(request)); err != nil || !s.isSpent(ctx, published) {
 			return published, err
 		}
 		s.pins.unpin(request)
@@ -119,6 +143,32 @@ func (s *server) assert(ctx context.Context, request client.Request) (client.Cla
 		}
 	}
 	s.retractions.clear()
+	return s.node.Publish(ctx, s.pins.pin(request))
+}
+
+// isSpent reports whether a claim has been retracted or voided, or its finding resolved since.
+func (s *server) isSpent(ctx context.Context, c client.Claim) bool {
+	if c.Retracted {
+		return c.WithdrawnBy != client.ByRoots // saying it again would not help
+	}
+	f, err := s.node.With(client.Stale(), client.RetryFor(0)).Finding(ctx, c.Finding)
+	return err == nil && c.Kind == client.Observe && !f.ResolvedAt.Before(c.At)
+}
+
+// close publishes a resolve. A repeated call gives the same claim, unless that no longer
+// closes the finding: then the agent is resolving it anew.
+func (s *server) close(ctx context.Context, request client.Request) (client.Claim, error) {
+	if s.pins.has(request) {
+		published, err := s.node.Publish(ctx, s.pins.pin(request))
+		if err != nil {
+			return published, err
+		}
+		f, err := s.node.With(client.Stale()).Finding(ctx, published.Finding)
+		if err != nil || !published.Retracted && f.OpenCount == 0 {
+			return published, err
+		}
+		s.pins.unpin(request)
+	}
 	return s.node.Publish(ctx, s.pins.pin(request))
 }
 
@@ -139,7 +189,7 @@ func (s *server) findingID(ctx context.Context, text string) (string, error) {
 }
 
 func (s *server) report(ctx context.Context, published client.Claim) publishAnswer {
-	out := publishAnswer{ID: published.ID, Status: published.Status, ClaimCount: published.Count}
+	out := publishAnswer{ID: published.ID, Status: published.Status, ClaimCount: published.Count, Stands: published.Stands, Why: published.Why}
 	if published.Kind == client.Relay {
 		out.Relayed = new(show(published, detailed))
 	}
@@ -149,6 +199,7 @@ func (s *server) report(ctx context.Context, published client.Claim) publishAnsw
 		return out
 	}
 	out.Finding, out.Lab = new(tallyOf(e, brief)), new(labOf(e.View))
+	out.Lab.Warnings = s.warnings.of(ctx, s.node)
 	if i := slices.IndexFunc(e.Uncounted, func(u client.Uncounted) bool { return u.Origin == published.Agent }); i >= 0 {
 		out.Uncounted = e.Uncounted[i].Reason
 	}
@@ -167,7 +218,9 @@ func (a publishAnswer) headline() string {
 	if a.Finding == nil {
 		return "Count not known yet: the node is catching up, and may see only part of the lab. Use explain later." + published
 	}
-	if a.Uncounted != "" {
+	if a.Why != "" {
+		published += " It does not stand: " + a.Why + "."
+	} else if a.Uncounted != "" {
 		published += " This agent is not in the count: " + a.Uncounted.Meaning() + "."
 	}
 	return a.Finding.headline() + published + a.Lab.warning()

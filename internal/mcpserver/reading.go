@@ -23,6 +23,7 @@ type lab struct {
 	Roster     int        `json:"roster"`
 	SyncedAt   *time.Time `json:"synced_at,omitempty" jsonschema:"The answer reflects all that the connected nodes had stored by then."`
 	CatchingUp string     `json:"catching_up,omitempty" jsonschema:"With stale: why the node is not ready."`
+	Warnings   []string   `json:"warnings,omitempty" jsonschema:"What the node's operator should know. Pass them on to whoever runs you."`
 }
 
 func labOf(v client.View) lab {
@@ -36,6 +37,9 @@ func (l lab) warning() (text string) {
 	if l.Partial {
 		text += "\nWarning: " + client.View{Connected: l.Connected, Roster: l.Roster}.Caveat() + "."
 	}
+	for _, warning := range l.Warnings {
+		text += "\nWarning, for the node's operator: " + warning + "."
+	}
 	return text
 }
 
@@ -46,10 +50,11 @@ type reading struct {
 	least lab
 	// catchingUp is why the node was not ready when a stale reading began.
 	catchingUp string
+	warnings   []string
 }
 
 func (s *server) read(ctx context.Context, in staleInput) (*reading, error) {
-	r := &reading{Client: s.node.With(client.RetryFor(readPatience))}
+	r := &reading{Client: s.node.With(client.RetryFor(readPatience)), warnings: s.warnings.of(ctx, s.node)}
 	if !in.Stale {
 		return r, nil
 	}
@@ -78,6 +83,6 @@ func (r *reading) explain(ctx context.Context, id string, limit int) (client.Exp
 // lab is for when the calls have ended.
 func (r *reading) lab() lab {
 	l := r.least
-	l.CatchingUp = r.catchingUp
+	l.CatchingUp, l.Warnings = r.catchingUp, r.warnings
 	return l
 }

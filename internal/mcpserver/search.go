@@ -30,6 +30,7 @@ type searchInput struct {
 	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
 	MinCount int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
 	MinNodes int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
+	Open     bool   `json:"open,omitempty" jsonschema:"Leave out what is resolved, and make min_count and sort go by the agents that saw it since."`
 	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this: an age such as 2h or 7d, or a time such as 2031-05-01T00:00:00Z."`
 	Sort     string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
 	Limit    int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
@@ -37,18 +38,25 @@ type searchInput struct {
 	staleInput
 }
 
-func (in searchInput) query() (q client.FindingQuery, err error) {
+func (s *server) query(ctx context.Context, in searchInput) (q client.FindingQuery, err error) {
 	q = client.FindingQuery{Search: in.Q, Subject: in.Subject, Prefix: in.Prefix, Verdict: in.Verdict, MinCount: in.MinCount,
-		MinNodes: in.MinNodes, ByCount: in.Sort == "count", Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After}
+		MinNodes: in.MinNodes, Open: in.Open, ByCount: in.Sort == "count", Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After}
 	if in.Sort != "" && !q.ByCount {
 		return q, fmt.Errorf("sort: must be count or left out, not %q", in.Sort)
 	}
-	if in.Since != "" {
-		if q.Since, err = pasted.Moment(in.Since, client.ParseTime); err != nil {
-			return q, fmt.Errorf("since: %w", err)
-		}
+	if in.Since == "" {
+		return q, nil
 	}
-	return q, nil
+	since, isAge, err := pasted.Moment(in.Since, client.ParseTime)
+	if err != nil {
+		return q, fmt.Errorf("since: %w", err)
+	}
+	var ahead time.Duration
+	if isAge {
+		ahead, err = s.node.With(client.RetryFor(readPatience)).ClockAhead(ctx)
+	}
+	q.Since = since.Add(-ahead)
+	return q, err
 }
 
 type searchAnswer struct {
@@ -65,7 +73,7 @@ type found struct {
 }
 
 func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, error) {
-	query, err := in.query()
+	query, err := s.query(ctx, in)
 	if err != nil {
 		return searchAnswer{}, err
 	}
@@ -100,7 +108,12 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 		})
 	}
 	err = calls.Wait()
-	slices.SortStableFunc(out.Findings, func(a, b found) int { return b.Count - a.Count })
+	slices.SortStableFunc(out.Findings, func(a, b found) int {
+		if in.Open {
+			return b.OpenCount - a.OpenCount
+		}
+		return b.Count - a.Count
+	})
 	out.Lab = r.lab()
 	return out, err
 }
@@ -110,7 +123,7 @@ func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation, x
 	if len(e.Witnesses) > 0 || e.Claim != nil {
 		return nil, nil
 	}
-	claims, err := citableClaims(ctx, r.Client, e.Finding.ID, func(c client.Claim) bool { return c.Kind != client.Retract })
+	claims, err := citableClaims(ctx, r.Client, e.Finding.ID, func(c client.Claim) bool { return c.Kind != client.Retract && c.Kind != client.Resolve })
 	return showFirst(claims, len(claims), func(c client.Claim) shownClaim { return show(c, x) }), err
 }
 

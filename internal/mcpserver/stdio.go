@@ -34,14 +34,37 @@ func (l Lines) Connect(ctx context.Context) (mcp.Connection, error) {
 	return lenient{inner, out}, err
 }
 
+// batchRevision is the one revision of the protocol that has batches. The SDK would refuse
+// them under the others, but does not tell a connection that wraps its own which one was agreed.
+const batchRevision = "2025-03-26"
+
+// revisionAsked returns the revision that an initialize request names, and is empty for any other message.
+func revisionAsked(message []byte) string {
+	var request struct {
+		Method string
+		Params struct{ ProtocolVersion string }
+	}
+	if json.Unmarshal(message, &request) != nil || request.Method != "initialize" {
+		return ""
+	}
+	return request.Params.ProtocolVersion
+}
+
 // passJSON copies the lines that hold one JSON value, and refuses the others.
 func passJSON(to io.Writer, from *bufio.Reader, out *replies) error {
-	for {
+	for revision := ""; ; {
 		line, err := readLine(from)
 		switch value := bytes.TrimSpace(line); {
 		case len(line) > longestLine:
 			err = errors.Join(err, out.refuse(jsonrpc.CodeInvalidRequest, fmt.Sprintf("the line is over %d MiB", longestLine>>20)))
 		case json.Valid(value):
+			if value[0] == '[' && revision != batchRevision {
+				err = errors.Join(err, out.refuse(jsonrpc.CodeInvalidRequest, "only revision "+batchRevision+" of the protocol has batches; send one message to a line"))
+				break
+			}
+			if revision == "" && bytes.Contains(value, []byte("initialize")) {
+				revision = revisionAsked(value)
+			}
 			_, failure := to.Write(append(value, '\n'))
 			err = errors.Join(err, failure)
 		case len(value) > 0:
@@ -102,15 +125,9 @@ func (r *replies) refuse(code int64, message string) error {
 
 // refuseAlteredText refuses arguments that decoding would change without a word: it turns
 // invalid UTF-8 and lone surrogates into U+FFFD, and keeps only the last of a repeated name.
-func refuseAlteredText(next mcp.MethodHandler) mcp.MethodHandler {
-	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
-		if call, ok := request.GetParams().(*mcp.CallToolParamsRaw); ok && call != nil && len(call.Arguments) > 0 {
-			if err := jsontext.NewDecoder(bytes.NewReader(call.Arguments)).SkipValue(); err != nil {
-				refusal := new(mcp.CallToolResult)
-				refusal.SetError(fmt.Errorf("nothing was done, because the arguments could not be kept as they were given: %w", err))
-				return refusal, nil
-			}
-		}
-		return next(ctx, method, request)
+func refuseAlteredText(arguments json.RawMessage) error {
+	if err := jsontext.NewDecoder(bytes.NewReader(arguments)).SkipValue(); err != nil && len(arguments) > 0 {
+		return fmt.Errorf("nothing was done, because the arguments could not be kept as they were given: %w", err)
 	}
+	return nil
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 )
 
 // Buffers come in powers of two from 1<<leastBufferBits bytes. Up to 1<<keptBufferBits, keptBuffers of each size outlive
@@ -49,5 +50,24 @@ func recycle(buffer *[]byte) {
 		b.kept = append(b.kept, buffer)
 	} else {
 		b.spare.Put(buffer)
+	}
+}
+
+// shared is a buffer that is recycled once its first user, and all who keep it, have released it.
+type shared struct {
+	buffer  *[]byte
+	keepers atomic.Int32
+}
+
+func share(buffer *[]byte) *shared { return &shared{buffer: buffer} }
+
+func (s *shared) keep() (release func()) {
+	s.keepers.Add(1)
+	return s.release
+}
+
+func (s *shared) release() {
+	if s.keepers.Add(-1) < 0 {
+		recycle(s.buffer)
 	}
 }

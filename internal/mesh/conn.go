@@ -64,7 +64,7 @@ func roomFor(sends []links.Send) (size int) {
 	for _, s := range sends {
 		switch m := s.Message.(type) {
 		case *wire.Stream:
-			size += m.Bytes + m.Bytes/64 + 2048
+			size += len(m.Blocks) + m.Bytes + m.Bytes/64 + len(wire.Key{})*(len(m.Keys)+len(m.Before)+len(m.Listed)) + 2048
 		case *wire.Supply:
 			size += len(m.Blocks) + 16
 		}
@@ -153,14 +153,14 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 	return err
 }
 
-// read gives the machine a link's frames, one at a time, until the link ends. Each is ingested where it was read.
+// read gives the machine a link's frames, one at a time, until the link ends.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
-	var frame *[]byte
+	var frame *shared
 	room := func(size int) []byte {
-		frame = borrow(size)
-		return (*frame)[:size]
+		frame = share(borrow(size))
+		return (*frame.buffer)[:size]
 	}
 	for {
 		message, err := wire.Read(c.tls, room)
@@ -168,8 +168,14 @@ func (m *Mesh) read(c *conn) {
 			m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 			return
 		}
+		switch msg := message.(type) {
+		case *wire.Stream:
+			msg.Keep = frame.keep
+		case *wire.Supply:
+			msg.Keep = frame.keep
+		}
 		m.input(func(now time.Duration) { m.machine.Receive(now, c.id, message) })
-		recycle(frame)
+		frame.release()
 		frame = nil
 	}
 }

@@ -59,6 +59,9 @@ func (m *Mesh) advance(todo *chores, give func(now time.Duration), first bool) b
 		m.running.Add(1)
 	}
 	now := m.clock.advance()
+	if m.wake != 0 {
+		m.vitals.Late(now - m.wake)
+	}
 	if give != nil {
 		give(now)
 	}
@@ -124,10 +127,24 @@ func (m *Mesh) start(todo *chores, job *links.Job) {
 		todo.held = job
 		return
 	}
-	m.running.Go(func() {
+	select {
+	case m.jobs <- job:
+	default:
+		m.running.Go(func() { m.work(job) })
+	}
+}
+
+// work runs a job, and then others until enough workers are idle. Growing a new goroutine's stack costs a twentieth of a wave.
+func (m *Mesh) work(job *links.Job) {
+	const mostIdle = 3
+	for job != nil {
 		job.Run()
 		m.input(func(now time.Duration) { m.machine.Finish(now, job) })
-	})
+		if job = nil; m.idle.Add(1) <= mostIdle {
+			job = <-m.jobs
+		}
+		m.idle.Add(-1)
+	}
 }
 
 func (m *Mesh) flush(todo *chores) {
@@ -171,11 +188,12 @@ func (m *Mesh) finishWrite(c *conn, rest []byte) {
 	}
 }
 
-// wakeBy moves the timer, later too: that costs far less than waking for nothing.
+// wakeBy moves the timer, later too: that costs far less than waking for nothing. It makes a new one, because the runtime
+// still wakes at the earliest time to which a timer has been reset, but forgets one that has been stopped as it adds another.
 func (m *Mesh) wakeBy(now, at time.Duration) {
 	if at != m.wake {
-		m.wake = at
-		m.timer.Reset(at - now)
+		m.timer.Stop()
+		m.wake, m.timer = at, time.AfterFunc(at-now, m.timerFired)
 	}
 }
 

@@ -2,20 +2,36 @@ package mesh
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
-func newLabThatExpires(t *testing.T, nodes int, keepCount uint32) (*lab, identity.Retention) {
-	l, policy := newLab(t, nodes), identity.Retention{Claims: 1, Step: time.Second, KeepCount: keepCount}
-	l.Retain(policy)
+// keepsMany is a policy under which no node proposes a cut, so that the test makes them all.
+func keepsMany(keepCount uint32) identity.Retention {
+	return identity.Retention{Claims: 1e9, Step: time.Second, KeepCount: keepCount, Grace: time.Hour}
+}
+
+func newLabThatExpires(t *testing.T, nodes int, keepCount uint32) *lab {
+	l := newLab(t, nodes)
+	l.Retain(keepsMany(keepCount))
 	l.start(l.nodes...)
-	return l, policy
+	return l
+}
+
+// apart runs fn while no node has a mesh.
+func (l *lab) apart(fn func()) {
+	for _, n := range l.nodes {
+		l.must(n.mesh.Close())
+	}
+	fn()
+	for _, n := range l.nodes {
+		n.link(false)
+	}
 }
 
 // witness has the node accept an agent's observation of the one finding, dated a while ago.
@@ -28,11 +44,18 @@ func (n *node) witness(by *node, ago time.Duration) claim.ID {
 	return id
 }
 
-func (n *node) collect(policy identity.Retention, horizon time.Time) {
-	_, err := n.store.Collect(n.lab.t.Context(), store.Sweep{
-		Policy: policy, Horizon: uint64(horizon.UnixMicro()), Unspread: math.MaxUint64, Holds: func() bool { return true },
-	})
-	n.lab.must(err)
+func (n *node) collect(horizon time.Time) {
+	policy := n.registry.Policy()
+	n.lab.must(n.collector.Collect(n.lab.t.Context(), policy, retention.Cut{Policy: policy.Issued, Horizon: uint64(horizon.UnixMicro())}))
+}
+
+// leaveBehind has all but the last node drop what is older than a minute, and that one what is older than two hours.
+func (l *lab) leaveBehind() {
+	now := time.Now()
+	l.nodes[2].collect(now.Add(-2 * time.Hour))
+	for _, n := range l.nodes[:2] {
+		n.collect(now.Add(-time.Minute))
+	}
 }
 
 func (n *node) mustHold(what string, id claim.ID) {
@@ -47,16 +70,14 @@ func TestADrainHandsOverWhatDecidesTheCountOfAFindingThatWentOn(t *testing.T) {
 	for _, keepCount := range []uint32{0, 2, 3} {
 		t.Run(fmt.Sprint(keepCount), func(t *testing.T) {
 			t.Parallel()
-			l, policy := newLabThatExpires(t, 3, keepCount)
-			last, now := l.nodes[2], time.Now()
+			l := newLabThatExpires(t, 3, keepCount)
+			last := l.nodes[2]
 			first := last.witness(l.nodes[0], time.Hour)
 			l.agree(1, l.nodes...)
-			last.collect(policy, now.Add(-3*time.Hour))
-			last.collect(policy, now.Add(-2*time.Hour))
-			for _, n := range l.nodes[:2] {
-				n.collect(policy, now.Add(-time.Minute))
-			}
-			last.witness(last, 0)
+			l.apart(func() {
+				l.leaveBehind()
+				last.witness(last, 0)
+			})
 			_, err := last.mesh.Drain(t.Context())
 			l.must(err)
 			for _, n := range l.nodes[:2] {
@@ -71,13 +92,14 @@ func TestAPullTakesTheOldWitnessesOfAFindingThatWentOnInAnyOrder(t *testing.T) {
 	for name, ages := range map[string][]time.Duration{"oldest first": {time.Hour, 0}, "oldest last": {0, time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l, policy := newLabThatExpires(t, 2, 3)
+			l := newLabThatExpires(t, 2, 3)
 			away, peer := l.nodes[0], l.nodes[1]
-			peer.collect(policy, time.Now().Add(-2*time.Hour))
-			away.collect(policy, time.Now().Add(-time.Minute))
-			away.stop()
-			ids := []claim.ID{peer.witness(away, ages[0]), peer.witness(peer, ages[1])}
-			away.restart(false)
+			var ids []claim.ID
+			l.apart(func() {
+				peer.collect(time.Now().Add(-2 * time.Hour))
+				away.collect(time.Now().Add(-time.Minute))
+				ids = []claim.ID{peer.witness(away, ages[0]), peer.witness(peer, ages[1])}
+			})
 			l.eventually("covered", func() bool { return away.mesh.Status().Connected == 2 })
 			for i, id := range ids {
 				away.mustHold(fmt.Sprint("the witness of ", ages[i], " ago"), id)
@@ -89,22 +111,20 @@ func TestAPullTakesTheOldWitnessesOfAFindingThatWentOnInAnyOrder(t *testing.T) {
 // Two nodes drop both witnesses of a finding. One is then cited, before the third node has collected.
 func TestADrainHandsOverWhatDecidesTheCountOfACitedFinding(t *testing.T) {
 	t.Parallel()
-	l, policy := newLabThatExpires(t, 3, 3)
-	last, now := l.nodes[2], time.Now()
+	l := newLabThatExpires(t, 3, 3)
+	last := l.nodes[2]
 	cited, other := last.witness(l.nodes[0], time.Hour), last.witness(l.nodes[1], time.Hour)
 	l.agree(2, l.nodes...)
-	last.collect(policy, now.Add(-3*time.Hour))
-	last.collect(policy, now.Add(-2*time.Hour))
-	for _, n := range l.nodes[:2] {
-		n.collect(policy, now.Add(-time.Minute))
-	}
 	c := l.observation(last.agent, 1)
 	c.Kind, c.Parents = claim.Derive, []claim.ID{cited}
 	block, id := l.seal(c, last.agent)
-	_, err := last.store.Ingest([]claim.Block{block}, store.IngestOptions{})
-	l.must(err)
+	l.apart(func() {
+		l.leaveBehind()
+		_, err := last.store.Ingest([]claim.Block{block}, store.IngestOptions{})
+		l.must(err)
+	})
 	last.confirm(30*time.Second, []claim.ID{id})
-	_, err = last.mesh.Drain(t.Context())
+	_, err := last.mesh.Drain(t.Context())
 	l.must(err)
 	for _, n := range l.nodes[:2] {
 		n.mustHold("the cited witness", cited)
@@ -115,20 +135,18 @@ func TestADrainHandsOverWhatDecidesTheCountOfACitedFinding(t *testing.T) {
 // The witness is from before the third node's own horizon, and stayed there only as an ancestor.
 func TestADrainHandsOverAWitnessThatItsOwnCollectionHasPassed(t *testing.T) {
 	t.Parallel()
-	l, policy := newLabThatExpires(t, 3, 2)
-	last, now := l.nodes[2], time.Now()
+	l := newLabThatExpires(t, 3, 2)
+	last := l.nodes[2]
 	first, c := last.witness(l.nodes[0], 4*time.Hour), l.observation(last.agent, 1)
-	c.Kind, c.Parents, c.At = claim.Derive, []claim.ID{first}, uint64(now.Add(-time.Hour).UnixMicro())
+	c.Kind, c.Parents, c.At = claim.Derive, []claim.ID{first}, uint64(time.Now().Add(-time.Hour).UnixMicro())
 	block, _ := l.seal(c, last.agent)
 	_, err := last.store.Ingest([]claim.Block{block}, store.IngestOptions{})
 	l.must(err)
 	l.agree(2, l.nodes...)
-	last.collect(policy, now.Add(-3*time.Hour))
-	last.collect(policy, now.Add(-2*time.Hour))
-	for _, n := range l.nodes[:2] {
-		n.collect(policy, now.Add(-time.Minute))
-	}
-	last.witness(last, 0)
+	l.apart(func() {
+		l.leaveBehind()
+		last.witness(last, 0)
+	})
 	_, err = last.mesh.Drain(t.Context())
 	l.must(err)
 	for _, n := range l.nodes[:2] {

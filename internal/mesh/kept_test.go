@@ -36,7 +36,7 @@ type entry struct {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{lab: newLab(t, 2), rng: rand.New(rand.NewPCG(seed, 7)), began: time.Now().Add(-1000 * time.Minute)}
-	h.policy = identity.Retention{Claims: 1, Step: time.Second, KeepCount: []uint32{2, 3, 0}[seed%3]}
+	h.policy = keepsMany([]uint32{2, 3, 0}[seed%3])
 	h.behind, h.ahead = h.nodes[seed/3%2], h.nodes[1-seed/3%2]
 	h.Retain(h.policy)
 	for i := range 4 {
@@ -79,7 +79,7 @@ func (h *history) draw(minute int) entry {
 	return e
 }
 
-// grow adds so many claims, but for those that the node's floor refuses. It asks for a second copy of half.
+// grow adds so many claims.
 func (h *history) grow(n, from, to int) {
 	for range n {
 		e := h.draw(from + h.rng.IntN(to-from))
@@ -89,83 +89,59 @@ func (h *history) grow(n, from, to int) {
 		if h.must(err); results[0].Status != store.Accepted {
 			continue
 		}
-		if h.claims = append(h.claims, e); h.ahead.mesh != nil && h.rng.IntN(2) == 0 {
-			h.behind.confirm(2*time.Second, []claim.ID{e.id})
-		}
+		h.claims = append(h.claims, e)
 	}
 }
 
 // goOnApart has the nodes collect to different horizons, and then adds claims that may join what the ahead has dropped.
-func (h *history) goOnApart() {
-	h.behind.collect(h.policy, h.at(50))
-	h.behind.collect(h.policy, h.at(100))
-	h.ahead.collect(h.policy, h.at(500))
-	h.grow(15, 150, 1000)
-}
-
-func (h *history) comeBack() {
-	h.ahead.restart(false)
-	h.eventually("covered", func() bool { return h.ahead.mesh.Status().Connected == 2 })
-}
-
-// judge lets the behind collect alone, to learn what the policy keeps. The ahead must already have the same counts.
-func (h *history) judge() {
-	h.must(h.behind.mesh.Close())
-	h.behind.mesh = nil
-	defer func() { h.must(h.behind.store.Close()) }()
-	h.behind.collect(h.policy, h.at(500))
-	for i, e := range h.claims {
-		kept, err := h.behind.store.Claim(e.id)
-		if err != nil {
-			continue
+// It returns the count of each finding at the behind, and the claims that must reach the ahead.
+func (h *history) goOnApart(unseen int) (counts map[claim.FindingID]int, lasting []claim.ID) {
+	counts = map[claim.FindingID]int{}
+	h.apart(func() {
+		h.ahead.collect(h.at(500))
+		h.grow(unseen, 0, 400)
+		h.behind.collect(h.at(100))
+		h.grow(15, 150, 1000)
+		for _, e := range h.claims {
+			if held, err := h.behind.store.Claim(e.id); err == nil {
+				f, _, err := h.behind.store.Finding(held.Finding)
+				h.must(err)
+				pinned := h.policy.KeepCount > 0 && f.Count >= int(h.policy.KeepCount)
+				if counts[held.Finding] = f.Count; pinned || e.Kind == claim.Retract || e.id.Clock() >= uint64(h.at(500).UnixMicro()) {
+					lasting = append(lasting, e.id)
+				}
+			}
 		}
-		what := fmt.Sprintf("claim %d, a %v of %q at minute %d", i, e.Kind, kept.Subject, (int64(e.id.Clock())-h.began.UnixMicro())/60e6)
-		if e.Kind == claim.Retract || e.id.Clock() >= uint64(h.at(500).UnixMicro()) {
-			h.ahead.mustHold(what, e.id)
-		}
-		want, _, err := h.behind.store.Finding(kept.Finding)
-		h.must(err)
-		// A collection picks deciders among the old claims alone, and so may keep one more than a search offers, with its
-		// ancestors. The ahead may lack their findings, but then whole.
-		pinned := h.policy.KeepCount > 0 && want.Count >= int(h.policy.KeepCount)
-		if got, _, err := h.ahead.store.Finding(kept.Finding); got.Count != want.Count && (pinned || !errors.Is(err, store.ErrNotFound)) {
-			h.t.Errorf("under %+v, the finding of %s counts %d, and %d at the peer", h.policy, what, got.Count, want.Count)
-		}
-	}
+	})
+	return counts, lasting
 }
 
 func TestWhatANodeKeepsReachesAPeerThatCollectedFurther(t *testing.T) {
-	for name, goOn := range map[string]func(*history){
+	for name, await := range map[string]func(*history){
 		"by a drain": func(h *history) {
-			h.goOnApart()
 			_, err := h.behind.mesh.Drain(h.t.Context())
 			h.must(err)
 		},
-		"after a restart": func(h *history) {
-			h.goOnApart()
-			h.ahead.stop()
-			h.comeBack()
-		},
-		"after a time away": func(h *history) {
-			h.ahead.collect(h.policy, h.at(500))
-			h.ahead.stop()
-			h.grow(20, 0, 400)
-			for _, minute := range []int{50, 100, 150} {
-				h.behind.collect(h.policy, h.at(minute))
-			}
-			h.grow(15, 150, 1000)
-			h.comeBack()
+		"with its watermark": func(h *history) {
+			h.eventually("covered", func() bool { return h.ahead.mesh.Status().Connected == 2 })
 		},
 	} {
 		for seed := range *seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				h := newHistory(t, seed)
-				h.behind.collect(h.policy, h.at(-10))
 				h.grow(30, 0, 300)
 				h.agree(len(h.claims), h.nodes...)
-				goOn(h)
-				h.judge()
+				counts, lasting := h.goOnApart(int(seed / 6 % 2 * 20))
+				await(h)
+				for _, id := range lasting {
+					h.ahead.mustHold("a claim that the policy keeps", id)
+				}
+				for finding, want := range counts {
+					if got, _, err := h.ahead.store.Finding(finding); got.Count != want && !errors.Is(err, store.ErrNotFound) {
+						t.Errorf("under %+v, a finding counted %d, and counts %d at the peer", h.policy, want, got.Count)
+					}
+				}
 			})
 		}
 	}

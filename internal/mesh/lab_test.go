@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -28,9 +30,20 @@ type lab struct {
 	// nodes are in order of rank.
 	nodes []*node
 	made  int
+	// shunned is the last line in which a node has called a peer misbehaving.
+	shunned atomic.Pointer[string]
+}
+
+// Write takes a line of a node's log.
+func (l *lab) Write(line []byte) (int, error) {
+	if text := string(line); strings.Contains(text, "misbehaved") {
+		l.shunned.Store(&text)
+	}
+	return l.t.Output().Write(line)
 }
 
 type node struct {
+	collector    *retention.Collector
 	lab          *lab
 	key          *identity.NodeKey
 	agent        *identity.AgentKey
@@ -40,6 +53,7 @@ type node struct {
 	mesh         *Mesh
 	// reserved keeps the node's port until it starts.
 	reserved net.Listener
+	compress bool
 }
 
 // newLab enrols nodes, and starts none.
@@ -114,12 +128,19 @@ func (n *node) restart(assumeReady bool) {
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)
-	n.store.SetFloor(n.store.Expiry().Horizon)
+	n.collector = retention.NewCollector(n.store, n.registry.Policy, slog.New(slog.NewTextHandler(l.t.Output(), nil)))
+	n.link(assumeReady)
+}
+
+// link starts the mesh on the open store.
+func (n *node) link(assumeReady bool) {
+	l := n.lab
+	var err error
 	_ = n.reserved.Close()
 	n.mesh, err = Start(Config{
-		Store: n.store, Registry: n.registry, Self: n.key, Listen: n.address, AssumeReady: assumeReady,
-		Dir: n.dir, DataDir: n.dataDir(), FS: disk.OS,
-		Log: slog.New(slog.NewTextHandler(l.t.Output(), nil)).With("node", n.key.Name()),
+		Store: n.store, Collector: n.collector, Registry: n.registry, Self: n.key, Listen: n.address, AssumeReady: assumeReady,
+		Dir: n.dir, DataDir: n.dataDir(), FS: disk.OS, Compress: n.compress,
+		Log: slog.New(slog.NewTextHandler(l, nil)).With("node", n.key.Name()),
 	})
 	l.must(err)
 }
@@ -183,7 +204,7 @@ func (n *node) publish(count, bodyBytes int) []claim.ID {
 func (n *node) confirm(timeout time.Duration, ids []claim.ID) []bool {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return n.mesh.Confirm(ctx, ids, nil)
+	return n.mesh.Confirm(ctx, ids, nil, nil)
 }
 
 func (n *node) digest() (digest [32]byte) {

@@ -17,8 +17,10 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/mesh/vitals"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -32,13 +34,15 @@ type Store interface {
 	Stats() store.Stats
 	Flushed() uint64
 	Stamp(position uint64) (uint64, error)
+	Renumbered(position, stamp uint64) (now uint64, found bool)
 }
 
 // Config is what a Mesh is made from.
 type Config struct {
-	Store    Store
-	Registry *identity.Registry
-	Self     *identity.NodeKey
+	Store     Store
+	Registry  *identity.Registry
+	Collector cuts.Collector
+	Self      *identity.NodeKey
 	// Listen is the host and port for peers. A node that listens on a loopback address also dials from it.
 	Listen string
 	// Dir is the node's folder, and DataDir the store's, which is on FS. Each gets a small file.
@@ -46,9 +50,15 @@ type Config struct {
 	FS           disk.FS
 	// AssumeReady makes the node ready at once, whatever it may be missing.
 	AssumeReady bool
+	// Moved is the operator's word that no earlier process with this node's key still runs.
+	Moved bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
-	Log    *slog.Logger
+	// Compress has backlogs come compressed.
+	Compress bool
+	// Certificate returns what is wrong with the API's certificate, if anything. It may be nil, and must not block.
+	Certificate func(now time.Time) string
+	Log         *slog.Logger
 }
 
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
@@ -60,10 +70,15 @@ type Mesh struct {
 	dialer   *dialer
 	sockets  sockets
 	clock    clock
+	vitals   *vitals.Monitor
 
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	// jobs leads to the workers that are idle.
+	jobs chan *links.Job
+	idle atomic.Int32
 
 	// status is the machine's as of its last input, which was at inputAt.
 	status  atomic.Pointer[protocol.Status]
@@ -90,19 +105,21 @@ func Start(c Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}}
+	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: vitals.New()}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	m.machine = protocol.New(m.clock.advance(), protocol.Config{
-		Name: c.Self.Name(), Store: c.Store, Registry: c.Registry, State: state, Save: files.save,
+		Name: c.Self.Name(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
 		Join:        func() error { return c.Registry.Join(c.Self) },
-		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Wall: time.Now, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
+		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
+		Place: place(c), Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})
 	m.timer = time.AfterFunc(time.Hour, m.timerFired)
 	m.input(nil)
 	m.running.Go(m.acceptPeers)
+	m.running.Go(func() { m.watchVitals(c.DataDir) })
 	m.running.Go(func() { m.follow(c.Registry, c.Store) })
 	return m, nil
 }
@@ -110,6 +127,9 @@ func Start(c Config) (*Mesh, error) {
 // Close ends every link, and returns once the mesh has stopped using the store.
 func (m *Mesh) Close() error {
 	m.mu.Lock()
+	if m.ctx.Err() == nil { // no job starts from now on
+		close(m.jobs)
+	}
 	m.stop()
 	m.timer.Stop()
 	m.mu.Unlock()
@@ -139,10 +159,10 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 // Confirm sends accepted or pending claims on their way, and reports for each whether a second node has flushed it, with
 // all its ancestors if it is accepted. That node is on another host if the roster has one, and is asked afresh. In a lab
 // of one node every answer is true. Confirm keeps asking until all are confirmed or ctx ends, and the rest count in OneCopy.
-// It calls meanwhile, unless that is nil, between asking and waiting.
-func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []bool {
+// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile, unless that is nil, between asking and waiting.
+func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool {
 	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
-		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), done)
+		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), blocks, done)
 	})
 	if r == nil {
 		return make([]bool, len(ids))
@@ -152,7 +172,7 @@ func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, meanwhile func()) []
 
 // ConfirmRecords reports whether a second node has stored all of this node's membership records by ctx's end.
 func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
-	_, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, done) })
+	_, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
 	return complete
 }
 

@@ -75,6 +75,22 @@ func TestAWipedNodeIsReadyOnlyOnceItHoldsEverything(t *testing.T) {
 	}
 }
 
+func TestANodeThatCompressesPullsItsBacklogCompressed(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	l.nodes[0].publish(3000, 500)
+	l.nodes[0].publish(2, 60_000)
+	n := l.nodes[1]
+	n.stop()
+	n.compress = true
+	l.start(n)
+	l.agree(3002, l.nodes...)
+	if s, stored := n.mesh.Status(), n.store.Stats().LogBytes; s.BytesReceived > uint64(stored)/2 {
+		t.Errorf("received %d bytes for %d", s.BytesReceived, stored)
+	}
+}
+
 func TestRecordsGoBeforeTheClaimsThatNeedThem(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 4)
@@ -210,4 +226,29 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.StartTimer()
 	}
 	b.ReportMetric(float64(claims*b.N)/b.Elapsed().Seconds(), "claims/s")
+}
+
+// In an upgrade every node announces its release, and those may come faster than a disk takes one change after another.
+func TestClaimsDoNotWaitForAReleaseToBeSaved(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3)
+	l.start(l.nodes...)
+	slow, thaw := l.nodes[1], make(chan struct{})
+	slow.registry.OnChange(func() { <-thaw })
+	func() {
+		defer close(thaw)
+		for i, n := range []*node{l.nodes[0], l.nodes[2]} {
+			self, _ := n.registry.View().Node(n.key.Name())
+			announcement, err := n.key.Address(self.Address, self.Host)
+			l.must(err)
+			_, err = n.registry.Add(announcement)
+			l.must(err)
+			n.publish(10, 10)
+			l.agree(10*(i+1), l.nodes...)
+		}
+	}()
+	l.eventually("told of both releases", func() bool {
+		digest := slow.registry.View().Digest()
+		return digest == l.nodes[0].registry.View().Digest() && digest == l.nodes[2].registry.View().Digest()
+	})
 }

@@ -48,12 +48,31 @@ func (n *node) call(to *node, registry *identity.Registry) *rogue {
 // open makes a link in the proper way.
 func (n *node) open(to *node, purpose wire.Purpose) *rogue {
 	r := n.call(to, n.lab.Registry())
-	r.send(&wire.Hello{Purpose: purpose, Ready: true, Trusted: true, Process: 2, Records: to.registry.View().Digest()})
+	r.send(&wire.Hello{Lowest: wire.LowestVersion, Highest: wire.HighestVersion + 1, Purpose: purpose, Ready: true, Trusted: true, Process: 2, Records: to.registry.View().Digest()})
 	if purpose == wire.Tree {
-		r.send(&wire.Join{})
+		r.send(&wire.Join{Tree: n.treeBelow(to)})
 		await[*wire.Join](r)
 	}
 	return r
+}
+
+// treeBelow returns a tree in which n may be a child of another node. Each has a host of its own.
+func (n *node) treeBelow(to *node) uint8 {
+	var hosts []string
+	for _, o := range n.lab.nodes {
+		hosts = append(hosts, o.host())
+	}
+	slices.Sort(hosts)
+	second := func(o *node) bool { return o.host() > hosts[(len(hosts)-1)/2] }
+	if second(n) == second(to) && slices.Index(n.lab.nodes, n) > slices.Index(n.lab.nodes, to) || second(n) && !second(to) {
+		return 0
+	}
+	return 1
+}
+
+func (n *node) host() string {
+	host, _, _ := net.SplitHostPort(n.address)
+	return host
 }
 
 func frameOf(m wire.Message) []byte {
@@ -166,8 +185,8 @@ func TestBadFramesEndTheLink(t *testing.T) {
 	foreign := identitytest.NewLab(t).AddAgent("stranger", "nowhere").Record()
 	for name, frame := range map[string][]byte{
 		"oversized":            {0x7f, 0xff, 0xff, 0xff, 8},
-		"unknown kind":         {0, 0, 0, 1, 200},
-		"a second hello":       frameOf(&wire.Hello{Purpose: wire.Tree}),
+		"a field cut short":    {0, 0, 0, 3, 11, 1<<3 | 2, 9},
+		"a second hello":       frameOf(&wire.Hello{Lowest: wire.LowestVersion, Highest: wire.HighestVersion, Purpose: wire.Tree}),
 		"a wave from outside":  frameOf(&wire.Stream{}),
 		"an unasked answer":    frameOf(&wire.Confirmed{Held: []wire.Holding{wire.Accepted}}),
 		"an unasked supply":    frameOf(&wire.Supply{Blocks: packed(claim.Block{})}),
@@ -228,7 +247,7 @@ func TestExtremeClocksAndInventedParents(t *testing.T) {
 	}
 	r := enrolled.open(honest[0], wire.Tree)
 	ones := slices.Repeat([]byte{255}, 1000)
-	r.send(&wire.Stream{Gap: math.MaxUint64, Mark: &wire.Mark{Clock: math.MaxInt64, Echo: math.MaxInt64, Members: ones, Ages: ones}})
+	r.send(&wire.Stream{Gap: math.MaxUint64, Heartbeat: &wire.Heartbeat{Clock: math.MaxInt64, Echo: math.MaxInt64, Members: ones, Ages: ones}})
 	l.stillWorks(2, honest)
 	if here, there := honest[0].store.Stats().Pending, honest[1].store.Stats().Pending; here != 1 || there != 0 {
 		t.Errorf("%d claims wait where the orphan was sent, and %d on its peer", here, there)
@@ -263,7 +282,7 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 					l.must(err)
 					compared := &wire.Compared{Answer: answer}
 					if compare.First {
-						compared.Mark = &wire.Mark{Echo: math.MaxInt64, Ready: true, Ages: []byte{1, 1, 1}}
+						compared.Heartbeat = &wire.Heartbeat{Echo: math.MaxInt64, Ready: true, Ages: []byte{1, 1, 1}}
 					}
 					r.send(compared)
 				} else if _, ok := message.(*wire.Fetch); ok {

@@ -39,3 +39,20 @@ func leastRoundTrip(tcp *net.TCPConn) (least time.Duration) {
 	}
 	return least
 }
+
+// isHeldUp reports whether the network delays what is sent on a connection: its round trip is long, or bytes wait that
+// the peer has room for. A peer that is slow to read does not count, and nor does a path that carries nothing at all.
+func isHeldUp(tcp *net.TCPConn) (held bool) {
+	const (
+		longTripMicros = 250_000
+		cutMillis      = 1000
+	)
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Last_ack_recv < cutMillis {
+				held = info.Rtt > longTripMicros || info.Notsent_bytes > 0 && info.Snd_wnd > (info.Unacked+1)*info.Snd_mss
+			}
+		})
+	}
+	return held
+}

@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"hash/fnv"
 	"io/fs"
+	"net"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/volume"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -27,8 +32,9 @@ type saved struct {
 	Epochs  map[uint64]uint64 `json:"epochs"`
 	Lone    uint64            `json:"one_copy"`
 	// The log was flushed up to Position, where its history had this Stamp.
-	Position uint64 `json:"position"`
-	Stamp    uint64 `json:"stamp"`
+	Position uint64      `json:"position"`
+	Stamp    uint64      `json:"stamp"`
+	Past     volume.Past `json:"past"`
 }
 
 const stateVersion = 1
@@ -71,8 +77,14 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	if errors.Is(innerErr, errStateDamaged) {
 		inner, innerErr = outer, outerErr
 	}
+	if now, found := c.Store.Renumbered(inner.Position, inner.Stamp); found {
+		if outer.Position == inner.Position && outer.Stamp == inner.Stamp {
+			outer.Position = now
+		}
+		inner.Position = now
+	}
 	head := c.Store.Head()
-	state := protocol.State{Epochs: inner.Epochs, Lone: inner.Lone + head - min(head, inner.Position)}
+	state := protocol.State{Epochs: inner.Epochs, Lone: inner.Lone + head - min(head, inner.Position), Past: outer.Past}
 	switch {
 	case errors.Is(innerErr, fs.ErrNotExist) && errors.Is(outerErr, fs.ErrNotExist):
 		state.Trusted = head > 0 // the first release kept no such file
@@ -93,6 +105,21 @@ func openState(c Config) (*stateFiles, protocol.State) {
 		c.Log.Warn("cannot write the mesh's state", "cause", err)
 	}
 	return f, state
+}
+
+// place names the machine, the folder and the address. Two processes cannot run at once with all three the same.
+func place(c Config) uint64 {
+	self, _ := c.Registry.View().Node(c.Self.Name())
+	// Whatever cannot be read is left out, and is so at the next start too.
+	host, _ := os.Hostname()
+	dir, _ := filepath.Abs(c.Dir)
+	cards, _ := net.Interfaces()
+	hash := fnv.New64a()
+	hash.Write([]byte(host + "\n" + dir + "\n" + self.Address))
+	if i := slices.IndexFunc(cards, func(c net.Interface) bool { return len(c.HardwareAddr) > 0 }); i >= 0 {
+		hash.Write(cards[i].HardwareAddr)
+	}
+	return hash.Sum64()
 }
 
 // read returns an empty state with its error, if the file is missing, damaged or another node's.
@@ -123,7 +150,7 @@ func (f *stateFiles) save(state protocol.State) error {
 	if err := f.Store.Sync(); err != nil {
 		return err
 	}
-	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Position: f.Store.Flushed()}
+	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Past: state.Past, Position: f.Store.Flushed()}
 	var err error
 	if s.Stamp, err = f.Store.Stamp(s.Position); err != nil {
 		return err

@@ -1,24 +1,20 @@
 package mesh
 
 import (
-	"cmp"
-	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"tallowreach.example/echomem/internal/mesh/horizons"
+	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
-	"tallowreach.example/echomem/internal/pause"
 )
 
 // Status is what a node knows of its place in the lab. Take it before reading the store.
 type Status struct {
 	// Ready is false while the node may not answer reads, and Reason then says why.
-	Ready  bool
-	Reason string
-	// Overloaded is set, for a share of calls that grows with the lab's lag, when a publish should be refused.
-	Overloaded bool
+	Ready    bool
+	Reason   string
+	Warnings health.Warnings
 	// Connected counts the nodes of the Roster whose acknowledgements from before SyncedAt this node holds, itself included.
 	Connected, Roster int
 	SyncedAt          time.Time
@@ -28,9 +24,9 @@ type Status struct {
 	OneCopy uint64
 	// BytesSent and BytesReceived are measured at the sockets, TLS included.
 	BytesSent, BytesReceived uint64
-	// Uplink names the node above this one. It is empty at the root of a tree.
-	Uplink   string
-	Children int
+	// Uplink and SecondUplink name the node above this one in each tree. Each is empty at that tree's root.
+	Uplink, SecondUplink string
+	Children             int
 	// LinkChanges counts the uplinks that this node has taken, and Repaired the claims that pulls have brought.
 	LinkChanges, Repaired uint64
 }
@@ -47,40 +43,19 @@ func (m *Mesh) Status() Status {
 		now, _ = m.clock.read(wall)
 	}
 	status := Status{
-		Ready: s.Ready, Reason: s.Reason, Overloaded: s.Refuse > 0 && rand.Float64() < s.Refuse,
+		Ready: s.Ready, Reason: s.Reason, Warnings: *s.Warnings,
 		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy,
 		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
-		Uplink: s.Uplink, Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,
+		Uplink: s.Uplinks[0], SecondUplink: s.Uplinks[1], Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,
+	}
+	if other := status.Warnings[health.Version]; other != "" && !s.Ready {
+		status.Reason += "; " + other
 	}
 	if s.Oldest != 0 {
-		status.Lag = max(0, now-s.Oldest)
+		status.Lag = links.AtMost(max(0, now-s.Oldest))
 	}
 	status.SyncedAt = wall.Add(-status.Lag)
 	return status
-}
-
-// Horizons returns what peers have lately told of their clocks and collections.
-func (m *Mesh) Horizons() (heard horizons.Heard) {
-	m.input(func(now time.Duration) { heard = m.machine.Horizons(now) })
-	return heard
-}
-
-// AwaitPulls returns once the pulls that are under way, and have fetched a claim from before a clock, have ended.
-func (m *Mesh) AwaitPulls(ctx context.Context, before uint64) (err error) {
-	const poll = 10 * time.Millisecond
-	var began time.Duration
-	for err == nil {
-		unfinished := false
-		m.input(func(now time.Duration) {
-			began = cmp.Or(began, now)
-			unfinished = m.machine.Unfinished(began, before)
-		})
-		if !unfinished {
-			break
-		}
-		err = pause.For(ctx, poll)
-	}
-	return err
 }
 
 // maxJump is how far the wall clock may run ahead of the monotonic one before the machine is taken to have been suspended.

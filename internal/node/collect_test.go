@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -43,6 +44,42 @@ func TestAReleasedStoreIsCollected(t *testing.T) {
 		if gone == 0 || status.Horizon == nil {
 			r.Errorf("%d claims went, at a horizon of %v", gone, status.Horizon)
 		}
+		stop()
+		r.verify(int(status.Claims))
+	})
+}
+
+func TestALabThatAReleaseCollectedKeepsItsHorizonAndPolicy(t *testing.T) {
+	eachRecording(t, "collected", func(r release) {
+		var was client.Status
+		r.must(json.Unmarshal(r.file("status.json"), &was))
+		// open starts the node, and wants its claims as they were, and an answer for the one that expired.
+		open := func(code int) (*client.Client, client.Status, func()) {
+			api, stop := r.serve()
+			r.sameClaims("claims.json", "")
+			status, err := api.Status(r.Context())
+			r.must(err)
+			if _, err := api.Claim(r.Context(), strings.TrimSpace(string(r.file("expired")))); client.StatusCode(err) != code || status.ClaimsDigest != was.ClaimsDigest {
+				r.Errorf("the expired claim gives %v, and the digest is %s", err, status.ClaimsDigest)
+			}
+			return api, status, stop
+		}
+		want := client.Retention{Claims: 4, AtLeast: 48 * time.Hour, Step: time.Second, KeepCount: 2, Grace: time.Hour}
+		for _, loosen := range []bool{false, true} {
+			api, status, stop := open(http.StatusGone)
+			if policy, err := status.Policy.Retention(); policy != want || err != nil || !status.Horizon.Equal(*was.Horizon) {
+				r.Errorf("the policy is %+v, and the horizon %v", status.Policy, status.Horizon)
+			}
+			if loosen {
+				admin, err := cluster.NewAdmin(filepath.Join(r.lab.Dir, cluster.AuthorityFile), api)
+				r.must(err)
+				want.Claims++
+				_, err = admin.Retain(r.Context(), want)
+				r.must(err)
+			}
+			stop()
+		}
+		_, status, stop := open(http.StatusNotFound)
 		stop()
 		r.verify(int(status.Claims))
 	})

@@ -11,7 +11,7 @@ import (
 const (
 	// A node widens once it uses over busyShare of a core for sampleEvery.
 	sampleEvery = 500 * time.Millisecond
-	busyShare   = 0.25
+	busyShare   = 0.5
 	// narrowAfter is how long it stays wide after that, or after a call of widen.
 	narrowAfter = time.Second
 )

@@ -4,7 +4,6 @@ package node
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -40,7 +39,7 @@ type folder struct {
 	dir      string
 	lock     *os.File
 	settings Settings
-	tls      *tls.Config // nil for plain HTTP
+	tls      *certificate
 	key      *identity.NodeKey
 	registry *identity.Registry
 }
@@ -53,7 +52,7 @@ func openFolder(dir string) (*folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if f.tls, err = f.settings.loadTLS(dir); err != nil {
+	if f.tls, err = openCertificate(f.settings, dir); err != nil {
 		return nil, err
 	}
 	if f.dir, err = becomeOwner(dir); err != nil {
@@ -70,6 +69,9 @@ func openFolder(dir string) (*folder, error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w; copy the folder %s/ from any other node of the lab", err, RecordsDir)
 		}
+		return nil, errors.Join(err, f.close())
+	}
+	if err := f.checkRecords(); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
@@ -104,7 +106,7 @@ func (f *folder) close() error { return f.lock.Close() }
 
 func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 	return store.Options{
-		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log,
+		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log, CompressLog: f.settings.Compress,
 		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }

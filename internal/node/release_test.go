@@ -28,8 +28,10 @@ type release struct {
 	lab *cluster.Cluster
 }
 
-func eachRelease(t *testing.T, test func(r release)) {
-	recorded, err := filepath.Glob("testdata/released/*")
+func eachRelease(t *testing.T, test func(r release)) { eachRecording(t, "released", test) }
+
+func eachRecording(t *testing.T, folder string, test func(r release)) {
+	recorded, err := filepath.Glob(filepath.Join("testdata", folder, "*"))
 	if err != nil || len(recorded) == 0 {
 		t.Fatal("no release is recorded", err)
 	}
@@ -69,7 +71,7 @@ func (r release) nodeDir() string { return r.lab.NodeDir(r.lab.Nodes[0]) }
 
 func (r release) serve() (api *client.Client, stop func()) {
 	stop, api = run(r.T, node.Options{Dir: r.nodeDir()}), r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
-	if _, err := api.Claim(r.Context(), strings.Repeat("0", 16)+"-"+strings.Repeat("0", 64)); client.StatusCode(err) != http.StatusNotFound {
+	if _, err := api.Claim(r.Context(), "0"+strings.Repeat("f", 15)+"-"+strings.Repeat("0", 64)); client.StatusCode(err) != http.StatusNotFound {
 		r.Fatal("the node is not ready: ", err)
 	}
 	return api, stop

@@ -6,14 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/web"
 )
@@ -30,12 +36,16 @@ type Options struct {
 	// AssumeReady skips catching up, for this start alone: a store that is
 	// reopened after damage may have lost claims, and always catches up.
 	AssumeReady bool
+	// Moved is as in mesh.Config, for this start alone.
+	Moved bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
 	// ScaleCores lets the node change the whole process's GOMAXPROCS, up to what it was.
 	ScaleCores bool
-	Version    string
-	Log        *slog.Logger
+	// Reload has the node read its certificate and its agents' keys at once, as it does every few seconds.
+	Reload  <-chan os.Signal
+	Version string
+	Log     *slog.Logger
 	// FS holds the store. It defaults to the real file system.
 	FS disk.FS
 }
@@ -50,13 +60,16 @@ type node struct {
 	gate          *gate
 	allowances    *api.Allowances
 
+	marking sync.Mutex // held by markStore
+
 	reopens     uint64
 	reopenDelay time.Duration
 }
 
 // Run runs the node in a folder until ctx ends, and then stops it cleanly.
 //
-// The API answers from the first moment, with 503 until the store is open. If
+// The API answers from the first moment, with 503 until the store is open, though
+// it takes publishes during a long replay. If
 // the store fails, on damage or a failed fsync, Run closes and reopens it, and
 // the node catches up as after any start.
 func Run(ctx context.Context, options Options) (err error) {
@@ -89,78 +102,105 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil && ctx.Err() != nil {
 		n.Log.Info("stopping", "cause", err)
 		return nil
+	} else if errors.Is(err, store.ErrFailed) || errors.Is(err, blocklog.ErrSync) {
+		current = n.reopen(ctx, err, time.Now())
 	} else if err != nil {
 		return err
 	}
 	for current != nil {
+		view := n.registry.View()
+		if err := n.checkRecords(); err != nil {
+			stopHTTP()
+			return errors.Join(err, n.shut(current, err.Error()))
+		}
+		_ = n.markStore() // upkeep reports a failure, and tries again
 		select {
+		case <-view.Stale():
 		case <-ctx.Done():
 			n.Log.Info("stopping")
 			stopHTTP()
 			return n.shut(current, "the node is stopping")
 		case <-current.store.Failed():
-			current = n.reopen(ctx, current)
+			cause := current.store.Err()
+			if err := n.shut(current, reopening(cause)); err != nil {
+				n.Log.Warn("closing the failed store", "cause", err)
+			}
+			current = n.reopen(ctx, cause, current.opened)
 		}
 	}
-	return nil
+	return n.checkRecords()
 }
 
 // parts are the store and the mesh that feeds it. They open and close together.
 type parts struct {
-	store          *store.Store
-	mesh           *mesh.Mesh
-	opened         time.Time
-	stopCollecting func()
+	store  *store.Store
+	mesh   *mesh.Mesh
+	opened time.Time
 }
 
 func (n *node) open(ctx context.Context) (*parts, error) {
-	n.cores.widen() // the store counts its processors as it opens
+	n.cores.widen()
 	started := time.Now()
 	options := n.storeOptions(n.FS, n.Log)
 	options.Abort, options.Widen = ctx.Done(), n.cores.widen
+	early := n.newEarlyAPI()
+	defer early.end()
+	options.Replaying = early.start
+	// A disk that takes no mark takes no claim either, and upkeep tries again.
+	if err := n.markStore(); err != nil && !disk.IsUnwritable(err) {
+		return nil, err
+	}
 	s, err := store.Open(options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	collector := n.newCollector(s)
-	n.registry.OnChange(func() { s.SignersChanged(); collector.recordsChanged() })
+	collector := retention.NewCollector(s, n.registry.Policy, n.Log)
+	n.registry.OnChange(s.SignersChanged)
+	n.registry.OnFull(s.DiskFilled)
 	s.SignersChanged() // for any record that came while the store opened
 	m, err := mesh.Start(mesh.Config{
-		Store: s, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
-		AssumeReady: n.AssumeReady && n.reopens == 0, NoTree: n.NoTree, Log: n.Log,
-		Dir: n.dir, DataDir: options.Dir, FS: n.FS,
+		Store: s, Collector: collector, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
+		AssumeReady: n.AssumeReady && n.reopens == 0, Moved: n.Moved && n.reopens == 0, NoTree: n.NoTree, Certificate: n.tls.warning, Log: n.Log,
+		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress,
 	})
 	if err != nil {
 		n.registry.OnChange(nil)
+		n.registry.OnFull(nil)
 		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
 	}
-	n.gate.open(api.New(api.Config{
-		Store: s, Registry: n.registry, Keyring: n.keyring, Mesh: m,
-		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
-		Scratch: n.dir, Allowances: n.allowances, Connections: connectionLimit(),
-		Cores: n.cores.all, Widen: n.cores.widen, Log: n.Log, Page: web.Handler(),
-	}))
+	early.link(m)
+	n.gate.open(n.newAPI(s, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
-	return &parts{s, m, time.Now(), collector.start(m)}, nil
+	return &parts{s, m, time.Now()}, nil
+}
+
+func (n *node) newAPI(s *store.Store, collector *retention.Collector, m api.Mesh) http.Handler {
+	return api.New(api.Config{
+		Store: s, Collector: collector, Registry: n.registry, Keyring: n.keyring, Mesh: m,
+		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
+		Scratch: n.dir, Allowances: n.allowances, Connections: httpserver.ConnectionLimit(),
+		Cores: n.cores.all, Widen: n.cores.widen, Log: n.Log, Page: web.Handler(),
+	})
 }
 
 func (n *node) shut(p *parts, reason string) error {
 	n.gate.shut(reason)
-	p.stopCollecting()
 	err := p.mesh.Close()
 	n.registry.OnChange(nil)
+	n.registry.OnFull(nil)
 	return errors.Join(err, p.store.Close())
 }
 
-// reopen replaces a failed store. It keeps trying until ctx ends, when it returns nil.
-func (n *node) reopen(ctx context.Context, failed *parts) *parts {
-	n.Log.Error("the store has failed, and will be reopened", "cause", failed.store.Err())
-	if err := n.shut(failed, fmt.Sprintf("the node is reopening its store: %v", failed.store.Err())); err != nil {
-		n.Log.Warn("closing the failed store", "cause", err)
-	}
+func reopening(cause error) string { return fmt.Sprintf("the node is reopening its store: %v", cause) }
+
+// reopen replaces a store that was opened at a time, has failed and is closed. It keeps trying
+// until ctx ends or the lab outgrows this release, when it returns nil.
+func (n *node) reopen(ctx context.Context, cause error, opened time.Time) *parts {
+	n.Log.Error("the store has failed, and will be reopened", "cause", cause)
+	n.gate.shut(reopening(cause))
 	n.reopens++
-	if time.Since(failed.opened) > longestReopenDelay {
+	if time.Since(opened) > longestReopenDelay {
 		n.reopenDelay = 0
 	}
 	for {
@@ -173,6 +213,9 @@ func (n *node) reopen(ctx context.Context, failed *parts) *parts {
 		p, err := n.open(ctx)
 		if err == nil {
 			return p
+		}
+		if n.checkRecords() != nil {
+			return nil
 		}
 		n.Log.Error("reopening failed, and will be tried again", "cause", err)
 		n.gate.shut(fmt.Sprintf("the node cannot reopen its store: %v", err))

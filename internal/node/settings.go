@@ -2,13 +2,11 @@ package node
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 
@@ -43,6 +41,10 @@ type Settings struct {
 	// AgentBytesPerSecond and AgentBurstBytes bound what each agent publishes. Zero is the API's default.
 	AgentBytesPerSecond int64 `toml:"agent_bytes_per_second,omitempty"`
 	AgentBurstBytes     int64 `toml:"agent_burst_bytes,omitempty"`
+	// Compress makes the log take a little over half the disk, and a backlog that this node pulls as much of the wire. It is off
+	// because the node then spends about 7 µs more on each claim and 80 µs more to read an old one, and a peer 6 µs more to
+	// send it one. Turn it on where disk or bandwidth is scarcer than CPU. See journal/compressed-log.md and cost-of-a-backlog.md.
+	Compress bool `toml:"compress,omitempty"`
 	// TLSCert and TLSKey are PEM files, whose paths start from the node's folder. With them the API is served over TLS.
 	TLSCert string `toml:"tls_cert,omitempty"`
 	TLSKey  string `toml:"tls_key,omitempty"`
@@ -102,6 +104,8 @@ func adviceOn(line string) string {
 		case setting != name || value == "":
 		case field.Type.Kind() == reflect.String && value[0] != '"' && value[0] != '\'':
 			return fmt.Sprintf("; the value of %s goes in straight quotes", name)
+		case field.Type.Kind() == reflect.Bool:
+			return fmt.Sprintf("; the value of %s is true or false, without quotes", name)
 		case field.Type.Kind() != reflect.String && strings.Trim(value, "0123456789_") != "":
 			return fmt.Sprintf("; the value of %s is a plain number, without quotes or a unit", name)
 		}
@@ -129,24 +133,6 @@ func (s Settings) check() error {
 		return errors.New("tls_cert and tls_key must be set together")
 	}
 	return nil
-}
-
-// loadTLS returns nil if the settings of the node in dir name no certificate.
-func (s Settings) loadTLS(dir string) (*tls.Config, error) {
-	if s.TLSCert == "" {
-		return nil, nil
-	}
-	within := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(dir, path)
-	}
-	pair, err := tls.LoadX509KeyPair(within(s.TLSCert), within(s.TLSKey))
-	if err != nil {
-		return nil, fmt.Errorf("tls_cert and tls_key: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"http/1.1"}}, nil
 }
 
 // withDefaults derives Host and Listen from a checked Peer. A node known by a

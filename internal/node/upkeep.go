@@ -13,7 +13,7 @@ const upkeepEvery = 5 * time.Second
 func (n *node) announce() error { return n.registry.Announce(n.key, n.settings.Peer, n.settings.Host) }
 
 // startUpkeep keeps the node's own records current. It notices agents' key
-// files that are added or removed, and announces the address again if peers
+// files that are added or removed and a renewed certificate, and announces the address again if peers
 // turn out to hold a later one, as after a restore from an old copy.
 func (n *node) startUpkeep() (stop func()) {
 	done := make(chan struct{})
@@ -26,17 +26,20 @@ func (n *node) startUpkeep() (stop func()) {
 		defer ticker.Stop()
 		var reported string // each fault is logged once, however long it lasts
 		for {
-			err := errors.Join(n.keyring.Reload(), n.announce(), n.checkAdmitted())
+			err := errors.Join(n.keyring.Reload(), n.renewCertificate(), n.announce(), n.markStore(), n.checkAdmitted())
 			if err == nil {
 				reported = ""
 			} else if err.Error() != reported {
 				reported = err.Error()
-				n.Log.Warn("this node's keys need attention", "cause", err)
+				n.Log.Warn("this node needs attention", "cause", err)
 			}
 			select {
 			case <-done:
 				return
 			case <-ticker.C:
+			case <-n.Reload:
+				n.Log.Info("reading the certificate and the agents' keys again; other settings need a restart")
+				reported = ""
 			}
 		}
 	})
@@ -48,4 +51,12 @@ func (n *node) checkAdmitted() error {
 		return errors.New("the node's key is revoked or superseded, so no peer will talk to it")
 	}
 	return nil
+}
+
+func (n *node) renewCertificate() error {
+	renewed, err := n.tls.load(n.dir)
+	if renewed {
+		n.Log.Info("the API has a new certificate")
+	}
+	return err
 }

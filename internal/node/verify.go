@@ -22,9 +22,16 @@ func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(don
 		return report, err
 	}
 	options := f.storeOptions(disk.OS, log)
+	level, unmarked := store.LevelOf(disk.OS, options.Dir)
+	if err := checkLevel(level); err != nil {
+		return report, err
+	}
 	report, err = store.Verify(ctx, options, progress)
 	if problem := mesh.VerifyState(disk.OS, options.Dir); problem != nil {
 		report.Problems = append(report.Problems, problem.Error())
+	}
+	if unmarked != nil {
+		report.Problems = append(report.Problems, unmarked.Error()+"; the next start writes it again")
 	}
 	return report, err
 }

@@ -61,7 +61,7 @@ var errLimit = errors.New("the limit is reached")
 // Run reports until ctx ends, with its state in the file at path.
 func (p Pager) Run(ctx context.Context, path string) (err error) {
 	t := p.Threshold
-	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.Verdict, t.Prefix})
+	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.Verdict, t.Prefix, t.Open})
 	if err != nil {
 		return err
 	}
@@ -101,12 +101,14 @@ func (r *run) patiently(ctx context.Context, step func(context.Context) error) e
 // skipStanding takes the findings that stand now as reported.
 func (r *run) skipStanding(ctx context.Context) error {
 	s := r.Selection
-	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Limit: client.MaxLimit}
+	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
 	for f, err := range r.Node.AllFindings(ctx, query) {
 		if err != nil {
 			return err
 		}
-		r.remember(f)
+		if s.reachedBy(f) {
+			r.remember(f)
+		}
 	}
 	return nil
 }
@@ -189,7 +191,10 @@ func read(ctx context.Context, stream *client.Stream[client.WatchEvent]) (<-chan
 func (r *run) take(event Report) error {
 	delete(r.unnamed, event.ID)
 	was, stood := r.Standing[event.ID]
-	if changed := r.Threshold.Changes && !event.Fell && was.Count != event.Count; stood != event.Fell && !changed {
+	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(event.Finding)
+	// It was resolved and has come back, all while this pager was away.
+	returned := r.Threshold.Open && event.ResolvedAt.After(was.ResolvedAt)
+	if stood != event.Fell && (event.Fell || !changed && !returned) {
 		return nil
 	}
 	return r.report(event, r.usable(event.EventID))

@@ -22,6 +22,7 @@ type fakeNode struct {
 	name   string
 	events []client.WatchEvent // of a watch from the start
 	counts map[string]int      // of the findings that it holds
+	open   bool                // its pagers go by the open count
 }
 
 func stands(id string, count int) client.WatchEvent {
@@ -63,7 +64,7 @@ func page(t *testing.T, node *fakeNode, path string, want ...string) {
 	defer cancel()
 	var got []string
 	err := Pager{
-		Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2}, Limit: len(want),
+		Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2, Open: node.open}, Limit: len(want),
 		Waiting: func(err error) { t.Error(err) },
 		Deliver: func(r Report) error {
 			text := fmt.Sprintf("%d %s%s", r.Number, map[bool]string{false: "+", true: "-"}[r.Fell], strings.TrimPrefix(r.Subject, "about "))
@@ -134,4 +135,19 @@ func TestTwoPagersCannotShareAFile(t *testing.T) {
 	if _, _, err := openState(path, selection{}); err == nil || !strings.Contains(err.Error(), "another watch") {
 		t.Errorf("the second got %v", err)
 	}
+}
+
+func TestAPagerThatWasAwayReportsARegressionOnce(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "state")
+	open := func(id string, resolvedAt time.Time) client.WatchEvent {
+		e := stands(id, 2)
+		e.OpenCount, e.ResolvedAt = 2, resolvedAt
+		return e
+	}
+	page(t, &fakeNode{name: "A", events: []client.WatchEvent{stands("kept", 2), stands("back", 2), stands("fixed", 2)}}, path, "1 +kept", "2 +back", "3 +fixed")
+	// It takes up the open count with the same file. A finding that goes unnamed here has an open count of 0.
+	back := open("back", time.Unix(1_800_000_000, 0))
+	page(t, &fakeNode{name: "A", open: true, events: []client.WatchEvent{open("kept", time.Time{}), back, back}, counts: map[string]int{"fixed": 2}},
+		path, "4 +back", "5 -fixed")
 }

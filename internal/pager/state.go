@@ -45,9 +45,13 @@ type selection struct {
 	MinNodes int    `json:"min_nodes,omitzero"`
 	Verdict  string `json:"verdict,omitempty"`
 	Prefix   string `json:"prefix,omitempty"`
+	Open     bool   `json:"open,omitzero"`
 }
 
 func (s selection) reachedBy(f client.Finding) bool {
+	if s.Open && f.OpenCount < max(s.MinCount, 1) {
+		return false
+	}
 	return f.Count >= s.MinCount && f.Cited >= s.MinCited && f.Nodes >= s.MinNodes
 }
 
@@ -55,7 +59,9 @@ func (s selection) reachedBy(f client.Finding) bool {
 type known struct {
 	Subject string `json:"subject"`
 	Verdict string `json:"verdict,omitempty"`
-	Count   int    `json:"count"`
+	Count   int    `json:"count"` // the open count, in a watch of that
+	// ResolvedAt is that of the finding's latest resolve, when it was reported.
+	ResolvedAt time.Time `json:"resolved_at,omitzero"`
 }
 
 // An entry is a later line of the file: it begins a report, or else says that
@@ -80,7 +86,7 @@ func (s *snapshot) apply(e entry) {
 }
 
 func (s *snapshot) remember(f client.Finding) {
-	s.Standing[f.ID] = known{f.Subject, f.Verdict, f.Count}
+	s.Standing[f.ID] = known{f.Subject, f.Verdict, client.Threshold{Open: s.Selection.Open}.CountOf(f), f.ResolvedAt}
 }
 
 // state keeps a snapshot in a file. An entry survives the process at once, and a power cut after sync.
@@ -119,12 +125,16 @@ func (s *state) read(selected selection) (existed bool, err error) {
 	}
 	first, entries, _ := bytes.Cut(content, []byte("\n"))
 	var saved snapshot
-	switch err := json.Unmarshal(first, &saved); {
+	err = json.Unmarshal(first, &saved)
+	// A pager may take up or give up the open count, and keep its memory.
+	asSaved := selected
+	asSaved.Open = saved.Selection.Open
+	switch {
 	case err != nil || saved.Format != formatName || saved.Standing == nil:
 		return false, errors.New("it is not a file that `echomem watch --state` wrote")
 	case saved.Version != formatVersion:
 		return false, fmt.Errorf("its version %d is unknown", saved.Version)
-	case saved.Selection != selected:
+	case saved.Selection != asSaved:
 		was, _ := json.Marshal(saved.Selection)
 		return false, fmt.Errorf("it belongs to a watch of %s; give those flags, or another file", was)
 	}
@@ -135,6 +145,9 @@ func (s *state) read(selected selection) (existed bool, err error) {
 			break // a crash cut it short; the snapshot and the entries before it are a state that once held
 		}
 		s.apply(e)
+	}
+	if s.Selection != selected {
+		s.Selection, s.Cursor = selected, "" // a new watch finds what differs
 	}
 	return true, nil
 }

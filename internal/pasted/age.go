@@ -22,14 +22,13 @@ func Duration(text string) (time.Duration, error) {
 	return length, nil
 }
 
-// Moment reads "now", an age such as 2h, or else a time that parse takes.
-func Moment(text string, parse func(string) (time.Time, error)) (time.Time, error) {
+// Moment reads "now", an age such as 2h, or else a time that parse takes. The first two go by this machine's clock, and set isAge.
+func Moment(text string, parse func(string) (time.Time, error)) (moment time.Time, isAge bool, err error) {
 	if age, err := Duration(text); err == nil || text == "now" {
-		return time.Now().Add(-age), nil
+		return time.Now().Add(-age), true, nil
 	}
-	moment, err := parse(text)
-	if err != nil {
-		return moment, fmt.Errorf("%w; an age such as 2h or 7d will do too", err)
+	if moment, err = parse(text); err != nil {
+		err = fmt.Errorf("%w; an age such as 2h or 7d will do too", err)
 	}
-	return moment, nil
+	return moment, false, err
 }

@@ -1,5 +1,5 @@
 // Package pasted reads ids and times as people and models hand them over: an id with
-// spaces or quotes around it, in either case, or of the wrong sort, and a time as an
+// spaces, quotes or brackets around it, in either case, or of the wrong sort, and a time as an
 // age. The HTTP API takes only the canonical forms.
 package pasted
 
@@ -52,7 +52,7 @@ func ID(text string) (string, Sort, error) {
 }
 
 func tidy(text string) string {
-	return strings.ToLower(strings.TrimFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("\"'`", r) }))
+	return strings.ToLower(strings.TrimFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) }))
 }
 
 // ShortID reads the start of a claim's id, as the page prints it: the clock and some of the

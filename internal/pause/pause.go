@@ -1,4 +1,4 @@
-// Package pause is a sleep that a context can end.
+// Package pause is a sleep that a context can end, and says how exact a thread's sleeps are.
 package pause
 
 import (

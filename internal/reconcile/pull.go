@@ -76,6 +76,17 @@ func (p *Pull) Left() (ids int) {
 	return ids
 }
 
+// Surplus returns about how many ids this node holds and the peer lacks, in the spans that are yet to be compared.
+// Each adds to the cost of the pull, and nothing to what it finds.
+func (p *Pull) Surplus() (ids int) {
+	for _, t := range p.tasks {
+		if (t.op == opSplit || t.op == opList) && t.ours > t.theirs {
+			ids += int(min(t.ours-t.theirs, maxWork))
+		}
+	}
+	return ids
+}
+
 // Request returns the next message for the peer. The pull must not be Done.
 func (p *Pull) Request(t *Tree) ([]byte, error) {
 	v, err := t.view(p.skip)

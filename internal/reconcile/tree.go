@@ -80,6 +80,12 @@ func (t *Tree) Refresh() error {
 	return nil
 }
 
+// Recount brings the stored nodes up to date with a source that has lost any number of ids, all with clocks in a window.
+func (t *Tree) Recount(lost Window) error {
+	_, err := (&view{source: t.source, lost: lost}).fold(span{}, nil)
+	return err
+}
+
 // Digest returns the hash and number of the ids whose clock is less than
 // before, or of all ids if before is 0. The hash is that of a tree which holds
 // those ids alone.
@@ -104,7 +110,7 @@ func (t *Tree) view(skip Window) (*view, error) {
 	return &view{source: t.source, skip: skip}, nil
 }
 
-// fold brings the nodes in s up to date with the sorted ids added there.
+// fold brings the nodes in s up to date with the sorted ids added there, and with any that are lost.
 // The view must skip nothing.
 func (v *view) fold(s span, added []claim.ID) (summary, error) {
 	n, stored, err := v.storedNode(s)
@@ -114,8 +120,15 @@ func (v *view) fold(s span, added []claim.ID) (summary, error) {
 	if !stored {
 		return v.refold(s)
 	}
-	var changed [fanOut + 1]bool // leaves
+	var shares [fanOut][]claim.ID
 	for i, share := range s.shares(added) {
+		shares[i] = share
+	}
+	var changed [fanOut + 1]bool // leaves
+	for i, share := range shares {
+		if len(share) == 0 && (n[i].count == 0 || !v.lost.touches(s.child(i))) {
+			continue
+		}
 		if changed[i] = n[i].count <= maxLeaf; !changed[i] {
 			if n[i], err = v.fold(s.child(i), share); err != nil {
 				return summary{}, err

@@ -15,6 +15,7 @@ const (
 type view struct {
 	source  Source
 	skip    Window
+	lost    Window // see Recount
 	work    int
 	trimmed map[span]node // nodes across an edge of skip: two at most on each level
 	buffer  []claim.ID

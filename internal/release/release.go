@@ -6,6 +6,12 @@ import (
 	"sync"
 )
 
+// Level is the highest feature level that this build knows. Raise it for anything that the last release would misread.
+//
+//	1  all but what follows
+//	2  claims of the kind resolve
+const Level = 2
+
 // stamped is the version that the linker sets in a release build.
 var stamped string
 

@@ -1,7 +1,7 @@
 package sanitizer
 
 import (
-	"errors"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,100 +10,125 @@ import (
 )
 
 const (
-	// namedFrames is how many frames name a fault. One would join all callers of
-	// a helper that copies, and many would split a bug by each way of reaching it.
-	namedFrames = 3
 	shownFrames = 16
 	// shownBytes keeps a fault's text well within a claim's body, whatever C++ makes of a name.
 	shownBytes = 512
+	// maxStacks and maxFrames bound what is kept of a report. The sanitizers print at most 256 frames.
+	maxStacks = 4
+	maxFrames = 512
 )
 
-// A report is the start of what a sanitizer says of one fault.
+// A syntax is a way to write stacks.
+type syntax int
+
+const (
+	sanitizerSyntax syntax = iota
+	goSyntax
+	rustSyntax
+)
+
+// A report is the start of what a tool says of one fault.
 type report struct {
-	line    int
-	heading string
-	kind    string
-	access  string // such as "READ of size 4"
-	site    string // the check that failed, for undefined behaviour
-	frames  []frame
+	line        int
+	prefixWords int // how many words come before the heading on its line
+	syntax      syntax
+	heading     string
+	kind        string
+	access      string // such as "READ of size 4"
+	site        string // where a check of UBSan failed, or Rust panicked
+	indirect    bool   // a leak that is reached from another
+	err         error  // why it cannot be read
+
+	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
+	values string
+	// before is the program's last line before a report of UBSan.
+	before string
+
+	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
+	stacks []stack
+
+	taken      int   // lines since the heading
+	tentative  bool  // it may be the program's own words, until a stack follows
+	interrupts bool  // it started inside the stack of another report
+	inStack    bool  // frames now belong to the last of stacks
+	ended      bool  // no more frames belong to it
+	exitSeen   bool  // the abort that followed it has been absorbed
+	unwound    bool  // it is a panic that led to another, so the abort's stack is not its own
+	afterFrame bool  // the line before was a frame
+	function   frame // in Go, the frame that waits for its second line
 }
 
-// take adds a line, and reports whether the fault's own stack may go on.
-func (r *report) take(line string) bool {
-	if f, ok := parseFrame(line); ok {
-		if f.number != len(r.frames) {
-			return false
-		}
-		r.frames = append(r.frames, f)
-	} else if r.access == "" && len(r.frames) == 0 && r.site == "" {
-		r.access = accessLine().FindString(line)
+// A stack is a list of frames, innermost first.
+type stack struct {
+	title  string // such as "Previous write of size 4 at 0x10 by thread T1"
+	frames []frame
+}
+
+// twoSided reports a fault of several threads, which either may be the first to meet.
+func (r *report) twoSided() bool { return r.kind == dataRace || r.kind == lockOrder }
+
+// outranks reports whether a tentative heading that comes now is a part of r, or output in the midst of it.
+func (r *report) outranks() bool {
+	if r.tentative || r.syntax == rustSyntax {
+		return r.taken == 0 // a panic during a panic, or its message
 	}
-	return !afterStack().MatchString(line)
+	return r.syntax == sanitizerSyntax && r.site == "" && !r.ended
 }
 
-// own returns the program's own frames, down to where it was entered.
-func (r *report) own() (own []frame, entered bool) {
-	for _, f := range r.frames {
-		if !f.foreign() {
-			if own = append(own, f); f.function == "main" || f.function == "LLVMFuzzerTestOneInput" {
-				return own, true
-			}
-		}
+// first returns the frames of the first stack.
+func (r *report) first() []frame {
+	if len(r.stacks) == 0 {
+		return nil
 	}
-	return own, false
+	return r.stacks[0].frames
 }
 
-// top returns the frames that name the fault. A stack overflows at any step of
-// a recursion, so there they are the functions that recur, in order of name.
-func (r *report) top() []frame {
-	top, _ := r.own()
-	if r.kind == "stack-overflow" {
-		calls := map[string]int{}
-		var recurring []frame
-		for _, f := range top {
-			if calls[f.name()]++; calls[f.name()] == 3 {
-				recurring = append(recurring, f)
-			}
-		}
-		if len(recurring) > 0 {
-			top = slices.SortedFunc(slices.Values(recurring), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
-		}
+var (
+	goRaise   = pattern.Lazy(`^runtime\.(raise|dieFromSignal|crash|abort)`)
+	rustPanic = pattern.Lazy(`^(__rustc::)?(rust_panic|rust_begin_unwind|__rust_start_panic|(std|core)::panicking::(panic|begin_panic|rust_panic))`)
+)
+
+// absorb takes in the next report if that only tells how the process ended after this one.
+func (r *report) absorb(next *report) bool {
+	if r.exitSeen {
+		return false
 	}
-	return top[:min(len(top), namedFrames)]
-}
-
-// cutShort reports whether a log that ends here may have lost a part of the name.
-func (r *report) cutShort() bool {
-	own, entered := r.own()
-	return len(r.frames) > 0 && !entered && len(own) <= namedFrames
-}
-
-// name is the kind, the top frame's file and the top functions. Lines move with
-// every edit, so it has one only for undefined behaviour, which may have no stack.
-// It has no column, on which compilers differ.
-func (r *report) name() (string, error) {
-	access, _, _ := strings.Cut(r.access, " ")
-	file, line := splitSource(r.site)
-	var functions []string
-	for i, f := range r.top() {
-		if functions = append(functions, f.name()); i == 0 && line == "" {
-			file = f.file
+	if r.syntax == rustSyntax && next.syntax == rustSyntax && strings.Contains(next.site, "core/src/panicking.rs") {
+		r.unwound = true // "panic in a function that cannot unwind"
+		return true
+	}
+	if next.syntax != sanitizerSyntax || next.err != nil || !slices.Contains([]string{aborted, deadlySignal, exited, "ILL", "TRAP"}, next.kind) {
+		return false
+	}
+	switch frames := next.first(); {
+	case r.syntax == goSyntax && r.kind != dataRace && calls(frames, goRaise()):
+	case r.syntax == rustSyntax && calls(frames, rustPanic()) && (r.unwound || passes(frames, r.site)):
+		if len(r.first()) == 0 && !r.unwound {
+			r.stacks, r.ended = next.stacks, next.ended
 		}
+	case r.err != nil && r.kind == "" && next.kind == exited: // after an interpreter's exception
+	default:
+		return false
 	}
-	if line == "" && len(functions) == 0 {
-		return "", errors.New("the report has no frame of the program's own to name the fault by; build it with -g -fno-omit-frame-pointer, and keep the whole log")
-	}
-	name := strings.Join([]string{r.kind, access, baseName(file) + line, strings.Join(functions, " < ")}, " ")
-	return strings.ToValidUTF8(strings.Join(strings.Fields(name), " "), "?"), nil
+	r.values, r.exitSeen = r.values+" "+next.values, true
+	return true
 }
 
+// text is the body of the fault's claim.
 func (r *report) text() string {
 	lines := []string{r.heading}
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	for _, f := range r.frames[:min(len(r.frames), shownFrames)] {
-		lines = append(lines, fmt.Sprintf("#%d %s", f.number, f.text))
+	for _, s := range r.stacks {
+		if s.title != "" {
+			lines = append(lines, s.title)
+		}
+		// A panic's own frames may lie deep, below those of the runtime.
+		from := max(slices.IndexFunc(s.frames, func(f frame) bool { return !f.foreign })-shownFrames/2, 0)
+		for i := from; i < min(len(s.frames), from+shownFrames); i++ {
+			lines = append(lines, fmt.Sprintf("#%d %s", i, s.frames[i].text))
+		}
 	}
 	for i, line := range lines {
 		lines[i] = strings.ToValidUTF8(line[:min(len(line), shownBytes)], "?")
@@ -111,27 +136,18 @@ func (r *report) text() string {
 	return strings.Join(lines, "\n")
 }
 
-var (
-	// values are what a message says of this run: types and names in quotes, and numbers.
-	values = pattern.Lazy(`'[^']*'?|\S*[0-9]\S*|-?\b(nan|inf)\b`)
-	// particulars start the part of a message that only gives those values.
-	particulars = pattern.Lazy(`[:;,(]| on | which | (of|for|in|to|with) (\S+-bit )?type\b`)
-	// shortKinds are the names by which the sanitizer's summary calls its wordiest faults.
-	shortKinds = map[string]string{
-		"attempting-double-free":    "double-free",
-		"attempting-free":           "bad-free",
-		"requested-allocation-size": "allocation-size-too-big",
-	}
-)
+var number = pattern.Lazy(`0x[0-9a-fA-F]+|[0-9]+`)
 
-// kindOf takes the kind of fault from the first line of its report, which every log has.
-func kindOf(message string) string {
-	if at := particulars().FindStringIndex(message); at != nil {
-		message = message[:at[0]]
+// run is a hash of the fault's name and of the numbers in the lines that gave it. So a copy has
+// the same run whatever is put round its lines, and wherever it is cut below those frames.
+//
+// UBSan without a stack may print no process id or address at all. Then only the program's
+// last line before the report can tell two runs apart.
+func (r *report) run(name name) [sha256.Size]byte {
+	numbers := number().FindAllString(r.values+" "+r.access+" "+name.addresses, -1)
+	text := name.text + "\n" + strings.Join(numbers, " ")
+	if !strings.Contains(text, "0x") {
+		text += "\n" + r.before
 	}
-	kind := strings.Join(strings.Fields(values().ReplaceAllString(message, "")), "-")
-	if short, ok := shortKinds[kind]; ok {
-		return short
-	}
-	return kind
+	return sha256.Sum256([]byte(text))
 }

@@ -52,7 +52,7 @@ func TestTwoCompilersAndCheckoutsNameAFaultAlike(t *testing.T) {
 	} {
 		gcc, gccNames := mustRead(t, saved(t, "gcc-"+name))
 		clang, clangNames := mustRead(t, saved(t, "clang-"+name))
-		if !slices.Equal(gccNames, want) || !slices.Equal(clangNames, want) || gcc.Hash == clang.Hash || len(gcc.Warnings)+len(clang.Warnings) > 0 {
+		if !slices.Equal(gccNames, want) || !slices.Equal(clangNames, want) || gcc.Faults[0].Run == clang.Faults[0].Run || len(gcc.Warnings)+len(clang.Warnings) > 0 {
 			t.Errorf("%s: gcc %q %q, clang %q %q; want %q from two runs", name, gccNames, gcc.Warnings, clangNames, clang.Warnings, want)
 		}
 	}
@@ -98,7 +98,7 @@ func TestWhatCannotBeNamedIsSaid(t *testing.T) {
 	const start = "==7==ERROR: AddressSanitizer: heap-use-after-free on address 0x60\n"
 	for text, want := range map[string]string{
 		start + "<empty stack>\nfreed by thread T0 here:\n#0 0x1 in drop a.c:3\n": "refused: the report has no frame",
-		"WARNING: ThreadSanitizer: data race (pid=7)\n":                           "refused: reports of ThreadSanitizer are not supported",
+		"WARNING: ThreadSanitizer: data race (pid=7)\n":                           "refused: the report has no frame",
 		start + "#0 0x1 in parse a.c:3\n#1 0x2 in lo":                             "line 1: the log ends inside this stack",
 		start + "#0 0x1 (/w/app+0x1f)\nSUMMARY: x\n":                              "line 1: the top frame has no symbol",
 	} {
@@ -133,23 +133,44 @@ func TestFrames(t *testing.T) {
 		"in parse(int) [clone .cold] (/w/app+0x1f)": "parse",
 		"in parse+0x2c (app:arm64+0x1f)":            "parse",
 		"(/w/libz.so.1+0x1f) (BuildId: 93ac)":       "libz.so.1+0x1f",
-		"in unsigned long a::B<c<int> >::at<0ul>(int (*)()) const & b.h:3": "a::B::at b.h",
-		"in (anonymous namespace)::name[abi:cxx11](int) a.cc:3":            "name a.cc",
-		"in a::B::operator<(a::B const&) const a.cc:3":                     "a::B::operator< a.cc",
-		"in a::B::operator[](int) a.cc:3":                                  "a::B::operator[] a.cc",
-		"in a::B::operator/(int) a.cc:3":                                   "a::B::operator/ a.cc",
-		"in f(int)::{lambda(int)#1}::operator()(int) const a.cc:3":         "f::lambda::operator() a.cc",
-		"in f(int)::$_0::operator()(int) const a.cc:3":                     "f::lambda::operator() a.cc",
-		"in free_rows a.c:3":                                               "free_rows a.c",
-		"in strcpy (/w/app+0x1f)":                                          "",
-		"in operator delete(void*) (/w/app+0x1f)":                          "",
-		"in fuzzer::Fuzzer::RunOne(char const*) (/w/app+0x1f)":             "",
-		"(/lib/libc.so.6+0x1f)":                                            "",
-		"(<unknown module>)":                                               "",
+		"in unsigned long a::B<c<int> >::at<0ul>(int (*)()) const & b.h:3":                        "a::B::at b.h",
+		"in (anonymous namespace)::name[abi:cxx11](int) a.cc:3":                                   "name a.cc",
+		"in a::B::operator<(a::B const&) const a.cc:3":                                            "a::B::operator< a.cc",
+		"in a::B::operator[](int) a.cc:3":                                                         "a::B::operator[] a.cc",
+		"in a::B::operator/(int) a.cc:3":                                                          "a::B::operator/ a.cc",
+		"in f(int)::{lambda(int)#1}::operator()(int) const a.cc:3":                                "f::lambda::operator() a.cc",
+		"in f(int)::$_0::operator()(int) const a.cc:3":                                            "f::lambda::operator() a.cc",
+		"in a::(anonymous namespace)::f(int) a.cc:3":                                              "f a.cc",
+		"in a::`anonymous namespace'::B::f D:\\w\\a.cc:3":                                         "a::B::f a.cc",
+		"in core::Engine::step(int) (/w/app+0x1f)":                                                "core::Engine::step",
+		"in core::io::step a.cc:3":                                                                "core::io::step a.cc",
+		"in parse ??:0:0":                                                                         "parse",
+		"in parse /w/a.c:?":                                                                       "parse a.c",
+		"in <a::B<u8> as core::ops::Drop>::drop /w/a.rs:3:1":                                      "a::B::Drop::drop a.rs",
+		"in _$LT$a..B$LT$T$GT$$u20$as$u20$core..ops..Drop$GT$::drop::h00112233445566ff /w/a.rs:3": "a::B::Drop::drop a.rs",
+		"in a::m::<impl core::ops::Drop for a::B<T>>::drop /w/a.rs:3":                             "a::B::Drop::drop a.rs",
+		"in <alloc::vec::Vec<u8> as a::Load>::load (/w/app+0x1f)":                                 "alloc::vec::Vec::Load::load",
+		"in a[12ab]::f::<fn() -> u8>::{closure#1} /w/a.rs:3":                                      "a::f::closure a.rs",
+		"in a::f::_$u7b$$u7b$closure$u7d$$u7d$::h00112233445566ff a.12ab-cgu.0":                   "a::f::closure",
+		"in git.example/a/b.(*C[...]).Get /w/c.go:3":                                              "git.example/a/b.C.Get c.go",
+		"in <usize as core::slice::SliceIndex<[u8]>>::index (/w/app+0x1f)":                        "",
+		"in core::ptr::drop_in_place::<a::B> (/w/app+0x1f)":                                       "",
+		"in runtime.raise.abi0 runtime/sys_linux_amd64.s:9":                                       "",
+		"in __memcpy_chk (/w/app+0x1f)":                                                           "",
+		"in calloc _asan_rtl_":                                                                    "",
+		"in __interceptor_calloc ??:?":                                                            "",
+		"in operator[] /opt/cc/include/c++/v1/vector:9:1":                                         "",
+		"in absl::lts_20310101::log_internal::LogMessage::Flush() (/w/app+0x1f)":                  "",
+		"in free_rows a.c:3":                                                                      "free_rows a.c",
+		"in strcpy (/w/app+0x1f)":                                                                 "",
+		"in operator delete(void*) (/w/app+0x1f)":                                                 "",
+		"in fuzzer::Fuzzer::RunOne(char const*) (/w/app+0x1f)":                                    "",
+		"(/lib/libc.so.6+0x1f)":                                                                   "",
+		"(<unknown module>)":                                                                      "",
 	} {
-		f, ok := parseFrame("#0 0x55d0 " + text)
+		_, f, ok := frameCache{}.sanitizerFrame("#0 0x55d0 " + text)
 		got := strings.TrimSpace(f.name() + " " + baseName(f.file))
-		if f.foreign() {
+		if f.foreign {
 			got = ""
 		}
 		if !ok || got != want {
@@ -176,6 +197,8 @@ func TestKinds(t *testing.T) {
 
 func FuzzRead(f *testing.F) {
 	f.Add("==7==ERROR: AddressSanitizer: SEGV on 0x0\n#0 0x1 in a<b>::operator()(int) a.cc:3\na.c:1:2: runtime error: division by zero\n")
+	f.Add("panic: x\ngoroutine 1 [running]:\na.(*b).c(0x1)\n\ta.go:3 +0x1\nthread 'a' panicked at a.rs:1:2:\nstack backtrace:\n0: <a::B as c::D>::e\nat a.rs:1:2\n")
+	f.Add("WARNING: ThreadSanitizer: data race (pid=7)\nWrite of size 4 at 0x1 by thread T1:\n#0 f a.c:3 (app+0x1)\nSUMMARY: ThreadSanitizer: x\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		log, err := Read(strings.NewReader(text))
 		if err != nil {

@@ -38,7 +38,7 @@ func newBases(r *run) *bases {
 		if all = append(all, path); rootName().MatchString(baseName(id)) {
 			named = append(named, path)
 		}
-		if absolute(path) {
+		if absolute(path) && !isPath(id) {
 			b.others = append(b.others, folder{path, baseName(id)})
 		}
 	}
@@ -84,6 +84,9 @@ func (r *run) baseIDs() []string {
 	return slices.Sorted(maps.Keys(ids))
 }
 
+// isPath reports a base id that is no name, but the folder itself.
+func isPath(id string) bool { return id == "." || strings.ContainsAny(id, `/\`) }
+
 func baseName(id string) string {
 	return "%" + normalSegment(strings.ToUpper(strings.Trim(id, "%"))) + "%"
 }
@@ -100,6 +103,8 @@ func (b *bases) path(loc artifactLocation) (string, error) {
 func (b *bases) folder(id string, depth int) (string, error) {
 	base := b.defined[id]
 	switch {
+	case base.URI == "" && base.URIBaseID == "" && isPath(id):
+		return normalPath(id), nil
 	case base.URI == "" && base.URIBaseID == "":
 		return baseName(id), nil
 	case depth == 0:

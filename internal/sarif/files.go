@@ -70,6 +70,8 @@ type file struct {
 	project string // "" if neither the user nor the report says
 	path    string // from the project's root; absolute if no root explains it
 	sha256  string
+	// reported is the path as the report gives it, through its bases.
+	reported string
 }
 
 // files finds the project and path of one run's artifacts.
@@ -127,7 +129,7 @@ func (f *files) find(loc artifactLocation) (file, error) {
 		}
 	}
 	if loc.URI == "" && loc.URIBaseID == "" {
-		return file{project: f.project, path: members}, nil
+		return file{project: f.project, path: members, reported: members}, nil
 	}
 	key := [2]string{loc.URI, loc.URIBaseID}
 	found, ok := f.known[key]
@@ -137,9 +139,10 @@ func (f *files) find(loc artifactLocation) (file, error) {
 			return file{}, err
 		}
 		found = f.locate(path)
+		found.reported = path
 		f.known[key] = found
 	}
-	return file{found.project, cmp.Or(found.path, ".") + members, sha256}, nil
+	return file{found.project, cmp.Or(found.path, ".") + members, sha256, found.reported + members}, nil
 }
 
 // locate asks the user's rules first, and then the report.

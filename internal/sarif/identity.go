@@ -28,6 +28,7 @@ const (
 	logicalDetail
 	positionDetail
 	othersDetail // the target and the further locations
+	folderDetail // of a rule whose id starts with one
 	details
 )
 
@@ -45,13 +46,14 @@ func identify(tool, rule string, res *result, spots []spot, target file, request
 	for _, s := range spots {
 		others = append(others, words(portable(s.path)+s.position, s.logical))
 	}
-	id.details = [...]string{logicalDetail: first.logical, positionDetail: first.position, othersDetail: words(portable(target.path), words(others...))}
+	id.details = [details]string{logicalDetail: first.logical, positionDetail: first.position, othersDetail: words(portable(target.path), words(others...))}
 
 	position, logical := first.position, first.logical
+	id.details[folderDetail], rule = splitRule(tool, rule)
 	var stable namedText
-	if cve, rest := cveOf(tool, rule); cve != "" {
+	if advisory, rest := advisoryOf(tool, rule); advisory != "" {
 		// Scanners agree on the file that brings a package in, and on nothing finer.
-		tool, rule, id.details[packageDetail] = "", cve, rest
+		tool, rule, id.details[packageDetail] = "", advisory, rest
 		if first.path != "" {
 			position, logical = "", ""
 		}
@@ -98,7 +100,10 @@ func separate(ids []*identity) {
 				continue
 			}
 			var among string
-			if detail == positionDetail {
+			switch detail {
+			case folderDetail:
+				trimFolders(group)
+			case positionDetail:
 				among = "among #" + layout(group)
 			}
 			for _, id := range group {
@@ -163,15 +168,40 @@ func toolName(name string) string {
 	return name
 }
 
-var cveID = pattern.Lazy(`^(?i:CVE)-[0-9]{4}-[0-9]{4,}`)
+// advisoryID matches the ids of public databases of vulnerabilities.
+var advisoryID = pattern.Lazy(`^(?i:CVE-[0-9]{4}-[0-9]{4,}|GHSA(-[0-9a-z]{4}){3}|(GO|RUSTSEC|PYSEC|OSV|MAL|GMS|HSEC|RSEC|ELSA|ALAS[0-9]*)-[0-9]{4}-[0-9]+` +
+	`|(DSA|DLA|USN)-[0-9]+-[0-9]+|(RHSA|ALSA|RLSA)-[0-9]{4}:[0-9]+)`)
 
-// cveOf returns the CVE id that a rule is, if it is one. Grype adds the package's name, which is the rest.
-func cveOf(tool, rule string) (cve, rest string) {
-	cve = cveID().FindString(rule)
-	if rest = rule[len(cve):]; rest != "" && tool != "grype" {
+// advisoryOf returns the advisory that a rule is, if it is one, as its database spells it. Grype adds the package's name, which is the rest.
+func advisoryOf(tool, rule string) (advisory, rest string) {
+	advisory = advisoryID().FindString(rule)
+	if rest = rule[len(advisory):]; advisory == "" || rest != "" && tool != "grype" {
 		return "", ""
 	}
-	return strings.ToUpper(cve), strings.TrimPrefix(rest, "-")
+	database, number, _ := strings.Cut(advisory, "-")
+	return strings.ToUpper(database) + "-" + strings.ToLower(number), strings.TrimPrefix(rest, "-")
+}
+
+// splitRule parts a rule's own id from the folder of its file, which Semgrep puts first, with dots for slashes.
+func splitRule(tool, rule string) (folder, own string) {
+	if tool != "semgrep" && tool != "opengrep" {
+		return "", rule
+	}
+	dot := strings.LastIndexByte(rule, '.')
+	return rule[:dot+1], rule[dot+1:]
+}
+
+// trimFolders leaves of the folders of twins' rules only the parts that differ. The start is one machine's own.
+func trimFolders(twins []*identity) {
+	shared := twins[0].details[folderDetail]
+	for _, id := range twins {
+		for !strings.HasPrefix(id.details[folderDetail], shared) {
+			shared = shared[:strings.LastIndexByte(shared[:len(shared)-1], '.')+1]
+		}
+	}
+	for _, id := range twins {
+		id.details[folderDetail] = strings.TrimSuffix(id.details[folderDetail][len(shared):], ".")
+	}
 }
 
 // stablePartials are the partial fingerprints that are known to follow the code.

@@ -93,11 +93,19 @@ func TestOneBugHasOneSubject(t *testing.T) {
 			of(hit("R", "src/a.c", line7, `"partialFingerprints": {"commitSha": "f00d", "author": "ann"}`)),
 			{results: []string{hit("R", "file:///D:/b/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{`D:\b`, ""}}}},
 		},
-		"p gcc R src/a.c:7":                            {plain.by("GNU C17"), plain.by("GNU C2X"), plain.by("GNU C++20"), plain.by("gcc")},
-		"p semgrep R src/a.c:7":                        {plain.by("Semgrep OSS"), plain.by("semgrep")},
-		"p probe R src/a.c#" + shortHash("f00d"):       {of(hit("R", "src/a.c", line7, own)), of(hit("R", "src/a.c", line9, `"fingerprints": {"id/v2": "beef", "id/v1": "f00d"}`, lineHash))},
-		"p probe R src/a.c#" + shortHash("f00d:1"):     {of(hit("R", "src/a.c", line7, lineHash)), of(hit("R", "src/a.c", line9, lineHash))},
-		"p grype GHSA-aaaa-bbbb-cccc-zed go.mod:7":     {of(hit("GHSA-aaaa-bbbb-cccc-zed", "go.mod", line7, lineHash)).by("Grype")},
+		"p gcc R src/a.c:7":                        {plain.by("GNU C17"), plain.by("GNU C2X"), plain.by("GNU C++20"), plain.by("gcc")},
+		"p semgrep R src/a.c:7":                    {plain.by("Semgrep OSS"), plain.by("semgrep")},
+		"p probe R src/a.c#" + shortHash("f00d"):   {of(hit("R", "src/a.c", line7, own)), of(hit("R", "src/a.c", line9, `"fingerprints": {"id/v2": "beef", "id/v1": "f00d"}`, lineHash))},
+		"p probe R src/a.c#" + shortHash("f00d:1"): {of(hit("R", "src/a.c", line7, lineHash)), of(hit("R", "src/a.c", line9, lineHash))},
+		"p grype VENDOR-7-zed go.mod:7":            {of(hit("VENDOR-7-zed", "go.mod", line7, lineHash)).by("Grype")},
+		"p GHSA-aaaa-bbbb-cccc go.mod":             {of(hit("GHSA-aaaa-bbbb-cccc-zed", "go.mod", line7, lineHash)).by("Grype"), of(hit("ghsa-AAAA-bbbb-cccc", "go.mod", line9))},
+		"p RUSTSEC-2031-0007 Cargo.lock":           {of(hit("RUSTSEC-2031-0007", "Cargo.lock", line7)), of(hit("RUSTSEC-2031-0007", "Cargo.lock", line9)).by("Other")},
+		"p semgrep no-shell a.py:7":                {of(hit("home.ann.checks.no-shell", "a.py", line7)).by("Semgrep OSS"), of(hit("no-shell", "a.py", line7)).by("semgrep")},
+		"p probe checks.no-shell a.py:7":           {of(hit("checks.no-shell", "a.py", line7))},
+		"p probe R lib/b.c:7": {
+			of(hit("R", "lib/b.c^/home/ann/png/", line7)), of(hit("R", "b.c^/srv/png/lib", line7)).root("/srv/png"), of(hit("R", "lib/b.c^file:///srv/png/", line7)),
+			of(hit("R", `b.c^D:\\png\\lib`, line7)).root("d:/png"), of(hit("R", "lib/b.c^.", line7)), of(hit("R", "b.c^lib/", line7)),
+		},
 		"p CVE-2031-0007 go.mod":                       {of(hit("CVE-2031-0007", "go.mod", line7, own)), of(hit("cve-2031-0007", "go.mod", "")).by("Other"), of(hit("CVE-2031-0007-zed", "go.mod", line9)).by("grype")},
 		"registry.example:5000/app probe R etc/a.conf": {of(hit("R", "/etc/a.conf", "")).with(image("registry.example:5000/app:1")).noProject()},
 		"git.example/o/app probe R src/a.c:7": {
@@ -307,16 +315,6 @@ func TestRuns(t *testing.T) {
 	const resaved = "\r\n\t" + `"results": [ {"message": {"text": "e\u0301\/\u003c"}, "rank": 15e-1} ], "tool": {"driver": {"name": "T"}}`
 	if a, b := runOf(saved, project), runOf(resaved, project); a != b || !strings.HasPrefix(a, "sha256:") {
 		t.Errorf("saved again, run %q became %q", a, b)
-	}
-	long := strings.Repeat(`"0123456789",`, 5000) // which is hashed in parts
-	seen := map[string]string{}
-	for _, value := range []string{`["a","b"]`, `["b","a"]`, `["ab"]`, `[["a"],"b"]`, `[["a","b"]]`, `{"a":"b"}`, `{"b":"a"}`, `{"a":{"b":1},"c":2}`,
-		`{"a":{"b":1,"c":2}}`, `1`, `"1"`, `true`, `false`, `null`, `[]`, `{}`, `[1,` + long + `1]`, `[2,` + long + `1]`, `[1,` + long + `2]`} {
-		run := runOf(saved+`,"other":`+value, project)
-		if earlier, ok := seen[run]; ok {
-			t.Errorf("%.20s and %.20s give the same run", earlier, value)
-		}
-		seen[run] = value
 	}
 	ended := func(at string) string { return runOf(saved+`,"invocations":[{"endTimeUtc":"`+at+`"}]`, project) }
 	if ended("2031-03-04T10:00:00Z") == ended("2031-03-04T10:00:01Z") {

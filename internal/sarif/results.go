@@ -80,17 +80,17 @@ type runReader struct {
 	options     Options
 	tool        string
 	secretRules map[string]bool // by id
+	namer       runNamer
 }
 
 func (r *runReader) results(where string) ([]Result, error) {
 	results := make([]Result, len(r.run.Results))
 	ids := make([]identity, len(results))
 	var present []*identity
-	name := cmp.Or(r.options.Run, r.run.name())
 	for i := range results {
 		out, res := &results[i], r.run.Results[i]
 		r.run.Results[i] = nil // so that a large report is not held twice
-		out.Where, out.Run = where+".results["+strconv.Itoa(i)+"]", name
+		out.Where = where + ".results[" + strconv.Itoa(i) + "]"
 		skip, skipErr := res.skip()
 		first, err := r.read(res, out, &ids[i])
 		// Suppressed results take part in ties, so that taking them renames no other.
@@ -110,8 +110,9 @@ func (r *runReader) results(where string) ([]Result, error) {
 		}
 	}
 	separate(present)
+	name := cmp.Or(r.options.Run, r.namer.name(r.run, r.tool))
 	for i := range results {
-		results[i].Subject = ids[i].subject
+		results[i].Subject, results[i].Run = ids[i].subject, name
 	}
 	return results, nil
 }
@@ -138,7 +139,11 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 			out.Places = append(out.Places, place)
 		}
 	}
-	if out.Body, err = res.Message.resolve(rule); r.findsSecrets(rule) || namesSecret(out.Body) {
+	out.Body, err = res.Message.resolve(rule)
+	if res.BaselineState != "absent" { // which an earlier run found
+		r.namer.add(rule.id, out.Body, request, spots, target)
+	}
+	if r.findsSecrets(rule) || namesSecret(out.Body) {
 		out.Body = maskSecret(out.Body, res, []string{rule.id, first.path})
 	}
 	out.Body = maskAddresses(out.Body)

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -41,16 +40,11 @@ var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), json.MatchCas
 // Parse reads a whole report. Faults of single results do not fail it: Results
 // reports them.
 func Parse(data []byte) (*Report, error) {
-	var hashes []contentHash
-	var hashErr error
-	var hashing sync.WaitGroup
-	hashing.Go(func() { hashes, hashErr = hashRuns(data) })
 	var parsed report
 	err := json.Unmarshal(data, &parsed, lenient)
 	if err != nil { // which may be only because the report has another version, given later
 		_ = json.Unmarshal(data, &parsed.versioned, lenient)
 	}
-	hashing.Wait()
 	switch {
 	case parsed.Version != "" && parsed.Version != Version:
 		return nil, fmt.Errorf("SARIF version %q is not supported, only %s", parsed.Version, Version)
@@ -58,14 +52,11 @@ func Parse(data []byte) (*Report, error) {
 		return nil, locate(err, data)
 	case parsed.Version == "":
 		return nil, errors.New(`not a SARIF report: it has no "version"`)
-	case hashErr != nil:
-		return nil, locate(hashErr, data)
 	case parsed.Runs == nil:
 		return nil, errors.New(`the report has no "runs", which means that its tool failed to start`)
 	}
 	for i := range *parsed.Runs {
 		run := &(*parsed.Runs)[i]
-		run.hash = hashes[i]
 		if strings.TrimSpace(run.Tool.Driver.Name) == "" {
 			return nil, fmt.Errorf("runs[%d]: tool.driver.name is missing", i)
 		}

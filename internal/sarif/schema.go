@@ -30,6 +30,8 @@ type run struct {
 	Properties  map[string]any `json:"properties"`
 	Invocations []struct {
 		ExecutionSuccessful *bool `json:"executionSuccessful"`
+		StartTimeUTC        any   `json:"startTimeUtc"`
+		EndTimeUTC          any   `json:"endTimeUtc"`
 	} `json:"invocations"`
 	OriginalURIBaseIDs       map[string]artifactLocation `json:"originalUriBaseIds"`
 	VersionControlProvenance []struct {
@@ -44,8 +46,6 @@ type run struct {
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
 	WebRequests      []webRequest      `json:"webRequests"`
 	Results          []*result         `json:"results"`
-
-	hash contentHash
 }
 
 type component struct {

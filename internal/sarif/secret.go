@@ -18,12 +18,28 @@ var (
 		`|(^|[^A-Za-z]|(?i:api|auth|access|private))(?i:tokens?|keys?|pwd)($|[^A-Za-z])|[a-z](Tokens?|Keys?)($|[^A-Za-z])`)
 	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd"}
 	wordStart   = pattern.Lazy(`([a-z0-9])([A-Z])`)
-	advisoryID  = pattern.Lazy(`^(?i:CVE|GHSA)-`)
+	// noSecret matches the tokens and keys of programming that open nothing, and any that is written as a type.
+	noSecret = pattern.Lazy(`\b(?i:(cancel(l?ation)?|change|stop|syntax|lexer|lexical|parser|type|metadata|injection|continuation|foreign|composite|surrogate` +
+		`|dict|dictionary|map|cache|sort|partition|lookup|index|registry|context|property|attribute|translation|resource|row|hot|modifier|shortcut)[ _-]?(token|key)s?)\b` +
+		`|\b(type|class|struct|interface|enum) ['"` + "`" + `]?[A-Z]\w*(Token|Key)\b|['"` + "`" + `(][A-Z][a-z]\w*(Token|Key) [a-z]\w*['"` + "`" + `,)]`)
+	// opensSomething marks those among them that may hold a secret all the same, such as the type ApiKey.
+	opensSomething = pattern.Lazy(`(?i)api|auth|access|private|secret|session|refresh|bearer|sign|crypt|pass|credential`)
 )
 
 func namesSecret(text string) bool {
 	lower := strings.ToLower(text) // the stems spare most messages the slower pattern
-	return slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) && secretWord().MatchString(text)
+	if !slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) || !secretWord().MatchString(text) {
+		return false
+	}
+	if !strings.Contains(lower, "token") && !strings.Contains(lower, "key") {
+		return true
+	}
+	return secretWord().MatchString(noSecret().ReplaceAllStringFunc(text, func(match string) string {
+		if opensSomething().MatchString(match) {
+			return match
+		}
+		return " "
+	}))
 }
 
 // findsSecrets reports whether a rule is about secrets, whatever its messages say.

@@ -24,10 +24,18 @@ func TestSecretsAreMasked(t *testing.T) {
 		`Connects to db://ann:plum@host/x`:                          `Connects to db://ann:***@host/x`,
 		`Connects to db://host/x?token=pear&n=1`:                    `Connects to ***`,
 
-		`A password is stored in the source.`:      "",
-		`Hard-coded secret detected in v1.2.3.`:    "",
-		`The keyword 'monkey' upsets a tokenizer.`: "",
-		`Variable 'x9y8z7' = 7 is never used.`:     "",
+		`The ExchangeToken 'plum' is fixed.`:       `The ExchangeToken '***' is fixed.`,
+		`The 'ApiKey mine' is 'plum'.`:             `The '***'.`,
+		`The cache key holds the password 'plum'.`: `The cache key holds the password '***'.`,
+
+		`Pass the CancellationToken to 'Mill.Grind()'.`: "",
+		`'LeaseToken held' is not used in 'Run(x9)'.`:   "",
+		`The type 'ShelfKey' lacks 'GetHashCode'.`:      "",
+		`The foreign key 'fk_2' has no index.`:          "",
+		`A password is stored in the source.`:           "",
+		`Hard-coded secret detected in v1.2.3.`:         "",
+		`The keyword 'monkey' upsets a tokenizer.`:      "",
+		`Variable 'x9y8z7' = 7 is never used.`:          "",
 	} {
 		if want == "" {
 			want = message

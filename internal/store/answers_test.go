@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -126,6 +127,14 @@ func (w *world) checkRoots(s *Store, o *oracle) {
 				want.NewOrigins++
 			}
 		}
+		for root := range rootsB {
+			for other := range rootsA {
+				if !rootsA[root] && root.Run != "" && root.Run == other.Run {
+					want.Copied++
+					break
+				}
+			}
+		}
 		got, err := s.Compare(w.t.Context(), a.id, b.id)
 		must(w.t, err)
 		w.equal("comparison", got, want)
@@ -156,7 +165,7 @@ func (w *world) checkFindings(s *Store, o *oracle) {
 		gotRetracted, errRetracted := s.RetractedUntil(like.by.Origin, f.ID)
 		at, err := s.AnyRetraction([]claim.ID{{}, like.id})
 		must(w.t, errors.Join(errStated, errRetracted, err))
-		w.equal("what a publisher is told", []any{gotStated, gotRetracted, at == 1}, []any{stated, retracted, like.Kind == claim.Retract})
+		w.equal("what a publisher is told", []any{gotStated, gotRetracted, at == 1}, []any{stated, retracted, like.Kind == claim.Retract || like.Kind == claim.Resolve})
 	}
 }
 
@@ -167,14 +176,21 @@ func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
 	w.checkWitnesses(e.Witnesses, f.standing)
 	w.checkUncounted(o, e.Uncounted, slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return !canStand(m) }), f.standing)
 
-	sharers := map[string]bool{}
+	sharers, warned, sharing := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, shared := range e.Shared {
 		w.equal("evidence is shared by several", len(shared.Origins) > 1, true)
+		w.equal("what is withheld has no text", shared.URI == "" && shared.SHA256 == nil, shared.Withheld)
 		for _, origin := range shared.Origins {
-			sharers[fmt.Sprintf("%s %s %x", origin, shared.URI, shared.SHA256)] = true
+			if warned[origin] = true; !shared.Withheld {
+				sharers[fmt.Sprintf("%s %s %x", origin, shared.URI, shared.SHA256)] = true
+			}
 		}
 	}
-	w.equal("who shares what", sharers, o.sharers(f))
+	w.equal("who shares what", sharers, o.sharers(f, false))
+	for sharer := range o.sharers(f, true) {
+		sharing[strings.Fields(sharer)[0]] = true
+	}
+	w.equal("who shares anything", warned, sharing)
 
 	var changed []Changed
 	rivals, similar := o.kin(f)
@@ -239,7 +255,7 @@ func (w *world) checkEvidence(s *Store, o *oracle, f *expectedFinding) {
 func (w *world) checkQueries(s *Store, o *oracle) {
 	for range 30 {
 		rng, like := w.rng, pick(w.rng, o.claims...)
-		q := FindingQuery{Limit: pick(rng, 1, 7, 1000), ByCount: rng.IntN(3) == 0}
+		q := FindingQuery{Limit: pick(rng, 1, 7, 1000), ByCount: rng.IntN(3) == 0, Open: rng.IntN(3) == 0}
 		for range rng.IntN(4) {
 			pick(rng,
 				func() { q.Subject = pick(rng, "a", "ab", "none", "cve-1 x") },
@@ -262,15 +278,23 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 			}
 		}
 		for more := true; more; more = q.After != "" {
+			began := time.Now()
 			page, next, err := s.Findings(w.t.Context(), q)
 			must(w.t, err)
-			w.equal("a page before the last is full", len(page) == q.Limit || next == "", true)
+			w.equal("a page before the last is full, or took its 2 s", len(page) == q.Limit || next == "" || time.Since(began) > 2*time.Second, true)
 			got, q.After = append(got, page...), next
 		}
 		w.equal(fmt.Sprintf("findings for %+v", q), byID(got), want)
 		w.equal("no finding is listed twice", len(got), len(want))
-		w.equal("they come by count", !q.ByCount || slices.IsSortedFunc(got, func(a, b Finding) int { return b.Count - a.Count }), true)
+		w.equal("they come by count", !q.ByCount || slices.IsSortedFunc(got, func(a, b Finding) int { return countIn(b, q.Open) - countIn(a, q.Open) }), true)
 	}
+}
+
+func countIn(f Finding, open bool) int {
+	if open {
+		return f.OpenCount
+	}
+	return f.Count
 }
 
 func (w *world) checkAgents(s *Store, accepted []*made) {

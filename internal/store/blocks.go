@@ -79,12 +79,17 @@ func (s *Store) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 	return ids, err
 }
 
-// Export calls fn for each claim accepted before the call, parents first.
+// Export calls fn for each claim that the store holds as the call begins, parents first. It fails
+// with ErrGone if a drop takes any of them first.
 func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error) error {
 	var batch []ledger.Held
-	for seq, end := uint64(0), s.Head(); seq < end; {
+	start := s.now().ledger
+	for seq, end, left := uint64(0), start.Head.Claims, start.Held(); left > 0; left -= uint64(len(batch)) {
 		// fn may be slow, so it runs with nothing pinned.
 		err := s.readLedger(func(r ledger.Reader) error {
+			if r.HeldBefore(end)-r.HeldBefore(seq) != left {
+				return ErrGone
+			}
 			batch, seq = batch[:0], r.Next(seq)
 			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {
 				h, err := r.Load(seq)

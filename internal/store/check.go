@@ -2,147 +2,155 @@ package store
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// batch is the blocks of one Ingest. All but its results is used again.
-type batch struct {
-	results []Result
-	pieces  []*piece
-	sound   []*candidate // what the checks left open in all the pieces, in id order
-}
-
-var (
-	batches = sync.Pool{New: func() any { return new(batch) }}
-	pieces  = sync.Pool{New: func() any { return new(piece) }}
-)
-
-func (b *batch) recycle() {
-	for _, p := range b.pieces {
-		p.clear()
-		pieces.Put(p)
-	}
-	clear(b.pieces)
-	clear(b.sound)
-	b.results, b.pieces, b.sound = nil, b.pieces[:0], b.sound[:0]
-	batches.Put(b)
-}
-
 // checker does all that blocks need which needs no writer. It changes nothing, and is safe for concurrent use.
 type checker struct {
-	signers Signers
-	prepare func(*tally.Entry)
-	read    func(func(tally.Pinned) error) error
-	// cores holds a token for each piece of a large batch that is being checked.
-	cores    chan struct{}
+	signers  Signers
+	prepare  func(*tally.Entry)
+	read     func(func(tally.Pinned) error) error
 	coldness coldness
+	frequent sig.Frequent // of the present backlog
 
-	mu   sync.RWMutex
-	keys map[claim.EnrolmentID]*sig.Verifier // of the enrolments met so far; a key never changes
+	queueMu sync.Mutex
+	queue   []*piece // oldest first, which is the order in which the writer wants them
+	workers int
+
+	keys keys
 }
 
 func newChecker(signers Signers, prepare func(*tally.Entry), read func(func(tally.Pinned) error) error) *checker {
-	// The writer sets the pace, and Go has no priorities. So of many cores, three are left to it, the log and checkpoints.
-	cores := runtime.GOMAXPROCS(0)
-	cores = max(min(cores, 4), cores-3)
-	return &checker{signers: signers, prepare: prepare, read: read, cores: make(chan struct{}, cores), keys: map[claim.EnrolmentID]*sig.Verifier{}}
+	return &checker{signers: signers, prepare: prepare, read: read}
 }
 
-// pieceBlocks is enough for signatures to cost their least, and few enough to stay in a core's cache.
-const pieceBlocks = 256
-
-// provenance is where blocks come from, which says what is left to check.
-type provenance uint8
-
-const (
-	foreign provenance = iota
-	signedHere
-	// A block in the log was checked before it was written. An enrolment that is unknown for now is merely uncounted.
-	stored
-)
-
-// check refuses the blocks that are malformed, foreign or forged. It judges no parent.
-func (k *checker) check(blocks []claim.Block, from provenance) (*batch, error) {
-	b, size, limit := batches.Get().(*batch), pieceBlocks, k.cores
+func (k *checker) pieceSize() int {
 	if k.coldness.cold() {
-		size, limit = coldPieceBlocks, make(chan struct{}, coldReaders)
+		return coldPieceBlocks
 	}
-	b.results = make([]Result, len(blocks))
-	for i, n := 0, max(len(blocks)/size, min(len(blocks), 1)); i < n; i++ {
-		p, start, end := pieces.Get().(*piece), i*len(blocks)/n, (i+1)*len(blocks)/n
-		p.fill(blocks[start:end], b.results[start:end])
-		b.pieces = append(b.pieces, p)
+	return pieceBlocks
+}
+
+// mostWorkers leaves the writer its cores, since it sets the pace and Go has no priorities.
+func (k *checker) mostWorkers() int {
+	cores := runtime.GOMAXPROCS(0)
+	switch {
+	case k.coldness.cold():
+		return coldReaders
+	case cores < leastCoresToFork:
+		return cores - 1
 	}
-	if err := k.checkPieces(b.pieces, limit, from); err != nil {
-		return b, err
+	return min(cores-2, 12)
+}
+
+// start has workers check a batch, unless whoever takes it would only wait for them.
+func (k *checker) start(b *batch, more bool) {
+	if b.queued || len(b.pieces) < 2 && !more {
+		return
+	}
+	most := k.mostWorkers()
+	if b.queued = most > 0; !b.queued {
+		return
 	}
 	for _, p := range b.pieces {
-		b.sound = append(b.sound, p.open...)
+		p.done = make(chan struct{})
 	}
-	slices.SortFunc(b.sound, func(a, b *candidate) int { return compareIDs(&a.ID, &b.ID) })
-	return b, nil
+	k.queueMu.Lock()
+	defer k.queueMu.Unlock()
+	k.queue = append(k.queue, b.pieces...)
+	for n := len(b.pieces); n > 0 && k.workers < most; n-- {
+		k.workers++
+		go k.work()
+	}
 }
 
-func compareIDs(a, b *claim.ID) int {
-	if x, y := a.Clock(), b.Clock(); x < y {
-		return -1
-	} else if x > y {
-		return 1
+func (k *checker) work() {
+	for p := k.next(true); p != nil; p = k.next(true) {
+		k.checkQueued(p)
 	}
-	return a.Compare(*b)
 }
 
-// checkPieces checks as many at once as limit has room for.
-func (k *checker) checkPieces(all []*piece, limit chan struct{}, from provenance) (err error) {
-	if len(all) <= 1 || cap(limit) == 1 {
-		for i := 0; i < len(all) && err == nil; i++ {
-			err = k.checkPiece(all[i], from)
+// await waits for a queued piece. Where cores are few, the one that is left for the writer checks pieces meanwhile.
+func (k *checker) await(wanted *piece) {
+	for !wanted.checked.Load() && runtime.GOMAXPROCS(0) < leastCoresToFork && !k.coldness.cold() {
+		p := k.next(false)
+		if p == nil {
+			break
 		}
-		return err
+		k.checkQueued(p)
 	}
-	var group errgroup.Group
-	for _, p := range all {
-		limit <- struct{}{}
-		group.Go(func() error {
-			defer func() { <-limit }()
-			return k.checkPiece(p, from)
-		})
-	}
-	return group.Wait()
+	<-wanted.done
 }
 
-func (k *checker) checkPiece(p *piece, from provenance) error {
-	if p.decode(k.prepare); from != stored {
-		k.findKeys(p)
+func (k *checker) checkQueued(p *piece) {
+	pause.Sharpen()
+	k.check(p)
+	close(p.done)
+	runtime.Gosched() // else, where cores are few, live claims would wait 10 ms at each step for a processor
+}
+
+// next takes the oldest piece from the queue. A worker that finds none stops.
+func (k *checker) next(worker bool) (p *piece) {
+	k.queueMu.Lock()
+	defer k.queueMu.Unlock()
+	if len(k.queue) > 0 {
+		p, k.queue[0], k.queue = k.queue[0], nil, k.queue[1:]
+	} else if worker {
+		k.workers--
 	}
-	return k.read(func(now tally.Pinned) error {
+	return p
+}
+
+// check refuses the blocks that are malformed, foreign or forged, and reads what the writer will need. It judges no parent.
+func (k *checker) check(p *piece) {
+	if p.from != verified {
+		k.decode(p)
+	}
+	p.err = k.read(func(now tally.Pinned) error {
 		if k.coldness.cold() {
-			return k.lookAndVerify(p, from, now)
+			k.coldness.look(1)
+			defer k.coldness.look(-1)
+			return k.lookAndVerify(p, now)
 		}
 		return now.Index.Mapped(&p.view, func(mapped *index.Snapshot) error {
 			now.Index, now.Ledger = mapped, now.Ledger.On(mapped)
-			return k.lookAndVerify(p, from, now)
+			return k.lookAndVerify(p, now)
 		})
 	})
+	p.checked.Store(true)
 }
 
-func (k *checker) lookAndVerify(p *piece, from provenance, now tally.Pinned) error {
+func (k *checker) frequentFor(p *piece) *sig.Frequent {
+	if p.backlog {
+		return &k.frequent
+	}
+	return nil
+}
+
+// widens reports whether every key is to have a wide table. A large lab would soon have to drop them, so it makes none.
+func (k *checker) widens() bool { return k.signers.AgentCount() <= fewKeys && k.keys.areFew() }
+
+func (k *checker) decode(p *piece) {
+	if p.decode(k.prepare); p.from != stored {
+		k.findKeys(p)
+	}
+}
+
+func (k *checker) lookAndVerify(p *piece, now tally.Pinned) error {
 	began := time.Now()
 	if err := p.lookUp(now.Ledger); err != nil {
 		return err
 	}
 	looking := time.Since(began)
-	if from == foreign {
-		p.checkSignatures()
+	if p.from == foreign {
+		p.checkSignatures(k.frequentFor(p), k.widens())
 	}
 	began = time.Now()
 	err := p.lookAhead(now)
@@ -150,13 +158,9 @@ func (k *checker) lookAndVerify(p *piece, from provenance, now tally.Pinned) err
 	return err
 }
 
-// findKeys gives each block its signer's key, or refuses it. In a loop of its own, the cache misses overlap.
+// findKeys gives each block its signer's key, or refuses it.
 func (k *checker) findKeys(p *piece) {
-	k.mu.RLock()
-	for _, c := range p.open {
-		c.key = k.keys[c.Claim.Enrolment]
-	}
-	k.mu.RUnlock()
+	k.keys.find(p.open)
 	lab := k.signers.Lab()
 	for _, c := range p.open {
 		if c.Claim.Lab != lab {
@@ -164,9 +168,8 @@ func (k *checker) findKeys(p *piece) {
 		} else if c.key != nil {
 			continue
 		} else if signer, known := k.signers.Signer(c.Claim.Enrolment); known {
-			k.mu.Lock()
-			c.key, k.keys[c.Claim.Enrolment] = signer.Key, signer.Key
-			k.mu.Unlock()
+			c.key = signer.Key
+			k.keys.add(c.Claim.Enrolment, c.key)
 		} else {
 			c.refuse(ErrUnknownEnrolment)
 		}

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -34,27 +36,26 @@ func parseHead(meta []byte) (h head, rest []byte, err error) {
 	return h, meta[n:], nil
 }
 
-// freeze starts a commit of all that is indexed, with a range tree that may lag behind.
-func (w *writer) freeze(tree folded, logSerial uint64) (commit func() error, err error) {
-	table, tip := w.db.Table(rangesTable.Name), w.ledger.Tip()
-	for key, node := range tree.nodes {
-		table.Put([]byte(key), node)
-	}
-	w.endGeneration()
-	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, tip.Extent, tree.claims, w.generation, logSerial})
-	w.ledger.KeepBriefs(tree.claims)
+// freeze starts a commit of all that is indexed, with a range tree of so many claims.
+func (w *writer) freeze(folded, logSerial uint64) (commit func() error, err error) {
+	w.generation = w.compactor.EndGeneration(w.generation)
+	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, w.ledger.Tip().Extent, folded, w.generation, logSerial})
+	w.ledger.KeepBriefs(folded)
 	w.unflushed.Store(0)
 	w.uncovered.Store(0)
 	return w.db.Freeze(append(meta, w.tally.Meta()...)), err
 }
 
-// The index is committed when its writes take so much memory, or when so much log
-// would have to be replayed after a crash. Larger commits are merged less often and keep
-// more claims in memory, so they grow with the square root of the store, less what the pool has taken.
+// The index is committed when its writes take so much memory, or when so much log would have to be replayed after a crash.
+// Live claims get small commits, since on a cold store replaying each costs a read of the disk. A backlog gets large
+// ones, less what the pool has taken: they are merged less often, and keep more parents in memory.
 const (
-	leastCheckpointBytes, leastUpToClaims = 4 << 20, 128_000
-	mostCheckpointBytes                   = 64 << 20
-	mostUncoveredLog                      = 256 << 20
+	liveCheckpointBytes, liveUncoveredLog       = 4 << 20, 32 << 20
+	backlogCheckpointBytes, backlogUncoveredLog = 32 << 20, 256 << 20
+	// While ingest is reading the disk, a commit is about 6,000 claims, which an ordinary disk replays in two seconds.
+	coldCheckpointBytes = 3 << 19
+	// A backlog has ended once no large batch has come for so long.
+	backlogLasts = 2 * time.Second
 
 	// Ingest waits for a checkpoint that is this many times overdue.
 	overdue = 2
@@ -65,32 +66,50 @@ const (
 // checkpoints commits the index, each time after the log that it covers.
 type checkpoints struct {
 	writer *writer
-	ranges *ranges
+	ranges *ranges.Keeper
+	read   func(func(tally.Pinned) error) error
 	pool   *pool.Pool
 	health *health
 	sync   func() error
 	widen  func()
+	cold   func() bool
 	bytes  int // of memory between checkpoints, or 0 for the default
 
-	mu       sync.Mutex // held for a checkpoint
-	unlogged *Doomed    // a Drop that the log has yet to hear of
-	proposed *uint64    // its serial, once the log has it ready
+	mu       sync.Mutex    // held for a checkpoint
+	unlogged *compact.Gone // a Drop that the log has yet to hear of
+	proposed *uint64       // its serial, once the log has it ready
 	wanted   chan struct{}
 	failed   atomic.Bool // the last one
-	// jitter is a percentage to add to their size. Nodes take the same claims, and would else all flush at once.
-	jitter int64
+	// jitter scales their size. Nodes take the same claims, and would else all flush at once.
+	jitter float64
+
+	backlog      atomic.Bool
+	backlogEnded func()
+	backlogEnds  atomic.Pointer[time.Timer]
 }
 
-// due reports whether that many checkpoints' worth has gathered.
-func (c *checkpoints) due(times float64) bool {
-	limit := int64(c.bytes)
-	if limit == 0 {
-		grown := leastCheckpointBytes * math.Sqrt(float64(c.writer.published().ledger.Held())/leastUpToClaims)
-		limit = max(min(int64(grown), mostCheckpointBytes)-c.pool.Size().Memory, leastCheckpointBytes)
-		limit += limit * c.jitter / 100
+// noteBacklog is called for each large batch.
+func (c *checkpoints) noteBacklog() {
+	c.backlog.Store(true)
+	ends := time.AfterFunc(backlogLasts, func() { c.backlog.Store(false); c.backlogEnded(); signal(c.wanted) })
+	if earlier := c.backlogEnds.Swap(ends); earlier != nil {
+		earlier.Stop()
 	}
-	limit = max(int64(times*float64(limit)), min(limit, leastCheckpointBytes))
-	return c.writer.unflushed.Load() >= limit || float64(c.writer.uncovered.Load()) >= times*mostUncoveredLog
+}
+
+// due reports whether that many checkpoints' worth has gathered. Any number but 1 is of a backlog's.
+func (c *checkpoints) due(times float64) bool {
+	memory, log := float64(liveCheckpointBytes), float64(liveUncoveredLog)
+	if times != 1 || c.backlog.Load() {
+		memory, log = max(float64(backlogCheckpointBytes-c.pool.Size().Memory), memory), backlogUncoveredLog
+	} else if c.cold() {
+		memory = coldCheckpointBytes
+	}
+	if memory *= c.jitter; c.bytes != 0 {
+		memory = float64(c.bytes)
+	}
+	memory = max(times*memory, min(memory, liveCheckpointBytes))
+	return float64(c.writer.unflushed.Load()) >= memory || float64(c.writer.uncovered.Load()) >= times*log
 }
 
 // takeIfDue takes a checkpoint if that many are due, and the disk is thought to take it.
@@ -121,16 +140,21 @@ func (c *checkpoints) whileIdle(fn func()) {
 func (c *checkpoints) takeLocked() error {
 	c.widen()
 	var commit func() error
-	var tree folded
+	var folded uint64
+	write := func(fn func(*index.DB)) error {
+		return c.writer.turn(func(w *writer) error { fn(w.db); w.publish(); return nil })
+	}
 	serial, err := c.proposeDrop()
 	if err == nil {
-		tree, err = c.ranges.refresh()
+		err = c.writer.ledger.SaveSurvivors(write)
 	}
 	if err == nil {
-		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(tree, serial); return err })
+		folded, err = c.ranges.Save(write)
 	}
 	if err == nil {
-		c.ranges.stored(tree)
+		err = c.writer.turn(func(w *writer) (err error) { commit, err = w.freeze(folded, serial); return err })
+	}
+	if err == nil {
 		err = c.sync()
 	}
 	if err == nil {

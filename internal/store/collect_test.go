@@ -3,11 +3,11 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -19,21 +19,53 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/reconcile"
+)
+
+// Sweep says what Collect is to do.
+type Sweep struct {
+	Policy            identity.Retention
+	Horizon, Loosened uint64
+	// Lone and Awaited are those of retention.Needed.
+	Lone, Awaited []Prefix
+	// Meanwhile runs between the marking and the drop.
+	Meanwhile func()
+	// Strict is that of retention.Task.
+	Strict bool
+}
+
+// These are set in retention_test.go.
+var (
+	Collect   func(context.Context, *Store, Sweep) error
+	HorizonOf func(*Store) uint64
+	Holders   func(s *Store, policy identity.Retention, now uint64) (map[string]uint64, error)
+	ErrStale  error
 )
 
 func sweepTo(horizon uint64, keepCount uint32) Sweep {
-	return Sweep{
-		Policy: identity.Retention{Claims: 1, Step: time.Second, KeepCount: keepCount}, Horizon: horizon,
-		Node: "node-0", Unspread: math.MaxUint64, Holds: func() bool { return true },
-	}
+	return Sweep{Policy: identity.Retention{Claims: 1, Step: time.Second, KeepCount: keepCount}, Horizon: horizon}
 }
 
-func collect(t *testing.T, s *Store, sweep Sweep) Outcome {
+// outcome is what a collection did with the claims before its horizon.
+type outcome struct{ Dropped, Kept, Orphans uint64 }
+
+func collect(t *testing.T, s *Store, sweep Sweep) outcome {
 	t.Helper()
-	outcome, err := s.Collect(t.Context(), sweep)
-	must(t, err)
-	return outcome
+	before := s.Stats()
+	must(t, Collect(t.Context(), s, sweep))
+	_, kept := oldOf(t, s, sweep)
+	return outcome{before.Claims - s.Stats().Claims, kept, before.Pending - s.Stats().Pending}
+}
+
+func oldOf(t *testing.T, s *Store, sweep Sweep) (digest [32]byte, claims uint64) {
+	must(t, s.WithRanges(func(tree *reconcile.Tree) (err error) { digest, claims, err = tree.Digest(sweep.Horizon); return err }))
+	return digest, claims
+}
+
+// left returns a store's horizon, and what it holds from before a sweep's.
+func left(t *testing.T, s *Store, sweep Sweep) string {
+	digest, claims := oldOf(t, s, sweep)
+	return fmt.Sprint(HorizonOf(s), digest, claims)
 }
 
 func (w *world) now() uint64 { return 1_800_000_000_000_000 + uint64(w.elapsed+len(w.claims))*700 }
@@ -71,17 +103,14 @@ func TestACollectionKeepsWhatThePolicySays(t *testing.T) {
 		for range 5 {
 			sweep := sweepTo(w.now(), keepCount)
 			for range 10 {
-				_, err := s.Ingest(blocksOf(w.episode(25)...), IngestOptions{Vouched: math.MaxUint64})
+				_, err := s.Ingest(blocksOf(w.episode(25)...), IngestOptions{})
 				must(t, err)
 				must(t, s.checkpoints.take())
 			}
 			fresh := w.open(disktest.New())
 			ingest(t, fresh, w.claims...)
-			forecast, outcome := collect(t, fresh, sweep), collect(t, s, sweep)
-			w.equal("the new store's collection", forecast, outcome)
-			got, want := fresh.Expiry(), s.Expiry()
-			got.Collections = want.Collections
-			w.equal("what it left", got, want)
+			w.equal("the new store's collection", collect(t, fresh, sweep), collect(t, s, sweep))
+			w.equal("what it left", left(t, fresh, sweep), left(t, s, sweep))
 			if gone += w.judgeCollection(s, sweep); w.rng.IntN(3) == 0 {
 				w.withdraw()
 				s.SignersChanged()
@@ -110,7 +139,7 @@ func TestAPowerCutInCollectKeepsWhatThePolicySays(t *testing.T) {
 		w.equal("a rebuild, and the head", []any{strings.Contains(logged.String(), "rebuilt"), after.Head()}, []any{false, s.Head()})
 		w.judgeCollection(after, sweep)
 		collect(t, after, sweep)
-		w.equal("what is left", after.Expiry(), s.Expiry())
+		w.equal("what is left", left(t, after, sweep), left(t, s, sweep))
 		w.judgeCollection(after, sweep)
 		w.verify(after)
 	})
@@ -139,9 +168,8 @@ func TestALateCopyOfARunDoesNotCountWhileItsFindingIsKept(t *testing.T) {
 		collect(t, s, sweep)
 	}
 	held, last := s.Stats().Claims, w.claims[len(w.claims)-1]
-	forecast, err := s.Forecast(t.Context(), identity.Retention{Claims: 1, Step: time.Microsecond, KeepCount: 2}, w.now())
-	must(t, err)
-	w.equal("what a dry run names", []any{len(forecast.Holders), forecast.Holders[0].ID, forecast.Holders[0].Holds}, []any{1, last.id, uint64(3 * nights)})
+	holders, err := Holders(s, identity.Retention{Claims: 1, Step: time.Microsecond, KeepCount: 2}, w.now())
+	w.equal("what a dry run names", []any{holders, err}, []any{map[string]uint64{last.id.String(): 4*nights - 1}, nil})
 	counts := func(what string, late *made) {
 		ingest(t, s, late)
 		f, _, err := s.Finding(findingOf(late))
@@ -151,7 +179,7 @@ func TestALateCopyOfARunDoesNotCountWhileItsFindingIsKept(t *testing.T) {
 	w.revoke(w.enrolments[0])
 	s.SignersChanged()
 	counts("with another, once the original is withdrawn", w.scan(3, "x", "night 2"))
-	w.equal("what was held: all but the repeats between others", held, uint64(3*nights+1))
+	w.equal("what was held: every report of a run", held, uint64(4*nights))
 	collect(t, s, sweepTo(w.now(), 2))
 	w.equal("once nobody reports it", s.Stats().Claims, uint64(0))
 }
@@ -162,12 +190,22 @@ func TestAnOwnClaimStaysUntilItHasSpread(t *testing.T) {
 	spread, own := w.observe(0, "y"), w.relay(0, others)
 	ingest(t, s, others, spread, own)
 	sweep := sweepTo(w.now(), 2)
-	sweep.Unspread = 2
-	w.equal("the first", collect(t, s, sweep), Outcome{Dropped: 1, Kept: 2, HeldBack: 1})
-	w.equal("it vouches for nothing", s.Expiry().Collected.Horizon, uint64(0))
+	sweep.Lone = []Prefix{Prefix(own.id[:])}
+	w.equal("the first", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2})
 	w.holds(s, "it and its parent", true, own, others)
-	sweep.Unspread = 3
-	w.equal("the second", collect(t, s, sweep), Outcome{Dropped: 2})
+	sweep.Lone = nil
+	w.equal("the second", collect(t, s, sweep), outcome{Dropped: 2})
+}
+
+func TestWhatAnotherNodesPoolAwaitsStaysWithItsAncestors(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, root, other, absent := w.open(disktest.New()), w.observe(1, "x"), w.observe(1, "y"), w.observe(1, "z")
+	awaited := w.relay(2, root)
+	ingest(t, s, root, other, awaited)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Awaited = []Prefix{Prefix(absent.id[:]), Prefix(awaited.id[:])}
+	w.equal("the collection", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2})
+	w.holds(s, "it and its parent", true, awaited, root)
 }
 
 func TestANewPolicyStopsACollection(t *testing.T) {
@@ -175,9 +213,8 @@ func TestANewPolicyStopsACollection(t *testing.T) {
 	s, old := w.open(disktest.New()), w.observe(1, "x")
 	ingest(t, s, old)
 	sweep := sweepTo(w.now(), 2)
-	sweep.Holds = func() bool { return false }
-	_, err := s.Collect(t.Context(), sweep)
-	w.equal("the error, and the horizon", []any{err, s.Expiry().Horizon}, []any{ErrRecordsChanged, uint64(0)})
+	sweep.Loosened = 2
+	w.equal("the error, and the horizon", []any{Collect(t.Context(), s, sweep), HorizonOf(s)}, []any{ErrStale, uint64(0)})
 	w.holds(s, "the claim", true, old)
 }
 
@@ -189,17 +226,16 @@ func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
 	returned := w.relay(0, own) // signed here, and sent by a peer
 	sweep := sweepTo(w.now(), 2)
 	recent := w.derive(1, "recent", absent, awaited)
-	ingest(t, s, awaited, others, own, retraction, recent)
-	_, err := s.Ingest(blocksOf(returned), IngestOptions{Source: 2})
+	ingest(t, s, awaited, own, retraction, recent)
+	_, err := s.Ingest(blocksOf(others, returned), IngestOptions{Source: 2})
 	must(t, errors.Join(err, s.compactPool(t.Context())))
 	s = w.open(fs.Kill())
-	w.equal("the collection", collect(t, s, sweep), Outcome{Kept: 1, Orphans: 2})
-	_, err = s.Ingest(blocksOf(absent), IngestOptions{Vouched: sweep.Horizon})
+	w.equal("the collection", collect(t, s, sweep), outcome{Kept: 1, Orphans: 2})
+	_, err = s.Ingest(blocksOf(absent), IngestOptions{})
 	must(t, err)
 	settle(t, s)
 	w.holds(s, "what waited", true, own, retraction, recent)
 	w.holds(s, "another's copy", false, others, returned)
-	w.equal("the collection no longer covers every old claim", s.Expiry().Collected.Horizon, uint64(0))
 }
 
 func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
@@ -209,7 +245,7 @@ func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	ingest(t, s, echo)
 	ingest(t, s, root, w.relay(2, root))
-	w.equal("the collection", collect(t, s, sweep), Outcome{Dropped: 1, Kept: 1})
+	w.equal("the collection", collect(t, s, sweep), outcome{Dropped: 1, Kept: 1})
 	s = w.open(fs.Kill())
 	settle(t, s)
 	w.holds(s, "the echo", false, echo)
@@ -227,69 +263,11 @@ func TestARebuildOnAFullDiskLeavesRoomToCollect(t *testing.T) {
 	must(t, removeIndex(o))
 	s = open(t, o)
 	must(t, disk.WriteAtomic(fs, "the policy's record", make([]byte, 200<<10)))
-	if _, err := s.Collect(t.Context(), sweepTo(claims[10_000].id.Clock(), 2)); !errors.Is(err, ErrFull) {
+	if err := Collect(t.Context(), s, sweepTo(claims[10_000].id.Clock(), 2)); !errors.Is(err, ErrFull) {
 		must(t, err)
 	}
 	must(t, s.Writable())
 	w.holdsExactly(w.open(fs.Crash(nil)), claims[10_000:])
-}
-
-func TestAnOldSecondCopyIsJudgedBeforeItIsOfferedToPeers(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	s, old := w.open(disktest.New()), w.observe(1, "x")
-	sweep := sweepTo(w.now(), 2)
-	collect(t, s, sweep)
-	w.equal("from a peer", ingest(t, s, old)[0].Err, ErrExpired)
-	_, err := s.Ingest(blocksOf(old), IngestOptions{AnyAge: true})
-	w.equal("as a copy", []any{err, s.Expiry().Collected.Horizon, s.SinceRestore() < time.Hour}, []any{nil, uint64(0), true})
-	w.equal("the next collection", []any{collect(t, s, sweep), s.Expiry().Collected.Horizon}, []any{Outcome{Dropped: 1}, sweep.Horizon})
-}
-
-func TestWhatLastsIsFoundAmongTheUnjudgedAndTheLate(t *testing.T) {
-	w, fs := newWorld(t, 1, 4), disktest.New()
-	s := w.open(fs)
-	pinned, witness, mistake := []*made{w.observe(1, "pinned"), w.observe(2, "pinned")}, w.observe(1, "goes on"), w.observe(0, "mistake")
-	late, retraction := []*made{w.observe(1, "late"), w.observe(2, "late")}, w.retract(0, mistake)
-	repeat, alone := w.observe(1, "goes on"), w.observe(0, "alone")
-	floor := w.now()
-	ingest(t, s, append(pinned, witness, mistake, retraction, repeat, alone, w.observe(1, "goes on"))...)
-	finds := func(what string, l Lasting, want ...*made) {
-		var found, wanted []claim.ID
-		for l.Before, l.KeepCount, l.Node = floor, 2, "node-0"; !l.Done(); {
-			offers, err := s.NextLasting(&l)
-			must(t, err)
-			for _, o := range offers {
-				if o.Until >= floor {
-					found = append(found, o.ID)
-				}
-			}
-		}
-		for _, m := range want {
-			wanted = append(wanted, m.id)
-		}
-		w.equal(what, found, wanted)
-	}
-	finds("in a store that is filling", Lasting{}, retraction)
-	finds("there, with a node away", Lasting{Away: func(node string) bool { return node == "node-1" }}, pinned[0], witness, retraction)
-	must(t, s.Close())
-	s = w.open(fs)
-	finds("for a peer that was away", Lasting{}, append(pinned, witness, retraction)...)
-	finds("its own", Lasting{Own: true}, retraction)
-	finds("after a whole pull", Lasting{Taken: expiry.Taken{Seq: s.Head(), Clock: floor}}, retraction)
-	finds("after the floor has risen", Lasting{Taken: expiry.Taken{Seq: s.Head(), Clock: witness.id.Clock()}}, witness, retraction)
-	finds("after the log has grown", Lasting{Taken: expiry.Taken{Seq: 1, Clock: floor}}, pinned[1], witness, retraction)
-	ingest(t, s, late...)
-	finds("for a peer that has covered it", Lasting{Late: true}, late...)
-}
-
-func TestAncestorsComeWithWhatDecidesTheirCounts(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	s, root := w.open(disktest.New()), w.observe(0, "x")
-	conclusion := w.derive(1, "y", root)
-	echo, witness := w.relay(2, conclusion), w.make(w.enrolments[3], claim.Claim{Kind: claim.Observe, Subject: "y", Verdict: "summary"})
-	ingest(t, s, root, conclusion, echo, witness, w.relay(0, witness))
-	found, rest, err := s.Ancestors([]claim.ID{echo.id}, 10)
-	w.equal("the answer", []any{found, len(rest), err}, []any{[]claim.ID{echo.id, conclusion.id, root.id, witness.id}, 0, nil})
 }
 
 // A few findings stay in every part of the store, so that none of it ever dies whole.
@@ -344,4 +322,119 @@ func TestAnOwnClaimThatDamageOrphanedExpires(t *testing.T) {
 	w.equal("pending after a collection", s.Stats().Pending, uint64(0))
 	must(t, s.Close())
 	w.equal("pending after a restart", w.open(fs).Stats().Pending, uint64(0))
+}
+
+func TestAnOrphanThatComesAfterTheMarkingKeepsItsParent(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, held, absent := w.open(disktest.New()), w.observe(1, "held"), w.observe(1, "absent")
+	sweep := sweepTo(w.now(), 2)
+	orphan := w.derive(1, "both", held, absent)
+	ingest(t, s, held)
+	sweep.Meanwhile = func() { ingest(t, s, orphan) }
+	must(t, Collect(t.Context(), s, sweep))
+	ingest(t, s, absent)
+	w.holds(s, "the orphan and its parent", true, held, orphan)
+}
+
+func TestAMarkingThatHasMissedManyOldClaimsIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, old, late := w.open(disktest.New()), w.observe(1, "x"), w.observe(2, "y")
+	ingest(t, s, old)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Meanwhile = func() { ingest(t, s, late) }
+	w.equal("the outcome", Collect(t.Context(), s, sweep), ErrStale)
+	w.holds(s, "the claim", true, old)
+}
+
+func TestAMarkingAllowsForWithdrawalsThatComeAfterIt(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, []int{3, 12}[seed%2])
+		s := w.open(disktest.New())
+		ingest(t, s, w.episode(200)...)
+		sweep := sweepTo(w.now(), uint32(seed%4))
+		ingest(t, s, w.episode(50)...)
+		sweep.Meanwhile = func() {
+			for range 3 {
+				w.withdraw()
+			}
+			s.SignersChanged()
+		}
+		must(t, Collect(t.Context(), s, sweep))
+		w.judgeCollection(s, sweep)
+	})
+}
+
+func TestAnAdoptedOrphanOutlivesAPowerCutAndItsHorizon(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, absent := w.open(fs), w.observe(1, "absent")
+	adopted, mere := w.relay(1, absent), w.relay(2, absent)
+	_, err := s.Ingest(blocksOf(adopted, mere), IngestOptions{Copy: true})
+	must(t, errors.Join(err, s.Adopt([]claim.ID{adopted.id, absent.id}), s.Sync()))
+	s = w.open(fs.Crash(nil))
+	w.equal("the collection", collect(t, s, sweepTo(w.now(), 2)), outcome{Orphans: 1})
+	ingest(t, s, absent)
+	w.holds(s, "the adopted claim", true, adopted)
+}
+
+// Damage can bring dropped records back, and those whose parents have gone then wait as copies.
+func TestACopyThatGoesWithTheHorizonKeepsNoParent(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, absent := w.open(disktest.New()), w.observe(0, "absent")
+	var parents, copies []*made
+	for i := range 5 {
+		parents = append(parents, w.observe(0, fmt.Sprint("parent ", i)))
+	}
+	for i, parent := range parents[:4] {
+		copies = append(copies, w.derive(1, fmt.Sprint("copy ", i), parent, absent))
+	}
+	sweep := sweepTo(w.now(), 2)
+	young := w.derive(1, "young", parents[4], absent)
+	take := func(adopted *made, claims ...*made) {
+		_, err := s.Ingest(blocksOf(claims...), IngestOptions{Copy: true})
+		must(t, errors.Join(err, s.Adopt([]claim.ID{adopted.id})))
+	}
+	ingest(t, s, parents...)
+	take(copies[0], copies[0], copies[1], copies[2], young)
+	sweep.Meanwhile = func() { take(copies[1], copies[3]) }
+	must(t, Collect(t.Context(), s, sweep))
+	w.holds(s, "a parent of an adopted or a young claim", true, parents[0], parents[1], parents[4])
+	w.holds(s, "a parent of an old copy", false, parents[2], parents[3])
+}
+
+// A peer that is sent the claim after an expired one, in its place, takes this node for a liar.
+func TestAClaimThatExpiresWhileItIsSuppliedIsNotPassedOver(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, old := w.open(disktest.New()), w.observe(1, "x")
+	sweep := sweepTo(w.now(), 2)
+	ingest(t, s, old)
+	young := w.observe(1, "y")
+	ingest(t, s, young)
+	positions, err := s.Locate([]Prefix{Prefix(old.id[:]), Prefix(young.id[:])}, 2)
+	must(t, err)
+	w.equal("the collection", collect(t, s, sweep), outcome{Dropped: 1})
+	for _, maxBytes := range []int{1, 1 << 20} {
+		if _, n, err := s.ReadAt(nil, positions, maxBytes); !errors.Is(err, ErrNoSuchPosition) {
+			t.Errorf("within %d bytes it read %d, with the error %v", maxBytes, n, err)
+		}
+	}
+}
+
+// A refilled node holds only what the lab keeps, and a peer that is as far behind then brings it the rest.
+func TestANodeThatIsBehindMarksAgainForWhatTheLabHasDropped(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	var kept, gone []*made
+	for i := range 2000 {
+		kept = append(kept, w.observe(1+i%2, "seen twice"))
+	}
+	for i := range 100 {
+		gone = append(gone, w.observe(1, fmt.Sprint("seen once ", i)))
+	}
+	s, sweep := w.open(disktest.New()), sweepTo(w.now(), 2)
+	ingest(t, s, kept...)
+	sweep.Strict, sweep.Meanwhile = true, func() { ingest(t, s, gone...) }
+	if err := Collect(t.Context(), s, sweep); !errors.Is(err, ErrStale) {
+		t.Fatalf("it dropped by the first marking, with the error %v", err)
+	}
+	sweep.Meanwhile = nil
+	w.equal("the second marking", collect(t, s, sweep), outcome{Dropped: 100, Kept: 2000})
 }

@@ -9,7 +9,43 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/tally"
 )
+
+// overtaken lets something happen once, between the pinning of a moment and its reading.
+type overtaken struct {
+	*Store
+	meanwhile func()
+}
+
+func (o *overtaken) Read(fn func(tally.Pinned) error) error {
+	return o.Store.Read(func(p tally.Pinned) error {
+		if meanwhile := o.meanwhile; meanwhile != nil {
+			o.meanwhile = nil
+			meanwhile()
+		}
+		return fn(p)
+	})
+}
+
+func TestACopyThatIsRetractedWhileItIsReadDoesNotStand(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	source := &overtaken{Store: w.open(disktest.New())}
+	q := query.New(source, source.pool, w, &source.writer.tally.Meter)
+	for range 100 { // so that readers share their work
+		ingest(t, source.Store, w.scan(0, "x", "night 1"))
+	}
+	original, copied := w.claims[0], w.scan(1, "x", "night 1")
+	ingest(t, source.Store, copied)
+	source.meanwhile = func() {
+		ingest(t, source.Store, w.retract(1, copied))
+		_, err := q.Claim(original.id)
+		must(t, err)
+	}
+	r, err := q.Claim(copied.id)
+	w.equal("stands, why, and what has withdrawn it", []any{r.Stands, r.Why, r.WithdrawnBy, err}, []any{false, query.Retracted, query.ByRetraction, nil})
+}
 
 // Writers, flushes, checkpoints and compactions of the pool all run at once,
 // and the power goes at any instant between them.

@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
 
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/store/pool"
 )
@@ -109,4 +111,34 @@ func TestClaimsBehindDamageThatOverflowThePoolAreReportedAndCanBeRecovered(t *te
 
 	must(t, removeIndex(o))
 	w.check(w.open(fs), chain)
+}
+
+// A folder that has been copied into place may be in memory alone, and Linux reports a failed flush only once.
+func TestAFlushThatFailsAtOpeningIsMadeGood(t *testing.T) {
+	for _, part := range []string{"data/" + logDir + "/00000001.log", ".column"} {
+		w, source, fs := newWorld(t, 1, 5), disktest.New(), disktest.New()
+		o := w.options(source)
+		o.segmentSize = 16 << 10
+		s, claims := open(t, o), w.grow(200)
+		for _, c := range claims {
+			ingest(t, s, c)
+		}
+		must(t, s.Close())
+		for _, path := range source.Files("data") {
+			content, err := disk.ReadFile(source, path)
+			must(t, errors.Join(err, fs.MkdirAll(filepath.Dir(path))))
+			file, err := fs.OpenFile(path, true)
+			must(t, err)
+			_, err = file.WriteAt(content, 0)
+			must(t, err)
+		}
+		o.FS = fs
+		failing(fs, disktest.Sync, part, syscall.EIO)
+		_, err := Open(o)
+		w.equal("opening fails on "+part, errors.Is(err, ErrFailed), true)
+		fs.SetHook(nil)
+		open(t, o)
+		o.FS = fs.Crash(nil)
+		w.check(open(t, o), claims)
+	}
 }

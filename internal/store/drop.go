@@ -1,89 +1,135 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
-	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store/compact"
+	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Doomed is the claims that a drop takes.
-type Doomed = ledger.Doomed
+// See package compact.
+type (
+	Drop  = compact.Drop
+	Spare = compact.Spare
+)
 
-// dropper takes claims out of the store, once something has chosen them, and then takes back their room.
-type dropper struct {
-	writer      *writer
-	checkpoints *checkpoints
-	health      *health
-
-	read         func(func(tally.Pinned) error) error
-	write        func(func(*writer) error) error
-	awaitReaders func(context.Context) error // those that have begun
-	resumeWrites func() error
-	isSigned     func(claim.Block) bool
-
-	mu     sync.Mutex    // held for a drop or a reclaim
-	before atomic.Uint64 // see Store.DroppedBefore
+// PrepareDrop is compact's Prepare.
+func (s *Store) PrepareDrop(ctx context.Context, doomed *seqset.Set, old func(clock uint64) bool, spare Spare) (*Drop, error) {
+	s.options.Widen()
+	return s.compactor.Prepare(ctx, doomed, old, spare)
 }
 
-// drop makes the store lack some claims, at once and all together. choose runs as
-// the writer, so that no claim comes to cite one of them unseen, and must put the
-// tally right for their going. If it has written to the tally, it must not fail.
-//
-// ErrUnwritable means that they are gone but could come back after a crash, or else that choose did not run.
-// It works on a full disk, and reclaim then makes room.
-func (d *dropper) drop(choose func(w *tally.Writer, now tally.Pinned) (Doomed, error)) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.checkpoints.drop(func(w *writer) (dropped *Doomed, err error) {
-		err = d.read(func(now tally.Pinned) error {
-			doomed, err := choose(w.tally, now)
-			if err != nil {
-				return err
-			}
-			if doomed.Before > d.before.Load() {
-				d.before.Store(doomed.Before)
-				dropped = &Doomed{Seqs: new(seqset.Set), Before: doomed.Before}
-			}
-			if doomed.Seqs == nil || doomed.Seqs.Len() == 0 {
-				return nil
-			}
-			if err := w.ledger.Drop(doomed); err != nil {
-				return d.health.fail(err)
-			}
-			dropped = &doomed
-			w.publish()
-			return nil
-		})
-		return dropped, err
-	})
-}
+// Note returns what was given to the last Commit of a Drop, or to SetNote. It outlives the index.
+// A store that release 0.2.0 collected has a note of 8 bytes: its horizon, big-endian.
+func (s *Store) Note() []byte { return s.compactor.Note() }
 
-// drop runs a turn of the writer that may drop claims, with no checkpoint beside it, and makes what it returns durable.
-func (c *checkpoints) drop(turn func(*writer) (*Doomed, error)) error {
+// Dropped reports whether a drop has taken a claim. It never waits for the disk.
+func (s *Store) Dropped(seq uint64) bool { return s.now().ledger.WasDropped(seq) }
+
+// SetNote durably replaces the note, and drops nothing.
+func (s *Store) SetNote(note []byte) error { return cmp.Or(s.compactor.SetNote(note), s.Settle()) }
+
+// Settle makes the last Commit of a Drop durable. A disk that cannot be written gives an error, and the store does it once it can.
+func (s *Store) Settle() error {
+	c := s.checkpoints
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.logDrop(); err != nil { // the last one, if that found no room
-		return err
-	}
-	err := c.writer.turn(func(w *writer) (err error) { c.unlogged, err = turn(w); return err })
-	if err != nil || c.unlogged == nil {
-		return err
-	}
-	if c.unlogged.Seqs.Len() == 0 {
+	if c.unlogged == nil || c.unlogged.Seqs.Len() == 0 {
 		return c.logDrop()
 	}
 	return c.takeLocked()
 }
 
-// DroppedBefore returns the greatest Before of any drop, even one that took nothing. It outlives the index.
-func (s *Store) DroppedBefore() uint64 { return s.dropper.before.Load() }
+// Reclaim returns once the room of dropped claims has been taken back, which the store also does unasked.
+func (s *Store) Reclaim(ctx context.Context) error {
+	s.awaitingRoom.Add(1)
+	defer s.awaitingRoom.Add(-1)
+	return s.reclaim(ctx)
+}
+
+func (s *Store) reclaim(ctx context.Context) error {
+	return s.health.judgeWrite(s.compactor.Reclaim(ctx, func() bool { return s.awaitingRoom.Load() > 0 || s.Unwritable() != nil }))
+}
+
+// compactHost implements compact.Host.
+type compactHost struct{ *Store }
+
+func (s compactHost) AwaitReaders(ctx context.Context) error { return s.readers.awaitEarlier(ctx) }
+func (s compactHost) Checkpoint() error                      { return s.checkpoints.take() }
+func (s compactHost) ShowDrop()                              { s.Queries.ShowDrop(s.writer.publish) }
+func (s compactHost) WantReclaim()                           { signal(s.wantReclaim) }
+
+func (s compactHost) FailOn(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return s.health.fail(cause)
+}
+
+func (s compactHost) Turn(fn func() error) error {
+	return s.writer.turn(func(w *writer) error {
+		err := fn()
+		if err == nil {
+			w.publish()
+		}
+		return err
+	})
+}
+
+func (s compactHost) Relieve() (unwritable, err error) {
+	if err = s.checkpoints.takeIfDue(whileCollecting); errors.Is(err, ErrUnwritable) {
+		return err, nil
+	}
+	return nil, err
+}
+
+func (s compactHost) Record(fn func() (*compact.Gone, error)) (err error) {
+	c := s.checkpoints
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.logDrop(); err != nil { // the last one, if that found no room
+		return err
+	}
+	c.unlogged, err = fn()
+	return err
+}
+
+func (s compactHost) ReclaimLog(ctx context.Context) error {
+	_ = s.Settle() // if that finds no room, the log goes first
+	s.checkpoints.mu.Lock()
+	err := errors.Join(s.health.writeErr(), s.checkpoints.logDrop())
+	s.checkpoints.mu.Unlock()
+	if err == nil {
+		err = s.health.judgeWrite(s.log.Reclaim(ctx, func(r blocklog.Record) bool { return s.checker.isSigned(r.Block) }))
+	}
+	if err != nil {
+		return err
+	}
+	return s.resumeWrites()
+}
+
+func (s compactHost) GiveUpReserve(cause error) bool {
+	if disk.IsFull(cause) {
+		cause = s.health.block(cause)
+	}
+	return errors.Is(cause, ErrFull) && !s.checkpoints.failed.Load()
+}
+
+func (s compactHost) SettlePool(ctx context.Context, fn func(*pool.Waiting)) error {
+	// On a full disk, that a restart accepts some dropped claims again is the lesser harm.
+	if s.poolLog.Bytes() > 0 && s.Unwritable() == nil {
+		if err := s.compactPool(ctx); err != nil && !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	return s.eachOrphan(func(w *pool.Waiting) error { fn(w); return ctx.Err() })
+}
 
 // proposeDrop prepares the log for the last drop, if it has yet to hear, and returns the serial that an index must be committed with.
 // After a crash, the log then follows the index. It needs mu.
@@ -93,12 +139,9 @@ func (c *checkpoints) proposeDrop() (serial uint64, err error) {
 	} else if c.proposed != nil {
 		return *c.proposed, nil
 	}
-	_, err = c.ranges.refresh() // while the ids are still in their table
-	if err == nil {
-		serial, err = c.writer.log.Propose(func(add func(blocklog.Span)) error {
-			return c.ranges.read(func(p tally.Pinned) error { return p.Ledger.EachSpan(c.unlogged.Seqs, add) })
-		}, c.unlogged.Before)
-	}
+	serial, err = c.writer.log.Propose(func(add func(blocklog.Span)) error {
+		return c.read(func(p tally.Pinned) error { return p.Ledger.EachSpan(c.unlogged.Seqs, add) })
+	}, c.unlogged.Note)
 	if err == nil {
 		c.proposed = &serial
 	}
@@ -119,11 +162,4 @@ func (c *checkpoints) logDrop() error {
 		c.unlogged, c.proposed = nil, nil
 	}
 	return err
-}
-
-// finishDrop is logDrop for a caller that goes on to write.
-func (c *checkpoints) finishDrop() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return errors.Join(c.health.writeErr(), c.logDrop())
 }

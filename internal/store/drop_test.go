@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,12 +16,6 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// These tests are of the ledger alone, so they keep all that is the tally's, and ask it nothing.
-type keepTally struct{}
-
-func (keepTally) Dead(tally.Pinned, string) func(_, _ []byte) bool                 { return nil }
-func (keepTally) Extents(tally.Pinned, uint64, func(string, uint64, uint64)) error { return nil }
-
 // loners makes observations that share nothing, so that any of them may be dropped.
 func (w *world) loners(n, bodySize int) (claims []*made) {
 	for range n {
@@ -30,19 +25,41 @@ func (w *world) loners(n, bodySize int) (claims []*made) {
 	return claims
 }
 
-func drop(s *Store, claims []*made) error {
-	return s.dropper.drop(func(_ *tally.Writer, now tally.Pinned) (Doomed, error) {
-		d := Doomed{Seqs: new(seqset.Set)}
+func noneIsOld(uint64) bool { return false }
+
+// prepare makes ready to drop some claims, and spares only what pending blocks cite.
+func prepare(s *Store, claims []*made) (*Drop, error) {
+	doomed := new(seqset.Set)
+	err := s.Read(func(now tally.Pinned) error {
 		for _, m := range claims {
 			seq, held, err := now.Ledger.SeqOf(&m.id)
 			if !held {
-				return d, errors.Join(errors.New("not held"), err)
+				return errors.Join(errors.New("not held"), err)
 			}
-			d.Seqs.Add(seq)
-			d.Before = max(d.Before, m.id.Clock()+1)
+			doomed.Add(seq)
 		}
-		return d, nil
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return s.PrepareDrop(context.Background(), doomed, noneIsOld, func(_ context.Context, _ tally.Pinned, awaited []uint64) error {
+		doomed.Subtract(seqset.Of(awaited...))
+		return nil
+	})
+}
+
+// drop leaves the note "dropped".
+func drop(s *Store, claims []*made) error {
+	d, err := prepare(s, claims)
+	if err != nil {
+		return err
+	}
+	defer d.Abandon()
+	if err := d.Commit(context.Background(), []byte("dropped")); err != nil {
+		return err
+	}
+	return s.Settle()
 }
 
 // part takes all but about one in so many of the first n claims.
@@ -110,7 +127,7 @@ func TestDroppedClaimsGoAndTheirRoomComesBack(t *testing.T) {
 			held = append([]*made{root}, kept...)
 			must(t, drop(s, doomed))
 			w.holdsExactly(s, held)
-			must(t, s.dropper.reclaim(t.Context(), keepTally{}))
+			must(t, s.Reclaim(t.Context()))
 			w.holdsExactly(s, held)
 			switch w.rng.IntN(3) {
 			case 0:
@@ -140,7 +157,7 @@ func TestTheColumnsLoseTheirOldGenerations(t *testing.T) {
 		must(t, s.checkpoints.take())
 	}
 	kept, doomed := w.part(claims, 2500, 20)
-	must(t, errors.Join(drop(s, doomed), s.dropper.reclaim(t.Context(), keepTally{})))
+	must(t, errors.Join(drop(s, doomed), s.Reclaim(t.Context())))
 	must(t, s.Read(func(p tally.Pinned) error {
 		w.equal("the first row", p.Ledger.First(), uint64(2500))
 		return nil
@@ -158,12 +175,12 @@ func TestAPowerCutInACollectionLosesNoSurvivor(t *testing.T) {
 		must(t, s.Sync())
 		kept, doomed := w.part(claims, 500, 10)
 		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 12, 150)), seed)
-		must(t, errors.Join(drop(s, doomed), s.dropper.reclaim(t.Context(), keepTally{})))
+		must(t, errors.Join(drop(s, doomed), s.Reclaim(t.Context())))
 		after := w.open(cmp.Or(cut.happened(), fs.Crash(nil)))
 		if int(after.Stats().Claims) == len(claims) {
 			must(t, drop(after, doomed))
 		}
-		must(t, after.dropper.reclaim(t.Context(), keepTally{}))
+		must(t, after.Reclaim(t.Context()))
 		w.holdsExactly(after, kept)
 	})
 }
@@ -183,19 +200,18 @@ func TestACollectionMakesRoomOnADiskThatHasNone(t *testing.T) {
 	if err := drop(s, doomed); !errors.Is(err, ErrFull) {
 		must(t, err)
 	}
-	must(t, s.dropper.reclaim(t.Context(), keepTally{}))
+	must(t, s.Reclaim(t.Context()))
 	ingest(t, s, late...)
 	must(t, s.Sync())
 	w.holdsExactly(w.open(fs.Crash(nil)), append(kept, late...))
 }
 
-func TestTheHorizonNeverFallsAndOutlivesTheIndex(t *testing.T) {
+func TestTheNoteOutlivesTheIndex(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()
 	s, claims := w.open(fs), w.loners(10, 10)
 	ingest(t, s, claims...)
-	horizon := claims[5].id.Clock()
-	must(t, s.dropper.drop(func(*tally.Writer, tally.Pinned) (Doomed, error) { return Doomed{Before: horizon}, nil }))
-	w.equal("after a drop of nothing", w.open(fs.Crash(nil)).DroppedBefore(), horizon)
+	must(t, s.SetNote([]byte("first")))
+	w.equal("after a drop of nothing", string(w.open(fs.Crash(nil)).Note()), "first")
 	must(t, errors.Join(drop(s, claims[:2]), s.Close(), removeIndex(s.options)))
-	w.equal("after a lower one and a rebuild", w.open(fs).DroppedBefore(), horizon)
+	w.equal("after a drop and a rebuild", string(w.open(fs).Note()), "dropped")
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"math"
@@ -41,31 +42,31 @@ func seqOf(t *testing.T, p tally.Pinned, m *made) uint64 {
 // expire drops the world's claims that are not kept, from the store and from the world.
 // late runs after the choice, and what it makes is accepted before the drop.
 func (w *world) expire(t *testing.T, s *Store, kept claimSet, late func() []*made) {
-	doomed, seqs := Doomed{Seqs: new(seqset.Set), Before: claim.MaxClock}, map[*made]uint64{}
+	doomed, seqs := new(seqset.Set), map[*made]uint64{}
 	must(t, s.Read(func(p tally.Pinned) error {
 		for _, m := range w.claims {
 			if !kept[m] {
 				seqs[m] = seqOf(t, p, m)
-				doomed.Seqs.Add(seqs[m])
+				doomed.Add(seqs[m])
 			}
 		}
 		return nil
 	}))
-	plan, err := s.dropper.planDrop(t.Context(), doomed)
+	d, err := s.PrepareDrop(t.Context(), doomed, noneIsOld, func(context.Context, tally.Pinned, []uint64) error {
+		for m := range withAncestors(kept) {
+			if seq, was := seqs[m]; was {
+				doomed.Remove(seq)
+			}
+		}
+		return nil
+	})
 	must(t, err)
 	fresh := late()
 	ingest(t, s, fresh...)
 	for _, m := range fresh {
 		kept[m] = true
 	}
-	must(t, s.dropper.dropAsPlanned(t.Context(), plan, doomed, func(tally.Pinned) error {
-		for m := range withAncestors(kept) {
-			if seq, was := seqs[m]; was {
-				doomed.Seqs.Remove(seq)
-			}
-		}
-		return nil
-	}))
+	must(t, d.Commit(t.Context(), nil))
 	w.claims = slices.DeleteFunc(w.claims, func(m *made) bool { return !kept[m] })
 	maps.DeleteFunc(w.byID, func(_ claim.ID, m *made) bool { return !kept[m] })
 }
@@ -100,7 +101,7 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 			}
 			w.expire(t, s, withAncestors(kept), func() []*made { return w.episode(10) })
 			w.check(s, w.claims)
-			must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
+			must(t, s.Reclaim(t.Context()))
 			w.check(s, w.claims)
 			w.checkSurvey(t, s)
 			w.equal("findings", int(s.Stats().Findings), len(w.oracle(w.claims).findings))
@@ -138,17 +139,12 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 			}
 			row, rowErr := survey.Row(seq)
 			atLeast, countErr := survey.CountAtLeast(row.Finding, 2)
-			steps, err := survey.Steps(row.Finding)
-			must(t, errors.Join(rowErr, countErr, err))
+			must(t, errors.Join(rowErr, countErr))
 			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
-			i := slices.IndexFunc(steps, func(c standing.Claim) bool { return c.Seq == seq })
-			if w.equal("a step", !states(m) || i >= 0, true); i >= 0 {
-				w.equal("a swept step has a run", swept[seq].Text != 0, steps[i].Run != 0)
-				if steps[i].Run = 0; m.Run != "" {
-					run, err := survey.RunOf(swept[seq].Text)
-					w.equal("its run", []any{run, err}, []any{m.Run, nil})
-				}
-				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, steps[i].Clock}, []any{steps[i], row.Finding, m.id.Clock()})
+			if w.equal("a step", !states(m) || row.Role != standing.Bystander, true); row.Role != standing.Bystander {
+				step, err := survey.StepOf(&row)
+				w.equal("a swept step's run", []any{swept[seq].Text, m.Run == "" || step.Text != 0, err}, []any{uint64(step.Text), true, nil})
+				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, step.Clock}, []any{step.Claim, row.Finding, m.id.Clock()})
 			}
 		}
 		return nil
@@ -169,8 +165,10 @@ func (o *oracle) deciders(kept claimSet) claimSet {
 				slices.SortFunc(claims, func(a, b *made) int { return cmp.Or(cmp.Compare(a.At, b.At), byClaimID(a, b)) })
 				kept[claims[0]], kept[claims[len(claims)-1]] = true, true
 			}
-			if states(m) && o.live(m) {
-				kept[o.original(m)] = true
+			for other := range o.findings[findingOf(m)].standing {
+				if other.id == o.judged[m].original.ID {
+					kept[other] = true
+				}
 			}
 		}
 	}
@@ -186,6 +184,7 @@ func TestAStreamThatMissedDroppedClaimsIsGone(t *testing.T) {
 			feed, feedErr := s.Feed("")
 			watch, watchErr := s.Watch(q, "")
 			must(t, errors.Join(feedErr, watchErr))
+			defer watch.Close()
 			return feed.Position(), watch.Position()
 		}
 		ada := w.observe(0, "x")
@@ -203,9 +202,7 @@ func TestAStreamThatMissedDroppedClaimsIsGone(t *testing.T) {
 		feed, err := s.Feed(feedAt)
 		must(t, err)
 		w.equal("a feed that missed none", len(soon(t, feed.Next)), 2)
-		watch, err := s.Watch(q, watchAt)
-		must(t, err)
-		_, err = watch.Next(t.Context())
+		_, err = s.Watch(q, watchAt)
 		w.equal("a watch that can no longer be told of the fall", err, ErrGone)
 	})
 }
@@ -221,10 +218,7 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 			feed, err := s.Feed("")
 			must(t, err)
 			told, fed := map[claim.FindingID]int{}, map[claim.ID]bool{}
-			for range 4 {
-				for range 10 {
-					ingest(t, s, w.episode(20)...)
-				}
+			listen := func() {
 				for events := soon(t, watch.Next); len(events) > 0; events = soon(t, watch.Next) {
 					for _, e := range events {
 						w.equal("the event is news", told[e.Finding.ID] != e.Finding.Count, true)
@@ -233,6 +227,12 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 						}
 					}
 				}
+			}
+			for range 4 {
+				for range 10 {
+					ingest(t, s, w.episode(20)...)
+				}
+				listen()
 				for events := soon(t, feed.Next); len(events) > 0; events = soon(t, feed.Next) {
 					for _, e := range events {
 						fed[e.ID] = true
@@ -245,13 +245,14 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 					}
 				}
 				w.expire(t, s, before.deciders(kept), func() []*made { return nil })
-				must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
+				listen()
+				must(t, s.Reclaim(t.Context()))
 				after := w.oracle(w.claims)
 				for id, was := range before.findings {
 					is, _, err := s.Finding(id)
 					if after.findings[id] == nil {
 						w.equal("a finding that has gone", errors.Is(err, ErrNotFound), true)
-						delete(told, id)
+						w.equal("what the watch has told of it", told[id], 0)
 						continue
 					}
 					must(t, err)

@@ -24,6 +24,7 @@ var (
 	ErrOtherLab         = errors.New("the block belongs to another lab")
 	ErrUnknownEnrolment = errors.New("the block names an enrolment that this node does not know")
 	ErrMissingParents   = errors.New("a parent is not accepted here")
+	ErrNotAdmitted      = errors.New("the block is not admitted from this source")
 	ErrPoolFull         = pool.ErrFull
 )
 
@@ -42,43 +43,39 @@ type IngestOptions struct {
 	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
 	Source uint64
 
-	// A new block is old if it is from before Expiry's Floor, the horizon that the store has collected or is
-	// collecting to. An old block is refused with ErrExpired, unless one of these three gives a reason to take it.
-
-	// Vouched is a horizon under which the blocks are known to be kept. It must be at least the floor.
-	Vouched uint64
-	// AnyAge takes every old block. The next collection judges them, after a
-	// pause, since others may be on their way that keep these.
-	AnyAge bool
-	// SecondCopy takes the old blocks that a collection might keep: retractions, and claims that join a finding which is held.
-	SecondCopy bool
-
+	// Copy says that the blocks were not published here, as a Source does too. See DiscardCopies.
+	Copy bool
+	// Admit, if set, is asked as the writer about each block that is not held. Those that it rejects are refused with ErrNotAdmitted.
+	Admit func(clock uint64) bool
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
 	// SignedHere skips the check of signatures that this process has just made.
 	SignedHere bool
-	// Checked, if set, is what Check returned for the same blocks. It serves once.
+	// IDs, with SignedHere, are those that sealing gave the blocks, which are then not hashed again.
+	IDs []claim.ID
+	// Checked, if set, is what Verify returned for the same blocks. It serves once.
 	Checked *Checked
 }
 
-// Checked is blocks on their way through the checks, which need no writer.
-type Checked struct {
-	done  chan struct{} // the rest is set once it is closed
-	batch *batch
-	err   error
+// Checked is blocks whose hashes and signatures have been checked.
+type Checked struct{ batch *batch }
+
+// Verify decodes blocks and checks their signatures for a later Ingest, on the caller's goroutine. It changes
+// nothing, and waits for neither the disk nor the writer. The blocks must not change until that Ingest returns.
+func (s *Store) Verify(blocks []claim.Block) *Checked {
+	b := newBatch(blocks, verified, s.checker.pieceSize())
+	for _, p := range b.pieces {
+		s.checker.decode(p)
+		p.checkSignatures(nil, s.checker.widens())
+	}
+	return &Checked{b}
 }
 
-// Check starts to decode and verify blocks for a later Ingest, and returns at
-// once. It changes nothing. A caller with a stream of batches reads and checks
-// the next ones while the last is being accepted. The slice must not change until that Ingest returns.
-func (s *Store) Check(blocks []claim.Block) *Checked {
-	c := &Checked{done: make(chan struct{})}
-	go func() {
-		defer close(c.done)
-		c.batch, c.err = s.checker.check(blocks, foreign)
-	}()
-	return c
-}
+// Results has each block's ID. A bad block is Refused, and the others have no Status until Ingest fills in this same slice.
+func (c *Checked) Results() []Result { return c.batch.results }
+
+// Drop gives back the memory of blocks that will not be ingested.
+func (c *Checked) Drop() { c.batch.finish() }
 
 // Ingest checks blocks, in any order, and accepts each whose parents are all
 // accepted. The rest wait in the pool or are refused. What it takes survives the
@@ -86,31 +83,45 @@ func (s *Store) Check(blocks []claim.Block) *Checked {
 //
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
 // them again is safe. It keeps no reference to the blocks.
-func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result, err error) {
-	if len(blocks) > admitBlocks {
+func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
+	b := s.start(blocks, o, false)
+	s.take(&intake{batch: b})
+	return s.outcome(b)
+}
+
+// start makes a batch and, if it is large or others will follow, sets the other cores to check it.
+func (s *Store) start(blocks []claim.Block, o IngestOptions, more bool) (b *batch) {
+	backlog := len(blocks) > mostLiveBlocks || more && len(blocks) > pieceBlocks
+	if backlog {
 		s.options.Widen()
+		s.checkpoints.noteBacklog()
 	}
-	var b *batch
 	switch {
 	case o.Checked != nil:
-		<-o.Checked.done
-		b, err = o.Checked.batch, o.Checked.err
+		b = o.Checked.batch
 	case o.SignedHere:
-		b, err = s.checker.check(blocks, signedHere)
-	default:
-		b, err = s.checker.check(blocks, foreign)
-	}
-	defer b.recycle()
-	for sound := b.sound; len(sound) > 0 && err == nil; {
-		n, bytes := 0, 0
-		for ; n < min(len(sound), admitBlocks) && bytes < admitBytes; n++ {
-			bytes += sound[n].Size
+		b = newBatch(blocks, signedHere, s.checker.pieceSize())
+		for i, id := range o.IDs {
+			b.results[i].ID = id
 		}
-		err = s.write(func(w *writer) error { return w.admit(sound[:n], o) })
-		sound = sound[n:]
+	default:
+		b = newBatch(blocks, foreign, s.checker.pieceSize())
 	}
-	if err != nil {
-		return nil, err
+	b.options = o
+	for _, p := range b.pieces {
+		p.backlog = backlog
+	}
+	s.checker.start(b, more)
+	return b
+}
+
+// A batch of more than mostLiveBlocks is part of a backlog, and so is one of a Stream with more than a piece.
+const mostLiveBlocks = 1000
+
+// outcome counts and returns the results of a batch that has been taken.
+func (s *Store) outcome(b *batch) ([]Result, error) {
+	if b.err != nil {
+		return nil, b.err
 	}
 	var outcomes [Refused + 1]uint64
 	for i := range b.results {
@@ -121,20 +132,43 @@ func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) (results []Result,
 	return b.results, nil
 }
 
-// write takes a turn as the writer, once the index has room, and wakes the workers that it leaves work for.
+// take puts an intake's batches through the writer, in as many turns as that needs.
+func (s *Store) take(in *intake) {
+	in.pause = s.afterWrite
+	admit := func(w *writer) error { return w.admit(in) }
+	for in.await(s.checker) {
+		var err error
+		if in.batch.from == stored {
+			err = s.rewrite(admit)
+		} else {
+			err = s.write(admit)
+		}
+		if err != nil {
+			in.abandon(err)
+		}
+	}
+}
+
+// write takes a turn as the writer, once the index has room.
 func (s *Store) write(fn func(*writer) error) error {
 	if err := s.checkpoints.makeRoom(); err != nil {
 		return err
 	}
-	err := s.writer.turn(fn)
+	defer s.afterWrite()
+	return s.writer.turn(fn)
+}
+
+// afterWrite wakes the workers that a write has left work for, and reports whether the next must wait for a checkpoint.
+func (s *Store) afterWrite() (mustWait bool) {
 	if s.pool.HasReady() || s.pool.Wasteful(s.leastPoolGarbage()) {
 		signal(s.wantRelease)
 	}
 	if s.health.wantsReserve() {
 		signal(s.health.wantProbe)
 	}
-	if s.checkpoints.due(1) {
-		signal(s.checkpoints.wanted)
+	if !s.checkpoints.due(1) {
+		return false
 	}
-	return err
+	signal(s.checkpoints.wanted)
+	return s.checkpoints.due(overdue)
 }

@@ -40,6 +40,28 @@ func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
 	return stamp, err
 }
 
+// renumberedWithin is how far from the head Renumbered looks. A stamp has 32 bits, so another history passes once in 65,536 times.
+const renumberedWithin = 1 << 16
+
+// Renumbered returns where a recent position with this Stamp is, if Open has replaced another release's index. A rebuild gives
+// no numbers to the claims that were dropped, which lowers it. So does damage, and so after any other rebuild nothing is found.
+func (s *Store) Renumbered(position, stamp uint64) (now uint64, found bool) {
+	if !s.upgraded {
+		return 0, false
+	}
+	_ = s.readLedger(func(r ledger.Reader) error { // what cannot be read is not found
+		head := r.Head.Claims
+		for now = min(position, head); now > 0 && head-now < renumberedWithin; now-- {
+			m, err := r.MarkAt(now)
+			if found = err == nil && r.HasMark(now) && uint64(m.Stamp) == stamp; found || err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return now, found
+}
+
 // ReadLog appends the held blocks between two positions, each as its payload's length
 // in a varint, its payload and its signature.
 func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {

@@ -8,7 +8,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // replica is one node of a world, with all that it has been given, and a reader who watches it.
@@ -26,6 +25,16 @@ func (w *world) newReplica() *replica {
 	return &replica{Store: w.open(fs), fs: fs, told: map[claim.FindingID]int{}}
 }
 
+// checkNow does all the checks and reads for a later Ingest, by which time they are stale.
+func (s *Store) checkNow(blocks []claim.Block) *Checked {
+	b := newBatch(blocks, foreign, pieceBlocks)
+	for _, p := range b.pieces {
+		s.checker.check(p)
+	}
+	b.queued = true
+	return &Checked{b}
+}
+
 // give delivers claims in any order. Each batch is checked before any is ingested, as in a pull.
 func (w *world) give(r *replica, claims []*made) {
 	if len(claims) == 0 {
@@ -34,8 +43,7 @@ func (w *world) give(r *replica, claims []*made) {
 	batches := slices.Collect(slices.Chunk(blocksOf(w.deliveries(claims)...), pick(w.rng, 1, 7, 60)))
 	checked := make([]*Checked, len(batches))
 	for i := range batches {
-		checked[i] = r.Check(batches[i])
-		<-checked[i].done
+		checked[i] = r.checkNow(batches[i])
 	}
 	for i := range batches {
 		_, err := r.Ingest(batches[i], IngestOptions{Checked: checked[i]})
@@ -137,11 +145,10 @@ func TestWhatWasReadAheadOfADropIsNotUsedAfterIt(t *testing.T) {
 	n := len(w.claims)
 	late := []*made{w.observe(5, "dies"), w.observe(5, "thins"), w.relay(5, parent), w.observe(5, "enough to be looked at")}
 	blocks := blocksOf(late...)
-	checked := s.Check(blocks)
-	<-checked.done
+	checked := s.checkNow(blocks)
 	w.claims = w.claims[:n]
 	w.expire(t, s, kept, func() []*made { return nil })
-	must(t, s.dropper.reclaim(t.Context(), new(tally.Tracer)))
+	must(t, s.Reclaim(t.Context()))
 	ingest(t, s, parent) // under another seq
 	_, err := s.Ingest(blocks, IngestOptions{Checked: checked})
 	must(t, err)

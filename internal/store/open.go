@@ -13,9 +13,11 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -29,6 +31,11 @@ const (
 // rebuilds an index that is missing or damaged, and passes over damaged
 // records, whose descendants then wait in the pool. It works on a full disk.
 func Open(o Options) (*Store, error) {
+	// The folder may have just been copied into place, and a claim is only as durable as its ancestors.
+	unflushed := disk.SyncAll(cmp.Or(o.FS, disk.OS), o.Dir)
+	if unflushed != nil {
+		o.Replaying = nil
+	}
 	s, poolHasGap, err := recoverStore(o, func(problem string) {
 		if o.Log != nil {
 			o.Log.Warn("repairing the store", "problem", problem)
@@ -37,9 +44,8 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The folder may have just been copied into place, and a claim is only as durable as its ancestors.
-	if err = disk.SyncAll(s.options.FS, o.Dir); err != nil {
-		return nil, errors.Join(err, s.closeFiles())
+	if unflushed != nil {
+		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
 	if err = s.Sync(); err == nil && poolHasGap {
@@ -53,7 +59,12 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
+	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.scrub(ctx) })
+	if o.CompressLog {
+		s.workers.Go(func() { s.compressLog(ctx) })
+	}
+	signal(s.wantReclaim)
 	signal(s.wantRelease)
 	signal(s.health.wantProbe)
 	return s, nil
@@ -71,7 +82,8 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
 	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
-		if errors.Is(err, index.ErrOtherFormat) {
+		upgraded := errors.Is(err, index.ErrOtherFormat)
+		if upgraded {
 			o.Log.Info("the index has another release's format, and is being rebuilt from the log")
 		} else {
 			report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
@@ -79,7 +91,9 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 		if err := removeIndex(o); err != nil {
 			return nil, false, err
 		}
-		return load(o, report)
+		if s, poolHasGap, err = load(o, func(problem string) { upgraded = false; report(problem) }); err == nil {
+			s.upgraded = upgraded
+		}
 	}
 	return s, poolHasGap, err
 }
@@ -87,7 +101,8 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
 func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
-	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+	s.pulled = s.Stream()
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.closeFiles())
@@ -111,12 +126,16 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
 	defer s.writer.tally.Meter.Restart()
-	return s, poolHasGap, s.replay(report)
+	s.warm()
+	if err = s.replay(report); err != nil {
+		s.checkpoints.whileIdle(func() { _ = s.health.fail(err) }) // for the callers that came meanwhile
+	}
+	return s, poolHasGap, err
 }
 
 var (
-	indexTables  = slices.Concat(ledger.Tables, []index.TableSpec{rangesTable}, tally.Tables)
-	indexColumns = slices.Concat(ledger.Columns, []index.ColumnSpec{generationsColumn}, tally.Columns)
+	indexTables  = slices.Concat(ledger.Tables, []index.TableSpec{ranges.Table}, tally.Tables)
+	indexColumns = slices.Concat(ledger.Columns, []index.ColumnSpec{compact.Generations}, tally.Columns)
 )
 
 func (s *Store) openFiles() (err error) {
@@ -157,21 +176,18 @@ func (s *Store) assemble() error {
 	if s.writer.tally, err = tally.Open(s.db, tallyMeta, o.Signers, s.writer.ledger); err != nil {
 		return err
 	}
-	o.Widen() // the checker shares out the cores that it finds
 	s.checker = newChecker(o.Signers, s.writer.tally.Prepare, s.Read)
-	s.ranges = &ranges{read: s.Read, folded: folded{claims: h.Folded}}
+	s.ranges = ranges.NewKeeper(s.Read, h.Folded)
 	s.checkpoints = &checkpoints{
-		widen:  o.Widen,
+		widen: o.Widen, cold: s.checker.coldness.cold, backlogEnded: s.checker.frequent.Forget, read: s.Read,
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
-		bytes: o.checkpointBytes, jitter: rand.Int64N(41) - 25, wanted: make(chan struct{}, 1),
+		bytes: o.checkpointBytes, jitter: 0.75 + 0.4*rand.Float64(), wanted: make(chan struct{}, 1),
 	}
 	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
-	s.arrivals.Store(&arrivals{h.Head.Claims, h.Head.Claims, h.Head.Claims == 0 && s.log.Bytes() == 0})
-	s.dropper = &dropper{
-		writer: s.writer, checkpoints: s.checkpoints, health: s.health,
-		read: s.Read, write: s.write, awaitReaders: s.readers.awaitEarlier, resumeWrites: s.resumeWrites, isSigned: s.checker.isSigned,
-	}
-	s.dropper.before.Store(s.log.Horizon())
+	s.compactor = compact.New(compactHost{s}, compact.Parts{
+		Log: s.log, DB: s.db, Tables: indexTables, Columns: indexColumns, Ledger: s.writer.ledger, Tally: s.writer.tally, Ranges: s.ranges,
+	})
+	s.writer.compactor = s.compactor
 	s.flushed.Store(h.Head.Claims)
 	s.writer.publish()
 	if h.LogSerial != s.log.Serial() {

@@ -16,6 +16,7 @@ type oracle struct {
 	claims   []*made
 	findings map[claim.FindingID]*expectedFinding
 	withheld claimSet // sources
+	judged   map[*made]judgement
 }
 
 type claimSet map[*made]bool
@@ -82,20 +83,22 @@ func findingOf(m *made) claim.FindingID { return statementOf(m).Finding() }
 
 // walked is what a statement's roots say of it, which never changes.
 type walked struct {
-	own bool
-	run string // the least, if one enrolment signed them all
+	own   bool
+	roots claimSet // if it is own
+	runs  int      // beneath it
+	run   string   // the least, if one origin signed them all
 }
 
 func walk(m *made) walked {
 	m.once.Do(func() {
-		signers, least := map[*enrolment]bool{}, ""
-		for root := range rootsOf(m) {
-			if signers[root.by] = true; root.Run != "" {
-				least = min(cmp.Or(least, root.Run), root.Run)
+		roots, origins, runs, least := rootsOf(m), map[string]bool{}, map[string]bool{}, ""
+		for root := range roots {
+			if origins[root.by.Origin] = true; root.Run != "" {
+				least, runs[root.Run] = min(cmp.Or(least, root.Run), root.Run), true
 			}
 		}
-		if len(signers) == 1 {
-			m.walked = walked{states(m) && signers[m.by], least}
+		if len(origins) == 1 {
+			m.walked = walked{states(m) && origins[m.by.Origin], roots, len(runs), least}
 		}
 	})
 	return m.walked
@@ -103,9 +106,14 @@ func walk(m *made) walked {
 
 func canStand(m *made) bool { return walk(m).own }
 
-func honoured(m *made) bool {
-	return m.Kind == claim.Retract && m.by.RevokedAt == 0 && states(m.parents[0]) && m.parents[0].by.Origin == m.by.Origin
+// heeded reports whether a retraction is its parent's origin's, and is not itself withdrawn.
+func heeded(m *made) bool {
+	return m.Kind == claim.Retract && m.by.RevokedAt == 0 && !voided(m) && m.parents[0].by.Origin == m.by.Origin
 }
+
+func honoured(m *made) bool { return heeded(m) && states(m.parents[0]) }
+
+func resolves(m *made) bool { return m.Kind == claim.Resolve && states(m.parents[0]) }
 
 func voided(m *made) bool {
 	for _, v := range m.by.Voids {
@@ -128,36 +136,117 @@ func (o *oracle) retraction(m *made) (latest *made) {
 
 func (o *oracle) withdrawn(m *made) bool { return states(m) && (voided(m) || o.retraction(m) != nil) }
 
-func (o *oracle) live(m *made) bool { return canStand(m) && m.by.RevokedAt == 0 && !o.withdrawn(m) }
+func (o *oracle) live(m *made) bool {
+	return states(m) && (o.judged[m].why == "" || o.judged[m].why == "copied")
+}
 
-// original returns the live claim of the lowest id among those with a live claim's run.
-func (o *oracle) original(m *made) *made {
-	first := m
-	for _, other := range o.findings[findingOf(m)].statements {
-		if walk(m).run != "" && walk(other).run == walk(m).run && byClaimID(other, first) < 0 && o.live(other) {
-			first = other
+// left returns a claim's roots that are not retracted, voided or revoked.
+func (o *oracle) left(m *made) claimSet {
+	return only(walk(m).roots, func(root *made) bool { return root.by.RevokedAt == 0 && !o.withdrawn(root) })
+}
+
+// lacking returns the findings that a claim rests on and that have none of some roots.
+func lacking(m *made, roots claimSet) map[claim.FindingID]bool {
+	findings := map[claim.FindingID]bool{}
+	for root := range walk(m).roots {
+		findings[root.Finding()] = true
+	}
+	for root := range roots {
+		delete(findings, root.Finding())
+	}
+	return findings
+}
+
+// judgement is why a statement does not stand, or nothing.
+type judgement struct {
+	why      Reason
+	original Original
+}
+
+// judge takes the next statement of a finding in the order of their ids, given the standing users of each run so far.
+func (o *oracle) judge(m *made, users map[string][]*made) (j judgement) {
+	switch {
+	case !canStand(m):
+		return judgement{why: "borrowed"}
+	case m.by.RevokedAt != 0:
+		return judgement{why: "revoked"}
+	case voided(m):
+		return judgement{why: "voided"}
+	case o.withdrawn(m):
+		return judgement{why: "retracted"}
+	case walk(m).runs > 256:
+		return judgement{why: "too_many_runs"}
+	case len(lacking(m, o.left(m))) > 0:
+		return judgement{why: "roots_withdrawn"}
+	}
+	rival := func(root *made) int {
+		return slices.IndexFunc(users[root.Run], func(user *made) bool { return user.by.Origin != m.by.Origin })
+	}
+	stale := lacking(m, only(o.left(m), func(root *made) bool { return rival(root) < 0 }))
+	for root := range only(o.left(m), func(root *made) bool { return stale[root.Finding()] }) {
+		user := users[root.Run][rival(root)]
+		if j.why == "" || cmp.Or(user.id.Compare(j.original.ID), strings.Compare(root.Run, j.original.Run)) < 0 {
+			j = judgement{"copied", Original{Witness: Witness{Origin: user.by.Origin, ID: user.id}, Run: root.Run}}
 		}
 	}
-	return first
+	for root := range o.left(m) {
+		if j.why == "" && root.Run != "" {
+			users[root.Run] = append(users[root.Run], m)
+		}
+	}
+	return j
+}
+
+func (o *oracle) withdrawnBy(m *made) Withdrawer {
+	reopens := func(r *made) bool { return heeded(r) && r.parents[0] == m }
+	switch {
+	case !states(m) && !resolves(m):
+		return ""
+	case voided(m):
+		return "void"
+	case o.withdrawn(m) || resolves(m) && slices.ContainsFunc(o.findings[findingOf(m)].members, reopens):
+		return "retraction"
+	case o.judged[m].why == "roots_withdrawn":
+		return "roots"
+	}
+	return ""
 }
 
 func (o *oracle) whyNot(m *made) Uncounted {
-	u := Uncounted{Witness: Witness{Origin: m.by.Origin, ID: m.id}}
-	switch {
-	case m.by.RevokedAt != 0:
-		u.Reason = "revoked"
-	case voided(m):
-		u.Reason = "voided"
-	case o.withdrawn(m):
-		u.Reason, u.By = "retracted", o.retraction(m).id
-	default:
-		u.Reason, u.By, u.CopyOf = "copied", o.original(m).id, o.original(m).by.Origin
+	j := o.judged[m]
+	u := Uncounted{Witness: Witness{Origin: m.by.Origin, ID: m.id}, Reason: j.why, By: j.original.ID, CopyOf: j.original.Origin}
+	if j.why == "retracted" {
+		u.By = o.retraction(m).id
 	}
 	return u
 }
 
+// countOpen fills in what a finding's latest resolve leaves open.
+func (o *oracle) countOpen(f *expectedFinding) {
+	var latest *made
+	reported := map[string]uint64{}
+	for _, m := range f.members {
+		if resolves(m) && m.by.RevokedAt == 0 && o.withdrawnBy(m) == "" && (latest == nil || cmp.Or(cmp.Compare(m.At, latest.At), byClaimID(m, latest)) > 0) {
+			latest = m
+		}
+		if o.live(m) {
+			for root := range o.left(m) {
+				reported[root.Run] = min(cmp.Or(reported[root.Run], root.At), root.At)
+			}
+		}
+	}
+	if f.OpenCount = f.Count; latest == nil {
+		return
+	}
+	isNew := func(root *made) bool {
+		return root.At > latest.At && (root.Run == "" || reported[root.Run] > latest.At)
+	}
+	f.ResolvedAt, f.ResolvedBy = latest.At, latest.by.Origin
+	f.OpenCount = len(originsOf(only(f.standing, func(m *made) bool { return len(only(o.left(m), isNew)) > 0 })))
+}
+
 func (w *world) oracle(accepted []*made) *oracle {
-	o := &oracle{accepted, map[claim.FindingID]*expectedFinding{}, claimSet{}}
+	o := &oracle{accepted, map[claim.FindingID]*expectedFinding{}, claimSet{}, map[*made]judgement{}}
 	for _, m := range accepted {
 		id, statement := findingOf(m), statementOf(m)
 		if o.findings[id] == nil {
@@ -176,15 +265,15 @@ func (w *world) oracle(accepted []*made) *oracle {
 		}
 	}
 	for _, f := range o.findings {
-		nodes := map[string]bool{}
-		for _, m := range f.statements {
-			if o.live(m) && o.original(m).by.Origin == m.by.Origin {
+		nodes, users := map[string]bool{}, map[string][]*made{}
+		for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
+			if o.judged[m] = o.judge(m, users); o.judged[m].why == "" {
 				f.standing[m], nodes[m.by.Node] = true, true
 				f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
 			}
 		}
 		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(f.members...)))
-		if f.Verdict == "" && !f.Withheld {
+		if o.countOpen(f); f.Verdict == "" && !f.Withheld {
 			f.Body = f.statements[0].Body
 		}
 	}
@@ -202,9 +291,12 @@ func (o *oracle) resolve(m *made) Resolved {
 	r := Resolved{
 		ID: m.id, Block: m.block, Kind: m.Kind, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
 		Parents: m.Parents, Drop: m.Drop, Source: source.id, Hops: len(relays), AssertedBy: source.by.Origin,
-		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawn(source), Subject: f.Subject, Verdict: f.Verdict,
-		Body: source.Body, Run: source.Run, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
+		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawnBy(source) != "", Subject: f.Subject, Verdict: f.Verdict,
+		Body: source.Body, Run: source.Run, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
+	}
+	if r.WithdrawnBy = o.withdrawnBy(source); states(m) {
+		r.Stands, r.Why, r.CopyOf = f.standing[m], o.judged[m].why, o.judged[m].original
 	}
 	for _, relay := range slices.Backward(relays) {
 		if relay.Drop.Body {
@@ -233,9 +325,13 @@ func (f *expectedFinding) matches(q FindingQuery) bool {
 		slices.ContainsFunc(f.members, func(m *made) bool { return strings.HasPrefix(m.id.String()[17:], q.Search) })
 	found := len(q.Search) >= 8 && named ||
 		!slices.ContainsFunc(strings.Fields(lower(q.Search)), func(word string) bool { return !strings.Contains(lower(f.Subject), word) })
+	count := f.Count
+	if q.Open {
+		count, found = f.OpenCount, found && (f.ResolvedBy == "" || f.OpenCount > 0)
+	}
 	return found && spell(cmp.Or(q.Subject, f.Subject)) == spell(f.Subject) && lower(cmp.Or(q.Verdict, f.Verdict)) == lower(f.Verdict) &&
 		(strings.HasPrefix(f.Subject, q.Prefix) || strings.HasPrefix(spell(f.Subject), spell(q.Prefix))) &&
-		f.Count >= q.MinCount && f.Cited >= q.MinCited && f.Nodes >= q.MinNodes && f.LastAt >= q.Since
+		count >= q.MinCount && f.Cited >= q.MinCited && f.Nodes >= q.MinNodes && f.LastAt >= q.Since
 }
 
 func sameHash(a, b claim.Evidence) bool { return len(a.SHA256) > 0 && bytes.Equal(a.SHA256, b.SHA256) }
@@ -260,10 +356,10 @@ func (o *oracle) ownEvidence(all []*made, counted claimSet) int {
 	})))
 }
 
-// sharers returns each witness with each URI and hash that it shares with another.
-func (o *oracle) sharers(f *expectedFinding) map[string]bool {
+// sharers returns each witness with each URI and hash that it shares with another, in withheld claims too if asked.
+func (o *oracle) sharers(f *expectedFinding, withheld bool) map[string]bool {
 	counted, found := originsOf(f.standing), map[string]bool{}
-	claims := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return !canStand(m) || !counted[m.by.Origin] || o.withheld[m] })
+	claims := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return !canStand(m) || !counted[m.by.Origin] || o.withheld[m] && !withheld })
 	for _, m := range claims {
 		for _, other := range claims {
 			for _, a := range m.Evidence {

@@ -2,14 +2,12 @@ package store
 
 import (
 	"context"
-	"errors"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/expiry"
 	"tallowreach.example/echomem/internal/store/pool"
 )
 
-// This file is a collection's dealings with the pool.
+// This file is about which pending claims stay for good: those that were published here or adopted, and not mere copies.
 
 // eachOrphan calls fn for the blocks in the pool, until an error.
 func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
@@ -26,57 +24,33 @@ func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
 	return nil
 }
 
-// discardOrphans takes other nodes' blocks from before the horizon out of the pool, where they would wait for ever for
-// parents that have expired. Any that the lab keeps comes again with its ancestors. Retractions stay, and so do the
-// blocks that were signed here and did not come from a peer, which their agents were told are pending.
-func (s *Store) discardOrphans(sweep Sweep) (discarded int, err error) {
+// DiscardCopies takes out of the pool the mere copies whose clocks are old, and returns how many.
+func (s *Store) DiscardCopies(old func(clock uint64) bool) (discarded int, err error) {
+	s.custody.Lock()
+	defer s.custody.Unlock()
 	var ids []claim.ID
 	err = s.eachOrphan(func(w *pool.Waiting) error {
-		if w.ID.Clock() < sweep.Horizon && w.Claim.Kind != claim.Retract {
-			if signer, known := s.options.Signers.Signer(w.Claim.Enrolment); known && (signer.Node != sweep.Node || w.Copy) {
-				ids = append(ids, w.ID)
-			}
+		if w.Mere() && old(w.ID.Clock()) {
+			ids = append(ids, w.ID)
 		}
 		return nil
 	})
-	if len(ids) > 0 && err == nil {
-		err = s.writer.turn(func(*writer) error { discarded = s.pool.Discard(ids); return nil })
-		s.changes.signal()
+	if len(ids) == 0 || err != nil {
+		return 0, err
 	}
-	return discarded, err
+	if err := s.writer.turn(func(*writer) error { discarded = s.pool.Discard(ids); return nil }); err != nil {
+		return 0, err
+	}
+	s.changes.signal()
+	return discarded, s.compactPool(context.Background())
 }
 
-// forgetReleased rids the pool's log of the blocks that have left the pool. A restart would otherwise accept again
-// those that a collection goes on to drop. On a full disk that is the lesser harm.
-func (s *Store) forgetReleased(ctx context.Context) error {
-	if s.poolLog.Bytes() == 0 || s.Unwritable() != nil {
-		return nil
-	}
-	if err := s.compactPool(ctx); !errors.Is(err, ErrFull) {
+// Adopt makes those of some claims that are pending stay as if they had been published here. That is durable after the next Sync.
+func (s *Store) Adopt(ids []claim.ID) error {
+	s.custody.Lock()
+	defer s.custody.Unlock()
+	if err := s.health.writeErr(); err != nil {
 		return err
 	}
-	return nil
-}
-
-// keepAwaited keeps the parents of the blocks in the pool, which could otherwise never be accepted.
-func (s *Store) keepAwaited(v survey, marking *expiry.Marking) error {
-	return s.eachOrphan(func(w *pool.Waiting) error {
-		for i := range w.Claim.Parents {
-			seq, held, err := v.Ledger.SeqOf(&w.Claim.Parents[i])
-			if held && err == nil {
-				err = marking.Keep(v, seq)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// settledUnjudged counts only those that readers can see.
-func (w *writer) settledUnjudged() uint64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.unjudged.Load()
+	return s.health.judgeWrite(s.health.judgeRead(s.pool.Adopt(ids, s.compactor.Await)))
 }

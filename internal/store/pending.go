@@ -50,8 +50,15 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 	return purged, s.compactPool(context.Background())
 }
 
-// PendingIDs returns the ids in the pool. Any that it misses were accepted or purged before it returned.
-func (s *Store) PendingIDs() (ids []claim.ID, err error) {
-	err = s.eachOrphan(func(w *pool.Waiting) error { ids = append(ids, w.ID); return nil })
-	return ids, cmp.Or(s.Err(), err)
+// PendingIDs returns the ids in the pool, with the mere copies apart. Any that it misses were accepted or purged before it returned.
+func (s *Store) PendingIDs() (lasting, mere []claim.ID, err error) {
+	err = s.eachOrphan(func(w *pool.Waiting) error {
+		if w.Mere() {
+			mere = append(mere, w.ID)
+		} else {
+			lasting = append(lasting, w.ID)
+		}
+		return nil
+	})
+	return lasting, mere, cmp.Or(s.Err(), err)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -26,6 +27,13 @@ func (c *candidate) refuse(err error) { c.result.Status, c.result.Err = Refused,
 
 // piece is the blocks that one goroutine checks together, and all the memory that they need until they are indexed.
 type piece struct {
+	backlog bool
+	from    provenance
+	first   int // the place of its first block in the batch
+	checked atomic.Bool
+	done    chan struct{} // closed once a worker has checked it; nil if none will
+	err     error
+
 	all  []candidate
 	open []*candidate // those with no outcome yet
 
@@ -50,6 +58,8 @@ func (p *piece) clear() {
 	clear(p.all)
 	clear(p.ids)
 	p.decoder.Reset()
+	p.checked.Store(false)
+	p.done, p.err = nil, nil
 	p.all, p.open, p.ids, p.entries = p.all[:0], p.open[:0], p.ids[:0], p.entries[:0]
 }
 
@@ -63,7 +73,13 @@ func (p *piece) decode(prepare func(*tally.Entry)) {
 		if i+1 < len(p.all) {
 			index.PrefetchBytes(p.all[i+1].block.Payload)
 		}
-		if err := p.decoder.Decode(c.block.Payload, &c.Claim, &c.ID); err != nil {
+		var err error
+		if c.ID = c.result.ID; p.from == signedHere && c.ID != (claim.ID{}) {
+			err = p.decoder.DecodeWithoutID(c.block.Payload, &c.Claim)
+		} else {
+			err = p.decoder.Decode(c.block.Payload, &c.Claim, &c.ID)
+		}
+		if err != nil {
 			c.refuse(err)
 		} else {
 			c.result.ID, c.Size = c.ID, c.block.Size()
@@ -73,7 +89,8 @@ func (p *piece) decode(prepare func(*tally.Entry)) {
 	}
 }
 
-// lookUp finds the blocks and their parents among the accepted. It settles each that is held with that very signature.
+// lookUp finds the blocks and their parents among the accepted. It settles each
+// that is held, unless that has another signature which is yet to be checked.
 func (p *piece) lookUp(accepted ledger.State) error {
 	for _, c := range p.open {
 		p.ids = append(p.ids, &c.ID)
@@ -91,7 +108,9 @@ func (p *piece) lookUp(accepted ledger.State) error {
 		if c.hints, c.Parents, at = p.hints[at:end], p.seqs[at+1:end], end; seq == ledger.Unknown {
 			continue
 		}
-		if record, err := reader.Record(seq); err != nil {
+		if p.from != foreign {
+			c.result.Status, c.result.Seq = Duplicate, seq
+		} else if record, err := reader.Record(seq); err != nil {
 			return err
 		} else if record.Signature == c.block.Signature {
 			c.result.Status, c.result.Seq = Duplicate, seq
@@ -103,12 +122,13 @@ func (p *piece) lookUp(accepted ledger.State) error {
 
 var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 
-func (p *piece) checkSignatures() {
+func (p *piece) checkSignatures(frequent *sig.Frequent, wide bool) {
 	if len(p.open) == 0 {
 		return
 	}
 	batch := signatureBatches.Get().(*sig.Batch)
 	defer signatureBatches.Put(batch)
+	batch.Frequent, batch.Wide = frequent, wide
 	for _, c := range p.open {
 		batch.Add(c.key, c.ID.SignedMessage(), c.block.Signature)
 	}

@@ -10,16 +10,25 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// plan is the blocks that one turn of the writer will accept, parents first: at most
-// admitBlocks. Nothing is indexed until it is in the log.
+// A plan takes no further piece once it has this much.
+const planBlocks, planBytes = 400, 384 << 10
+
+// plan is the blocks that the writer will accept in one step, parents first. Nothing is indexed until it is in the log.
 type plan struct {
 	first   uint64 // the seq that the first block will get
 	entries []*tally.Entry
 	hints   []*index.Hint // of their ids
 	records []blocklog.Record
 	sources []uint64
-	ends    []int
 	byID    hashtable.Table // positions in entries, counted from 1
+	bytes   int
+
+	// A plan that is made from a batch also has the blocks for the pool, and the pieces that nothing later needs.
+	batch   *batch
+	forPool bool // even those that lack no parent
+	orphans []*candidate
+	spent   []int
+	err     error
 }
 
 // start empties the plan.
@@ -28,6 +37,8 @@ func (p *plan) start(first uint64) {
 	clear(p.entries)
 	clear(p.records)
 	clear(p.hints)
+	clear(p.orphans)
+	p.batch, p.orphans, p.spent, p.bytes, p.err = nil, p.orphans[:0], p.spent[:0], 0, nil
 	p.first, p.entries, p.hints, p.records, p.sources = first, p.entries[:0], p.hints[:0], p.records[:0], p.sources[:0]
 }
 
@@ -45,18 +56,13 @@ func (p *plan) add(c *candidate) {
 	place := p.byID.Seek(tagOf(&c.ID), p.has(&c.ID))
 	p.sources, p.hints = append(p.sources, c.source), append(p.hints, &c.hints[0])
 	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: *c.block})
+	p.bytes += c.Size
 	p.byID.Set(place, uint32(len(p.entries)))
 }
 
-// stretches cuts the plan into ranges of about a number of bytes, and returns where each ends.
-func (p *plan) stretches(size int) []int {
-	p.ends = p.ends[:0]
-	for i, bytes := 0, 0; i < len(p.entries); i++ {
-		if bytes += p.entries[i].Size; bytes >= size || i+1 == len(p.entries) {
-			p.ends, bytes = append(p.ends, i+1), 0
-		}
-	}
-	return p.ends
+// full reports whether the plan has as much as one step should take.
+func (p *plan) full() bool {
+	return len(p.entries)+len(p.orphans) >= planBlocks || p.bytes >= planBytes
 }
 
 // seqOf returns the seq that a block will get.

@@ -14,6 +14,9 @@ type (
 	Finding        = query.Finding
 	FindingQuery   = query.FindingQuery
 	Threshold      = query.Threshold
+	Reason         = query.Reason
+	Withdrawer     = query.Withdrawer
+	Original       = query.Original
 	Witness        = query.Witness
 	Roots          = query.Roots
 	Explanation    = query.Explanation
@@ -31,6 +34,9 @@ type (
 
 // RecentWindow is how far back the recent figures of AgentStats go.
 const RecentWindow = tally.RecentWindow
+
+// MostQuoted is query.MostQuoted.
+const MostQuoted = query.MostQuoted
 
 // Errors of a read.
 var (

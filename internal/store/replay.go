@@ -1,14 +1,19 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -38,6 +43,7 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 				return err
 			}
 			c.result.Missing, err = accepted.Missing(c.Claim.Parents)
+			c.copy = r.Stamp == 0
 			s.pool.Restore(new(c.orphan(s.options.Signers)), r.Position)
 			return err
 		})
@@ -49,94 +55,145 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 // indexed in its place, because damage took an ancestor, goes to the pool. It
 // is appended again once the ancestor is back, so the log is never rewritten.
 func (s *Store) replay(report func(problem string)) error {
-	var batch replayBatch
-	err := s.scanRecords(s.log, s.now().ledger.End, report, func(r blocklog.Record) error {
-		batch.blocks, batch.records = append(batch.blocks, r.Block), append(batch.records, r)
-		if batch.bytes += r.Size(); batch.bytes < admitBytes && len(batch.records) < admitBlocks {
-			return nil
-		}
-		select {
-		case <-s.options.Abort:
-			return errAborted
-		default:
-			return s.replayAll(&batch)
+	s.writer.replaying.Store(true)
+	ctx, stop := context.WithCancel(context.Background())
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		if s.options.Replaying != nil && pause.For(ctx, longReplay) == nil {
+			s.options.Replaying(s)
 		}
 	})
+	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
+	r := replayer{Stream: s.Stream(), filling: new(reading)}
+	err := s.scanRecords(s.log, s.now().ledger.End, report, r.add)
 	if err == nil {
-		err = s.replayAll(&batch)
+		r.submit()
 	}
-	if batch.leftOut > 0 {
+	for len(r.submitted) > 0 {
+		err = cmp.Or(err, r.awaitOldest())
+	}
+	stop()
+	beside.Wait()
+	if err = cmp.Or(err, s.Err()); err == nil {
+		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
+	}
+	if r.leftOut > 0 {
 		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; peers will send them again, "+
-			"and if none has them, raise the pool's budgets and remove %s", batch.leftOut, filepath.Join(s.options.Dir, indexDir)))
+			"and if none has them, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))
 	}
 	return err
 }
 
-type replayBatch struct {
-	blocks  []claim.Block
-	records []blocklog.Record
-	bytes   int
-	leftOut int // of all the batches so far
+const longReplay = time.Second
+
+// Replaying reports whether the index is still behind the log. See Options.
+func (s *Store) Replaying() bool { return s.writer.replaying.Load() }
+
+// replayer sends the log's records through a Stream.
+type replayer struct {
+	*Stream
+	filling   *reading
+	submitted []*reading // oldest first
+	leftOut   int
 }
 
-// replayAll indexes a batch and empties it.
-func (s *Store) replayAll(batch *replayBatch) error {
-	b, err := s.checker.check(batch.blocks, stored)
-	defer b.recycle()
-	for i := range b.results {
-		if r := &b.results[i]; r.Status == Refused && err == nil {
-			err = unknownRecord(s.log, &batch.records[i], r.Err)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	leftOut, err := s.writer.replay(b.pieces, batch.records)
-	if *batch = (replayBatch{leftOut: batch.leftOut + leftOut}); err != nil {
-		return err
-	}
-	if err := s.checkpoints.takeIfDue(1); !errors.Is(err, ErrUnwritable) {
-		return err
-	}
-	return nil
+// reading is some records of the log, with their own copy of the payloads.
+type reading struct {
+	payloads []byte
+	blocks   []claim.Block
+	records  []blocklog.Record
+	batch    *batch
 }
 
-// replay indexes records that are in the log, and returns how many found no place.
-func (w *writer) replay(pieces []*piece, records []blocklog.Record) (leftOut int, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.plan.start(w.ledger.Claims())
-	var candidates []*candidate
-	for _, p := range pieces {
-		for i := range p.all {
-			candidates = append(candidates, &p.all[i])
+func (r *replayer) add(record blocklog.Record) error {
+	f := r.filling
+	f.payloads = append(f.payloads, record.Payload...)
+	record.Payload = slices.Clip(f.payloads[len(f.payloads)-len(record.Payload):])
+	if f.blocks, f.records = append(f.blocks, record.Block), append(f.records, record); len(f.payloads) < admitBytes && len(f.blocks) < admitBlocks {
+		return nil
+	}
+	select {
+	case <-r.store.options.Abort:
+		return errAborted
+	default:
+	}
+	r.store.options.Widen()
+	r.store.checkpoints.noteBacklog()
+	if r.submit(); len(r.submitted) < r.store.Depth() {
+		return nil
+	}
+	return r.awaitOldest()
+}
+
+func (r *replayer) submit() {
+	f := r.filling
+	f.batch = newBatch(f.blocks, stored, r.store.checker.pieceSize())
+	f.batch.records = f.records
+	r.store.checker.start(f.batch, true)
+	r.Stream.submit(f.batch)
+	r.submitted, r.filling = append(r.submitted, f), new(reading)
+}
+
+// awaitOldest waits for a batch, and takes its memory for the next.
+func (r *replayer) awaitOldest() error {
+	f := r.submitted[0]
+	<-f.batch.done
+	for i := range f.batch.results {
+		if f.batch.results[i].Status == Refused {
+			r.leftOut++
 		}
 	}
-	for i, c := range candidates {
-		orphan, err := w.enter(c)
+	r.submitted, r.filling = r.submitted[1:], &reading{payloads: f.payloads[:0], blocks: f.blocks[:0], records: f.records[:0]}
+	return f.batch.err
+}
+
+// rewrite is write for records that are in the log, which needs no room on the disk.
+func (s *Store) rewrite(fn func(*writer) error) (err error) {
+	if err := s.checkpoints.makeRoom(); err != nil && !errors.Is(err, ErrUnwritable) {
+		return err
+	}
+	s.writer.betweenTurns(func(w *writer) {
+		defer w.db.Rest()
+		if err = s.Err(); err == nil {
+			err = fn(w)
+		}
+	})
+	return err
+}
+
+// planStored plans records in the log's order.
+func (w *writer) planStored(p *plan, b *batch, piece *piece) error {
+	for i := range piece.all {
+		c, record := &piece.all[i], &b.records[piece.first+i]
+		if i+prefetchDistance < len(piece.all) {
+			w.prefetch(&piece.all[i+prefetchDistance])
+		}
+		if c.result.Status == Refused {
+			return unknownRecord(w.log, record, c.result.Err)
+		} else if c.result.Status == Duplicate {
+			continue
+		}
+		orphan, err := w.enter(p, c, nil)
 		if orphan {
 			// The record stays in the log whatever the pool says, and repair brings it again.
 			// Nobody was told that it is pending, so it may go with the horizon, as a copy does.
 			c.copy = true
-			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) || c.result.Status == Refused {
-				leftOut, err = leftOut+1, nil
+			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) {
+				c.refuse(err)
+				err = nil
 			}
 		} else if c.result.Status == Accepted {
-			w.plan.records[len(w.plan.records)-1] = records[i]
+			p.records[len(p.records)-1] = *record
 		}
 		if err != nil {
-			return leftOut, err
+			return err
 		}
 	}
-	w.plan.sources = w.plan.sources[:0] // not known, so there are no runs
-	if err := w.index(0, len(w.plan.entries)); err != nil {
-		return leftOut, err
-	}
-	w.show(len(w.plan.entries))
-	return leftOut, nil
+	return nil
 }
 
 // scanRecords calls fn for each sound record of a log from a position on, and reports each gap.
+// The payload is valid during the call only.
 func (s *Store) scanRecords(
 	log *blocklog.Log, from blocklog.Position, report func(problem string), fn func(blocklog.Record) error,
 ) error {
@@ -149,7 +206,6 @@ func (s *Store) scanRecords(
 			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position))
 			return nil
 		}
-		r.Payload = slices.Clone(r.Payload) // the scan reuses its buffer
 		return fn(r)
 	})
 }

@@ -22,6 +22,9 @@ const (
 	probeBytes = 2 << 20
 )
 
+// DiskFilled tells the store that a write beside it found no room. It then acts as if the write had been its own.
+func (s *Store) DiskFilled(cause error) { _ = s.health.block(cause) }
+
 // keepReserve makes the reserve, if the store needs one and lacks it.
 func (h *health) keepReserve() error {
 	h.reserving.Lock()

@@ -38,20 +38,20 @@ func TestWhatCounts(t *testing.T) {
 		story   func(w *world)
 		counted string // the agents' numbers
 	}{
-		"forty import one report":        {func(w *world) { forty(func(i int) { w.report(i, "r", 0) }) }, "0"},
-		"forty conclude from one report": {func(w *world) { forty(func(i int) { w.conclude(i, "r") }) }, "0"},
-		"two conclude from their own":    {func(w *world) { w.conclude(1, ""); w.conclude(2, "") }, "1 2"},
-		"a backdated copy":               {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 5) }, "2"},
-		"a copier with a run of its own": {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 0); w.report(2, "s", 0) }, "1 2"},
-		"the original is retracted":      {func(w *world) { m := w.report(1, "r", 0); w.report(2, "r", 0); w.retract(1, m) }, "2"},
-		"the original is revoked":        {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 0); w.revoke(w.enrolments[1]) }, "2"},
-		"a retraction takes all before":  {func(w *world) { m := w.report(1, "", 0); w.report(1, "", 0); w.retract(1, m) }, ""},
-		"a later observation stands":     {func(w *world) { w.retract(1, w.report(1, "", 0)); w.report(1, "", 0) }, "1"},
-		"a stranger retracts":            {func(w *world) { w.report(2, "", 0); w.retract(2, w.report(1, "", 0)) }, "1 2"},
-		"a relay is retracted":           {func(w *world) { w.retract(1, w.relay(1, w.report(1, "", 0))) }, "1"},
-		"a new key retracts":             {func(w *world) { w.retract(40, w.report(0, "", 0)) }, ""},
-		"a revoked key retracts":         {func(w *world) { w.retract(40, w.report(0, "", 0)); w.revoke(w.enrolments[40]) }, "0"},
-		"a conclusion outlives its root": {func(w *world) { w.retract(1, w.conclude(1, "").parents[0]) }, "1"},
+		"forty import one report":          {func(w *world) { forty(func(i int) { w.report(i, "r", 0) }) }, "0"},
+		"forty conclude from one report":   {func(w *world) { forty(func(i int) { w.conclude(i, "r") }) }, "0"},
+		"two conclude from their own":      {func(w *world) { w.conclude(1, ""); w.conclude(2, "") }, "1 2"},
+		"a backdated copy":                 {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 5) }, "2"},
+		"a copier with a run of its own":   {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 0); w.report(2, "s", 0) }, "1 2"},
+		"the original is retracted":        {func(w *world) { m := w.report(1, "r", 0); w.report(2, "r", 0); w.retract(1, m) }, "2"},
+		"the original is revoked":          {func(w *world) { w.report(1, "r", 0); w.report(2, "r", 0); w.revoke(w.enrolments[1]) }, "2"},
+		"a retraction takes all before":    {func(w *world) { m := w.report(1, "", 0); w.report(1, "", 0); w.retract(1, m) }, ""},
+		"a later observation stands":       {func(w *world) { w.retract(1, w.report(1, "", 0)); w.report(1, "", 0) }, "1"},
+		"a stranger retracts":              {func(w *world) { w.report(2, "", 0); w.retract(2, w.report(1, "", 0)) }, "1 2"},
+		"a relay is retracted":             {func(w *world) { w.retract(1, w.relay(1, w.report(1, "", 0))) }, "1"},
+		"a new key retracts":               {func(w *world) { w.retract(40, w.report(0, "", 0)) }, ""},
+		"a revoked key retracts":           {func(w *world) { w.retract(40, w.report(0, "", 0)); w.revoke(w.enrolments[40]) }, "0"},
+		"a conclusion falls with its root": {func(w *world) { w.retract(1, w.conclude(1, "").parents[0]) }, ""},
 		"a void takes only its range": {func(w *world) {
 			w.report(1, "", 10)
 			w.report(2, "", 20)
@@ -62,20 +62,7 @@ func TestWhatCounts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1, 40)
 			c.story(w)
-			for range 4 {
-				s := w.open(disktest.New())
-				for _, m := range w.deliveries(w.claims) {
-					ingest(t, s, m)
-				}
-				w.check(s, w.claims)
-				f, witnesses, err := s.Finding(exploitableX)
-				must(t, err)
-				var counted []string
-				for _, witness := range witnesses {
-					counted = append(counted, witness.Origin[len("agent-00"):])
-				}
-				w.equal("counted", []any{strings.Join(counted, " "), f.Count}, []any{c.counted, len(counted)})
-			}
+			w.countsInAnyOrder(c.counted)
 		})
 	}
 }
@@ -148,11 +135,17 @@ func TestADryRunListsWhatTheRecordThenLowers(t *testing.T) {
 			for _, fall := range preview.Findings {
 				got[fall.ID] = fall
 			}
+			raised := 0
 			for id, f := range w.oracle(w.claims).findings {
-				if was := before.findings[id].Finding; f.Count < was.Count {
+				was := before.findings[id].Finding
+				if f.Count < was.Count {
 					want[id] = Fall{Finding: was, CountAfter: f.Count}
 				}
+				if f.Count > was.Count || f.OpenCount > was.OpenCount {
+					raised++
+				}
 			}
+			w.equal("what the dry run says would rise", preview.Raised, raised)
 			w.equal("the dry run", []any{got, preview.Total, preview.Claims}, []any{want, len(want), covered() - were})
 		}
 	})

@@ -3,6 +3,8 @@ package store
 import (
 	"sort"
 	"sync"
+
+	"tallowreach.example/echomem/claim"
 )
 
 // Run is consecutive accepted claims, from seq From up to To, that came from one
@@ -45,4 +47,9 @@ func (s *Store) Runs(dst []Run, from uint64) []Run {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return append(dst, r.latest[sort.Search(len(r.latest), func(i int) bool { return r.latest[i].From >= from }):]...)
+}
+
+// RecentIDs appends the ids between two positions if they are all in memory, as the latest thousands are, and else none.
+func (s *Store) RecentIDs(dst []claim.ID, from, to uint64) []claim.ID {
+	return s.now().ledger.RecentIDs(dst, from, to)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -156,4 +157,22 @@ func drain[E any](ctx context.Context, next func(context.Context) ([]E, error)) 
 		return nil
 	}
 	return err
+}
+
+// BenchmarkIngestConclusions takes the worst traffic for the tally: every other claim concludes from two logs of its own.
+func BenchmarkIngestConclusions(b *testing.B) {
+	const claims, agents = 100_000, 4000
+	d := &day{world: newWorld(b, 1, agents)}
+	last := make([]*made, agents)
+	for i := range claims / 2 {
+		by, subject := d.enrolments[i%agents], fmt.Sprint("crash-", i/3)
+		crash := d.make(by, claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "crashes", Run: fmt.Sprint("job-", i)})
+		d.make(by, claim.Claim{Kind: claim.Derive, Subject: subject, Verdict: "exploitable"}, crash, cmp.Or(last[i%agents], crash))
+		last[i%agents] = crash
+	}
+	d.blocks, d.claims, d.byID = blocksOf(d.claims...), nil, nil
+	for b.Loop() {
+		must(b, d.fill(b).Close())
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*claims), "ns/claim")
 }

@@ -10,7 +10,7 @@
 //
 // The parts own their state. Package ledger numbers the accepted claims, pool
 // keeps the orphans, tally counts, standing says which claims stand, query answers
-// reads, and expiry says what may go.
+// reads, and compact drops a given set.
 package store
 
 import (
@@ -24,9 +24,11 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -42,11 +44,18 @@ type Options struct {
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
+	// Replaying, if set, is called on another goroutine once Open has replayed the log for a second. Until the replay
+	// ends, the store holds what is ingested in the pool, and reads lack the rest of the log. If the index then
+	// turns out to be damaged, that store fails, and there may be a call with another.
+	Replaying func(*Store)
 	// Widen, if set, is called before work that keeps a processor for long: a checkpoint or a large batch.
 	Widen func()
 
 	// The pool's budgets, overall and for each origin. 0 means the default.
 	PendingBytes, PendingBytesPerAgent int64
+
+	// CompressLog compresses the log's finished files. A store reads such files with or without it.
+	CompressLog bool
 
 	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
 	segmentSize     int64
@@ -62,27 +71,30 @@ type Store struct {
 	options      Options
 	health       *health
 	log, poolLog *blocklog.Log
+	pulled       *Stream
 	db           *index.DB
 	pool         *pool.Pool
 	writer       *writer
 	checker      *checker
-	ranges       *ranges
+	ranges       *ranges.Keeper
 	checkpoints  *checkpoints
-	dropper      *dropper
+	compactor    *compact.Compactor
 
-	collected atomic.Pointer[collection]
-	readers   readers
-	publishes readers
-	arrivals  atomic.Pointer[arrivals]
-	pins      knownPins // Collect's alone
+	// upgraded is set if Open replaced another release's index, and met no damage.
+	upgraded bool
+
+	readers readers
+	custody sync.Mutex // held to adopt pending claims, or to discard copies
 
 	changes  beacon
 	flushed  atomic.Uint64
 	released chan struct{}
 
-	wantRelease chan struct{}
-	stop        context.CancelFunc
-	workers     sync.WaitGroup
+	awaitingRoom atomic.Int32 // counts the calls of Reclaim
+	wantReclaim  chan struct{}
+	wantRelease  chan struct{}
+	stop         context.CancelFunc
+	workers      sync.WaitGroup
 
 	closeOnce sync.Once
 	closeErr  error
@@ -98,18 +110,28 @@ type moment struct {
 
 // Read calls fn with the store as the writer last published it.
 func (s *Store) Read(fn func(tally.Pinned) error) error {
-	stale := s.changes.next()
+	p, running := s.pin()
+	defer running.Done()
+	defer p.Index.Release()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	defer s.readers.enter().Done()
-	snapshot := s.db.Snapshot()
-	defer snapshot.Release()
-	m := snapshot.Value.(*moment)
-	if err := fn(tally.Pinned{Ledger: m.ledger.On(snapshot), Index: snapshot, State: &m.tally, Stale: stale}); err != nil {
+	if err := fn(p); err != nil {
 		return cmp.Or(s.Err(), s.health.judgeRead(err)) // Close may have taken the files away
 	}
 	return nil
+}
+
+func (s *Store) pin() (tally.Pinned, Running) {
+	stale, running, snapshot := s.changes.next(), s.readers.enter(), s.db.Snapshot()
+	m := snapshot.Value.(*moment)
+	return tally.Pinned{Ledger: m.ledger.On(snapshot), Index: snapshot, State: &m.tally, Stale: stale}, running
+}
+
+// Pin is Read for a moment that outlasts a call.
+func (s *Store) Pin() (p tally.Pinned, unpin func()) {
+	p, running := s.pin()
+	return p, func() { p.Index.Release(); running.Done() }
 }
 
 func (s *Store) readLedger(fn func(ledger.Reader) error) error {

@@ -249,3 +249,13 @@ func TestAWatchGivesLargeFindingsAFewAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatchPositionOfAnEarlierReleaseIsGone(t *testing.T) {
+	w := newWorld(t, 1, 8)
+	s := w.open(disktest.New())
+	ingest(t, s, w.grow(20)...)
+	watch, _ := s.Watch(WatchQuery{}, "")
+	position, _ := base64.RawURLEncoding.DecodeString(watch.Position())
+	_, err := s.Watch(WatchQuery{}, base64.RawURLEncoding.EncodeToString(position[:len(position)-1])) // less its last field
+	w.equal("the error", err, ErrGone)
+}

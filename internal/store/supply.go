@@ -3,10 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
-	"runtime"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -16,7 +17,10 @@ type Prefix = [14]byte
 // Locate returns the positions, rising, of up to limit accepted claims whose ids begin with one of some
 // prefixes, which rise. It reads through the ids where the prefixes lie close, and seeks where they are scattered.
 func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err error) {
-	const seekCost = 64 // in ids read
+	const seekCost = 64                 // in ids read
+	if len(prefixes) > mostLiveBlocks { // on one processor, reading them and sending them would take turns
+		s.options.Widen()
+	}
 	positions = make([]uint64, 0, len(prefixes))
 	err = s.Read(func(p tally.Pinned) (err error) {
 		for again := len(prefixes) > 0; again && err == nil; {
@@ -42,16 +46,19 @@ func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err er
 	return positions, err
 }
 
-// ChecksAhead returns how many batches of a stream are worth a Check while an earlier one is being ingested. On one core
-// that is none: a batch would leave the cache between the two, and other work would wait behind more goroutines.
-func (*Store) ChecksAhead() int { return min(runtime.GOMAXPROCS(0)-1, 3) }
+// Submit is that of one Stream, which all pulls share. Its result must be waited for, once.
+func (s *Store) Submit(blocks []claim.Block, o IngestOptions) (wait func() ([]Result, error)) {
+	return s.pulled.Submit(blocks, o).Wait
+}
 
 var errEnough = errors.New("enough has been read")
 
 // ReadAt appends the blocks at some rising positions as ReadLog does, until it has added maxBytes. It says how
 // many it has added, or returns ErrNoSuchPosition if one has expired.
 func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
-	maxBytes += len(dst)
+	if maxBytes += len(dst); len(positions) > mostLiveBlocks {
+		pause.Sharpen()
+	}
 	add := func(r blocklog.Record) error {
 		if dst, n = r.Pack(dst), n+1; len(dst) >= maxBytes {
 			return errEnough
@@ -60,8 +67,11 @@ func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, 
 	}
 	err = s.Read(func(p tally.Pinned) error {
 		for n < len(positions) {
+			if !p.Ledger.Holds(positions[n]) { // Each would pass over it, and a full frame would hide that
+				return ErrNoSuchPosition
+			}
 			end := n + 1
-			for end < len(positions) && positions[end] == positions[end-1]+1 {
+			for end < len(positions) && positions[end] == positions[end-1]+1 && p.Ledger.Holds(positions[end]) {
 				end++
 			}
 			if err := p.Ledger.Each(positions[n], positions[end-1]+1, add); errors.Is(err, errEnough) {

@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -28,6 +33,7 @@ var errEnoughProblems = errors.New("too many problems to list")
 // themselves. It recovers from a crash as Open does. progress may be nil.
 func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (Report, error) {
 	a := &audit{signers: o.Signers}
+	defer a.frequent.Forget()
 	o.Abort = ctx.Done()
 	s, _, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
@@ -35,11 +41,12 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	}
 	a.Pending = uint64(s.pool.Size().Blocks)
 	err = s.Read(func(p tally.Pinned) error {
-		a.reader, a.tally = p.Ledger.Reader(), s.writer.tally.Audit(a.problem)
-		return a.checkClaims(ctx, progress)
+		return a.checkClaims(ctx, p, s.writer.tally.Audit(a.problem), progress)
 	})
 	if err == nil {
-		err = errors.Join(s.db.Check(ctx), s.ranges.with(a.checkRanges))
+		err = errors.Join(s.db.Check(ctx), s.WithRanges(func(tree *reconcile.Tree) error {
+			return s.Read(func(p tally.Pinned) error { return a.checkRanges(tree, p.Ledger) })
+		}))
 	}
 	if needsRebuild(err) || errors.Is(err, errEnoughProblems) {
 		a.Problems, err = append(a.Problems, err.Error()), nil
@@ -49,10 +56,17 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 
 // audit checks that each claim is signed, is found by its id and follows its parents.
 type audit struct {
+	signers  Signers
+	frequent sig.Frequent
+	mu       sync.Mutex
 	Report
-	signers    Signers
+}
+
+// auditor does so for some of the claims, on one goroutine.
+type auditor struct {
+	*audit
 	reader     ledger.Reader
-	tally      *tally.Audit
+	tally      *tally.Auditor
 	signatures sig.Batch
 	signed     []claim.ID
 }
@@ -61,7 +75,11 @@ func (a *audit) problem(id *claim.ID, problem string) {
 	if id != nil {
 		problem = fmt.Sprintf("claim %v: %s", id, problem)
 	}
-	a.Problems = append(a.Problems, problem)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.Problems) < mostProblems {
+		a.Problems = append(a.Problems, problem)
+	}
 }
 
 func (a *audit) expect(ok bool, id claim.ID, problem string) {
@@ -70,31 +88,55 @@ func (a *audit) expect(ok bool, id claim.ID, problem string) {
 	}
 }
 
-func (a *audit) checkClaims(ctx context.Context, progress func(done, total uint64)) error {
-	defer a.checkSignatures()
-	a.Claims = a.reader.Held()
-	for done, seq := uint64(0), a.reader.Next(0); done < a.Claims; done, seq = done+1, a.reader.Next(seq+1) {
-		if progress != nil && (done%verifyBatch == 0 || done+1 == a.Claims) {
-			progress(done+1, a.Claims)
+// checkClaims deals the claims to all the cores, a batch at a time.
+func (a *audit) checkClaims(ctx context.Context, p tally.Pinned, counts *tally.Audit, progress func(done, total uint64)) error {
+	a.Claims = p.Ledger.Held()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var done uint64
+	for seq := p.Ledger.Next(0); seq < p.Ledger.Head.Claims && groupCtx.Err() == nil; {
+		seqs := make([]uint64, 0, verifyBatch)
+		for ; len(seqs) < verifyBatch && seq < p.Ledger.Head.Claims; seq = p.Ledger.Next(seq + 1) {
+			seqs = append(seqs, seq)
 		}
-		if len(a.Problems) >= mostProblems {
-			return errEnoughProblems
-		}
-		if err := errors.Join(ctx.Err(), a.checkClaim(seq)); err != nil {
+		group.Go(func() error {
+			err := a.checkBatch(p, counts, seqs)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			if done += uint64(len(seqs)); progress != nil {
+				progress(done, a.Claims)
+			}
+			if len(a.Problems) >= mostProblems {
+				return errEnoughProblems
+			}
 			return err
-		}
+		})
 	}
-	return a.tally.Finish()
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return counts.Finish()
 }
 
-func (a *audit) checkSignatures() {
+func (a *audit) checkBatch(p tally.Pinned, counts *tally.Audit, seqs []uint64) error {
+	return p.Index.Mapped(new(index.Snapshot), func(mapped *index.Snapshot) (err error) {
+		p.Index, p.Ledger = mapped, p.Ledger.On(mapped)
+		r := &auditor{audit: a, reader: p.Ledger.Reader(), tally: counts.Auditor(p), signatures: sig.Batch{Frequent: &a.frequent}}
+		for i := 0; i < len(seqs) && err == nil; i++ {
+			err = r.checkClaim(seqs[i])
+		}
+		r.checkSignatures()
+		return err
+	})
+}
+
+func (a *auditor) checkSignatures() {
 	for i, valid := range a.signatures.Verify() {
 		a.expect(valid, a.signed[i], ErrBadSignature.Error())
 	}
-	a.signed = a.signed[:0]
 }
 
-func (a *audit) checkClaim(seq uint64) error {
+func (a *auditor) checkClaim(seq uint64) error {
 	h, err := a.reader.Load(seq)
 	if err != nil {
 		return err
@@ -104,9 +146,7 @@ func (a *audit) checkClaim(seq uint64) error {
 	a.expect(h.Lab == a.signers.Lab(), h.ID, ErrOtherLab.Error())
 	if known {
 		a.signatures.Add(signer.Key, h.ID.SignedMessage(), h.Record.Signature)
-		if a.signed = append(a.signed, h.ID); len(a.signed) == verifyBatch {
-			a.checkSignatures()
-		}
+		a.signed = append(a.signed, h.ID)
 	}
 	indexed, held, err := a.reader.SeqOf(&h.ID)
 	if err != nil {
@@ -125,12 +165,12 @@ func (a *audit) checkClaim(seq uint64) error {
 }
 
 // checkRanges checks the range tree against a new one.
-func (a *audit) checkRanges(source *treeSource) error {
-	kept, _, err := reconcile.NewTree(source).Digest(0)
+func (a *audit) checkRanges(tree *reconcile.Tree, state ledger.State) error {
+	kept, _, err := tree.Digest(0)
 	if err != nil {
 		return err
 	}
-	fresh, count, err := freshDigest(source.State)
+	fresh, count, err := freshDigest(state)
 	if err == nil && (fresh != kept || count != a.Claims) {
 		a.problem(nil, "the range tree does not match the claims")
 	}
@@ -176,5 +216,5 @@ func (g *growingSource) Node(key []byte) ([]byte, bool, error) {
 
 func (g *growingSource) PutNode(key, value []byte) { g.nodes[string(key)] = slices.Clone(value) }
 
-// verifyBatch is how many signatures Verify checks together.
+// verifyBatch is how many claims Verify checks together, on one goroutine.
 const verifyBatch = 4096

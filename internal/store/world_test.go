@@ -68,6 +68,12 @@ func (w *world) enrol(origin string) *enrolment {
 
 func (w *world) Lab() claim.LabID { return claim.LabID{1} }
 
+func (w *world) AgentCount() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.enrolments)
+}
+
 func (w *world) Signer(id claim.EnrolmentID) (Signer, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -171,7 +177,7 @@ func (w *world) retract(by int, parent *made) *made {
 }
 
 // grow adds n random claims: chains, diamonds, wide merges, rival verdicts, drops,
-// runs, own conclusions, retractions of anything by anyone, old spellings and odd or equal clocks.
+// runs, own conclusions, retractions and resolves of anything by anyone, old spellings and odd or equal clocks.
 func (w *world) grow(n int) []*made {
 	rng, start := w.rng, len(w.claims)
 	earlier := func() *made {
@@ -185,12 +191,12 @@ func (w *world) grow(n int) []*made {
 		if len(w.claims) == 0 {
 			c.Kind = claim.Observe
 		} else if rng.IntN(10) == 0 {
-			c.Kind = claim.Retract
+			c.Kind = pick(rng, claim.Retract, claim.Retract, claim.Retract, claim.Resolve)
 		}
 		if rng.IntN(5) == 0 {
 			c.At = pick(rng, 1, 1_700_000_000_000_000, 1_700_000_000_000_001, 1+rng.Uint64N(claim.MaxAt))
 		}
-		if rng.IntN(3) == 0 && c.Kind != claim.Retract {
+		if rng.IntN(3) == 0 && c.Kind < claim.Retract {
 			c.Confidence = new(uint16(rng.IntN(3) * 5000))
 		}
 		by := pick(rng, w.enrolments...)
@@ -201,7 +207,7 @@ func (w *world) grow(n int) []*made {
 			if rng.IntN(2) == 0 {
 				c.Drop = claim.Drop{Confidence: rng.IntN(3) == 0, Body: rng.IntN(4) == 0, AllEvidence: rng.IntN(8) == 0, Evidence: 1 << rng.IntN(6)}
 			}
-		case claim.Retract:
+		case claim.Retract, claim.Resolve:
 			parents, c.Body = append(parents, earlier()), pick(rng, "", "why")
 			by = w.mostlyBy(parents[0].by.Origin)
 		case claim.Derive:
@@ -242,11 +248,11 @@ func (w *world) mostlyBy(origin string) *enrolment {
 	return pick(w.rng, slices.DeleteFunc(slices.Clone(w.enrolments), func(e *enrolment) bool { return !stranger && e.Origin != origin })...)
 }
 
-// ownParents adds to a claim up to two observations by its signer.
+// ownParents adds to a claim up to two observations by its origin.
 func (w *world) ownParents(first *made) []*made {
 	parents := []*made{first}
 	for _, m := range slices.Backward(w.claims[max(0, len(w.claims)-200):]) {
-		if len(parents) < 3 && m.by == first.by && m.Kind == claim.Observe && w.rng.IntN(2) == 0 {
+		if len(parents) < 3 && m.by.Origin == first.by.Origin && m.Kind == claim.Observe && w.rng.IntN(2) == 0 {
 			parents = append(parents, m)
 		}
 	}

@@ -1,25 +1,17 @@
 package store
 
 import (
-	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
 )
-
-// One turn of the writer takes about this much.
-const admitBlocks, admitBytes = 2048, 1 << 20
-
-// stretchBytes is how much of a turn is written to the log at once.
-const stretchBytes = 192 << 10
 
 // writer is the one part that changes what a store holds. Callers take turns at being it.
 type writer struct {
@@ -33,21 +25,28 @@ type writer struct {
 	db         *index.DB
 	ledger     *ledger.Writer
 	tally      *tally.Writer
-	plan       plan
+	compactor  *compact.Compactor
+	plans      [2]plan // admit's
+	releasing  plan
 	generation uint64 // the seq at which the columns' last generation ended
 
-	runs  runs
-	floor atomic.Uint64 // see Expiry; changed under mu
-	// old counts the blocks from before the floor that readers can see, and unjudged, sooner, those that nobody vouched for.
-	old, unjudged atomic.Uint64
-	restoredAt    atomic.Pointer[time.Time]
+	runs    runs
+	waiting atomic.Int32 // for mu
+	// While the index is behind the log, nothing may be added to the log. Changed under mu.
+	replaying atomic.Bool
 	// What has gathered since the last freeze: the index's memory, and the bytes of log that no checkpoint covers.
 	unflushed, uncovered atomic.Int64
 }
 
+func (w *writer) lock() {
+	w.waiting.Add(1)
+	w.mu.Lock()
+	w.waiting.Add(-1)
+}
+
 // turn runs fn as the writer, if the store may write.
 func (w *writer) turn(fn func(*writer) error) error {
-	w.mu.Lock()
+	w.lock()
 	defer w.mu.Unlock()
 	if err := w.health.writeErr(); err != nil {
 		return err
@@ -58,7 +57,7 @@ func (w *writer) turn(fn func(*writer) error) error {
 
 // betweenTurns runs fn while nobody is the writer, even if the store may not write.
 func (w *writer) betweenTurns(fn func(*writer)) {
-	w.mu.Lock()
+	w.lock()
 	defer w.mu.Unlock()
 	fn(w)
 }
@@ -74,50 +73,11 @@ func (w *writer) published() *moment { return w.db.Value().(*moment) }
 
 // signersChanged writes nothing to the disk, so it works while the store cannot.
 func (w *writer) signersChanged() {
-	w.mu.Lock()
+	w.lock()
 	defer w.mu.Unlock()
 	if w.health.err() == nil && w.tally.SignersChanged() {
 		w.publish()
 	}
-}
-
-// admit accepts, pools or refuses each of some verified blocks, which are in id order. It enters each in the plan, or
-// sets it aside as an orphan. Accept then writes the plan to the log, indexes it and shows it to readers, and hold pools the orphans.
-func (w *writer) admit(candidates []*candidate, o IngestOptions) error {
-	w.plan.start(w.ledger.Claims())
-	var orphans []*candidate
-	for i, c := range candidates {
-		if i+prefetchDistance < len(candidates) {
-			w.prefetch(candidates[i+prefetchDistance])
-		}
-		if refused, err := w.refuseExpired(c, &o); err != nil {
-			return err
-		} else if refused {
-			continue
-		}
-		c.source, c.copy = o.Source, o.Source != 0 || o.AnyAge || o.SecondCopy
-		switch orphan, err := w.enter(c); {
-		case err != nil:
-			return err
-		case orphan && o.RefuseMissing:
-			c.refuse(ErrMissingParents)
-		case orphan:
-			orphans = append(orphans, c)
-		}
-	}
-	if err := w.accept(); err != nil {
-		return err
-	}
-	holdErr := w.hold(orphans)
-	if !w.pool.HasReady() {
-		return holdErr
-	}
-	// A few waiting descendants are accepted before the caller hears of their
-	// parent. The worker does the rest, and tries again if it cannot write.
-	if err := w.health.judgeWrite(w.release()); err != nil && !errors.Is(err, ErrUnwritable) {
-		return err
-	}
-	return holdErr
 }
 
 // prefetchDistance is how many blocks ahead the writer asks for memory.
@@ -132,121 +92,84 @@ func (w *writer) prefetch(c *candidate) {
 	}
 }
 
-// enter adds a block to the plan, unless it is a duplicate or an orphan.
-func (w *writer) enter(c *candidate) (orphan bool, err error) {
-	seq, held, err := w.find(&c.ID, &c.hints[0])
+// enter adds a block to the plan, unless it is a duplicate, an orphan or not admitted.
+func (w *writer) enter(p *plan, c *candidate, admit func(clock uint64) bool) (orphan bool, err error) {
+	seq, held, err := w.find(p, &c.ID, &c.hints[0])
 	if held || err != nil {
 		c.result.Status, c.result.Seq = Duplicate, seq
 		return false, err
+	}
+	if admit != nil && !admit(c.ID.Clock()) {
+		c.refuse(ErrNotAdmitted)
+		return false, nil
 	}
 	for i, seq := range c.Parents {
 		if w.ledger.Holds(seq) {
 			continue
 		}
-		if c.Parents[i], held, err = w.find(&c.Claim.Parents[i], &c.hints[1+i]); err != nil {
+		if c.Parents[i], held, err = w.find(p, &c.Claim.Parents[i], &c.hints[1+i]); err != nil {
 			return false, err
 		} else if !held {
-			c.result.Missing = append(c.result.Missing, c.Claim.Parents[i])
+			c.Parents[i], c.result.Missing = ledger.Unknown, append(c.result.Missing, c.Claim.Parents[i])
 		}
 	}
-	if len(c.result.Missing) > 0 {
+	if len(c.result.Missing) > 0 || p.forPool {
 		return true, nil
 	}
-	w.plan.add(c)
+	p.add(c)
 	return false, nil
 }
 
 // find looks among the planned and the accepted.
-func (w *writer) find(id *claim.ID, h *index.Hint) (seq uint64, held bool, err error) {
-	if seq, planned := w.plan.seqOf(id); planned {
+func (w *writer) find(p *plan, id *claim.ID, h *index.Hint) (seq uint64, held bool, err error) {
+	if seq, planned := p.seqOf(id); planned {
 		return seq, true, nil
 	}
 	return w.ledger.SeqOf(id, h)
 }
 
-// accept carries out the plan, a stretch at a time: the log first, then the index.
-// Given a second core and a large plan, the later stretches are written while the earlier are indexed.
-func (w *writer) accept() (err error) {
-	p, done := &w.plan, 0
-	ends := p.stretches(stretchBytes)
-	beside := len(ends) > 1 && runtime.GOMAXPROCS(0) > 1
-	if beside {
-		ends = p.stretches(stretchBytes / 3)
+// append writes a plan's blocks to the log.
+func (w *writer) append(p *plan) error {
+	if len(p.entries) == 0 {
+		return nil
 	}
-	var written <-chan error
-	for i, end := range ends {
-		if written != nil {
-			err = <-written
-		} else if err = w.log.Append(p.records[done:end]); err == nil && beside {
-			written = w.writeAhead(ends[i:])
-		}
-		if err == nil {
-			err = w.index(done, end)
-		}
-		if err != nil {
-			break
-		}
-		done = end
-	}
-	if written != nil {
-		for range written { // the records are the caller's, so the writing must have ended
-		}
-	}
-	if w.health.err() == nil {
-		w.show(done)
-	}
-	return err
+	return w.log.Append(p.records)
 }
 
-// writeAhead writes the stretches between some ends until one fails, and yields the outcome of each.
-func (w *writer) writeAhead(ends []int) <-chan error {
-	written := make(chan error, len(ends))
-	go func() {
-		defer close(written)
-		var err error
-		for i := 1; i < len(ends) && err == nil; i++ {
-			err = w.log.Append(w.plan.records[ends[i-1]:ends[i]])
-			written <- err
-		}
-	}()
-	return written
-}
-
-// index enters a range of the plan whose records are in the log.
-func (w *writer) index(from, to int) error {
-	p, bytes := &w.plan, 0
-	for i, asked := from, from; i < to; i++ {
-		for ; asked < min(i+2*prefetchDistance, to); asked++ {
+// number enters a plan that is in the log in the ledger.
+func (w *writer) number(p *plan) {
+	for i, asked := 0, 0; i < len(p.entries); i++ {
+		for ; asked < min(i+2*prefetchDistance, len(p.entries)); asked++ {
 			w.ledger.Prefetch(p.hints[asked])
 		}
 		w.ledger.Enter(&p.entries[i].ID, p.hints[i], &p.records[i])
-		bytes += p.records[i].Size()
 	}
-	if err := w.tally.Apply(p.entries[from:to]); err != nil {
-		return w.health.fail(err)
-	}
-	w.uncovered.Add(int64(bytes))
-	return nil
 }
 
-// show publishes the first n blocks of the plan, which have been indexed.
-func (w *writer) show(n int) {
-	if n == 0 {
-		return
+// index enters a plan that is in the log in the ledger and the tally, and shows it to readers.
+func (w *writer) index(p *plan) error {
+	if len(p.entries) == 0 {
+		return nil
 	}
-	p := &w.plan
-	p.sources = p.sources[:min(n, len(p.sources))]
+	w.number(p)
+	return w.show(p, w.tally.Apply(p.entries))
+}
+
+// show publishes a plan, unless the tally has failed on it.
+func (w *writer) show(p *plan, tallied error) error {
+	if tallied != nil {
+		return w.health.fail(tallied)
+	} else if err := w.health.err(); err != nil {
+		return err
+	}
+	w.uncovered.Add(int64(p.bytes))
 	w.runs.add(p, w.publish)
-	for i, floor := 0, w.floor.Load(); i < n && floor != 0; i++ {
-		if p.entries[i].ID.Clock() < floor {
-			w.old.Add(1)
-		}
-	}
 	if w.pool.Size().Blocks > 0 {
-		for _, e := range p.entries[:n] {
+		for _, e := range p.entries {
 			w.pool.Arrived(&e.ID)
 		}
 	}
+	return nil
 }
 
 // hold puts blocks with missing parents in the pool, or refuses them if it is at a budget.
@@ -264,6 +187,8 @@ func (w *writer) hold(candidates []*candidate) error {
 	for i, c := range candidates {
 		if c.result.Status = Pending; orphans[i].Err != nil {
 			c.refuse(orphans[i].Err)
+		} else {
+			w.compactor.Await(&pool.Waiting{ID: c.ID, Claim: c.Claim, Copy: c.copy})
 		}
 	}
 	return nil
@@ -274,10 +199,14 @@ func (c *candidate) orphan(signers Signers) pool.Orphan {
 	return pool.Orphan{ID: c.ID, Block: *c.block, Origin: signer.Origin, Source: c.source, Copy: c.copy, Missing: c.result.Missing}
 }
 
+// One release, and one read of an export or a replay, takes about this much.
+const admitBlocks, admitBytes = 2048, 1 << 20
+
 // release accepts one bounded batch of the blocks whose parent has come. It
 // follows chains within the batch, so the worst order costs no more than the best.
 func (w *writer) release() (err error) {
-	w.plan.start(w.ledger.Claims())
+	p := &w.releasing
+	p.start(w.ledger.Claims())
 	var taken []pool.Slot
 	defer func() {
 		if err == nil {
@@ -303,17 +232,17 @@ func (w *writer) release() (err error) {
 		c.source = waiting.Source
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
-		if orphan, err := w.enter(c); err != nil {
+		if orphan, err := w.enter(p, c, nil); err != nil {
 			return err
 		} else if orphan {
 			taken = taken[:len(taken)-1]
 			w.pool.Park(slot, c.result.Missing)
 		} else {
 			w.pool.Arrived(&c.ID)
-			if c.ID.Clock() < w.floor.Load() {
-				w.unjudged.Add(1)
-			}
 		}
 	}
-	return w.accept()
+	if err := w.append(p); err != nil {
+		return err
+	}
+	return w.index(p)
 }

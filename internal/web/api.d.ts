@@ -1,6 +1,9 @@
 // The parts of the API's replies that the page reads. client/ defines them in full.
 
-type Kind = "observe" | "relay" | "derive" | "retract";
+type Kind = "observe" | "relay" | "derive" | "retract" | "resolve";
+
+type Withdrawal = "retraction" | "void" | "roots";
+type Reason = "retracted" | "voided" | "revoked" | "copied" | "borrowed" | "too_many_runs" | "roots_withdrawn";
 
 interface View {
   connected: number;
@@ -14,7 +17,9 @@ interface Status extends View {
   read_only?: boolean;
   state: "ready" | "catching_up";
   reason?: string;
+  lab_time: string;
   horizon: string | null;
+  warnings?: string[];
   claims: number;
   pending: number;
   findings: number;
@@ -26,6 +31,9 @@ interface Finding {
   verdict: string;
   body: string;
   count: number;
+  open_count: number;
+  resolved_at?: string;
+  resolved_by?: string;
   cited: number;
   claims: number;
   relays: number;
@@ -43,6 +51,8 @@ interface FindingPage {
 interface Evidence {
   uri?: string;
   sha256?: string;
+  /** Only in shared evidence. */
+  withheld?: boolean;
 }
 
 interface Claim {
@@ -64,7 +74,11 @@ interface Claim {
   hops?: number;
   parents: string[];
   run?: string;
-  retracted?: boolean;
+  about?: string[];
+  withdrawn_by?: Withdrawal;
+  stands?: boolean;
+  reason?: Reason;
+  why?: string;
   withheld?: boolean;
   revoked?: boolean;
   count?: number;
@@ -85,13 +99,14 @@ interface Testimony {
   body: string;
   evidence: Evidence[];
   run?: string;
+  about?: string[];
   withheld?: boolean;
 }
 
 interface Uncounted {
   origin: string;
   id: string;
-  reason: "retracted" | "voided" | "revoked" | "copied";
+  reason: Reason;
   copy_of?: string;
   body?: string;
 }
@@ -125,9 +140,12 @@ interface LineageNode {
   summary: string;
   count: number;
   revoked?: boolean;
-  retracted?: boolean;
+  withdrawn_by?: Withdrawal;
+  run?: string;
   withheld?: boolean;
   cut?: boolean;
+  /** Set by the page: another origin that is drawn reported this run earlier. */
+  copied?: boolean;
   /** Set by the page: the observations that this one stands for, itself included. */
   group?: LineageNode[];
 }
@@ -162,4 +180,16 @@ interface Lineage {
   links: LineageLink[];
   cut: boolean;
   beyond: LineageNode[];
+}
+
+interface Roster {
+  nodes: {
+    name: string;
+    host: string;
+    version?: string;
+    health: "ok" | "slow" | "catching_up" | "silent";
+    why?: string;
+    seen_at?: string;
+    warnings?: string[];
+  }[];
 }

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,8 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/web"
 )
@@ -24,11 +27,18 @@ import (
 type peers struct{ status atomic.Pointer[mesh.Status] }
 
 func (p *peers) Status() mesh.Status               { return *p.status.Load() }
+func (*peers) Admit(context.Context, int) func()   { return func() {} }
 func (*peers) ConfirmRecords(context.Context) bool { return true }
+
+func (*peers) Now() time.Time { return time.Now() }
+
+func (*peers) Health() map[string]health.Node {
+	return map[string]health.Node{"n0042": {State: health.Slow, Why: "disk", Seen: true, Warnings: []string{"its <b>clock</b> is wrong"}}, "n0043": {State: health.Silent}}
+}
 
 func (*peers) Drain(context.Context) ([]string, error) { return nil, nil }
 
-func (*peers) Confirm(_ context.Context, ids []claim.ID, meanwhile func()) []bool {
+func (*peers) Confirm(_ context.Context, ids []claim.ID, _ []claim.Block, meanwhile func()) []bool {
 	meanwhile()
 	return slices.Repeat([]bool{true}, len(ids))
 }
@@ -66,7 +76,8 @@ func startNode(t testing.TB) *node {
 	n.registry.OnChange(n.store.SignersChanged)
 	t.Cleanup(func() { check(t, n.store.Close()) })
 	n.Server = httptest.NewServer(api.New(api.Config{
-		Store: n.store, Registry: n.registry, Keyring: n.lab.Keyring(n.registry, "n0042"),
+		Collector: retention.NewCollector(n.store, n.registry.Policy, slog.Default()),
+		Store:     n.store, Registry: n.registry, Keyring: n.lab.Keyring(n.registry, "n0042"),
 		Mesh: &n.peers, Node: "n0042", Page: web.Handler(),
 	}))
 	t.Cleanup(n.Close)

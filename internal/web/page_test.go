@@ -243,7 +243,7 @@ func TestLargeLineagesAreDrawnSmall(t *testing.T) {
 		if cut := strings.Contains(s.text, "not drawn"); cut {
 			// The rolling summary shows 24 origins before its cut, and 6 witnesses beyond.
 			b.await(".cut", map[string]string{"rolling": "30", "wide": "40"}[s.name]+" of its origins")
-			b.await("h2", "rests on 40 independent origins")
+			b.await("h2", "rests on 40 origins")
 		} else if len(b.texts(".node")) > 5 || len(b.texts(".cut")) > 0 || len(b.rootColours()) != 1 {
 			t.Errorf("%s is drawn as %q", s.name, b.texts(".node, .cut"))
 		}

@@ -55,6 +55,16 @@ func TestFiltersNarrowTheListAndKeepTheFocus(t *testing.T) {
 	b.await(".empty", "No finding on this node matches")
 }
 
+func TestAnAgeGoesByTheLabsTime(t *testing.T) {
+	n := startNode(t)
+	n.observe(1, "libfoo", "crashes", "")
+	n.flush()
+	b := signedIn(t, n)
+	evaluate[bool](b, "(now => !!(Date.now = () => now() + 48 * 3_600_000))(Date.now)")
+	b.visit("#/?hours=24&q=libfoo")
+	b.expect(".count", "1")
+}
+
 func TestAFindingSaysWhoDoesNotCountAndWhy(t *testing.T) {
 	n := startNode(t)
 	report := claim.Claim{Kind: claim.Observe, Subject: "libfoo", Verdict: "exploitable", Run: "scan-7"}

@@ -18,6 +18,8 @@ type path struct {
 	lists         atomic.Int64
 	// expired makes the node seem to have let its claims go.
 	expired atomic.Bool
+	// warned puts a warning in its status.
+	warned atomic.Bool
 }
 
 // behindPath returns a copy of the node that is reached through a path.
@@ -37,6 +39,8 @@ func behindPath(n *node) (*node, *path) {
 			http.Error(w, `{"detail": "id: that claim has expired"}`, http.StatusGone)
 		case p.expired.Load() && r.URL.Path == "/v1/status":
 			http.Error(w, `{"node": "n0042", "state": "ready", "connected": 1, "roster": 1, "claims": 0, "read_only": true, "horizon": "2031-05-01T00:00:00Z"}`, http.StatusOK)
+		case p.warned.Load() && r.URL.Path == "/v1/status":
+			http.Error(w, `{"node": "n0042", "connected": 1, "roster": 1, "claims": 0, "warnings": ["this node's clock is <b>2 days</b> slow"]}`, http.StatusOK)
 		default:
 			n.Config.Handler.ServeHTTP(w, r)
 		}
@@ -81,7 +85,7 @@ func TestByKeyboardAloneWhileTheListChanges(t *testing.T) {
 	b.press(n.agents[0].Token + "\r")
 	b.await(".findings a", "target 39")
 	b.expectFocus("H1 Findings")
-	b.press(strings.Repeat("\t", 5+40)) // past the filters, to the last row
+	b.press(strings.Repeat("\t", 6+40)) // past the filters, to the last row
 	b.await(".findings tr:last-child a:focus", "target")
 	chosen := b.texts(":focus")[0]
 

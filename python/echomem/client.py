@@ -15,6 +15,7 @@ from .models import (
     Explanation,
     FeedEvent,
     Finding,
+    Member,
     NodeStatus,
     Request,
     Roots,
@@ -70,6 +71,7 @@ class Client:
         *,
         finding: str | None = None,
         run: str | None = None,
+        about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
         confidence: float | None = None,
@@ -78,11 +80,10 @@ class Client:
         """Say "I saw this myself". Never for something read in the memory: relay that.
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
+        `about` names claims that it concerns, such as the bug whose patch was tested.
         """
         return self.publish(
-            Request(
-                "observe", subject, verdict, body, (), evidence, confidence, at=at, finding=finding, run=run
-            )
+            Request("observe", subject, verdict, body, (), evidence, confidence, (), at, finding, run, about)
         )
 
     def relay(
@@ -103,19 +104,44 @@ class Client:
         verdict: str | None = None,
         *,
         finding: str | None = None,
+        about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
         confidence: float | None = None,
         at: datetime | None = None,
     ) -> Claim:
-        """Say "I conclude this from those"."""
+        """Say "I conclude this from those".
+
+        It counts only if it rests on this agent's own observations. So name in `about`, and not in
+        `parents`, the claims that it concerns without resting on them. The reply's `stands` tells.
+        """
         return self.publish(
-            Request("derive", subject, verdict, body, parents, evidence, confidence, at=at, finding=finding)
+            Request(
+                "derive",
+                subject,
+                verdict,
+                body,
+                parents,
+                evidence,
+                confidence,
+                at=at,
+                finding=finding,
+                about=about,
+            )
         )
 
     def retract(self, claim_id: str, body: str | None = None, *, at: datetime | None = None) -> Claim:
         """Say "I was wrong", and why. It withdraws all of this agent's earlier claims in that finding."""
         return self.publish(Request("retract", body=body, parents=[claim_id], at=at))
+
+    def resolve(self, any_id: str, body: str | None = None, *, at: datetime | None = None) -> Claim:
+        """Say "this is dealt with", and how, of a finding or of an observation or derivation in it.
+
+        Only later claims are then in the finding's `open_count`. To undo it, retract the reply's id.
+        """
+        if "-" in any_id:
+            return self.publish(Request("resolve", body=body, parents=[any_id], at=at))
+        return self.publish(Request("resolve", body=body, finding=any_id, at=at))
 
     def publish(self, request: Request) -> Claim:
         """Publish a claim. The reply's status is STORED, LOCAL or PENDING.
@@ -169,10 +195,12 @@ class Client:
         min_nodes: int | None = None,
         since: datetime | None = None,
         sort: Literal["count"] | None = None,
+        open: bool = False,
     ) -> Pages[Finding]:
         """Iterate over findings: newest first, by subject with a prefix, or as `sort` says.
 
         `search` selects the subjects that hold each of its words, anywhere and in any letter case.
+        `open` leaves out what is resolved, and makes `min_count` and `sort` go by `open_count`.
         """
         query = {
             "subject": subject,
@@ -184,6 +212,7 @@ class Client:
             "min_nodes": min_nodes,
             "since": format_time(since) if since else None,
             "sort": sort,
+            "open": "true" if open else None,
         }
         return self._pages(Finding, "findings", query)
 
@@ -220,11 +249,13 @@ class Client:
         prefix: str | None = None,
         from_now: bool = False,
         changes: bool = False,
+        open: bool = False,
         last_event_id: str | None = None,
     ) -> Stream[Finding]:
         """Stream the findings that stand at or reach a threshold, and those that fall below it.
 
         `from_now` skips those that stand already. `changes` adds each change of count above the threshold.
+        `open` goes by `open_count`, so that a resolve is a fall, and a regression a rise.
         """
         query = {
             **self._reading,
@@ -235,12 +266,18 @@ class Client:
             "prefix": prefix,
             "from": "now" if from_now else None,
             "changes": "true" if changes else None,
+            "open": "true" if open else None,
         }
         return Stream(self._transport, Finding, "/v1/watch", query, last_event_id)
 
     def status(self) -> NodeStatus:
         """Describe the node. It answers while the node catches up."""
         return parse(NodeStatus, self._transport.call("/v1/status", {}))
+
+    def roster(self, *, health: bool = False) -> list[Member]:
+        """List the lab's nodes. With `health`, say how each is, and put the unwell first."""
+        reply = self._transport.call("/v1/roster", {"health": "true"} if health else {})
+        return [parse(Member, node) for node in reply["nodes"]]
 
     def agents(self) -> list[AgentUsage]:
         """List what each of the lab's agents has published, busiest first."""

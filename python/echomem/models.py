@@ -10,7 +10,9 @@ from enum import StrEnum
 from typing import Any, Literal, TypeVar
 
 T = TypeVar("T")
-Kind = Literal["observe", "relay", "derive", "retract"]
+Kind = Literal["observe", "relay", "derive", "retract", "resolve"]
+Withdrawal = Literal["retraction", "void", "roots"]
+Reason = Literal["retracted", "voided", "revoked", "copied", "borrowed", "too_many_runs", "roots_withdrawn"]
 Relation = Literal["echo", "same_origin", "independent", "overlapping"]
 
 
@@ -40,7 +42,8 @@ class Request:
     """A claim to publish. Set `at` yourself to repeat it later without making a second claim.
 
     `finding` is the id of a finding to join, in place of a subject and a verdict. `run` names the act of
-    observing, such as a job's id: all who report the same one count once.
+    observing, such as a job's id: all who report the same one count once. `about` has the ids of
+    claims that this one concerns but does not rest on.
     """
 
     kind: Kind
@@ -54,10 +57,11 @@ class Request:
     at: datetime | None = None
     finding: str | None = None
     run: str | None = None
+    about: Sequence[str] = ()
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
-        for name, given in (("parents", self.parents), ("drop", self.drop)):
+        for name, given in (("parents", self.parents), ("drop", self.drop), ("about", self.about)):
             if isinstance(given, str):
                 raise TypeError(f"{name} is a list, so write [{given!r}]")
         if not isinstance(self.evidence, Sequence) or not all(isinstance(e, Evidence) for e in self.evidence):
@@ -76,6 +80,7 @@ class Request:
             "drop": list(self.drop) or None,
             "finding": self.finding,
             "run": self.run,
+            "about": list(self.about) or None,
             "at" if self.at else "default_at": format_time(self.at or now),
         }
         return {name: value for name, value in fields.items() if value is not None}
@@ -97,7 +102,11 @@ class View:
 
 @dataclass(frozen=True, slots=True)
 class Claim(View):
-    """A claim with what it inherits. `count` is None while it is pending or the node is catching up."""
+    """A claim with what it inherits. `count` is None while it is pending or the node is catching up.
+
+    `stands` says whether an observation or derivation puts its origin in its finding's count. If it is
+    False, `reason` says why in a word, and `why` also says what to do instead.
+    """
 
     id: str
     status: Status
@@ -122,6 +131,11 @@ class Claim(View):
     retracted: bool = False
     withheld: bool = False
     copies: int | None = field(default=None, compare=False)
+    about: tuple[str, ...] = ()
+    withdrawn_by: Withdrawal | None = None
+    stands: bool | None = None
+    reason: Reason | None = None
+    why: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,6 +150,7 @@ class Witness:
 class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
+    `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
     Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
     `own_evidence`. Within an explanation, `connected` and `roster` are 0: see the explanation's own.
     """
@@ -155,6 +170,9 @@ class Finding(View):
     last_at: datetime | None = None
     own_evidence: int | None = None
     withheld: bool = False
+    open_count: int = 0
+    resolved_at: datetime | None = None
+    resolved_by: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -174,6 +192,8 @@ class Testimony:
     run: str | None = None
     retracted: bool = False
     withheld: bool = False
+    about: tuple[str, ...] = ()
+    withdrawn_by: Withdrawal | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,7 +205,7 @@ class Uncounted:
 
     origin: str
     id: str
-    reason: Literal["retracted", "voided", "revoked", "copied"]
+    reason: Reason
     by: str | None = None
     copy_of: str | None = None
     body: str = ""
@@ -209,6 +229,7 @@ class SharedEvidence:
     origins: tuple[str, ...]
     uri: str | None = None
     sha256: str | None = None
+    withheld: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -242,13 +263,18 @@ class Roots(View):
 
 @dataclass(frozen=True, slots=True)
 class Comparison(View):
-    """What claim b adds to claim a."""
+    """What claim b adds to claim a.
+
+    `relation` ignores runs. `copied` is those of `only_b` whose run is beneath a too,
+    or -1 if there are too many roots to tell.
+    """
 
     shared: int
     only_a: int
     only_b: int
     new_origins: int
     relation: Relation
+    copied: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -260,8 +286,24 @@ class FeedEvent:
 
 
 @dataclass(frozen=True, slots=True)
+class Policy:
+    """What the lab keeps. Lengths of time are as the node writes them, such as `24h0m0s`."""
+
+    claims: int
+    at_least: str
+    keep_count: int
+    step: str
+    grace: str
+    signed_at: datetime
+
+
+@dataclass(frozen=True, slots=True)
 class NodeStatus(View):
-    """A node, and the agent whose token asked. Claims from before `horizon` may be gone."""
+    """A node, and the agent whose token asked. Claims from before `horizon` may be gone.
+
+    `warnings` says in plain words what its operator should know now, such as a wrong clock.
+    `lab_time` is the time by which it dates claims now. `policy` is None if the lab keeps all.
+    """
 
     node: str
     version: str
@@ -273,6 +315,10 @@ class NodeStatus(View):
     reason: str = ""
     read_only: bool = False
     horizon: datetime | None = None
+    warnings: tuple[str, ...] = ()
+    feature_level: int = 1
+    policy: Policy | None = None
+    lab_time: datetime | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -287,6 +333,24 @@ class AgentUsage:
     recent_bytes: int
     revoked: bool = False
     read_only: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    """A node on the roster. The fields from `health` on are given if health is asked for."""
+
+    name: str
+    peer: str
+    host: str
+    version: str | None = None
+    feature_level: int = 0
+    """The highest that its release knows."""
+    agents: tuple[str, ...] = ()
+    health: Literal["ok", "slow", "catching_up", "silent"] | None = None
+    why: str | None = None
+    """What is slow: `disk`, `network` or `cpu`."""
+    seen_at: datetime | None = None
+    warnings: tuple[str, ...] = ()
 
 
 def format_time(time: datetime) -> str:

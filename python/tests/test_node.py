@@ -61,6 +61,32 @@ class RealNode(unittest.TestCase):
         self.assertRaises(Problem, self.ann.retract, right.id)
         self.assertEqual(self.ann.finding(self.ann.observe(self.subject, "bad").finding).count, 2)
 
+    def test_a_resolve_is_a_fall_and_a_regression_a_rise(self):
+        with self.ann.watch(1, prefix=self.subject, open=True) as watch:
+            bug = self.ann.observe(self.subject, "bad")
+            self.assertEqual(next(watch).open_count, 1)
+            fix = self.bob.resolve(bug.finding, "fixed in 9f2c1e")
+            fell = next(watch)
+            self.assertEqual((fell.fell, fell.count, fell.open_count), (True, 1, 0))
+            self.assertEqual((fix.kind, fell.resolved_by, fell.resolved_at), ("resolve", fix.agent, fix.at))
+            self.assertEqual(list(self.ann.findings(self.subject, open=True)), [])
+            again = self.ann.observe(self.subject, "bad")
+            self.assertFalse(next(watch).fell)
+        self.bob.resolve(again.id)
+        self.assertEqual([f.open_count for f in self.ann.findings(self.subject)], [0])
+
+    def test_a_conclusion_about_a_claim_stands_and_one_that_rests_on_it_does_not(self):
+        bug = self.ann.observe(self.subject, "crashes")
+        test = self.bob.observe(self.subject, "patched", about=[bug.id])
+        borrowed = self.bob.derive([test.id, bug.id], self.subject, "fixed")
+        self.assertEqual((borrowed.stands, borrowed.reason), (False, "borrowed"))
+        self.assertIn("about", borrowed.why)
+        own = self.bob.derive([test.id], self.subject, "fixed", about=[bug.id, ABSENT])
+        self.assertEqual((own.stands, own.about, test.about), (True, (ABSENT, bug.id), (bug.id,)))
+        self.bob.retract(test.id)
+        self.assertEqual(self.ann.claim(own.id).withdrawn_by, "roots")
+        self.assertRaises(TypeError, self.bob.observe, "s", "v", about=bug.id)
+
     def test_copies_of_one_run_count_once(self):
         first, _ = (agent.observe(self.subject, "v", run="job-7") for agent in (self.ann, self.bob))
         why = self.ann.explain(first.finding)
@@ -91,6 +117,25 @@ class RealNode(unittest.TestCase):
         relay, why = self.bob.relay(leak.id), self.bob.explain(leak.finding)
         self.assertEqual((relay.withheld, why.witnesses[0].withheld, why.count), (True, True, 1))
         self.assertNotIn("hunter2", repr((relay, why)))
+
+    def test_the_status_gives_the_policy_and_the_labs_time(self):
+        def retain(*flags):
+            command = [os.environ["ECHOMEM_BINARY"], "retain", *flags, "--authority", os.environ["AUTHORITY"]]
+            subprocess.run(command, check=True, capture_output=True)
+
+        self.assertIsNone(self.ann.status().policy)
+        self.addCleanup(retain, "--all")
+        retain("--claims", "1000000", "--at-least", "90d", "--yes")
+        status = self.ann.status()
+        self.assertEqual((status.policy.claims, status.policy.at_least), (1000000, "2160h0m0s"))
+        self.assertGreaterEqual(status.lab_time, status.policy.signed_at)
+
+    def test_the_roster_gives_health_when_asked(self):
+        own = self.ann.status().node
+        self.assertEqual([member.health for member in self.ann.roster()], [None] * 3)
+        member = next(member for member in self.ann.roster(health=True) if member.name == own)
+        self.assertIn(member.health, ("ok", "slow"))
+        self.assertEqual((member.seen_at.tzinfo is not None, member.warnings), (True, ()))
 
     def test_agents_are_listed_with_their_claims(self):
         def usage():

@@ -1,10 +1,12 @@
 """Retries and resumption, against a server that follows a script."""
 
+import socket
 import threading
 import time
 import unittest
 from datetime import datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest.mock import patch
 
 from echomem import Client, EchomemError, Evidence, Problem, Status, Unreachable
 
@@ -47,6 +49,19 @@ class Scripted(unittest.TestCase):
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
         self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_frozen_node_is_a_time_out(self):
+        frozen = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.enterContext(patch("echomem.transport.SILENCE_LIMIT", 0.05))
+        for scheme in ("http", "https"):
+            with Client(f"{scheme}://127.0.0.1:{frozen.getsockname()[1]}", "token", retry_for=0) as client:
+                for call in (client.status, client.feed, lambda: client.observe("s", body="b" * 20_000_000)):
+                    self.assertRaisesRegex(Unreachable, "timed out", call)
+
+    def test_the_status_has_the_warnings(self):
+        status = b"""{"node":"n","version":"v","agent":"a","state":"ready","claims":0,"pending":0,"digest":"",
+        "warnings":["its clock is slow"]}"""
+        self.assertEqual(self.client((200, status)).status().warnings, ("its clock is slow",))
 
     def test_retries_can_be_turned_off(self):
         client = self.client((503, b"<html>"), HANG_UP, retry_for=0)

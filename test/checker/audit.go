@@ -32,6 +32,9 @@ func (k *checker) judgeAudit() {
 		if n := f.listed.Load(); n != 1 && slices.ContainsFunc(f.claims, (*claim).held) {
 			k.fail(Counts, nil, "finding %v is %d times in the list of all findings", f.statement, n)
 		}
+		if n := f.listedOpen.Load(); k.listsOpen && n != int32(min(1, k.final().openCountOf(f).most/history.Threshold)) {
+			k.fail(Counts, nil, "finding %v has open count %v, and is %d times in the list of open ones", f.statement, k.final().openCountOf(f), n)
+		}
 		if horizon > 0 {
 			k.judgeKept(f)
 		}
@@ -77,11 +80,13 @@ func (k *checker) judgeHeld(c *claim) {
 }
 
 func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
-	// Other nodes' copies of a pending claim go with the horizon, as the claim would if it had been accepted.
+	// A second copy of a pending claim goes with the horizon, as the claim would if it had been accepted. What drain hands over does not.
 	copiesStay := c.clock >= horizon || c.request.Kind == httpapi.Retract
 	switch {
+	case c.answered(httpapi.Stored) && c.waiting && c.clock < horizon:
+		k.fail(Keeps, nil, "%s %s got a 201 from %s at %v, expired, and is pending again", c.request.Kind, c.id, c.node, c.acks[0].end)
 	case c.answered(httpapi.Stored):
-		k.fail(Survives, nil, "%s got a 201 from %s at %v and is lost", c.id, c.node, c.acks[0].end)
+		k.fail(Survives, nil, "%s %s got a 201 from %s at %v and is lost", c.request.Kind, c.id, c.node, c.acks[0].end)
 	case k.owes(c, never, never, httpapi.Local):
 		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the disk was kept", c.id, c.node, c.acks[0].end)
 	case slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool { return k.owes(c, e.Start, e.End, httpapi.Local) }):
@@ -94,7 +99,7 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		k.report.StillPending++
 	case k.owes(c, never, never, httpapi.Pending) && (k.audited(c.node) || copiesStay):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is neither held nor pending", c.id, c.node, c.acks[0].end)
-	case copiesStay && slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool {
+	case slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool {
 		return k.owes(c, e.Start, e.End, httpapi.Pending) && k.hostsLost(e.Start) < 3
 	}):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)

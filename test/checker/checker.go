@@ -21,16 +21,19 @@ type Options struct {
 	ClockError time.Duration
 	// Others allows claims that this history did not send.
 	Others bool
-	// Untimed has the nodes whose feeds and claims are checked but left out of the delays.
+	// Untimed has the nodes that are checked but left out of the delays, with their claims and all that descend from those.
 	Untimed map[string]bool
 	// Window is the grain of the timeline, 10 s by default. Each fault starts a new one.
 	Window time.Duration
+	// Periods are further stretches whose delays the report is to sum up.
+	Periods []Period
 }
 
 type checker struct {
 	*model
 	Options
 	findingByID sync.Map // the ShortID of a finding to *finding
+	answers     sync.Map // an epoch to its first answer
 
 	mu      sync.Mutex // guards the rest
 	report  *Report
@@ -57,13 +60,14 @@ func Check(events history.Source, options Options) (*Report, error) {
 	k.link(k.ClockError)
 	k.walkAll()
 	k.learnWholes()
+	k.learnUntimed()
 	k.layWindows()
 	if err := events(k.judge); err != nil {
 		return nil, err
 	}
-	k.judgeAudit()
 	k.judgeStreams()
 	k.judgeWatches()
+	k.judgeAudit()
 	k.judgeStalls()
 	k.summarise()
 	return k.report, nil
@@ -79,6 +83,10 @@ func (k *checker) judge(e *history.Event) {
 		k.judgePublish(v)
 	case history.Read:
 		k.judgeRead(v)
+	case history.Voided:
+		if e.Note != "" {
+			k.fail(Interface, e, "no node took the void of %s: %s", e.Agent, e.Note)
+		}
 	case history.Followed:
 		k.noteEmpty(e)
 		k.judgeFeed(e)
@@ -86,7 +94,7 @@ func (k *checker) judge(e *history.Event) {
 		k.noteEmpty(e)
 		k.learnWatch(e)
 	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
-		history.AllClaims, history.AllFindings, history.AllPending, history.AllBlocks:
+		history.AllClaims, history.AllFindings, history.AllOpen, history.AllPending, history.AllBlocks:
 		if !v.subjectMayHaveGone() && k.judgeCode(v, http.StatusOK) {
 			k.judgeAnswer(v)
 		}
@@ -110,7 +118,7 @@ func (k *checker) judgeAnswer(v view) {
 	switch v.Op {
 	case history.Subject:
 		k.judgeSubject(v)
-	case history.Finding, history.AllFindings:
+	case history.Finding, history.AllFindings, history.AllOpen:
 		for _, shown := range v.Findings {
 			k.judgeFinding(v, shown)
 		}
@@ -141,6 +149,13 @@ func (k *checker) judgeCode(v view, wanted ...int) bool {
 		k.fail(Interface, v.Event, "unexpected %d %s", v.Code, v.Note)
 	}
 	return false
+}
+
+// count notes that the run met a case that a test may ask for.
+func (k *checker) count(what string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.report.Calls[what]++
 }
 
 // fail notes a violation. e is the call that showed it, if one did.

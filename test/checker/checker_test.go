@@ -22,12 +22,14 @@ func id(n int) string { return fmt.Sprintf("%016x-%064x", n, n) }
 func sound() events {
 	at := func(n int) string { return history.Time(n).String() }
 	ann := httpapi.Claim{ID: id(1), Status: "accepted", Kind: "observe", Agent: "ann", At: at(1), Source: id(1), AssertedBy: "ann", ObservedAt: at(1),
-		Subject: "s", Verdict: "v", Body: "b", Count: new(1), Finding: "f"}
+		Subject: "s", Verdict: "v", Body: "b", Stands: new(true), Count: new(1), Finding: "f"}
 	bob, relay := ann, ann
 	bob.ID, bob.Source, bob.Agent, bob.AssertedBy, bob.At, bob.ObservedAt = id(2), id(2), "bob", "bob", at(2), at(2)
 	relay.ID, relay.Kind, relay.Agent, relay.At, relay.Parents, relay.Body = id(3), "relay", "cy", at(3), []string{id(1)}, ""
+	relay.Stands = nil
 	merge := httpapi.Claim{ID: id(4), Status: "accepted", Kind: "derive", Agent: "cy", At: at(4), Parents: []string{id(2), id(3)},
-		Source: id(4), AssertedBy: "cy", ObservedAt: at(4), DerivedFrom: []string{id(2), id(3)}, Subject: "t", Verdict: "v", Count: new(2), Finding: "g"}
+		Source: id(4), AssertedBy: "cy", ObservedAt: at(4), DerivedFrom: []string{id(2), id(3)}, Subject: "t", Verdict: "v", Count: new(2), Finding: "g",
+		Stands: new(false), Why: "borrowed"}
 	orphan := httpapi.Claim{ID: id(10), Status: "pending", Missing: []string{id(9)}, Kind: "relay", Agent: "dee", At: at(5), Parents: []string{id(9)}}
 	findings := []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v", Count: 2, Cited: 2, Claims: 3, Nodes: 2, FirstAt: at(1), LastAt: at(2)}, {ID: "g", Subject: "t", Verdict: "v", Cited: 2, Claims: 1}}
 
@@ -89,6 +91,11 @@ func (h events) wipe(node string, at history.Time) {
 	h["wipe"] = &history.Event{Op: history.DiskLost, Node: node, Start: at, End: at}
 }
 
+func (h events) answerBob() {
+	h["bob"].Code, h["bob"].Claims = 201, []httpapi.Claim{h["n0"].Claims[1]}
+	h["bob"].Claims[0].Status = "stored"
+}
+
 // witness adds an observation at time 6 that got no answer and did not last,
 // and a read of its finding that names a witness with the given clock.
 func (h events) witness(clock int) {
@@ -111,6 +118,9 @@ func (h events) expireMerge(keep int, horizon history.Time) {
 
 // announceAgain lets every claim expire, and repeats the feed's event for one of them after a node has had them all.
 func (h events) announceAgain(n int) {
+	h.answerBob()
+	h["merge"].Code, h["merge"].Claims[0].Status, h["orphan"].Claims[0].Copies = 201, "stored", 2
+	h["level"].Before = 5
 	h.witness(6)
 	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 1, Step: time.Microsecond, KeepCount: 3}}
 	feed := h["feed"].Feed
@@ -118,13 +128,40 @@ func (h events) announceAgain(n int) {
 	feed.Items[4].Seen = 2 * late
 }
 
+// fallUnder has a watch report a fall and a return after a policy has let every claim expire.
+func (h events) fallUnder(keepCount int) {
+	h.witness(6)
+	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 1, Step: time.Microsecond, KeepCount: keepCount}}
+	h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
+}
+
+func (h events) putBack(at history.Time) {
+	h.wipe("n1", at)
+	h["put back"] = &history.Event{Op: history.PutBack, Node: "n1", Start: at, End: at}
+}
+
+// secondOpinion lets Ann's claim be old enough to expire, but not Bob's, and has one node then count Bob alone.
+func (h events) secondOpinion(connected int) {
+	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 3, Step: time.Microsecond, KeepCount: 3}}
+	h.answerBob()
+	h["subject"].Start, h["subject"].End, h["subject"].Findings[0].Count = 2*late, 2*late, 1
+	h["findings"].Start, h["findings"].End = 3*late, 3*late
+	h.cover("subject", connected, 2*late)
+}
+
 // readGone has a read of Ann's relay get 410 under a policy, after all nodes held both witnesses.
 func (h events) readGone(keepCount int) {
 	h.witness(6)
 	h["policy"] = &history.Event{Op: history.Retained, Start: late, End: late, Policy: &history.Policy{Claims: 1, Step: time.Microsecond, KeepCount: keepCount}}
-	h["bob"].Code, h["bob"].Claims = 201, []httpapi.Claim{h["n0"].Claims[1]}
-	h["bob"].Claims[0].Status = "stored"
+	h.answerBob()
 	h["read"].Start, h["read"].End, h["read"].Code, h["read"].Claims = 2*late, 2*late, 410, nil
+}
+
+// readVoided voids Ann's claim after the audit, and has a read of its relay give a cause.
+func (h events) readVoided(by string) {
+	h["void"] = &history.Event{Op: history.Voided, Node: "n1", Agent: "ann", Since: 1, Before: 2, Start: late, End: late}
+	h["read"].Start, h["read"].End = late, late
+	h["read"].Claims[0].Retracted, h["read"].Claims[0].WithdrawnBy = true, by
 }
 
 // late is well after every call of the sound history.
@@ -142,6 +179,10 @@ func (h events) cover(call string, connected int, syncedAt history.Time) {
 
 func (h events) skew(by time.Duration) {
 	h["skew"] = &history.Event{Op: history.Skewed, Node: "n0", Skew: by, Start: -10e6, End: -10e6}
+}
+
+func (h events) slew(by time.Duration) {
+	h["slew"] = &history.Event{Op: history.Slewed, Node: "n0", Skew: by, Start: -200e6, End: -200e6}
 }
 
 // watch adds a watch at a count of 2 that lasts to the end.
@@ -192,8 +233,10 @@ func TestDoctoredHistories(t *testing.T) {
 			h.loseMerge()
 			h.wipe("n1", audit)
 		}},
-		"an orphan dropped": {checker.OrphansWait, func(h events) { delete(h, "pool") }},
-		"a claim re-rooted": {checker.OrphansWait, func(h events) { h["read"].Claims[0].Parents = nil }},
+		"pending for no reason":              {checker.OrphansWait, func(h events) { h["orphan"].Claims[0].Missing = nil }},
+		"pending while the index is rebuilt": {kept, func(h events) { h["orphan"].Claims[0].Missing = nil; h.cover("orphan", 1, 0) }},
+		"an orphan dropped":                  {checker.OrphansWait, func(h events) { delete(h, "pool") }},
+		"a claim re-rooted":                  {checker.OrphansWait, func(h events) { h["read"].Claims[0].Parents = nil }},
 		"an orphan never freed": {checker.OrphansWait, func(h events) {
 			h["merge"].Claims[0] = pendingMerge(h)
 			h["pool"].Claims = append(h["pool"].Claims, pendingMerge(h))
@@ -219,15 +262,22 @@ func TestDoctoredHistories(t *testing.T) {
 			h["subject"].Start, h["subject"].End = late, late
 			h["subject"].Findings[0].Claims = 2
 			h["subject"].Findings[0].Count, h["subject"].Findings[0].Cited = 1, 1
-			h["bob"].Code, h["bob"].Claims = 201, []httpapi.Claim{h["n0"].Claims[1]}
-			h["bob"].Claims[0].Status = "stored"
+			h.answerBob()
 			h.cover("subject", 2, late)
 		}},
-		"a synced_at 4 s old":              {kept, func(h events) { h.cover("read", 1, h["read"].Start.Add(-4*time.Second)) }},
-		"a synced_at 6 s old":              {checker.Covers, func(h events) { h.cover("read", 1, h["read"].Start.Add(-6*time.Second)) }},
-		"a synced_at yet to come":          {checker.Covers, func(h events) { h.cover("read", 1, h["read"].End.Add(time.Second)) }},
-		"a synced_at on a slow clock":      {kept, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour)) }},
-		"an old synced_at on a slow clock": {checker.Covers, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour-6*time.Second)) }},
+		"a synced_at 4 s old":                {kept, func(h events) { h.cover("read", 1, h["read"].Start.Add(-4*time.Second)) }},
+		"a synced_at 6 s old":                {checker.Covers, func(h events) { h.cover("read", 1, h["read"].Start.Add(-6*time.Second)) }},
+		"a synced_at yet to come":            {checker.Covers, func(h events) { h.cover("read", 1, h["read"].End.Add(time.Second)) }},
+		"a synced_at on a slow clock":        {kept, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour)) }},
+		"an old synced_at on a slow clock":   {checker.Covers, func(h events) { h.skew(-time.Hour); h.cover("read", 2, h["read"].Start.Add(-time.Hour-6*time.Second)) }},
+		"a synced_at on a slewed clock":      {kept, func(h events) { h.slew(-9 * time.Second); h.cover("read", 2, h["read"].Start.Add(-9*time.Second)) }},
+		"an old synced_at on a slewed clock": {checker.Covers, func(h events) { h.slew(9 * time.Second); h.cover("read", 2, h["read"].Start) }},
+		"a slewed clock hides an ack": {checker.Covers, func(h events) {
+			h.readLate()
+			h.slew(-9 * time.Second)
+			h["slew"].Node = "n1"
+			h.cover("early read", 2, late.Add(-9*time.Second))
+		}},
 		"a pending claim with two copies, lost with one disk": {checker.OrphansWait, func(h events) {
 			h["orphan"].Claims[0].Copies = 2
 			delete(h, "pool")
@@ -239,6 +289,13 @@ func TestDoctoredHistories(t *testing.T) {
 		"a fall with no cause": {checker.Falls, func(h events) {
 			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
 		}},
+		"a fall by expiry":                            {kept, func(h events) { h.fallUnder(3) }},
+		"a fall by expiry of what is pinned":          {checker.Falls, func(h events) { h.fallUnder(2) }},
+		"two counts at full connected":                {checker.Covers, func(h events) { h.secondOpinion(2) }},
+		"two counts on a node that covers less":       {kept, func(h events) { h.secondOpinion(1) }},
+		"two counts, with a wipe between":             {checker.Covers, func(h events) { h.secondOpinion(2); h.wipe("n1", 5*late/2) }},
+		"two counts, after an old disk":               {checker.Covers, func(h events) { h.secondOpinion(2); h.putBack(3 * late / 2) }},
+		"two counts, with an old disk between":        {kept, func(h events) { h.secondOpinion(2); h.putBack(5 * late / 2) }},
 		"a claim that the policy lets go":             {kept, func(h events) { h.expireMerge(1, 5) }},
 		"a claim lost after the horizon":              {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
 		"a horizon that keeps too few":                {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
@@ -246,11 +303,43 @@ func TestDoctoredHistories(t *testing.T) {
 		"a 410 for a pinned claim":                    {checker.Keeps, func(h events) { h.readGone(2) }},
 		"a parent that comes again with no new child": {checker.Keeps, func(h events) { h.announceAgain(3) }},
 		"a parent that comes again for a late child":  {kept, func(h events) { h.announceAgain(3); h["feed"].Feed.Items[3].Seen = 2 * late }},
-		"a 410 with no policy":                        {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
-		"a reply with no headers":                     {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
-		"retracted with no cause":                     {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
-		"too few roots standing":                      {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
-		"too few nodes":                               {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
+		"a parent that comes again after a lost disk": {checker.Keeps, func(h events) { h.announceAgain(3); h.wipe("n0", late) }},
+		"a parent that comes again, beside a claim that had one copy": {checker.Keeps, func(h events) {
+			h.announceAgain(3)
+			h["orphan"].Claims[0].Copies = 1
+		}},
+		"a parent that comes again and again for a pending child": {checker.Keeps, func(h events) {
+			h["orphan"].Request.Kind, h["orphan"].Request.Parents = "derive", []string{id(3), id(9)}
+			h.announceAgain(3)
+			h["feed"].Feed.Items = append(h["feed"].Feed.Items, slices.Repeat(h["feed"].Feed.Items[4:], 8)...)
+		}},
+		"a parent that comes again, whose child had one copy": {kept, func(h events) {
+			h.announceAgain(3)
+			h["merge"].Code, h["merge"].Claims[0].Status = 202, "local"
+		}},
+		"a parent that comes again and again": {checker.Keeps, func(h events) {
+			h.announceAgain(3)
+			feed := h["feed"].Feed
+			feed.Items[3].Seen = 2 * late
+			feed.Items = append(feed.Items, slices.Repeat(feed.Items[4:], 8)...)
+		}},
+		"a 410 with no policy":           {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
+		"a reply with no headers":        {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
+		"retracted with no cause":        {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},
+		"a borrowed derivation stands":   {checker.Counts, func(h events) { h["merge"].Claims[0].Stands = new(true) }},
+		"an observation does not stand":  {checker.Counts, func(h events) { h["ann"].Claims[0].Stands = new(false) }},
+		"nothing says whether it stands": {checker.Explains, func(h events) { h["ann"].Claims[0].Stands = nil }},
+		"nothing says why not":           {checker.Explains, func(h events) { h["merge"].Claims[0].Why = "" }},
+		"an about that is not shown":     {checker.Survives, func(h events) { h["merge"].Request.About = []string{id(8)} }},
+		"a void that is spreading":       {kept, func(h events) { h.readVoided("void") }},
+		"a void called a retraction":     {checker.Counts, func(h events) { h.readVoided("retraction") }},
+		"an observation loses its roots": {checker.Counts, func(h events) { h.readVoided("roots") }},
+		"withdrawn by nothing":           {checker.Explains, func(h events) { h.readVoided("") }},
+		"resolved by nobody":             {checker.Counts, func(h events) { h["subject"].Findings[0].ResolvedAt = late.String() }},
+		"fewer open with no resolve":     {checker.Counts, func(h events) { h["subject"].Findings[0].OpenCount = new(1) }},
+		"an open finding left out":       {checker.Counts, func(h events) { h["open"] = &history.Event{Op: history.AllOpen, Node: "n0", Code: 200, Final: true} }},
+		"too few roots standing":         {checker.Counts, func(h events) { h["roots"].Roots.Standing = 1 }},
+		"too few nodes":                  {checker.Counts, func(h events) { h["findings"].Findings[0].Nodes = 1 }},
 		"a stream that ends each time that it is resumed": {checker.Interface, func(h events) {
 			for i := range 10 {
 				h[fmt.Sprint("resume ", i)] = &history.Event{Op: history.Followed, Node: "n1", Start: late, End: late, Feed: &history.Feed{First: 4}}
@@ -267,6 +356,15 @@ func TestDoctoredHistories(t *testing.T) {
 				t.Errorf("want only %q broken, got\n%v", c.broken, report)
 			}
 		})
+	}
+}
+
+// Ann's node is slow, so her claim is left out, and the relay and the merge that descend from it. Bob's is not.
+func TestDelaysLeaveOutASlowNodesDescendants(t *testing.T) {
+	h := sound()
+	h["slow"] = &history.Event{Op: history.Slow, Node: "n0", Start: h["ann"].Start, End: late}
+	if w := check(t, h).Phases[0]; w.Stored+w.Local+w.Pending != 0 || w.Failed != 1 {
+		t.Errorf("got %+v, want only Bob's publish", w)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
@@ -15,8 +16,9 @@ func (k *checker) judgePublish(v view) {
 	k.timePublish(c, v.Event)
 	switch {
 	case v.Code == http.StatusInsufficientStorage:
-	case v.Code == http.StatusUnprocessableEntity && len(k.skewed[v.Node]) > 0: // `at` was ahead of its clock
-	case v.Code == http.StatusUnprocessableEntity && c.request.Kind == httpapi.Retract && !c.withdraws():
+	case v.Code == http.StatusUnprocessableEntity && (len(k.skewed[v.Node]) > 0 || len(k.skewed) > 1) && strings.Contains(v.Note, "minutes ahead"):
+		// `at` was ahead of its clock, or of the lab's.
+	case v.Code == http.StatusUnprocessableEntity && c.misplaced():
 	case v.Code == http.StatusGone:
 		citesOld := slices.ContainsFunc(v.Request.Parents, func(id string) bool { return v.mayBeBeforeHorizon(clockOf(id)) })
 		if !citesOld && !v.mayBeBeforeHorizon(c.at) {
@@ -35,10 +37,14 @@ func (k *checker) judgePublish(v view) {
 		if began := (view{model: v.model, Event: v.Event}); !began.mayCount(v.Agent) {
 			k.fail(Interface, v.Event, "%s published after its revocation", v.Agent)
 		}
-		if c.request.Kind == httpapi.Retract && !c.unfounded && !c.withdraws() && v.ownAck(c.parents[0]) {
-			k.fail(Interface, v.Event, "took a retraction of %s, which its signer may not retract", c.parents[0].id)
+		if !c.unfounded && c.misplaced() && v.ownAck(c.parents[0]) {
+			k.fail(Interface, v.Event, "took a %s of %s, which may not be its parent", c.request.Kind, c.parents[0].id)
 		}
 		k.judgeClaim(v, c, shown)
+		if !c.unfounded && shown.Status != httpapi.Pending {
+			v.alsoHeld = func(other *claim) bool { return other == c }
+			v.notePinned(c.finding, 0)
+		}
 	}
 }
 
@@ -117,7 +123,8 @@ func (k *checker) judgePending(v view, c *claim, shown httpapi.Claim) {
 	if shown.Count != nil || shown.Finding != "" {
 		k.fail(AncestorsFirst, v.Event, "a pending claim has a count or a finding: %s", asJSON(shown))
 	}
-	if len(shown.Missing) == 0 {
+	rebuilding := v.Op == history.Publish && v.Covers != nil && v.Covers.SyncedAt == 0 // its index, which is all that it can wait for then
+	if len(shown.Missing) == 0 && !rebuilding {
 		k.fail(OrphansWait, v.Event, "%s is pending and waits for nothing", c.id)
 	}
 	for _, id := range shown.Missing {
@@ -139,17 +146,21 @@ func (k *checker) judgeAccepted(v view, c *claim, shown httpapi.Claim) {
 		k.fail(Counts, v.Event, "%s has no count", c.id)
 	}
 	k.judgeFindingID(v, c.finding, shown.Finding)
-	if c.request.Kind == httpapi.Retract {
+	if shown.Count != nil && c.request.Kind != httpapi.Retract && !c.misplaced() {
+		k.judgeWithdrawn(v, c, shown)
+	}
+	if c.request.Kind == httpapi.Retract || c.request.Kind == httpapi.Resolve {
 		if shown.Agent != c.agent || parseTime(shown.At) != c.at || shown.Body != c.request.Body {
 			k.fail(Survives, v.Event, "fields changed: got %s, sent %s", asJSON(shown), asJSON(c.request))
 		}
 		return
 	}
-	if shown.Count != nil {
-		k.judgeRetracted(v, c, shown.Retracted)
+	if c.states() {
+		k.judgeStands(v, c, shown)
 	}
 
 	shown.Status, shown.Count, shown.Finding, shown.Copies, shown.Retracted = "", nil, "", 0, false
+	shown.WithdrawnBy, shown.Stands, shown.Why, shown.About = "", nil, "", distinct(shown.About)
 	shown.At, shown.ObservedAt = parseTime(shown.At).String(), parseTime(shown.ObservedAt).String()
 	shown.Parents, shown.DerivedFrom = distinct(shown.Parents), distinct(shown.DerivedFrom)
 	if want := resolve(c); !reflect.DeepEqual(shown, want) {
@@ -158,17 +169,6 @@ func (k *checker) judgeAccepted(v view, c *claim, shown httpapi.Claim) {
 			promise = AncestorsFirst
 		}
 		k.fail(promise, v.Event, "fields changed: got %s, want %s", asJSON(shown), asJSON(want))
-	}
-}
-
-func (k *checker) judgeRetracted(v view, c *claim, retracted bool) {
-	source, _ := sourceOf(c)
-	fits := func(v view) bool {
-		return retracted && v.mayBeWithdrawn(source) || !retracted && !v.mustBeWithdrawn(source)
-	}
-	if !fits(v) {
-		k.fail(v.blame(Counts, fits), v.Event, "%s has retracted %v, and its source %s has %d retractions and %d voids",
-			c.id, retracted, source.id, len(source.retractions), len(source.voids))
 	}
 }
 

@@ -24,25 +24,49 @@ func (k *checker) viewOf(e *history.Event) view {
 	case said.SyncedAt == 0:
 		return v
 	}
-	// A clock that was set meanwhile can have dated the reply by either setting. The earliest reading asks least.
-	slack, moment := time.Millisecond+k.ClockError, never
-	for _, skew := range k.skewsOf(e.Node, e.Start.Add(-coverageLasts), e.End) {
-		at := history.Time(said.SyncedAt).Add(-skew)
-		if e.Start.Sub(at) <= coverageLasts+slack && at.Sub(e.End) <= slack {
-			moment = min(moment, at)
-		}
-	}
-	switch {
+	switch moment := k.syncedAt(e, k.ClockError); {
 	case moment == never:
 		k.fail(Covers, e, "%d at %d/%d with synced_at %v, which is over 5 s old or yet to come",
 			e.Code, said.Connected, said.Roster, history.Time(said.SyncedAt))
 	case said.Full():
-		v.covered = moment.Add(-slack)
+		v.covered = moment
 	}
 	return v
 }
 
-// skewsOf returns every error that the node's clock can have had between two times.
+// syncedAt returns the earliest time on the recorder's clock that a reply's synced_at can mean, or never if it is out of bounds.
+// A clock that was set meanwhile can have dated the reply by either setting.
+func (m *model) syncedAt(e *history.Event, clockError time.Duration) history.Time {
+	slack, moment := time.Millisecond+clockError, never
+	for _, skew := range m.skewsOf(e.Node, e.Start.Add(-coverageLasts), e.End) {
+		at := history.Time(e.Covers.SyncedAt).Add(-skew)
+		if m.reading(e.Node, e.Start).Sub(at) <= coverageLasts+slack && at.Sub(m.reading(e.Node, e.End)) <= slack {
+			moment = min(moment, m.whenRead(e.Node, at).Add(-slack))
+		}
+	}
+	return moment
+}
+
+// reading returns what a node's clock reads at a time, apart from its steps.
+func (m *model) reading(node string, at history.Time) history.Time {
+	reads := at
+	for _, e := range m.slewed[node] {
+		most := max(0, at.Sub(e.Start)/history.SlewRate)
+		reads = reads.Add(max(-most, min(most, e.Skew)))
+	}
+	return reads
+}
+
+// whenRead is the inverse of reading. Each round leaves a twelfth of the error at most.
+func (m *model) whenRead(node string, reads history.Time) history.Time {
+	at := reads
+	for range 8 {
+		at += reads - m.reading(node, at)
+	}
+	return at
+}
+
+// skewsOf returns every step by which the node's clock can have been wrong between two times.
 func (m *model) skewsOf(node string, from, to history.Time) []time.Duration {
 	skews := []time.Duration{0}
 	for _, e := range m.skewed[node] {

@@ -7,9 +7,9 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// Under a policy of retention, each node works out its own horizon. The checker knows only how far
-// any node's can have come: it passes a claim once the policy's number of claims have been sent with
-// clocks in later steps, and the policy's least age has gone by since its step ended.
+// Under a policy of retention, the checker knows only how far the horizon can have come: it passes a claim
+// once the policy is older than its grace, the policy's number of claims have been sent with clocks in
+// later steps, and the policy's least age has gone by since its step ended.
 
 // learnExpiry works out from when each claim may be gone.
 func (m *model) learnExpiry(clockError history.Time) {
@@ -20,7 +20,7 @@ func (m *model) learnExpiry(clockError history.Time) {
 		}
 	}
 	slices.Sort(clocks)
-	agesHold := !m.clocksRunAhead()
+	agesHold, clockError := !m.clocksRunAhead(), clockError+m.mostGained()
 	slices.SortFunc(m.policies, byStart)
 	m.passedUnder = func(e *history.Event, clock history.Time) history.Time {
 		step := history.Time(e.Policy.Step.Microseconds())
@@ -29,7 +29,7 @@ func (m *model) learnExpiry(clockError history.Time) {
 		if later+e.Policy.Claims > len(clocks) {
 			return never
 		}
-		at := max(e.Start, clocks[later+e.Policy.Claims-1])
+		at := max(e.Start.Add(e.Policy.Grace-e.Policy.Grace/history.SlewRate), clocks[later+e.Policy.Claims-1])
 		if agesHold {
 			at = max(at, stepEnd.Add(e.Policy.AtLeast)-clockError)
 		}
@@ -72,6 +72,17 @@ func (m *model) clocksRunAhead() bool {
 	return ahead > 1
 }
 
+// mostGained returns the most that slews can have put any clock ahead.
+func (m *model) mostGained() (most history.Time) {
+	for node, slews := range m.slewed {
+		for _, e := range slews {
+			over := e.Start.Add(e.Skew.Abs() * history.SlewRate)
+			most = max(most, m.reading(node, over)-over)
+		}
+	}
+	return most
+}
+
 // mayHaveExpired reports whether the node can have collected c.
 func (v view) mayHaveExpired(c *claim) bool {
 	return c.expires != never && c.expires <= v.End && c.request.Kind != httpapi.Retract && c.lasts > v.Start
@@ -89,11 +100,14 @@ func (m *model) learnWholes() {
 		}
 	}
 	ever := view{model: m, Event: &history.Event{Start: never - 1, End: never - 1}}
+	// A retraction that is voided later has still let the finding go meanwhile.
+	neverWithdrawn := func(c *claim) bool { return len(c.retractions) == 0 && ever.mustBeValid(c) }
 	for _, f := range m.findings {
 		var origins []string
 		for _, c := range f.claims {
 			c.whole = c.everywhere < f.claims[0].expires
-			if c.whole && c.firstHand && c.run == "" && ever.mustCount(c.agent) && !ever.mayBeWithdrawn(c) {
+			c.solid = c.firstHand && len(c.runs) == 0 && neverWithdrawn(c) && c.hasRoots(neverWithdrawn)
+			if c.whole && c.solid {
 				origins = append(origins, c.agent)
 			}
 		}
@@ -109,6 +123,18 @@ func (m *model) learnWholes() {
 	}
 }
 
+// notePinned notes if the node has held enough witnesses of f for the policy to keep it: it had to, or it gave a count that shows so.
+// One node that keeps its disk is enough: the others may drop the first witness, but must then take it back.
+func (v view) notePinned(f *finding, shown int) {
+	if len(v.policies) == 0 || v.Final || f.pinnedOn.Load() != nil || v.lostDisk(v.Node, v.Start, never) || v.left[v.Node] {
+		return
+	}
+	lasting := shown - signers(where(f.claims, func(c *claim) bool { return !c.solid && v.mayBeLive(c) }))
+	if max(lasting, signers(where(f.claims, func(c *claim) bool { return c.solid && v.mustHold(c) }))) >= v.keepCount {
+		f.pinnedOn.Store(&v.Node)
+	}
+}
+
 // mustReflect reports whether the count of c's finding has to be at least as if the node held c.
 func (v view) mustReflect(c *claim) bool {
 	return v.mustHold(c) || c.finding.pinned && !v.Final && (c.whole && c.everywhere <= v.Start || v.covers(c))
@@ -116,14 +142,21 @@ func (v view) mustReflect(c *claim) bool {
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
 func (k *checker) judgeKept(f *finding) {
+	final := k.final()
+	count, open := final.countOf(f).most, final.openCountOf(f).most
+	_, resolved := final.latestResolves(f)
+	if node := f.pinnedOn.Load(); node != nil && count < k.keepCount {
+		k.fail(Keeps, nil, "finding %v ends with count %d, though %s had %d witnesses that stand", f.statement, count, *node, k.keepCount)
+		return
+	}
 	if !f.pinned && !slices.ContainsFunc(f.claims, func(c *claim) bool { return c.whole && c.held() }) {
 		return
 	}
-	final := view{model: k.model, Event: &history.Event{Start: never, End: never, Final: true}}
-	count := final.countOf(f).most
 	final.alsoHeld = func(c *claim) bool { return c.whole }
 	if want := final.countOf(f).most; count != want {
 		k.fail(Keeps, nil, "finding %v ends with count %d, and would have %d with its expired claims", f.statement, count, want)
+	} else if _, last := final.latestResolves(f); last != resolved || final.openCountOf(f).most != open {
+		k.fail(Keeps, nil, "finding %v ends with %d open since %v, and would have %v since %v with its expired claims", f.statement, open, resolved, final.openCountOf(f), last)
 	}
 }
 

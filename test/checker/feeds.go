@@ -11,11 +11,12 @@ type stream struct {
 	node   string
 	opened history.Time
 
-	mu       sync.Mutex // guards the rest
-	drained  bool
-	position []int32        // by claim index, from 1; 0 if absent
-	seen     []history.Time // by claim index: the earliest event so far
-	repeats  []repeat
+	mu        sync.Mutex // guards the rest
+	drained   bool
+	position  []int32        // by claim index, from 1; 0 if absent
+	seen      []history.Time // by claim index: the earliest event so far
+	repeats   []repeat
+	announced map[*claim]int // how many of them each has
 }
 
 func (k *checker) judgeFeed(e *history.Event) {
@@ -77,7 +78,9 @@ func (k *checker) judgeStreams() {
 }
 
 func (k *checker) judgeStream(s *stream) {
+	s.announced = map[*claim]int{}
 	for _, r := range s.repeats {
+		s.announced[r.claim]++
 		k.judgeRepeat(s, r)
 	}
 	for _, c := range k.claims {

@@ -38,7 +38,10 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 	k.judgeNumber(v, f, "count", shown.Count, view.countOf)
 	k.judgeNumber(v, f, "cited", shown.Cited, view.cited)
 	k.judgeNumber(v, f, "claims", shown.Claims, view.claimsIn)
-	_, standing := v.standing(f)
+	k.judgeOpen(v, f, shown)
+	k.judgeEqual(v, f, shown)
+	v.notePinned(f, shown.Count)
+	standing := v.standing(f).may
 	if v.Final {
 		k.judgeSpread(v, f, shown, standing)
 	}
@@ -47,13 +50,12 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 		k.judgeWitnesses(v, shown.Witnesses, shown.Count, standing)
 	case history.AllFindings:
 		f.listed.Add(1)
+	case history.AllOpen:
+		f.listedOpen.Add(1)
 	}
 }
 
-func (v view) countOf(f *finding) span {
-	count, _ := v.standing(f)
-	return count
-}
+func (v view) countOf(f *finding) span { return v.standing(f).count }
 
 // judgeNumber blames a number that is too low, before the audit, on a node
 // that answered from less than it had to hold.

@@ -45,13 +45,18 @@ type claim struct {
 	everywhere history.Time // from when every node is known to have held it
 
 	firstHand   bool             // see standing.go
-	run         string           // its own or its roots', if it is first-hand
+	roots       []*claim         // if it is first-hand
+	restsOn     [][]*claim       // those roots, by their finding
+	runs        []string         // of those roots
 	retractions []*claim         // that withdraw it
 	voids       []*history.Event // that withdraw it
 
 	expires history.Time // from when some node's horizon can have passed it
+	solid   bool         // it stands for as long as it is held
 	whole   bool         // see learnWholes
 	lasts   history.Time // from when every node holds it for good: it or a descendant is pinned, or a retraction
+
+	untimed bool // it or an ancestor was published on a node that is left out of the delays
 
 	listedBy      []string // nodes whose whole list at the audit has it
 	waiting       bool     // some node's pool has it at the audit
@@ -84,10 +89,12 @@ func statementOf(subject, verdict, body string) statement {
 
 type finding struct {
 	statement
-	claims []*claim               // in the order of their ids
-	id     atomic.Pointer[string] // the first id that any node gave it
-	pinned bool                   // a policy of retention has to keep it
-	listed atomic.Int32           // times in the audit's list of all findings
+	claims     []*claim               // in the order of their ids
+	id         atomic.Pointer[string] // the first id that any node gave it
+	pinned     bool                   // a policy of retention has to keep it
+	pinnedOn   atomic.Pointer[string] // a node that held enough of it for that, and kept its disk
+	listedOpen atomic.Int32           // times in its list of the open ones
+	listed     atomic.Int32           // times in the audit's list of all findings
 }
 
 // model is the truth as far as the clients can know it. It is built from the
@@ -101,15 +108,21 @@ type model struct {
 	bySubject   map[string][]*finding
 
 	levels      []*history.Event
+	replies     map[nodeAt]*history.Event   // see everywhere.go
 	diskLost    map[string][]*history.Event // by node
 	drained     map[string][]*history.Event // by node
 	skewed      map[string][]*history.Event // by node, in order
+	slewed      map[string][]*history.Event // by node
+	slow        map[string][]*history.Event // by node
 	voided      map[string][]*history.Event // by agent
 	revoked     map[string]*history.Event   // by agent
+	left        map[string]bool             // by node
 	policies    []*history.Event
 	keepCount   int                                                          // from which every policy pins a finding
 	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
 	faults      []*history.Event
+	putBack     []*history.Event
+	listsOpen   bool // the audit has a list of open findings
 	agreement   *history.Event
 	attempt     int            // the last of the audit
 	pages       map[int][]page // by attempt
@@ -123,11 +136,15 @@ func newModel() *model {
 		byShortID:   map[string]*claim{},
 		findings:    map[statement]*finding{},
 		bySubject:   map[string][]*finding{},
+		replies:     map[nodeAt]*history.Event{},
 		diskLost:    map[string][]*history.Event{},
 		drained:     map[string][]*history.Event{},
 		skewed:      map[string][]*history.Event{},
+		slewed:      map[string][]*history.Event{},
+		slow:        map[string][]*history.Event{},
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
+		left:        map[string]bool{},
 		pages:       map[int][]page{},
 		listed:      map[string]int{},
 	}
@@ -135,6 +152,7 @@ func newModel() *model {
 
 // learn takes in one event.
 func (m *model) learn(e *history.Event) {
+	m.learnReply(e)
 	switch e.Op {
 	case history.Publish:
 		m.learnPublish(e)
@@ -144,15 +162,25 @@ func (m *model) learn(e *history.Event) {
 			p.claims = append(p.claims, m.sighted(shown.Agent, shown.At, shown.ID))
 		}
 		m.pages[e.Attempt] = append(m.pages[e.Attempt], p)
+	case history.AllOpen:
+		m.listsOpen = true
 	case history.Level:
 		m.levels = append(m.levels, e)
+	case history.PutBack:
+		m.putBack = append(m.putBack, e)
 	case history.DiskLost:
 		m.diskLost[e.Node] = append(m.diskLost[e.Node], e)
 	case history.Drained:
 		m.drained[e.Node] = append(m.drained[e.Node], e)
+	case history.Left:
+		m.left[e.Node] = true
 	case history.Skewed:
 		m.skewed[e.Node] = append(m.skewed[e.Node], e)
 		slices.SortFunc(m.skewed[e.Node], byStart)
+	case history.Slewed:
+		m.slewed[e.Node] = append(m.slewed[e.Node], e)
+	case history.Slow:
+		m.slow[e.Node], m.faults = append(m.slow[e.Node], e), append(m.faults, e)
 	case history.Voided:
 		m.voided[e.Agent] = append(m.voided[e.Agent], e)
 	case history.Revoked:
@@ -242,9 +270,10 @@ func (m *model) link(clockError time.Duration) {
 		}
 	}
 	m.learnExpiry(history.Time(clockError.Microseconds()))
+	vouches := m.learnVouches(clockError)
 	for _, c := range m.claims {
 		if !c.unfounded {
-			c.everywhere = m.firstLevel(c)
+			c.everywhere = min(m.firstLevel(c), vouchedFor(c, vouches))
 		}
 	}
 	m.linkWithdrawals()

@@ -27,11 +27,12 @@ const (
 	Covers         Promise = "an answer covers what it says"
 	Falls          Promise = "a watch reports each rise and fall once"
 	Keeps          Promise = "expiry takes only what the policy lets go"
+	Explains       Promise = "a claim says whether it stands, and why not"
 	Interface      Promise = "answers follow the API's rules"
 )
 
 // Promises lists them all.
-var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Covers, Falls, Keeps, Interface}
+var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converges, CatchesUp, Covers, Falls, Keeps, Explains, Interface}
 
 const maxExamples = 5
 
@@ -53,6 +54,8 @@ type Report struct {
 	AgreedAfter                                     time.Duration
 	// Timeline has windows of one length, and Phases one from each fault until the next.
 	Timeline, Phases []*Window
+	// Periods has one for each that was asked for.
+	Periods []*Window `json:",omitempty"`
 }
 
 func newReport() *Report {
@@ -66,7 +69,7 @@ func (r *Report) tally(e *history.Event) {
 		key += " " + e.Claims[0].Status
 	case e.Code != 0:
 		key += " " + strconv.Itoa(e.Code)
-	case e.Note != "" && e.Op != history.Fault:
+	case e.Note != "" && e.Op != history.Fault && e.Op != history.Slow:
 		key += " unknown"
 	}
 	r.Calls[key]++
@@ -74,6 +77,14 @@ func (r *Report) tally(e *history.Event) {
 		r.Calls[e.Request.Kind+" acknowledged"]++
 		if e.Claims[0].Status == httpapi.Pending && e.Claims[0].Copies == 2 {
 			r.Calls["pending with two copies"]++
+		}
+	}
+	for _, shown := range e.Claims {
+		switch {
+		case shown.WithdrawnBy != "":
+			r.Calls["withdrawn by "+shown.WithdrawnBy]++
+		case shown.Stands != nil && shown.Kind == httpapi.Derive:
+			r.Calls["derivation stands "+strconv.FormatBool(*shown.Stands)]++
 		}
 	}
 	if e.Op != history.Publish && e.Covers != nil && e.Covers.Full() && e.Code != http.StatusServiceUnavailable {
@@ -108,11 +119,11 @@ func (r *Report) String() string {
 
 // Table gives one line for each window.
 func Table(windows []*Window) string {
-	const row = "%-12v %7v %6v %7v %6v %5v %13v %10v %12v %12v %12v  %v"
-	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "429", "reads refused", "201 p99", "counted p50", "counted p99", "worst node", "after")}
+	const row = "%-12v %7v %6v %7v %6v %5v %13v %10v %11v %12v %12v %12v  %v"
+	lines := []string{fmt.Sprintf(row, "UTC", "stored", "local", "pending", "failed", "429", "reads refused", "201 p99", "worst node", "counted p50", "counted p99", "worst node", "after")}
 	for _, w := range windows {
 		clock := time.UnixMicro(int64(w.Start)).UTC().Format("15:04:05.000")
-		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.Overloaded, fmt.Sprint(w.ReadsRefused, " on ", w.NodesRefusing), w.StoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99, w.Fault))
+		lines = append(lines, fmt.Sprintf(row, clock, w.Stored, w.Local, w.Pending, w.Failed, w.Overloaded, fmt.Sprint(w.ReadsRefused, " on ", w.NodesRefusing), w.StoredP99, w.WorstStoredP99, w.CountedP50, w.CountedP99, w.WorstNodeP99, w.Fault))
 	}
 	return strings.Join(lines, "\n")
 }

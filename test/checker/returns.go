@@ -4,11 +4,15 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
 )
 
 // The claims that can need a claim are those above it, those of its finding, and the same for each of them. A node
 // that has collected it may take it again if one of those has reached the node since, or a record of the authority's
 // bears on one. It may also take it from a peer that keeps it for lack of one which would release it.
+
+// mostReturns is more than a heal explains, in which a node goes through a few cuts in a row.
+const mostReturns = 8
 
 // repeat is a claim's event on a feed that had already announced it.
 type repeat struct {
@@ -21,21 +25,41 @@ func (k *checker) judgeRepeat(s *stream, r repeat) {
 	switch {
 	case r.expires > r.seen:
 		k.fail(Interface, nil, "the feed of %s announced %s twice", s.node, r.id)
+	case s.announced[r.claim] > mostReturns && (s.announced[r.claim] > mostReturns+k.faultsBetween(s.seen[r.index], r.seen) || !r.neededBy(awaits)):
+		k.fail(Keeps, nil, "the feed of %s announced %s again %d times", s.node, r.id, s.announced[r.claim])
 	case !k.keptAgain(r.claim, r.seen) && !k.broughtBack(s, r):
 		k.fail(Keeps, nil, "the feed of %s announced %s again, at %v, though nothing needs it", s.node, r.id, r.seen)
 	default:
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		k.report.Calls["fetched again"]++
+		k.count("fetched again")
 	}
 }
 
-// broughtBack searches the claims that can need r for one that was news to the node after it could have collected r.
+// awaits reports whether c was taken as pending and never got out. The others let go of what it needs while its node is away.
+func awaits(c *claim) bool { return c.answered(httpapi.Pending) && !c.held() }
+
+func (m *model) faultsBetween(from, to history.Time) (n int) {
+	for _, e := range m.faults {
+		if from <= e.Start && e.Start <= to {
+			n++
+		}
+	}
+	return n
+}
+
+// broughtBack reports whether a claim that can need r was news to some node after r could have been collected.
 func (k *checker) broughtBack(s *stream, r repeat) bool {
+	return r.neededBy(func(c *claim) bool {
+		return c.mayBeSpared(r.seen) || c.mayBeLone(r.seen) || k.withdrawnByRecord(c, r.seen) || c.mayLoseRoots(r) ||
+			c != r.claim && (s.cameSince(c, r) || c.everywhere >= r.expires && c.mayRelease())
+	})
+}
+
+// neededBy searches r and the claims that can need it for one that passes a test.
+func (r repeat) neededBy(passes func(*claim) bool) bool {
 	visited, findings := map[*claim]bool{r.claim: true}, map[*finding]bool{}
 	for queue := []*claim{r.claim}; len(queue) > 0; queue = queue[1:] {
 		c := queue[0]
-		if c.sentAgain(r.seen) || k.withdrawnByRecord(c, r.seen) || c != r.claim && (s.cameSince(c, r) || c.everywhere >= r.expires && c.mayRelease()) {
+		if passes(c) {
 			return true
 		}
 		next := c.children
@@ -59,21 +83,37 @@ func (s *stream) cameSince(c *claim, r repeat) bool {
 	return c.everywhere >= r.expires
 }
 
+// mayLoseRoots reports whether some node can have lacked a retraction of one of c's roots, once r could go.
+func (c *claim) mayLoseRoots(r repeat) bool {
+	return slices.ContainsFunc(c.roots, func(root *claim) bool {
+		return slices.ContainsFunc(root.retractions, func(by *claim) bool { return by.sent <= r.seen && by.everywhere >= r.expires })
+	})
+}
+
 // mayRelease reports whether a node can keep less for having c: it withdraws claims, or takes the place of one of its origin's.
 func (c *claim) mayRelease() bool {
-	return c.withdraws() || !c.unfounded && c.states() && slices.ContainsFunc(c.finding.claims, func(other *claim) bool {
+	return c.withdraws() || c.resolves() || !c.unfounded && c.states() && slices.ContainsFunc(c.finding.claims, func(other *claim) bool {
 		return other != c && other.agent == c.agent && other.states()
 	})
 }
 
 func (m *model) withdrawnByRecord(c *claim, by history.Time) bool {
 	v := view{model: m, Event: &history.Event{End: by}}
-	return !v.mustCount(c.agent) || slices.ContainsFunc(c.voids, v.mayKnow)
+	return !v.mustCount(c.agent) || v.mayBeVoided(c) || slices.ContainsFunc(c.roots, v.mayBeVoided)
 }
 
-// sentAgain reports whether its agent had repeated c by a time, to a node that took it though others can have collected it.
-func (c *claim) sentAgain(by history.Time) bool {
-	return slices.ContainsFunc(c.acks, func(a ack) bool { return c.sent < a.start && a.start <= by && c.expires <= a.end })
+// mayBeSpared reports whether some node can have got c only once it was of age, from a peer or from its agent by a
+// time. That node may have marked already. It then spares c at that cut, and the others take it back until the next.
+func (c *claim) mayBeSpared(by history.Time) bool {
+	return c.expires <= by && c.expires <= c.everywhere ||
+		slices.ContainsFunc(c.acks, func(a ack) bool { return a.start <= by && c.expires <= a.end })
+}
+
+// mayBeLone reports whether, by a time, c's node can have found no second copy for it. It spares c if it leads a cut.
+func (c *claim) mayBeLone(by history.Time) bool {
+	return c.unknown || slices.ContainsFunc(c.acks, func(a ack) bool {
+		return a.start <= by && (a.local() || a.status == httpapi.Pending && a.copies < 2)
+	})
 }
 
 // mayComeBack reports whether any claim can ever need c.

@@ -9,21 +9,33 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// A claim is first-hand if it is an observation, or a derivation whose roots are all its signer's own.
-// It is live if it is first-hand, and neither revoked, retracted nor voided. A live claim stands
-// unless the lowest live claim with its run, in its finding, is another origin's.
+// A claim is first-hand if it is an observation, or a derivation whose roots are all its signer's own. It rests on each
+// finding that its roots are in. Taking a finding's claims in the order of their ids, a first-hand one that is not withdrawn
+// stands if it has a fresh root in each finding that it rests on. A root is fresh if it is not withdrawn, and no
+// earlier standing claim of another origin has used its run. A standing claim uses the runs of its roots that are not withdrawn.
+//
+// While claims and records spread, a node may hold any of several sets. So each question has two forms: whether it is so
+// for all of them (must), and whether it can be so for some (may).
+
+// maxRuns is the most runs beneath a conclusion that stands.
+const maxRuns = 256
 
 // byID orders claims as their ids do. The clock is known even where no node showed the id.
 func byID(a, b *claim) int { return cmp.Or(cmp.Compare(a.clock, b.clock), cmp.Compare(a.id, b.id)) }
 
 // learnRoots notes what follows from the observations at or beneath c.
 func (c *claim) learnRoots(roots []*claim) {
-	c.firstHand = c.states() && !slices.ContainsFunc(roots, func(root *claim) bool { return root.agent != c.agent })
+	if !c.states() || c.unfounded || slices.ContainsFunc(roots, func(root *claim) bool { return root.agent != c.agent }) {
+		return
+	}
+	byFinding := map[*finding][]*claim{}
 	for _, root := range roots {
-		if run := root.request.Run; c.firstHand && run != "" && (c.run == "" || run < c.run) {
-			c.run = run
+		byFinding[root.finding] = append(byFinding[root.finding], root)
+		if root.request.Run != "" {
+			c.runs = append(c.runs, root.request.Run)
 		}
 	}
+	c.firstHand, c.roots, c.restsOn, c.runs = true, roots, slices.Collect(maps.Values(byFinding)), distinct(c.runs)
 }
 
 // states reports whether c makes a statement of its own.
@@ -33,7 +45,13 @@ func (c *claim) states() bool {
 
 // withdraws reports whether c is a retraction with a parent that it may have.
 func (c *claim) withdraws() bool {
-	return c.request.Kind == httpapi.Retract && !c.unfounded && c.parents[0].states() && c.parents[0].agent == c.agent
+	return c.request.Kind == httpapi.Retract && !c.unfounded && c.parents[0].agent == c.agent &&
+		(c.parents[0].states() || c.parents[0].request.Kind == httpapi.Resolve)
+}
+
+// misplaced reports whether c has a parent that its kind may not have.
+func (c *claim) misplaced() bool {
+	return c.request.Kind == httpapi.Retract && !c.withdraws() || c.request.Kind == httpapi.Resolve && !c.resolves()
 }
 
 // linkWithdrawals gives each claim the retractions and voids that withdraw it.
@@ -41,64 +59,118 @@ func (m *model) linkWithdrawals() {
 	for _, f := range m.findings {
 		slices.SortFunc(f.claims, byID)
 		retractions := where(f.claims, (*claim).withdraws)
-		for _, c := range where(f.claims, (*claim).states) {
-			c.retractions = where(retractions, func(r *claim) bool { return r.agent == c.agent && byID(c, r) < 0 })
-			c.voids = slices.DeleteFunc(slices.Clone(m.voided[c.agent]), func(e *history.Event) bool { return c.at < e.Since || c.at >= e.Before })
+		for _, c := range f.claims {
+			if c.request.Kind != httpapi.Relay {
+				c.voids = slices.DeleteFunc(slices.Clone(m.voided[c.agent]), func(e *history.Event) bool { return c.at < e.Since || c.at >= e.Before })
+			}
+			c.retractions = where(retractions, func(r *claim) bool {
+				return r.parents[0] == c || c.states() && r.parents[0].states() && r.agent == c.agent && byID(c, r) < 0
+			})
 		}
 	}
 }
 
+// hasRoots reports whether c has a root that passes a test in each finding that it rests on.
+func (c *claim) hasRoots(passes func(root *claim) bool) bool {
+	return !slices.ContainsFunc(c.restsOn, func(roots []*claim) bool { return !slices.ContainsFunc(roots, passes) })
+}
+
+// mustBeLive reports whether c has to stand unless it is a copy.
 func (v view) mustBeLive(c *claim) bool {
-	return c.firstHand && v.mustReflect(c) && v.mustCount(c.agent) && !v.mayBeWithdrawn(c)
+	return c.firstHand && len(c.runs) <= maxRuns && v.mustReflect(c) && v.mustBeValid(c) && c.hasRoots(v.mustBeValid)
 }
 
 func (v view) mayBeLive(c *claim) bool {
-	return c.firstHand && v.mayHold(c) && v.mayCount(c.agent) && !v.mustBeWithdrawn(c)
+	return c.firstHand && len(c.runs) <= maxRuns && v.mayHold(c) && v.mayBeValid(c) && c.hasRoots(v.mayBeValid)
 }
 
-// contest is the origins that can have the lowest live claim of one run.
-type contest struct {
-	origins []string
-	won     bool // one of them surely has
+// use is what the earlier claims of a finding can have done with one run.
+type use struct {
+	by      []string // the origins that can have used it
+	surely  bool     // some origin has
+	leftFor []string // if so, the origins for which it can still be fresh
 }
 
-// standing returns f's count, and the claims that can stand in it, in the order of their ids.
-func (v view) standing(f *finding) (count span, claims []*claim) {
-	sure, possible, runless := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	contests, anyLive := map[string]*contest{}, false
+// takenByOneOf notes that one of the origins has used the run, which leaves it fresh for none but that one.
+func (u *use) takenByOneOf(origins ...string) {
+	if !u.surely {
+		u.surely, u.leftFor = true, slices.Clone(origins)
+	}
+	u.leftFor = slices.DeleteFunc(u.leftFor, func(origin string) bool { return !slices.Contains(origins, origin) })
+}
+
+// reckoning goes through a finding's claims in the order of their ids.
+type reckoning struct {
+	view
+	uses map[string]*use // by run
+}
+
+func (r reckoning) mustBeFresh(root *claim) bool {
+	u := r.uses[root.request.Run]
+	return r.mustBeValid(root) && (u == nil || !slices.ContainsFunc(u.by, func(origin string) bool { return origin != root.agent }))
+}
+
+func (r reckoning) mayBeFresh(root *claim) bool {
+	u := r.uses[root.request.Run]
+	return r.mayBeValid(root) && (u == nil || !u.surely || slices.Contains(u.leftFor, root.agent))
+}
+
+// useRuns notes the runs of a claim that may stand.
+func (r reckoning) useRuns(c *claim, live, mustStand bool) {
+	for _, root := range c.roots {
+		run := root.request.Run
+		if run == "" || !r.mayBeValid(root) {
+			continue
+		}
+		u := cmp.Or(r.uses[run], &use{})
+		r.uses[run], u.by = u, distinct(append(u.by, c.agent))
+		switch {
+		case !r.mustBeValid(root):
+		case mustStand:
+			u.takenByOneOf(c.agent)
+		case live && len(c.runs) == 1: // it stands, unless another has used this very run
+			u.takenByOneOf(u.by...)
+		}
+	}
+}
+
+// standing is the claims of a finding that have to stand and those that can, in the order of their ids, and its count.
+type standing struct {
+	must, may []*claim
+	count     span
+}
+
+func (v view) standing(f *finding) (s standing) {
+	r, anyLive := reckoning{v, map[string]*use{}}, false
 	for _, c := range where(f.claims, v.mayBeLive) {
 		live := v.mustBeLive(c)
-		anyLive = anyLive || live
-		if c.run == "" {
-			if runless[c.agent] = true; live {
-				sure[c.agent] = true
-			}
-		} else {
-			run := cmp.Or(contests[c.run], &contest{})
-			if contests[c.run] = run; !run.won {
-				run.origins, run.won = distinct(append(run.origins, c.agent)), live
-			}
-			if !slices.Contains(run.origins, c.agent) {
-				continue
-			}
+		if anyLive = anyLive || live; !c.hasRoots(r.mayBeFresh) {
+			continue
 		}
-		possible[c.agent], claims = true, append(claims, c)
-	}
-	for run := range maps.Values(contests) {
-		if run.won && len(run.origins) == 1 {
-			sure[run.origins[0]] = true
+		mustStand := live && c.hasRoots(r.mustBeFresh)
+		if s.may = append(s.may, c); mustStand {
+			s.must = append(s.must, c)
 		}
+		r.useRuns(c, live, mustStand)
 	}
-	if count = (span{len(sure), min(len(possible), len(runless)+len(contests))}); anyLive {
-		count.least = max(count.least, 1)
+	// Each origin that needs a run is the first to use one. A live claim stands, or is a copy of one that does.
+	needsNoRun := func(c *claim) bool { return c.hasRoots(func(root *claim) bool { return root.request.Run == "" }) }
+	if s.count = (span{signers(s.must), min(signers(s.may), signers(where(s.may, needsNoRun))+len(r.uses))}); anyLive {
+		s.count.least = max(s.count.least, 1)
 	}
-	return count, claims
+	return s
+}
+
+// signers returns how many origins signed the claims.
+func signers(claims []*claim) int {
+	origins := map[string]bool{}
+	for _, c := range claims {
+		origins[c.agent] = true
+	}
+	return len(origins)
 }
 
 // standingRoots is the number of counted origins that have a root which is not withdrawn.
 func (v view) standingRoots(roots []*claim) span {
-	return span{len(originsOf(where(roots, v.mustBeLiveRoot))), len(originsOf(where(roots, v.mayBeLive)))}
+	return span{signers(where(roots, v.mustBeValid)), signers(where(roots, v.mayBeValid))}
 }
-
-// mustBeLiveRoot is mustBeLive beneath a claim that the node has shown, and so holds.
-func (v view) mustBeLiveRoot(c *claim) bool { return v.mustCount(c.agent) && !v.mayBeWithdrawn(c) }

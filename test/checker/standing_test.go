@@ -26,7 +26,12 @@ func retract(agent string, parent int) step {
 }
 
 // countsAllowed returns the counts that the checker lets a node give for the subject "s", once it holds the steps and records.
-func countsAllowed(t *testing.T, steps []step, records []history.Event) (allowed []int) {
+func countsAllowed(t *testing.T, steps []step, records []history.Event) []int {
+	return allowedBy(t, steps, records, "count", func(f *httpapi.Finding, n int) { f.Count = n })
+}
+
+// allowedBy is countsAllowed for any number, which set puts in the finding.
+func allowedBy(t *testing.T, steps []step, records []history.Event, number string, set func(*httpapi.Finding, int)) (allowed []int) {
 	for count := range 4 {
 		h, list := events{}, &history.Event{Op: history.AllClaims, Node: "n", Code: 200, Final: true}
 		for i, s := range steps {
@@ -42,9 +47,12 @@ func countsAllowed(t *testing.T, steps []step, records []history.Event) (allowed
 		}
 		h["list"] = list
 		h["finding"] = &history.Event{Op: history.AllFindings, Node: "n", Code: 200, Final: true, Start: late, End: late,
-			Findings: []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v", Count: count}}}
-		wrong := fmt.Sprintf("finding {s v } has count %d,", count)
-		if !slices.ContainsFunc(check(t, h).Examples[checker.Counts], func(example string) bool { return strings.Contains(example, wrong) }) {
+			Findings: []httpapi.Finding{{ID: "f", Subject: "s", Verdict: "v"}}}
+		set(&h["finding"].Findings[0], count)
+		wrong := fmt.Sprintf("finding {s v } has %s %d,", number, count)
+		if !slices.ContainsFunc(check(t, h).Examples[checker.Counts], func(example string) bool {
+			return strings.Contains(example, wrong) || strings.Contains(example, "is resolved at")
+		}) {
 			allowed = append(allowed, count)
 		}
 	}
@@ -55,6 +63,16 @@ func countsAllowed(t *testing.T, steps []step, records []history.Event) (allowed
 func TestWhatStands(t *testing.T) {
 	ann, bob := observe("ann", "s", ""), observe("bob", "s", "")
 	annsRun, bobsCopy := observe("ann", "s", "r"), observe("bob", "s", "r")
+	own := func(agent, run string) step { return observe(agent, "t", run) }
+	note := func(agent string) step { return observe(agent, "note", "") }
+	reproduced := []step{own("ann", "r"), derive("ann", "s", 1), own("bob", "r"), own("bob", ""), derive("bob", "s", 3, 4)}
+	fromRuns := func(n int) (steps []step) {
+		conclusion := derive("ann", "s")
+		for i := range n {
+			steps, conclusion.parents = append(steps, own("ann", fmt.Sprint(i))), append(conclusion.parents, i+1)
+		}
+		return append(steps, conclusion)
+	}
 	void := func(agent string, since, before history.Time) []history.Event {
 		return []history.Event{{Op: history.Voided, Agent: agent, Since: since, Before: before}}
 	}
@@ -79,12 +97,62 @@ func TestWhatStands(t *testing.T) {
 		"own conclusions":                    {2, []step{observe("ann", "t", ""), observe("bob", "t", ""), derive("ann", "s", 1), derive("bob", "s", 2)}, nil},
 		"a conclusion from another's":        {0, []step{observe("ann", "t", ""), observe("bob", "t", ""), derive("ann", "s", 1, 2)}, nil},
 		"conclusions from copies of one run": {1, []step{observe("ann", "t", "r"), observe("bob", "t", "r"), derive("ann", "s", 1), derive("bob", "s", 2)}, nil},
-		"a conclusion outlives its root":     {1, []step{observe("ann", "t", ""), derive("ann", "s", 1), retract("ann", 1)}, nil},
+		"a conclusion falls with its root":   {0, []step{observe("ann", "t", ""), derive("ann", "s", 1), retract("ann", 1)}, nil},
+		"a conclusion in steps falls too":    {0, []step{own("ann", ""), derive("ann", "u", 1), derive("ann", "s", 2), retract("ann", 1)}, nil},
+		"a step between is retracted":        {1, []step{own("ann", ""), derive("ann", "u", 1), derive("ann", "s", 2), retract("ann", 2)}, nil},
+		"a conclusion from another's relay":  {1, []step{own("ann", ""), {"bob", httpapi.Relay, "", "", []int{1}}, derive("ann", "s", 2)}, nil},
+		"one of two findings is retracted":   {0, []step{own("ann", ""), note("ann"), derive("ann", "s", 1, 2), retract("ann", 2)}, nil},
+		"a root observed again is no root":   {0, []step{own("ann", ""), derive("ann", "s", 1), retract("ann", 1), own("ann", "")}, nil},
+		"one log, and a note each":           {1, []step{own("ann", "r"), note("ann"), own("bob", "r"), note("bob"), derive("ann", "s", 1, 2), derive("bob", "s", 3, 4)}, nil},
+		"a log and a reproduction":           {2, reproduced, nil},
+		"the reproduction is voided":         {1, reproduced, void("bob", 4, 5)},
+		"the same two logs":                  {1, []step{own("ann", "q"), own("ann", "r"), own("bob", "q"), own("bob", "r"), derive("ann", "s", 1, 2), derive("bob", "s", 3, 4)}, nil},
+		"two logs, and one who has both":     {2, []step{own("ann", "q"), own("bob", "r"), own("cy", "q"), own("cy", "r"), derive("ann", "s", 1), derive("bob", "s", 2), derive("cy", "s", 3, 4)}, nil},
+		"the one with both comes first":      {1, []step{own("ann", "q"), own("bob", "r"), own("cy", "q"), own("cy", "r"), derive("cy", "s", 3, 4), derive("ann", "s", 1), derive("bob", "s", 2)}, nil},
+		"a conclusion from an observed job":  {1, []step{annsRun, own("bob", "r"), derive("bob", "s", 2)}, nil},
+		"a copy uses none of its runs":       {2, []step{annsRun, own("bob", "r"), observe("bob", "u", "q"), derive("bob", "s", 2, 3), observe("cy", "s", "q")}, nil},
+		"a withdrawn root's run is not used": {2, []step{own("ann", "r"), own("ann", ""), derive("ann", "s", 1, 2), bobsCopy}, void("ann", 1, 2)},
+		"a voided retraction":                {1, []step{ann, retract("ann", 1)}, void("ann", 2, 3)},
+		"a root's retraction is voided":      {1, []step{own("ann", ""), derive("ann", "s", 1), retract("ann", 1)}, void("ann", 3, 4)},
+		"256 runs":                           {1, fromRuns(256), nil},
+		"257 runs":                           {0, fromRuns(257), nil},
 		"a conclusion retracted":             {0, []step{observe("ann", "t", ""), derive("ann", "s", 1), retract("ann", 2)}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if allowed := countsAllowed(t, c.steps, c.records); !slices.Equal(allowed, []int{c.count}) {
 				t.Errorf("the checker allows the counts %v, want only %d", allowed, c.count)
+			}
+		})
+	}
+}
+
+func TestWhatIsOpen(t *testing.T) {
+	ann, bob, job := observe("ann", "s", ""), observe("bob", "s", ""), func(agent string) step { return observe(agent, "s", "r") }
+	crash, resolve := observe("bob", "t", ""), step{"cy", httpapi.Resolve, "", "", []int{1}}
+	for name, c := range map[string]struct {
+		open, resolvedAt int
+		steps            []step
+		records          []history.Event
+	}{
+		"resolved":                           {0, 3, []step{ann, bob, resolve}, nil},
+		"found again":                        {1, 3, []step{ann, bob, resolve, ann, ann}, nil},
+		"resolved again":                     {0, 4, []step{ann, resolve, bob, resolve}, nil},
+		"the last resolve is retracted":      {1, 2, []step{ann, resolve, bob, resolve, retract("cy", 4)}, nil},
+		"the last resolve is voided":         {1, 2, []step{ann, resolve, bob, resolve}, []history.Event{{Op: history.Voided, Agent: "cy", Since: 4, Before: 5}}},
+		"another retracts it":                {0, 4, []step{ann, resolve, bob, resolve, retract("ann", 4)}, nil},
+		"that retraction takes nothing else": {1, 2, []step{ann, resolve, observe("cy", "s", ""), resolve, retract("cy", 4)}, nil},
+		"a retraction of a claim leaves it":  {0, 3, []step{ann, observe("cy", "s", ""), resolve, retract("cy", 2)}, nil},
+		"a conclusion from an old crash":     {0, 3, []step{ann, crash, resolve, derive("bob", "s", 2)}, nil},
+		"and from a new one":                 {1, 3, []step{ann, crash, resolve, crash, derive("bob", "s", 2, 4)}, nil},
+		"an old run is reported again":       {0, 2, []step{job("ann"), resolve, job("ann"), job("bob")}, nil},
+		"a new run":                          {1, 2, []step{ann, resolve, job("ann"), job("bob")}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			allowed := allowedBy(t, c.steps, c.records, "open count", func(f *httpapi.Finding, n int) {
+				f.Count, f.OpenCount, f.ResolvedAt, f.ResolvedBy = 3, &n, history.Time(c.resolvedAt).String(), "cy"
+			})
+			if !slices.Equal(allowed, []int{c.open}) {
+				t.Errorf("the checker allows the open counts %v, want only %d", allowed, c.open)
 			}
 		})
 	}

@@ -21,21 +21,39 @@ type Window struct {
 	Fault string `json:",omitempty"`
 	// The outcomes of first attempts. Failed covers refusals and unknowns.
 	Stored, Local, Pending, Failed int
-	// Overloaded is the publishes that got 429.
-	Overloaded int
-	// ReadsRefused is the reads that got 429 or 503, from NodesRefusing different nodes.
+	// Refused is the publishes, retries included, that got 429, 503, 507 or no answer, and Overloaded those that got 429.
+	Refused, Overloaded int
+	// ReadsRefused is the reads that got 429, 503 or no answer, from NodesRefusing different nodes.
 	ReadsRefused, NodesRefusing int
-	// StoredP99 is from sending to a 201.
-	StoredP99 time.Duration
+	// StoredP99 is from sending to a 201, and WorstStoredP99 the same on the worst node.
+	StoredP99, WorstStoredP99 time.Duration
 	// Counted is from sending to the claim's event on a followed feed, for
 	// claims that their node accepted at the first attempt.
 	CountedP50, CountedP99, WorstNodeP99 time.Duration
 	// NodeP99 has each followed node's own.
 	NodeP99 map[string]time.Duration
 
-	refusing []string
-	stored   []time.Duration
-	counted  map[string][]time.Duration // by node
+	refusing        []string
+	stored, counted map[string][]time.Duration // by node
+}
+
+func newWindow(start history.Time, fault string) *Window {
+	return &Window{Start: start, Fault: fault, stored: map[string][]time.Duration{}, counted: map[string][]time.Duration{}}
+}
+
+// Period is a stretch of the run.
+type Period struct{ From, To history.Time }
+
+// inFlight is how long before a node turned slow a claim can have been sent to it, and not have left it.
+const inFlight = time.Second
+
+func (k *checker) timed(node string) bool { return !k.Untimed[node] && k.slow[node] == nil }
+
+func (k *checker) learnUntimed() {
+	for _, c := range k.claims {
+		c.untimed = k.Untimed[c.node] || slices.ContainsFunc(c.parents, func(parent *claim) bool { return parent.untimed }) ||
+			slices.ContainsFunc(k.slow[c.node], func(e *history.Event) bool { return e.Start.Add(-inFlight) <= c.sent && c.sent <= e.End })
+	}
 }
 
 type timings []*Window
@@ -47,7 +65,7 @@ func (k *checker) layWindows() {
 	}
 	length := cmp.Or(k.Window, 10*time.Second)
 	for start, last := k.claims[0].sent, k.claims[len(k.claims)-1].sent; start <= last; {
-		w := &Window{Start: start, counted: map[string][]time.Duration{}}
+		w := newWindow(start, "")
 		k.timings = append(k.timings, w)
 		next := start.Add(length)
 		for _, fault := range k.faults {
@@ -55,6 +73,18 @@ func (k *checker) layWindows() {
 				next = min(next, fault.Start)
 			} else if fault.Start == start {
 				w.Fault = cmp.Or(fault.Note, "a fault")
+			}
+			if fault.Op == history.Slow && fault.End > start {
+				next = min(next, fault.End)
+			} else if fault.Op == history.Slow && fault.End == start {
+				w.Fault = "mended"
+			}
+		}
+		for _, p := range k.Periods {
+			for _, edge := range []history.Time{p.From, p.To} {
+				if edge > start {
+					next = min(next, edge)
+				}
 			}
 		}
 		start = next
@@ -68,7 +98,7 @@ func (k *checker) windowAt(t history.Time) *Window {
 }
 
 func (k *checker) timePublish(c *claim, e *history.Event) {
-	if e.Start != c.sent {
+	if e.Start != c.sent || c.untimed || !k.timed(e.Node) {
 		return
 	}
 	k.mu.Lock()
@@ -78,9 +108,7 @@ func (k *checker) timePublish(c *claim, e *history.Event) {
 		w.Failed++
 	case e.Claims[0].Status == httpapi.Stored:
 		w.Stored++
-		if !k.Untimed[e.Node] {
-			w.stored = append(w.stored, e.End.Sub(e.Start))
-		}
+		w.stored[e.Node] = append(w.stored[e.Node], e.End.Sub(e.Start))
 	case e.Claims[0].Status == httpapi.Local:
 		w.Local++
 	default:
@@ -95,12 +123,12 @@ type arrival struct {
 }
 
 func (k *checker) timeArrivals(node string, arrivals []arrival) {
-	if k.Untimed[node] {
+	if !k.timed(node) {
 		return
 	}
 	arrivals = slices.DeleteFunc(arrivals, func(c arrival) bool {
 		return !slices.ContainsFunc(c.acks, func(a ack) bool { return a.start == c.sent && a.status != httpapi.Pending }) ||
-			k.Untimed[c.node]
+			c.untimed
 	})
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -118,18 +146,30 @@ func (k *checker) summarise() {
 	slices.SortFunc(k.report.Refusals, func(a, b Refusal) int { return cmp.Compare(a.Start, b.Start) })
 	for _, r := range k.report.Refusals {
 		switch {
-		case len(k.claims) == 0:
-		case r.IsRead() && r.Code != 0:
+		case len(k.claims) == 0 || !k.timed(r.Node):
+		case r.IsRead():
 			w := k.windowAt(r.Start)
 			w.ReadsRefused, w.refusing = w.ReadsRefused+1, append(w.refusing, r.Node)
-		case r.Code == http.StatusTooManyRequests:
-			k.windowAt(r.Start).Overloaded++
+		default:
+			w := k.windowAt(r.Start)
+			if w.Refused++; r.Code == http.StatusTooManyRequests {
+				w.Overloaded++
+			}
 		}
 	}
 	var windows errgroup.Group
 	windows.SetLimit(runtime.GOMAXPROCS(0))
 	k.report.Timeline, k.report.Phases = k.timings, k.timings.phases()
-	for _, w := range slices.Concat(k.report.Phases, k.report.Timeline) {
+	for _, p := range k.Periods {
+		sum := newWindow(p.From, "")
+		for _, w := range k.timings {
+			if p.From <= w.Start && w.Start < p.To {
+				sum.add(w)
+			}
+		}
+		k.report.Periods = append(k.report.Periods, sum)
+	}
+	for _, w := range slices.Concat(k.report.Periods, k.report.Phases, k.report.Timeline) {
 		windows.Go(func() error { w.summarise(); return nil })
 	}
 	_ = windows.Wait() // none fails
@@ -139,27 +179,36 @@ func (k *checker) summarise() {
 func (t timings) phases() (phases []*Window) {
 	for i, w := range t {
 		if i == 0 || w.Fault != "" {
-			phases = append(phases, &Window{Start: w.Start, Fault: w.Fault, counted: map[string][]time.Duration{}})
+			phases = append(phases, newWindow(w.Start, w.Fault))
 		}
-		p := phases[len(phases)-1]
-		p.Stored, p.Local, p.Pending, p.Failed = p.Stored+w.Stored, p.Local+w.Local, p.Pending+w.Pending, p.Failed+w.Failed
-		p.Overloaded, p.ReadsRefused = p.Overloaded+w.Overloaded, p.ReadsRefused+w.ReadsRefused
-		p.refusing, p.stored = append(p.refusing, w.refusing...), append(p.stored, w.stored...)
-		for node, delays := range w.counted {
-			p.counted[node] = append(p.counted[node], delays...)
-		}
+		phases[len(phases)-1].add(w)
 	}
 	return phases
 }
 
+func (w *Window) add(other *Window) {
+	w.Stored, w.Local, w.Pending, w.Failed = w.Stored+other.Stored, w.Local+other.Local, w.Pending+other.Pending, w.Failed+other.Failed
+	w.Refused, w.Overloaded, w.ReadsRefused = w.Refused+other.Refused, w.Overloaded+other.Overloaded, w.ReadsRefused+other.ReadsRefused
+	w.refusing = append(w.refusing, other.refusing...)
+	for node, delays := range other.stored {
+		w.stored[node] = append(w.stored[node], delays...)
+	}
+	for node, delays := range other.counted {
+		w.counted[node] = append(w.counted[node], delays...)
+	}
+}
+
 func (w *Window) summarise() {
-	var all []time.Duration
+	var all, stored []time.Duration
+	for _, delays := range w.stored {
+		stored, w.WorstStoredP99 = append(stored, delays...), max(w.WorstStoredP99, percentile(delays, 99))
+	}
 	w.NodeP99 = map[string]time.Duration{}
 	for node, delays := range w.counted {
 		all, w.NodeP99[node] = append(all, delays...), percentile(delays, 99)
 		w.WorstNodeP99 = max(w.WorstNodeP99, w.NodeP99[node])
 	}
-	w.StoredP99, w.CountedP50, w.CountedP99 = percentile(w.stored, 99), percentile(all, 50), percentile(all, 99)
+	w.StoredP99, w.CountedP50, w.CountedP99 = percentile(stored, 99), percentile(all, 50), percentile(all, 99)
 	w.NodesRefusing = len(distinct(w.refusing))
 	w.stored, w.counted, w.refusing = nil, nil, nil
 }

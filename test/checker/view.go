@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"slices"
-
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
@@ -14,14 +12,22 @@ type view struct {
 	*history.Event
 	// covered is the time before which the reply says that it reflects every acknowledgement, or 0.
 	covered history.Time
-	// alsoHeld, if set, picks claims that a final view pretends to hold.
+	// alsoHeld, if set, picks claims that the node is taken to hold, whatever else is known.
 	alsoHeld func(*claim) bool
+}
+
+// final is the view of any node once the audit is over.
+func (m *model) final() view {
+	return view{model: m, Event: &history.Event{Start: never - 1, End: never - 1, Final: true}}
 }
 
 // mustHold reports whether the node, if it answers at all, has to show c as accepted.
 func (v view) mustHold(c *claim) bool {
+	if v.alsoHeld != nil && v.alsoHeld(c) {
+		return true
+	}
 	if v.Final {
-		return c.held() || v.alsoHeld != nil && v.alsoHeld(c)
+		return c.held()
 	}
 	return !v.mayHaveExpired(c) && (c.everywhere <= v.Start || v.covers(c)) || v.ownAck(c)
 }
@@ -34,14 +40,14 @@ func (v view) ownAck(c *claim) bool {
 // mayHold reports whether the node can have accepted c.
 func (v view) mayHold(c *claim) bool {
 	if v.Final {
-		return c.held() || v.alsoHeld != nil && v.alsoHeld(c)
+		return v.mustHold(c)
 	}
 	return c.sent <= v.End && !c.unfounded && (len(c.acks) > 0 || c.unknown)
 }
 
 // mustKnow reports whether the node has to hold a record of the authority's.
 func (v view) mustKnow(record *history.Event) bool {
-	return v.Final || record.Node == v.Node && record.End <= v.Start || record.End < v.covered
+	return v.Final && v.mayKnow(record) || record.Node == v.Node && record.End <= v.Start || record.End < v.covered
 }
 
 // mayKnow reports whether it can.
@@ -57,18 +63,6 @@ func (v view) mustCount(origin string) bool {
 func (v view) mayCount(origin string) bool {
 	r := v.revoked[origin]
 	return r == nil || !v.mustKnow(r)
-}
-
-// mustBeWithdrawn reports whether the node has to know of a retraction or a void that withdraws c.
-func (v view) mustBeWithdrawn(c *claim) bool {
-	return slices.ContainsFunc(c.voids, v.mustKnow) ||
-		slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mustHold(r) && v.mustCount(r.agent) })
-}
-
-// mayBeWithdrawn reports whether it can.
-func (v view) mayBeWithdrawn(c *claim) bool {
-	return slices.ContainsFunc(c.voids, v.mayKnow) ||
-		slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mayHold(r) && v.mayCount(r.agent) })
 }
 
 // span is the right answers for one number, ends included.

@@ -25,6 +25,12 @@ func (k *checker) judgeWatches() {
 // watch that lasted to the end to leave its reader with exactly the findings that stand.
 func (k *checker) judgeWatch(stretches []*history.Event) {
 	threshold, up, drained := stretches[0].Feed.MinCount, map[*finding]bool{}, false
+	number, mayLower := view.countOf, view.mayHaveFallen
+	if stretches[0].Feed.Open {
+		number = view.openCountOf
+		mayLower = func(v view, c *claim) bool { return v.mayHaveFallen(c) || c.resolves() && v.mayHold(c) }
+	}
+	expires := func(v view, c *claim) bool { return threshold < k.keepCount && v.mayHaveExpired(c) } // or the policy would keep it
 	for _, e := range stretches {
 		drained = drained || e.Feed.Drained
 		for _, item := range e.Feed.Items {
@@ -34,18 +40,16 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 			}
 			// The event tells of some moment before it was seen.
 			f, v := known.(*finding), view{model: k.model, Event: &history.Event{Op: e.Op, Node: e.Node, End: item.Seen}}
-			if !item.Fell && v.mayHaveEnded(f, threshold) {
-				up[f] = false
-			}
 			switch {
 			case item.Fell != up[f] || item.Fell != (item.Count < threshold):
 				k.fail(Falls, e, "at %v, count %d and fell %v for %v, which it last reported as standing: %v", item.Seen, item.Count, item.Fell, f.statement, up[f])
-			case item.Fell && !slices.ContainsFunc(f.claims, v.mayHaveFallen):
+			case item.Fell && !slices.ContainsFunc(f.claims, func(c *claim) bool { return mayLower(v, c) || expires(v, c) }):
 				k.fail(Falls, e, "at %v, a fall of %v, which nothing can have lowered", item.Seen, f.statement)
-			case item.Count > v.countOf(f).most:
-				k.fail(Counts, e, "at %v, count %d for %v, and a walk gives %v", item.Seen, item.Count, f.statement, v.countOf(f))
+			case item.Count > number(v, f).most:
+				k.fail(Counts, e, "at %v, count %d for %v, and a walk gives %v", item.Seen, item.Count, f.statement, number(v, f))
 			}
 			up[f] = !item.Fell
+			view{model: k.model, Event: &history.Event{Node: e.Node, Start: e.Feed.Opened, End: item.Seen}}.notePinned(f, item.Count)
 			if item.Fell {
 				k.report.Calls["fell"]++
 			}
@@ -54,20 +58,14 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 	if !drained {
 		return
 	}
-	final := view{model: k.model, Event: &history.Event{Start: never - 1, End: never - 1, Final: true}}
 	for _, f := range k.findings {
-		if count := final.countOf(f); up[f] && count.most < threshold && !final.mayHaveEnded(f, threshold) || !up[f] && count.least >= threshold {
+		if count := number(k.final(), f); up[f] && count.most < threshold || !up[f] && count.least >= threshold {
 			k.fail(Falls, nil, "%v ends with count %v, and the watch on %s last reported it as standing: %v", f.statement, count, stretches[0].Node, up[f])
 		}
 	}
 }
 
-// mayHaveEnded reports whether f can have expired whole while it had a count, of which a watch says nothing.
-func (v view) mayHaveEnded(f *finding, count int) bool {
-	return count < v.keepCount && !f.pinned && slices.ContainsFunc(f.claims, v.mayHaveExpired)
-}
-
 // mayHaveFallen reports whether c can have stood, and then not.
 func (v view) mayHaveFallen(c *claim) bool {
-	return c.firstHand && v.mayHold(c) && (c.run != "" || !v.mustCount(c.agent) || v.mayBeWithdrawn(c))
+	return c.firstHand && v.mayHold(c) && (len(c.runs) > 0 || !v.mustBeValid(c) || !c.hasRoots(v.mustBeValid))
 }

@@ -43,6 +43,7 @@ const (
 	Agreement   Op = "agreement"    // Statuses of all nodes; the wait was from Start to End, and the last Attempt began at Before
 	AllClaims   Op = "all-claims"   // Claims
 	AllFindings Op = "all-findings" // Findings
+	AllOpen     Op = "all-open"     // Findings: those whose open count is at least Threshold
 	AllPending  Op = "all-pending"  // Claims
 	AllBlocks   Op = "all-blocks"   // Blocks
 )
@@ -51,13 +52,22 @@ const (
 const (
 	Fault    Op = "fault"     // Note
 	DiskLost Op = "disk-lost" // Node's data was wiped, or put back from an old copy; Host is where
+	PutBack  Op = "put-back"  // beside DiskLost: Node's data is now an old copy
 	Skewed   Op = "skewed"    // Node's clock was set wrong by Skew
+	Slewed   Op = "slewed"    // from Start, Node's clocks gain Skew at SlewRate
+	Slow     Op = "slow"      // Node was slow, dead or frozen, as Note says. The delays leave it out
 	Revoked  Op = "revoked"   // Agent was revoked through Node
-	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node
+	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node, unless there is a Note
 	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
 	Drained  Op = "drained"   // `echomem drain` succeeded on Node
 	Left     Op = "left"      // Node was drained and stopped for good
 )
+
+// Threshold is the count that watches and lists ask for. It is the one that most falls cross.
+const Threshold = 2
+
+// SlewRate is how many seconds it takes to slew a clock by one. That is 83,333 ppm, the most that chrony uses.
+const SlewRate = 12
 
 // Event is one call and its outcome, or one thing done to the lab.
 type Event struct {
@@ -101,6 +111,7 @@ type Policy struct {
 	Claims    int           `json:"claims"`
 	AtLeast   time.Duration `json:"at_least"`
 	Step      time.Duration `json:"step"`
+	Grace     time.Duration `json:"grace"`
 	KeepCount int           `json:"keep_count"`
 }
 
@@ -138,7 +149,7 @@ func (e Event) abridged() Event {
 	}
 	e.Claims = slices.Clone(e.Claims)
 	for i, c := range e.Claims {
-		e.Claims[i].Body, e.Claims[i].Evidence = abridge(c.Body), abridgeEvidence(c.Evidence)
+		e.Claims[i].Body, e.Claims[i].Why, e.Claims[i].Evidence = abridge(c.Body), abridge(c.Why), abridgeEvidence(c.Evidence)
 	}
 	e.Findings = slices.Clone(e.Findings)
 	for i, f := range e.Findings {

@@ -6,6 +6,7 @@ const (
 	Relay   = "relay"
 	Derive  = "derive"
 	Retract = "retract"
+	Resolve = "resolve"
 )
 
 // Values of a claim's status.
@@ -15,6 +16,13 @@ const (
 	Pending  = "pending"
 	Accepted = "accepted"
 	Refused  = "refused"
+)
+
+// Values of a claim's withdrawn_by.
+const (
+	ByRetraction = "retraction"
+	ByVoid       = "void"
+	ByRoots      = "roots"
 )
 
 // Values of a node's state.
@@ -40,6 +48,7 @@ type Request struct {
 	Confidence *float64   `json:"confidence,omitempty"`
 	Drop       []string   `json:"drop,omitempty"`
 	Run        string     `json:"run,omitempty"`
+	About      []string   `json:"about,omitempty"`
 	At         string     `json:"at,omitempty"`
 }
 
@@ -63,7 +72,11 @@ type Claim struct {
 	Evidence    []Evidence `json:"evidence,omitempty"`
 	Confidence  *float64   `json:"confidence,omitempty"`
 	Run         string     `json:"run,omitempty"`
+	About       []string   `json:"about,omitempty"`
+	Stands      *bool      `json:"stands,omitempty"`
+	Why         string     `json:"why,omitempty"`
 	Retracted   bool       `json:"retracted,omitempty"`
+	WithdrawnBy string     `json:"withdrawn_by,omitempty"`
 	Withheld    bool       `json:"withheld,omitempty"`
 	Count       *int       `json:"count,omitempty"`
 	Finding     string     `json:"finding,omitempty"`
@@ -77,18 +90,21 @@ type Witness struct {
 
 // Finding is one statement and its numbers.
 type Finding struct {
-	ID        string    `json:"id"`
-	Subject   string    `json:"subject"`
-	Verdict   string    `json:"verdict,omitempty"`
-	Body      string    `json:"body,omitempty"`
-	Count     int       `json:"count"`
-	Cited     int       `json:"cited"`
-	Claims    int       `json:"claims"`
-	Nodes     int       `json:"nodes"`
-	FirstAt   string    `json:"first_at,omitempty"`
-	LastAt    string    `json:"last_at,omitempty"`
-	Fell      bool      `json:"fell,omitempty"`
-	Witnesses []Witness `json:"witnesses,omitempty"`
+	ID         string    `json:"id"`
+	Subject    string    `json:"subject"`
+	Verdict    string    `json:"verdict,omitempty"`
+	Body       string    `json:"body,omitempty"`
+	Count      int       `json:"count"`
+	OpenCount  *int      `json:"open_count,omitempty"`
+	ResolvedAt string    `json:"resolved_at,omitempty"`
+	ResolvedBy string    `json:"resolved_by,omitempty"`
+	Cited      int       `json:"cited"`
+	Claims     int       `json:"claims"`
+	Nodes      int       `json:"nodes"`
+	FirstAt    string    `json:"first_at,omitempty"`
+	LastAt     string    `json:"last_at,omitempty"`
+	Fell       bool      `json:"fell,omitempty"`
+	Witnesses  []Witness `json:"witnesses,omitempty"`
 }
 
 // Page is one page of a list of claims or findings.
@@ -134,6 +150,7 @@ type Status struct {
 	Roster        int    `json:"roster"`
 	Horizon       string `json:"horizon,omitempty"`
 	Uplink        string `json:"uplink,omitempty"`
+	SecondUplink  string `json:"second_uplink,omitempty"`
 	BytesSent     int64  `json:"peer_bytes_sent"`
 	BytesReceived int64  `json:"peer_bytes_received"`
 }

@@ -3,11 +3,13 @@
 package lab
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
@@ -31,18 +33,43 @@ func (l *Lab) Revoke(agent string, through int) {
 func (l *Lab) Void(agent string, since, before history.Time, through int) {
 	l.t.Helper()
 	start := history.Now()
-	l.Administer(through, "void", "agent", agent, "--since", since.String(), "--until", before.String())
+	l.must(l.TryVoid(l.t.Context(), l.Nodes[through].As(0), agent, since, before))
 	l.record(history.Event{Op: history.Voided, Node: l.Nodes[through].Name, Agent: agent, Since: since, Before: before}, start)
+}
+
+// TryVoid runs the command of Void and records nothing. Any goroutine may call it.
+func (l *Lab) TryVoid(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error {
+	out, err := l.command(ctx, through, "void", "agent", agent, "--since", since.String(), "--until", before.String(),
+		"--authority", filepath.Join(l.Dir, "authority.key")).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("echomem void: %w: %s", err, out)
+	}
+	return nil
 }
 
 // Retain sets the lab's policy of retention through a node.
 func (l *Lab) Retain(policy history.Policy, through int) {
 	l.t.Helper()
 	start := history.Now()
-	l.Administer(through, "retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
-		"--step", policy.Step.String(), "--keep-count", fmt.Sprint(policy.KeepCount))
-	l.expires = true
+	l.Administer(through, retainArguments(policy)...)
+	l.policy = &policy
 	l.record(history.Event{Op: history.Retained, Node: l.Nodes[through].Name, Policy: &policy}, start)
+}
+
+func retainArguments(policy history.Policy) []string {
+	return []string{"retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
+		"--step", policy.Step.String(), "--keep-count", fmt.Sprint(policy.KeepCount), "--grace", policy.Grace.String(), "--yes"}
+}
+
+// renewPolicy signs the policy again through the first node from the given one that will take it. It allows nothing new, so it is not recorded.
+func (l *Lab) renewPolicy(first int) {
+	for i := 0; l.RenewPolicy && i < len(l.Nodes); i++ {
+		ctx, cancel := context.WithTimeout(l.t.Context(), 2*time.Second)
+		err := l.command(ctx, l.Nodes[(first+i)%len(l.Nodes)].As(0), append(retainArguments(*l.policy), "--authority", filepath.Join(l.Dir, "authority.key"))...).Run()
+		if cancel(); err == nil {
+			return
+		}
+	}
 }
 
 // Enrol enrols n more nodes through node 0, each with one agent and a host of its own, and

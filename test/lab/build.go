@@ -3,6 +3,8 @@
 package lab
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -10,72 +12,82 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
+	"syscall"
 	"testing"
+
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // binaryVariable names a built program to test, in place of the tree's.
 const binaryVariable = "ECHOMEM_TEST_BINARY"
 
-// buildDir holds the program for as long as Main runs.
-var buildDir string
+// buildsVariable names the folder that holds the built programs. Isolated tests inherit it.
+const buildsVariable = "ECHOMEM_TEST_BUILDS"
 
-// Main runs a package's tests and then removes the program that they built.
+// Main runs a package's tests and then removes the programs that they built.
 func Main(m *testing.M) {
-	var err error
-	if buildDir, err = os.MkdirTemp("", "echomem-build-"); err != nil {
-		panic(err)
+	if os.Getenv(outsideVariable) == "" {
+		dir, err := os.MkdirTemp("", "echomem-build-")
+		if err = cmp.Or(err, os.Setenv(buildsVariable, dir)); err != nil {
+			panic(err)
+		}
+		defer func() { _ = os.RemoveAll(dir) }()
 	}
-	defer func() { _ = os.RemoveAll(buildDir) }()
 	m.Run()
 }
-
-var product = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv(binaryVariable); path != "" {
-		return path, nil
-	}
-	path := filepath.Join(buildDir, "echomem")
-	return path, build(path)
-})
 
 // Binary builds the product, once.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := product()
-	if err != nil {
-		t.Fatal(err)
+	if path := os.Getenv(binaryVariable); path != "" {
+		return path
 	}
-	return path
+	return built(t, nil)
 }
 
 // Edit replaces the one place where Old stands in File, which is relative to
 // the module unless it is absolute. Without Old, New is the whole of a new file.
 type Edit struct{ File, Old, New string }
 
-// EditedBinary builds the product with edits that only the compiler sees.
+// EditedBinary builds the product with edits that only the compiler sees. That makes the test a lengthy one.
 func EditedBinary(t testing.TB, edits ...Edit) string {
 	t.Helper()
-	dir := t.TempDir()
-	overlay, err := writeOverlay(dir, edits)
-	if err == nil {
-		err = build(filepath.Join(dir, "echomem"), "-overlay", overlay)
-	}
-	if err != nil {
+	lengthy.Test(t)
+	return built(t, edits)
+}
+
+// built compiles each list of edits once for all tests and their processes. A dozen builds of one
+// edited runtime at once would starve the labs that are running.
+func built(t testing.TB, edits []Edit) string {
+	t.Helper()
+	dir := filepath.Join(os.Getenv(buildsVariable), fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", edits))))
+	if err := buildOnce(dir, edits); err != nil {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "echomem")
 }
 
-// sharedVariable names the program that SharedBinary built.
-const sharedVariable = "ECHOMEM_TEST_SHARED"
-
-// SharedBinary is EditedBinary for a test whose subtests use Isolate: their processes get the same program.
-func SharedBinary(t *testing.T, edits ...Edit) string {
-	t.Helper()
-	if os.Getenv(outsideVariable) == "" {
-		t.Setenv(sharedVariable, EditedBinary(t, edits...))
+func buildOnce(dir string, edits []Edit) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
 	}
-	return os.Getenv(sharedVariable)
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, "echomem")
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	overlay, err := writeOverlay(dir, edits)
+	if err != nil {
+		return err
+	}
+	return build(path, overlay)
 }
 
 func writeOverlay(dir string, edits []Edit) (string, error) {
@@ -122,7 +134,7 @@ func (e Edit) apply(path string) (string, error) {
 	return strings.Replace(string(source), e.Old, e.New, 1), err
 }
 
-func build(path string, flags ...string) error {
+func build(path, overlay string) error {
 	root, err := moduleRoot()
 	if err != nil {
 		return err
@@ -141,7 +153,7 @@ func build(path string, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command("go", append(append([]string{"build", "-buildvcs=false", "-o", path}, flags...), "./cmd/echomem")...)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", path, "-overlay", overlay, "./cmd/echomem")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, out)

@@ -34,8 +34,10 @@ func (l *Lab) Copy(node int) (putBack func()) {
 	l.must(err)
 	l.must(os.CopyFS(old, os.DirFS(l.DataDir(node))))
 	return func() {
+		start := history.Now()
 		l.Wipe(node)
 		run(l.t, "", "mv", old, l.DataDir(node)) // which can cross file systems
+		l.record(history.Event{Op: history.PutBack, Node: l.Nodes[node].Name}, start)
 	}
 }
 
@@ -59,7 +61,7 @@ func (l *Lab) SmallDisk(node int, bytes int64) (fill, free func()) {
 }
 
 // QuietDisk moves the folders of all nodes, stopped or yet to be enrolled, where no other test's writes delay a flush. It needs Isolate.
-func (l *Lab) QuietDisk() { l.moveToMemory(filepath.Dir(l.NodeDir(0)), 4<<30) }
+func (l *Lab) QuietDisk() { l.moveToMemory(filepath.Dir(l.NodeDir(0)), 64<<30) }
 
 func (l *Lab) moveToMemory(dir string, bytes int64) {
 	mustBeIsolated(l.t)

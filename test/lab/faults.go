@@ -26,7 +26,7 @@ var (
 	// Drains need Isolate too.
 	Drains = []Fault{splitDrainAndWipe}
 	// Skews need a SkewableBinary.
-	Skews = []Fault{skewClock, skewClock, skewAndRestart}
+	Skews = []Fault{skewClock, skewClock, skewAndRestart, slewClocks}
 )
 
 // Inflict applies every fault once in each round, in an order drawn from the seed.
@@ -34,6 +34,7 @@ func (l *Lab) Inflict(seed uint64, rounds int, faults []Fault) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	for range rounds {
 		for _, i := range rng.Perm(len(faults)) {
+			l.renewPolicy(i % len(l.Nodes))
 			Linger(rng, time.Second)
 			faults[i](l, rng)
 		}
@@ -124,11 +125,11 @@ func pauseLong(l *Lab, rng *rand.Rand) {
 func (l *Lab) awaitRefilled() {
 	switch {
 	case l.diskLostAt == 0:
-	case l.expires:
+	case l.policy != nil:
 		l.await("covering the lab", func(statuses []httpapi.Status) bool {
 			return !slices.ContainsFunc(statuses, func(s httpapi.Status) bool {
 				return s.State != httpapi.Ready || s.Connected != len(l.Nodes)
-			}) && !slices.ContainsFunc(l.Nodes, l.predatesLoss)
+			}) && !slices.ContainsFunc(l.All(), l.predatesLoss)
 		}, 0, l.All()...)
 	default:
 		l.AwaitAgreedBefore(l.diskLostAt, l.All()...)
@@ -136,11 +137,11 @@ func (l *Lab) awaitRefilled() {
 }
 
 // predatesLoss reports whether a node's answers may lack what was acknowledged before the last loss of a disk.
-func (l *Lab) predatesLoss(node httpapi.Node) bool {
+func (l *Lab) predatesLoss(node int) bool {
 	ctx, cancel := context.WithTimeout(l.t.Context(), 5*time.Second)
 	defer cancel()
-	reply, err := node.As(0).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
-	return err != nil || !reply.Coverage().Full() || reply.Coverage().SyncedAt < int64(l.diskLostAt)
+	reply, err := l.Nodes[node].As(0).Call(ctx, http.MethodGet, "/v1/status", nil, nil)
+	return err != nil || !reply.Coverage().Full() || reply.Coverage().SyncedAt < int64(l.diskLostAt.Add(l.mostAhead(node)))
 }
 
 func (l *Lab) loseDisk(nodes []int, replace func(node int)) {
@@ -262,6 +263,14 @@ func skewClock(l *Lab, rng *rand.Rand) {
 	skews := []time.Duration{-30 * year, -time.Hour, -5 * time.Minute, 20 * time.Second, time.Hour, 30 * year}
 	l.Skew(rng.IntN(len(l.Nodes)), skews[rng.IntN(len(skews))])
 	Linger(rng, 2*time.Second)
+}
+
+// slewClocks has some clocks gain a second or two while others lose them. That goes on through the next faults.
+func slewClocks(l *Lab, rng *rand.Rand) {
+	for _, node := range l.some(rng, len(l.Nodes)) {
+		l.Slew(node, []time.Duration{-2, -1, 1, 2}[rng.IntN(4)]*time.Second)
+	}
+	Linger(rng, 4*time.Second)
 }
 
 func skewAndRestart(l *Lab, rng *rand.Rand) {

@@ -38,6 +38,9 @@ type Plan struct {
 	Env []string
 	// MixedVerifiers hides processor features from two nodes in three, so that each way to check a signature is in use.
 	MixedVerifiers bool
+	// RenewPolicy has the policy of retention signed afresh before each fault. That brings
+	// a cut, where a large store would otherwise wait until a quarter of it is due.
+	RenewPolicy bool
 }
 
 // Lab is a cluster that a test owns. Its methods belong to the test's goroutine.
@@ -49,9 +52,10 @@ type Lab struct {
 	Recorder *history.Recorder
 
 	t          testing.TB
-	processes  []*process   // nil where stopped
-	diskLostAt history.Time // the latest loss of a disk, if any
-	expires    bool         // a policy of retention has been set
+	processes  []*process // nil where stopped
+	realDisks  map[int]bool
+	diskLostAt history.Time    // the latest loss of a disk, if any
+	policy     *history.Policy // of retention, if one has been set
 }
 
 // New runs `cluster init` and starts nothing.
@@ -63,7 +67,7 @@ func New(t testing.TB, plan Plan) *Lab {
 	if plan.Hosts == 0 {
 		plan.Hosts = plan.Nodes
 	}
-	l := &Lab{Plan: plan, Dir: filepath.Join(Scratch(t), "lab"), t: t, processes: make([]*process, plan.Nodes)}
+	l := &Lab{Plan: plan, Dir: filepath.Join(Scratch(t), "lab"), t: t, realDisks: map[int]bool{}, processes: make([]*process, plan.Nodes)}
 	var hosts []string
 	for i := range plan.Hosts {
 		hosts = append(hosts, hostAddress(i))
@@ -77,7 +81,11 @@ func New(t testing.TB, plan Plan) *Lab {
 	var err error
 	l.Nodes, err = httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	l.must(err)
-	t.Cleanup(func() { l.Kill(l.All()...) })
+	t.Cleanup(func() {
+		if l.Kill(l.All()...); t.Failed() {
+			l.showLogs()
+		}
+	})
 	return l
 }
 
@@ -140,7 +148,11 @@ func (l *Lab) Set(node int, line string) {
 
 // Command prepares a command of the program that talks to a node as the given client.
 func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(l.t.Context(), l.Binary, args...)
+	return l.command(l.t.Context(), as, args...)
+}
+
+func (l *Lab) command(ctx context.Context, as httpapi.Client, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, l.Binary, args...)
 	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token)
 	return cmd
 }

@@ -23,7 +23,7 @@ const outsideVariable = "ECHOMEM_TEST_OUTSIDE"
 // Isolate runs body in a new process with network and mount namespaces of its
 // own, so that its packet filters and mounts touch nothing else. Without the
 // privileges for that, or the tools, the test is skipped.
-func Isolate(t *testing.T, body func()) {
+func Isolate(t testing.TB, body func()) {
 	if os.Getenv(outsideVariable) != "" {
 		mustBeIsolated(t)
 		run(t, "", "ip", "link", "set", "lo", "up")
@@ -35,10 +35,14 @@ func Isolate(t *testing.T, body func()) {
 			t.Skipf("needs nftables and iproute2, and root: %v", err)
 		}
 	}
+	Binary(t) // here, so that `go test` sees which files the result depends on
 	cmd := exec.Command(os.Args[0], ownArguments(t)...)
-	cmd.Env = append(os.Environ(), outsideVariable+"="+networkNamespace(t), binaryVariable+"="+Binary(t))
+	cmd.Env = append(os.Environ(), outsideVariable+"="+networkNamespace(t))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	cmd.Stdout = t.Output()
+	if _, ok := t.(*testing.B); ok { // whose log is cut short
+		cmd.Stdout = os.Stdout
+	}
 	cmd.Stderr = cmd.Stdout
 	if err := cmd.Run(); errors.Is(err, syscall.EPERM) {
 		t.Skip("needs root (CAP_SYS_ADMIN and CAP_NET_ADMIN) to make network and mount namespaces")
@@ -48,8 +52,12 @@ func Isolate(t *testing.T, body func()) {
 }
 
 // ownArguments makes this test binary run t alone, with the same options.
-func ownArguments(t *testing.T) []string {
-	args := []string{"-test.v", "-test.run=^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"}
+func ownArguments(t testing.TB) []string {
+	name := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	args := []string{"-test.v", "-test.run=" + name}
+	if _, ok := t.(*testing.B); ok {
+		args = []string{"-test.run=^$", "-test.benchtime=1x", "-test.bench=" + name}
+	}
 	flag.Visit(func(f *flag.Flag) {
 		if !strings.HasPrefix(f.Name, "test.") {
 			args = append(args, "-"+f.Name+"="+f.Value.String())

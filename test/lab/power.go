@@ -22,21 +22,30 @@ var (
 	MidCollection = []Fault{cutWhileCollecting, killWhileCollecting}
 )
 
-// RealDisks moves the folder of each node, all stopped, to an ext4 file system of its own, so that CutPower
-// can drop what was not flushed. It needs Isolate, and skips the test where there are no loop devices.
+// RealDisks gives each node a RealDisk.
 func (l *Lab) RealDisks(size string) {
-	mustBeIsolated(l.t)
 	for node := range l.Nodes {
-		dir := l.NodeDir(node)
-		if out, err := exec.Command("mkfs.ext4", "-q", "-d", dir, dir+".img", size).CombinedOutput(); err != nil {
-			l.t.Skipf("needs mkfs.ext4: %v: %s", err, out)
-		}
-		if out, err := exec.Command("mount", "-o", "loop", dir+".img", dir).CombinedOutput(); err != nil {
-			l.t.Skipf("needs a loop device: %v: %s", err, out)
-		}
-		l.t.Cleanup(func() { l.must(syscall.Unmount(dir, syscall.MNT_DETACH)) })
+		l.RealDisk(node, size)
 	}
 }
+
+// RealDisk moves the folder of a stopped node to an ext4 file system of its own, so that CutPower can drop
+// what was not flushed. It needs Isolate, and skips the test where there are no loop devices.
+func (l *Lab) RealDisk(node int, size string) {
+	mustBeIsolated(l.t)
+	dir := l.NodeDir(node)
+	if out, err := exec.Command("mkfs.ext4", "-q", "-d", dir, dir+".img", size).CombinedOutput(); err != nil {
+		l.t.Skipf("needs mkfs.ext4: %v: %s", err, out)
+	}
+	if out, err := exec.Command("mount", "-o", "loop", dir+".img", dir).CombinedOutput(); err != nil {
+		l.t.Skipf("needs a loop device: %v: %s", err, out)
+	}
+	l.realDisks[node] = true
+	l.t.Cleanup(func() { l.must(syscall.Unmount(dir, syscall.MNT_DETACH)) })
+}
+
+// HasRealDisk reports whether the node was given one.
+func (l *Lab) HasRealDisk(node int) bool { return l.realDisks[node] }
 
 // CutPower kills the nodes, and stops their file systems without writing the cache or the journal.
 func (l *Lab) CutPower(nodes ...int) {
@@ -90,6 +99,7 @@ func (l *Lab) whileCollecting(rng *rand.Rand, end func(...int)) {
 	for range 3 {
 		l.AwaitReady(node)
 		before := l.Status(node).Horizon
+		l.renewPolicy(node)
 		moved := func(s httpapi.Status) bool { return s.Horizon != before }
 		for began := time.Now(); !moved(l.Status(node)); time.Sleep(time.Millisecond) {
 			if time.Since(began) > Patience {

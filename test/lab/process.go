@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,7 +27,7 @@ type process struct {
 func (l *Lab) Start(nodes ...int) {
 	l.t.Helper()
 	for _, node := range nodes {
-		logPath := filepath.Join(l.Dir, l.Nodes[node].Name+".log")
+		logPath := l.LogPath(node)
 		log, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		l.must(err)
 		p := &process{cmd: exec.Command(l.Binary, append([]string{"serve", "--dir", l.NodeDir(node)}, l.Serve...)...), exited: make(chan struct{})}

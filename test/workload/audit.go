@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -41,10 +42,10 @@ type Audit struct {
 // after it has agreed, and an audit that this overtook is made again.
 func (r *Run) Audit(audit Audit) {
 	nodes := without(r.Nodes, audit.Gone)
-	agreement := r.awaitAgreement(nodes, Agreed, audit.Since, audit.Patience)
+	settled := func(s []httpapi.Status) bool { return Agreed(s) && sameHorizon(s) }
+	agreement := r.awaitAgreement(nodes, settled, audit.Since, audit.Patience)
 	for agreement.Attempt = 1; ; agreement.Attempt++ {
-		if agreement.Attempt > 1 || !sameHorizon(agreement.Statuses) {
-			settled := func(s []httpapi.Status) bool { return Agreed(s) && sameHorizon(s) }
+		if agreement.Attempt > 1 {
 			agreement.Statuses = r.awaitAgreement(nodes, settled, history.Now(), audit.Patience).Statuses
 		}
 		r.attempt, agreement.Before = agreement.Attempt, history.Now()
@@ -75,6 +76,11 @@ func (r *Run) listAll(nodes []httpapi.Node, audit Audit) {
 		}
 	}
 	run(func() { r.list(whole[0], history.AllFindings, "/v1/findings?limit=1000") })
+	if r.Resolves {
+		run(func() {
+			r.list(whole[len(whole)-1], history.AllOpen, fmt.Sprint("/v1/findings?limit=1000&open=true&min_count=", history.Threshold))
+		})
+	}
 	run(func() { r.export(whole[len(whole)-1]) })
 	for i, node := range r.Nodes {
 		if audit.Gone[node.Name] {

@@ -14,9 +14,6 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// watchedCount is the threshold of the watches. It is the one that most falls cross.
-const watchedCount = 2
-
 // feeds follows /v1/feed and /v1/watch on some nodes, resuming after every break.
 type feeds struct {
 	recorder  *history.Recorder
@@ -26,14 +23,18 @@ type feeds struct {
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
 }
 
-func followFeeds(fed, watched []httpapi.Node, recorder *history.Recorder) *feeds {
+func followFeeds(fed, watched []httpapi.Node, resolves bool, recorder *history.Recorder) *feeds {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feeds{recorder: recorder, stop: stop}
 	for _, node := range fed {
 		f.follow(ctx, &follower{feeds: f, node: node, op: history.Followed, path: "/v1/feed"})
 	}
 	for _, node := range watched {
-		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: "/v1/watch?min_count=" + strconv.Itoa(watchedCount)})
+		path := "/v1/watch?min_count=" + strconv.Itoa(history.Threshold)
+		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path})
+		if resolves {
+			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&open=true", open: true})
+		}
 	}
 	return f
 }
@@ -63,6 +64,7 @@ type follower struct {
 	node   httpapi.Node
 	op     history.Op
 	path   string
+	open   bool         // it is a watch that goes by the open count
 	lastID string       // empty where there is nothing to resume
 	feed   history.Feed // the stretch not yet recorded
 }
@@ -84,7 +86,7 @@ func (f *follower) connect(ctx context.Context) {
 	if f.lastID == "" {
 		f.feed = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now()}
 		if f.op == history.Watched {
-			f.feed.MinCount = watchedCount
+			f.feed.MinCount, f.feed.Open = history.Threshold, f.open
 		}
 	}
 	for seen := history.Now(); ; {
@@ -96,6 +98,9 @@ func (f *follower) connect(ctx context.Context) {
 			f.feed.Drained = ctx.Err() != nil
 			f.flush()
 			return
+		}
+		if f.open {
+			item.Count = item.OpenCount
 		}
 		if f.feed.Items = append(f.feed.Items, item); len(f.feed.Items) == 1000 {
 			f.flush()

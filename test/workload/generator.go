@@ -19,9 +19,24 @@ const maxWeight = 1500
 type known struct {
 	id          string
 	subject     string
-	verdict     string // empty in a relay
-	node, agent int    // who published it
-	weight      int    // at least the number of claims at or beneath it
+	verdict     string  // empty in a relay
+	node, agent int     // who published it
+	weight      int     // at least the number of claims at or beneath it
+	soleOrigin  *memory // the grounds of the one agent that made all its roots, if one did
+}
+
+// cite adds a parent to c's request, unless that makes it too heavy.
+func (c *known) cite(request *httpapi.Request, kind string, parent known) {
+	if c.weight+parent.weight > maxWeight {
+		return
+	}
+	if len(request.Parents) == 0 {
+		c.soleOrigin = parent.soleOrigin
+	} else if c.soleOrigin != parent.soleOrigin {
+		c.soleOrigin = nil
+	}
+	request.Kind, request.Parents = kind, append(request.Parents, parent.id)
+	c.weight, c.subject = c.weight+parent.weight, parent.subject
 }
 
 // memory is a ring of the latest claims.
@@ -57,10 +72,13 @@ type generator struct {
 	made   int
 	lastAt history.Time
 
-	recent memory     // from all nodes, pending claims too
-	held   []memory   // by node: claims that it showed as accepted
-	own    [][]memory // by node and agent: its own observations and derivations
-	old    []known    // an even sample of the whole run
+	recent   memory     // from all nodes, pending claims too
+	held     []memory   // by node: claims that it showed as accepted
+	own      [][]memory // by node and agent: its own observations and derivations
+	grounds  [][]memory // by node and agent: claims that have no roots but its own
+	resolved [][]memory // by node and agent: its resolves
+	stated   memory     // observations and derivations from all nodes
+	old      []known    // an even sample of the whole run
 }
 
 func (g *generator) acknowledged(c known, kind, status string) {
@@ -68,8 +86,15 @@ func (g *generator) acknowledged(c known, kind, status string) {
 	switch kind {
 	case httpapi.Retract: // nothing may cite it
 		return
+	case httpapi.Resolve: // nor this, but to retract it
+		g.resolved[c.node][c.agent].add(c, 2)
+		return
 	case httpapi.Observe, httpapi.Derive:
+		g.stated.add(c, 200)
 		g.own[c.node][c.agent].add(c, 16)
+	}
+	if c.soleOrigin != nil {
+		c.soleOrigin.add(c, 16)
 	}
 	g.recent.add(c, 2000)
 	if status != httpapi.Pending {
@@ -103,14 +128,18 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 	if !g.onTime && g.made%3000 < 300 && g.rng.IntN(10) == 0 {
 		request.At = (g.lastAt - history.Time(1+g.rng.IntN(5000))*86_400e6).String()
 	}
-	c := known{node: node, agent: agent, weight: 1}
-	if g.Withdrawals && g.rng.IntN(8) == 0 {
+	c := known{node: node, agent: agent, weight: 1, soleOrigin: &g.grounds[node][agent]}
+	switch {
+	case g.Resolves && len(g.stated.claims) > 0 && g.rng.IntN(30) == 0:
+		g.resolve(&request, &c)
+	case g.Withdrawals && g.rng.IntN(5) == 0:
 		g.revisit(&request, &c)
-	} else {
+	default:
 		g.compose(&request, &c)
 	}
 	if g.Withdrawals {
 		g.nameRun(&request)
+		g.mention(&request)
 	}
 	c.subject, c.verdict = cmp.Or(request.Subject, c.subject), request.Verdict
 	return request, c
@@ -121,7 +150,7 @@ func (g *generator) compose(request *httpapi.Request, c *known) {
 	switch roll := g.rng.IntN(1000); {
 	case roll < 400 || len(g.old) == 0:
 	case roll < 402:
-		request.Kind, request.Parents = httpapi.Relay, []string{fmt.Sprintf("%016x-%s", int64(g.lastAt), g.hash())}
+		request.Kind, request.Parents = httpapi.Relay, []string{g.inventedID()}
 		c.weight = 0
 		return
 	case roll < 780:
@@ -146,10 +175,7 @@ func (g *generator) cite(request *httpapi.Request, c *known, kind string, n int)
 		if !hearsay {
 			parent = g.held[c.node].pick(g.rng)
 		}
-		if c.weight+parent.weight <= maxWeight {
-			request.Kind, request.Parents = kind, append(request.Parents, parent.id)
-			c.weight, c.subject = c.weight+parent.weight, parent.subject
-		}
+		c.cite(request, kind, parent)
 	}
 }
 
@@ -158,7 +184,7 @@ func (g *generator) cite(request *httpapi.Request, c *known, kind string, n int)
 func (g *generator) state(request *httpapi.Request) {
 	request.Subject = g.prefix + "case/" + strconv.Itoa(g.made)
 	if g.rng.IntN(2) == 0 {
-		request.Subject = g.prefix + "hot/" + strconv.Itoa(g.made/200+int(g.rng.ExpFloat64()*6))
+		request.Subject = g.hotSubject()
 	}
 	request.Verdict = []string{"exploitable", "exploitable", "exploitable", "benign", ""}[g.rng.IntN(5)]
 	request.Body = g.text(g.bodyLength())
@@ -176,6 +202,12 @@ func (g *generator) state(request *httpapi.Request) {
 		request.Confidence = g.confidence()
 	}
 }
+
+func (g *generator) hotSubject() string {
+	return g.prefix + "hot/" + strconv.Itoa(g.made/200+int(g.rng.ExpFloat64()*6))
+}
+
+func (g *generator) inventedID() string { return fmt.Sprintf("%016x-%s", int64(g.lastAt), g.hash()) }
 
 // bodyLength has a mean of about 500 bytes. One in 2,500 of the long-tailed is the longest, 32 KiB.
 func (g *generator) bodyLength() int {

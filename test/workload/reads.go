@@ -25,6 +25,10 @@ func (r *Run) read(_ context.Context, t turn) {
 	}
 	if t.rng.IntN(3) == 0 {
 		r.readSubject(t, c.subject)
+		if !t.final && t.rng.IntN(3) == 0 { // a second opinion
+			t.node, t.agent = t.rng.IntN(len(r.Nodes)), 0
+			r.readSubject(t, c.subject)
+		}
 		return
 	}
 	shown, accepted := r.readClaim(t, c.id, "")

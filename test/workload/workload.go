@@ -26,8 +26,12 @@ type Config struct {
 	// Hearsay is the share of relays and derivations that cite claims of any
 	// node, which their own may lack. In a split, these cite the other side.
 	Hearsay float64
-	// Withdrawals adds retractions, runs and agents' conclusions from their own claims.
+	// Withdrawals adds retractions, runs, `about`, and agents' conclusions from their own claims.
 	Withdrawals bool
+	// Resolves adds resolves and their retractions, and watches and a list that go by the open count. It needs Withdrawals.
+	Resolves bool
+	// Void, if set, is called every few seconds to void what an agent signed from since until before.
+	Void func(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error
 	// Bursts makes publishes come at four times their mean rate for seconds at a time, and gives bodies a long tail.
 	Bursts bool
 	// Feeds and Watches are how many nodes have their /v1/feed and their /v1/watch followed.
@@ -70,9 +74,11 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	for _, node := range config.Nodes {
 		r.inFlight = append(r.inFlight, make(chan struct{}, maxInFlight))
 		r.generator.own = append(r.generator.own, make([]memory, len(node.Agents)))
+		r.generator.resolved = append(r.generator.resolved, make([]memory, len(node.Agents)))
+		r.generator.grounds = append(r.generator.grounds, make([]memory, len(node.Agents)))
 	}
 	followed := without(config.Nodes, config.Unfollowed)
-	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), recorder)
+	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, recorder)
 	var publishing bursts
 	if config.Bursts {
 		publishing.rng = rand.New(rand.NewPCG(config.Seed, 4))
@@ -82,6 +88,9 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	r.calls.Go(func() { r.pace(ctx, config.Rate, publishing, 2, r.publish) })
 	r.calls.Go(func() { r.pace(ctx, config.Reads, bursts{}, 3, r.read) })
 	r.calls.Go(func() { r.probeLevel(ctx) })
+	if config.Void != nil {
+		r.calls.Go(func() { r.voidNowAndThen(ctx) })
+	}
 	return r
 }
 

@@ -9,6 +9,7 @@
 package comb
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 )
@@ -27,7 +28,8 @@ const (
 
 // Signature is one check.
 type Signature struct {
-	Table     *Table // of Key
+	Table     *Table     // of Key
+	Wide      *WideTable // of Key, for CheckWide
 	Key       [32]byte
 	Message   [MessageSize]byte
 	Signature [64]byte
@@ -39,69 +41,85 @@ type Signature struct {
 type Workspace struct {
 	hashes                hashes
 	keyDigits, baseDigits [abreast]digits
-	points                [sharing]point
+	points                [2 * sharing]point // the second half is only for making wide tables
 }
 
 // Check sets Passed in each of the signatures. One with no Table does not pass.
-func (w *Workspace) Check(signatures []Signature) {
-	const stride = abreast * lanes
-	for i := range min(stride, len(signatures)) {
-		prefetchPart(&signatures[i], 0, len(Table{}))
+func (w *Workspace) Check(signatures []Signature) { w.check(narrow, signatures) }
+
+// CheckWide is Check by each signature's WideTable.
+func (w *Workspace) CheckWide(signatures []Signature) { w.check(wide, signatures) }
+
+// tableOf returns the first entry of a signature's table, or nil.
+func (c *combs) tableOf(s *Signature) *entry {
+	if c == wide {
+		return (*entry)(unsafe.Pointer(s.Wide))
 	}
-	prefetch(&baseTable()[0], baseShape.entries()*entryBytes)
-	for rest := signatures; len(rest) > 0; {
-		some := rest[:min(sharing*lanes, len(rest))]
+	return (*entry)(unsafe.Pointer(s.Table))
+}
+
+func (w *Workspace) check(c *combs, signatures []Signature) {
+	const stride = abreast * lanes
+	prefetch(&c.baseTable()[0], c.base.entries()*entryBytes)
+	for some := range slices.Chunk(signatures, sharing*lanes) {
 		points := w.points[:(len(some)+lanes-1)/lanes]
-		for groups := range slices.Chunk(points, abreast) {
-			now := rest[:min(stride, len(rest))]
-			rest = rest[len(now):]
-			w.walk(groups, now, rest[:min(stride, len(rest))])
+		for first := 0; first < len(some); first += stride {
+			w.walk(c, points[first/lanes:min(first/lanes+abreast, len(points))], some[first:min(first+stride, len(some))])
 		}
 		makeAffine(points)
 		for i := range some {
 			s := &some[i]
-			s.Passed = s.Table != nil && numberOf(s.Signature[32:]).below(order) && points[i/lanes].encoding(i%lanes) == numberOf(s.Signature[:])
+			s.Passed = c.tableOf(s) != nil && numberOf(s.Signature[32:]).below(order) && points[i/lanes].encoding(i%lanes) == numberOf(s.Signature[:])
 		}
 	}
 }
 
-func prefetchPart(s *Signature, from, entries int) {
-	if s.Table != nil {
-		prefetch(&s.Table[from], entries*entryBytes)
+// mostParts is the most that a table has.
+const mostParts = 4
+
+// laneTables is where each part of each lane's table starts.
+type laneTables [mostParts][lanes]*entry
+
+func (t *laneTables) set(lane int, s shape, table *entry) {
+	for part := range s.parts() {
+		t[part][lane] = (*entry)(unsafe.Add(unsafe.Pointer(table), part*s.entries()*entryBytes))
 	}
 }
 
-// prepare writes a group's digits, and returns its tables. A lane with no table of its own gets the base
+// prepare writes a group's digits and tables. A lane with no table of its own gets the base
 // point's, so that whatever its digits are, it stays on the curve.
-func (w *Workspace) prepare(group int, signatures []Signature) (tables [lanes]*entry) {
-	tables = baseInEveryLane()
+func (w *Workspace) prepare(c *combs, group int, signatures []Signature, tables *laneTables) {
 	for lane := range signatures {
 		w.hashes.set(lane, &signatures[lane])
 	}
 	w.hashes.sum()
-	for lane := range signatures {
-		s := &signatures[lane]
-		if s.Table != nil {
-			tables[lane] = &s.Table[0]
+	for lane := range lanes {
+		table := &c.baseTable()[0]
+		if lane < len(signatures) {
+			s := &signatures[lane]
+			table = cmp.Or(c.tableOf(s), table)
+			w.keyDigits[group].set(lane, c.key, w.hashes.challenge(lane))
+			w.baseDigits[group].set(lane, c.base, numberOf(s.Signature[32:]))
 		}
-		w.keyDigits[group].set(lane, keyShape, w.hashes.challenge(lane))
-		w.baseDigits[group].set(lane, baseShape, numberOf(s.Signature[32:]))
+		tables.set(lane, c.key, table)
 	}
-	return tables
 }
 
-func baseInEveryLane() [lanes]*entry {
-	e := &baseTable()[0]
-	return [lanes]*entry{e, e, e, e, e, e, e, e}
-}
-
-// walk works out sB - kA for some groups. The two combs share their doublings. Meanwhile the
-// next signatures' tables load, a little at each step, because a burst of prefetches is partly dropped.
-func (w *Workspace) walk(points []point, signatures, next []Signature) {
-	var tables [abreast][lanes]*entry
-	base := baseInEveryLane()
+// walk works out sB - kA for some groups. Each step starts to load the entries of the next, a few
+// at a time, because a burst of prefetches is partly dropped.
+func (w *Workspace) walk(c *combs, points []point, signatures []Signature) {
+	var tables [abreast]laneTables
+	var base laneTables
+	for lane := range lanes {
+		base.set(lane, c.base, &c.baseTable()[0])
+	}
+	steps, keyMask, baseMask := c.key.steps, uint64(c.key.entries()-1), uint64(c.base.entries()-1)
 	for g := range points {
-		points[g], tables[g] = identity, w.prepare(g, signatures[g*lanes:min((g+1)*lanes, len(signatures))])
+		points[g] = identity
+		w.prepare(c, g, signatures[g*lanes:min((g+1)*lanes, len(signatures))], &tables[g])
+		for part := range c.key.parts() {
+			prefetchEntries(&tables[g][part], w.keyDigits[g].at(min((part+1)*steps, c.key.columns)-1), keyMask)
+		}
 	}
 	used := func(group int) int { return len(signatures) - group*lanes }
 	finishAll := func(wantT bool) {
@@ -109,32 +127,27 @@ func (w *Workspace) walk(points []point, signatures, next []Signature) {
 			finish(&points[g], wantT, used(g))
 		}
 	}
-	const parts = len(Table{}) / 2
-	fetched := 0
-	fetchSome := func() {
-		if fetched < len(next)*parts {
-			prefetchPart(&next[fetched/parts], 2*(fetched%parts), 2)
-			fetched++
-		}
-	}
-	for step := keyShape.steps - 1; step >= 0; step-- {
-		if step < keyShape.steps-1 {
+	for step := steps - 1; step >= 0; step-- {
+		if step < steps-1 {
 			for g := range points {
-				fetchSome()
 				beginDouble(&points[g], used(g))
 			}
 			finishAll(true)
 		}
-		if step < baseShape.steps {
+		for part, column := 0, step; column < c.base.columns; part, column = part+1, column+steps {
 			for g := range points {
-				beginAdd(&points[g], &base, w.baseDigits[g].at(step), uint64(baseShape.entries()-1), used(g))
+				beginAdd(&points[g], &base[part], w.baseDigits[g].at(column), baseMask, used(g))
 			}
 			finishAll(true)
 		}
-		for g := range points {
-			fetchSome()
-			beginAdd(&points[g], &tables[g], w.keyDigits[g].at(step), uint64(keyShape.entries()-1), used(g))
+		for part, column := 0, step; column < c.key.columns; part, column = part+1, column+steps {
+			for g := range points {
+				if step > 0 {
+					prefetchEntries(&tables[g][part], w.keyDigits[g].at(column-1), keyMask)
+				}
+				beginAdd(&points[g], &tables[g][part], w.keyDigits[g].at(column), keyMask, used(g))
+			}
+			finishAll(column+steps < c.key.columns)
 		}
-		finishAll(false)
 	}
 }

@@ -73,14 +73,15 @@ func TestDigitsSumToTheScalar(t *testing.T) {
 	scalars := []number{{}, {1}, {2}, {order[0] - 1, order[1], 0, order[3]}, {1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<60 - 1}}
 	for range 500 {
 		scalars = append(scalars, number{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64() >> 4})
+		scalars = append(scalars, number{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64() >> 2})
 	}
 	for i, k := range scalars {
-		for _, s := range []shape{keyShape, baseShape} {
+		for _, s := range []shape{narrow.key, narrow.base, wide.key} {
 			var d digits
 			lane, sum := i%lanes, new(big.Int)
 			d.set(lane, s, k)
-			for at := range s.steps * s.teeth {
-				step, tooth := at%s.steps, at/s.steps
+			for at := range s.columns * s.teeth {
+				step, tooth := at%s.columns, at/s.columns
 				digit := d[step/8][8*lane+step%8]
 				term := new(big.Int).Lsh(big.NewInt(1), uint(at))
 				if plus := tooth == s.teeth-1 || digit>>tooth&1 == 1; plus == (digit >= 0x80) {
@@ -88,7 +89,7 @@ func TestDigitsSumToTheScalar(t *testing.T) {
 				}
 				sum.Add(sum, term)
 			}
-			if sum.Mod(sum, asBig(order)).Cmp(asBig(k)) != 0 {
+			if sum.Mod(sum.Sub(sum, asBig(k)), asBig(order)).Sign() != 0 {
 				t.Fatalf("the digits of %x in %v sum to %x", k, s, sum)
 			}
 		}
@@ -115,16 +116,22 @@ func testSignatures(t *testing.T) {
 	for i, table := range w.NewTables(keys) {
 		all[i].Table = table
 	}
+	for i, table := range w.NewWideTables(keys) {
+		all[i].Wide = table
+	}
 	for _, n := range []int{600, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 17, 24, 255, 256, 257} {
 		for _, altered := range []int{-1, 0, n / 2, n - 1} {
 			some := slices.Clone(all[:n])
 			if altered >= 0 {
 				some[altered].Signature[n%64] ^= 1
 			}
-			w.Check(some)
-			for i, s := range some {
-				if s.Passed != (i != altered) {
-					t.Fatalf("of %d, with %d altered, number %d: passed is %t", n, altered, i, s.Passed)
+			for way, check := range []func([]Signature){w.Check, w.CheckWide} {
+				some := slices.Clone(some)
+				check(some)
+				for i, s := range some {
+					if s.Passed != (i != altered) {
+						t.Fatalf("way %d, of %d, with %d altered, number %d: passed is %t", way, n, altered, i, s.Passed)
+					}
 				}
 			}
 		}

@@ -31,6 +31,24 @@ func (n number) below(limit number) bool {
 	return borrow == 1
 }
 
+func (n number) plus(m number) (sum number) {
+	var carry uint64
+	sum[0], carry = bits.Add64(n[0], m[0], 0)
+	sum[1], carry = bits.Add64(n[1], m[1], carry)
+	sum[2], carry = bits.Add64(n[2], m[2], carry)
+	sum[3], _ = bits.Add64(n[3], m[3], carry)
+	return sum
+}
+
+func (n number) minus(m number) (difference number) {
+	var borrow uint64
+	difference[0], borrow = bits.Sub64(n[0], m[0], 0)
+	difference[1], borrow = bits.Sub64(n[1], m[1], borrow)
+	difference[2], borrow = bits.Sub64(n[2], m[2], borrow)
+	difference[3], _ = bits.Sub64(n[3], m[3], borrow)
+	return difference
+}
+
 // set ignores the top bit of n.
 func (e *element) set(lane int, n number) {
 	e[0][lane] = n[0] & limbMask

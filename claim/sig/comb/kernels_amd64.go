@@ -49,6 +49,11 @@ func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64, used i
 //go:noescape
 func finish(p *point, wantT bool, used int)
 
+// prefetchEntries starts to load what beginAdd would read.
+//
+//go:noescape
+func prefetchEntries(tables *[lanes]*entry, digits *byte, mask uint64)
+
 //go:noescape
 func prefetch(table *entry, bytes int)
 

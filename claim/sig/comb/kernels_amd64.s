@@ -5154,6 +5154,62 @@ avx2Done:
 	VZEROUPPER
 	RET
 
+// func prefetchEntries(tables *byte, digits *byte, mask uint64)
+// Requires: MMX+
+TEXT ·prefetchEntries(SB), $0-24
+	MOVQ       tables+0(FP), AX
+	MOVQ       digits+8(FP), CX
+	MOVQ       mask+16(FP), DX
+	MOVBQZX    (CX), BX
+	ANDQ       DX, BX
+	IMUL3Q     $0x60, BX, BX
+	ADDQ       (AX), BX
+	MOVBQZX    8(CX), SI
+	ANDQ       DX, SI
+	IMUL3Q     $0x60, SI, SI
+	ADDQ       8(AX), SI
+	MOVBQZX    16(CX), DI
+	ANDQ       DX, DI
+	IMUL3Q     $0x60, DI, DI
+	ADDQ       16(AX), DI
+	MOVBQZX    24(CX), R8
+	ANDQ       DX, R8
+	IMUL3Q     $0x60, R8, R8
+	ADDQ       24(AX), R8
+	MOVBQZX    32(CX), R9
+	ANDQ       DX, R9
+	IMUL3Q     $0x60, R9, R9
+	ADDQ       32(AX), R9
+	MOVBQZX    40(CX), R10
+	ANDQ       DX, R10
+	IMUL3Q     $0x60, R10, R10
+	ADDQ       40(AX), R10
+	MOVBQZX    48(CX), R11
+	ANDQ       DX, R11
+	IMUL3Q     $0x60, R11, R11
+	ADDQ       48(AX), R11
+	MOVBQZX    56(CX), CX
+	ANDQ       DX, CX
+	IMUL3Q     $0x60, CX, CX
+	ADDQ       56(AX), CX
+	PREFETCHT0 (BX)
+	PREFETCHT0 95(BX)
+	PREFETCHT0 (SI)
+	PREFETCHT0 95(SI)
+	PREFETCHT0 (DI)
+	PREFETCHT0 95(DI)
+	PREFETCHT0 (R8)
+	PREFETCHT0 95(R8)
+	PREFETCHT0 (R9)
+	PREFETCHT0 95(R9)
+	PREFETCHT0 (R10)
+	PREFETCHT0 95(R10)
+	PREFETCHT0 (R11)
+	PREFETCHT0 95(R11)
+	PREFETCHT0 (CX)
+	PREFETCHT0 95(CX)
+	RET
+
 // func prefetch(table *byte, bytes int)
 // Requires: MMX+
 TEXT ·prefetch(SB), $0-16

@@ -21,3 +21,4 @@ func finish(*point, bool, int)                                 { panic(unavailab
 func prefetch(*entry, int)                                     { panic(unavailable) }
 func startHash(*[8][lanes]uint64)                              { panic(unavailable) }
 func sixteenRounds(*[8][lanes]uint64, *[16][lanes]uint64, int) { panic(unavailable) }
+func prefetchEntries(*[lanes]*entry, *byte, uint64)            { panic(unavailable) }

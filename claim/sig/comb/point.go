@@ -10,7 +10,7 @@ var (
 	twiceD = inEveryLane(number{0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7})
 )
 
-// shift multiplies p by 2^n, for n above 0.
+// shift multiplies p by 2^n.
 func (p *point) shift(n int) {
 	for ; n > 0; n-- {
 		beginDouble(p, lanes)

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"maps"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -20,25 +19,17 @@ type Sample struct {
 // Sample draws claims evenly from the first n, and takes their subjects.
 func (a Archive) Sample(n, samples int) *Sample {
 	e, rng := &Sample{Findings: map[string]map[string]Tally{}}, rand.New(rand.NewPCG(a.Seed, uint64(n)))
-	subjects := map[int]bool{}
 	for range samples {
 		sample := rng.IntN(n)
 		e.Claims, e.Counts = append(e.Claims, sample), append(e.Counts, a.Count(sample))
-		if subject := a.topic(a.outline(sample)).subject; !subjects[subject] {
-			subjects[subject], e.Findings[subjectText(subject)] = true, map[string]Tally{}
-			e.Subjects = append(e.Subjects, subjectText(subject))
+		if subject := a.Subject(sample); e.Findings[subject] == nil {
+			e.Subjects, e.Findings[subject] = append(e.Subjects, subject), map[string]Tally{}
 		}
 	}
-	for s, claims := range a.claimsOn(subjects, n) {
-		observers, cited := map[int]bool{}, map[int]bool{}
-		for _, c := range claims {
-			p, beneath := a.outline(c), a.origins(c)
-			if p.kind != claim.Relay && len(beneath) == 1 && beneath[p.agent] {
-				observers[p.agent] = true
-			}
-			maps.Copy(cited, beneath)
+	for subject, verdicts := range a.Histories(e.Claims, n) {
+		for verdict, h := range verdicts {
+			e.Findings[subject][verdict] = h.Among(n)
 		}
-		e.Findings[subjectText(s.subject)][verdictText(s.verdict)] = Tally{len(observers), len(cited), len(claims)}
 	}
 	return e
 }

@@ -50,7 +50,8 @@ type Claim struct {
 	Content *Content // nil once settled: a long run keeps no text
 
 	origins origins
-	run     string // the least among its roots that have one
+	run     string   // of an observation
+	roots   []*Claim // if one agent made them all, in the order of the run
 	id      claim.ID
 	fate    atomic.Uint32
 	settled chan struct{}

@@ -12,7 +12,8 @@ type Statement struct{ Subject, Verdict, Body string }
 // Finding is a statement and the claims planned on it.
 type Finding struct {
 	Statement
-	claims []*Claim
+	claims      []*Claim
+	retractions map[int][]*Claim // by agent
 }
 
 // Span returns how many claims were planned from its first to its last.
@@ -30,12 +31,12 @@ func (t Tally) AtMost(other Tally) bool {
 // are equal when every claim of the finding was stored. Call it only after the
 // generator has stopped.
 func (f *Finding) Bounds() (least, most Tally) {
-	j := judge{retractions: map[int][]*Claim{}, runs: map[string][]*Claim{}}
+	j := judge{map[string][]*Claim{}, map[question]bool{}}
 	for _, c := range f.claims {
-		if c.Kind == claim.Retract {
-			j.retractions[c.Agent] = append(j.retractions[c.Agent], c)
-		} else if c.firstHand() && c.run != "" {
-			j.runs[c.run] = append(j.runs[c.run], c)
+		if c.firstHand() {
+			for _, run := range c.runs() {
+				j.byRun[run] = append(j.byRun[run], c)
+			}
 		}
 	}
 	return f.tally(j, surely), f.tally(j, possibly)
@@ -50,7 +51,7 @@ func (f *Finding) tally(j judge, how certainty) Tally {
 		}
 		claims++
 		cited = cited.union(c.origins)
-		if j.stands(c, how) {
+		if !standing.has(c.Agent) && j.stands(c, how) {
 			standing = standing.union(c.origins)
 		}
 	}
@@ -77,26 +78,61 @@ func (how certainty) lower(a, b *Claim) bool {
 	return a.id.Compare(b.id) < 0
 }
 
+// valid reports whether no later retraction of its agent's, in its own finding, withdraws c.
+func (how certainty) valid(c *Claim) bool {
+	return !slices.ContainsFunc(c.Finding.retractions[c.Agent], func(r *Claim) bool { return (!how).held(r) && (!how).lower(c, r) })
+}
+
+// maxRuns is the most runs beneath a conclusion that stands.
+const maxRuns = 256
+
 // A judge decides which of one finding's claims stand.
 type judge struct {
-	retractions map[int][]*Claim    // by agent
-	runs        map[string][]*Claim // first-hand claims, by run
+	byRun   map[string][]*Claim // the first-hand claims that have it beneath them
+	answers map[question]bool
 }
 
+type question struct {
+	*Claim
+	how certainty
+}
+
+// stands reports whether c is first-hand and valid, and has a fresh root in each finding that its roots are in.
 func (j judge) stands(c *Claim, how certainty) bool {
-	return c.firstHand() && !j.retracted(c, !how) && !j.copies(c, !how)
+	if answer, asked := j.answers[question{c, how}]; asked {
+		return answer
+	}
+	// Claims with no id can each be the earlier of the other, so the question can come round again. The looser answer is then safe.
+	j.answers[question{c, how}] = how == possibly
+	stands := c.firstHand() && len(c.runs()) <= maxRuns && how.held(c) && how.valid(c)
+	if stands {
+		fresh := map[*Finding]bool{}
+		for _, root := range c.roots {
+			fresh[root.Finding] = fresh[root.Finding] || how.valid(root) && !j.used(root.run, c, !how)
+		}
+		stands = !slices.ContainsFunc(c.roots, func(root *Claim) bool { return !fresh[root.Finding] })
+	}
+	j.answers[question{c, how}] = stands
+	return stands
 }
 
-func (j judge) retracted(c *Claim, how certainty) bool {
-	return slices.ContainsFunc(j.retractions[c.Agent], func(r *Claim) bool { return how.held(r) && how.lower(c, r) })
-}
-
-// copies reports whether another origin has a lower claim of c's run that is not
-// retracted. Where c's own origin has the lowest, that one stands in c's place.
-func (j judge) copies(c *Claim, how certainty) bool {
-	return slices.ContainsFunc(j.runs[c.run], func(other *Claim) bool {
-		return other.Agent != c.Agent && how.held(other) && how.lower(other, c) && !j.retracted(other, !how)
+// used reports whether a standing claim of another origin, earlier than c, has a valid root with the run.
+func (j judge) used(run string, c *Claim, how certainty) bool {
+	return slices.ContainsFunc(j.byRun[run], func(other *Claim) bool {
+		return other.Agent != c.Agent && how.lower(other, c) && j.stands(other, how) &&
+			slices.ContainsFunc(other.roots, func(root *Claim) bool { return root.run == run && how.valid(root) })
 	})
+}
+
+// runs returns the distinct runs of c's roots.
+func (c *Claim) runs() (runs []string) {
+	for _, root := range c.roots {
+		if root.run != "" {
+			runs = append(runs, root.run)
+		}
+	}
+	slices.Sort(runs)
+	return slices.Compact(runs)
 }
 
 // firstHand reports whether c is an observation, or a derivation from its own agent's alone.

@@ -274,21 +274,37 @@ func (g *Generator) add(kind claim.Kind, parents []*Claim, f *Finding, content *
 		Parents: parents, Finding: f, Content: content, settled: make(chan struct{}),
 	}
 	if kind == claim.Observe {
-		c.origins = g.alone[c.Agent]
+		c.origins, c.roots = g.alone[c.Agent], []*Claim{c}
 	}
 	for _, parent := range parents {
 		c.origins = c.origins.union(parent.origins)
-		if parent.run != "" && (c.run == "" || parent.run < c.run) {
-			c.run = parent.run
-		}
 	}
-	c.Count = c.origins.len()
+	if c.Count = c.origins.len(); c.Count == 1 && kind != claim.Observe {
+		c.roots = rootsOf(parents)
+	}
+	if kind == claim.Retract {
+		if f.retractions == nil {
+			f.retractions = map[int][]*Claim{}
+		}
+		f.retractions[c.Agent] = append(f.retractions[c.Agent], c)
+	}
 	if kind == claim.Observe || kind == claim.Derive {
 		g.madeBy[c.Agent] = append(g.madeBy[c.Agent], c)
 	}
 	f.claims = append(f.claims, c)
 	g.history = append(g.history, c)
 	return c
+}
+
+func rootsOf(parents []*Claim) (roots []*Claim) {
+	if len(parents) == 1 {
+		return parents[0].roots
+	}
+	for _, parent := range parents {
+		roots = append(roots, parent.roots...)
+	}
+	slices.SortFunc(roots, func(a, b *Claim) int { return cmp.Compare(a.Seq, b.Seq) })
+	return slices.Clip(slices.Compact(roots))
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

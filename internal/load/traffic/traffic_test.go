@@ -62,30 +62,38 @@ func walk(c *Claim, visited map[*Claim]bool, origins map[int]bool) {
 
 func withRetractionsAndRuns(o *Options) { o.Retractions, o.Runs = 0.1, 0.7 }
 
-// standing counts a finding's origins by the definition, walking from each claim.
-func standing(claims []*Claim) int {
-	claims = slices.SortedFunc(slices.Values(claims), func(a, b *Claim) int { return a.id.Compare(b.id) })
-	counted, owners := map[int]bool{}, map[string]int{}
-	for i, c := range claims {
+// standing counts a finding's origins by the definition, walking from each claim that is held.
+func standing(f *Finding, held func(*Claim) bool) int {
+	withdrawn := func(c *Claim) bool {
+		return slices.ContainsFunc(c.Finding.claims, func(r *Claim) bool {
+			return r.Kind == claim.Retract && r.Agent == c.Agent && held(r) && c.id.Compare(r.id) < 0
+		})
+	}
+	counted, users := map[int]bool{}, map[string][]int{}
+	for _, c := range slices.SortedFunc(slices.Values(f.claims), func(a, b *Claim) int { return a.id.Compare(b.id) }) {
 		beneath, origins := map[*Claim]bool{}, map[int]bool{}
 		walk(c, beneath, origins)
-		retracts := func(r *Claim) bool { return r.Kind == claim.Retract && r.Agent == c.Agent }
-		if c.Kind == claim.Relay || len(origins) > 1 || !origins[c.Agent] || slices.ContainsFunc(claims[i:], retracts) {
+		if !held(c) || c.Kind == claim.Relay || c.Kind == claim.Retract || len(origins) > 1 || !origins[c.Agent] || withdrawn(c) {
 			continue
 		}
-		var runs []string
+		restsOn, fresh, runs := map[*Finding]bool{}, map[*Finding]bool{}, []string{}
 		for root := range beneath {
-			if root.Kind == claim.Observe && root.run != "" {
-				runs = append(runs, root.run)
-			}
-		}
-		if len(runs) > 0 {
-			if owner, taken := owners[slices.Min(runs)]; taken && owner != c.Agent {
+			if root.Kind != claim.Observe {
 				continue
 			}
-			owners[slices.Min(runs)] = c.Agent
+			if restsOn[root.Finding] = true; withdrawn(root) {
+				continue
+			}
+			if runs = append(runs, root.run); root.run == "" || !slices.ContainsFunc(users[root.run], func(agent int) bool { return agent != c.Agent }) {
+				fresh[root.Finding] = true
+			}
 		}
-		counted[c.Agent] = true
+		if len(fresh) == len(restsOn) {
+			counted[c.Agent] = true
+			for _, run := range runs {
+				users[run] = append(users[run], c.Agent)
+			}
+		}
 	}
 	return len(counted)
 }
@@ -103,7 +111,7 @@ func TestCountsEqualAnAncestorWalk(t *testing.T) {
 					}
 					walk(c, visited, cited)
 				}
-				want := Tally{standing(f.claims), len(cited), len(f.claims)}
+				want := Tally{standing(f, func(*Claim) bool { return true }), len(cited), len(f.claims)}
 				if least, most := f.Bounds(); least != want || most != want {
 					t.Fatalf("%s: bounds are %v and %v; a walk finds %v", shape, least, most, want)
 				}
@@ -116,19 +124,16 @@ func TestCountsEqualAnAncestorWalk(t *testing.T) {
 func TestBoundsHoldWhicheverUnansweredClaimsWereKept(t *testing.T) {
 	g, _ := plan(t, 11, Mixed, 1, 10*time.Second, withRetractionsAndRuns)
 	rng, loose := rand.New(rand.NewPCG(1, 1)), 0
-	for _, f := range g.SampleFindings(200) {
-		var held []*Claim
-		for _, c := range f.claims {
-			unanswered := rng.IntN(3) == 0
-			if unanswered {
-				c.fate.Store(uint32(Unknown))
-			}
-			if !unanswered || rng.IntN(2) == 0 {
-				held = append(held, c)
-			}
+	lost := map[*Claim]bool{}
+	for _, c := range g.history {
+		if rng.IntN(3) == 0 {
+			c.fate.Store(uint32(Unknown))
+			lost[c] = rng.IntN(2) == 0
 		}
+	}
+	for _, f := range g.SampleFindings(2000) {
 		least, most := f.Bounds()
-		if count := standing(held); count < least.Count || count > most.Count {
+		if count := standing(f, func(c *Claim) bool { return !lost[c] }); count < least.Count || count > most.Count {
 			t.Fatalf("%d is not from %d to %d", count, least.Count, most.Count)
 		}
 		loose += min(1, most.Count-least.Count)

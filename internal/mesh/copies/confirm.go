@@ -1,7 +1,6 @@
 package copies
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -36,21 +35,37 @@ func (q *question) about(r *Request) bool {
 	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
 }
 
-// askWaiting asks about all that is waiting, in one message. A tree link has carried a new claim already, and a peer
-// may have much of a handover from an earlier try. Otherwise, or once a peer has lacked them, the blocks go along.
+// give has a request's blocks go with the next Confirm to p, if they fit. It reports whether p has been given them.
+func (p *peer) give(r *Request) bool {
+	if len(r.blocks) > 0 && !slices.Contains(r.given, p) && len(p.unsent)+len(r.blocks) <= maxBytes {
+		if len(p.unsent) == 0 || r.cut.Before(p.cut) {
+			p.cut = r.cut
+		}
+		p.unsent, r.given = append(p.unsent, r.blocks...), append(r.given, p)
+	}
+	return slices.Contains(r.given, p)
+}
+
+// askWaiting asks about all that is waiting, in one message. The blocks are read from the store if a publish has not
+// brought them, or a peer has lacked them. A handover first asks without, since the peer may have much of it.
 func (c *Copies) askWaiting(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
 	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading {
+		if len(p.unsent) > 0 && p.link.Open() && !p.reading && !p.link.Writing() {
+			c.links.Send(p.link, &wire.Confirm{Unasked: true, Cut: p.cut, Blocks: p.unsent}, nil)
+			p.unsent = nil
+		}
 		return
 	}
-	q, confirm := new(question), new(wire.Confirm)
+	q, confirm, read := new(question), &wire.Confirm{Cut: c.host.Own()}, false
 	var parents []claim.ID
 	for _, r := range p.waiting {
-		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && r.old != confirm.Lasting || !c.host.Flush(p.link, r.through) {
+		next, adopt := r.next(confirm.Cut.Horizon)
+		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && adopt != confirm.Adopt {
 			break
 		}
-		confirm.Lasting = r.old
-		indexes := slices.Clone(r.open[:min(len(r.open), maxIDs-len(confirm.IDs))])
+		confirm.Adopt = adopt
+		indexes := slices.Clone(next[:min(len(next), maxIDs-len(confirm.IDs))])
 		for _, i := range indexes {
 			confirm.IDs = append(confirm.IDs, r.ids[i])
 		}
@@ -58,30 +73,38 @@ func (c *Copies) askWaiting(p *peer) {
 			confirm.Through = max(confirm.Through, r.through)
 		}
 		q.parts, parents = append(q.parts, part{r, indexes}), append(parents, r.parents...)
-		q.withBlocks = q.withBlocks || len(indexes) > 0 && (r.lacking || !r.handover && p.link.Purpose() == wire.Copy)
+		read = len(indexes) > 0 && (r.lacking || !r.handover && !p.give(r)) || read
+		q.withBlocks = q.withBlocks || read || !r.handover
 	}
-	if len(q.parts) == 0 {
-		return
+	if len(p.unsent) > 0 {
+		confirm.Cut = p.cut
 	}
-	q.at, p.waitingSince = c.links.Now(), c.links.Now()
-	p.waiting, p.asked = slices.Delete(p.waiting, 0, len(q.parts)), append(p.asked, q)
-	if q.withBlocks {
+	if p.waiting = slices.Delete(p.waiting, 0, len(q.parts)); read {
 		c.sendWithBlocks(p, q, confirm, parents)
 	} else {
-		c.links.Send(p.link, confirm, nil)
+		c.send(p, q, confirm)
 	}
+}
+
+// send asks a question, behind all the blocks that p has been given.
+func (c *Copies) send(p *peer, q *question, confirm *wire.Confirm) {
+	q.at, p.askedAt, p.asked = c.links.Now(), c.links.Now(), append(p.asked, q)
+	confirm.Blocks, p.unsent = p.unsent, nil
+	c.links.Send(p.link, confirm, nil)
 }
 
 func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, parents []claim.ID) {
 	var here []store.Status
 	var blocks []claim.Block
 	var err error
-	p.reading = true
+	q.at, p.askedAt, p.asked, p.reading = c.links.Now(), c.links.Now(), append(p.asked, q), true
+	unsent := p.unsent
+	p.unsent = nil
 	c.links.Work(func() {
 		ids := slices.Concat(parents, confirm.IDs)
 		slices.SortFunc(ids, claim.ID.Compare)
 		if here, err = c.store.Held(confirm.IDs); err == nil {
-			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), maxBytes)
+			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, maxBytes-len(unsent)))
 		}
 	}, func() {
 		if p.reading = false; err != nil {
@@ -89,10 +112,10 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 			return
 		}
 		for _, part := range q.parts {
-			part.request.noteHere(part.indexes, here, c.store.Expiry().Horizon)
+			part.request.noteHere(part.indexes, here, c.host.Own().Horizon)
 			here = here[len(part.indexes):]
 		}
-		c.links.Send(p.link, confirm, func(frame []byte) ([]byte, error) { return wire.Pack(frame, blocks), nil })
+		c.links.Send(p.link, confirm, func(frame []byte) ([]byte, error) { return wire.Pack(append(frame, unsent...), blocks), nil })
 	})
 }
 
@@ -119,71 +142,27 @@ func holding(status store.Status) wire.Holding {
 	return wire.Absent
 }
 
-// Answer deals with a peer's Confirm. It answers only after a flush that began once the claims were seen to be held.
-// An accepted claim has all its ancestors before it in the log, so the flush covers them too.
-func (c *Copies) Answer(l *links.Link, msg *wire.Confirm) bool {
-	if len(msg.IDs) > maxIDs {
-		return false
-	}
-	if l.Purpose() == wire.Copy { // a tree link has brought that much, or said what it has not
-		l.Need(msg.Through)
-	}
-	answer := &wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through, Floor: c.store.Expiry().Floor}
-	c.links.Ingest(l, msg.Blocks, store.IngestOptions{AnyAge: msg.Lasting, SecondCopy: true}, func() error {
-		held, err := c.store.Held(msg.IDs)
-		if err != nil {
-			return err
-		}
-		answer.Held = make([]wire.Holding, len(held))
-		for i, status := range held {
-			answer.Held[i] = holding(status)
-		}
-		return c.store.Sync()
-	}, func(results []store.Result) {
-		expired := map[claim.ID]bool{}
-		for i := range results {
-			if errors.Is(results[i].Err, store.ErrExpired) {
-				expired[results[i].ID] = true
-			} else if len(answer.Missing) < maxIDs {
-				answer.Missing = append(answer.Missing, results[i].Missing...)
-			}
-		}
-		c.wantOld(l, answer.Missing)
-		for i, id := range msg.IDs {
-			if answer.Held[i] == wire.Absent && expired[id] {
-				answer.Held[i] = wire.Expired
-			}
-		}
-		c.links.Send(l, answer, nil)
-	})
-	return true
-}
-
-// wantOld has a pull fetch those of some parents that may have expired here, for it brings what decides their counts too.
-func (c *Copies) wantOld(l *links.Link, parents []claim.ID) {
-	floor := c.store.Expiry().Floor
-	if old := slices.DeleteFunc(slices.Clone(parents), func(id claim.ID) bool { return id.Clock() >= floor }); len(old) > 0 {
-		c.host.Want(l.Peer(), old)
-	}
-}
-
 // Answered takes a Confirmed, and reports whether it fits a question.
 func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.link == l })
-	if i < 0 || len(c.peers[i].asked) == 0 {
+	if i < 0 || len(c.peers[i].asked) == 0 || c.peers[i].reading && len(c.peers[i].asked) == 1 {
 		return false
 	}
 	p := c.peers[i]
 	q, held := p.asked[0], msg.Held
 	p.asked = slices.Delete(p.asked, 0, 1)
-	c.slowest.Note(c.links.Now(), c.links.Now()-q.at)
-	c.holders[l.Peer().Name] = l.Hello().Process
+	if took := c.links.Now() - q.at; len(q.parts) == 0 { // a probe, after which the earlier times mean nothing
+		p.usual = took
+	} else {
+		p.noteTime(took)
+		c.holders[l.Peer().Name] = l.Hello().Process
+	}
 	stuck := false
 	for _, part := range q.parts {
 		if len(held) < len(part.indexes) {
 			return false
 		}
-		if r := part.request; !r.over {
+		if r := part.request; !r.over && (!r.handover || r.asking == p) {
 			stuck = !c.noteAnswer(l, part, held, msg) && q.withBlocks || stuck
 		}
 		held = held[len(part.indexes):]
@@ -203,22 +182,11 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	}
 	lacked, before := r.lacking, len(r.open)
 	r.lacking = false
-	var expired []int // rising, as the indexes are
 	for at, i := range part.indexes {
-		if held[at] == wire.Expired {
-			expired = append(expired, i)
-			continue
-		}
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
 		r.lacking = r.lacking || !r.Held[i]
 	}
-	r.open = slices.DeleteFunc(r.open, func(i int) bool {
-		_, gone := slices.BinarySearch(expired, i)
-		return r.Held[i] || gone
-	})
-	if !r.handover { // a handover will follow, and bring the peer any of these that the policy keeps
-		c.lone += uint64(len(expired))
-	}
+	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
 	progress = len(r.open) < before
 	if !r.handover { // its ancestors come with the log, or by a pull
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
@@ -226,7 +194,7 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	}
 	switch {
 	case len(r.open) == 0 && (msg.Level || !r.handover):
-		r.Holder, r.floor = *l.Peer(), msg.Floor
+		r.Holder = *l.Peer()
 		c.complete(r)
 	case progress || r.lacking && !lacked:
 		r.dueAt = 0

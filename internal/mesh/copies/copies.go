@@ -1,10 +1,12 @@
 // Package copies gets claims flushed on other hosts, and counts the acknowledged claims that only this disk holds.
 //
-// A publish asks about its claims by id, which works while the peer is far behind. A handover asks for the whole log,
-// by position, and the whole pool.
+// A publish sends its claims to both of this node's keepers, which take them to the trees. It asks the quicker to flush
+// them, and the other too if that one is late. It asks by id, which works while the peer is far behind. A handover asks
+// for the whole log, by position, and the whole pool. All of this has links of its own.
 package copies
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -13,30 +15,30 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
-	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // Store is the part of the store that second copies need.
 type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
 	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
-	PendingIDs() ([]claim.ID, error)
-	NextLasting(*store.Lasting) ([]expiry.Offer, error)
+	PendingIDs() (lasting, mere []claim.ID, err error)
+	Adopt(ids []claim.ID) error
 	Sync() error
-	Expiry() store.Expiry
 }
 
 // Host is what second copies need of the rest of the protocol.
 type Host interface {
 	Head() uint64
-	// Flush sends a tree link the log before a position, and reports whether all of that has been sent.
-	Flush(l *links.Link, position uint64) bool
-	// Members and IsSibling are those of package tree.
+	// Keepers returns the nodes that take this one's claims to the trees.
+	Keepers() []*identity.Node
+	// Hurry sends this node's own claims up the trees now, since a keeper may lack some.
+	Hurry()
+	// Members is that of package tree.
 	Members() roster.Set
-	IsSibling(rank int) bool
-	// Want is that of package repair.
-	Want(peer *identity.Node, ids []claim.ID)
+	// Own is that of package cuts.
+	Own() retention.Cut
 }
 
 // Request is one request for second copies.
@@ -47,6 +49,10 @@ type Request struct {
 	Holder identity.Node
 
 	ids []claim.ID
+	// blocks has the claims of a publish if all were accepted at cut, and given the peers that have been sent those.
+	blocks wire.Blocks
+	cut    retention.Cut
+	given  []*peer
 	// open lists the indexes of the ids that are still to be asked about.
 	open []int
 	// needs says how well each must be held. Until that is looked up, it must be accepted.
@@ -59,29 +65,31 @@ type Request struct {
 	over    bool
 	// lacking is set if the last answer left out some of what was asked.
 	lacking bool
-	// dueAt is when to ask next.
-	dueAt time.Duration
+	// The request was made at began, was last put to asking, and is next to be at dueAt.
+	began, dueAt time.Duration
+	asking       *peer
 
 	// A handover is taken by one process, which is none of the excluded nor on their hosts.
 	handover bool
 	process  uint64
 	excluded []identity.Node
-	// step is the request that a whole handover has got to. floor is the peer's, and old is set if it must take claims from before that.
-	step  *Request
-	floor uint64
-	old   bool
+	// It is unlisted until it has the pool's ids, and listing while a job finds them. The first so many are lasting, and
+	// the rest mere copies. If adopt is set, the peer keeps the former for good.
+	unlisted, listing, adopt bool
+	lasting                  int
 }
 
 // Copies is the state of getting second copies.
 type Copies struct {
-	links     *links.Table
-	store     Store
-	host      Host
-	requests  []*Request
-	peers     []*peer
-	dialledAt time.Duration
-	// slowest is how long recent answers took. A slow disk lengthens that, and says nothing of how soon waves come.
-	slowest links.Lateness
+	links    *links.Table
+	store    Store
+	host     Host
+	requests []*Request
+	peers    []*peer
+	// A spare was last dialled at dialledAt.
+	dialledAt, tendedAt time.Duration
+	// tendedHead is where the log ended at tendedAt.
+	tendedHead uint64
 	// manyHosts is set if the roster of hostsOf has a node on another host.
 	manyHosts bool
 	hostsOf   *roster.Roster
@@ -91,6 +99,8 @@ type Copies struct {
 	lone     uint64
 	makingUp *Request
 	holders  map[string]uint64
+	// unspread is those of them that this process knows.
+	unspread []wire.Prefix
 }
 
 // New returns the Copies of a node that starts with so many claims that may have one copy.
@@ -98,28 +108,62 @@ func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
 	return &Copies{links: t, store: s, host: host, lone: lone, holders: map[string]uint64{}}
 }
 
+// Unspread returns the claims for which this process has found no second copy. Do not write to it.
+func (c *Copies) Unspread() []wire.Prefix {
+	if c.links.Roster().Alone() {
+		return nil
+	}
+	return c.unspread
+}
+
 // Lone returns at least the number of acknowledged claims that only this disk holds.
 func (c *Copies) Lone() uint64 { return c.lone }
 
-// Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one, but for any that has expired at the peer.
+// Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one.
+// The blocks, if given, are those of the ids that are accepted. The rest are read from the store.
 // Records precede everything on a link, so with no ids it confirms that a peer holds this node's records.
-func (c *Copies) Confirm(ids []claim.ID, done func()) *Request {
-	r := &Request{done: done}
-	c.begin(r, ids)
+func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Request {
+	r := &Request{done: done, cut: c.host.Own(), began: c.links.Now()}
+	r.begin(ids, c.host.Head())
+	c.requests = append(c.requests, r)
 	if c.links.Roster().Alone() {
 		for i := range r.Held {
 			r.Held[i] = true
 		}
 		c.lone += uint64(len(ids))
 		c.complete(r)
+	} else if len(ids) > 0 {
+		c.offer(r, blocks)
 	}
 	return r
 }
 
-func (c *Copies) begin(r *Request, ids []claim.ID) {
-	r.ids, r.Held, r.through = ids, make([]bool, len(ids)), c.host.Head()
+// offer gives the blocks of a publish to every keeper.
+func (c *Copies) offer(r *Request, blocks []claim.Block) {
+	size := 0
+	for i := range blocks {
+		size += blocks[i].Size()
+	}
+	if size < maxBytes {
+		r.blocks = wire.Pack(make([]byte, 0, size+binary.MaxVarintLen32*len(blocks)), blocks)
+	}
+	sent := 0
+	for _, p := range c.peers {
+		if p.keeper && p.give(r) && p.link.Open() {
+			sent++
+		}
+	}
+	if len(blocks) < len(r.ids) {
+		r.blocks, r.given = nil, nil
+	}
+	if len(blocks) > 0 && sent < max(1, len(c.host.Keepers())) {
+		c.host.Hurry()
+	}
+}
+
+func (r *Request) begin(ids []claim.ID, through uint64) {
+	r.ids, r.Held, r.through = ids, make([]bool, len(ids)), through
 	r.reopen()
-	c.requests = append(c.requests, r)
 }
 
 func (r *Request) reopen() {
@@ -139,10 +183,11 @@ func (c *Copies) Possible(holders []identity.Node) bool {
 func (c *Copies) Cancel(r *Request) {
 	if !r.over && !r.handover {
 		c.lone += uint64(len(r.open))
+		for _, i := range r.open {
+			c.unspread = append(c.unspread, wire.PrefixOf(r.ids[i]))
+		}
 	}
-	if r.over = true; r.step != nil {
-		r.step.over = true
-	}
+	r.over = true
 }
 
 // Stop gives up on every request, and returns Lone.
@@ -165,21 +210,27 @@ func (c *Copies) Opened(l *links.Link) {
 		delete(c.holders, name)
 		c.lone += c.host.Head()
 	}
-	if l.Purpose() == wire.Copy {
+	if l.Purpose() == wire.Copy && l.Dialled() {
 		c.retry()
 	}
 }
 
-// Advance asks about all that is due. The uplink, which may be nil, is preferred because it gets the claims anyway.
-func (c *Copies) Advance(uplink *links.Link) {
-	if lone := c.lone; lone > 0 && c.makingUp == nil && !c.links.Roster().Alone() {
-		c.makingUp = c.handOver(nil, true, func() { c.lone, c.makingUp = c.lone-lone, nil })
+// Advance asks about all that is due.
+func (c *Copies) Advance() {
+	if lone, known := c.lone, len(c.unspread); lone > 0 && c.makingUp == nil && !c.links.Roster().Alone() {
+		c.makingUp = c.handOver(&Request{done: func() { c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil }})
 	}
-	c.keepLinks()
+	if c.forgetClosed(); c.links.Now() >= c.tendedAt+tendEvery {
+		c.tend()
+	}
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })
 	for _, r := range c.requests {
-		if c.links.Due(r.dueAt) {
-			c.ask(r, uplink)
+		switch {
+		case r.listing || !c.links.Due(r.dueAt):
+		case r.unlisted:
+			c.list(r)
+		default:
+			c.ask(r)
 		}
 	}
 	for _, p := range c.peers {

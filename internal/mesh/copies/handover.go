@@ -2,102 +2,51 @@ package copies
 
 import (
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/store"
-	"tallowreach.example/echomem/internal/store/expiry"
 )
 
-// A handover is a series of requests, which one process must answer. The first is for the log and the pool. A peer
-// that lets claims expire has then taken none from before its floor, so the rest name those that the policy keeps.
-type handover struct {
-	*Copies
-	whole *Request
-	// own limits those to the claims that were signed here.
-	own bool
-}
+// relistAfter is the wait before listing the pool again, when that has failed.
+const relistAfter = time.Second
 
-// Handover starts asking one more peer, beside the holders so far, to flush this node's records, log and pool.
+// Handover starts asking one more peer, beside the holders so far, to flush this node's records and log, and its pool, and to
+// adopt what is to last of that.
 func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
-	return c.handOver(holders, false, done)
+	return c.handOver(&Request{excluded: holders, adopt: true, done: done})
 }
 
-func (c *Copies) handOver(holders []identity.Node, own bool, done func()) *Request {
-	h := handover{c, &Request{handover: true, excluded: holders, done: done}, own}
-	h.start()
-	return h.whole
+func (c *Copies) handOver(r *Request) *Request {
+	r.handover, r.unlisted, r.began = true, true, c.links.Now()
+	c.requests = append(c.requests, r)
+	return r
 }
 
-// work goes on with what a job has found, unless the handover is cancelled or the store has failed, which stops the mesh.
-func (h handover) work(job func() error, next func()) {
+// list finds the pending claims that a handover is to ask about.
+func (c *Copies) list(r *Request) {
+	var lasting, mere []claim.ID
 	var err error
-	h.links.Work(func() { err = job() }, func() {
-		if err == nil && !h.whole.over {
-			next()
+	r.listing = true
+	c.links.Work(func() { lasting, mere, err = c.store.PendingIDs() }, func() {
+		if r.listing = false; err != nil {
+			r.dueAt = c.links.After(relistAfter)
+		} else if !r.over {
+			r.begin(append(lasting, mere...), c.host.Head())
+			r.unlisted, r.lasting, r.needs = false, len(lasting), slices.Repeat([]wire.Holding{wire.Pooled}, len(r.ids))
 		}
 	})
 }
 
-func (h handover) request(r *Request, ids []claim.ID) {
-	r.handover, r.excluded, h.whole.step = true, h.whole.excluded, r
-	h.begin(r, ids)
-}
-
-func (h handover) start() {
-	var pool []claim.ID
-	h.work(func() (err error) { pool, err = h.store.PendingIDs(); return err }, func() {
-		first := &Request{needs: slices.Repeat([]wire.Holding{wire.Pooled}, len(pool))}
-		first.done = func() {
-			policy, _ := h.links.Registry.View().Retention()
-			h.nameOld(first, store.Lasting{
-				Before: first.floor, KeepCount: int(policy.KeepCount), Own: h.own, Rejoined: !h.own, Node: h.links.Roster().Self.Name,
-			})
-		}
-		h.request(first, pool)
-	})
-}
-
-// nameOld asks the process that answered the first request about the next old claims.
-func (h handover) nameOld(first *Request, rest store.Lasting) {
-	if rest.Done() {
-		h.whole.Holder = first.Holder
-		h.complete(h.whole)
-		return
+// next returns the indexes that may share a Confirm, and whether they are to be adopted. It gives up the mere copies
+// from before a horizon, which the pool is about to lose.
+func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
+	if !r.handover {
+		return r.open, false
+	} else if n, _ := slices.BinarySearch(r.open, r.lasting); n > 0 {
+		return r.open[:n], r.adopt
 	}
-	var forGood, deciders []claim.ID
-	h.work(func() error {
-		offers, err := h.store.NextLasting(&rest)
-		for _, o := range offers {
-			if o.Until == expiry.ForGood {
-				forGood = append(forGood, o.ID)
-			} else if o.Until >= rest.Before {
-				deciders = append(deciders, o.ID)
-			}
-		}
-		return err
-	}, func() {
-		// The peer takes a decider if it holds the finding, which it does unless that too has expired since.
-		h.name(first, forGood, true, func() {
-			h.name(first, deciders, false, func() { h.nameOld(first, rest) })
-		})
-	})
-}
-
-// name asks about some claims, if there are any, and then goes on. It starts again if another process answers.
-func (h handover) name(first *Request, ids []claim.ID, old bool, next func()) {
-	if len(ids) == 0 {
-		next()
-		return
-	}
-	r := &Request{old: old, process: first.process}
-	r.done = func() {
-		if r.process == first.process {
-			next()
-		} else {
-			h.start()
-		}
-	}
-	h.request(r, ids)
+	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.ids[i].Clock() < horizon })
+	return r.open, false
 }

@@ -8,51 +8,62 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 const (
-	// hedge is how long a peer may take over an answer before another is asked as well.
-	hedge = 250 * time.Millisecond
+	// hedge is the least that a peer may take over an answer before another is asked as well. A handover has no
+	// caller waiting, and allows ten times as long.
+	hedge = 6 * groupGap
 	// retryAfter is the wait before asking again, when the last try got nowhere.
-	retryAfter = 50 * time.Millisecond
-	// dialEvery separates dials for a publish. A handover has no caller waiting, and dials a tenth as often.
-	dialEvery = 150 * time.Millisecond
-	// linkIdle is how long a link is kept for another publish.
-	linkIdle = 30 * time.Second
-	maxLinks = 4
+	retryAfter = 2 * hedge
+	// tendEvery is how soon the links follow the keepers.
+	tendEvery = 10 * hedge
+	// A link on which nothing has been asked for probeEvery is timed again, or closed if it is not needed.
+	probeEvery = 20 * time.Second
+	// A node keeps links to so many candidates for a second copy, and to no more than maxSpares beside its keepers.
+	candidates, maxSpares = 2, 4
 )
 
-// peer is a link on which this node may ask: a neighbour in the tree, or a copy link that it has dialled.
+// peer is a copy link that this node has dialled: to a keeper, or else to a spare.
 type peer struct {
 	link *links.Link
-	// waiting lists the requests for the next Confirm, which have waited since waitingSince. reading is set while a job
-	// reads the blocks for one.
-	waiting      []*Request
-	waitingSince time.Duration
-	reading      bool
-	asked        []*question
-	// refused counts the answers in a row that got nowhere.
+	// first is set for the keeper in the first tree, in a lab that is large and busy enough for keepers to gather.
+	keeper, first bool
+	// unsent is the blocks for the next Confirm, which were held at cut, and waiting the requests. reading is set while a job reads more blocks.
+	unsent  wire.Blocks
+	cut     retention.Cut
+	waiting []*Request
+	reading bool
+	asked   []*question
+	// It was last asked at askedAt, and for a request at usedAt.
+	askedAt, usedAt time.Duration
+	// usual is about the longest that its recent answers took, and refused counts those in a row that got nowhere.
+	usual   time.Duration
 	refused int
 }
 
-// Add takes a new neighbour in the tree.
-func (c *Copies) Add(l *links.Link) {
-	c.peers = append(c.peers, &peer{link: l})
-	c.retry()
+func (p *peer) noteTime(took time.Duration) {
+	if took > p.usual {
+		p.usual += (took - p.usual) / 2
+	} else {
+		p.usual -= (p.usual - took) / 8
+	}
 }
 
-func (c *Copies) keepLinks() {
-	for _, l := range c.links.All() {
-		idle := linkIdle
-		if !l.Dialled() {
-			idle *= 2 // it is for the dialler to hang up
-		}
-		if l.Open() && l.Purpose() == wire.Copy && c.links.Idle(l, idle) {
-			c.links.Drop(l, "idle")
-		}
-	}
+// patience is how long the peer may take over an answer.
+func (p *peer) patience(least time.Duration) time.Duration {
+	return max(least, 5*max(p.usual, p.link.RoundTrip())/2)
+}
+
+func (p *peer) has(r *Request) bool {
+	return slices.Contains(p.waiting, r) || slices.ContainsFunc(p.asked, func(q *question) bool { return q.about(r) })
+}
+
+// forgetClosed also closes each link that has stopped answering.
+func (c *Copies) forgetClosed() {
 	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool {
-		if len(p.asked) > 0 && c.links.Due(p.asked[0].at+links.MaxSilence) && p.link.Purpose() == wire.Copy {
+		if len(p.asked) > 0 && c.links.Due(p.asked[0].at+links.MaxSilence) {
 			c.links.Drop(p.link, "it does not answer")
 		}
 		if p.link.Closed() && len(p.waiting)+len(p.asked) > 0 {
@@ -60,6 +71,51 @@ func (c *Copies) keepLinks() {
 		}
 		return p.link.Closed()
 	})
+}
+
+// tend keeps a link to each keeper. A keeper that is on this host, or far away, is no candidate for a second copy,
+// so a spare stands in for it.
+func (c *Copies) tend() {
+	now, keepers, head := c.links.Now(), c.host.Keepers(), c.host.Head()
+	gathering := c.links.Roster().Len() > crowd && head >= c.tendedHead+uint64((now-c.tendedAt)*crowd/crowdTime)
+	c.tendedAt, c.tendedHead = now, head
+	for _, n := range keepers {
+		if !c.linked(n) && !c.links.Shuns(n) {
+			c.dial(n)
+		}
+	}
+	wanted := candidates
+	for _, p := range c.peers {
+		p.keeper = slices.ContainsFunc(keepers, func(n *identity.Node) bool { return n.Name == p.link.Peer().Name })
+		p.first = gathering && p.keeper && keepers[0].Name == p.link.Peer().Name
+		if p.keeper && p.link.RoundTrip() < hedge/3 && c.suits(p.link.Peer(), nil) {
+			wanted--
+		}
+	}
+	for _, p := range slices.Backward(c.peers) {
+		if !p.keeper {
+			wanted--
+		}
+		switch {
+		case !p.link.Open() || len(p.asked) > 0:
+		case !p.keeper && wanted < 0 && now > p.usedAt+probeEvery:
+			c.links.Drop(p.link, "idle")
+		case now > p.askedAt+probeEvery:
+			c.send(p, new(question), &wire.Confirm{Cut: p.cut})
+		}
+	}
+	if wanted > 0 {
+		c.dialSpare(nil, member)
+	}
+}
+
+func (c *Copies) linked(n *identity.Node) bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.link.Peer().Name == n.Name })
+}
+
+func (c *Copies) dial(n *identity.Node) {
+	now := c.links.Now()
+	c.peers = append(c.peers, &peer{link: c.links.Dial(*n, wire.Copy), askedAt: now, usedAt: now})
 }
 
 // suits reports whether a copy on n is worth having beside this node's and the holders'. Where the whole lab is on one
@@ -73,97 +129,90 @@ func (c *Copies) suits(n *identity.Node, holders []identity.Node) bool {
 	return !n.Retired && n.Address != "" && !clashes(r.Self) && !slices.ContainsFunc(holders, clashes)
 }
 
-// ask puts r to the best peer at hand, and dials another if there is none or the best keeps refusing.
-func (c *Copies) ask(r *Request, uplink *links.Link) {
+// ask puts r to the best peer that does not have it yet. It dials a spare if all are late, or the best keeps refusing.
+func (c *Copies) ask(r *Request) {
+	now, least := c.links.Now(), hedge
+	if r.handover {
+		least *= 10
+	}
 	var best *peer
+	var quickest time.Duration // the least patience of a peer that suits, if any does
+	prompt := false
 	for _, p := range c.peers {
-		if p.link.Open() && !c.unresponsive(p) && c.suits(p.link.Peer(), r.excluded) && (best == nil || p.cost(r, uplink) < best.cost(r, uplink)) {
-			best = p
+		if !p.link.Open() || !c.suits(p.link.Peer(), r.excluded) {
+			continue
+		}
+		if patience := p.patience(least); quickest == 0 || patience < quickest {
+			quickest = patience
+		}
+		if !p.has(r) && (best == nil || c.cost(p, r, least) < c.cost(best, r, least)) {
+			best, prompt = p, !c.late(p, least) && p.refused <= 1
 		}
 	}
-	if best == nil || best.refused > 1 {
-		c.dial(r)
+	// A handover has its holder pull, which the keepers of a whole lab should be spared.
+	sparing := r.handover && prompt && best.keeper && now < r.began+least
+	if wait := c.links.Patience(2 * quickest); (sparing || !prompt && now >= r.began+wait) && now >= c.dialledAt+wait+least {
+		c.dialSpare(r.excluded, stranger)
 	}
-	if r.dueAt = c.links.After(c.patience(hedge)); best == nil {
-		r.dueAt = c.links.After(retryAfter)
+	if best == nil || sparing && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.link.Open() }) {
+		r.dueAt = c.links.After(hedge)
 		return
 	}
-	if best.has(r) { // its patience has grown since it was asked
-		r.dueAt = c.links.After(c.overdueAt(best) - c.links.Now())
-		return
-	}
-	if len(best.waiting) == 0 {
-		best.waitingSince = c.links.Now()
-	}
-	best.waiting = append(best.waiting, r)
+	best.waiting, best.usedAt = append(best.waiting, r), now
+	r.asking, r.dueAt = best, c.links.After(best.patience(least))
 }
 
-func (p *peer) has(r *Request) bool {
-	return slices.Contains(p.waiting, r) || slices.ContainsFunc(p.asked, func(q *question) bool { return q.about(r) })
+// late reports whether a peer owes an answer for longer than it may.
+func (c *Copies) late(p *peer, least time.Duration) bool {
+	return len(p.asked) > 0 && c.links.Now() >= p.asked[0].at+p.patience(least)
 }
 
-// cost prefers a peer that has not refused, then the one that a handover has begun with, then the uplink, then a child.
-func (p *peer) cost(r *Request, uplink *links.Link) int {
-	cost := 8 * p.refused
-	if p.link.Hello().Process != r.process {
-		cost += 4
+// cost prefers a peer that is not late, then one that has not refused, then the one that a handover has begun with, and
+// then the quickest. A keeper has the claims of a publish anyway, and is allowed its wait for a group. The first counts as
+// the quickest while it is well within the hedge: if all nodes ask that, the second need not flush, and can gather for longer.
+func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
+	cost := max(p.usual, p.link.RoundTrip())
+	if p.first && cost < hedge*2/3 && p.link.RoundTrip() < hedge/3 {
+		cost = 0
 	}
-	if p.link.Purpose() == wire.Copy {
-		cost += 2
-	} else if p.link != uplink {
-		cost++
+	if cost += time.Duration(p.refused) * 2 * time.Minute; c.late(p, least) {
+		cost += time.Hour
+	}
+	if r.handover && p.link.Hello().Process != r.process {
+		cost += time.Minute
+	}
+	if p.keeper == r.handover {
+		cost += least
 	}
 	return cost
 }
 
-func (c *Copies) unresponsive(p *peer) bool {
-	return len(p.asked)+len(p.waiting) > 0 && c.links.Now() >= c.overdueAt(p)
-}
+// What a node is worth as a spare. A neighbour in a tree is near, and in sync.
+const (
+	stranger = iota
+	member
+	neighbour
+)
 
-// overdueAt returns when a peer that has been asked something is to be passed over.
-func (c *Copies) overdueAt(p *peer) time.Duration {
-	if len(p.asked) > 0 {
-		return p.asked[0].at + c.patience(hedge)
-	}
-	return p.waitingSince + c.patience(hedge)
-}
-
-// patience stretches a wait, so that a slow peer is not taken for a silent one.
-func (c *Copies) patience(usual time.Duration) time.Duration {
-	return max(c.links.Patience(usual), usual+2*c.slowest.At(c.links.Now()))
-}
-
-// worth prefers a node in this one's tree, and of those a sibling. Both holders send a claim up, so the node at which
-// their paths meet gets it twice, and that should not always be the root.
 func (c *Copies) worth(rank int, members roster.Set) int {
+	n := &c.links.Roster().Nodes[rank]
 	switch {
-	case !members.Has(rank) || c.links.Shuns(&c.links.Roster().Nodes[rank]):
-		return 0
-	case c.host.IsSibling(rank):
-		return 2
+	case !members.Has(rank) || c.links.Shuns(n):
+		return stranger
+	case slices.ContainsFunc(c.links.All(), func(l *links.Link) bool { return l.Open() && l.Purpose() == wire.Tree && l.Peer().Name == n.Name }):
+		return neighbour
 	}
-	return 1
+	return member
 }
 
-// dial dials a random one of the best peers that suit r.
-func (c *Copies) dial(r *Request) {
-	gap := c.patience(dialEvery)
-	if r.handover {
-		gap *= 10
-	}
-	if c.links.Now() < c.dialledAt+gap {
-		return
-	}
-	c.dialledAt = c.links.Now()
+// dialSpare dials a random one of the best nodes that suit, if that is worth at least so much.
+func (c *Copies) dialSpare(holders []identity.Node, least int) {
 	nodes, members := c.links.Roster().Nodes, c.host.Members()
 	var choice *identity.Node
-	best := -1
 	for _, rank := range c.links.Rand.Perm(len(nodes)) {
-		n := &nodes[rank]
-		linked := func(p *peer) bool { return p.link.Peer().Name == n.Name }
-		if c.suits(n, r.excluded) && !slices.ContainsFunc(c.peers, linked) {
-			if worth := c.worth(rank, members); worth > best {
-				choice, best = n, worth
+		if n := &nodes[rank]; c.suits(n, holders) && !c.linked(n) {
+			if worth := c.worth(rank, members); worth >= least {
+				choice, least = n, worth+1
 			}
 		}
 	}
@@ -171,9 +220,10 @@ func (c *Copies) dial(r *Request) {
 		return
 	}
 	// A dial that has yet to open is left alone, for its name may be slow to look up.
-	spare := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.link.Purpose() != wire.Copy || !p.link.Open() })
-	if len(spare) >= maxLinks {
-		c.links.Drop(spare[0].link, "it has confirmed nothing")
+	spares := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.keeper || !p.link.Open() })
+	if len(spares) >= maxSpares {
+		c.links.Drop(spares[0].link, "it has confirmed nothing")
 	}
-	c.peers = append(c.peers, &peer{link: c.links.Dial(*choice, wire.Copy)})
+	c.dialledAt = c.links.Now()
+	c.dial(choice)
 }

@@ -1,7 +1,7 @@
 // Package coverage knows, for each node, the latest moment at which this one held all that the other did. From those
 // watermarks it works out what an answer covers, and whether the node may give one.
 //
-// Watermarks spread by one rule: a node that holds all that a peer held when it made a mark has that mark's
+// Watermarks spread by one rule: a node that holds all that a peer held when it made a heartbeat has that heartbeat's
 // watermarks too. Each is an age, which is rounded up and read against a moment that the reader's own clock gave.
 // So a watermark never gets younger on its way, and one that has waited in a socket is as old as it should be.
 package coverage
@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	// Lifetime is how long a watermark counts. It is short of the promised 5 s by the time that a reply may take.
-	Lifetime = 4750 * time.Millisecond
+	// Lifetime is how long a watermark counts. It is short of the promised 5 s by the time that a reply may take, and by
+	// the tenth that clocks may run slow.
+	Lifetime = 4750 * time.Millisecond * 9 / 10
 
 	// An age is a byte: 0 for none, or else 1 more than its length in ageUnit, with untrustedBit if need be.
-	ageUnit      = 40 * time.Millisecond
+	ageUnit      = 35 * time.Millisecond
 	untrustedBit = 0x80
 	// Every hop adds to an age, so of two watermarks within blur of each other, either may be the later.
 	blur = time.Second
@@ -46,6 +47,8 @@ type Table struct {
 
 	// trusted is as for an entry, but of this node.
 	trusted bool
+	// duplicated is set while another process has this node's key. Neither knows what the other has acknowledged.
+	duplicated bool
 	// admitted is set once the node has been level with the lab at a moment after since. metReady is set if it has
 	// been with a ready peer.
 	admitted, metReady bool
@@ -61,6 +64,8 @@ type Table struct {
 	// ages is what Ages returned at agesAt.
 	ages   []byte
 	agesAt time.Duration
+	// median is the watermark behind MedianAge, or 0 if that is out of date.
+	median time.Duration
 }
 
 // New returns a Table that covers nobody.
@@ -87,7 +92,7 @@ func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 	t.change()
 }
 
-func (t *Table) change() { t.stale, t.ages = true, nil }
+func (t *Table) change() { t.stale, t.ages, t.median = true, nil, 0 }
 
 // At returns the watermark of a rank, or 0.
 func (t *Table) At(rank int) time.Duration {
@@ -97,7 +102,25 @@ func (t *Table) At(rank int) time.Duration {
 	return t.entries[rank].at
 }
 
-// Ages returns the watermarks for a mark that is made now.
+// MedianAge returns that of the watermarks of the others in this node's trees, up to Lifetime, or 0 if there are none.
+func (t *Table) MedianAge(now time.Duration) time.Duration {
+	if t.median == 0 {
+		var marks []time.Duration
+		for rank := range t.entries {
+			if t.members.Has(rank) && rank != t.roster.Rank {
+				marks = append(marks, t.entries[rank].at)
+			}
+		}
+		if len(marks) == 0 {
+			return 0
+		}
+		slices.Sort(marks)
+		t.median = max(1, marks[len(marks)/2])
+	}
+	return min(now-t.median, Lifetime)
+}
+
+// Ages returns the watermarks for a heartbeat that is made now.
 func (t *Table) Ages(now time.Duration) []byte {
 	if t.ages != nil && t.agesAt == now {
 		return t.ages
@@ -107,7 +130,7 @@ func (t *Table) Ages(now time.Duration) []byte {
 		e := &t.entries[rank]
 		at, untrusted := e.at, e.untrusted
 		if rank == t.roster.Rank {
-			at, untrusted = now, !t.trusted
+			at, untrusted = now, !t.trusted || t.duplicated
 		}
 		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
 			if t.ages[rank] = byte(age); untrusted {
@@ -118,8 +141,9 @@ func (t *Table) Ages(now time.Duration) []byte {
 	return t.ages
 }
 
-// Merge takes the ages of a mark made at a moment, once this node holds all that the mark's sender then did.
-func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderReady bool) {
+// Merge takes the ages of a heartbeat made at a moment, once this node holds all that the heartbeat's sender then did.
+// It calls advanced, unless that is nil, for each rank whose watermark it takes.
+func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderReady bool, advanced func(rank int)) {
 	for i, age := range ages[:min(len(ages), len(order))] {
 		rank := int(order[i])
 		if age&^untrustedBit == 0 || rank < 0 || rank == t.roster.Rank {
@@ -132,9 +156,18 @@ func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderR
 			}
 			e.at, e.untrusted = mark, untrusted
 			e.excused = e.excused && e.untrusted
+			if advanced != nil {
+				advanced(rank)
+			}
 		}
 	}
 	t.metReady = t.metReady || senderReady && at >= t.since
+	t.change()
+}
+
+// Duplicate says whether another process runs with this node's key. While one does, nobody covers the node, not even itself.
+func (t *Table) Duplicate(running bool) {
+	t.duplicated = running
 	t.change()
 }
 
@@ -181,7 +214,11 @@ func (t *Table) Excuse(now time.Duration, id uint64, nodes roster.Set) {
 func (e *entry) covered(now time.Duration) bool { return !e.untrusted && now < e.at+Lifetime }
 
 // Heal notes that a heal in this node's tree is to be taken as making progress until a moment.
-func (t *Table) Heal(until time.Duration) { t.healUntil = max(t.healUntil, until) }
+func (t *Table) Heal(until time.Duration) {
+	if until > t.healUntil {
+		t.healUntil, t.stale = until, true
+	}
+}
 
 // Healing returns for how much longer that is so.
 func (t *Table) Healing(now time.Duration) time.Duration { return max(0, t.healUntil-now) }

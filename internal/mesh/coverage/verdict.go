@@ -11,6 +11,10 @@ import (
 // readyPercent of the lab must be covered, so that both sides of an even split go on with some machines down.
 const readyPercent = 45
 
+// recovery is how long watermarks are given to come back for good after the last sign of a heal. Every link must be compared
+// again, and then the moves in the trees and the marking for a cut that have waited all begin at once.
+const recovery = 20 * time.Second
+
 // Verdict is what the watermarks amount to.
 type Verdict struct {
 	Ready  bool
@@ -19,6 +23,8 @@ type Verdict struct {
 	// the others, or 0.
 	Connected int
 	Oldest    time.Duration
+	// Recovering is set from the first sign of a heal until enough watermarks are from after the last.
+	Recovering bool
 	// Earned is set when the node is level with enough of the lab for its disk to be trusted, and is not yet admitted.
 	Earned bool
 	// Until is when the verdict may no longer hold.
@@ -48,6 +54,9 @@ func (t *Table) Admit() {
 // Admitted reports whether the node has been level with the lab since it started, paused or failed to write.
 func (t *Table) Admitted() bool { return t.admitted }
 
+// Writable reports whether the node's disk takes writes, as far as is known.
+func (t *Table) Writable() bool { return t.failure == nil }
+
 // Trusted reports whether the node's disk is known to be neither empty nor old.
 func (t *Table) Trusted() bool { return t.trusted }
 
@@ -58,12 +67,12 @@ type tally struct {
 	covered, spared int
 	// level are those with a trusted watermark from after since, and unmet the others with none at all from then.
 	level, unmet int
-	// members are those in this node's tree.
-	members int
+	// members are those in this node's tree, and recovered those with a watermark from after the last sign of a heal.
+	members, recovered int
 }
 
 // SetMembers takes the nodes in this one's tree.
-func (t *Table) SetMembers(members roster.Set) { t.members, t.stale = members, true }
+func (t *Table) SetMembers(members roster.Set) { t.members, t.stale, t.median = members, true, 0 }
 
 // Judge returns the present verdict.
 func (t *Table) Judge(now time.Duration) *Verdict {
@@ -72,20 +81,24 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	}
 	v := Verdict{Until: now + Lifetime}
 	n := t.count(now, &v)
+	afterHeal := now < t.healUntil+recovery
+	if afterHeal {
+		v.Recovering, v.Until = !enough(n.recovered, n.counted), min(v.Until, t.healUntil+recovery)
+	}
 	wasReady := t.verdict.Ready
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
 	case !t.admitted && t.trusted:
 		v.Earned = t.metReady || 2*n.level > n.counted
-		v.Reason = fmt.Sprintf("it has started or paused, and is level with %d of %d nodes; it waits for a majority, or for a peer that answers reads", n.level, n.counted)
+		v.Reason = fmt.Sprintf("it has started or paused, and is in sync with %d of %d nodes; it waits for a majority, or for a peer that answers reads", n.level, n.counted)
 	case !t.admitted:
 		v.Earned = 2*n.level > n.counted || n.unmet == 0
-		v.Reason = "its disk is empty or older than it was; it waits to be level with a majority whose disks are not, or with all the other nodes" + t.unmet()
+		v.Reason = "its disk is empty or older than it was; it waits to be in sync with a majority whose disks are not, or with all the other nodes" + t.unmet()
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
 		v.Ready = true
-	case wasReady && now < t.healUntil && enough(n.members, n.counted):
-		v.Ready, v.Until = true, min(v.Until, t.healUntil)
+	case wasReady && afterHeal && enough(n.members, n.counted):
+		v.Ready = true
 	default:
 		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
 	}
@@ -100,7 +113,7 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 	for rank := range t.entries {
 		e, self := &t.entries[rank], rank == t.roster.Rank
 		covered := self || e.covered(now)
-		if covered {
+		if covered && (!self || !t.duplicated) {
 			v.Connected++
 		}
 		if covered && !self && (v.Oldest == 0 || e.at < v.Oldest) {
@@ -122,6 +135,9 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 		}
 		if t.members.Has(rank) {
 			n.members++
+		}
+		if self || e.at >= t.healUntil {
+			n.recovered++
 		}
 	}
 	return n

@@ -1,24 +1,40 @@
 package links
 
-import "time"
+import (
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
 
 const (
-	// maxLate caps a Lateness, which halves every lateHalfLife.
-	maxLate      = time.Second
-	lateHalfLife = 3 * time.Second
-	// maxDrift is the most that two nodes' monotonic clocks differ in rate, as one part in so many.
-	maxDrift = 2000
+	// Grace is how late a timer or a frame may be on a machine that is well.
+	Grace = 50 * time.Millisecond
+	// maxStall is the most that one stall counts for, so that a pause is not taken for a lack of processor.
+	maxStall = 250 * time.Millisecond
 )
+
+// AtMost returns the longest time that can have passed while clocks counted d. A time daemon slews the monotonic clock
+// too, and Linux lets it do so by a tenth either way. No rule assumes more of any clock than that.
+func AtMost(d time.Duration) time.Duration { return d * 10 / 9 }
 
 // Tick moves the clock, and returns by how much. Every input starts here.
 func (t *Table) Tick(now time.Duration) (elapsed time.Duration) {
 	elapsed, t.now = now-t.now, now
-	if stall := now - t.wake; stall > 0 {
-		t.NoteLate(stall) // what its peers have sent meanwhile may be unread
-		t.wake = now
+	if stall := now - t.wake; stall > Grace {
+		t.lost, t.stalledAt, t.paused = t.Lost()+min(stall, maxStall), now, t.paused+max(0, stall-maxStall)
 	}
+	t.wake = max(t.wake, now)
 	return elapsed
 }
+
+// StalledAt returns when the node last woke late. What its peers had sent by then may have been unread.
+func (t *Table) StalledAt() time.Duration { return t.stalledAt }
+
+// Awake is a clock that leaves out the node's pauses.
+func (t *Table) Awake() time.Duration { return t.now - t.paused }
+
+// Lost returns how much time the node has lately lost by waking late. An eighth of the time that passes is forgiven.
+func (t *Table) Lost() time.Duration { return min(max(0, t.lost-(t.now-t.stalledAt)/8), 8*maxStall) }
 
 // Now returns the time of the present input. Like every moment in the protocol, it is on this node's monotonic clock,
 // which starts well after zero. So zero means never.
@@ -43,29 +59,8 @@ func (t *Table) Jitter(d time.Duration) time.Duration {
 	return d*3/4 + time.Duration(t.Rand.Int64N(int64(d/2)+1))
 }
 
-// Lateness is the worst of some recent delays.
-type Lateness struct{ worst, at time.Duration }
-
-// Note records that something which did come was late by d.
-func (l *Lateness) Note(now, d time.Duration) {
-	if d = min(d, maxLate); d > l.At(now) {
-		*l = Lateness{d, now}
-	}
-}
-
-// At returns what is left of it at a moment.
-func (l *Lateness) At(now time.Duration) time.Duration {
-	return l.worst >> ((now - l.at) / lateHalfLife)
-}
-
-// NoteLate records that a timer or a frame was late by d.
-func (t *Table) NoteLate(d time.Duration) { t.late.Note(t.now, d) }
-
-// Late returns the worst recent lateness of either.
-func (t *Table) Late() time.Duration { return t.late.At(t.now) }
-
-// Patience stretches a wait by the recent lateness, so that a slow peer is not taken for a silent one.
-func (t *Table) Patience(usual time.Duration) time.Duration { return usual + 2*t.Late() }
+// Patience stretches a wait by the time that this node has lately lost, in which an answer may have lain unread.
+func (t *Table) Patience(usual time.Duration) time.Duration { return usual + 2*t.Lost() }
 
 // Silent reports whether nothing has come on l for d, and otherwise asks to be woken then.
 func (t *Table) Silent(l *Link, d time.Duration) bool { return !l.held && t.Due(l.heard+d) }
@@ -75,18 +70,12 @@ func (t *Table) Idle(l *Link, d time.Duration) bool {
 	return !l.held && t.Due(max(l.heard, l.spoke)+d)
 }
 
-// peerClock is a lower bound on a peer's monotonic clock. A reading of it that arrives was true at the latest on
-// arrival, so the reading that has waited least gives the best bound.
-type peerClock struct{ reading, at time.Duration }
+// reading is the last that has come of a peer's monotonic clock, and when it came.
+type reading struct{ clock, at time.Duration }
 
-func (c *peerClock) atLeast(now time.Duration) time.Duration {
-	return c.reading + (now - c.at) - (now-c.at)/maxDrift
-}
-
-// note takes a reading, and returns how much longer it has waited than the best one did.
-func (c *peerClock) note(reading, now time.Duration) (waited time.Duration) {
-	if waited = c.atLeast(now) - reading; waited < 0 {
-		*c = peerClock{reading, now}
-	}
-	return max(0, waited)
+// madeAfter returns a moment on this node's clock that is no later than that at which a peer made a heartbeat. The
+// round trip since its Echo is timed here alone. Of the time that the peer held that, only so much is taken off as
+// has passed here for certain, though that clock be fast and this one slow.
+func (t *Table) madeAfter(heartbeat *wire.Heartbeat) time.Duration {
+	return min(heartbeat.Echo+heartbeat.Held/11*9, t.now)
 }

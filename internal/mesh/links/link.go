@@ -20,6 +20,7 @@ type Link struct {
 	purpose   wire.Purpose // zero on an accepted link until its Hello
 	dialled   bool
 	hello     *wire.Hello // the peer's
+	version   uint8
 	roundTrip time.Duration
 
 	connected, summarised, open, closed bool
@@ -27,11 +28,11 @@ type Link struct {
 	// held is set while a job deals with the last frame, and writing until the driver has written all that was sent.
 	held, writing, awaited bool
 	heard, spoke           time.Duration
-	clock                  peerClock
+	clock                  reading
 
 	// shared is the view whose records the peer has been sent.
 	shared *identity.View
-	// ranked is the hash of the roster in whose order the peer reads this node's marks. The peer's own marks are in
+	// ranked is the hash of the roster in whose order the peer reads this node's heartbeats. The peer's own heartbeats are in
 	// the order of keys, which order gives in the ranks of orderFor.
 	ranked   uint64
 	keys     []uint64
@@ -40,10 +41,13 @@ type Link struct {
 
 	// The link is level when this node holds the peer's log up to where the link has reached. It has pulled all before
 	// pulled, and the link has brought all but some that is before need.
-	pulled, need uint64
+	pulled, need, reached uint64
 
 	unpacked []claim.Block // reused for each frame
 }
+
+// ID returns the name by which the driver knows the link.
+func (l *Link) ID() ID { return l.id }
 
 // Peer returns the node at the other end.
 func (l *Link) Peer() *identity.Node { return &l.peer }
@@ -57,8 +61,14 @@ func (l *Link) Dialled() bool { return l.dialled }
 // Hello returns the peer's greeting, on a link that has opened.
 func (l *Link) Hello() *wire.Hello { return l.hello }
 
+// Version returns the version of the protocol that both ends speak, on a link that has opened.
+func (l *Link) Version() uint8 { return l.version }
+
 // RoundTrip returns the least round trip of a link that this node dialled, or 0.
 func (l *Link) RoundTrip() time.Duration { return l.roundTrip }
+
+// Connected reports whether the peer has answered.
+func (l *Link) Connected() bool { return l.connected }
 
 // Open reports whether the link may carry claims.
 func (l *Link) Open() bool { return l.open }
@@ -84,6 +94,16 @@ func (l *Link) Held() bool { return l.held }
 
 // Need notes that this node may lack some of the peer's log before a position.
 func (l *Link) Need(position uint64) { l.need = max(l.need, position) }
+
+// Reach notes how far the peer's stream has come.
+func (l *Link) Reach(position uint64) { l.reached = position }
+
+// Doubt calls for another pull, because this node may lack any of what the link has brought.
+func (l *Link) Doubt() {
+	if l.Need(l.reached); l.need > 0 {
+		l.pulled = min(l.pulled, l.need-1)
+	}
+}
 
 // Level reports whether pulls have made up for every Need.
 func (l *Link) Level() bool { return l.pulled >= l.need }

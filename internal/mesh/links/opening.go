@@ -8,16 +8,34 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/release"
 )
 
-const recordsPerFrame = 1024
+const (
+	recordsPerFrame = 1024
+	// releasesGapPerNode is the least time between two changes that only bring releases. A larger lab has more of them.
+	releasesGapPerNode = time.Millisecond
+)
+
+// records is the state of passing records on.
+type records struct {
+	// fresh is what the view freshIn has that freshSince lacks. Most links are owed the same.
+	fresh               [][]byte
+	freshSince, freshIn *identity.View
+	// setAside is set while the registry has releases to add. A job is adding some, or the next may at addAt.
+	setAside, adding bool
+	addAt            time.Duration
+}
 
 // Connected starts the opening exchange.
 func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 	r := t.roster
 	l.roundTrip = roundTrip
 	l.connected, l.heard, l.shared, l.ranked, l.keys = true, t.now, r.View, r.Hash, r.Keys
-	hello := &wire.Hello{Purpose: l.purpose, Process: t.process, Clock: t.now, Roster: r.Hash, Records: r.View.Digest()}
+	hello := &wire.Hello{
+		Lowest: wire.LowestVersion, Highest: wire.HighestVersion, Release: release.Version(), Level: release.Level,
+		Purpose: l.purpose, Process: t.process, Clock: t.now, Roster: r.Hash, Records: r.View.Digest(),
+	}
 	t.Host.Greet(l, hello)
 	t.send(l, hello, nil)
 }
@@ -26,6 +44,8 @@ func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 func (t *Table) Receive(l *Link, message wire.Message) bool {
 	l.heard = t.now
 	switch msg := message.(type) {
+	case *wire.Unknown:
+		return l.hello != nil
 	case *wire.Hello:
 		return l.hello == nil && t.onHello(l, msg)
 	case *wire.Summary:
@@ -40,13 +60,20 @@ func (t *Table) Receive(l *Link, message wire.Message) bool {
 }
 
 func (t *Table) onHello(l *Link, hello *wire.Hello) bool {
+	if !t.negotiate(l, hello) {
+		return true
+	}
 	if !l.dialled {
 		l.purpose = hello.Purpose
 	}
-	if l.purpose < wire.Tree || l.purpose > wire.Copy || hello.Process&3 != 2 {
+	if l.purpose < wire.Tree || hello.Process&3 != 2 {
 		return false
 	}
-	l.hello, l.clock = hello, peerClock{hello.Clock, t.now}
+	if l.purpose > wire.Visit {
+		t.Drop(l, "this release does not know what the link is for")
+		return true
+	}
+	l.hello, l.clock = hello, reading{hello.Clock, t.now}
 	if hello.Roster != l.ranked {
 		l.ranked, l.keys = 0, nil
 	}
@@ -71,9 +98,14 @@ func (t *Table) onSummary(l *Link, summary *wire.Summary) bool {
 
 // shareRecords sends the records that this node has gained since it last sent any on l.
 func (t *Table) shareRecords(l *Link) {
-	if l.shared != t.roster.View {
-		t.sendRecords(l, t.roster.View.Since(l.shared))
+	r, view := &t.records, t.roster.View
+	if l.shared == view {
+		return
 	}
+	if r.freshSince != l.shared || r.freshIn != view {
+		r.fresh, r.freshSince, r.freshIn = view.Since(l.shared), l.shared, view
+	}
+	t.sendRecords(l, r.fresh)
 }
 
 func (t *Table) sendRecords(l *Link, records [][]byte) {
@@ -86,8 +118,9 @@ func (t *Table) sendRecords(l *Link, records [][]byte) {
 // onRecords stores records. A link opens even if the disk refuses them, so that the peer can still pull from this node.
 func (t *Table) onRecords(l *Link, msg *wire.Records) bool {
 	var err error
-	t.WorkFor(l, func() { _, err = t.Registry.Add(msg.Records...) }, func() {
-		if errors.Is(err, identity.ErrBadRecord) {
+	var setAside bool
+	t.WorkFor(l, func() { setAside, err = t.Registry.Receive(msg.Records...) }, func() {
+		if t.records.setAside = t.records.setAside || setAside; errors.Is(err, identity.ErrBadRecord) {
 			t.Shun(l, err)
 		} else if err != nil {
 			t.Host.Failed(err)
@@ -99,35 +132,52 @@ func (t *Table) onRecords(l *Link, msg *wire.Records) bool {
 	return true
 }
 
+// addReleases adds those that have been set aside, in a job for which no link waits. Such jobs take about a twentieth of the time.
+func (t *Table) addReleases() {
+	r := &t.records
+	if !r.setAside || r.adding || !t.Due(r.addAt) {
+		return
+	}
+	var err error
+	began := t.now
+	r.setAside, r.adding = false, true
+	t.Work(func() { err = t.Registry.AddReleases() }, func() {
+		gap := max(releasesGapPerNode*time.Duration(t.roster.Len()), min(20*(t.now-began), MaxSilence))
+		if r.adding, r.addAt = false, t.now+gap; err != nil {
+			t.Host.Failed(err)
+		}
+	})
+}
+
 func (t *Table) opened(l *Link) {
 	l.open = true
 	t.Host.Opened(l)
 }
 
-// NewMark starts a mark for l. The caller lists nodes in it by their present ranks, and sends it before it makes another.
-func (t *Table) NewMark(l *Link) *wire.Mark {
+// NewHeartbeat starts a heartbeat for l. The caller lists nodes in it by their present ranks, and sends it before it makes another.
+func (t *Table) NewHeartbeat(l *Link) *wire.Heartbeat {
 	if l.ranked != t.roster.Hash {
 		l.ranked = t.roster.Hash
 		t.Send(l, &wire.Ranks{Keys: t.roster.Keys}, nil)
 	}
-	return &wire.Mark{Clock: t.now, Echo: l.clock.atLeast(t.now)}
+	return &wire.Heartbeat{Clock: t.now, Echo: l.clock.clock, Held: t.now - l.clock.at}
 }
 
-// Heard is a mark that has come from a peer, with what is needed to read it here.
+// Heard is a heartbeat that has come from a peer, with what is needed to read it here.
 type Heard struct {
-	*wire.Mark
-	// At is no later than the moment at which the mark was made, on this node's clock. Waited is how long it has
-	// queued since.
-	At, Waited time.Duration
+	*wire.Heartbeat
+	// At is no later than the moment at which the heartbeat was made, on this node's clock.
+	At time.Duration
 	// Keys are the nodes that it lists, and Order their ranks in the present roster.
 	Keys  []uint64
 	Order roster.Order
 }
 
-// Hear reads a mark that has come on l.
-func (t *Table) Hear(l *Link, mark *wire.Mark) Heard {
+// Hear reads a heartbeat that has come on l.
+func (t *Table) Hear(l *Link, heartbeat *wire.Heartbeat) Heard {
 	if l.orderFor != t.roster {
 		l.order, l.orderFor = t.roster.OrderOf(l.keys), t.roster
 	}
-	return Heard{mark, min(mark.Echo, t.now), l.clock.note(mark.Clock, t.now), l.keys, l.order}
+	l.clock = reading{heartbeat.Clock, t.now}
+	return Heard{heartbeat, t.madeAfter(heartbeat), l.keys, l.order}
 }

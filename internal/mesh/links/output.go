@@ -21,8 +21,9 @@ type Output struct {
 
 // Dial asks for a connection to a peer.
 type Dial struct {
-	Link ID
-	Peer identity.Node
+	Link    ID
+	Peer    identity.Node
+	Purpose wire.Purpose
 }
 
 // Send is one message for one link. Fill, if set, gives its blocks, and may read the disk.
@@ -36,8 +37,10 @@ type Send struct {
 type Job struct {
 	// Holds is the link whose last frame this job deals with, if any. That link's next frame waits for Finish.
 	Holds ID
-	Run   func()
-	done  func()
+	// InMemory is set if it needs no disk after all.
+	InMemory bool
+	Run      func()
+	done     func()
 }
 
 // Work hands out a job. Run may not touch the protocol's state; done may.
@@ -53,6 +56,12 @@ func (t *Table) WorkFor(l *Link, run, done func()) {
 			done()
 		}
 	}})
+}
+
+// WorkForInMemory is WorkFor for a job that needs no disk.
+func (t *Table) WorkForInMemory(l *Link, run, done func()) {
+	t.WorkFor(l, run, done)
+	t.out.Jobs[len(t.out.Jobs)-1].InMemory = true
 }
 
 // Finish takes the result of a job that has run.

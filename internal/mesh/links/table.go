@@ -19,7 +19,8 @@ import (
 const (
 	// MaxSilence is when a link that should be speaking is dropped.
 	MaxSilence = 5 * time.Second
-	shunFor    = time.Minute
+	// ShunFor is how long a peer is avoided.
+	ShunFor = time.Minute
 
 	maxLinks        = 512
 	maxLinksPerPeer = 6
@@ -28,7 +29,8 @@ const (
 // Registry holds the membership records. View must not block.
 type Registry interface {
 	View() *identity.View
-	Add(records ...[]byte) (added int, err error)
+	Receive(records ...[]byte) (setAside bool, err error)
+	AddReleases() error
 }
 
 // Store takes the blocks that links bring.
@@ -64,21 +66,27 @@ type Table struct {
 	links   []*Link
 	last    ID
 	// shunned holds, for each peer that has misbehaved, the time until which it is not dialled or given a place in the tree.
-	shunned map[string]time.Duration
+	shunned   map[string]time.Duration
+	strangers map[string]Stranger
+	records   records
 
 	out Output
 	// wake is the Wake of the last Output.
 	now, wake time.Duration
-	late      Lateness
+	// lost is what Lost returned at stalledAt, and paused the time that Awake leaves out.
+	lost, stalledAt, paused time.Duration
 }
 
 // New returns a Table with no links.
 func New(now time.Duration, c Config) *Table {
 	return &Table{
 		Config: c, process: c.Rand.Uint64()<<2 | 2, roster: roster.New(c.Registry.View(), c.Name),
-		shunned: map[string]time.Duration{}, now: now, wake: now,
+		shunned: map[string]time.Duration{}, strangers: map[string]Stranger{}, now: now, wake: now,
 	}
 }
+
+// Process returns the random number that names this run of the node.
+func (t *Table) Process() uint64 { return t.process }
 
 // Roster returns the membership as of the present input.
 func (t *Table) Roster() *roster.Roster { return t.roster }
@@ -124,7 +132,7 @@ func (t *Table) add(peer identity.Node) *Link {
 func (t *Table) Dial(peer identity.Node, purpose wire.Purpose) *Link {
 	l := t.add(peer)
 	l.purpose, l.dialled = purpose, true
-	t.out.Dials = append(t.out.Dials, Dial{l.id, peer})
+	t.out.Dials = append(t.out.Dials, Dial{l.id, peer, purpose})
 	return l
 }
 
@@ -189,7 +197,7 @@ func (t *Table) Shun(l *Link, cause error) {
 	if !t.Shuns(&l.peer) {
 		t.Log.Warn("a peer misbehaved", "peer", l.peer.Name, "cause", cause)
 	}
-	t.shunned[l.peer.Name] = t.now + shunFor
+	t.shunned[l.peer.Name] = t.now + ShunFor
 	for _, o := range t.links {
 		if o.peer.Name == l.peer.Name {
 			t.Drop(o, cause.Error())
@@ -197,11 +205,14 @@ func (t *Table) Shun(l *Link, cause error) {
 	}
 }
 
-// Shuns reports whether a peer has misbehaved lately.
-func (t *Table) Shuns(peer *identity.Node) bool { return t.now < t.shunned[peer.Name] }
+// Shuns reports whether a peer has misbehaved lately, or has just proved to be of another version.
+func (t *Table) Shuns(peer *identity.Node) bool {
+	return t.now < t.shunned[peer.Name] || t.now < t.strangers[peer.Name].metAt+MaxSilence
+}
 
 // Advance drops the links that take too long to open, and sends new records on the rest.
 func (t *Table) Advance() {
+	t.addReleases()
 	for _, l := range t.links {
 		if l.connected && !l.open && t.Silent(l, MaxSilence) {
 			t.Drop(l, "it did not open")
@@ -266,5 +277,5 @@ func forgery(results []store.Result) error {
 }
 
 func isBlameless(err error) bool {
-	return errors.Is(err, store.ErrPoolFull) || errors.Is(err, store.ErrMissingParents) || errors.Is(err, store.ErrExpired)
+	return errors.Is(err, store.ErrPoolFull) || errors.Is(err, store.ErrMissingParents) || errors.Is(err, store.ErrNotAdmitted)
 }

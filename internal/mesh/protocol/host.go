@@ -1,16 +1,16 @@
 package protocol
 
 import (
-	"errors"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/repair"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 // host is how each part reaches the others. Each part's Host says what its methods are for.
@@ -19,11 +19,10 @@ type host struct{ *Machine }
 func (h host) Head() uint64        { return h.spread.Head() }
 func (h host) Members() roster.Set { return h.tree.Members() }
 
-func (h host) IsSibling(rank int) bool { return h.tree.IsSibling(rank) }
+func (h host) MedianAge() time.Duration { return h.coverage.MedianAge(h.links.Now()) }
 
-func (h host) Flush(l *links.Link, position uint64) bool { return h.spread.Flush(l, position) }
-
-func (h host) Want(peer *identity.Node, ids []claim.ID) { h.repair.Want(peer, ids) }
+func (h host) Keepers() []*identity.Node { return h.tree.Keepers() }
+func (h host) Hurry()                    { h.spread.Hurry() }
 
 func (h host) Watermark(peer *identity.Node) time.Duration {
 	return h.coverage.At(h.links.Roster().RankOf(*peer))
@@ -34,19 +33,22 @@ func (h host) ready() bool { return h.verdict.Ready && h.coverage.Admitted() }
 
 func (h host) Greet(l *links.Link, hello *wire.Hello) {
 	hello.Ready, hello.Trusted = h.ready(), h.coverage.Trusted()
-	hello.Expiry = h.horizons.Tell()
+	hello.Clocks, hello.Health = h.clocks.Tell(l, !h.ready()), h.health.Greet(l, h.tree.Members().Len() <= 1)
+	hello.Cuts = h.cuts.Tell()
 	h.disk.Greet(l, hello)
 }
 
 func (h host) Opened(l *links.Link) {
 	h.disk.Greeted(l)
-	h.horizons.Hear(l, l.Hello().Expiry)
+	h.clocks.Greeted(l)
+	h.health.Greeted(l)
+	h.cuts.Hear(l, l.Hello().Cuts)
 	h.copies.Opened(l)
 	switch {
 	case !h.takes(l):
 		h.links.Drop(l, "this node cannot take part")
 	case l.Purpose() == wire.Tree && l.Dialled():
-		h.tree.Ask(l, h.ready())
+		h.tree.Of(l).Ask(l, h.ready())
 	case l.Purpose() == wire.Repair && !l.Dialled():
 		kind := repair.Mend
 		if h.Members().Has(h.links.Roster().RankOf(*l.Peer())) && h.links.Now() < h.Watermark(l.Peer())+coverage.Lifetime {
@@ -73,58 +75,97 @@ func (h host) Failed(err error) {
 	}
 }
 
-func (h host) Mark(l *links.Link) *wire.Mark {
-	now, mark := h.links.Now(), h.links.NewMark(l)
-	mark.Ready, mark.Busy, mark.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
-	mark.Assumed, mark.Excused = h.coverage.Excused()
-	mark.Expiry = h.horizons.Tell()
+func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
+	now, heartbeat := h.links.Now(), h.links.NewHeartbeat(l)
+	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
+	heartbeat.Assumed, heartbeat.Excused = h.coverage.Excused()
+	heartbeat.Clocks, heartbeat.Health = h.clocks.Tell(l, !h.ready()), h.health.Tell(l)
+	heartbeat.Cuts, heartbeat.Healing = h.cuts.Tell(), h.coverage.Healing(now)
 	if l.Purpose() == wire.Tree {
-		if mark.Members = h.tree.Members(); l.Dialled() {
-			mark.Members = h.tree.Subtree()
-		}
-		mark.Healing, mark.Epochs = h.coverage.Healing(now), h.disk.EpochsFor(l)
+		h.tree.Of(l).Tell(l, heartbeat)
+		h.flow.Tell(l, heartbeat)
+		heartbeat.Stuck = h.spread.Stuck() || h.keeper.Needs() > 2*links.Grace
+		heartbeat.Epochs = h.disk.EpochsFor(l)
 	}
-	return mark
+	return heartbeat
 }
 
-func (h host) Heard(l *links.Link, mark links.Heard) {
-	h.tree.Hear(l, mark)
-	if h.horizons.Hear(l, mark.Expiry) {
-		h.repair.Pull(l.Peer(), repair.Mend)
+func (h host) Urgent() bool        { return h.flow.Urgent() }
+func (h host) Leads(tree int) bool { return h.tree.Tree(tree).Leads() }
+func (h host) FirstSpans() bool    { return h.tree.FirstSpans() }
+func (h host) Strained() bool      { return h.flow.Strained() }
+func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Ready }
+
+func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
+	h.tree.Of(l).Hear(l, heartbeat)
+	h.flow.Hear(l, heartbeat)
+	h.cuts.Hear(l, heartbeat.Cuts)
+	if heartbeat.Healing > 0 {
+		h.heal(heartbeat.At + min(heartbeat.Healing, coverage.Lifetime))
 	}
-	h.disk.Learn(mark.Epochs...)
-	h.coverage.Heal(mark.At + min(mark.Healing, coverage.Lifetime))
+}
+
+// heal notes that a heal is making progress until a moment. That one has begun is news.
+func (h host) heal(until time.Duration) {
+	if now := h.links.Now(); h.coverage.Healing(now) == 0 && until > now+coverage.Lifetime/2 {
+		h.spread.Announce()
+	}
+	h.coverage.Heal(until)
+}
+
+func (h host) Heard(l *links.Link, heartbeat links.Heard) {
+	h.disk.Learn(heartbeat.Epochs...)
 	if l.Level() {
-		h.merge(mark)
+		h.merge(heartbeat)
 	}
 }
 
-func (h host) Pulled(l *links.Link, mark links.Heard) {
-	h.merge(mark)
+func (h host) Began(l *links.Link, heartbeat links.Heard) { h.cuts.Hear(l, heartbeat.Cuts) }
+
+func (h host) Pulled(l *links.Link, heartbeat links.Heard) {
+	h.merge(heartbeat)
 	h.rounds.Met(l.Peer())
-	h.horizons.Pulled(l, mark)
 }
 
-func (h host) Vouched(told *wire.Expiry) uint64    { return h.horizons.Vouched(told) }
-func (h host) ClockAt(moment time.Duration) uint64 { return h.horizons.ClockAt(moment) }
-func (h host) Doubtful() uint64                    { return h.horizons.Doubtful() }
+func (h host) Own() retention.Cut                         { return h.cuts.Own() }
+func (h host) Highest() uint64                            { return h.cuts.Highest() }
+func (h host) Admit(from retention.Cut) func(uint64) bool { return h.cuts.Admit(from) }
+func (h host) AdmitOn(l *links.Link) func(uint64) bool    { return h.cuts.AdmitOn(l) }
+func (h host) Unspread() []wire.Prefix                    { return h.copies.Unspread() }
+func (h host) Forget(dropped func(uint64) bool)           { h.spread.Forget(dropped) }
+func (h host) Announce()                                  { h.spread.Announce() }
 
-func (h host) merge(mark links.Heard) {
-	if mark.Assumed != 0 {
-		h.coverage.Excuse(h.links.Now(), mark.Assumed, h.links.Roster().Read(mark.Excused, mark.Order))
+func (h host) Standing(f *retention.Facts) {
+	now, hosts := h.clocks.Earliest()
+	f.Now, f.Clock, f.Hosts = h.clocks.Steady(), uint64(max(0, now.UnixMicro())), hosts
+	f.Ready, f.Healing, f.Pulling = h.ready(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
+}
+
+func (h host) merge(heartbeat links.Heard) {
+	if h.cuts.Synced(heartbeat.Cuts); cuts.Of(heartbeat.Cuts) != h.cuts.Own() {
+		return
 	}
-	h.coverage.Merge(mark.At, mark.Ages, mark.Order, mark.Ready)
+	if heartbeat.Assumed != 0 {
+		h.coverage.Excuse(h.links.Now(), heartbeat.Assumed, h.links.Roster().Read(heartbeat.Excused, heartbeat.Order))
+	}
+	h.coverage.Merge(heartbeat.At, heartbeat.Ages, heartbeat.Order, heartbeat.Ready, h.cuts.Marks(heartbeat))
 }
 
 func (h host) Progressed() {
 	if h.ready() {
-		h.coverage.Heal(h.links.Now() + coverage.Lifetime)
+		h.heal(h.links.Now() + coverage.Lifetime)
+	}
+}
+
+func (h host) Withholds(l *links.Link) {
+	if t := h.tree.Of(l); t != nil && l == t.Uplink() {
+		t.Distrust()
 	}
 }
 
 func (h host) Withheld(peer *identity.Node) {
 	h.links.Log.Warn("a peer has claims that the tree should have brought", "peer", peer.Name)
-	if up := h.tree.Uplink(); up != nil {
-		h.links.Shun(up, errors.New("its marks cover claims that it has not sent"))
+	for tree := range wire.Trees { // either uplink's heartbeats may have covered claims that it has not sent
+		h.tree.Tree(tree).Distrust()
 	}
 }

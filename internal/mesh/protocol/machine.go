@@ -1,19 +1,20 @@
 // Package protocol is the peer protocol as a state machine, with no socket, clock or goroutine of its own.
 //
-// Its parts each own their state, in packages of their own: links, tree, spread, repair, copies, coverage, volume and
-// horizons. The Machine routes between them. A driver tells it what has happened (Receive, Closed and so on), then calls
+// Its parts each own their state, in packages of their own: links, tree, spread, flow, repair, copies, coverage, volume and
+// cuts. The Machine routes between them. A driver tells it what has happened (Receive, Closed and so on), then calls
 // Advance and carries out the Output. Advance compares the facts with the time and decides what is due, so no rule
 // depends on which input came last. Whatever touches the disk is handed out as a job.
 //
 // Four words recur in all the parts:
 //
-//   - A wave is a batch of claims on its way down the tree.
-//   - A mark is a node's report of how it stood at one moment. It travels behind the claims that the node then held.
-//   - A beat is the longest gap between two marks that an uplink promises its child.
-//   - A node is level with a peer when it holds all of the peer's log up to the peer's last mark.
+//   - A wave is a batch of claims on its way down a tree.
+//   - A heartbeat is a node's report of how it stood at one moment. It travels behind the claims that the node then held.
+//   - A beat is the longest gap between two heartbeats that an uplink promises its child.
+//   - A node is level with a peer when it holds all of the peer's log up to the peer's last heartbeat.
 package protocol
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,9 +23,12 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/clocks"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/coverage"
-	"tallowreach.example/echomem/internal/mesh/horizons"
+	"tallowreach.example/echomem/internal/mesh/cuts"
+	"tallowreach.example/echomem/internal/mesh/flow"
+	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/repair"
 	"tallowreach.example/echomem/internal/mesh/spread"
@@ -39,7 +43,7 @@ const Pause = links.MaxSilence
 // Store is the part of the store that the protocol uses.
 type Store interface {
 	links.Store
-	spread.Log
+	spread.Store
 	repair.Store
 	copies.Store
 	// Writable says why the store could not take more claims.
@@ -54,6 +58,9 @@ type Config struct {
 	Name     string
 	Store    Store
 	Registry links.Registry
+	// Collector lets claims go. Its jobs end early once Context has.
+	Collector cuts.Collector
+	Context   context.Context
 	// State is what the disk remembers. Save flushes the store and then replaces it.
 	State State
 	Save  func(State) error
@@ -62,29 +69,43 @@ type Config struct {
 	AssumeReady bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
+	// Compress has backlogs come compressed.
+	Compress bool
 	// Wall reads the wall clock, which names epochs and an --assume-ready, and is told to peers for expiry.
 	Wall func() time.Time
-	Rand *rand.Rand
-	Log  *slog.Logger
+	// Leapt is as in clocks.Config.
+	Leapt func() time.Duration
+	// Place, Moved, Certificate and Slow are as in health.Config.
+	Place       uint64
+	Moved       bool
+	Certificate func(now time.Time) string
+	Slow        func() string
+	Rand        *rand.Rand
+	Log         *slog.Logger
 }
 
 // Machine is one node's side of the protocol. It is not safe for concurrent use.
 type Machine struct {
 	noTree   bool
 	links    *links.Table
-	tree     *tree.Tree
+	tree     *tree.Pair
 	spread   *spread.Spread
 	repair   *repair.Repair
 	rounds   *repair.Rounds
 	copies   *copies.Copies
+	keeper   *copies.Keeper
 	coverage *coverage.Table
 	disk     *volume.Disk
-	horizons *horizons.Table
-	throttle spread.Throttle
-	// refuse is the share of publishes to refuse.
-	refuse float64
+	cuts     *cuts.Table
+	clocks   *clocks.Table
+	health   *health.Table
+	flow     *flow.Window
+	gate     *flow.Gate
 	// verdict is the last that the neighbours were told of.
 	verdict coverage.Verdict
+	// wake is that of the last Output. gathered is set if the present input has only joined a keeper's waiting group.
+	wake     time.Duration
+	gathered bool
 }
 
 // New returns a Machine that is catching up, unless told to assume otherwise. Every moment that it is given is on a
@@ -93,15 +114,20 @@ func New(now time.Duration, c Config) *Machine {
 	m := &Machine{noTree: c.NoTree}
 	h := host{m}
 	m.links = links.New(now, links.Config{Name: c.Name, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
-	m.horizons = horizons.New(m.links, c.Registry, c.Store, c.Wall)
+	m.clocks = clocks.New(m.links, clocks.Config{Wall: c.Wall, Leapt: c.Leapt})
+	m.flow, m.gate = flow.New(m.links, h), flow.NewGate(m.links)
 	m.tree = tree.New(m.links)
 	m.spread = spread.New(m.links, c.Store, h)
-	m.repair = repair.New(m.links, c.Store, h, c.NoTree)
+	m.repair = repair.New(m.links, c.Store, h, repair.Options{NoTree: c.NoTree, Compress: c.Compress})
 	m.rounds = repair.NewRounds(m.repair)
-	m.copies = copies.New(m.links, c.Store, h, c.State.Lone)
+	m.copies, m.keeper = copies.New(m.links, c.Store, h, c.State.Lone), copies.NewKeeper(m.links, c.Store, m.spread.Forward, h.Admit)
 	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
+	m.health = health.New(m.links, health.Config{
+		Clocks: m.clocks, Coverage: m.coverage, Certificate: c.Certificate, Slow: c.Slow, Place: c.Place, Past: c.State.Past, Moved: c.Moved,
+	})
+	m.cuts = cuts.New(c.Context, m.links, m.coverage, c.Collector, h)
 	m.disk = volume.New(m.links, m.coverage, c.Store.Head(), volume.Config{
-		State: c.State, Save: c.Save, Writable: c.Store.Writable, Join: c.Join, AssumeReady: c.AssumeReady, Wall: c.Wall,
+		State: c.State, Save: c.Save, Writable: c.Store.Writable, Join: c.Join, AssumeReady: c.AssumeReady, Wall: c.Wall, Past: m.health.Past,
 	})
 	return m
 }
@@ -110,13 +136,13 @@ func New(now time.Duration, c Config) *Machine {
 // the records, which then include those that its claims need.
 func (m *Machine) observe(now time.Duration) {
 	gap := m.links.Tick(now)
+	m.gathered = false
 	if gap > Pause {
 		m.links.Log.Warn("this node was paused, and is catching up", "paused", gap.Round(time.Millisecond))
 		m.links.DropAll("this node was paused")
 		m.disk.Restart()
-		m.horizons.Forget()
 	}
-	if m.spread.Follow(gap); m.links.Follow() {
+	if m.spread.Follow(); m.links.Follow() {
 		m.tree.Follow()
 		m.coverage.Follow(now, m.links.Roster())
 	}
@@ -124,36 +150,58 @@ func (m *Machine) observe(now time.Duration) {
 
 // Advance returns all that is due at now.
 func (m *Machine) Advance(now time.Duration) links.Output {
+	if m.gathered && now < m.wake { // most of a keeper's inputs, and none makes anything due before the group is
+		m.gathered = false
+		m.links.Due(m.wake)
+	} else {
+		m.advanceParts(now)
+	}
+	out := m.links.Output()
+	m.wake = out.Wake
+	return out
+}
+
+func (m *Machine) advanceParts(now time.Duration) {
 	m.observe(now)
 	if m.tree.Count() {
 		m.coverage.SetMembers(m.tree.Members())
 		m.spread.Announce()
 	}
 	m.judge()
+	m.cuts.Advance()
 	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}
-	late := m.refuse > 0 || m.links.Late() >= spread.MaxLag/2
 	healing := m.coverage.Healing(now) > 0
+	own := m.spread.Abroad(m.flow.Alone())
+	share := m.flow.Share(flow.Standing{
+		Trip: own.Trip, Refusing: m.gate.Refusing(),
+		Leads: [...]bool{m.tree.Tree(0).Leads(), m.tree.Tree(1).Leads()},
+		Needs: m.spread.Needs() + m.keeper.Needs(), Waiting: m.spread.Waiting(),
+		Healing: healing || m.verdict.Recovering || m.repair.Busy(), Split: 4*m.verdict.Connected <= 3*m.links.Roster().Len(),
+	})
+	m.gate.Advance(share, own)
+	late, uplinks := m.flow.Overloaded() || m.gate.Refusing(), m.tree.Uplinks()
 	settled := m.verdict.Ready && !healing && !late
 	if m.inTree() {
-		m.tree.Search(settled, m.verdict.Connected)
+		// Two slow roots strain the lab as well, but leave the other nodes idle.
+		overloaded := (late || healing) && (m.spread.Busy()+m.keeper.Busy() > 0.25 || m.links.Lost() > 2*links.Grace)
+		m.tree.Search(tree.Standing{Settled: settled, Overloaded: overloaded})
 	}
 	if m.disk.Writable() {
-		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: m.tree.Uplink(), Ready: m.verdict.Ready, Late: late, Healing: healing, Settled: settled})
+		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: uplinks[0], Ready: m.verdict.Ready, Late: late, Healing: healing, Settled: settled})
 		m.levelLinks()
 	}
 	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)
-	m.copies.Advance(m.tree.Uplink())
-	m.spread.Advance(m.tree.Leads())
-	m.links.Advance()
-	lag, queued := m.spread.Lag()
-	if (healing || m.repair.Busy()) && !m.throttle.Overloaded() {
-		lag, queued = 0, 0 // a backlog slows every node, and fewer publishes would hardly help
+	m.keeper.Advance()
+	m.copies.Advance()
+	m.spread.Advance()
+	if m.health.Advance(&m.verdict, m.inTree()) {
+		m.spread.Announce()
+		m.links.Due(now + 1)
 	}
-	m.refuse = 1 - m.throttle.Share(now, lag, queued)
+	m.links.Advance()
 	m.links.Due(min(m.verdict.Until, now+Pause/5)) // so that any long gap between inputs is a pause
-	return m.links.Output()
 }
 
 func (m *Machine) inTree() bool { return !m.noTree && m.disk.Writable() }
@@ -176,9 +224,10 @@ func (m *Machine) judge() {
 // another comparison would be out of date at once.
 func (m *Machine) levelLinks() {
 	for _, l := range m.links.All() {
-		if !l.Open() || l.Level() {
+		if !l.Open() || l.Level() || m.cuts.Lags(l) {
 			continue
 		}
+		m.repair.Follows(l.Peer().Name)
 		if skipped, busy := m.spread.Backlog(l); !skipped {
 			m.repair.Pull(l.Peer(), repair.Mend)
 		} else if !busy {
@@ -197,27 +246,53 @@ func (m *Machine) Receive(now time.Duration, id links.ID, message wire.Message) 
 
 // route reports whether l's state allows the message.
 func (m *Machine) route(l *links.Link, message wire.Message) bool {
+	m.listen(l, message)
 	switch msg := message.(type) {
 	case *wire.Join:
-		return l.Purpose() == wire.Tree && !m.spread.Carries(l) && m.onJoin(l)
-	case *wire.Stream:
-		return m.spread.Receive(l, msg, m.repair.Busy() && !m.verdict.Ready)
+		return l.Purpose() == wire.Tree && !m.spread.Carries(l) && m.onJoin(l, msg)
+	case *wire.Stream, *wire.Want:
+		return m.spread.Receive(l, msg)
 	case *wire.Confirm:
-		return (m.spread.Carries(l) || l.Purpose() == wire.Copy && !l.Dialled()) && m.copies.Answer(l, msg)
+		group := m.keeper.NextGroup()
+		valid := l.Purpose() == wire.Copy && !l.Dialled() && m.keeper.Receive(l, msg)
+		m.gathered = valid && group > m.links.Now() && group == m.keeper.NextGroup()
+		return valid
 	case *wire.Confirmed:
 		return m.copies.Answered(l, msg)
 	}
 	return m.repair.Receive(l, message)
 }
 
-func (m *Machine) onJoin(l *links.Link) bool {
-	if l.Dialled() && !m.tree.Granted(l) {
+// listen takes what a heartbeat says of clocks and health as it arrives, since that need not wait for the claims before it.
+func (m *Machine) listen(l *links.Link, message wire.Message) {
+	var heartbeat *wire.Heartbeat
+	switch msg := message.(type) {
+	case *wire.Stream:
+		heartbeat = msg.Heartbeat
+	case *wire.Compared:
+		heartbeat = msg.Heartbeat
+	}
+	if heartbeat != nil && (heartbeat.Clocks != nil || heartbeat.Health != nil) {
+		m.clocks.Hear(l, m.links.Hear(l, heartbeat))
+		m.health.Hear(heartbeat.Health)
+	}
+}
+
+func (m *Machine) onJoin(l *links.Link, join *wire.Join) bool {
+	if join.Tree >= wire.Trees {
 		return false
 	}
-	if l.Dialled() || m.tree.Adopt(l) {
-		m.spread.Start(l, l.Dialled())
-		m.copies.Add(l)
+	t := m.tree.Tree(int(join.Tree))
+	if l.Dialled() {
+		if m.tree.Of(l) != t {
+			return false
+		}
+		t.Granted(l)
+	} else if !t.Adopt(l) {
+		return true
 	}
+	m.spread.Start(l, t.Number(), l.Dialled())
+	m.flow.Add(l, t.Number(), l.Dialled())
 	return true
 }
 
@@ -241,6 +316,7 @@ func (m *Machine) Closed(now time.Duration, id links.ID, cause error) {
 	if l := m.links.Find(id); l != nil && errors.Is(cause, wire.ErrMalformed) {
 		m.links.Shun(l, cause)
 	} else if l != nil {
+		m.health.Probed(l, cause)
 		m.links.Drop(l, cause.Error())
 	}
 }
@@ -261,12 +337,22 @@ func (m *Machine) Finish(now time.Duration, j *links.Job) {
 func (m *Machine) Released(now time.Duration) {
 	m.observe(now)
 	host{m}.Progressed()
+	m.spread.Hurry()
 }
 
-// Confirm is copies.Confirm. Done runs within a later input, or this one.
-func (m *Machine) Confirm(now time.Duration, ids []claim.ID, done func()) *copies.Request {
+// Offer is flow.Offer. An Advance need follow only if it does not answer at once.
+func (m *Machine) Offer(now time.Duration, claims int, luck float64, answer func(admitted bool)) *flow.Ticket {
 	m.observe(now)
-	return m.copies.Confirm(ids, done)
+	return m.gate.Offer(claims, luck, answer)
+}
+
+// Leave is flow.Leave.
+func (m *Machine) Leave(t *flow.Ticket) bool { return m.gate.Leave(t) }
+
+// Confirm is copies.Confirm. Done runs within a later input, or this one.
+func (m *Machine) Confirm(now time.Duration, ids []claim.ID, blocks []claim.Block, done func()) *copies.Request {
+	m.observe(now)
+	return m.copies.Confirm(ids, blocks, done)
 }
 
 // Handover is copies.Handover. It returns nil if the roster has no node left to ask.
@@ -280,16 +366,8 @@ func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func
 // Cancel gives up on a Confirm or a Handover.
 func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 
-// Horizons is horizons.Heard.
-func (m *Machine) Horizons(now time.Duration) horizons.Heard {
-	m.observe(now)
-	return m.horizons.Heard()
-}
-
-// Unfinished is repair.Unfinished.
-func (m *Machine) Unfinished(began time.Duration, before uint64) bool {
-	return m.repair.Unfinished(began, before)
-}
+// Strangers is links.Strangers.
+func (m *Machine) Strangers() []links.Stranger { return m.links.Strangers() }
 
 // Stop returns the state to save as the node stops.
 func (m *Machine) Stop() State { return m.disk.Last(m.spread.Head(), m.copies.Stop()) }

@@ -7,22 +7,26 @@ import (
 	"sync"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
 
-// intake is the blocks that a pull has fetched. The link's reader sets each Supply aside and reads on, while a job
-// ingests the oldest and the store checks the next few. So reading, checking and accepting run side by side.
+// intake is the blocks that a pull has fetched. The link's reader sets each Supply aside and reads on, while the store
+// works on the oldest few. So reading, checking and accepting run side by side.
+//
+// Invariant: the first submitted of arrived are with the store, and the first supplied of open have had their last Supply.
 type intake struct {
 	// open holds the Fetches that have not ended, oldest first. expected counts their ids.
-	open     []*fetched
-	expected int
-	// arrived holds the Supplies that have yet to be taken, and frames counts them. ingesting is set while a job has the first.
-	arrived   []*arrival
-	frames    int
-	ingesting bool
+	open               []*fetched
+	supplied, expected int
+	// arrived holds the Supplies that have yet to be taken, and frames counts them.
+	arrived           []*arrival
+	submitted, frames int
+	// found counts the blocks that have been accepted, and orphans those that lacked a parent.
+	found, orphans int
 }
 
 // fetched is the ids of one Fetch, which rise, and which of them have come.
@@ -34,20 +38,25 @@ type fetched struct {
 // batchFrames are ingested at once if the store has cores to spare, for it then works faster on a longer batch.
 const batchFrames = 4
 
-// arrival is one Supply or a few in a row. Each has been copied, since a link's own buffer lasts only until its next frame.
+// arrival is one Supply or a few in a row.
 type arrival struct {
-	last    bool
-	buffers []*[]byte
-	blocks  []claim.Block
-	checked *store.Checked
+	of   *fetched
+	last bool
+	// releases has, for each Supply, what gives back its memory. They take so many bytes.
+	releases []func()
+	bytes    int
+	blocks   []claim.Block
+	// results are there once ingested is set.
+	ingested bool
+	results  []store.Result
 }
 
 var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 
 func (a *arrival) recycle() {
-	clear(a.buffers)
+	clear(a.releases)
 	clear(a.blocks)
-	*a = arrival{buffers: a.buffers[:0], blocks: a.blocks[:0]}
+	*a = arrival{releases: a.releases[:0], blocks: a.blocks[:0]}
 	arrivals.Put(a)
 }
 
@@ -58,8 +67,7 @@ func (r *Repair) fetch(s *session) {
 		for i := range ids {
 			prefixes[i] = wire.PrefixOf(ids[i])
 		}
-		p.oldest = min(p.oldest, ids[0].Clock())
-		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes}, nil)
+		r.links.Send(s.link, &wire.Fetch{Prefixes: prefixes, Compress: r.options.Compress && p.role == backlog}, nil)
 		p.open, p.waitingSince = append(p.open, &fetched{ids, make([]bool, len(ids))}), r.links.Now()
 	}
 	p.expected, p.missing = p.expected+len(p.missing), nil
@@ -67,74 +75,74 @@ func (r *Repair) fetch(s *session) {
 
 func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	p := s.pull
-	if p == nil || p.expected == 0 || p.frames == window || len(msg.Blocks) > supplyBytes+2*claim.MaxPayload {
+	if p == nil || p.supplied == len(p.open) || p.frames == window || len(msg.Blocks) > wire.MaxSupply || msg.Compressed && !r.options.Compress {
 		return false
 	}
-	buffer := frames.Get().(*[]byte)
 	a := arrivals.Get().(*arrival)
-	a.last, a.buffers = msg.Last, append(a.buffers, buffer)
+	if a.of, a.last = p.open[p.supplied], msg.Last; a.last {
+		p.supplied++
+	}
 	var err error
-	r.links.WorkFor(s.link, func() {
-		*buffer = append((*buffer)[:0], msg.Blocks...)
-		a.blocks, err = wire.Blocks(*buffer).Unpack(a.blocks)
-	}, func() {
+	r.links.WorkFor(s.link, func() { err = a.hold(msg) }, func() {
 		if p.frames++; err != nil {
 			r.links.Shun(s.link, err)
-		} else if n := len(p.arrived); n < 2 || r.store.ChecksAhead() == 0 || !p.arrived[n-1].absorb(a) {
+		} else if n := len(p.arrived); n == p.submitted || r.store.Depth() == 1 || !p.arrived[n-1].absorb(a) {
 			p.arrived = append(p.arrived, a)
 		}
 	})
 	return true
 }
 
-// absorb adds the next arrival to a, if there is room and the store has not begun on a.
+// hold gives a the blocks of a Supply, in memory that outlasts the link's next frame.
+func (a *arrival) hold(msg *wire.Supply) (err error) {
+	blocks, release := msg.Blocks, func() {}
+	if msg.Compressed {
+		room := frames.Get().(*[]byte)
+		if *room, err = blocks.Expand(*room); err != nil {
+			return err
+		}
+		blocks, release = *room, func() { frames.Put(room) }
+	} else if msg.Keep != nil {
+		release = msg.Keep()
+	}
+	a.releases, a.bytes = append(a.releases, release), len(blocks)
+	a.blocks, err = blocks.Unpack(a.blocks)
+	return err
+}
+
+// absorb adds the next arrival to a, if there is room.
 func (a *arrival) absorb(next *arrival) bool {
-	if a.last || a.checked != nil || len(a.buffers) == batchFrames {
+	if a.last || len(a.releases) == batchFrames {
 		return false
 	}
-	a.last, a.buffers, a.blocks = next.last, append(a.buffers, next.buffers...), append(a.blocks, next.blocks...)
+	a.last, a.bytes = next.last, a.bytes+next.bytes
+	a.releases, a.blocks = append(a.releases, next.releases...), append(a.blocks, next.blocks...)
 	next.recycle()
 	return true
 }
 
-// ingest gives the store the oldest Supply, unless it still has the one before.
+// ingest keeps the store supplied.
 func (r *Repair) ingest(s *session) {
 	p, l := s.pull, s.link
-	if len(p.arrived) == 0 {
-		return
-	}
-	for _, a := range p.arrived[1:min(len(p.arrived), 1+r.store.ChecksAhead())] {
-		if a.checked == nil {
-			a.checked = r.store.Check(a.blocks)
+	for ; p.submitted < min(len(p.arrived), r.store.Depth()); p.submitted++ {
+		options := store.IngestOptions{Source: l.Hello().Process, Admit: r.host.Admit(cuts.Of(p.heartbeat.Cuts)), RefuseMissing: p.peerLags()}
+		// A node that is filling may get its backlog a few claims at a time, from peers that have only begun.
+		if p.role == backlog || !r.ready && r.seeking() || r.treesAreJoining(l) {
+			options.Source += spread.Backlog
 		}
+		a := p.arrived[p.submitted]
+		wait := r.store.Submit(a.blocks, options)
+		var err error
+		r.links.Work(func() {
+			a.results, err = wait()
+			a.of.note(a.results)
+		}, func() {
+			a.ingested = r.links.Ingested(l, a.results, err)
+			for !l.Closed() && len(p.arrived) > 0 && p.arrived[0].ingested {
+				r.takeOldest(s)
+			}
+		})
 	}
-	if p.ingesting {
-		return
-	}
-	if len(p.open) == 0 {
-		r.links.Shun(l, errors.New("it supplies more than was fetched"))
-		return
-	}
-	a, f := p.arrived[0], p.open[0]
-	options := store.IngestOptions{Source: l.Hello().Process, Vouched: p.old.vouches(), Checked: a.checked}
-	if p.backlog || r.treesAreJoining(l) {
-		options.Source += spread.Backlog
-	}
-	var results []store.Result
-	var err error
-	p.ingesting = true
-	r.links.Work(func() {
-		results, err = r.links.Store.Ingest(a.blocks, options)
-		f.note(results)
-	}, func() {
-		if r.links.Ingested(l, results, err) {
-			r.ingested(s, results)
-		}
-		for _, buffer := range a.buffers {
-			frames.Put(buffer)
-		}
-		a.recycle()
-	})
 }
 
 // treesAreJoining reports whether l leads to another tree just after a backlog. Many nodes then fetch the same few claims
@@ -145,15 +153,11 @@ func (r *Repair) treesAreJoining(l *links.Link) bool {
 
 // note marks the ids that have come. Any other block shares a prefix with one that was fetched.
 func (f *fetched) note(results []store.Result) {
-	at := -1
+	at := 0
 	for i := range results {
 		id := &results[i].ID
-		if at++; at >= len(f.ids) || f.ids[at] != *id {
-			clock := id.Clock()
-			at = sort.Search(len(f.ids), func(j int) bool {
-				other := f.ids[j].Clock()
-				return other > clock || other == clock && f.ids[j].Compare(*id) >= 0
-			})
+		if at = f.near(at, id.Clock()); at < len(f.ids) && f.ids[at] != *id { // several have this clock
+			at, _ = slices.BinarySearchFunc(f.ids, *id, claim.ID.Compare)
 		}
 		if at < len(f.ids) && f.ids[at] == *id {
 			f.arrived[at] = true
@@ -161,25 +165,42 @@ func (f *fetched) note(results []store.Result) {
 	}
 }
 
-func (r *Repair) ingested(s *session, results []store.Result) {
+// near returns the index of the first id that is not before a clock. It searches outwards from an index, since a log is
+// nearly in the order of its clocks, and ingest has left none of the ids in the cache.
+func (f *fetched) near(index int, clock uint64) int {
+	from, to := index, index
+	for step := 1; from > 0 && f.ids[from-1].Clock() >= clock; step *= 2 {
+		from, to = max(0, from-step), from
+	}
+	for step := 1; to < len(f.ids) && f.ids[to].Clock() < clock; step *= 2 {
+		from, to = to, min(len(f.ids), to+step)
+	}
+	return from + sort.Search(to-from, func(i int) bool { return f.ids[from+i].Clock() >= clock })
+}
+
+// takeOldest deals with the first arrival, which the store has done with.
+func (r *Repair) takeOldest(s *session) {
 	p, a, found := s.pull, s.pull.arrived[0], 0
-	p.arrived, p.ingesting, p.waitingSince = slices.Delete(p.arrived, 0, 1), false, r.links.Now()
-	bytes := 0
-	for _, buffer := range a.buffers {
-		p.frames, bytes = p.frames-1, bytes+len(*buffer)
+	defer a.recycle()
+	p.arrived, p.submitted, p.waitingSince = slices.Delete(p.arrived, 0, 1), p.submitted-1, r.links.Now()
+	for _, release := range a.releases {
+		p.frames--
+		release()
 		r.links.Send(s.link, &wire.Taken{}, nil)
 	}
-	r.noteOrphans(p, results)
-	for i := range results {
-		if results[i].Status == store.Accepted {
+	for i := range a.results {
+		if a.results[i].Status == store.Accepted {
 			found++
+		} else if len(a.results[i].Missing) > 0 {
+			p.orphans++
 		}
 	}
 	if found > 0 {
-		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+bytes
-		if r.repaired += uint64(found); p.backlog {
-			r.backlogAt = r.links.Now()
-			r.host.Progressed()
+		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+a.bytes
+		if r.repaired += uint64(found); p.role == backlog {
+			if r.backlogAt = r.links.Now(); !r.isRoutine(s) {
+				r.host.Progressed()
+			}
 		}
 	}
 	if !a.last {
@@ -190,5 +211,5 @@ func (r *Repair) ingested(s *session, results []store.Result) {
 		return
 	}
 	p.expected -= len(p.open[0].ids)
-	p.open = slices.Delete(p.open, 0, 1)
+	p.open, p.supplied = slices.Delete(p.open, 0, 1), p.supplied-1
 }

@@ -1,14 +1,14 @@
 package repair
 
 import (
-	"errors"
-	"math"
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -18,64 +18,60 @@ const (
 	// fetchAhead is how many fetched blocks may be outstanding before a pull stops comparing.
 	fetchAhead = 32 << 10
 	maxFetch   = 16 << 10
-	// stall is how long a pull waits for the peer's next frame.
-	stall = 3 * time.Second
-	// In each term a pull must end, or bring termClaims or termBytes. A lie could otherwise keep all others waiting.
-	term       = 20 * time.Second
-	termClaims = 1000
-	termBytes  = 1 << 20
+)
+
+// state is where a pull stands in its comparison. Blocks are fetched beside that, from the first answer on.
+//
+//	comparing -> preparing -> asking -> comparing, or compared
+//	compared -> comparing, once, if only the last answer has shown that it needs a turn
+//	compared -> rechecking -> compared, in an audit only
+type state uint8
+
+const (
+	// comparing has more to ask, and nothing under way.
+	comparing state = iota
+	// preparing has a job that makes the next request.
+	preparing
+	// asking waits for the answer, or for the job that reads it.
+	asking
+	// compared knows all that it lacks, and ends once that has come.
+	compared
+	// rechecking has a job that finds which of those claims the trees have since brought.
+	rechecking
 )
 
 // pull is one exchange that ends with this node holding all that the peer held as it began.
 //
 // Missing ids are found, and so come, parents first. A block that must wait for a parent all the same was accepted by
 // the peer after the pull began, so the pull is complete without it.
+//
+// Invariant: only a job touches exchange while the state is preparing or asking.
+// Invariant: of a node's pulls, at most one has the role of a backlog.
 type pull struct {
-	kind    Kind
-	backlog bool
-	// turn is set once the pull asks for a turn at the peer, and granted when it has one.
-	turn, granted bool
-	// cost is the bytes of the comparison that no missing id accounts for.
-	cost     int
+	kind  Kind
+	state state
+	role  role
+	turn  turn
+
 	exchange *reconcile.Pull
-	// waitingSince is when the pull last asked the peer for something.
-	began, waitingSince time.Duration
-	// working is set while a job has the exchange, and asked while the peer has a request. comparedAt is when the last was answered.
-	working, asked bool
-	comparedAt     time.Duration
-	// head and mark are from the peer's first answer.
-	head uint64
-	mark links.Heard
-	// missing lists the blocks that are yet to be fetched, and found counts those that have been accepted.
+	// cost is the bytes of the comparison that no missing id accounts for.
+	cost int
+	// missing lists the blocks that are yet to be fetched.
 	missing []claim.ID
-	found   int
-	// oldest is the least clock that has been fetched.
-	oldest uint64
 	intake
-	rivalry
-	// termEnds is when the pull must have brought another termClaims, or termBytes, of which it has these so far.
-	termEnds              time.Duration
-	termClaims, termBytes int
-	old                   old
+	pace
+
+	// cut is this node's as the pull began, and head and heartbeat are from the peer's first answer.
+	cut               retention.Cut
+	head              uint64
+	heartbeat         links.Heard
+	began, comparedAt time.Duration
 }
 
 func (r *Repair) start(s *session) {
-	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), began: r.links.Now(), oldest: math.MaxUint64}
-	s.pull.termEnds, s.due = r.links.Now()+term, 0
-}
-
-// abandons drops the link of a pull that has stalled or goes on for nothing, and reports whether it has.
-func (r *Repair) abandons(s *session) bool {
-	p, l := s.pull, s.link
-	if p.termClaims >= termClaims || p.termBytes >= termBytes {
-		p.termEnds, p.termClaims, p.termBytes = r.links.Now()+term, 0, 0
-	} else if r.links.Now() > p.termEnds {
-		r.links.Shun(l, errors.New("a pull from it neither ends nor brings claims"))
-	}
-	if patience := r.links.Patience(stall); (p.asked || p.expected > 0) && len(p.arrived) == 0 && r.links.Due(p.waitingSince+patience) && r.links.Silent(l, patience) {
-		r.links.Drop(l, "the pull has stalled")
-	}
-	return l.Closed()
+	now := r.links.Now()
+	s.pull = &pull{kind: s.due, exchange: reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{}), role: small, began: now, cut: r.host.Own()}
+	s.pull.termEnds, s.due = now+term, 0
 }
 
 // keepPulling takes a pull's next step: compare, fetch what that has found, and finish.
@@ -84,18 +80,24 @@ func (r *Repair) keepPulling(s *session) {
 	if r.abandons(s) {
 		return
 	}
-	r.noteWait(p)
-	if r.ingest(s); p.working || p.asked || r.takeOld(s) {
+	if r.ingest(s); p.state != comparing && p.state != compared || r.outdated(s) {
 		return
 	}
-	if !p.backlog && p.expected == 0 && r.givesWay(s) || p.backlog && !p.turn && !r.considerTurn(s) {
+	if r.sparesPeer(p) {
+		r.leave(s)
 		return
 	}
-	if p.granted || p.comparedAt != 0 && (p.backlog || p.kind != Audit) {
+	if p.role != backlog && p.expected == 0 && r.givesWay(s) {
+		return
+	}
+	if p.role == backlog && p.turn == unasked {
+		r.considerTurn(p)
+	}
+	if p.turn == granted || p.state == compared && (p.role == backlog || p.kind != Audit) {
 		r.fetch(s)
 	}
 	switch {
-	case p.comparedAt == 0:
+	case p.state == comparing:
 		if p.expected < fetchAhead {
 			r.compare(s)
 		}
@@ -106,12 +108,25 @@ func (r *Repair) keepPulling(s *session) {
 	}
 }
 
-// work runs a job for a pull, which does nothing else meanwhile.
-func (r *Repair) work(s *session, run func() error, done func()) {
+func (p *pull) peerLags() bool {
+	return p.heartbeat.Heartbeat != nil && cuts.Of(p.heartbeat.Cuts).Before(p.cut)
+}
+
+// outdated ends a pull once this node has moved to another cut, and so may have dropped what it had compared. It reports whether that is so.
+func (r *Repair) outdated(s *session) bool {
+	moved := s.pull.cut != r.host.Own()
+	if moved && s.pull.expected == 0 {
+		r.postpone(s)
+	}
+	return moved
+}
+
+// work runs a job for a pull, which is in one state meanwhile and in another afterwards.
+func (r *Repair) work(s *session, during, after state, run func() error, done func()) {
 	var err error
-	s.pull.working = true
+	s.pull.state = during
 	r.links.Work(func() { err = run() }, func() {
-		if s.pull.working = false; r.rangesRead(s.link, err) {
+		if s.pull.state = after; r.rangesRead(s.link, err) {
 			done()
 		}
 	})
@@ -119,40 +134,54 @@ func (r *Repair) work(s *session, run func() error, done func()) {
 
 func (r *Repair) compare(s *session) {
 	p := s.pull
-	request := &wire.Compare{First: p.mark.Mark == nil}
-	if p.turn {
-		if p.exchange.Pace = 0; !p.granted {
+	request := &wire.Compare{First: p.heartbeat.Heartbeat == nil}
+	if p.turn != unasked {
+		if p.exchange.Pace = 0; p.turn == wanted {
 			request.Share = r.share()
 		}
 	} else if p.exchange.Pace == 0 {
 		p.exchange.Pace = firstPace
 	}
-	r.work(s, func() error {
+	exchange := p.exchange
+	if exchange.Done() { // only the turn is wanted, and any request will do to ask for that
+		exchange = reconcile.NewPull(0, reconcile.Window{})
+	}
+	r.work(s, preparing, asking, func() error {
 		return r.withRanges(func(ranges *reconcile.Tree) (err error) {
-			request.Request, err = p.exchange.Request(ranges)
+			request.Request, err = exchange.Request(ranges)
 			return err
 		})
 	}, func() {
-		p.asked, p.waitingSince, p.cost = true, r.links.Now(), p.cost+len(request.Request)
+		p.waitingSince, p.cost = r.links.Now(), p.cost+len(request.Request)
 		r.links.Send(s.link, request, nil)
 	})
 }
 
 func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	p := s.pull
-	if p == nil || !p.asked || p.old.asked != nil || (msg.Mark == nil) == (p.mark.Mark == nil) {
+	if p == nil || p.state != asking || (msg.Heartbeat == nil) == (p.heartbeat.Heartbeat == nil) {
 		return false
 	}
-	if p.turn && !p.granted && len(msg.Answer) == 0 {
-		r.rest(s)
-		r.end(s)
+	if p.turn == wanted && len(msg.Answer) == 0 {
+		r.leave(s)
+		return true
+	} else if p.turn == wanted {
+		p.turn = granted
+	}
+	if p.exchange.Done() {
+		p.state = compared
 		return true
 	}
-	if p.granted = p.turn; msg.Mark != nil {
-		p.head, p.mark = msg.Head, r.links.Hear(s.link, msg.Mark)
-		p.old.vouched = r.host.Vouched(msg.Mark.Expiry)
+	if msg.Heartbeat != nil {
+		p.head, p.heartbeat = msg.Head, r.links.Hear(s.link, msg.Heartbeat)
+		p.heartbeat.At = max(p.heartbeat.At, p.waitingSince) // it was made for this request
+		r.host.Began(s.link, p.heartbeat)
 	}
-	if r.narrow(s) {
+	if msg.Heartbeat != nil && p.peerLags() { // it starts again, for the young claims alone
+		p.state, p.exchange = comparing, reconcile.NewPull(r.links.Rand.Uint64(), reconcile.Window{To: p.cut.Horizon})
+		if r.orphanedAt == p.cut {
+			r.leave(s)
+		}
 		return true
 	}
 	var missing []claim.ID
@@ -165,11 +194,8 @@ func (r *Repair) onCompared(s *session, msg *wire.Compared) bool {
 	}, func() {
 		if r.rangesRead(s.link, err) {
 			p.cost += len(msg.Answer) - findingBytes*len(missing)
-			if p.old.sifting {
-				p.old.doubted, missing = append(p.old.doubted, missing...), nil
-			}
-			if p.asked, p.missing = false, append(p.missing, missing...); p.exchange.Done() {
-				p.comparedAt = r.links.Now()
+			if p.state, p.missing = comparing, append(p.missing, missing...); p.exchange.Done() {
+				p.state, p.comparedAt = compared, r.links.Now()
 			}
 		}
 	})
@@ -186,7 +212,7 @@ func (r *Repair) audit(s *session) {
 		return
 	}
 	var held []store.Status
-	r.work(s, func() (err error) {
+	r.work(s, rechecking, compared, func() (err error) {
 		held, err = r.store.Held(p.missing)
 		return err
 	}, func() {
@@ -196,7 +222,7 @@ func (r *Repair) audit(s *session) {
 				missing = append(missing, id)
 			}
 		}
-		if p.missing, p.kind = missing, Mend; len(missing) > 0 && missing[len(missing)-1].Clock() >= r.host.Doubtful() {
+		if p.missing, p.kind = missing, Mend; len(missing) > 0 && missing[len(missing)-1].Clock() >= r.host.Highest() {
 			r.host.Withheld(peer)
 		}
 	})
@@ -204,17 +230,28 @@ func (r *Repair) audit(s *session) {
 
 func (r *Repair) finish(s *session) {
 	p, l := s.pull, s.link
-	r.noteTaken(s, math.MaxUint64)
-	r.end(s)
 	if took := r.links.Now() - p.began; p.found > mendClaims {
 		r.links.Log.Info("pulled", "peer", l.Peer().Name, "claims", p.found, "took", took.Round(time.Millisecond))
 	}
-	if p.granted {
+	if p.turn == granted {
 		r.search.used(r.links.Now())
 	}
+	if p.peerLags() {
+		if r.leave(s); p.orphans > 0 {
+			r.orphanedAt = p.cut
+		}
+		return
+	}
+	r.end(s)
 	r.links.NotePulled(l, p.head)
-	p.mark.Order = r.links.Roster().OrderOf(p.mark.Keys)
-	r.host.Pulled(l, p.mark)
+	p.heartbeat.Order = r.links.Roster().OrderOf(p.heartbeat.Keys)
+	r.host.Pulled(l, p.heartbeat)
+}
+
+// leave ends a pull, and has another peer tried first.
+func (r *Repair) leave(s *session) {
+	r.rest(s)
+	r.end(s)
 }
 
 func (r *Repair) end(s *session) {

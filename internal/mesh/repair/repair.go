@@ -1,7 +1,7 @@
 // Package repair pulls from a peer all that it holds and this node lacks, and serves such pulls.
 //
 // Small pulls run side by side. One that finds a backlog runs alone, so that each block of it is fetched once, unless its
-// peer keeps it waiting. A dear one also needs a turn at the peer, which serves few at once, so that the work is shared
+// peer keeps it waiting. An expensive one also needs a turn at the peer, which serves few at once, so that the work is shared
 // among all who can do it.
 package repair
 
@@ -16,8 +16,8 @@ import (
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
-	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 const (
@@ -36,24 +36,21 @@ type Store interface {
 	WithIDs(func(*reconcile.Tree) error) error
 	Locate(prefixes []wire.Prefix, limit int) (positions []uint64, err error)
 	ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error)
-	Check([]claim.Block) *store.Checked
-	ChecksAhead() int
+	Submit([]claim.Block, store.IngestOptions) (wait func() ([]store.Result, error))
+	Depth() int
 	Held(ids []claim.ID) ([]store.Status, error)
-	Ancestors(from []claim.ID, limit int) (found, rest []claim.ID, err error)
-	RetractionsDigest(below claim.ID) (uint64, error)
-	NextLasting(*store.Lasting) ([]expiry.Offer, error)
-	Wanted([]expiry.Offer) ([]claim.ID, error)
-	Expiry() store.Expiry
 }
 
 // Host is what repair needs of the rest of the protocol.
 type Host interface {
-	// Head returns the log's length, and Mark a mark, of the present moment.
+	// Head returns the log's length, and Heartbeat a heartbeat, of the present moment.
 	Head() uint64
-	Mark(*links.Link) *wire.Mark
-	// Pulled takes the mark with which a pull began, now that it is complete.
+	Heartbeat(*links.Link) *wire.Heartbeat
+	// Began takes the heartbeat with which a pull begins.
+	Began(*links.Link, links.Heard)
+	// Pulled takes the heartbeat with which a pull began, now that it is complete.
 	Pulled(*links.Link, links.Heard)
-	// Progressed reports that a backlog has brought more claims.
+	// Progressed reports that a backlog has brought more claims, unless it is routine.
 	Progressed()
 	// Watermark returns the latest moment at which this node is known to have held all that a peer did.
 	Watermark(*identity.Node) time.Duration
@@ -61,10 +58,10 @@ type Host interface {
 	Members() roster.Set
 	// Withheld reports that a peer has claims which its watermark said were held here.
 	Withheld(*identity.Node)
-	// Vouched, Doubtful and ClockAt are those of package horizons.
-	Vouched(*wire.Expiry) uint64
-	Doubtful() uint64
-	ClockAt(moment time.Duration) uint64
+	// Own, Admit and Highest are those of package cuts.
+	Own() retention.Cut
+	Admit(from retention.Cut) func(clock uint64) bool
+	Highest() uint64
 }
 
 // Kind says why a pull is made. A later kind overrides an earlier.
@@ -85,9 +82,13 @@ type session struct {
 	// due is the kind of pull to make next, if any.
 	due  Kind
 	pull *pull
-	// wanted is claims from before the floor for that pull, or the one under way, to fetch.
-	wanted []claim.ID
 	supply
+}
+
+// Options are a node's settings for repair.
+type Options struct {
+	// NoTree makes every pull a CatchUp, and Compress has backlogs come compressed.
+	NoTree, Compress bool
 }
 
 // Repair is the state of all of a node's repair links.
@@ -95,26 +96,26 @@ type Repair struct {
 	links    *links.Table
 	store    Store
 	host     Host
-	noTree   bool
+	options  Options
 	sessions []*session
 	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
 	redialAt map[string]time.Duration
-	// restUntil holds, for each peer that has declined a turn or broken off a backlog, when to pull from it again.
-	restUntil map[string]time.Duration
-	// sources holds, for each peer, what need not be searched again of its claims from before the floor.
-	sources  map[string]source
+	// rests has each peer that has declined a turn, broken off a backlog or been at an earlier cut.
+	rests    map[string]rest
 	repaired uint64
 	search   search
 	ready    bool
 	// backlogAt is when a backlog last brought claims.
 	backlogAt time.Duration
+	// orphanedAt is the last cut at which a peer that lags had young claims that rest on old ones. Each further pull from such a peer would fetch them in vain.
+	orphanedAt retention.Cut
 }
 
-// New returns a Repair with no links. With no tree, every pull is a CatchUp.
-func New(t *links.Table, s Store, host Host, noTree bool) *Repair {
+// New returns a Repair with no links.
+func New(t *links.Table, s Store, host Host, o Options) *Repair {
 	return &Repair{
-		links: t, store: s, host: host, noTree: noTree,
-		redialAt: map[string]time.Duration{}, restUntil: map[string]time.Duration{}, sources: map[string]source{},
+		links: t, store: s, host: host, options: o,
+		redialAt: map[string]time.Duration{}, rests: map[string]rest{},
 	}
 }
 
@@ -125,7 +126,7 @@ func (r *Repair) Repaired() uint64 { return r.repaired }
 func (r *Repair) Busy() bool { return r.backlog() != nil }
 
 func (r *Repair) backlog() *session {
-	return r.find(func(s *session) bool { return s.pull != nil && s.pull.backlog })
+	return r.find(func(s *session) bool { return s.pull != nil && s.pull.role == backlog })
 }
 
 func (r *Repair) find(match func(*session) bool) *session {
@@ -186,7 +187,7 @@ func (r *Repair) crowded() bool {
 		if s.pull != nil {
 			pulls++
 		}
-		return s.pull != nil && (s.pull.backlog && !r.isStarved(s.pull) || pulls == maxPulls)
+		return s.pull != nil && (s.pull.role == backlog && !r.isStarved(s.pull) || pulls == maxPulls)
 	}) != nil
 }
 
@@ -204,10 +205,6 @@ func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
 		return r.onFetch(s, msg)
 	case *wire.Compared:
 		return r.onCompared(s, msg)
-	case *wire.Trace:
-		return r.onTrace(s, msg)
-	case *wire.Traced:
-		return r.onTraced(s, msg)
 	case *wire.Supply:
 		return r.onSupply(s, msg)
 	case *wire.Taken:
@@ -218,14 +215,14 @@ func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
 
 // Advance does what is due. A node that cannot write only serves.
 func (r *Repair) Advance(writable, ready bool) {
-	if r.ready = ready; r.seeking() && r.Busy() { // this pull may break, or bring only a part
+	if r.ready = ready; r.seeking() && r.Busy() && !r.isRoutine(r.backlog()) { // this pull may break, or bring only a part
 		r.search.until = r.links.Now() + seekFor
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool {
 		if s.link.Closed() && (s.due != 0 || s.pull != nil) {
 			r.redialAt[s.link.Peer().Name] = r.links.After(redialAfter)
 		}
-		if s.link.Closed() && s.pull != nil && s.pull.backlog {
+		if s.link.Closed() && s.pull != nil && s.pull.role == backlog {
 			r.rest(s)
 		}
 		return s.link.Closed()
@@ -238,7 +235,7 @@ func (r *Repair) Advance(writable, ready bool) {
 		switch {
 		case s.pull != nil && !writable:
 			r.links.Drop(s.link, "this node cannot write")
-		case s.due == 0 || s.pull != nil || crowded || !r.links.Due(r.restUntil[s.link.Peer().Name]):
+		case s.due == 0 || s.pull != nil || crowded || !r.links.Due(r.rests[s.link.Peer().Name].until):
 		case !writable || r.links.Shuns(s.link.Peer()) || r.pulling(s.link.Peer()) != nil:
 			s.due = 0
 		default:

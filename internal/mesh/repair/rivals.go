@@ -11,48 +11,61 @@ import (
 const (
 	// More missing claims than these make a backlog, in a CatchUp and in any other pull.
 	catchUpClaims, mendClaims = 64, 4096
-	// A comparison is dear once it has cost so many bytes, beside findingBytes for each missing id, as a lone one takes.
-	dearBytes, findingBytes = 32 << 10, 1 << 10
-	// A backlog is starved once it has waited for blocks so much longer than it has spent on them. That doubles each
-	// time that a search changes its peer, for the cause may be this node's own link.
-	starvedAfter = 2 * time.Second
+	// A comparison is expensive once it has cost so many bytes, beside findingBytes for each missing id, as a lone one takes.
+	expensiveBytes, findingBytes = 32 << 10, 1 << 10
 )
 
-// rivalry is what decides which of several pulls fetches the claims that all of them find.
-type rivalry struct {
-	// overtaken is set once another pull has fetched what this one found.
-	overtaken bool
-	// hunger is how much longer the pull has lately waited for blocks than it has had some, as of hungerAt. It was
-	// then waiting if hungry is set.
-	hunger, hungerAt time.Duration
-	hungry           bool
-}
+// role says whether a pull is the one to fetch the claims that several find.
+type role uint8
+
+const (
+	// small runs beside others, and its claims go on along the trees.
+	small role = iota
+	// overtaken has found claims that another is fetching. It waits for that, and then begins again.
+	overtaken
+	// backlog runs alone, and its claims stay off the trees.
+	backlog
+)
 
 // lacks returns how many claims, at least, the pull has yet to fetch.
 func (p *pull) lacks() int { return len(p.missing) + p.exchange.Left() }
 
 func (p *pull) isLarge() bool { return p.lacks() > mendClaims }
 
-func (p *pull) isDear() bool { return p.cost > dearBytes }
+func (p *pull) isExpensive() bool { return p.cost > expensiveBytes }
 
-func (p *pull) peerIsBusy() bool { return p.mark.Mark != nil && p.mark.Busy }
+func (p *pull) peerIsBusy() bool { return p.heartbeat.Heartbeat != nil && p.heartbeat.Busy }
+
+// peerIsHealing holds too for a peer that has just finished its backlog, which it would otherwise seem to have had all along.
+func (p *pull) peerIsHealing() bool { return p.heartbeat.Heartbeat != nil && p.heartbeat.Healing > 0 }
 
 // isBacklog reports whether a pull is to run alone. It has found too much to send on to the neighbours or, after a long
-// break, is dear before it has found anything: so it is with a peer that has since collected.
+// break, is expensive before it has found anything: so it is with a peer that is far behind.
 func (r *Repair) isBacklog(s *session) bool {
 	p := s.pull
-	if p.kind == CatchUp || r.noTree || !r.ready || p.peerIsBusy() || p.began > r.host.Watermark(s.link.Peer())+links.MaxSilence {
-		return p.lacks() > catchUpClaims || p.isDear()
+	if p.kind == CatchUp || r.options.NoTree || !r.ready || p.peerIsBusy() || p.peerIsHealing() || r.wasApart(s) {
+		return p.lacks() > catchUpClaims || p.isExpensive()
 	}
 	return p.isLarge()
+}
+
+// isRoutine reports whether a backlog is so far small and brief, and from a peer that this node has been level with just now.
+// Trees that cannot join make one such pull after another, so it neither prolongs a search nor shows a heal, which puts off cuts.
+func (r *Repair) isRoutine(s *session) bool {
+	p := s.pull
+	return p.found <= mendClaims && r.links.Now() < p.began+time.Second && !r.wasApart(s)
+}
+
+func (r *Repair) wasApart(s *session) bool {
+	return s.pull.began > r.host.Watermark(s.link.Peer())+links.MaxSilence
 }
 
 // givesWay reports whether a pull has been ended, or must wait, because another brings the same claims. If not, it may
 // have become a backlog.
 func (r *Repair) givesWay(s *session) bool {
-	p, backlog := s.pull, r.isBacklog(s)
+	p, much := s.pull, r.isBacklog(s)
 	switch rival := r.backlog(); {
-	case !backlog && len(p.missing) == 0:
+	case !much && len(p.missing) == 0:
 		return false
 	case rival != nil && r.isStarved(rival.pull):
 		if !r.replaces(s, rival) {
@@ -61,28 +74,32 @@ func (r *Repair) givesWay(s *session) bool {
 	case rival != nil || r.backlogAt > p.began:
 		r.postpone(s)
 		return true
-	case !backlog && r.isFetched(p.missing[0]):
-		p.overtaken = true
+	case !much && r.isFetched(p.missing[0]):
+		p.role = overtaken
 		return true
-	case p.overtaken:
+	case p.role == overtaken:
 		r.postpone(s)
 		return true
 	}
-	p.backlog = backlog
+	if much {
+		p.role = backlog
+	}
 	return false
 }
 
 // replaces ends a starved backlog for the pull of s, once that is large and may fetch. One that will never be is put off.
 func (r *Repair) replaces(s, starved *session) bool {
 	p := s.pull
-	p.turn = p.turn || p.isLarge()
-	if p.granted || p.turn && p.comparedAt != 0 {
+	if p.turn == unasked && p.isLarge() {
+		p.turn = wanted
+	}
+	if p.turn == granted || p.turn == wanted && p.state == compared {
 		r.rest(starved)
 		r.links.Drop(starved.link, "another peer may be quicker")
 		r.search.changes++
 		return true
 	}
-	if !p.turn && (p.comparedAt != 0 || p.isDear()) {
+	if p.turn == unasked && (p.state == compared || p.isExpensive()) {
 		r.rest(s)
 		r.postpone(s)
 	}
@@ -104,17 +121,3 @@ func (r *Repair) isFetched(id claim.ID) bool {
 		})
 	}) != nil
 }
-
-// noteWait brings a pull's hunger up to date.
-func (r *Repair) noteWait(p *pull) {
-	now := r.links.Now()
-	if p.hungry {
-		p.hunger += now - p.hungerAt
-	} else {
-		p.hunger = max(0, p.hunger-(now-p.hungerAt))
-	}
-	p.hungerAt, p.hungry = now, p.expected > 0 && len(p.arrived) == 0
-}
-
-// isStarved reports whether a backlog's peer is too slow for it to keep other pulls out.
-func (r *Repair) isStarved(p *pull) bool { return p.hunger > starvedAfter<<r.search.changes }

@@ -10,16 +10,17 @@ import (
 )
 
 const (
-	// A node outside this one's tree is met once its watermark is older than refresh.
+	// A peer is due a visit once its watermark is older than refresh.
 	refresh = 1500 * time.Millisecond
-	// A pass over such nodes takes sweepEvery. A root, and a node that is not ready, try one at least every eagerSweep.
-	sweepEvery = 16 * time.Second
-	eagerSweep = time.Second
-	// step is the least time between two looks at the roster.
-	step       = 250 * time.Millisecond
-	auditEvery = 15 * time.Second
-	// seekEvery separates the peers that a node asks for a turn.
-	seekEvery = 100 * time.Millisecond
+	// A pass over the nodes outside the trees takes passEvery, and so does the wait for the next audit.
+	passEvery = 15 * time.Second
+	// A root, and a node that is not ready, visit one at least every eagerGap, and one that seeks a turn every seekGap.
+	eagerGap = time.Second
+	seekGap  = 100 * time.Millisecond
+	// One that has had a large backlog asks only every fedGap, for each comparison slows a peer that has yet to finish.
+	fedGap = 5 * seekGap
+	// step is the least time between two looks at the roster, unless the node seeks a turn.
+	step = 250 * time.Millisecond
 )
 
 // Standing is what Rounds needs to know of its node.
@@ -32,23 +33,22 @@ type Standing struct {
 	Ready, Late, Healing, Settled bool
 }
 
-// Rounds chooses the pulls that no link calls for: from nodes that the tree does not reach, from any that may
-// have a turn free, and now and then from any node, as a check.
+// Rounds chooses the pulls that no link calls for. It makes one pass after another over the roster, in random order, and
+// visits each peer whose watermark is stale. Now and then it audits one whose watermark is not.
+//
+// The order is not by staleness, on which all nodes agree: they would all fall on the same peer, and it would be a dead one.
 type Rounds struct {
 	repair *Repair
-	// sweep is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
-	sweep, contacts                []uint64
-	nextStep, nextSweep, nextAudit time.Duration
+	// pass is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
+	pass, contacts                 []uint64
+	nextStep, nextVisit, nextAudit time.Duration
 	auditsUplink, putOff, healing  bool
-	// unasked is the keys left in this pass of asking for a turn.
-	unasked  []uint64
-	nextSeek time.Duration
 }
 
 // NewRounds returns the rounds of a node that has just started.
 func NewRounds(r *Repair) *Rounds {
 	now := r.links.Now()
-	return &Rounds{repair: r, nextStep: now + r.links.Jitter(step), nextAudit: now + r.links.Jitter(auditEvery)}
+	return &Rounds{repair: r, nextStep: now + r.links.Jitter(step), nextAudit: now + r.links.Jitter(passEvery)}
 }
 
 // Met notes a complete pull from a peer.
@@ -64,16 +64,19 @@ func (r *Rounds) Advance(s Standing) {
 	if r.watchForHeal(s.Healing); r.repair.crowded() {
 		return
 	}
-	r.keepSeeking()
-	if whole := s.Members.Len() == t.Roster().Len(); whole {
+	whole, seeking := s.Members.Len() == t.Roster().Len(), r.repair.seeking()
+	if whole {
 		r.contacts = r.contacts[:0]
 	} else if t.Due(r.nextStep) {
 		r.nextStep = t.After(step)
 		r.refreshContact(s.Members)
-		r.keepSweeping(s)
+		r.visit(s)
+	}
+	if seeking {
+		r.visit(s)
 	}
 	if t.Now() >= r.nextAudit {
-		if r.nextAudit = t.Now() + t.Jitter(auditEvery); s.Settled {
+		if r.nextAudit = t.Now() + t.Jitter(passEvery); s.Settled {
 			r.audit(s)
 		} else if !s.Ready { // its uplink may be holding it back
 			r.repair.seek()
@@ -109,21 +112,37 @@ func (r *Rounds) refreshContact(members roster.Set) {
 	})
 }
 
-func (r *Rounds) keepSweeping(s Standing) {
-	t := r.repair.links
-	gap := sweepEvery / time.Duration(t.Roster().Len()-s.Members.Len())
+// visit goes on with the pass. Usually it leaves the nodes of this tree to the tree, but a turn may be had from any peer.
+func (r *Rounds) visit(s Standing) {
+	t, kind, slack := r.repair.links, Mend, step
+	gap := passEvery / time.Duration(max(1, t.Roster().Len()-s.Members.Len()))
 	if s.Uplink == nil || !s.Ready {
-		gap = min(gap, eagerSweep)
+		gap = min(gap, eagerGap)
 	}
-	r.nextSweep = min(max(r.nextSweep, t.Now()-step), t.Now()+gap)
-	if len(r.sweep) == 0 && r.nextSweep <= t.Now() {
-		r.sweep = r.shuffled()
-	}
-	for ; len(r.sweep) > 0 && r.nextSweep <= t.Now(); r.sweep = r.sweep[1:] {
-		if peer, stale := r.outside(r.sweep[0], s.Members); stale {
-			r.repair.Pull(peer, Mend)
-			r.nextSweep += gap
+	if r.repair.seeking() {
+		gap, kind, slack, s.Members = min(gap, seekGap), CatchUp, 0, nil
+		if !r.repair.isBehind() {
+			gap = fedGap
+		} else if r.repair.share() == 1 { // it has little time to find a peer that serves no other
+			gap /= 2
 		}
+	}
+	r.nextVisit = min(max(r.nextVisit, t.Now()-slack), t.Now()+gap)
+	for looks := t.Roster().Len(); looks > 0 && r.nextVisit <= t.Now(); looks-- {
+		if len(r.pass) == 0 {
+			r.pass = r.shuffled()
+		}
+		peer, stale := r.outside(r.pass[0], s.Members)
+		if r.pass = r.pass[1:]; stale {
+			r.repair.Pull(peer, kind)
+		}
+		// Only a seeker that is behind hurries past a peer that is in sync, or all that had finished would fall on the few that had not.
+		if stale || kind == CatchUp && !r.repair.isBehind() {
+			r.nextVisit += gap
+		}
+	}
+	if kind == CatchUp && t.Due(r.nextVisit) { // nobody is stale
+		r.nextVisit = t.After(gap)
 	}
 }
 
@@ -133,28 +152,6 @@ func (r *Rounds) audit(s Standing) {
 		r.repair.Pull(s.Uplink.Peer(), Audit)
 	} else if peer := r.randomPeer(); peer != nil && s.Members.Has(r.repair.links.Roster().RankOf(*peer)) {
 		r.repair.Pull(peer, Audit)
-	}
-}
-
-// keepSeeking asks one random peer after another for a turn, but none that this node is level with. Only a node that is
-// behind goes straight on to the next, or all that have finished would fall on the few that have not.
-func (r *Rounds) keepSeeking() {
-	t := r.repair.links
-	if !r.repair.seeking() || !t.Due(r.nextSeek) {
-		return
-	}
-	r.nextSeek = t.After(t.Jitter(seekEvery))
-	for range t.Roster().Len() {
-		if len(r.unasked) == 0 {
-			r.unasked = r.shuffled()
-		}
-		peer, stale := r.outside(r.unasked[0], nil)
-		if r.unasked = r.unasked[1:]; stale {
-			r.repair.Pull(peer, CatchUp)
-		}
-		if stale || !r.repair.isBehind() {
-			return
-		}
 	}
 }
 

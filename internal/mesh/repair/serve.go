@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// supplyBytes keeps a frame, and each copy that is made of it, in the processor's cache.
-	supplyBytes = 256 << 10
+	// supplyBytes keeps a frame, and each copy that is made of it, in the processor's cache. With one more block it usually
+	// fits a buffer of 256 KiB, and always wire.MaxSupply.
+	supplyBytes = 248 << 10
 	// window is how many Supplies may be on their way or waiting to be ingested. The puller thus has room for all that
 	// comes, so it never stops reading, and no other message on the link waits for a backlog.
 	window = 32
@@ -27,6 +28,8 @@ type supply struct {
 	// fetches holds the positions that are yet to be sent of each open Fetch, and requested counts them.
 	fetches   [][]uint64
 	requested int
+	// compress is as the last Fetch had it.
+	compress bool
 	// reading is set while a job reads the next Supply, and untaken counts those that the peer has yet to ingest.
 	reading bool
 	untaken int
@@ -36,10 +39,6 @@ type supply struct {
 	// hasTurn is set once the peer has been given a turn. activeAt is when it last asked for or took anything.
 	hasTurn  bool
 	activeAt time.Duration
-	// vouched is the horizon that this node had collected to as the peer's pull began.
-	vouched uint64
-	// searchBegan is when the peer's search for what lasts did, or 0 once that has ended.
-	searchBegan time.Duration
 }
 
 func (r *Repair) answer(s *session, msg *wire.Compare) {
@@ -49,8 +48,7 @@ func (r *Repair) answer(s *session, msg *wire.Compare) {
 		return
 	}
 	if s.activeAt = r.links.Now(); msg.First {
-		answer.Head, answer.Mark = r.host.Head(), r.host.Mark(s.link)
-		s.vouched = r.host.Vouched(answer.Mark.Expiry)
+		answer.Head, answer.Heartbeat = r.host.Head(), r.host.Heartbeat(s.link)
 	}
 	var err error
 	r.links.WorkFor(s.link, func() {
@@ -70,7 +68,7 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 	if len(msg.Prefixes) > maxFetch {
 		return false
 	}
-	s.activeAt = r.links.Now()
+	s.activeAt, s.compress = r.links.Now(), msg.Compress
 	// A node makes one pull at a time from a peer, so it has given up any other. A peer that never reads thus costs
 	// one queue of positions and two frames, however many links it makes.
 	for _, o := range r.sessions {
@@ -84,7 +82,8 @@ func (r *Repair) onFetch(s *session, msg *wire.Fetch) bool {
 		switch s.requested += len(positions); {
 		case err != nil:
 			r.links.Drop(s.link, err.Error())
-		case r.isOutdated(s, msg.Prefixes, len(positions)):
+		case len(positions) < len(msg.Prefixes) && r.host.Highest() != 0:
+			r.links.Drop(s.link, "claims that the peer fetches have expired")
 		case s.requested > maxRequested:
 			r.links.Shun(s.link, errors.New("it fetches more than it reads"))
 		case len(positions) == 0:
@@ -109,17 +108,23 @@ func (r *Repair) serve(s *session) {
 	if len(s.fetches) == 0 || s.reading || s.next != nil {
 		return
 	}
-	positions, buffer := s.fetches[0], frames.Get().(*[]byte)
+	positions, buffer, next := s.fetches[0], frames.Get().(*[]byte), &wire.Supply{Compressed: s.compress}
 	var n int
 	var err error
 	s.reading = true
-	r.links.Work(func() { *buffer, n, err = r.store.ReadAt((*buffer)[:0], positions, supplyBytes) }, func() {
+	r.links.Work(func() {
+		if *buffer, n, err = r.store.ReadAt((*buffer)[:0], positions, supplyBytes); next.Compressed {
+			room := frames.Get().(*[]byte)
+			*buffer, *room = wire.Blocks(*buffer).Compress(*room), *buffer
+			frames.Put(room)
+		}
+	}, func() {
 		if err != nil {
 			r.links.Drop(s.link, err.Error())
 			return
 		}
 		s.reading, s.fetches[0], s.requested = false, positions[n:], s.requested-n
-		if s.next, s.buffer = (&wire.Supply{Last: n == len(positions), Blocks: *buffer}), buffer; s.next.Last {
+		if s.next, s.buffer, next.Blocks, next.Last = next, buffer, *buffer, n == len(positions); next.Last {
 			s.fetches = s.fetches[1:]
 		}
 	})

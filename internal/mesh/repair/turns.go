@@ -15,6 +15,18 @@ const (
 	restFor    = time.Second
 	// turnKept is how long a turn outlasts its last frame, which is time for its holder to compare again.
 	turnKept = 250 * time.Millisecond
+	// A peer that lacks over farBehind of this node's claims costs at least 4 KiB of prints to compare with.
+	farBehind = 512
+)
+
+// turn says whether a pull is one of the few large ones that its peer serves.
+type turn uint8
+
+const (
+	unasked turn = iota
+	// wanted is asked for with the next request, which the peer may decline.
+	wanted
+	granted
 )
 
 // search is the time in which this node asks random peers for a turn.
@@ -44,23 +56,32 @@ func (r *Repair) seek() {
 	r.search.until = now + seekFor
 }
 
-// considerTurn has a pull ask for a turn if it is large or dear, and reports whether it goes on. Other peers are worth
-// asking only if this node is known to be behind: by that size, by its own state, or because the peer is pulling a
-// backlog itself.
-//
-// Comparing costs as much as two sets differ, whichever is ahead. So a node that is not behind leaves a busy peer alone,
-// or all that had finished a heal would fall on the few that had not.
-func (r *Repair) considerTurn(s *session) bool {
-	p, large := s.pull, s.pull.isLarge()
-	if p.turn = large || p.isDear(); p.turn && !large && p.peerIsBusy() && !r.isBehind() {
-		r.rest(s)
-		r.end(s)
-		return false
+// considerTurn has a pull ask for a turn if it is large or expensive. Other peers are worth asking only if this node is
+// known to be behind: by that size, by its own state, or because the peer is pulling a backlog itself.
+func (r *Repair) considerTurn(p *pull) {
+	large := p.isLarge()
+	if large || p.isExpensive() {
+		p.turn = wanted
 	}
-	if large || p.peerIsBusy() || p.turn && !r.ready {
+	if large {
+		p.state = comparing
+	}
+	if large || p.peerIsBusy() || p.turn == wanted && !r.ready {
 		r.seek()
 	}
-	return true
+}
+
+// sparesPeer reports whether to give up a comparison until the peer has pulled a backlog, after which it will be cheap.
+// Comparing costs as much as two sets differ, whichever is ahead, so all that had finished a heal would fall on the few that had not.
+func (r *Repair) sparesPeer(p *pull) bool {
+	switch {
+	case p.state != comparing || p.expected > 0 || !r.ready:
+		return false
+	case p.isExpensive() && p.peerIsBusy() && !r.isBehind(): // its thousands of live claims would come last, behind all that it lacks
+		return true
+	}
+	// Cost alone does not show who is behind: the few claims that a heal releases from pools are scattered, and expensive to find.
+	return p.role != backlog && p.exchange.Surplus() > farBehind && p.lacks() <= catchUpClaims && r.links.Now() < r.backlogAt+seekFor
 }
 
 // share returns the Share to ask for.
@@ -71,9 +92,23 @@ func (r *Repair) share() uint8 {
 	return 1
 }
 
-// rest leaves the peer of s alone for a while, so that another is tried first.
+// rest is a time in which a peer is not pulled from.
+type rest struct {
+	until time.Duration
+	// lagging is set if the peer was at an earlier cut.
+	lagging bool
+}
+
+// rest leaves the peer of a pull alone for a while, so that another is tried first.
 func (r *Repair) rest(s *session) {
-	r.restUntil[s.link.Peer().Name] = r.links.Now() + r.links.Jitter(restFor)
+	r.rests[s.link.Peer().Name] = rest{r.links.Now() + r.links.Jitter(restFor), s.pull.peerLags()}
+}
+
+// Follows notes that a peer is at no earlier cut. No watermark passes until the two have compared, so that must not wait.
+func (r *Repair) Follows(peer string) {
+	if r.rests[peer].lagging {
+		delete(r.rests, peer)
+	}
 }
 
 // grantTurn gives the peer of s a turn, unless so many others have one.

@@ -9,6 +9,8 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/flow"
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
@@ -38,23 +40,64 @@ func (w *world) keepPublishing() {
 		w.after(100*time.Millisecond, w.keepPublishing)
 		return
 	}
-	if n := w.all[w.rand.IntN(w.nodes)]; n.awake() && !n.store.full && !n.lies {
-		if w.rand.Float64() < n.status().Refuse {
-			w.refused++
+	if n := w.all[w.rand.IntN(w.nodes)]; n.awake() && !n.store.full && !n.lies && n.thawsAt <= w.now {
+		n.offer(max(1, w.batches), func() {})
+	}
+	w.after(time.Duration(w.rand.ExpFloat64()*float64(time.Second)/float64(w.rate)), w.keepPublishing)
+}
+
+// offer publishes some claims once the node lets them in, and then calls next. Their delays count the wait.
+func (n *node) offer(claims int, next func()) {
+	w, offeredAt, waited := n.w, n.w.now, false
+	var ticket *flow.Ticket
+	var answer func()
+	publish := func() {
+		first := len(w.claims)
+		if n.store.full {
+			return
+		} else if claims > 1 {
+			n.busyUntil = max(n.busyUntil, w.now) + n.perBlock*time.Duration(claims)
+			n.confirm(w.batch(n, claims)...)
 		} else {
 			n.publish(w.chooseParents(n)...)
 		}
+		for c := first; c < len(w.claims); c++ {
+			w.claims[c].publishedAt = offeredAt
+		}
 	}
-	w.after(time.Duration(w.rand.ExpFloat64()*float64(time.Second)/float64(w.rate)), w.keepPublishing)
+	ticket = n.machine.Offer(n.clock(), claims, w.rand.Float64(), func(admitted bool) {
+		answer = func() {
+			if admitted {
+				publish()
+			} else {
+				w.refused, n.refused = w.refused+1, n.refused+1
+			}
+			if n.machine.Leave(ticket) {
+				n.input(func(time.Duration) {})
+			}
+			next()
+		}
+		if waited {
+			n.after(0, answer)
+		}
+	})
+	if waited = answer == nil; waited {
+		w.waited++
+		n.input(func(time.Duration) {})
+	} else {
+		answer()
+	}
 }
 
 // chooseParents picks recent claims from n's store and, now and then, one that may not have reached it.
 func (w *world) chooseParents(n *node) (parents []int32) {
 	log := n.store.log
 	for range min(len(log), w.rand.IntN(3)) {
-		parents = append(parents, log[len(log)-1-w.rand.IntN(min(len(log), 50))])
+		if c := log[len(log)-1-w.rand.IntN(min(len(log), 50))]; c != dropped && w.twins == nil { // a chain would keep everything
+			parents = append(parents, c)
+		}
 	}
-	if last := int32(len(w.claims) - 1); last >= 0 && w.rand.IntN(20) == 0 && w.claims[last].stored {
+	if last := int32(len(w.claims) - 1); last >= 0 && !w.citesHeld && w.rand.IntN(20) == 0 && w.claims[last].stored {
 		parents = append(parents, last)
 	}
 	return parents
@@ -113,8 +156,14 @@ func (n *node) confirm(claims ...int32) {
 		}
 		answered = true
 	}
+	var blocks []claim.Block
+	for _, c := range claims {
+		if n.store.holds(c) {
+			blocks = append(blocks, w.claims[c].block)
+		}
+	}
 	var request *copies.Request
-	n.input(func(now time.Duration) { request = n.machine.Confirm(now, ids, func() { answer(true) }) })
+	n.input(func(now time.Duration) { request = n.machine.Confirm(now, ids, blocks, func() { answer(true) }) })
 	n.after(confirmTimeout, func() {
 		if !answered {
 			n.input(func(time.Duration) { n.machine.Cancel(request) })
@@ -124,6 +173,9 @@ func (n *node) confirm(claims ...int32) {
 }
 
 func (w *world) noteAccepted(n *node, index int32) {
+	if w.acceptedIn != nil {
+		w.acceptedIn[[2]int32{int32(n.rank), index}] = w.now - w.claims[index].publishedAt
+	}
 	if c := &w.claims[index]; c.publisher != n && (w.timed == nil || w.timed(n)) {
 		c.delays = append(c.delays, w.now-c.publishedAt)
 	}
@@ -146,15 +198,15 @@ func (w *world) checkCoverage(n *node, s protocol.Status) {
 	if s.Oldest == 0 || w.liars > 0 {
 		return
 	}
-	syncedAt := s.Oldest - n.zero
-	if w.now-syncedAt >= 5*time.Second || s.Until-s.Oldest >= 5*time.Second {
+	syncedAt := w.now - links.AtMost(n.clock()-s.Oldest)
+	if w.now-syncedAt >= 5*time.Second || links.AtMost(s.Until-s.Oldest) >= 5*time.Second {
 		w.t.Fatalf("at %v, rank %d counts a watermark from %v", w.now, n.rank, syncedAt)
 	}
 	for ; s.Connected == s.Roster && n.checked < len(w.acknowledged); n.checked++ {
 		index := w.acknowledged[n.checked]
 		if c := &w.claims[index]; c.acknowledgedAt >= syncedAt {
 			return
-		} else if !c.forfeit && !n.store.holds(index) {
+		} else if !c.forfeit && !n.store.holds(index) && !w.mayHaveExpired(index) {
 			w.t.Fatalf("at %v, rank %d covers all as of %v, and lacks claim %d from rank %d at %v", w.now, n.rank, syncedAt, index, c.publisher.rank, c.acknowledgedAt)
 		}
 	}
@@ -186,7 +238,7 @@ func (w *world) keepSettling() {
 // checkReady fails if n has become ready without a stored claim that the whole lab held before n started.
 func (w *world) checkReady(n *node) {
 	for c := range n.owed {
-		if w.claims[c].stored && !n.store.holds(c) {
+		if w.claims[c].stored && !n.store.holds(c) && !w.mayHaveExpired(c) {
 			w.t.Fatalf("at %v, rank %d is ready without claim %d", w.now, n.rank, c)
 		}
 	}
@@ -208,7 +260,7 @@ func (w *world) allReady() error {
 func (w *world) oneTree() error {
 	awake := w.awake()
 	for _, n := range awake {
-		if s := n.status(); s.Connected != len(awake) || s.Uplink == "" && n != awake[0] {
+		if s := n.status(); s.Connected != len(awake) || s.Uplinks[0] == "" && n != awake[0] {
 			return fmt.Errorf("rank %d is connected to %d of %d: %+v", n.rank, s.Connected, len(awake), s)
 		}
 	}
@@ -243,7 +295,7 @@ func (w *world) converge(limit time.Duration) {
 	w.within(limit, "agreed", w.agreeOn(len(w.claims)))
 	w.within(limit, "ready", w.allReady)
 	for c, sc := range w.claims {
-		if sc.stored && !w.awake()[0].store.holds(int32(c)) {
+		if sc.stored && !w.awake()[0].store.holds(int32(c)) && !w.mayHaveExpired(int32(c)) {
 			w.t.Fatalf("claim %d was stored, and is lost", c)
 		}
 	}
@@ -292,6 +344,9 @@ func (w *world) measureAmong(d time.Duration, counts func(*node) bool) (spread, 
 }
 
 func p99(samples []time.Duration) time.Duration {
+	if len(samples) == 0 {
+		return time.Hour
+	}
 	slices.Sort(samples)
 	return samples[len(samples)*99/100]
 }

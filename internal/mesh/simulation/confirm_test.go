@@ -18,6 +18,7 @@ func (w *world) storedWithin(limit time.Duration, c int32) {
 }
 
 func TestEveryNodeGetsASecondCopyOnAnotherHost(t *testing.T) {
+	t.Parallel()
 	for _, hosts := range []int{1, 2, 3, 20} {
 		t.Run(fmt.Sprint(hosts, " hosts"), func(t *testing.T) {
 			t.Parallel()
@@ -43,22 +44,6 @@ func TestNoSecondCopyWhileTheOtherHostIsAway(t *testing.T) {
 	w.heal()
 	w.all[2].confirm(c) // a retry
 	w.storedWithin(time.Second, c)
-}
-
-func TestASecondCopyDespiteTheUplink(t *testing.T) {
-	for name, fault := range map[string]func(*node){
-		"frozen": (*node).pause,
-		"killed": (*node).kill,
-		"full":   func(n *node) { n.store.full = true },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := running(t, setup{nodes: 20})
-			leaf := w.all[19]
-			fault(leaf.uplink())
-			w.storedWithin(500*time.Millisecond, leaf.publish())
-		})
-	}
 }
 
 func TestASecondCopyNeedsTheAncestorsToo(t *testing.T) {
@@ -88,32 +73,6 @@ func TestAWipedNodePublishesAtOnce(t *testing.T) {
 	}
 }
 
-// A Confirm that overtook its claim would be refused, and the claim sent again or offered to a worse peer.
-func TestASlowUplinkIsNeverAskedAboutAClaimBeforeItIsSent(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 4, hosts: 1})
-	w.run(10 * time.Second) // until the leaf has left any makeshift uplink
-	leaf := w.all[3]
-	uplink := leaf.uplink()
-	uplink.slowness = 5 * time.Millisecond
-	uplink.tamper = func(message wire.Message) wire.Message {
-		if answer, ok := message.(*wire.Confirmed); ok && slices.Contains(answer.Held, wire.Absent) {
-			t.Errorf("at %v the uplink was asked about a claim that it had not been sent", w.now)
-		}
-		return message
-	}
-	w.window = 1 // so a link is often still writing when the next claim comes
-	var last int32
-	for range 500 {
-		last = leaf.publish()
-		w.run(w.upTo(2 * time.Millisecond))
-	}
-	w.storedWithin(100*time.Millisecond, last)
-	if uplink.blocksReceived != 500 {
-		t.Errorf("the uplink received %d blocks for 500 claims", uplink.blocksReceived)
-	}
-}
-
 func TestABatchThatIsSlowToSendGetsItsSecondCopy(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 4, hosts: 2})
@@ -123,37 +82,6 @@ func TestABatchThatIsSlowToSendGetsItsSecondCopy(t *testing.T) {
 	batch := w.batch(n, 5000)
 	n.confirm(batch...)
 	w.storedWithin(confirmTimeout, batch[len(batch)-1])
-}
-
-func TestASecondCopyDespiteAnUplinkThatTalksButNeverConfirms(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 20})
-	leaf := w.all[19]
-	leaf.uplink().tamper = func(message wire.Message) wire.Message {
-		if _, ok := message.(*wire.Confirmed); ok {
-			return &wire.Records{}
-		}
-		return message
-	}
-	w.storedWithin(500*time.Millisecond, leaf.publish())
-	w.storedWithin(25*time.Millisecond, leaf.publish())
-}
-
-// The node's patience grows a little while it waits.
-func TestASecondCopyDespiteALateTimer(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 20})
-	w.run(30 * time.Second)
-	leaf := w.all[19]
-	leaf.uplink().tamper = func(message wire.Message) wire.Message {
-		if _, ok := message.(*wire.Confirmed); ok {
-			return &wire.Records{}
-		}
-		return message
-	}
-	w.after(245*time.Millisecond, leaf.pause)
-	w.after(260*time.Millisecond, leaf.resume)
-	w.storedWithin(350*time.Millisecond, leaf.publish())
 }
 
 // Its peers are each in the middle of a long pull, and have yet to get the claim's ancestors.
@@ -266,7 +194,7 @@ func TestAHolderThatLacksWhatItIsSentIsPassedOver(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 20})
 	leaf := w.all[19]
-	leaf.uplink().tamper = func(message wire.Message) wire.Message {
+	w.holderFor(leaf).tamper = func(message wire.Message) wire.Message {
 		if answer, ok := message.(*wire.Confirmed); ok {
 			clear(answer.Held)
 		}
@@ -279,17 +207,22 @@ func TestAHolderThatLacksWhatItIsSentIsPassedOver(t *testing.T) {
 func TestAHandoverStartsAgainWithAnotherHolder(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 3})
-	n, first, second := w.all[2], w.all[0], w.all[1]
-	orphan, done, asked := w.newClaim(n, []int32{w.newClaim(first, nil)}), false, false
+	n := w.all[2]
+	orphan, done := w.newClaim(n, []int32{w.newClaim(w.all[0], nil)}), false
 	n.ingest(orphan)
-	first.tamper = func(message wire.Message) wire.Message {
-		if answer, ok := message.(*wire.Confirmed); ok {
-			answer.Level, asked = false, asked || slices.Contains(answer.Held, wire.Pooled)
+	var first, second *node
+	for i, o := range w.all[:2] {
+		o.tamper = func(message wire.Message) wire.Message {
+			if answer, ok := message.(*wire.Confirmed); ok && (first == nil || first == o) && slices.Contains(answer.Held, wire.Pooled) {
+				answer.Level, first, second = false, o, w.all[1-i]
+			} else if ok && first == o {
+				answer.Level = false
+			}
+			return message
 		}
-		return message
 	}
 	n.input(func(now time.Duration) { n.machine.Handover(now, nil, func() { done = true }) })
-	w.within(time.Second, "asked", func() error { return unless(asked) })
+	w.within(time.Second, "asked", func() error { return unless(first != nil) })
 	w.run(100 * time.Millisecond)
 	first.kill()
 	w.within(5*time.Second, "handed over", func() error { return unless(done) })

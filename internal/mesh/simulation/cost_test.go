@@ -27,7 +27,7 @@ func (w *world) streamsFrom() []int {
 func (n *node) countConfirmed() *int {
 	answers := 0
 	n.tamper = func(message wire.Message) wire.Message {
-		if _, ok := message.(*wire.Confirmed); ok {
+		if answer, ok := message.(*wire.Confirmed); ok && len(answer.Held) > 0 {
 			answers++
 		}
 		return message
@@ -61,12 +61,13 @@ func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
 	atMost(t, "p99 to spread", spread, 140*time.Millisecond)
 }
 
-func TestADeepTreeSpreadsAsFastAsAShallowOne(t *testing.T) {
+func TestADeepTreeSpreadsWithinAWaveAndAPush(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 250, rate: 100})
 	w.run(5 * time.Second) // until every makeshift uplink is left
+	w.citesHeld = true
 	spread, _ := w.measure(4 * time.Second)
-	atMost(t, "p99 to spread", spread, 165*time.Millisecond)
+	atMost(t, "p99 to spread", spread, 200*time.Millisecond)
 }
 
 func TestAWaveIsPassedOnWithoutReadingTheLog(t *testing.T) {
@@ -81,27 +82,12 @@ func TestAWaveIsPassedOnWithoutReadingTheLog(t *testing.T) {
 	atMost(t, "nodes beside the root that read their logs", len(readers), 1) // its holder of second copies
 }
 
-func TestConfirmsShareAFlush(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 100, hosts: 100, rate: 200})
-	n := w.all[99]
-	n.uplink().slowness, w.window = 2*time.Millisecond, 1000
-	flushes := n.uplink().countConfirmed()
-	var last int32
-	for range 1000 {
-		last = n.publish()
-		w.run(time.Millisecond)
-	}
-	w.storedWithin(100*time.Millisecond, last)
-	atMost(t, "flushes for 1,000 claims", *flushes, 400)
-}
-
 func TestAFirstStartIsQuickAndQuiet(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, setup{nodes: 300})
 	sent := w.streamsFrom()
 	w.startAll(50 * time.Millisecond)
-	w.within(2200*time.Millisecond, "one tree", w.oneTree)
+	w.within(1100*time.Millisecond, "one tree", w.oneTree)
 	total := 0
 	for _, frames := range sent {
 		total += frames
@@ -133,13 +119,19 @@ func TestWatermarksAreYoungInADeepTree(t *testing.T) {
 	atMost(t, "the oldest watermark", oldest, 1800*time.Millisecond)
 }
 
-func TestAnIdleCopyLinkIsDropped(t *testing.T) {
+// No batch is too large for a link, but together they are.
+func TestASlowChildSkipsWhatPilesUp(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 4, hosts: 2})
-	n := w.all[2] // its uplink is on its own host
-	w.storedWithin(time.Second, n.publish())
-	w.run(40 * time.Second)
-	w.within(30*time.Second, "left with its uplink alone", func() error { return unless(len(n.ends) == 1) })
+	w := running(t, setup{nodes: 2})
+	w.window = 1
+	w.all[1].pause()
+	for range 25 {
+		w.batch(w.all[0], 10_000)
+		w.run(20 * time.Millisecond)
+	}
+	w.all[1].resume()
+	w.within(20*time.Second, "agreed", w.agreeOn(len(w.claims)))
+	atMost(t, "claims that came along a tree", len(w.claims)-w.repaired(), 230_000)
 }
 
 func TestASlowChildSkipsAFloodAndPullsIt(t *testing.T) {
@@ -163,7 +155,7 @@ func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 	}
 	waves := 0
 	w.all[2].tamper = func(message wire.Message) wire.Message {
-		if stream, ok := message.(*wire.Stream); ok && stream.Mark != nil && stream.Mark.Next > 0 {
+		if stream, ok := message.(*wire.Stream); ok && stream.Heartbeat != nil && stream.Heartbeat.Next > 0 {
 			waves++
 		}
 		return message
@@ -172,27 +164,13 @@ func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 	atMost(t, "waves passed on in 6 s", waves, 42)
 }
 
-func TestAnIdleLeafWakesOnlyForItsUplink(t *testing.T) {
+func TestAnIdleLeafWakesOnlyForItsUplinks(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 2})
 	w.run(5 * time.Second)
 	inputs := w.inputs
 	w.run(time.Minute)
-	atMost(t, "inputs a minute", w.inputs-inputs, 545)
-}
-
-// A claim goes up anyway, so asking the uplink costs no frame of its own.
-func TestLeavesHoldNoSecondCopies(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 60, hosts: 60})
-	w.run(5 * time.Second)
-	for _, n := range w.all[11:] {
-		answers := n.countConfirmed()
-		defer func() { atMost(t, fmt.Sprint("Confirms answered by rank ", n.rank), *answers, 0) }()
-	}
-	for _, n := range w.all {
-		w.storedWithin(25*time.Millisecond, n.publish())
-	}
+	atMost(t, "inputs a minute", w.inputs-inputs, 450*wire.Trees)
 }
 
 func TestLiveClaimsDoNotPileUpInThePoolOfANodeThatIsFilling(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 func FuzzMisbehavingPeer(f *testing.F) {
 	for _, m := range []wire.Message{
 		&wire.Hello{}, &wire.Summary{}, &wire.Records{Last: true}, &wire.Ranks{Keys: []uint64{3, 1}}, &wire.Join{},
-		&wire.Stream{Gap: 1 << 63}, &wire.Stream{Mark: &wire.Mark{Echo: 1 << 59, Next: 1 << 59, Lag: time.Hour, Ages: []byte{1, 1, 1, 1, 1}}},
-		&wire.Confirm{Through: 1 << 63}, &wire.Confirmed{}, &wire.Compare{}, &wire.Compared{Mark: &wire.Mark{Ready: true}}, &wire.Fetch{}, &wire.Supply{},
+		&wire.Stream{Gap: 1 << 63}, &wire.Stream{Heartbeat: &wire.Heartbeat{Echo: 1 << 59, Next: 1 << 59, Lab: time.Hour, Ages: []byte{1, 1, 1, 1, 1}}},
+		&wire.Confirm{Through: 1 << 63}, &wire.Confirmed{}, &wire.Compare{}, &wire.Compared{Heartbeat: &wire.Heartbeat{Ready: true}}, &wire.Fetch{}, &wire.Supply{},
 	} {
 		frame, _ := wire.Append(nil, m, nil)
 		f.Add(uint8(0), uint8(3), frame)

@@ -77,11 +77,55 @@ func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
 	w.converge(14 * time.Second)
 	w.within(10*time.Second, "one tree", w.oneTree)
 	atMost(t, "blocks received for each gained", received(), 1.3)
+	comparisons := 0
 	for _, s := range sent {
 		atMost(t, "blocks sent for each missing", float64(s.blocks)/missing, 3)
 		atMost(t, "comparisons", s.comparisons, 40)
+		comparisons += s.comparisons
 	}
+	atMost(t, "comparisons for each node", float64(comparisons)/float64(w.nodes), 14)
 	w.noLapses()
+	atMost(t, "publishes refused", w.refused, 0)
+}
+
+// The nodes are slow to compare with their neighbours again, long after the last claim has come.
+func TestNodesStayReadyUntilWatermarksAreBackAfterAHeal(t *testing.T) {
+	t.Parallel()
+	w := afterALongSplit(t, 30_000)
+	slow := false
+	for _, n := range w.all {
+		n.tamper = func(message wire.Message) wire.Message {
+			if m, is := message.(*wire.Stream); is && slow && m.Heartbeat != nil {
+				m.Heartbeat.Busy = true // so nobody compares with it yet
+			}
+			return message
+		}
+	}
+	w.heal()
+	w.run(4 * time.Second)
+	slow = true
+	w.run(18 * time.Second)
+	slow = false
+	w.converge(5 * time.Second)
+	w.noLapses()
+}
+
+func TestAnOverloadDuringASplitDoesNotLastThroughItsHeal(t *testing.T) {
+	t.Parallel()
+	w := afterALongSplit(t, 30_000)
+	usual := w.all[0].perBlock
+	each(w.all, func(n *node) { n.perBlock = 50 * time.Millisecond })
+	w.within(10*time.Second, "overloaded", func() error { return unless(w.refused > 5) })
+	each(w.all, func(n *node) { n.perBlock = usual })
+	w.run(3 * time.Second)
+	w.refused = 0
+	w.heal()
+	w.run(2 * time.Second)
+	delay := w.delay
+	w.delay = func(int, int) time.Duration { return 250 * time.Millisecond } // the heal's queues
+	w.run(3 * time.Second)
+	w.delay = delay
+	w.converge(9 * time.Second)
 	atMost(t, "publishes refused", w.refused, 0)
 }
 
@@ -172,5 +216,23 @@ func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
 			}
 			return n.has(claims)()
 		})
+	}
+}
+
+func TestAPullThatADiskHoldsUpIsNotBlamedOnThePeer(t *testing.T) {
+	t.Parallel()
+	for _, claims := range backlogs {
+		w := running(t, setup{nodes: 2})
+		w.fill(w.all[0], claims)
+		w.run(time.Second)
+		n := w.all[1]
+		n.wipe()
+		n.perBlock = 100 * time.Microsecond
+		n.start()
+		w.within(time.Second, "pulling", n.has(1))
+		n.thawsAt = w.now + 25*time.Second
+		w.run(25 * time.Second)
+		w.within(5*time.Second, "filled", n.has(claims))
+		w.within(5*time.Second, "ready", w.allReady)
 	}
 }

@@ -33,11 +33,10 @@ func TestReleasingOldClaimsIsNoOverload(t *testing.T) {
 	w.run(10 * time.Second)
 	leaf.publish()
 	leaf.ingest(root)
-	most := 0.0
 	for until := w.now + 3*time.Second; w.now < until; w.run(10 * time.Millisecond) {
-		first.publish()
-		most = max(most, leaf.status().Refuse, first.status().Refuse)
+		first.offer(1, func() {})
+		leaf.offer(1, func() {})
 	}
-	atMost(t, "share refused", most, 0)
 	w.converge(10 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
 }

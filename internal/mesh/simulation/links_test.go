@@ -76,7 +76,9 @@ func TestAFrozenUplinkIsSoonLeft(t *testing.T) {
 	w.run(3 * time.Second)
 	frozen, orphans := w.all[1:6], []*node{w.all[11], w.all[12], w.all[13], w.all[21], w.all[22], w.all[23]}
 	each(frozen, (*node).pause)
-	w.within(600*time.Millisecond, "left", func() error {
+	spread, _ := w.measureBeside(time.Second, frozen...)
+	atMost(t, "p99 to spread", spread, 300*time.Millisecond)
+	w.within(0, "left", func() error {
 		return unless(!slices.ContainsFunc(orphans, func(n *node) bool { return n.uplink().paused }))
 	})
 }
@@ -111,8 +113,10 @@ func TestACopyLinkThatNeverAnswersIsMadeAgain(t *testing.T) {
 		}
 		return message
 	}
-	n.publish()
-	w.run(time.Second)
+	for range 4 { // more than a link may have unanswered
+		n.publish()
+		w.run(250 * time.Millisecond)
+	}
 	holder.tamper = nil
 	w.run(6 * time.Second)
 	w.storedWithin(time.Second, n.publish())
@@ -153,8 +157,8 @@ func TestAnUplinkCannotStopAuditsByFeigningAHeal(t *testing.T) {
 	root := w.all[0]
 	root.lie(func(message wire.Message) wire.Message {
 		if stream, ok := message.(*wire.Stream); ok {
-			if stream.Blocks = nil; stream.Mark != nil {
-				stream.Mark.Healing = time.Hour
+			if stream.Blocks = nil; stream.Heartbeat != nil {
+				stream.Heartbeat.Healing = time.Hour
 			}
 		}
 		return message
@@ -179,12 +183,13 @@ func TestTheLastChildOfAWithholdingRootLeavesToo(t *testing.T) {
 	}
 }
 
-// All reach rank 2, and only it reaches ranks 0 and 1. So it is once the lab has left a root that withholds.
-func TestANodeTakesItsSubtreeToTheOtherRoot(t *testing.T) {
+// All reach rank 2 alone.
+func TestAStarSettlesAndSpreadsClaims(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 6, rate: 10})
 	w.split(func(from, to int) bool { return from != 2 && to != 2 })
-	w.within(40*time.Second, "moved", func() error { return unless(w.all[2].uplink() == w.all[1]) })
+	w.run(10 * time.Second)
+	w.within(5*time.Second, "agreed", w.agreeOn(len(w.claims)))
 	w.run(10 * time.Second)
 	changes := w.linkChanges()
 	w.run(time.Minute)
@@ -228,7 +233,7 @@ func TestAnOlderWatermarkThatLooksNewerTakesNoTrustAway(t *testing.T) {
 	table, ages, now := coverage.New(time.Hour, r, true), make([]byte, 2), 2*time.Hour
 	for _, age := range []byte{4, 2 | 0x80} {
 		ages[1-r.Rank] = age
-		table.Merge(now, ages, r.OrderOf(r.Keys), false)
+		table.Merge(now, ages, r.OrderOf(r.Keys), false, nil)
 	}
 	if connected := table.Judge(now).Connected; connected != 2 {
 		t.Errorf("%d nodes are connected", connected)
@@ -258,4 +263,5 @@ func TestABulkReleaseIsNotLag(t *testing.T) {
 	w.all[1].input(w.all[1].machine.Released)
 	w.run(8 * time.Second)
 	atMost(t, "publishes refused", w.refused, 0)
+	atMost(t, "publishes that waited", w.waited, 10)
 }

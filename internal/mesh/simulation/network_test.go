@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -15,22 +16,25 @@ const (
 )
 
 var (
-	errRefused = errors.New("connection refused")
+	errRefused = error(syscall.ECONNREFUSED)
 	errTimeout = errors.New("timed out")
 	errReset   = errors.New("connection reset")
 )
 
 // end is one end of a connection. As with TCP, what is sent into a split arrives once it heals.
 type end struct {
-	node  *node
-	id    links.ID
-	other *end
+	node    *node
+	id      links.ID
+	other   *end
+	purpose wire.Purpose
 	// inbox is what the other end has sent, in order. A nil frame is its hanging up.
 	inbox []arrival
 
 	closed, held, scheduled, stalled bool
 	// full is set while this end waits to be told that it has written everything.
 	full bool
+	// release ends the reader's use of the last frame.
+	release func()
 }
 
 type arrival struct {
@@ -39,9 +43,11 @@ type arrival struct {
 }
 
 func (w *world) dial(from *node, d links.Dial) {
-	w.dials++
+	if w.dials++; d.Purpose == wire.Tree {
+		w.dialsToJoin++
+	}
 	to := w.byName[d.Peer.Name]
-	near := &end{node: from, id: d.Link}
+	near := &end{node: from, id: d.Link, purpose: d.Purpose}
 	from.ends[d.Link] = near
 	fail := func(after time.Duration, cause error) {
 		from.after(after, func() { near.lose(cause) })
@@ -50,7 +56,7 @@ func (w *world) dial(from *node, d links.Dial) {
 	switch {
 	case w.unlisted[to.rank] || w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
 		fail(connectTimeout, errTimeout)
-	case to.machine == nil:
+	case to.machine == nil || d.Purpose == wire.Tree && (from.apart || to.apart || from.camp != to.camp):
 		fail(roundTrip, errRefused)
 	default:
 		from.after(2*roundTrip+time.Millisecond, func() {
@@ -64,7 +70,7 @@ func (w *world) dial(from *node, d links.Dial) {
 }
 
 func (e *end) connect(to *node) {
-	far := &end{node: to, other: e}
+	far := &end{node: to, other: e, purpose: e.purpose}
 	to.input(func(now time.Duration) {
 		if far.id = to.machine.Admit(now, e.node.peer); far.id != 0 {
 			to.ends[far.id], e.other = far, far
@@ -88,7 +94,11 @@ func (e *end) send(frame []byte) {
 	if far == nil || far.closed {
 		return
 	}
-	far.inbox = append(far.inbox, arrival{w.now + w.delay(e.node.rank, far.node.rank), frame})
+	n := e.node
+	if n.sentBy = max(n.sentBy, w.now); n.perByte > 0 && frame != nil {
+		n.sentBy += n.perByte * time.Duration(len(frame)+blocksIn(w.decode(frame))*usualBlockBytes)
+	}
+	far.inbox = append(far.inbox, arrival{n.sentBy + w.delay(e.node.rank, far.node.rank), frame})
 	far.schedule()
 }
 
@@ -118,6 +128,11 @@ func (e *end) deliver() {
 		e.stalled, w.stalled = true, append(w.stalled, e)
 		return
 	}
+	if n.starved && n.busyUntil > w.now {
+		e.scheduled = true
+		n.after(n.busyUntil-w.now, e.deliver)
+		return
+	}
 	frame := e.inbox[0].frame
 	e.inbox = e.inbox[1:]
 	w.trace = w.trace*1099511628211 + uint64(w.now) + uint64(n.rank)
@@ -125,14 +140,45 @@ func (e *end) deliver() {
 		e.lose(errReset)
 		return
 	}
-	message := w.decode(frame)
+	message := e.read(frame)
 	n.blocksReceived += blocksIn(message)
-	n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) })
+	if stream, is := message.(*wire.Stream); is && stream.Heartbeat != nil {
+		n.blocksInWaves += blocksIn(message)
+	}
+	if n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) }); !e.held {
+		e.release()
+	}
 	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < w.window {
 		sender.full = false
 		sender.node.after(0, func() { sender.node.input(func(time.Duration) { sender.node.machine.Sent(sender.id) }) })
 	}
 	e.schedule()
+}
+
+// read decodes a frame into a buffer that is spoilt once nobody keeps it, as the driver's is reused.
+func (e *end) read(frame []byte) wire.Message {
+	var buffer []byte
+	message, err := wire.Read(bytes.NewReader(frame), func(size int) []byte { buffer = room(size); return buffer })
+	e.node.w.must(err)
+	users := 0
+	keep := func() func() {
+		users++
+		return func() {
+			if users--; users < 0 {
+				e.node.w.t.Fatal("a frame was released twice")
+			} else if users == 0 {
+				clear(buffer)
+			}
+		}
+	}
+	switch m := message.(type) {
+	case *wire.Stream:
+		m.Keep = keep
+	case *wire.Supply:
+		m.Keep = keep
+	}
+	e.release = keep()
+	return message
 }
 
 // split drops the packets for which blocked is true, in place of any earlier split.
@@ -177,4 +223,14 @@ func blocksIn(message wire.Message) int {
 		return len(m.Blocks) / packedBytes
 	}
 	return 0
+}
+
+// connections counts those that a node has for a purpose.
+func (n *node) connections(purpose wire.Purpose) (count int) {
+	for _, e := range n.ends {
+		if e.purpose == purpose {
+			count++
+		}
+	}
+	return count
 }

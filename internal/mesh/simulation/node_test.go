@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -24,8 +26,21 @@ type node struct {
 	state protocol.State
 	// skew is how far its wall clock is out. Its monotonic clock starts afresh at each start.
 	skew, zero time.Duration
+	// Both clocks have run fast by the fraction slew since slewedAt.
+	slew     float64
+	slewedAt time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
+	// starved has it read no frame while that is busy, so its queue is in its sockets.
+	starved bool
+	// marking is how long that takes, and markings counts them. lasts is how long the job that has just run goes on.
+	marking, lasts time.Duration
+	markings       int
+	// A slow disk takes no write until thawsAt. A slow link sends a byte in perByte, and is busy until sentBy.
+	thawsAt, perByte, sentBy time.Duration
+	// apart has all of its tree links refused. So are those between two camps.
+	apart bool
+	camp  int
 	// tamper, if set, changes what the node sends. The world publishes nothing on a node that lies.
 	tamper func(wire.Message) wire.Message
 	lies   bool
@@ -43,16 +58,27 @@ type node struct {
 	checked int
 
 	// lapses counts the times that it has stopped being ready.
-	blocksReceived, lapses int
+	blocksReceived, blocksInWaves, lapses, refused int
 }
 
-func (n *node) clock() time.Duration { return n.w.now + n.zero }
+func (n *node) clock() time.Duration { return n.w.now + n.zero + n.gained() }
 
-func (n *node) wall() time.Time { return epoch.Add(n.w.now + n.skew) }
+func (n *node) wall() time.Time { return epoch.Add(n.w.now + n.skew + n.gained()) }
+
+func (n *node) gained() time.Duration { return time.Duration(n.slew * float64(n.w.now-n.slewedAt)) }
+
+// slewBy has both clocks run fast by a fraction, as a time daemon does. Linux allows a tenth either way.
+func (n *node) slewBy(fraction float64) {
+	n.zero, n.skew = n.zero+n.gained(), n.skew+n.gained()
+	if n.slew, n.slewedAt = fraction, n.w.now; n.awake() {
+		n.input(func(time.Duration) {})
+	}
+}
 
 func (n *node) awake() bool { return n.machine != nil && !n.paused }
 
-func (n *node) uplink() *node { return n.w.byName[n.status().Uplink] }
+// uplink returns the node above this one in the first tree, or nil.
+func (n *node) uplink() *node { return n.w.byName[n.status().Uplinks[0]] }
 
 func (n *node) status() protocol.Status { return n.machine.Status() }
 
@@ -71,10 +97,11 @@ func (n *node) startAssuming(ready bool) {
 	if known, _ := n.w.registry.View().Node(n.peer.Name); known.Address == "" {
 		n.w.must(n.w.registry.Announce(n.key, n.peer.Address, n.peer.Host))
 	}
-	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now
+	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now - n.gained()
 	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Store: n.store, Registry: n.w.registry, State: n.state, Save: n.save,
+		Collector: &collector{node: n}, Context: context.Background(),
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
@@ -99,6 +126,7 @@ func (n *node) kill() {
 	n.machine, n.paused, n.deferred = nil, false, nil
 	s := n.store
 	n.store = newStore(n, s.log[:s.flushed+n.w.rand.IntN(len(s.log)-s.flushed+1)])
+	n.store.cut, n.store.adopted = s.cut, s.adopted
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
 		n.store.hold(c, 0)
 	}
@@ -148,10 +176,11 @@ func (n *node) after(d time.Duration, do func()) {
 	})
 }
 
-func (n *node) wakeIn(d time.Duration) {
-	if at := n.w.now + d; at != n.wake {
+// wakeAt sets the node's timer, by its own clock.
+func (n *node) wakeAt(at time.Duration) {
+	if at != n.wake {
 		n.wake = at
-		n.after(d, func() {
+		n.after(time.Duration(math.Ceil(float64(at-n.clock())/(1+n.slew))), func() {
 			if n.wake == at {
 				n.wake = 0
 				n.input(func(time.Duration) {})
@@ -199,30 +228,40 @@ func (n *node) carryOut(out links.Output) (told bool) {
 	for _, job := range out.Jobs {
 		n.startJob(job)
 	}
-	n.wakeIn(out.Wake - n.clock())
+	n.wakeAt(out.Wake)
 	return told
 }
 
-// spent returns what all of the node's blocks would cost its processor at the present price. Serving costs a quarter of it.
+// spent returns what all of the node's blocks would cost its processor at the present price. Serving one
+// costs a quarter of that, and so does finding that one is held.
 func (n *node) spent() time.Duration {
-	return n.perBlock*time.Duration(n.store.ingested) + n.perBlock/4*time.Duration(n.store.served)
+	return n.perBlock*time.Duration(n.store.ingested-n.store.repeated) + n.perBlock/4*time.Duration(n.store.served+n.store.repeated)
 }
 
 func (n *node) startJob(job *links.Job) {
 	e := n.ends[job.Holds]
 	if e != nil {
+		if e.held {
+			n.w.t.Fatal("two jobs hold one link")
+		}
 		e.held = true
 	}
-	n.after(n.w.upTo(time.Millisecond+n.slowness), func() {
+	frozen := max(0, n.thawsAt-n.w.now)
+	if job.InMemory {
+		frozen = 0
+	}
+	n.after(frozen+n.w.upTo(time.Millisecond+n.slowness), func() {
 		before, wait := n.spent(), time.Duration(0)
 		if job.Run(); n.spent() > before {
 			n.busyUntil = max(n.busyUntil, n.w.now) + n.spent() - before
 			wait = n.busyUntil - n.w.now
 		}
+		wait, n.lasts = wait+n.lasts, 0
 		n.after(wait, func() {
 			if e != nil {
 				e.held = false
 				e.schedule()
+				defer e.release()
 			}
 			n.input(func(now time.Duration) { n.machine.Finish(now, job) })
 		})

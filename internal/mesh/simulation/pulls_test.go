@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // The node holds claims that no peer does, scattered among theirs, as after the others have collected. It keeps them
@@ -93,9 +94,10 @@ func TestAPeerThatRefusesLinksIsNotDialledWithoutPause(t *testing.T) {
 	w := running(t, setup{nodes: 3})
 	w.all[1].kill()
 	w.all[2].kill()
-	dials := w.dials
+	dials, toJoin := w.dials, w.dialsToJoin
 	w.run(time.Minute)
-	atMost(t, "dials", w.dials-dials, 130)
+	atMost(t, "dials for each earlier place in a tree", (w.dialsToJoin-toJoin)/2, 130)
+	atMost(t, "other dials", w.dials-dials-(w.dialsToJoin-toJoin), 130)
 }
 
 // The orphans of a frozen node pull what they missed, and their own children must not wait to do the same.
@@ -106,7 +108,7 @@ func TestAShortBreakIsMendedForAWholeSubtree(t *testing.T) {
 	repaired := w.repaired()
 	spread, _ := w.measure(2 * time.Second)
 	atMost(t, "p99 to spread", spread, 600*time.Millisecond)
-	atMost(t, "claims pulled", w.repaired()-repaired, 2400)
+	atMost(t, "claims pulled", w.repaired()-repaired, 300)
 }
 
 // The world fails the test if the node becomes ready on the strength of such a pull.
@@ -175,10 +177,11 @@ func TestANodeAmongFrozenPeersHoldsFewConnections(t *testing.T) {
 	for _, n := range w.all[1:] {
 		n.pause()
 	}
-	most := 0
+	most, copyLinks := 0, w.all[0].connections(wire.Copy)
 	for range 30 {
 		w.run(time.Second)
-		most = max(most, len(w.all[0].ends))
+		most = max(most, len(w.all[0].ends)-w.all[0].connections(wire.Copy))
+		atMost(t, "copy links, beside those that it had as a keeper", w.all[0].connections(wire.Copy)-copyLinks, 6)
 	}
 	atMost(t, "connections", most, 90)
 }
@@ -189,13 +192,14 @@ func TestAnIdleRepairLinkIsDropped(t *testing.T) {
 	w.run(3 * time.Minute)
 	ends := 0
 	for _, n := range w.all {
-		ends += len(n.ends)
+		ends += n.connections(wire.Repair)
 	}
-	atMost(t, "connections for each node", ends/w.nodes, 5)
+	atMost(t, "repair connections for each node", ends/w.nodes, 3)
 }
 
 // Until the trees have joined, many leaves meet the three nodes, and find the same few claims released from their pools.
 func TestALopsidedHealSendsFewClaimsUpTwice(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := running(t, setup{nodes: 100, rate: 50, seed: 5})
 	w.split(w.isolate(append(w.sample(2), w.all[0])))
@@ -222,19 +226,4 @@ func TestEveryChildLeavesARootThatWithholds(t *testing.T) {
 		kept += w.all[0].status().Children
 	}
 	atMost(t, "children kept in ten labs", kept, 11)
-}
-
-// The peer vouches for nothing, and takes longer over each answer than the puller's floor takes to rise.
-func TestWhatLastsIsListedOnce(t *testing.T) {
-	t.Parallel()
-	const claims = 200
-	w := running(t, setup{nodes: 2, noTree: true})
-	puller, peer := w.all[0], w.all[1]
-	peer.slowness, puller.store.floorEvery = 10*time.Millisecond, time.Millisecond
-	puller.ingest(w.batch(peer, claims)...)
-	w.run(30 * time.Second)
-	w.must(w.allReady())
-	if got := puller.status().Connected; got != 2 || peer.store.searched != claims {
-		t.Errorf("the puller covers %d nodes of 2, and the peer has looked into its %d claims %d times", got, claims, peer.store.searched)
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // refuse fails unless each of these nodes refuses reads, for a reason with this text in it.
@@ -84,6 +85,7 @@ func TestANodeRestartsOnOneSideOfAnEvenSplit(t *testing.T) {
 }
 
 func TestALostDiskIsNotRefilledByAPeerThatWasCutOff(t *testing.T) {
+	t.Parallel()
 	forEachLoss(t, setup{nodes: 3, rate: 20}, 0, func(w *world, lose func()) {
 		w.split(w.isolate(w.all[2:]))
 		w.run(10 * time.Second)
@@ -99,6 +101,7 @@ func TestALostDiskIsNotRefilledByAPeerThatWasCutOff(t *testing.T) {
 
 // Only through the tree has the leaf heard of the lost disk's epoch.
 func TestALostDiskMakesNoMajorityWithNodesThatWereDown(t *testing.T) {
+	t.Parallel()
 	forEachLoss(t, setup{nodes: 5, rate: 20}, 4, func(w *world, lose func()) {
 		each(w.all[2:4], (*node).kill)
 		w.run(5 * time.Second)
@@ -154,7 +157,7 @@ func TestFramesThatWaitedDoNotLookFresh(t *testing.T) {
 	w.converge(5 * time.Second)
 }
 
-// A mark covers nothing while a claim that came before it waits for a parent.
+// A heartbeat covers nothing while a claim that came before it waits for a parent.
 func TestAClaimWithoutItsParentStopsTheWatermarks(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 2})
@@ -173,6 +176,7 @@ func TestAClaimWithoutItsParentStopsTheWatermarks(t *testing.T) {
 }
 
 func TestTheFoundersAnswerWhileManyJoin(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, setup{rate: 500, newcomer: func(rank int) bool { return rank%20 != 17 }})
 	founders := slices.DeleteFunc(slices.Clone(w.all), func(n *node) bool { return w.newcomer(n.rank) })

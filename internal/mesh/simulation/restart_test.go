@@ -17,6 +17,7 @@ func (w *world) runUntilReady(n *node, limit time.Duration) {
 }
 
 func TestARestartedRootCoversEveryNodeWhenItFirstAnswers(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 4, 30} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
@@ -37,6 +38,7 @@ func TestARestartedRootCoversEveryNodeWhenItFirstAnswers(t *testing.T) {
 }
 
 func TestAnyMajorityRestartsAndNoFewer(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{2, 3, 4, 5, 30} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()

@@ -28,8 +28,8 @@ func (n *node) has(claims int) func() error {
 }
 
 func seemBusy(message wire.Message) wire.Message {
-	if m, ok := message.(*wire.Compared); ok && m.Mark != nil {
-		m.Mark.Busy = true
+	if m, ok := message.(*wire.Compared); ok && m.Heartbeat != nil {
+		m.Heartbeat.Busy = true
 	}
 	return message
 }
@@ -41,9 +41,9 @@ func hideGaps(message wire.Message) wire.Message {
 	return message
 }
 
-// The slow node would have to hash every id that it holds for each comparison, and none would find anything.
-func TestNodesThatHaveHealedLeaveASlowOneToFinish(t *testing.T) {
-	t.Parallel()
+// leavesASlowNodeAlone heals a split in which the last node is far slower than the rest. After before, it wants the others to
+// make at most three comparisons in 20 s.
+func leavesASlowNodeAlone(t *testing.T, before func(w *world, slow *node)) *world {
 	const missing = 12_000
 	w := running(t, setup{nodes: 16})
 	w.interleave(missing)
@@ -51,19 +51,70 @@ func TestNodesThatHaveHealedLeaveASlowOneToFinish(t *testing.T) {
 	slow := w.all[15]
 	slow.perBlock, slow.slowness = 10*slow.perBlock, 500*time.Millisecond
 	w.heal()
-	w.run(15 * time.Second)
+	before(w, slow)
 	asked := 0
-	for _, n := range w.all {
+	for _, n := range w.all[:15] {
 		n.tamper = func(message wire.Message) wire.Message {
-			if m, ok := message.(*wire.Compare); ok && n != slow {
+			if m, ok := message.(*wire.Compare); ok {
 				asked += len(m.Request)
 			}
 			return message
 		}
 	}
 	w.run(20 * time.Second)
-	atMost(t, "bytes of the others' requests", asked, 3*2*missing*8) // three comparisons, at 8 bytes an id
-	w.converge(40 * time.Second)
+	atMost(t, "bytes of the others' requests", asked, 3*2*missing*8) // at 8 bytes an id
+	return w
+}
+
+// The slow node would have to hash every id that it holds for each comparison, and none would find anything.
+func TestNodesThatHaveHealedLeaveASlowOneToFinish(t *testing.T) {
+	t.Parallel()
+	leavesASlowNodeAlone(t, func(w *world, _ *node) { w.run(15 * time.Second) }).converge(40 * time.Second)
+}
+
+// The claims that only the slow node has are the newest, so a comparison would find them after all that it lacks.
+func TestNodesThatHaveHealedWaitForASlowOnesLiveClaims(t *testing.T) {
+	t.Parallel()
+	leavesASlowNodeAlone(t, func(w *world, slow *node) {
+		w.run(5 * time.Second)
+		w.keep(slow, 5000)
+	}).converge(60 * time.Second)
+}
+
+// justAfterABacklog returns two nodes with many claims of all ages, the last of which the second has this moment pulled.
+func justAfterABacklog(t *testing.T) (w *world, peer, n *node) {
+	w = running(t, setup{nodes: 2, backdated: true})
+	peer, n = w.all[0], w.all[1]
+	w.fill(peer, 20_000)
+	w.run(10 * time.Second)
+	w.keep(peer, 200)
+	w.within(time.Second, "pulled", n.has(20_200))
+	return w, peer, n
+}
+
+// So lie the claims that a heal releases from pools. They cost as much to find as a peer that is far behind does to compare with.
+func TestAFewScatteredClaimsDoNotWaitAfterABacklog(t *testing.T) {
+	t.Parallel()
+	w, peer, n := justAfterABacklog(t)
+	w.keep(peer, 50)
+	w.within(time.Second, "pulled", n.has(20_250))
+}
+
+func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
+	t.Parallel()
+	w, peer, n := justAfterABacklog(t)
+	asked := 0
+	n.tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compare); ok {
+			asked += len(m.Request)
+		}
+		return hideGaps(message)
+	}
+	w.keep(n, 2000)
+	w.keep(peer, 1)
+	w.run(2 * time.Second)
+	atMost(t, "bytes of requests", asked, 1000)
+	w.within(3*time.Second, "pulled", n.has(22_201))
 }
 
 // The last node holds old claims that no peer will take, so each comparison that it makes is dear before it finds anything.
@@ -141,16 +192,25 @@ func TestPeersThatAreAllSlowAreSeldomChanged(t *testing.T) {
 
 func TestWhatEveryChildHasLeftOutIsFetchedOnce(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 9})
+	atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag, 500*time.Microsecond), 60)
+	for seed := range uint64(4) { // on slower paths the pulls overlap
+		atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag+seed, 60*time.Millisecond), 99)
+	}
+}
+
+// everyChildLeavesOut gives all nodes but the root the same 50 claims, and returns how many blocks the root then receives outside waves.
+func everyChildLeavesOut(t *testing.T, seed uint64, delay time.Duration) int {
+	w := running(t, setup{nodes: 9, seed: seed})
 	w.run(10 * time.Second)
 	root := w.all[0]
-	blocks, received := w.keep(w.all[1], 50), root.blocksReceived
+	w.delay = func(int, int) time.Duration { return delay }
+	blocks, received := w.keep(w.all[1], 50), root.blocksReceived-root.blocksInWaves
 	for _, n := range slices.Backward(w.all[1:]) {
 		n.takeBacklog(blocks)
 		n.publish()
 	}
 	w.converge(2 * time.Second)
-	atMost(t, "blocks that the root received", root.blocksReceived-received, 60)
+	return root.blocksReceived - root.blocksInWaves - received
 }
 
 // passesNoBacklogOn has the root find 1,000 claims at a peer that it is level with, as after a short break.
@@ -158,22 +218,31 @@ func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.M
 	w.run(10 * time.Second)
 	root, peer := w.all[0], w.all[1]
 	blocks, streamed := w.keep(peer, 1000), 0
-	peer.lie(func(message wire.Message) wire.Message { return tamper(hideGaps(message)) })
+	for _, n := range w.all[1:] {
+		n.lie(func(message wire.Message) wire.Message { return tamper(hideGaps(message)) })
+	}
 	root.tamper = func(message wire.Message) wire.Message {
-		if _, is := message.(*wire.Stream); is {
-			streamed += blocksIn(message)
+		if stream, is := message.(*wire.Stream); is {
+			streamed += max(blocksIn(message), len(stream.Keys)) + len(stream.Before) + len(stream.Listed)
 		}
 		return message
 	}
-	peer.publish(int32(len(w.claims) - 1)) // an orphan at the root
+	peer.ingest(w.newClaim(peer, []int32{int32(len(w.claims) - 1)})) // an orphan at the root
 	w.within(2*time.Second, "pulled", root.has(len(blocks)))
 	w.run(time.Second)
-	atMost(t, "blocks that the root passed on", streamed, 10)
+	atMost(t, "claims that the root sent or named", streamed, 10)
 }
 
 func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
 	t.Parallel()
 	running(t, setup{nodes: 3}).passesNoBacklogOn(t, seemBusy)
+}
+
+func TestABacklogThatAPeerHasJustFinishedIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	w.after(9*time.Second, func() { w.all[1].input(w.all[1].machine.Released) })
+	w.passesNoBacklogOn(t, hideGaps)
 }
 
 func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
@@ -205,7 +274,7 @@ func TestAPullThatIsDeclinedHasListedFewIDs(t *testing.T) {
 	atMost(t, "ids listed before it asked for a turn", listed/34, 10_000)
 }
 
-// Rank 0 cannot be dialled, so it stays a tree of its own, and only rank 2 meets it.
+// Rank 0 stays a tree of its own, and only rank 2 meets it.
 func TestWhatFollowsABacklogFromAnotherTreeIsNotSentUp(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 3})
@@ -213,7 +282,7 @@ func TestWhatFollowsABacklogFromAnotherTreeIsNotSentUp(t *testing.T) {
 	w.split(w.isolate([]*node{other}))
 	w.run(8 * time.Second)
 	w.batch(other, 200)
-	w.unlisted = map[int]bool{0: true}
+	w.unlisted, other.apart = map[int]bool{0: true}, true
 	w.split(func(from, to int) bool { return from+to == 1 })
 	w.within(5*time.Second, "pulled", n.has(200))
 	w.batch(other, 10)
@@ -226,4 +295,17 @@ func TestWhatFollowsABacklogFromAnotherTreeIsNotSentUp(t *testing.T) {
 	}
 	w.converge(3 * time.Second)
 	atMost(t, "blocks sent up", sent, 0)
+}
+
+// The other tree hides a short break of one uplink, so these claims are hidden from both.
+func TestAShortBreaksClaimsArePulledByFewNodes(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20})
+	w.run(10 * time.Second)
+	peer, repaired := w.all[10], w.repaired()
+	w.keep(peer, 1000)
+	peer.lie(hideGaps)
+	peer.ingest(w.newClaim(peer, []int32{int32(len(w.claims) - 1)})) // an orphan at its uplinks
+	w.within(3*time.Second, "agreed", w.agreeOn(len(w.claims)))
+	atMost(t, "claims pulled", w.repaired()-repaired, 4000)
 }

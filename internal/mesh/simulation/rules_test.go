@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -31,10 +32,13 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
 			for _, program := range []string{"simulation.test", "mesh.test"} {
-				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "2m", "-test.run", "^Test"+r.scenario)
+				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "10m", "-test.run", "^Test"+r.scenario)
 				run.Env = append(os.Environ(), "RULE_OFF="+r.name)
 				if output, err := run.CombinedOutput(); err != nil {
-					t.Logf("%s", regexp.MustCompile(`(?m)FAIL: \S+|^panic: .*`).FindAll(output, 3))
+					// A panic or a time-out shows only that the edit broke the code.
+					if crash := regexp.MustCompile(`(?m)^(panic|fatal error): .*`).Find(output); crash != nil || !bytes.Contains(output, []byte("--- FAIL")) {
+						t.Errorf("Test%s failed by no assertion of its own: %v: %s", r.scenario, err, crash)
+					}
 					return
 				}
 			}

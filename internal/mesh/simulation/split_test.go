@@ -6,9 +6,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func TestSplitsHeal(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
 	for name, split := range map[string]func(*world) func(from, to int) bool{
 		"even":     func(w *world) func(int, int) bool { return w.isolate(w.sample(w.nodes / 2)) },
 		"lopsided": func(w *world) func(int, int) bool { return w.isolate(append(w.sample(2), w.all[0])) },
@@ -42,12 +46,18 @@ func TestSplitsHeal(t *testing.T) {
 }
 
 func TestOneLinkJoinsTwoSides(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	t.Run("between roots", func(t *testing.T) { oneLinkJoins(t, *nodesFlag-1, *nodesFlag-2) })
+	t.Run("between leaves", func(t *testing.T) { oneLinkJoins(t, *nodesFlag*3/5, *nodesFlag*3/5+1) })
+}
+
+func oneLinkJoins(t *testing.T, a, b int) {
 	t.Parallel()
 	w := running(t, setup{rate: 20})
 	apart := func(from, to int) bool { return from%2 != to%2 }
 	w.split(apart)
 	w.run(15 * time.Second)
-	a, b := w.nodes-1, w.nodes-2 // leaves
 	w.split(func(from, to int) bool { return apart(from, to) && (from != a || to != b) && (from != b || to != a) })
 	w.converge(60 * time.Second)
 	w.rate = 20
@@ -68,6 +78,7 @@ func TestRepairAloneAgrees(t *testing.T) {
 }
 
 func TestClaimsThatWaitOnEachOtherAcrossNodes(t *testing.T) {
+	t.Parallel()
 	for name, noTree := range map[string]bool{"tree": false, "no tree": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -103,6 +114,8 @@ func (w *world) randomFaults(d time.Duration) {
 		if w.rand.IntN(2) == 0 {
 			some = append(some, w.all[w.rand.IntN(min(w.nodes, 3))])
 		}
+		w.all[w.rand.IntN(min(w.nodes, 3))].slewBy(w.rand.Float64()/5 - 0.1)
+		some[0].slewBy(w.rand.Float64()/5 - 0.1)
 		switch fault := w.rand.IntN(8); {
 		case fault == 0:
 			w.split(w.isolate(w.sample(1 + w.rand.IntN(w.nodes/2))))
@@ -147,6 +160,7 @@ func (w *world) disturb(n *node, fault int) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{2, 3, 5, 16, *nodesFlag} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
@@ -187,4 +201,21 @@ func TestOneLinkIsLeftAsASplitBegins(t *testing.T) {
 		w.rate = 0
 		w.within(30*time.Second, "agreed", w.agreeOn(len(w.claims)))
 	}
+}
+
+// A root's only uplink is in the other tree, and in a large lab it takes seconds to find another. A root is also the busiest node.
+func TestABusyRootThatHasLostItsUplinkRefusesNothing(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20, hosts: 20, rate: 400})
+	w.run(5 * time.Second)
+	root := w.all[0]
+	w.every(400*time.Millisecond, func() {
+		root.pause()
+		w.after(200*time.Millisecond, root.resume)
+	})
+	w.run(5 * time.Second)
+	atMost(t, "publishes refused before the split", w.refused, 0)
+	w.split(w.isolate(w.all[10:]))
+	w.run(12 * time.Second)
+	atMost(t, "publishes refused", w.refused, 0)
 }

@@ -2,16 +2,15 @@ package simulation
 
 import (
 	"encoding/binary"
-	"math"
+	"maps"
 	"slices"
 	"sort"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
-	"tallowreach.example/echomem/internal/store/expiry"
 )
 
 // usualBlockBytes is what a block is taken to weigh.
@@ -30,18 +29,19 @@ type memStore struct {
 	full    bool
 	// reads counts the calls of ReadLog.
 	reads int
-	// ingested counts blocks, pooled those that had to wait, and served those read for pulls.
-	ingested, pooled, served int
-	// floorEvery, if set, is how often the floor rises, though it passes no claim. searched counts those that NextLasting has looked into.
-	floorEvery time.Duration
-	searched   int
-	// expiry is what the store says of its collections, and lasting the one claim that the policy keeps.
-	expiry  store.Expiry
-	lasting claim.ID
+	// syncs counts those of Sync.
+	syncs int
+	// ingested counts blocks, repeated those that were held already, pooled those that had to wait, and served those read for pulls.
+	ingested, repeated, pooled, served int
+	// cut is the node's, and adopted the pending claims that it keeps for good.
+	cut     retention.Cut
+	adopted map[int32]bool
+	// listErr, if set, fails the next call of PendingIDs.
+	listErr error
 }
 
 func newStore(n *node, log []int32) *memStore {
-	s := &memStore{node: n, ids: reconcile.NewMemory(), pool: map[int32]uint64{}, waiters: map[int32][]int32{}}
+	s := &memStore{node: n, ids: reconcile.NewMemory(), pool: map[int32]uint64{}, waiters: map[int32][]int32{}, adopted: map[int32]bool{}}
 	for _, c := range log {
 		s.append(c)
 	}
@@ -64,7 +64,9 @@ func (s *memStore) append(c int32) {
 	for int(c) >= len(s.place) {
 		s.place = append(s.place, 0)
 	}
-	s.log = append(s.log, c)
+	if s.log = append(s.log, c); c == dropped {
+		return
+	}
 	s.place[c] = int32(len(s.log))
 	s.ids.Insert(s.claim(c).id)
 }
@@ -118,11 +120,12 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 		}
 		switch {
 		case s.holds(c):
-			r.Status = store.Duplicate
+			r.Status, r.Seq = store.Duplicate, uint64(s.place[c]-1)
+			s.repeated++
 		case s.full:
 			return nil, store.ErrFull
-		case max(r.ID.Clock(), o.Vouched) < s.expiry.Floor:
-			r.Status, r.Err = store.Refused, store.ErrExpired
+		case o.Admit != nil && !o.Admit(r.ID.Clock()):
+			r.Status, r.Err = store.Refused, store.ErrNotAdmitted
 		case len(r.Missing) > 0 && o.RefuseMissing:
 			r.Status, r.Err = store.Refused, store.ErrMissingParents
 		case len(r.Missing) > 0:
@@ -138,7 +141,7 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 }
 
 func (s *memStore) Sync() error {
-	s.flushed = len(s.log)
+	s.flushed, s.syncs = len(s.log), s.syncs+1
 	return nil
 }
 
@@ -155,10 +158,21 @@ func (s *memStore) Runs(dst []store.Run, from uint64) []store.Run {
 	return append(dst, s.runs[sort.Search(len(s.runs), func(i int) bool { return s.runs[i].From >= from }):]...)
 }
 
+func (s *memStore) RecentIDs(dst []claim.ID, from, to uint64) []claim.ID {
+	for _, c := range s.log[from:to] {
+		dst = append(dst, s.claim(c).id)
+	}
+	return dst
+}
+
+func (*memStore) Verify([]claim.Block) *store.Checked { return nil }
+
 func (s *memStore) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 	s.reads++
 	for _, c := range s.log[from:to] {
-		dst = wire.Pack(dst, []claim.Block{s.claim(c).block})
+		if c != dropped {
+			dst = wire.Pack(dst, []claim.Block{s.claim(c).block})
+		}
 	}
 	return dst, nil
 }
@@ -185,35 +199,21 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
-func (s *memStore) RetractionsDigest(claim.ID) (uint64, error) { return 0, nil }
-
-func (s *memStore) Wanted(offers []expiry.Offer) (ids []claim.ID, err error) {
-	for _, o := range offers {
-		ids = append(ids, o.ID)
+func (s *memStore) PendingIDs() (lasting, mere []claim.ID, err error) {
+	if err, s.listErr = s.listErr, nil; err != nil {
+		return nil, nil, err
 	}
-	return ids, nil
+	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
+		if s.mere(c) {
+			mere = append(mere, s.claim(c).id)
+		} else {
+			lasting = append(lasting, s.claim(c).id)
+		}
+	}
+	return lasting, mere, nil
 }
 
-// NextLasting finds nothing unless it is asked about the lasting claim. A search looks into one claim at a time.
-func (s *memStore) NextLasting(l *store.Lasting) ([]expiry.Offer, error) {
-	if slices.Contains(l.Among, s.lasting) {
-		return []expiry.Offer{{ID: s.lasting}}, nil
-	}
-	if next := max(l.At.Seq, l.Taken.Seq); next < uint64(len(s.log)) {
-		l.At.Seq, s.searched = next+1, s.searched+1
-	} else {
-		l.At.Seq = math.MaxUint64
-	}
-	return nil, nil
-}
-
-func (s *memStore) PendingIDs() (ids []claim.ID, err error) {
-	for c := range s.pool {
-		ids = append(ids, s.claim(c).id)
-	}
-	slices.SortFunc(ids, claim.ID.Compare)
-	return ids, nil
-}
+func (s *memStore) mere(c int32) bool { return s.claim(c).publisher != s.node && !s.adopted[c] }
 
 func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, err error) {
 	for _, prefix := range prefixes {
@@ -239,9 +239,11 @@ func (s *memStore) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byt
 	return dst, len(positions), nil
 }
 
-func (*memStore) ChecksAhead() int { return 0 }
+func (*memStore) Depth() int { return 1 }
 
-func (*memStore) Check([]claim.Block) *store.Checked { return nil }
+func (s *memStore) Submit(blocks []claim.Block, o store.IngestOptions) func() ([]store.Result, error) {
+	return func() ([]store.Result, error) { return s.Ingest(blocks, o) }
+}
 
 func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
 
@@ -251,17 +253,4 @@ func (onlyIDs) Node([]byte) ([]byte, bool, error) { return nil, false, reconcile
 
 func (s *memStore) WithIDs(fn func(*reconcile.Tree) error) error {
 	return fn(reconcile.NewTree(onlyIDs{s.ids}))
-}
-
-// Nothing is dropped here. Package expiry has a model of its own.
-func (s *memStore) Expiry() store.Expiry {
-	if s.floorEvery == 0 {
-		return s.expiry
-	}
-	return store.Expiry{Floor: 1 + uint64(s.node.w.now/s.floorEvery)}
-}
-
-// Ancestors is asked only about claims that have none.
-func (*memStore) Ancestors(from []claim.ID, _ int) (found, rest []claim.ID, err error) {
-	return from, nil, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func atMost[T time.Duration | float64 | int](t *testing.T, what string, got, limit T) {
@@ -33,7 +34,7 @@ func (w *world) repaired() (claims int) {
 func (w *world) depth() (deepest int) {
 	for _, n := range w.awake() {
 		depth := 0
-		for ; n.status().Uplink != ""; depth++ {
+		for ; n.status().Uplinks[0] != ""; depth++ {
 			n = n.uplink()
 		}
 		deepest = max(deepest, depth)
@@ -42,19 +43,26 @@ func (w *world) depth() (deepest int) {
 }
 
 // received returns a function that gives the most blocks that any node has received, for each that it has since gained.
+// A root has claims from their publishers, and again with the other tree's waves, which is allowed for.
 func (w *world) received() func() float64 {
-	blocks, held := make([]int, w.nodes), make([]int, w.nodes)
+	blocks, waved, held := make([]int, w.nodes), make([]int, w.nodes), make([]int, w.nodes)
 	for i, n := range w.all {
-		blocks[i], held[i] = n.blocksReceived, len(n.store.log)
+		blocks[i], waved[i], held[i] = n.blocksReceived, n.blocksInWaves, len(n.store.log)
 	}
 	return func() (worst float64) {
 		for i, n := range w.all {
-			worst = max(worst, float64(n.blocksReceived-blocks[i])/float64(len(n.store.log)-held[i]))
+			gained, got := len(n.store.log)-held[i], n.blocksReceived-blocks[i]
+			if n.awake() && n.isRoot() {
+				got -= min(n.blocksInWaves-waved[i], gained)
+			}
+			worst = max(worst, float64(got)/float64(gained))
 		}
 		w.t.Logf("at most %.2f blocks received for each gained", worst)
 		return worst
 	}
 }
+
+func (n *node) isRoot() bool { return n.status().Uplinks[0] == "" || n.status().Uplinks[1] == "" }
 
 func TestSteadyLoadSpreadsEachClaimOnce(t *testing.T) {
 	t.Parallel()
@@ -109,6 +117,7 @@ func TestRaggedStartEndsInAShallowTree(t *testing.T) {
 }
 
 func TestATenthOfTheNodesFail(t *testing.T) {
+	t.Parallel()
 	all := func(fault func(*node)) func(*world, []*node) {
 		return func(_ *world, nodes []*node) {
 			for _, n := range nodes {
@@ -145,6 +154,8 @@ func TestATenthOfTheNodesFail(t *testing.T) {
 }
 
 func TestAClaimCrossesToEachSiteOnce(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
 	for _, sites := range []int{2, 5} {
 		t.Run(fmt.Sprint(sites, " sites"), func(t *testing.T) {
 			t.Parallel()
@@ -226,12 +237,14 @@ func TestALabThatStuttersDoesNotFlap(t *testing.T) {
 	stutter(15 * time.Second)
 	changes := w.linkChanges()
 	stutter(30 * time.Second)
-	atMost(t, "link changes", w.linkChanges()-changes, w.nodes/5)
+	atMost(t, "link changes in each tree", (w.linkChanges()-changes)/wire.Trees, w.nodes/5)
 	w.run(time.Second)
 	w.converge(20 * time.Second)
 }
 
 func TestAWithholdingUplinkIsBypassed(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
 	for name, rank := range map[string]int{"root": 0, "inner": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -293,19 +306,38 @@ func TestNoNodeTakesTooManyChildren(t *testing.T) {
 	}
 }
 
-func TestTheRootsChildrenTakeTurns(t *testing.T) {
+// Claims come up from ten children at ten moments, and leave together.
+func TestARootSpacesItsWaves(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 11, rate: 2000})
-	w.run(10 * time.Second)
-	last, closest := time.Duration(0), time.Hour
+	w.run(2 * time.Second)
+	last, closest, waves := time.Duration(0), time.Hour, 0
 	w.all[0].tamper = func(message wire.Message) wire.Message {
-		if stream, ok := message.(*wire.Stream); ok && blocksIn(stream) > 100 {
-			last, closest = w.now, min(closest, w.now-last+1)
+		if stream, ok := message.(*wire.Stream); ok && stream.Heartbeat != nil && blocksIn(stream) > 0 && w.now != last {
+			last, closest, waves = w.now, min(closest, w.now-last), waves+1
 		}
 		return message
 	}
-	if w.run(2 * time.Second); closest < time.Millisecond {
-		t.Errorf("two waves left within %v", closest)
+	if w.run(2 * time.Second); closest < 100*time.Millisecond || waves < 10 {
+		t.Errorf("%d waves left, and two within %v", waves, closest)
+	}
+}
+
+func TestTheSecondTreeCarriesNoBlocksWhileTheFirstIsWell(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{5, 200, 2000} {
+		w := running(t, setup{nodes: 12, hosts: 12, rate: rate})
+		w.citesHeld = true
+		w.run(2 * time.Second)
+		claims, blocks := len(w.claims), 0
+		w.all[11].tamper = func(message wire.Message) wire.Message {
+			if _, is := message.(*wire.Stream); is {
+				blocks += blocksIn(message)
+			}
+			return message
+		}
+		w.run(2 * time.Second)
+		atMost(t, fmt.Sprint("blocks that its root sent for ", len(w.claims)-claims, " claims"), blocks, 0)
 	}
 }
 

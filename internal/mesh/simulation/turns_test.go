@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // slowTo makes each node take d to ingest so many claims.
@@ -33,6 +35,7 @@ func halvesLacking(t *testing.T, s setup, missing int) *world {
 
 // Sweeps find the other side at once in a lab of this size, and fall on its nodes at random.
 func TestNoNodeServesManyInALargeHeal(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const missing = 12_000
 	w := halvesLacking(t, setup{nodes: 120, rate: 10}, missing)
@@ -51,7 +54,7 @@ func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
 	for seed := range uint64(6) {
 		w := halvesLacking(t, setup{nodes: 16, rate: 10, seed: *seedFlag*10 + seed}, missing)
 		w.heal()
-		w.within(6*time.Second, "pulling", func() error {
+		w.within(3200*time.Millisecond, "pulling", func() error {
 			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return len(n.store.log) < missing*11/10 }))
 		})
 	}
@@ -73,15 +76,28 @@ func TestASearchWastesNoTimeOnLevelPeers(t *testing.T) {
 // Every neighbour is pulling too, so none is asked.
 func TestAHealGoesOnWhenItsLinksBreak(t *testing.T) {
 	t.Parallel()
+	t.Run("under load", func(t *testing.T) { breakLinksInAHeal(t, *seedFlag, false) })
+	for seed := range uint64(4) {
+		t.Run("unaided", func(t *testing.T) { breakLinksInAHeal(t, *seedFlag+seed, true) })
+	}
+}
+
+// If the node is unaided, no new tree link, live claim or dial from a peer starts a pull for it.
+func breakLinksInAHeal(t *testing.T, seed uint64, unaided bool) {
+	t.Parallel()
 	const missing = 12_000
-	w := halvesLacking(t, setup{nodes: 16, rate: 10}, missing)
+	w := halvesLacking(t, setup{nodes: 16, rate: 10, seed: seed}, missing)
 	w.slowTo(20*time.Second, missing)
+	if unaided {
+		w.rate = 0
+	}
 	w.heal()
 	w.run(7 * time.Second)
 	n := w.all[15]
+	w.unlisted = map[int]bool{n.rank: unaided}
 	for _, o := range w.all {
 		for _, e := range w.endsTo(n, o) {
-			if o != n.uplink() {
+			if unaided && e.purpose != wire.Tree || !unaided && o != n.uplink() {
 				e.lose(errReset)
 			}
 		}
@@ -132,19 +148,24 @@ func TestEmptyNodesFillFromEachOtherAndSpareTheFounders(t *testing.T) {
 	w.fill(founders[0], claims)
 	w.run(3 * time.Second)
 	w.slowTo(8*time.Second, claims)
-	sent, streamed := w.countTraffic(), 0
+	sent, backlog, streamed := w.countTraffic(), len(w.claims), 0
 	for _, n := range w.all {
 		count := n.tamper
 		n.tamper = func(message wire.Message) wire.Message {
-			if _, is := message.(*wire.Stream); is {
-				streamed += blocksIn(message)
+			if m, is := message.(*wire.Stream); is {
+				blocks, _ := m.Blocks.Unpack(nil)
+				for _, b := range blocks {
+					if int(binary.BigEndian.Uint32(b.Payload)) < backlog {
+						streamed++
+					}
+				}
 			}
 			return count(message)
 		}
 	}
 	w.startAll(time.Second)
 	w.converge(20 * time.Second)
-	atMost(t, "blocks that went along the tree for each claim", float64(streamed)/claims, 0.3)
+	atMost(t, "the backlog's blocks that went along a tree, for each claim", float64(streamed)/claims, 0.08)
 	atMost(t, "blocks sent for each claim", float64(mostBlocks(sent))/claims, 5)
 	for _, n := range founders {
 		atMost(t, "times that a founder stopped being ready", n.lapses, 0)

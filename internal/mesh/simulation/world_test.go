@@ -55,20 +55,31 @@ type world struct {
 	delay   func(from, to int) time.Duration
 	stalled []*end
 	// unlisted holds the ranks that can dial, but cannot be dialled.
-	unlisted      map[int]bool
-	dials, inputs int
+	unlisted                   map[int]bool
+	dials, dialsToJoin, inputs int
 	// window is how many unread messages fill a connection.
 	window int
 
-	claims []simClaim
-	byID   map[claim.ID]int32
+	// batches, if it is over 1, is how many claims each publish has.
+	batches int
+	// citesHeld has claims cite only those that their node holds.
+	citesHeld bool
+	// acceptedIn, if it is not nil, records how long each rank took to accept each claim.
+	acceptedIn map[[2]int32]time.Duration
+	claims     []simClaim
+	byID       map[claim.ID]int32
 	// acknowledged lists the accepted claims in the order in which their publishers were answered. refused counts 429s.
 	acknowledged   []int32
 	refused, liars int
+	// waited counts the publishes that were not answered at once.
+	waited int
 	// timed, if set, says which nodes a measurement is among.
 	timed func(*node) bool
 	// settled counts the first claims, which every node has at some time held and flushed.
 	settled int32
+	// horizon is the latest that any node has dropped to, and twins pairs the witnesses of one thing.
+	horizon uint64
+	twins   map[int32]int32
 	// lastDiskLoss is when a disk was last wiped or put back.
 	lastDiskLoss time.Duration
 }
@@ -119,7 +130,7 @@ func (w *world) enrol() {
 	slices.SortFunc(byRank, func(a, b identity.Node) int { return bytes.Compare(a.Rank[:], b.Rank[:]) })
 	var addresses [][]byte
 	for rank, peer := range byRank {
-		peer.Host = fmt.Sprintf("host%d.invalid", rank%w.hosts)
+		peer.Host = fmt.Sprintf("host%04d.invalid", rank%w.hosts)
 		peer.Address = fmt.Sprintf("%s:%d", peer.Host, 1000+rank)
 		n := &node{w: w, rank: rank, key: keys[peer.Name], peer: peer}
 		n.store, w.all, w.byName[peer.Name] = newStore(n, nil), append(w.all, n), n

@@ -1,115 +1,119 @@
 package spread
 
-import "time"
+import (
+	"time"
 
-const (
-	// The root collects claims for between minWave and maxWave before it sends them down. It waits the longest from
-	// fullWaveLoad, in claims a second times nodes.
-	minWave      = time.Millisecond
-	maxWave      = 150 * time.Millisecond
-	fullWaveLoad = 20_000
-	// A lab of over shallowNodes has a third level, which adds a hop each way. Its waves last deepWave at most.
-	shallowNodes = 111
-	deepWave     = 125 * time.Millisecond
-	// In a burst a wave leaves once it has about fullWave claims, but no sooner than burstWave. More would save little,
-	// and take longer at every hop.
-	fullWave  = 320
-	burstWave = 60 * time.Millisecond
-	// pushesPerWave limits how often a node passes on its children's claims.
-	pushesPerWave = 5
-
-	// A root sends each child a frame within busySlack of the longest wave while the lab makes over busyRate claims a
-	// second, and else every idleBeat. Other nodes allow beatSlack for its wave to reach them before they send their
-	// own, so that only the children of a silent node, and not its whole subtree, look for another uplink.
-	busySlack = 10 * time.Millisecond
-	idleBeat  = 450 * time.Millisecond
-	busyRate  = 50
-	beatSlack = 60 * time.Millisecond
-
-	// A mark goes up every leafMarks, or every innerMarks if it also speaks for children or the lab is late.
-	leafMarks  = 600 * time.Millisecond
-	innerMarks = 250 * time.Millisecond
+	"tallowreach.example/echomem/internal/mesh/links"
 )
 
-// usualWave follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
+const (
+	// A root collects claims for up to maxWave before it sends them down. It waits that long from fullLoad, in claims a
+	// second times nodes.
+	maxWave  = 175 * time.Millisecond
+	fullLoad = 20_000
+	// In a burst a wave leaves once it has fullWave claims. More would save little, and take longer at every hop.
+	fullWave = 320
+	// pushesPerWave limits how often a node sends claims up.
+	pushesPerWave = 8
+
+	// A wave leaves every idleBeat if there are no claims. Above busyRate claims a second, one is promised every maxWave.
+	idleBeat = 450 * time.Millisecond
+	busyRate = 50
+)
+
+// waveLength follows the load. Waiting saves each node wake-ups, which is worth nothing when claims are few, and
 // little when nodes are few, for then publishing is most of the cost.
-func (s *Spread) usualWave() time.Duration {
-	load := time.Duration(s.log.rate.perSecond() * s.links.Roster().Len())
-	return max(minWave, s.longestWave()*min(load, fullWaveLoad)/fullWaveLoad)
-}
-
-func (s *Spread) longestWave() time.Duration {
-	if s.links.Roster().Len() > shallowNodes {
-		return deepWave
-	}
-	return maxWave
-}
-
-// waveLength is the usual wave, cut short in a burst.
 func (s *Spread) waveLength() time.Duration {
-	return min(s.usualWave(), max(burstWave, fullWave*time.Second/time.Duration(1+s.log.burst.perSecond())))
-}
-
-// newsGap is the least time between marks that only bring news. A larger lab has more news, and more nodes to wake.
-func (s *Spread) newsGap() time.Duration {
-	return min(maxWave, minWave*time.Duration(s.links.Roster().Len()))
-}
-
-func (s *Spread) beat(leads bool) time.Duration {
-	beat := idleBeat
-	if s.log.rate.perSecond() > busyRate {
-		beat = s.longestWave() + busySlack
+	if s.host.Strained() {
+		return maxWave
 	}
-	if !leads {
-		beat += beatSlack
+	return max(time.Millisecond, maxWave*min(time.Duration(s.log.rate.perSecond()*s.links.Roster().Len()), fullLoad)/fullLoad)
+}
+
+// grace is how long the second tree gives the first. On a machine that is short of processor, it would only add to the work.
+func (s *Spread) grace() time.Duration { return links.Grace + s.links.Lost()/4 }
+
+// patience is how long a claim that has only been listed is given to come with a wave.
+func (s *Spread) patience() time.Duration { return s.waveLength() + 3*s.grace() }
+
+// period is the longest time between two of the first tree's waves.
+func (s *Spread) period() time.Duration {
+	if s.log.rate.perSecond() > busyRate {
+		return maxWave
+	}
+	return idleBeat
+}
+
+// nextWave returns when the first tree's root would send w.
+func (s *Spread) nextWave(w *wave) time.Duration {
+	length := s.waveLength()
+	switch {
+	case w.news == 0:
+		return w.leftAt + s.period()
+	case s.host.Strained(): // longer waves cost less
+	case w.news >= fullWave:
+		length = min(length, links.Grace)
+	case w.filledIn > 0: // the end of a burst waits no longer than the rest
+		length = min(length, max(links.Grace, w.filledIn*5/4))
+	}
+	if w.turn != 0 && length == maxWave {
+		length -= (w.leftAt - w.turn) % maxWave
+	}
+	return min(max(w.leftAt+length, w.since), w.leftAt+s.period())
+}
+
+// beat is the longest that a child will be left without a heartbeat. An inner node allows time for its root's wave to
+// reach it, so that it sends a heartbeat of its own only if the root is late.
+func (s *Spread) beat(tree int) time.Duration {
+	beat := s.period() + links.Grace/5
+	if tree > 0 {
+		beat = idleBeat + links.Grace*6/5
+	}
+	if !s.host.Leads(tree) {
+		beat += links.Grace
 	}
 	return beat
 }
 
-// markIsDue reports whether a mark is to go up, or this node is to start a wave of its own for a child. The children of
-// a root take turns, so that nodes which share a machine or a switch are not all busy at one instant.
-func (s *Spread) markIsDue(st *stream, leads bool) bool {
-	news := st.news && (st.up || leads) && s.links.Due(st.markedAt+s.newsGap())
+// newsIsDue spaces the heartbeats that only bring news. A larger lab has more news, and more nodes to wake.
+func (s *Spread) newsIsDue(last time.Duration) bool {
+	return s.links.Due(last + min(maxWave, time.Millisecond*time.Duration(s.links.Roster().Len())))
+}
+
+// heartbeatIsDue reports whether one is to go up, or a child is owed one that no wave has brought.
+func (s *Spread) heartbeatIsDue(st *stream) bool {
 	if st.up {
-		return news || s.links.Due(st.markedAt+s.markGap())
+		return st.news && s.newsIsDue(st.beatAt) || s.links.Due(st.beatAt+s.upwardBeat(st)*5/4)
 	}
-	// Even claims that came from this child call for a wave, because its own children wait for one.
-	claims := leads && st.markedHead < s.log.head && s.links.Due(st.markedAt+s.waveLength())
-	return s.links.Due(st.markedAt+st.beat) || (news || claims) && s.links.Due(s.nextTurn)
+	return s.links.Due(st.beatAt + st.beat)
 }
 
-// tookTurn notes that a wave has left a root.
-func (s *Spread) tookTurn() {
-	if turn := s.waveLength() / time.Duration(len(s.streams)+1); turn >= minWave {
-		s.nextTurn = s.links.Now() + turn
+// upwardBeat is the usual time between two heartbeats that go up.
+func (s *Spread) upwardBeat(st *stream) time.Duration {
+	switch {
+	case s.host.Urgent():
+		return maxWave
+	case st.tree > 0 && s.host.FirstSpans() && s.period() < idleBeat:
+		return 3 * idleBeat / 2
+	case st.relaying:
+		return idleBeat * 4 / 9
 	}
+	return idleBeat * 9 / 8
 }
 
-// pushIsDue has claims go up a few times in a wave, because each frame costs both ends a wake-up.
-func (s *Spread) pushIsDue(st *stream) bool {
-	return st.next < s.log.head && s.links.Due(st.sentAt+s.usualWave()/pushesPerWave)
+// heartbeatIsNear reports whether a heartbeat is due so soon that it may as well go up now.
+func (s *Spread) heartbeatIsNear(st *stream) bool {
+	return s.links.Now()-st.beatAt >= s.upwardBeat(st)*3/4
 }
 
-func (s *Spread) markGap() time.Duration {
-	if len(s.streams) > 1 || s.links.Late() > innerMarks {
-		return innerMarks
-	}
-	return leafMarks
-}
-
-// markIsNear reports whether a mark is due so soon that it may as well go with another frame.
-func (s *Spread) markIsNear(st *stream) bool {
-	return s.links.Now()-st.markedAt >= s.markGap()*2/3
-}
-
-// rate counts claims over the last whole period and the present one.
+// rate counts claims over the last whole second and the present one.
 type rate struct {
-	period, number time.Duration
-	last, present  int
+	number        time.Duration
+	last, present int
 }
 
 func (r *rate) add(now time.Duration, claims int) {
-	switch number := now / r.period; number {
+	switch number := now / time.Second; number {
 	case r.number:
 	case r.number + 1:
 		r.number, r.last, r.present = number, r.present, 0
@@ -119,4 +123,4 @@ func (r *rate) add(now time.Duration, claims int) {
 	r.present += claims
 }
 
-func (r *rate) perSecond() int { return max(r.last, r.present) * int(time.Second/r.period) }
+func (r *rate) perSecond() int { return max(r.last, r.present) }

@@ -1,74 +1,75 @@
-// Package spread sends this node's log along its tree links, and takes in its neighbours' logs.
+// Package spread carries live claims along both trees.
 //
-// Each link is a cursor into the log. It leaves out what came from that peer, and any backlog, which it reports as a
-// gap for the peer to pull. A mark, which is a node's watermarks and serves as its heartbeat, follows the claims that
-// the log held when it was made.
+// Claims go up to the two roots. The first sends them down in waves, in a large lab to each child in turn. The second
+// follows each wave that reaches it with one that only names its claims, so each block reaches a node once. A node that is
+// named a claim which it lacks, because its first tree is slow, asks for it and has it a round trip later. The second root
+// sends the blocks itself of whatever it has not seen come down. An inner node passes a wave on from memory, as soon as
+// it has verified it.
+//
+// None of that promises anything. The promise is made apart from it: each end of a link names every claim in its log, or
+// reports a gap for the other to pull, and a heartbeat counts once all that was named before it is stored.
 package spread
 
 import (
 	"slices"
-	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // Host is what spreading needs of the rest of the protocol.
 type Host interface {
-	// Mark returns a mark of the present moment, to go up or down a link.
-	Mark(l *links.Link) *wire.Mark
-	// Heard takes a neighbour's mark, once the claims before it have been ingested.
+	// Heartbeat returns a heartbeat of the present moment, to go up or down a link.
+	Heartbeat(l *links.Link) *wire.Heartbeat
+	// Arrived takes a neighbour's heartbeat at once, and Heard once the claims before it are stored.
+	Arrived(*links.Link, links.Heard)
 	Heard(*links.Link, links.Heard)
+	// Leads and FirstSpans are those of package tree, Urgent and Strained those of flow, and AdmitOn that of cuts.
+	Leads(tree int) bool
+	FirstSpans() bool
+	Urgent() bool
+	Strained() bool
+	AdmitOn(*links.Link) func(clock uint64) bool
+	// Withholds reports that a neighbour has sent fewer blocks than it said.
+	Withholds(*links.Link)
+	// Filling reports whether the node is filling an empty disk. Every live claim would then wait in its pool, and the
+	// next pull brings them anyway.
+	Filling() bool
 }
 
 // stream is one tree link, in both directions.
 type stream struct {
 	link *links.Link
+	tree int
 	up   bool
-
-	cursor
-	toldGap uint64
-	// mark waits until the cursor has reached its goal.
-	mark *wire.Mark
-	// sentAt is when the last wave or push began. The last mark was made at markedAt, when the log ended at markedHead.
-	sentAt, markedAt time.Duration
-	markedHead       uint64
-	// beat is what the last wave promised. due is set when the next must not wait for it, and news when it may wait a little.
-	beat      time.Duration
-	due, news bool
-
-	// The peer's stream began at peerStart, and its last gap ended at peerGap. frameAt is when its last frame came or was done with.
-	peerStart, peerGap uint64
-	frameAt            time.Duration
-	// busy and lag are as the peer's last mark had them.
-	busy bool
-	lag  linkLag
+	// wave is what this node has yet to send a child, while it leads the tree.
+	wave *wave
+	outflow
+	inflow
 }
 
 // Spread is the state of all of a node's tree links.
 type Spread struct {
 	links   *links.Table
+	store   Store
 	host    Host
 	log     tail
+	seen    seen
+	inbox   inbox
 	streams []*stream
-	// nextTurn is when this node may next start a wave of its own.
-	nextTurn time.Duration
+	// own is this node's claims that no wave has brought back, and rising those that are to go up each tree.
+	own    []*entry
+	rising [wire.Trees][]*entry
+	// waves has one for each tree, and then one for each child that has a turn of its own.
+	waves  []*wave
+	abroad abroad
 }
 
 // New returns a Spread with no links.
-func New(t *links.Table, log Log, host Host) *Spread {
-	return &Spread{links: t, host: host, log: newTail(log)}
-}
-
-// Follow takes up what the log has gained in the time since the last input.
-func (s *Spread) Follow(elapsed time.Duration) {
-	now := s.links.Now()
-	s.log.follow(now)
-	for _, st := range s.streams {
-		if elapsed > hiccup {
-			st.lag.heardAt = now // the lag stays as it was
-		}
+func New(t *links.Table, s Store, host Host) *Spread {
+	return &Spread{
+		links: t, store: s, host: host, seen: seen{salt: [2]uint64{t.Rand.Uint64(), t.Rand.Uint64()}},
+		log: tail{head: s.Head()}, waves: []*wave{{tree: 0}, {tree: 1}},
 	}
 }
 
@@ -76,9 +77,12 @@ func (s *Spread) Follow(elapsed time.Duration) {
 func (s *Spread) Head() uint64 { return s.log.head }
 
 // Start begins a stream at the head of the log. The peer pulls whatever it lacks from before that.
-func (s *Spread) Start(l *links.Link, up bool) {
+func (s *Spread) Start(l *links.Link, tree int, up bool) {
 	head := s.log.head
-	s.streams = append(s.streams, &stream{link: l, up: up, cursor: cursor{head, head, head}, due: true})
+	st := &stream{link: l, tree: tree, up: up, outflow: outflow{cursor: cursor{head, head, head}, due: true}}
+	if s.streams = append(s.streams, st); !up {
+		st.wave = s.waves[tree]
+	}
 }
 
 func (s *Spread) find(l *links.Link) *stream {
@@ -93,133 +97,85 @@ func (s *Spread) find(l *links.Link) *stream {
 // Carries reports whether l has a stream.
 func (s *Spread) Carries(l *links.Link) bool { return s.find(l) != nil }
 
+func (s *Spread) uplink(tree int) *stream {
+	for _, st := range s.streams {
+		if st.up && st.tree == tree {
+			return st
+		}
+	}
+	return nil
+}
+
+// inner returns the trees in which this node has children.
+func (s *Spread) inner() (in trees) {
+	for _, st := range s.streams {
+		if !st.up {
+			in |= only(st.tree)
+		}
+	}
+	return in
+}
+
 // Backlog reports whether l's peer has left a backlog out since the link was last level, and whether it is still pulling one.
 func (s *Spread) Backlog(l *links.Link) (skipped, busy bool) {
 	st := s.find(l)
 	return st != nil && st.peerGap > max(st.peerStart, l.Pulled()), st != nil && st.busy
 }
 
-// Announce has every neighbour sent a mark soon, because it would say something new.
+// Announce has every neighbour sent a heartbeat soon, because it would say something new.
 func (s *Spread) Announce() {
 	for _, st := range s.streams {
 		st.news = true
 	}
+	for _, w := range s.waves {
+		w.announced = true
+	}
 }
 
-// Flush sends l the log before a position without waiting for a wave, and reports whether all of that has been sent.
-func (s *Spread) Flush(l *links.Link, position uint64) bool {
+// Receive takes a Stream or a Want, and reports whether l's state allows it.
+func (s *Spread) Receive(l *links.Link, message wire.Message) bool {
 	st := s.find(l)
-	if st == nil {
-		return true
+	if want, is := message.(*wire.Want); is {
+		return st != nil && s.onWant(st, want)
 	}
-	if s.log.skip(&st.cursor, l); !st.sent(position) && !l.Writing() {
-		s.begin(st, false)
-	}
-	return st.sent(position)
+	return st != nil && s.onStream(st, message.(*wire.Stream))
 }
 
-// Receive ingests a neighbour's frame, and reports whether l has a stream. A node that is filling an empty disk sets
-// refuseOrphans: every live claim would wait in its pool, and the next pull brings them anyway.
-func (s *Spread) Receive(l *links.Link, frame *wire.Stream, refuseOrphans bool) bool {
-	st := s.find(l)
-	if st == nil {
-		return false
-	}
-	if st.frameAt == 0 {
-		st.peerStart = frame.Gap
-	}
-	s.forgiveStall(st)
-	st.frameAt, st.peerGap = s.links.Now(), frame.Gap
-	l.Need(frame.Gap)
-	if len(frame.Blocks) == 0 {
-		s.received(st, frame)
-		return true
-	}
-	options := store.IngestOptions{Source: l.Hello().Process, RefuseMissing: refuseOrphans}
-	s.links.Ingest(l, frame.Blocks, options, nil, func(results []store.Result) {
-		for i := range results {
-			if status := results[i].Status; status != store.Accepted && status != store.Duplicate {
-				l.Need(frame.Through)
-			}
-		}
-		if st.up && len(s.streams) > 1 {
-			s.log.noteFresh(frame.Blocks, results)
-		} else if !st.up && frame.Mark == nil {
-			s.noteUnmarked(st, len(results))
-		}
-		s.received(st, frame)
-	})
-	return true
-}
-
-func (s *Spread) received(st *stream, frame *wire.Stream) {
-	if st.frameAt = s.links.Now(); frame.Mark != nil {
-		mark := s.links.Hear(st.link, frame.Mark)
-		st.busy = mark.Busy
-		s.noteLag(st, mark)
-		s.host.Heard(st.link, mark)
-	}
-	// A small frame with no mark is part of no wave: it has been sent ahead for a second copy.
-	if !st.up || frame.Mark == nil && len(frame.Blocks) < frameBytes/2 {
-		return
-	}
-	// Pass the wave on, and answer it now if a mark will soon be due, to save a wake-up.
-	for _, o := range s.streams {
-		o.due = o.due || !o.up || s.markIsNear(o)
-	}
-}
-
-// Advance sends what is due. A node leads when no waves are to be expected from above.
-func (s *Spread) Advance(leads bool) {
+// Advance does what is due.
+func (s *Spread) Advance() {
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool { return st.link.Closed() })
-	oldest := s.log.head
 	for _, st := range s.streams {
-		s.log.skip(&st.cursor, st.link)
-		marked := st.due || s.markIsDue(st, leads)
-		if (marked || st.sending() || st.up && s.pushIsDue(st)) && !st.link.Writing() {
-			if !st.up && !st.sending() {
-				if st.beat = s.beat(leads); leads {
-					s.tookTurn()
-				}
-			}
-			s.begin(st, marked)
-			// It is now writing, and has either more to send or new deadlines.
-			if st.sending() || s.markIsDue(st, leads) || st.up && s.pushIsDue(st) {
-				st.link.Await()
-			}
+		s.unpark(st)
+	}
+	s.keepStoring()
+	leading := s.leading()
+	s.giveTurns(leading&only(0) != 0)
+	for _, w := range s.waves {
+		if leading&only(w.tree) != 0 {
+			s.lead(w)
+		} else {
+			*w = wave{tree: w.tree}
 		}
+	}
+	oldest, uplinked := s.log.head, trees(0)
+	for _, st := range s.streams {
+		s.prove(st)
+		s.answer(st)
+		if st.up {
+			s.push(st)
+			uplinked |= only(st.tree)
+		}
+		s.keepSending(st)
 		oldest = min(oldest, st.next)
 	}
-	s.log.fresh = span{}
-	s.log.forget(oldest)
-}
-
-// sent reports whether the peer has been sent the log before a position, or told of what was left out.
-func (st *stream) sent(position uint64) bool {
-	return st.next >= position && st.toldGap >= min(st.gap, position)
-}
-
-func (st *stream) sending() bool { return st.next < st.goal || st.mark != nil }
-
-// begin makes all of the log due on a link, with a mark behind it if one is wanted or will soon be.
-func (s *Spread) begin(st *stream, marked bool) {
-	if !st.sending() {
-		now := s.links.Now()
-		st.goal, st.sentAt = s.log.head, now
-		if marked || st.up && s.markIsNear(st) {
-			st.mark, st.markedAt, st.markedHead, st.due, st.news = s.host.Mark(st.link), now, st.goal, false, false
-			st.mark.Next = st.beat
-			st.mark.Lag, st.mark.Queued = s.lagFor(st)
+	for tree := range s.rising {
+		if uplinked&only(tree) == 0 {
+			s.rising[tree] = nil
 		}
 	}
-	s.sendFrame(st)
-}
-
-func (s *Spread) sendFrame(st *stream) {
-	bytes, fill := s.log.take(&st.cursor, st.link)
-	frame := &wire.Stream{Through: st.next, Gap: st.gap, Bytes: bytes}
-	if st.toldGap = st.gap; st.next >= st.goal {
-		frame.Mark, st.mark = st.mark, nil
+	for len(s.own) > 0 && (s.own[0].down != 0 || uplinked == 0 || len(s.own) > maxBehind) {
+		s.own = s.own[1:]
 	}
-	s.links.Send(st.link, frame, fill)
+	s.log.forget(s.links.Now(), oldest)
+	s.seen.age(s.links.Now())
 }

@@ -1,94 +1,153 @@
 package spread
 
 import (
+	"slices"
 	"sort"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
 
+// The source of a peer's claims is its Process, which is 2 more than a multiple of 4, and that of this node's own is 0.
 const (
-	// Backlog, added to the source of some claims, keeps them off every link. Each neighbour pulls a backlog for itself.
-	// The source of a peer's claims is otherwise its Process, which is even.
+	// Backlog, added to a source, keeps its claims off every link. Each neighbour pulls a backlog for itself.
 	Backlog = 1
-	// frameBytes bounds the blocks in one frame, give or take one run.
+	// Kept is the source of the claims that publishers have sent straight to this node.
+	Kept = 4
+)
+
+const (
+	// frameBytes bounds the blocks or keys in one frame, give or take one run.
 	frameBytes = 1 << 20
 	// maxBehind is how many claims a link may fall behind before it skips them, and has its peer pull.
 	maxBehind = 200_000
 )
 
-// Log is the store's accepted claims, by position. Only ReadLog may touch the disk.
-type Log interface {
+// Store is what spreading needs of the store. Only ReadLog may touch the disk.
+type Store interface {
 	Head() uint64
 	Runs(dst []store.Run, from uint64) []store.Run
+	RecentIDs(dst []claim.ID, from, to uint64) []claim.ID
 	ReadLog(dst []byte, from, to uint64) ([]byte, error)
+	Verify([]claim.Block) *store.Checked
 }
 
-// tail knows the sources of the part of the log that some link has yet to pass.
+// run is a part of the log, which was accepted at a moment. It has an entry for each claim, unless they are to be pulled.
+type run struct {
+	store.Run
+	at      time.Duration
+	entries []*entry
+}
+
+// tail is the last few seconds of the log, and all that some link has yet to pass.
 type tail struct {
-	Log
 	head uint64
-	runs []store.Run
-	// rate and burst count live claims, over a second and over a tenth of one.
-	rate, burst rate
-	// fresh is the wave that the present input has brought. Its buffer is good until that input's frames are written, so
-	// the children get it from there.
-	fresh span
+	runs []run
+	// rate counts live claims, and pulled those of backlogs.
+	rate, pulled rate
+
+	newRuns []store.Run
+	ids     []claim.ID
+}
+
+// Follow takes up what the log has gained since the last input.
+func (s *Spread) Follow() {
+	t, now, live := &s.log, s.links.Now(), 0
+	if head := s.store.Head(); head > t.head {
+		t.newRuns, t.head = s.store.Runs(t.newRuns[:0], t.head), head
+		for _, r := range t.newRuns {
+			t.head = max(t.head, r.To)
+			entered := run{r, now, s.enter(r)}
+			if t.runs, live = append(t.runs, entered), live+len(entered.entries); r.Source == 0 && entered.entries != nil {
+				s.abroad.runs = append(s.abroad.runs, entered)
+			}
+		}
+	}
+	t.rate.add(now, live)
+}
+
+// enter notes that a run's claims are stored, and which of them are to go up.
+func (s *Spread) enter(r store.Run) []*entry {
+	t := &s.log
+	backlog := r.Source&Backlog != 0
+	if backlog {
+		t.pulled.add(s.links.Now(), int(r.To-r.From))
+	}
+	if backlog && t.pulled.perSecond() > maxWanted || t.head-r.From > maxBehind {
+		return nil
+	}
+	if t.ids = s.store.RecentIDs(t.ids[:0], r.From, r.To); len(t.ids) == 0 {
+		return nil
+	}
+	if backlog { // it is small, and a neighbour may yet name it
+		for i, id := range t.ids {
+			e := s.seen.find(wire.KeyOf(id))
+			e.state, e.position = stored, r.From+uint64(i)
+		}
+		return nil
+	}
+	entries, inner, leading := make([]*entry, len(t.ids)), s.inner(), s.leading()
+	for i, id := range t.ids {
+		e := s.seen.find(wire.KeyOf(id))
+		switch {
+		case r.Source == 0:
+			s.own = append(s.own, e)
+		case r.Source == Kept && inner != 0:
+			s.raise(e, inner)
+		case e.state == named: // no tree link has brought it
+			e.pulled = r.Source != Kept
+			s.raise(e, bothTrees)
+		default:
+			s.raise(e, e.up)
+		}
+		e.state, e.position, entries[i] = stored, r.From+uint64(i), e
+		s.fall(e, leading)
+	}
+	return entries
+}
+
+// index returns that of the first run that ends after a position.
+func (t *tail) index(position uint64) int {
+	return sort.Search(len(t.runs), func(i int) bool { return t.runs[i].To > position })
+}
+
+// since returns the position of the first claim that was accepted after a moment.
+func (t *tail) since(moment time.Duration) uint64 {
+	if i := sort.Search(len(t.runs), func(i int) bool { return t.runs[i].at > moment }); i < len(t.runs) {
+		return t.runs[i].From
+	}
+	return t.head
+}
+
+// forget lets go of the runs before a position, once nobody is likely to want them.
+func (t *tail) forget(now time.Duration, before uint64) {
+	if half := len(t.runs) / 2; half > 0 && t.runs[half].To <= before && (now > t.runs[half].at+links.MaxSilence || t.head-t.runs[half].To > maxBehind) {
+		t.runs = slices.Delete(t.runs, 0, half)
+	}
 }
 
 // cursor is a link's place in the log. The claims from next up to goal are due, and gap ends the last that it skipped.
 type cursor struct{ next, goal, gap uint64 }
 
-func newTail(log Log) tail {
-	return tail{Log: log, head: log.Head(), rate: rate{period: time.Second}, burst: rate{period: time.Second / 10}}
-}
-
-func (t *tail) follow(now time.Duration) {
-	live := 0
-	if head := t.Head(); head > t.head {
-		known := len(t.runs)
-		t.runs, t.head = t.Runs(t.runs, t.head), head
-		for _, run := range t.runs[known:] {
-			if t.head = max(t.head, run.To); run.Source&Backlog == 0 {
-				live += int(run.To - run.From)
-			}
-		}
-	}
-	t.rate.add(now, live)
-	t.burst.add(now, live)
-}
-
-// index returns that of the first run at or after a position.
-func (t *tail) index(position uint64) int {
-	return sort.Search(len(t.runs), func(i int) bool { return t.runs[i].From >= position })
-}
-
-func (t *tail) forget(before uint64) {
-	if i := t.index(before); 2*i >= len(t.runs) {
-		t.runs = t.runs[:copy(t.runs, t.runs[i:])]
-	}
-}
-
 // skip moves c to the next run that is for l, and returns that, or nil at the head.
-func (t *tail) skip(c *cursor, l *links.Link) *store.Run {
+func (t *tail) skip(c *cursor, l *links.Link) *run {
 	if c.next == t.head {
 		return nil
 	}
 	for i := t.index(c.next); i < len(t.runs) && t.head-c.next <= maxBehind; i++ {
-		run := &t.runs[i]
-		if run.From > c.next { // the store has forgotten those between
-			c.next, c.gap = run.From, run.From
+		r := &t.runs[i]
+		if r.From > c.next { // the store has forgotten those between
+			c.next, c.gap = r.From, r.From
 		}
-		switch {
-		case run.Source&^Backlog == l.Hello().Process:
-		case run.Source&Backlog != 0:
-			c.gap = run.To
-		default:
-			return run
+		if r.entries != nil {
+			return r
 		}
-		c.next = run.To
+		if c.next = r.To; r.Source != l.Hello().Process|Backlog {
+			c.gap = r.To
+		}
 	}
 	if c.next < t.head {
 		c.next, c.gap = t.head, t.head
@@ -96,64 +155,63 @@ func (t *tail) skip(c *cursor, l *links.Link) *store.Run {
 	return nil
 }
 
-// span is a part of the log. If it has blocks they are its claims, packed.
-type span struct {
-	from, to uint64
-	blocks   wire.Blocks
+// parcel is the blocks for one frame, which are read from the log as the frame is written.
+type parcel struct {
+	keys  []wire.Key
+	spans [][2]uint64
+	// They take about so many bytes, and at most bound. The last was in last.
+	bytes, bound int
+	last         *run
 }
 
-// take moves c past a frame's worth of what is due. It returns about how many bytes that is and, if any, how to get them.
-func (t *tail) take(c *cursor, l *links.Link) (bytes int, fill wire.Fill) {
-	var spans []span
-	for bytes < frameBytes {
-		run := t.skip(c, l)
-		if run == nil || run.From >= c.goal {
-			break
-		}
-		next := span{from: run.From, to: run.To}
-		if t.fresh.blocks != nil && t.fresh.from == run.From && t.fresh.to <= c.goal {
-			next, bytes = t.fresh, bytes+len(t.fresh.blocks)
-		} else {
-			bytes += run.Bytes
-		}
-		if last := len(spans) - 1; last >= 0 && spans[last].to == next.from && spans[last].blocks == nil && next.blocks == nil {
-			spans[last].to = next.to
-		} else {
-			spans = append(spans, next)
-		}
-		c.next = next.to
+// add takes the next claim, which is in a run.
+func (p *parcel) add(e *entry, r *run) {
+	if n := len(p.spans); n > 0 && p.spans[n-1][1] == e.position {
+		p.spans[n-1][1]++
+	} else {
+		p.spans = append(p.spans, [2]uint64{e.position, e.position + 1})
 	}
-	if spans == nil {
-		return 0, nil
+	if p.keys, p.bytes = append(p.keys, e.key), p.bytes+r.Bytes/len(r.entries); r != p.last {
+		p.last, p.bound = r, p.bound+r.Bytes
 	}
-	return bytes, func(frame []byte) (_ []byte, err error) {
-		for _, s := range spans {
-			if s.blocks != nil {
-				frame = append(frame, s.blocks...)
-			} else if frame, err = t.ReadLog(frame, s.from, s.to); err != nil {
-				return nil, err
+}
+
+// inOrder puts stored claims in the order of the log.
+func inOrder(entries []*entry) []*entry {
+	slices.SortFunc(entries, func(a, b *entry) int { return int(a.position - b.position) })
+	return slices.Compact(entries)
+}
+
+// gather packs a frame's worth of some stored claims, which are in order. It returns the rest.
+func (t *tail) gather(entries []*entry) (p parcel, rest []*entry) {
+	for i, e := range entries {
+		r := p.last
+		if r == nil || e.position >= r.To {
+			if p.bound >= frameBytes {
+				return p, entries[i:]
 			}
+			at := t.index(e.position)
+			if at == len(t.runs) || t.runs[at].From > e.position || t.runs[at].entries == nil {
+				continue
+			}
+			r = &t.runs[at]
 		}
-		return frame, nil
+		p.add(e, r)
 	}
+	return p, nil
 }
 
-// noteFresh takes a frame that has just been ingested, if the log has it whole and in one piece.
-func (t *tail) noteFresh(blocks wire.Blocks, results []store.Result) {
-	from, to := results[0].Seq, results[0].Seq
-	for i := range results {
-		if results[i].Status != store.Accepted {
-			return
-		}
-		from, to = min(from, results[i].Seq), max(to, results[i].Seq+1)
-	}
-	if to-from == uint64(len(results)) && len(blocks) < 2*frameBytes && t.isBoundary(to) {
-		t.fresh = span{from, to, blocks}
-	}
+// send sends a frame with a parcel's blocks.
+func (s *Spread) send(st *stream, frame *wire.Stream, p parcel) {
+	frame.Keys, frame.Bytes = p.keys, p.bytes
+	s.links.Send(st.link, frame, s.fill(p))
 }
 
-// isBoundary reports whether a run ends at a position.
-func (t *tail) isBoundary(position uint64) bool {
-	i := t.index(position)
-	return i > 0 && t.runs[i-1].To == position
+func (s *Spread) fill(p parcel) wire.Fill {
+	return func(buffer []byte) (_ []byte, err error) {
+		for i := 0; i < len(p.spans) && err == nil; i++ {
+			buffer, err = s.store.ReadLog(buffer, p.spans[i][0], p.spans[i][1])
+		}
+		return buffer, err
+	}
 }

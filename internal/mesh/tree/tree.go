@@ -1,7 +1,3 @@
-// Package tree keeps a node's place in the spanning tree along which live claims spread.
-//
-// Nodes are laid out by rank as a heap. A link up always leads to a lower rank, so there is no cycle and nothing to
-// agree on. A node that reaches no lower rank is the root of its side.
 package tree
 
 import (
@@ -9,17 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-const (
-	// fanOut keeps 1,111 nodes within three hops of the root.
-	fanOut = 10
-	// maxChildren leaves room for the orphans of a failed node.
-	maxChildren = 3 * fanOut
-)
+// maxChildren leaves room for the orphans of a failed node.
+const maxChildren = 3 * fanOut
 
 // neighbour is the uplink or a child.
 type neighbour struct {
@@ -28,40 +21,46 @@ type neighbour struct {
 	members roster.Set
 }
 
-// Tree is this node's part of the tree.
+// Tree is this node's part of one tree.
 type Tree struct {
 	links  *links.Table
+	number int
 	roster *roster.Roster
+	layout layout
 	// uplink is nil at the root.
 	uplink   *neighbour
+	record   record
 	children []*neighbour
 	search   search
 	changes  uint64
-	// stayUntil is when the node may next leave a working uplink.
+	// stayUntil is when the node may next leave a sound uplink, and left holds when it may go back to each poor one.
 	stayUntil time.Duration
+	left      map[string]time.Duration
 
 	// subtree and members are this node's subtree and its whole tree. stale is set when they need counting again.
 	subtree, members roster.Set
 	stale            bool
 }
 
-// New returns a tree of this node alone.
-func New(t *links.Table) *Tree { return &Tree{links: t, roster: t.Roster(), stale: true} }
+// Number tells the tree from the other.
+func (t *Tree) Number() int { return t.number }
 
-// Follow moves to the links' roster.
-func (t *Tree) Follow() {
+func (t *Tree) place() int                { return t.layout.places[t.roster.Rank] }
+func (t *Tree) placeOf(l *links.Link) int { return t.layout.places[t.roster.RankOf(*l.Peer())] }
+
+func (t *Tree) follow() {
 	r := t.links.Roster()
 	if r.Joining() != t.roster.Joining() {
 		t.stayUntil = t.links.Now() + stayAfterJoin
 	}
 	order := r.OrderOf(t.roster.Keys)
-	t.roster, t.members, t.stale, t.search.candidates = r, r.Read(t.members, order), true, nil
+	t.roster, t.layout, t.members, t.stale, t.search.candidates = r, newLayout(r, t.number), r.Read(t.members, order), true, nil
 	if t.uplink != nil {
 		t.uplink.members = r.Read(t.uplink.members, order)
 	}
 	for _, c := range t.children {
-		if c.members = r.Read(c.members, order); !t.mayAdopt(c.link) {
-			t.links.Drop(c.link, "the child no longer ranks below this node")
+		if c.members = r.Read(c.members, order); t.placeOf(c.link) <= t.place() {
+			t.links.Drop(c.link, "the child is no longer placed below this node")
 		}
 	}
 }
@@ -74,26 +73,29 @@ func (t *Tree) Uplink() *links.Link {
 	return t.uplink.link
 }
 
-// Children returns how many children the node has.
-func (t *Tree) Children() int { return len(t.children) }
+func (t *Tree) neighbour(l *links.Link) *neighbour {
+	if l == t.Uplink() {
+		return t.uplink
+	}
+	if i := slices.IndexFunc(t.children, func(c *neighbour) bool { return c.link == l }); i >= 0 {
+		return t.children[i]
+	}
+	return nil
+}
 
-// Changes counts the uplinks that the node has taken.
-func (t *Tree) Changes() uint64 { return t.changes }
-
-// Members returns the nodes in this node's tree.
-func (t *Tree) Members() roster.Set { return t.members }
-
-// Subtree returns this node and those beneath it.
-func (t *Tree) Subtree() roster.Set { return t.subtree }
-
-// IsSibling reports whether a rank has the same parent in the heap as this node.
-func (t *Tree) IsSibling(rank int) bool { return heapParent(rank) == heapParent(t.roster.Rank) }
-
-func (t *Tree) mayAdopt(l *links.Link) bool { return t.roster.RankOf(*l.Peer()) > t.roster.Rank }
+func (t *Tree) keeper() *identity.Node {
+	if t.Leads() {
+		return nil
+	}
+	if rank, known := slices.BinarySearch(t.roster.Keys, t.record.above); known && rank != t.roster.Rank {
+		return &t.roster.Nodes[rank]
+	}
+	return t.uplink.link.Peer()
+}
 
 // Adopt answers a Join, and reports whether the peer is now a child.
 func (t *Tree) Adopt(l *links.Link) bool {
-	if !t.mayAdopt(l) || t.links.Shuns(l.Peer()) {
+	if t.placeOf(l) <= t.place() || t.links.Shuns(l.Peer()) {
 		t.links.Drop(l, "this node cannot take the child")
 		return false
 	}
@@ -101,44 +103,43 @@ func (t *Tree) Adopt(l *links.Link) bool {
 	if t.children = append(t.children, &neighbour{link: l}); len(t.children) > maxChildren {
 		t.links.Drop(t.leastNeedy(), "this node has too many children")
 	}
-	t.links.Send(l, &wire.Join{}, nil)
+	t.links.Send(l, &wire.Join{Tree: uint8(t.number)}, nil)
 	return !l.Closed()
 }
 
-// leastNeedy returns the child of highest rank, which has the most other places to try, among those that are not this
+// leastNeedy returns the child in the latest place, which has the most others to try, among those that are not this
 // node's children in the heap.
-func (t *Tree) leastNeedy() (last *links.Link) {
-	highest := -1
+func (t *Tree) leastNeedy() *links.Link {
+	last, latest := t.children[len(t.children)-1].link, -1
 	for _, c := range t.children {
-		if rank := t.roster.RankOf(*c.link.Peer()); rank > highest && (rank == t.roster.Len() || heapParent(rank) != t.roster.Rank) {
-			last, highest = c.link, rank
+		if place := t.placeOf(c.link); place > latest && (place == t.roster.Len() || heapParent(place) != t.place()) {
+			last, latest = c.link, place
 		}
 	}
 	return last
 }
 
-// Hear takes a neighbour's mark.
-func (t *Tree) Hear(l *links.Link, mark links.Heard) {
-	n := t.uplink
+// Tell fills in a heartbeat for a neighbour.
+func (t *Tree) Tell(l *links.Link, heartbeat *wire.Heartbeat) {
 	if l == t.Uplink() {
-		t.heardUplink(mark)
-	} else if i := slices.IndexFunc(t.children, func(c *neighbour) bool { return c.link == l }); i >= 0 {
-		n = t.children[i]
-	} else {
-		return
+		heartbeat.Members = t.subtree
+	} else if heartbeat.Members = t.members; !t.Leads() {
+		heartbeat.Above = roster.Key(*t.uplink.link.Peer())
 	}
-	if members := t.roster.Read(mark.Members, mark.Order); !bytes.Equal(members, n.members) {
+}
+
+// Hear takes a neighbour's heartbeat as it arrives.
+func (t *Tree) Hear(l *links.Link, heartbeat links.Heard) {
+	n := t.neighbour(l)
+	if n == t.uplink {
+		t.heardUplink(heartbeat)
+	}
+	if members := t.roster.Read(heartbeat.Members, heartbeat.Order); !bytes.Equal(members, n.members) {
 		n.members, t.stale = members, true
 	}
 }
 
-// Count drops neighbours that have been silent for too long, and reports whether the tree's members have changed.
-func (t *Tree) Count() (changed bool) {
-	for _, l := range t.links.All() {
-		if l.Open() && l.Purpose() == wire.Tree && t.links.Silent(l, links.MaxSilence) {
-			t.links.Drop(l, "silent for too long")
-		}
-	}
+func (t *Tree) count() (changed bool) {
 	if t.forgetClosed(); !t.stale {
 		return false
 	}
@@ -162,23 +163,7 @@ func (t *Tree) forgetClosed() {
 	t.children = slices.DeleteFunc(t.children, func(c *neighbour) bool { return c.link.Closed() })
 	t.stale = t.stale || len(t.children) < before
 	if up := t.Uplink(); up != nil && up.Closed() {
-		t.links.Log.Info("lost the uplink", "peer", up.Peer().Name, "reason", up.Cause())
+		t.links.Log.Info("lost an uplink", "tree", t.number, "peer", up.Peer().Name, "reason", up.Cause())
 		t.uplink, t.stale, t.search = nil, true, search{joining: t.search.joining}
 	}
-}
-
-// heapParent returns the rank of a rank's parent in the heap. Each level is dealt in turn to the one above, so the
-// subtrees stay even while the last level is part full. Rank 0 has none, and gets itself.
-func heapParent(rank int) int {
-	first, _ := heapLevel(rank)
-	above, end := heapLevel(first - 1)
-	return above + (rank-first)%(end-above)
-}
-
-// heapLevel returns the ranks [first, end) that share a level of the heap with rank.
-func heapLevel(rank int) (first, end int) {
-	for first, end = 0, 1; rank >= end; {
-		first, end = end, end*fanOut+1
-	}
-	return first, end
 }

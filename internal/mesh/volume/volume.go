@@ -30,6 +30,16 @@ type State struct {
 	Epochs map[uint64]uint64
 	// Lone is at least the number of acknowledged claims that only this disk held.
 	Lone uint64
+	Past Past
+}
+
+// Past is what a folder remembers of the processes that have run with its key.
+type Past struct {
+	// Place and Address are those of one that is not known to have ended, if there is any.
+	Place   uint64 `json:"place"`
+	Address string `json:"address"`
+	// Settled is a version of this node's health report. No other process that made one up to that still runs.
+	Settled uint64 `json:"settled"`
 }
 
 // Config is what a Disk is made from.
@@ -44,6 +54,8 @@ type Config struct {
 	AssumeReady bool
 	// Wall reads the wall clock, which names epochs and an --assume-ready.
 	Wall func() time.Time
+	// Past returns what to save as that.
+	Past func(stopping bool) Past
 }
 
 // Disk is what the node knows of its own disk.
@@ -57,11 +69,12 @@ type Disk struct {
 	sent map[*links.Link]int
 	told int
 
-	// working is set while a job writes. The last save began at savedAt, with savedEpochs and savedTrust.
+	// working is set while a job writes. The last save began at savedAt, with savedEpochs, savedTrust and savedPlace.
 	working     bool
 	savedAt     time.Duration
 	savedEpochs int
 	savedTrust  bool
+	savedPlace  uint64
 	// raisedAt is when the epoch last rose, and raisedHead the log's length then.
 	raisedAt   time.Duration
 	raisedHead uint64
@@ -77,7 +90,7 @@ func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
 	self := roster.Key(t.Roster().Self)
 	d := &Disk{
 		links: t, coverage: cov, config: c, self: self, epochs: newEpochs(self, c.State.Epochs),
-		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, raisedHead: head,
+		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, savedPlace: c.State.Past.Place, raisedHead: head,
 	}
 	if d.savedEpochs = d.epochs.version(); c.AssumeReady {
 		cov.Assume(uint64(c.Wall().UnixMicro()))
@@ -113,7 +126,7 @@ func (d *Disk) Greet(l *links.Link, hello *wire.Hello) {
 	hello.Epoch, hello.YourEpoch = d.epochs.of(d.self), d.epochs.of(roster.Key(*l.Peer()))
 }
 
-// Greeted takes the epochs in the peer's Hello. If they show this disk to be old, it is distrusted before it sends a mark.
+// Greeted takes the epochs in the peer's Hello. If they show this disk to be old, it is distrusted before it sends a heartbeat.
 func (d *Disk) Greeted(l *links.Link) {
 	d.Learn(wire.Epoch{Key: d.self, Epoch: l.Hello().YourEpoch}, wire.Epoch{Key: roster.Key(*l.Peer()), Epoch: l.Hello().Epoch})
 }
@@ -159,7 +172,7 @@ func (d *Disk) Advance(v *coverage.Verdict, head, lone uint64) (news bool) {
 		})
 	case d.coverage.Admitted() && (d.raisedAt == 0 || head > d.raisedHead && now > d.raisedAt+raiseEvery):
 		d.raise(head, lone)
-	case d.savedTrust != d.coverage.Trusted() && d.links.Due(d.savedAt+firstProbe),
+	case (d.savedTrust != d.coverage.Trusted() || d.savedPlace != d.config.Past(false).Place) && d.links.Due(d.savedAt+firstProbe),
 		d.savedEpochs != d.epochs.version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
 		d.save(d.state(lone), func(error) {})
 	}
@@ -177,14 +190,14 @@ func (d *Disk) work(run func() error, done func(error)) {
 
 // state counts at least one lone claim, for a crash may come just after one is acknowledged.
 func (d *Disk) state(lone uint64) State {
-	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1)}
+	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false)}
 }
 
 func (d *Disk) save(s State, done func(error)) {
 	d.savedAt, d.savedEpochs = d.links.Now(), d.epochs.version()
 	d.work(func() error { return d.config.Save(s) }, func(err error) {
 		if err == nil {
-			d.savedTrust = s.Trusted
+			d.savedTrust, d.savedPlace = s.Trusted, s.Past.Place
 		}
 		done(err)
 	})
@@ -231,7 +244,7 @@ func (d *Disk) probe(lone uint64) {
 // Last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
 func (d *Disk) Last(head, lone uint64) State {
 	s := d.state(lone)
-	if s.Lone = lone; head > d.raisedHead && s.Trusted {
+	if s.Lone, s.Past = lone, d.config.Past(true); head > d.raisedHead && s.Trusted {
 		s.Epochs[d.self] = d.epochs.next(uint64(d.config.Wall().Unix()))
 	}
 	return s

@@ -9,7 +9,7 @@ import (
 )
 
 // Blocks is blocks end to end, each as its Pack gives it.
-// It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does.
+// It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does but keys.
 type Blocks []byte
 
 // Pack appends blocks to buf in that form.

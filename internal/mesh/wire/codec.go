@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 )
@@ -13,15 +15,25 @@ import (
 // A record is signed, so none is shorter than a signature.
 const minRecordBytes = len(sig.Signature{})
 
-// maxDuration keeps sums of a peer's durations from overflowing.
-const maxDuration = 1 << 60
+// tag numbers a field within its message. A tag keeps its meaning and type for good, and is never used again.
+type tag = protowire.Number
 
-// codec moves fields to or from buf. One description of a message thus serves both directions.
+const (
+	// bare is for the parts of a list's row, which have no tags and are always there. So a row cannot grow: add a list.
+	bare tag = 0
+	// blocksTag is above all others, so that blocks end their frame whatever fields are added.
+	blocksTag tag = 127
+)
+
+// codec moves fields to or from buf, in protobuf's wire form. One description of a message thus serves both directions.
+// It must visit the fields by rising tag. A field that is zero is left out, and one that is not described is skipped.
 // Encoding never writes to a field. After a decoding error buf is empty, and every further field is zero.
 type codec struct {
 	buf      []byte
 	decoding bool
 	err      error
+	// blocksAt is where the blocks begin in a frame that is being encoded, if it has any.
+	blocksAt int
 }
 
 func (c *codec) fail(format string, args ...any) {
@@ -31,8 +43,133 @@ func (c *codec) fail(format string, args ...any) {
 	c.buf = nil
 }
 
-func (c *codec) fixed(p []byte) {
+// consumed takes what one of protowire's Consume functions has returned as its length.
+func (c *codec) consumed(n int) {
+	if n < 0 {
+		c.fail("%v", protowire.ParseError(n))
+	} else {
+		c.buf = c.buf[n:]
+	}
+}
+
+// field moves a field's tag, and reports whether its value follows. When encoding, it does if it is set.
+func (c *codec) field(t tag, form protowire.Type, set bool) bool {
+	if t == bare {
+		return true
+	}
+	if !c.decoding {
+		if set {
+			c.buf = protowire.AppendTag(c.buf, t, form)
+		}
+		return set
+	}
+	for len(c.buf) > 0 {
+		next, nextForm, n := protowire.ConsumeTag(c.buf)
+		if next > t {
+			break
+		}
+		switch c.consumed(n); {
+		case nextForm == protowire.StartGroupType: // skipping one would recurse
+			c.fail("field %d is a group", next)
+		case next < t:
+			c.consumed(protowire.ConsumeFieldValue(next, nextForm, c.buf))
+		case nextForm != form:
+			c.fail("field %d has the wrong type", t)
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+// skipRest passes over the fields that a later release has added at the end.
+func (c *codec) skipRest() {
+	c.field(protowire.MaxValidNumber, protowire.VarintType, false)
+}
+
+// number moves an integer as a varint.
+func number[N ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, t tag, v *N) {
 	switch {
+	case !c.field(t, protowire.VarintType, *v != 0):
+	case !c.decoding:
+		c.buf = protowire.AppendVarint(c.buf, uint64(*v))
+	default:
+		value, n := protowire.ConsumeVarint(c.buf)
+		*v = N(value)
+		c.consumed(n)
+	}
+}
+
+// signed moves an integer that may be a little below zero.
+func signed[N ~int | ~int64](c *codec, t tag, v *N) {
+	zigzag := protowire.EncodeZigZag(int64(*v))
+	if number(c, t, &zigzag); c.decoding {
+		*v = N(protowire.DecodeZigZag(zigzag))
+	}
+}
+
+func (c *codec) flag(t tag, v *bool) {
+	n := protowire.EncodeBool(*v)
+	if number(c, t, &n); c.decoding {
+		*v = n != 0
+	}
+}
+
+// duration moves a length of time, which is not negative. It is capped, so that sums of a peer's cannot overflow.
+func (c *codec) duration(t tag, d *time.Duration) {
+	nanoseconds := uint64(max(0, *d))
+	if number(c, t, &nanoseconds); c.decoding {
+		*d = time.Duration(min(nanoseconds, 1<<60))
+	}
+}
+
+// uint64 moves a random number, which a varint would lengthen.
+func (c *codec) uint64(t tag, v *uint64) {
+	switch {
+	case !c.field(t, protowire.Fixed64Type, *v != 0):
+	case !c.decoding:
+		c.buf = protowire.AppendFixed64(c.buf, *v)
+	default:
+		value, n := protowire.ConsumeFixed64(c.buf)
+		*v = value
+		c.consumed(n)
+	}
+}
+
+// span moves some bytes. When decoding it returns them where they lie, or nil if there are none.
+func (c *codec) span(t tag, p []byte) []byte {
+	switch {
+	case !c.field(t, protowire.BytesType, len(p) > 0):
+	case !c.decoding:
+		c.buf = protowire.AppendBytes(c.buf, p)
+	default:
+		value, n := protowire.ConsumeBytes(c.buf)
+		if c.consumed(n); len(value) > 0 {
+			return value
+		}
+	}
+	return nil
+}
+
+func (c *codec) bytes(t tag, p *[]byte) {
+	if value := c.span(t, *p); c.decoding {
+		*p = bytes.Clone(value)
+	}
+}
+
+func (c *codec) text(t tag, s *string) {
+	if value := c.span(t, []byte(*s)); c.decoding {
+		*s = string(value)
+	}
+}
+
+// fixed moves an array, such as a digest. In a row it has no length before it.
+func (c *codec) fixed(t tag, p []byte) {
+	switch {
+	case t != bare:
+		if value := c.span(t, p); value != nil && copy(p, value) != max(len(p), len(value)) {
+			c.fail("field %d has %d bytes, not %d", t, len(value), len(p))
+		}
 	case !c.decoding:
 		c.buf = append(c.buf, p...)
 	case len(c.buf) < len(p):
@@ -42,125 +179,95 @@ func (c *codec) fixed(p []byte) {
 	}
 }
 
-func (c *codec) uvarint(v uint64) uint64 {
-	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, v)
-		return v
-	}
-	v, width := binary.Uvarint(c.buf)
-	if width <= 0 {
-		c.fail("a number is cut short or too large")
-		return 0
-	}
-	c.buf = c.buf[width:]
-	return v
-}
-
-// count moves a number of items. Each takes at least itemBytes, so a false count cannot cause a large allocation.
-func (c *codec) count(n, itemBytes int) int {
-	count := c.uvarint(uint64(n))
-	if c.decoding && count > uint64(len(c.buf)/itemBytes) {
-		c.fail("a count exceeds the bytes left")
-		return 0
-	}
-	return int(count)
-}
-
-func list[T any](c *codec, items *[]T, itemBytes int, item func(*codec, *T)) {
-	if n := c.count(len(*items), itemBytes); c.decoding && n > 0 {
-		*items = make([]T, n)
-	}
-	for i := range *items {
-		item(c, &(*items)[i])
-	}
-}
-
-func (c *codec) bytes(p *[]byte) {
-	switch n := c.count(len(*p), 1); {
+// nested moves whatever inner does, as one field. When encoding, that is only if it is set.
+func (c *codec) nested(t tag, set bool, inner func()) {
+	switch {
+	case !c.field(t, protowire.BytesType, set):
 	case !c.decoding:
-		c.buf = append(c.buf, *p...)
-	case n > 0:
-		*p, c.buf = bytes.Clone(c.buf[:n]), c.buf[n:]
-	}
-}
-
-func (c *codec) byte(v *uint8) {
-	b := [1]byte{*v}
-	if c.fixed(b[:]); c.decoding {
-		*v = b[0]
-	}
-}
-
-func (c *codec) flag(v *bool) {
-	var b uint8
-	if *v {
-		b = 1
-	}
-	if c.byte(&b); c.decoding {
-		*v = b != 0
-	}
-}
-
-func (c *codec) uint64(v *uint64) {
-	var b [8]byte
-	binary.BigEndian.PutUint64(b[:], *v)
-	if c.fixed(b[:]); c.decoding {
-		*v = binary.BigEndian.Uint64(b[:])
-	}
-}
-
-func (c *codec) number(v *uint64) {
-	if n := c.uvarint(*v); c.decoding {
-		*v = n
-	}
-}
-
-func (c *codec) duration(d *time.Duration) {
-	if nanoseconds := c.uvarint(uint64(max(0, *d))); c.decoding {
-		*d = time.Duration(min(nanoseconds, maxDuration))
-	}
-}
-
-func (c *codec) version() {
-	v := uint8(Version)
-	if c.byte(&v); v != Version {
-		c.fail("peer protocol version %d is unknown; this node speaks version %d", v, Version)
-	}
-}
-
-// mark moves a flag, and the mark if there is one.
-func (c *codec) mark(m **Mark) {
-	present := *m != nil
-	if c.flag(&present); present && c.decoding {
-		*m = new(Mark)
-	}
-	if present {
-		(*m).fields(c)
-	}
-}
-
-func (c *codec) ids(ids *[]claim.ID) {
-	list(c, ids, len(claim.ID{}), func(c *codec, id *claim.ID) { c.fixed(id[:]) })
-}
-
-// prefixes moves each clock as its difference from the one before.
-func (c *codec) prefixes(prefixes *[]Prefix) {
-	const clockBytes = 8
-	var clock uint64
-	list(c, prefixes, 1+len(Prefix{})-clockBytes, func(c *codec, p *Prefix) {
-		if clock += c.uvarint(binary.BigEndian.Uint64(p[:]) - clock); c.decoding {
-			binary.BigEndian.PutUint64(p[:], clock)
+		c.buf = append(c.buf, 0)
+		start := len(c.buf)
+		inner()
+		size := len(c.buf) - start
+		c.buf = append(c.buf, make([]byte, protowire.SizeVarint(uint64(size))-1)...)
+		copy(c.buf[len(c.buf)-size:], c.buf[start:])
+		protowire.AppendVarint(c.buf[:start-1], uint64(size))
+	default:
+		value, n := protowire.ConsumeBytes(c.buf)
+		c.consumed(n)
+		rest := c.buf
+		c.buf = value
+		if inner(); c.err == nil {
+			c.buf = rest
 		}
-		c.fixed(p[clockBytes:])
+	}
+}
+
+// optional moves a message within a message, unless it is nil. It has tags of its own.
+func optional[T any](c *codec, t tag, m **T, fields func(*T, *codec)) {
+	c.nested(t, *m != nil, func() {
+		if c.decoding {
+			*m = new(T)
+		}
+		fields(*m, c)
+		c.skipRest()
 	})
 }
 
-// blocks moves the rest of the frame.
+// list moves a count and so many rows, whose parts are bare. Each takes at least rowBytes, so a false count cannot
+// cause a large allocation.
+func list[T any](c *codec, t tag, rows *[]T, rowBytes int, row func(*T)) {
+	c.nested(t, len(*rows) > 0, func() {
+		count := uint64(len(*rows))
+		if number(c, bare, &count); c.decoding && count > uint64(len(c.buf)/rowBytes) {
+			c.fail("a count exceeds the bytes left")
+		} else if c.decoding && count > 0 {
+			*rows = make([]T, count)
+		}
+		for i := range *rows {
+			row(&(*rows)[i])
+		}
+	})
+}
+
+func (c *codec) keys(t tag, keys *[]uint64) {
+	list(c, t, keys, 8, func(key *uint64) { c.uint64(bare, key) })
+}
+
+func (c *codec) ids(t tag, ids *[]claim.ID) {
+	list(c, t, ids, len(claim.ID{}), func(id *claim.ID) { c.fixed(bare, id[:]) })
+}
+
+// prefixes moves each clock as its difference from the one before.
+func (c *codec) prefixes(t tag, prefixes *[]Prefix) {
+	const clockBytes = 8
+	var clock uint64
+	list(c, t, prefixes, 1+len(Prefix{})-clockBytes, func(p *Prefix) {
+		step := ClockOf(*p) - clock
+		number(c, bare, &step)
+		if clock += step; c.decoding {
+			binary.BigEndian.PutUint64(p[:], clock)
+		}
+		c.fixed(bare, p[clockBytes:])
+	})
+}
+
+// blocks moves a message's last field. Append writes its length, which takes in what a Fill adds.
 func (c *codec) blocks(b *Blocks) {
-	switch {
-	case !c.decoding:
-		c.buf = append(c.buf, *b...)
-	case len(c.buf) > 0:
-		*b, c.buf = c.buf, nil
+	if c.decoding {
+		*b = c.span(blocksTag, nil)
+		return
+	}
+	c.field(blocksTag, protowire.BytesType, true)
+	c.buf = append(c.buf, 0x80, 0x80, 0x80, 0)
+	c.blocksAt = len(c.buf)
+	c.buf = append(c.buf, *b...)
+}
+
+// endBlocks writes the length of the blocks, as a varint of four bytes.
+func (c *codec) endBlocks() {
+	if size := len(c.buf) - c.blocksAt; c.blocksAt > 0 {
+		for i := range 4 {
+			c.buf[c.blocksAt-4+i] |= byte(size>>(7*i)) & 0x7f
+		}
 	}
 }

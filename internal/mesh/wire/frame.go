@@ -12,7 +12,7 @@ const MaxFrame = 4 << 20
 
 const lengthBytes = 4
 
-// ErrMalformed marks bytes that no sound peer of this version sends.
+// ErrMalformed marks bytes that no sound peer of any version sends.
 var ErrMalformed = errors.New("malformed frame")
 
 // Fill appends packed blocks to a frame that is being made, so that they need no buffer of their own.
@@ -28,6 +28,7 @@ func Append(buf []byte, m Message, fill Fill) (_ []byte, err error) {
 			return buf, err
 		}
 	}
+	c.endBlocks()
 	binary.BigEndian.PutUint32(c.buf[start:], uint32(len(c.buf)-start-lengthBytes))
 	return c.buf, nil
 }
@@ -50,15 +51,12 @@ func Read(r io.Reader, room func(size int) []byte) (Message, error) {
 }
 
 func decode(k kind, body []byte) (Message, error) {
-	if k == 0 || int(k) >= len(blank) {
-		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, k)
+	if int(k) >= len(blank) || blank[k] == nil {
+		return new(Unknown), nil
 	}
 	m, c := blank[k](), codec{buf: body, decoding: true}
 	m.fields(&c)
-	if len(c.buf) > 0 {
-		c.fail("%d bytes follow the last field", len(c.buf))
-	}
-	if c.err != nil {
+	if c.skipRest(); c.err != nil {
 		return nil, c.err
 	}
 	return m, nil

@@ -5,10 +5,18 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/retention"
 )
 
-// Version is the peer protocol's version. It opens the first frame on every link.
-const Version = 3
+// This release speaks these versions of the peer protocol, and a link the highest that both its ends do. A new field or
+// kind needs no new version if a node that skips it loses nothing by that.
+const (
+	LowestVersion  = 4
+	HighestVersion = 4
+)
+
+// firstTagged is the first version whose Hello can be read past its first byte.
+const firstTagged = 4
 
 // Message is the content of one frame.
 type Message interface {
@@ -27,22 +35,29 @@ const (
 	Repair
 	// Copy links carry claims to a node that is asked for their second copy.
 	Copy
+	// Visit links carry only the Hellos, for a node that is in no tree.
+	Visit
 )
 
 // Hello opens a link in each direction.
 type Hello struct {
+	// The sender speaks the versions from Lowest to Highest. It is of this Release, which knows feature levels up to Level.
+	Lowest, Highest uint8
+	Release         string
+	Level           uint64
+
 	Purpose Purpose // zero from the end that was dialled
 	Ready   bool
 	// Trusted is false while the sender's disk is empty, or known to be older than it was.
 	Trusted bool
 	// Process is random, and changes when the sender restarts. Log positions mean nothing across a change.
 	Process uint64
-	Clock   time.Duration // as in Mark
+	Clock   time.Duration // as in Heartbeat
 	// Epoch is the sender's disk's, and YourEpoch the latest that it has seen of the receiver's.
 	Epoch, YourEpoch uint64
 	Roster           uint64   // the hash of the sender's roster
 	Records          [32]byte // the digest of its records
-	Expiry           *Expiry
+	Facts
 }
 
 // Summary follows Hello when the two digests differ, and is answered with Records.
@@ -54,26 +69,35 @@ type Records struct {
 	Last    bool
 }
 
-// Ranks gives the order in which the sender's later marks list nodes: the keys of its roster, rising.
+// Ranks gives the order in which the sender's later heartbeats list nodes: the keys of its roster, rising.
 type Ranks struct{ Keys []uint64 }
 
-// Join asks to become the receiver's child. The receiver grants it with a Join of its own.
-type Join struct{}
+// Trees is the number of trees. Every claim has a way to every node along each.
+const Trees = 2
 
-// Mark is how its sender stood at one moment.
-type Mark struct {
-	// Clock is that moment on the sender's monotonic clock. Echo is the least that the receiver's can have read then.
-	Clock, Echo time.Duration
-	Ready       bool
-	// Busy is set while the sender pulls a backlog.
-	Busy bool
+// Join asks to become the receiver's child in one of the trees. The receiver grants it with a Join of its own.
+type Join struct{ Tree uint8 }
+
+// Heartbeat is how its sender stood at one moment.
+type Heartbeat struct {
+	// Clock is that moment on the sender's monotonic clock. Echo is the last Clock that it had from the receiver, and
+	// Held how long it had had that.
+	Clock, Echo, Held time.Duration
+	Ready             bool
+	// Busy is set while the sender pulls a backlog, and Stuck while live claims have waited long for its store.
+	Busy, Stuck bool
+	// Refusing is set if the sender refuses publishes, or any node on its side of the link does.
+	Refusing bool
+	// Above is the key of the node from which an uplink has its waves, or 0 if it makes them.
+	Above uint64
 	// Healing is how much longer a heal in the sender's tree is taken to be making progress.
 	Healing time.Duration
 	// Next is the longest that an uplink will leave its child without a frame.
 	Next time.Duration
-	// Lag is how long claims queue: in the sender's subtree going up, and in the whole lab going down.
-	// Queued is how long the last wave queued on its way from the root to the sender.
-	Lag, Queued time.Duration
+	// Behind, going up, counts the nodes of the sender's subtree by how far behind they are. Going down, Lab is the
+	// median for the whole tree, and Overdue how late the root's next word of that is.
+	Behind       []Behind
+	Lab, Overdue time.Duration
 	// Members has a bit for each node: of the sender's subtree going up, and of its whole tree going down.
 	Members []byte
 	// Ages has a byte for each node: how long before this moment the sender last held that node's whole log.
@@ -83,31 +107,33 @@ type Mark struct {
 	Excused []byte
 	// Epochs lists those that are new on this link.
 	Epochs []Epoch
-	Expiry *Expiry
+	Facts
 }
+
+// Behind is a number of nodes, and how many Steps they need to store what has been sent their way.
+type Behind struct {
+	Nodes uint16
+	Steps uint8
+}
+
+// Step is the unit of Behind.
+const Step = 50 * time.Millisecond
 
 // Epoch is the latest known state of one node's disk. A disk with a lower one is an older copy.
 type Epoch struct{ Key, Epoch uint64 }
-
-// Stream carries the next part of the sender's log along a tree link. Going down it is a wave.
-type Stream struct {
-	// Through is the position reached. Before Gap the stream has left out claims that the receiver may lack.
-	Through, Gap uint64
-	// Mark, if there is one, was made when the log ended at or before Through.
-	Mark   *Mark
-	Blocks Blocks
-	// Bytes tells the sender about how much a Fill will add. It is not sent.
-	Bytes int
-}
 
 // Confirm asks the receiver to ingest the blocks, flush, and say how it holds the ids.
 type Confirm struct {
 	// Through asks it to get all of the sender's log before this position as well.
 	Through uint64
-	// Lasting says that the policy keeps the claims, though they are from before the receiver's floor.
-	Lasting bool
-	IDs     []claim.ID
-	Blocks  Blocks
+	// Adopt asks it to keep those that are pending for good.
+	Adopt bool
+	// Unasked is set if it only brings blocks, and wants no flush and no answer.
+	Unasked bool
+	// Cut is one that the sender had not passed when it last saw that it held the blocks.
+	Cut    retention.Cut
+	IDs    []claim.ID
+	Blocks Blocks
 }
 
 // Holding says how a node holds a claim.
@@ -118,15 +144,12 @@ const (
 	Absent Holding = iota
 	Pooled
 	Accepted
-	// Expired is a claim whose block was sent, and which the node has no reason to keep.
-	Expired
 )
 
 // Confirmed answers the oldest unanswered Confirm. All that it reports is flushed.
 type Confirmed struct {
-	// Level says that the log before the Confirm's Through is held, but for claims from before Floor.
+	// Level says that the log before the Confirm's Through is held.
 	Level bool
-	Floor uint64
 	Held  []Holding
 	// Missing lists parents that the Confirm's blocks wait for.
 	Missing []claim.ID
@@ -142,25 +165,35 @@ type Compare struct {
 
 // Compared answers Compare. With no Answer, it declines a turn.
 type Compared struct {
-	// The first answer of a pull has the length of the sender's log and a mark, both from before the ranges were read.
-	Head   uint64
-	Mark   *Mark
-	Answer []byte
+	// The first answer of a pull has the length of the sender's log and a heartbeat, both from before the ranges were read.
+	Head      uint64
+	Heartbeat *Heartbeat
+	Answer    []byte
 }
 
 // Fetch asks for every block with one of these prefixes, which rise. They come as Supply, in the order of the sender's log.
 // A node may serve many pulls for each one of its own, so whole ids would add much to what it receives.
-type Fetch struct{ Prefixes []Prefix }
+type Fetch struct {
+	Prefixes []Prefix
+	// Compress asks for the blocks to be compressed. The sender may decline.
+	Compress bool
+}
 
 // Supply carries the next blocks of the oldest open Fetch, which Last ends.
 type Supply struct {
-	Last   bool
-	Blocks Blocks
+	Last, Compressed bool
+	Blocks           Blocks
+	// Keep is as in a Stream.
+	Keep func() (release func())
 }
 
 // Taken says that the oldest Supply has been ingested, which makes room for another.
 type Taken struct{}
 
+// Unknown stands for a frame of a kind that a later release has added. It is skipped.
+type Unknown struct{}
+
+// A kind keeps its number for good.
 type kind uint8
 
 const (
@@ -176,9 +209,10 @@ const (
 	kindCompared
 	kindFetch
 	kindSupply
-	kindTrace
-	kindTraced
+	_
+	_
 	kindTaken
+	kindWant
 )
 
 var blank = [...]func() Message{
@@ -194,9 +228,8 @@ var blank = [...]func() Message{
 	kindCompared:  func() Message { return new(Compared) },
 	kindFetch:     func() Message { return new(Fetch) },
 	kindSupply:    func() Message { return new(Supply) },
-	kindTrace:     func() Message { return new(Trace) },
-	kindTraced:    func() Message { return new(Traced) },
 	kindTaken:     func() Message { return new(Taken) },
+	kindWant:      func() Message { return new(Want) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -204,95 +237,111 @@ func (*Summary) kind() kind   { return kindSummary }
 func (*Records) kind() kind   { return kindRecords }
 func (*Ranks) kind() kind     { return kindRanks }
 func (*Join) kind() kind      { return kindJoin }
-func (*Stream) kind() kind    { return kindStream }
 func (*Confirm) kind() kind   { return kindConfirm }
 func (*Confirmed) kind() kind { return kindConfirmed }
 func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
 func (*Supply) kind() kind    { return kindSupply }
+func (*Unknown) kind() kind   { return 0 }
 func (*Taken) kind() kind     { return kindTaken }
 
+// The first byte of a Hello, and its fields 1 to 3, are the same in every version, so that any two releases can name each other.
 func (m *Hello) fields(c *codec) {
-	c.version()
-	c.byte((*uint8)(&m.Purpose))
-	c.flag(&m.Ready)
-	c.flag(&m.Trusted)
-	c.uint64(&m.Process)
-	c.duration(&m.Clock)
-	c.number(&m.Epoch)
-	c.number(&m.YourEpoch)
-	c.uint64(&m.Roster)
-	c.fixed(m.Records[:])
-	c.expiry(&m.Expiry)
+	if number(c, bare, &m.Lowest); c.decoding && m.Lowest < firstTagged {
+		m.Highest, c.buf = m.Lowest, nil
+	}
+	number(c, 1, &m.Highest)
+	c.text(2, &m.Release)
+	number(c, 3, &m.Level)
+	if c.decoding && m.Lowest > HighestVersion {
+		c.buf = nil
+	}
+	number(c, 4, &m.Purpose)
+	c.flag(5, &m.Ready)
+	c.flag(6, &m.Trusted)
+	c.uint64(7, &m.Process)
+	c.duration(8, &m.Clock)
+	number(c, 9, &m.Epoch)
+	number(c, 10, &m.YourEpoch)
+	c.uint64(11, &m.Roster)
+	c.fixed(12, m.Records[:])
+	m.facts(c)
 }
 
 func (m *Records) fields(c *codec) {
-	list(c, &m.Records, minRecordBytes, (*codec).bytes)
-	c.flag(&m.Last)
+	list(c, 1, &m.Records, minRecordBytes, func(record *[]byte) { c.bytes(bare, record) })
+	c.flag(2, &m.Last)
 }
 
-func (m *Mark) fields(c *codec) {
-	c.duration(&m.Clock)
-	c.duration(&m.Echo)
-	c.flag(&m.Ready)
-	c.flag(&m.Busy)
-	c.duration(&m.Healing)
-	c.duration(&m.Next)
-	c.duration(&m.Lag)
-	c.duration(&m.Queued)
-	c.bytes(&m.Members)
-	c.bytes(&m.Ages)
-	c.number(&m.Assumed)
-	c.bytes(&m.Excused)
-	list(c, &m.Epochs, 9, func(c *codec, e *Epoch) {
-		c.uint64(&e.Key)
-		c.number(&e.Epoch)
+func (m *Heartbeat) fields(c *codec) {
+	c.duration(1, &m.Clock)
+	c.duration(2, &m.Echo)
+	c.flag(3, &m.Ready)
+	c.flag(4, &m.Busy)
+	c.duration(5, &m.Healing)
+	c.duration(6, &m.Next)
+	c.duration(7, &m.Held)
+	c.duration(8, &m.Lab)
+	c.bytes(9, &m.Members)
+	c.bytes(10, &m.Ages)
+	number(c, 11, &m.Assumed)
+	c.bytes(12, &m.Excused)
+	list(c, 13, &m.Epochs, 9, func(e *Epoch) {
+		c.uint64(bare, &e.Key)
+		number(c, bare, &e.Epoch)
 	})
-	c.expiry(&m.Expiry)
-}
-
-func (m *Stream) fields(c *codec) {
-	c.number(&m.Through)
-	c.number(&m.Gap)
-	c.mark(&m.Mark)
-	c.blocks(&m.Blocks)
+	list(c, 14, &m.Behind, 2, func(b *Behind) {
+		number(c, bare, &b.Nodes)
+		number(c, bare, &b.Steps)
+	})
+	c.flag(15, &m.Stuck)
+	c.uint64(16, &m.Above)
+	c.duration(17, &m.Overdue)
+	c.flag(18, &m.Refusing)
+	m.facts(c)
 }
 
 func (m *Confirm) fields(c *codec) {
-	c.number(&m.Through)
-	c.flag(&m.Lasting)
-	c.ids(&m.IDs)
+	number(c, 1, &m.Through)
+	c.ids(2, &m.IDs)
+	c.flag(3, &m.Adopt)
+	c.flag(4, &m.Unasked)
+	c.cut(5, &m.Cut)
 	c.blocks(&m.Blocks)
 }
 
 func (m *Confirmed) fields(c *codec) {
-	c.flag(&m.Level)
-	c.number(&m.Floor)
-	list(c, &m.Held, 1, func(c *codec, h *Holding) { c.byte((*uint8)(h)) })
-	c.ids(&m.Missing)
+	c.flag(1, &m.Level)
+	list(c, 2, &m.Held, 1, func(h *Holding) { number(c, bare, h) })
+	c.ids(3, &m.Missing)
 }
 
 func (m *Compare) fields(c *codec) {
-	c.flag(&m.First)
-	c.byte(&m.Share)
-	c.bytes(&m.Request)
+	c.flag(1, &m.First)
+	number(c, 2, &m.Share)
+	c.bytes(3, &m.Request)
 }
 
 func (m *Compared) fields(c *codec) {
-	c.number(&m.Head)
-	c.mark(&m.Mark)
-	c.bytes(&m.Answer)
+	number(c, 1, &m.Head)
+	optional(c, 2, &m.Heartbeat, (*Heartbeat).fields)
+	c.bytes(3, &m.Answer)
 }
-
-func (*Join) fields(*codec)        {}
-func (m *Summary) fields(c *codec) { c.bytes(&m.Buckets) }
-func (m *Ranks) fields(c *codec)   { list(c, &m.Keys, 8, (*codec).uint64) }
-func (*Taken) fields(*codec)       {}
-
-func (m *Fetch) fields(c *codec) { c.prefixes(&m.Prefixes) }
 
 func (m *Supply) fields(c *codec) {
-	c.flag(&m.Last)
+	c.flag(1, &m.Last)
+	c.flag(2, &m.Compressed)
 	c.blocks(&m.Blocks)
 }
+
+func (m *Fetch) fields(c *codec) {
+	c.prefixes(1, &m.Prefixes)
+	c.flag(2, &m.Compress)
+}
+
+func (m *Summary) fields(c *codec) { c.bytes(1, &m.Buckets) }
+func (m *Ranks) fields(c *codec)   { c.keys(1, &m.Keys) }
+func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
+func (*Taken) fields(*codec)       {}
+func (*Unknown) fields(*codec)     {}

@@ -6,40 +6,41 @@ import (
 	"errors"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/expiry"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 func examples() []Message {
 	blocks := Blocks(Pack(nil, []claim.Block{{Payload: []byte("one"), Signature: [64]byte{1}}, {Payload: bytes.Repeat([]byte{2}, 300)}}))
 	ids := []claim.ID{{1}, {39: 2}}
-	mark := &Mark{
-		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Healing: 3, Next: 4, Lag: 5, Queued: 6,
-		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Expiry: &Expiry{Clock: 9, Horizon: 8},
+	heartbeat := &Heartbeat{
+		Clock: time.Hour, Echo: 2 * time.Hour, Ready: true, Busy: true, Stuck: true, Above: 7, Overdue: 8, Healing: 3, Next: 4, Held: 5, Lab: 6, Behind: []Behind{{300, 2}},
+		Members: []byte{5}, Ages: []byte{1, 0, 130}, Assumed: 6, Excused: []byte{2}, Epochs: []Epoch{{7, 8}}, Facts: Facts{Cuts: &Cuts{retention.Told{Cut: retention.Cut{Policy: 1, Horizon: 2, Round: 3}, Next: retention.Cut{Policy: 4}, FrontAt: 5}, []byte{6}, [2][]Prefix{{{7: 1}}, {{7: 2}, {7: 3}}}}},
 	}
-	kept := &mark.Expiry.Collected
-	kept.Horizon, kept.Digest, kept.Policy.Claims, kept.Policy.AtLeast, kept.Policy.Step, kept.Policy.KeepCount = 1, 2, 3, 4, 5, 6
-	kept.Since = 7
+	heartbeat.Clocks = &Clocks{Wall: 9, Ages: []byte{0, 3}, Offsets: []Offset{{1, -7000}}}
+	heartbeat.Health = &Health{Digest: 1, Alone: true, Reports: []Report{{1, 2, 3, 4, "a:1", 5, "disk", []string{"its clock is a year ahead"}, 7}, {Key: 2, Version: 1, Process: 6}}}
 	return []Message{
-		&Hello{Purpose: Tree, Ready: true, Trusted: true, Process: 2, Clock: time.Hour, Epoch: 4, YourEpoch: 5, Roster: 6, Records: [32]byte{3}},
+		&Hello{Lowest: 4, Highest: 5, Release: "v1", Level: 2, Purpose: Tree, Ready: true, Trusted: true, Process: 2, Clock: time.Hour, Epoch: 4, YourEpoch: 5, Roster: 6, Records: [32]byte{3}},
 		&Summary{Buckets: []byte{1, 2}},
 		&Records{Records: [][]byte{bytes.Repeat([]byte{4}, 100)}, Last: true},
 		&Ranks{Keys: []uint64{1, 1 << 63}},
-		&Join{},
-		&Stream{Through: 9, Gap: 3, Mark: mark, Blocks: blocks},
-		&Confirm{Through: 9, Lasting: true, IDs: ids, Blocks: blocks},
+		&Join{Tree: 1},
+		&Want{Keys: []Key{{1}, {15: 2}}},
+		&Stream{Keys: []Key{{1}, {2}}, Before: []Key{{3}}, Listed: []Key{{4}}, Answers: true, Through: 9, Gap: 3, Heartbeat: heartbeat, Blocks: blocks},
+		&Confirm{Through: 9, Adopt: true, Cut: retention.Cut{Policy: 1, Horizon: 2, Round: 3}, IDs: ids, Blocks: blocks},
 		&Confirmed{Level: true, Held: []Holding{Pooled, Accepted}, Missing: ids},
 		&Compare{First: true, Share: 2, Request: []byte{1}},
-		&Compared{Head: 9, Mark: mark, Answer: []byte{2}},
-		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}},
-		&Supply{Last: true, Blocks: blocks},
+		&Compared{Head: 9, Heartbeat: heartbeat, Answer: []byte{2}},
+		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}, Compress: true},
+		&Supply{Last: true, Compressed: true, Blocks: blocks},
 		&Taken{},
-		&Trace{From: ids, Search: Search{Retractions: 7, Before: 8, At: expiry.Cursor{Below: ids[0], Seq: 9}, Taken: expiry.Taken{Seq: 5, Clock: 6}, Covered: []uint64{1, 2}}},
-		&Traced{Declined: true, Found: ids, Rest: ids, Next: expiry.Cursor{Below: ids[0], Seq: 9}, Offers: []expiry.Offer{{ID: ids[0], Finding: claim.FindingID{1}, Until: 2}}},
 	}
 }
 
@@ -52,19 +53,11 @@ func read(frame []byte) (Message, error) {
 	return Read(bytes.NewReader(frame), func(size int) []byte { return make([]byte, size) })
 }
 
-// blocksIn returns the number of blocks in a message.
-func blocksIn(m Message) (int, error) {
-	field := reflect.ValueOf(m).Elem().FieldByName("Blocks")
-	if !field.IsValid() {
-		return 0, nil
-	}
-	blocks, err := field.Interface().(Blocks).Unpack(nil)
-	return len(blocks), err
-}
-
 func TestEveryMessageSurvivesTheWire(t *testing.T) {
-	if len(examples()) != len(blank)-1 {
-		t.Fatalf("%d examples of %d kinds", len(examples()), len(blank)-1)
+	for k, make := range blank {
+		if make != nil && !slices.ContainsFunc(examples(), func(m Message) bool { return m.kind() == kind(k) }) {
+			t.Errorf("%T has no example", make())
+		}
 	}
 	for _, sent := range examples() {
 		frame := frameOf(sent)
@@ -72,27 +65,81 @@ func TestEveryMessageSurvivesTheWire(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(got, sent) {
 			t.Errorf("sent %+v, got %+v, %v", sent, got, err)
 		}
-		whole, _ := blocksIn(sent)
 		for cut := lengthBytes + 1; cut < len(frame); cut++ {
-			m, err := decode(sent.kind(), frame[lengthBytes+1:cut])
-			blocks := whole
-			if err == nil { // it may end between two blocks
-				blocks, err = blocksIn(m)
-			}
-			if !errors.Is(err, ErrMalformed) && blocks == whole {
+			// It may end between two fields, and then lacks the rest.
+			if m, err := decode(sent.kind(), frame[lengthBytes+1:cut]); !errors.Is(err, ErrMalformed) && reflect.DeepEqual(m, sent) {
 				t.Fatalf("%T cut to %d bytes: %v", sent, cut, err)
 			}
 		}
 	}
 }
 
-func TestOnlyBlocksLieInTheFrame(t *testing.T) {
+// withUnknownFields returns a message's fields with one of each type in every place that has no tag yet.
+func withUnknownFields(fields []byte) (grown []byte) {
+	last := tag(0)
+	addAfter := func(next tag) {
+		if last+1 < next && next > 100 {
+			grown = protowire.AppendVarint(protowire.AppendTag(grown, 90, protowire.VarintType), 1<<40)
+			grown = protowire.AppendFixed32(protowire.AppendTag(grown, 91, protowire.Fixed32Type), 7)
+			grown = protowire.AppendFixed64(protowire.AppendTag(grown, 92, protowire.Fixed64Type), 7)
+			grown = protowire.AppendString(protowire.AppendTag(grown, 93, protowire.BytesType), "later")
+		}
+	}
+	for len(fields) > 0 {
+		next, _, n := protowire.ConsumeField(fields)
+		addAfter(next)
+		grown, fields, last = append(grown, fields[:n]...), fields[n:], next
+	}
+	if last != blocksTag {
+		addAfter(blocksTag)
+	}
+	return grown
+}
+
+func TestUnknownFieldsAndKindsAreSkipped(t *testing.T) {
+	for _, sent := range examples() {
+		body, first := frameOf(sent)[lengthBytes+1:], 0
+		if sent.kind() == kindHello {
+			first = 1
+		}
+		if got, err := decode(sent.kind(), append(body[:first:first], withUnknownFields(body[first:])...)); !reflect.DeepEqual(got, sent) {
+			t.Errorf("sent %+v, got %+v, %v", sent, got, err)
+		}
+	}
+	inner := withUnknownFields([]byte{1 << 3, 9})
+	body := protowire.AppendBytes(protowire.AppendTag(nil, 2, protowire.BytesType), inner)
+	if got, err := decode(kindCompared, append(body, 3<<3|2, 1, 5)); !reflect.DeepEqual(got, &Compared{Heartbeat: &Heartbeat{Clock: 9}, Answer: []byte{5}}) {
+		t.Errorf("with fields added to its heartbeat: %+v, %v", got, err)
+	}
+	if got, err := read([]byte{0, 0, 0, 3, 99, 255, 255}); !reflect.DeepEqual(got, new(Unknown)) {
+		t.Errorf("a new kind: %+v, %v", got, err)
+	}
+}
+
+func TestAHelloOfAnyVersionNamesIt(t *testing.T) {
+	for _, c := range []struct {
+		body []byte
+		want Hello
+	}{
+		{[]byte{3, 1, 1, 1, 255, 255, 255}, Hello{Lowest: 3, Highest: 3}},
+		{[]byte{9, 1 << 3, 11, 2<<3 | 2, 2, 'v', '7', 4<<3 | 2, 0}, Hello{Lowest: 9, Highest: 11, Release: "v7"}},
+	} {
+		if got, err := decode(kindHello, c.body); !reflect.DeepEqual(got, &c.want) {
+			t.Errorf("got %+v, %v; want %+v", got, err, c.want)
+		}
+	}
+}
+
+func TestOnlyBlocksAndKeysLieInTheFrame(t *testing.T) {
 	for _, sent := range examples() {
 		frame := frameOf(sent)[lengthBytes+1:]
 		got, _ := decode(sent.kind(), frame)
 		clear(frame)
-		if field := reflect.ValueOf(got).Elem().FieldByName("Blocks"); field.IsValid() {
-			field.Set(reflect.ValueOf(sent).Elem().FieldByName("Blocks"))
+		for i := range reflect.TypeOf(got).Elem().NumField() {
+			switch field := reflect.ValueOf(got).Elem().Field(i); field.Interface().(type) {
+			case Blocks, []Key:
+				field.Set(reflect.ValueOf(sent).Elem().Field(i))
+			}
 		}
 		if !reflect.DeepEqual(got, sent) {
 			t.Errorf("%T changed with its frame", sent)
@@ -102,23 +149,21 @@ func TestOnlyBlocksLieInTheFrame(t *testing.T) {
 
 // The frame is the example in docs/protocol.md.
 func TestTheLayoutIsAsDocumented(t *testing.T) {
-	frame := frameOf(&Stream{Through: 300, Mark: &Mark{Clock: 9, Echo: 7, Ready: true, Members: []byte{5}, Ages: []byte{1, 0, 4}}})
-	const want = "00000017" + "06" + "ac02" + "00" + "01" + "09" + "07" + "01" + "00" + "00000000" + "0105" + "03010004" + "00000000"
+	frame := frameOf(&Stream{Through: 300, Heartbeat: &Heartbeat{Clock: 9, Echo: 7, Ready: true, Members: []byte{5}, Ages: []byte{1, 0, 4}}})
+	const want = "0000001a" + "06" + "08ac02" + "1a0e" + "0809" + "1007" + "1801" + "4a0105" + "5203010004" + "fa0780808000"
 	if got := hex.EncodeToString(frame); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
 func TestBadFramesAreRefusedByName(t *testing.T) {
-	otherVersion := frameOf(&Hello{})
-	otherVersion[lengthBytes+1] = Version + 1
 	for cause, frame := range map[string][]byte{
-		"version 4 is unknown": otherVersion,
-		"length 0":             {0, 0, 0, 0},
-		"length 4294967295":    {255, 255, 255, 255},
-		"unknown kind 99":      {0, 0, 0, 1, 99},
-		"count exceeds":        {0, 0, 0, 6, byte(kindFetch), 255, 255, 255, 255, 15},
-		"1 bytes follow":       {0, 0, 0, 3, byte(kindFetch), 0, 0},
+		"length 0":          {0, 0, 0, 0},
+		"length 4294967295": {255, 255, 255, 255},
+		"count exceeds":     {0, 0, 0, 8, byte(kindFetch), 1<<3 | 2, 5, 255, 255, 255, 255, 15},
+		"the wrong type":    {0, 0, 0, 3, byte(kindFetch), 1 << 3, 0},
+		"is a group":        {0, 0, 0, 2, byte(kindFetch), 5<<3 | 3},
+		"unexpected EOF":    {0, 0, 0, 3, byte(kindFetch), 5<<3 | 2, 1},
 	} {
 		if _, err := read(frame); !errors.Is(err, ErrMalformed) || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
@@ -145,4 +190,15 @@ func FuzzFrame(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", m, again, err)
 		}
 	})
+}
+
+func TestANumberALittleBelowZeroIsShort(t *testing.T) {
+	sent, got := -3, 0
+	c := new(codec)
+	signed(c, 1, &sent)
+	size := len(c.buf)
+	c.decoding = true
+	if signed(c, 1, &got); got != sent || size != 2 {
+		t.Errorf("%d came back as %d, in %d bytes", sent, got, size)
+	}
 }

@@ -1,21 +1,13 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/seqset"
 )
-
-// Doomed is some held claims, none of which has a held child outside it.
-type Doomed struct {
-	Seqs *seqset.Set
-	// Before is a clock above that of each of their ids.
-	Before uint64
-}
 
 // Holds reports whether a seq is that of an accepted claim which has not been dropped.
 func (t *Tip) Holds(seq uint64) bool {
@@ -24,9 +16,6 @@ func (t *Tip) Holds(seq uint64) bool {
 	}
 	return t.survivors.Contains(seq)
 }
-
-// LastDrop returns what the latest Drop since opening took, or nil.
-func (t *Tip) LastDrop() *Doomed { return t.lastDrop }
 
 // Next returns the first held seq from one on, or the head if there is none.
 func (t *Tip) Next(seq uint64) uint64 {
@@ -68,20 +57,58 @@ func (t *Tip) HeldBefore(seq uint64) uint64 {
 	return t.survivors.Below(seq)
 }
 
-// Drop makes the ledger lack some claims. Their places can be read until their rows are dropped too.
-func (w *Writer) Drop(d Doomed) error {
-	t := &w.tip
-	whole := min(max(t.Whole, d.Seqs.Max()+1), t.Head.Claims)
-	survivors := t.survivors.Clone()
-	survivors.AddRange(t.Whole, whole)
-	held := survivors.Len()
-	if survivors.Subtract(d.Seqs); held-survivors.Len() != d.Seqs.Len() {
-		return fmt.Errorf("some of the %d claims to be dropped are not held", d.Seqs.Len())
+// Drop is what a ledger will hold once some claims are gone.
+type Drop struct {
+	Seqs      *seqset.Set // those claims
+	survivors *seqset.Set
+	whole     uint64
+}
+
+// PlanDrop prepares the next drop, of a copy of a set of held claims.
+func (t *Tip) PlanDrop(doomed *seqset.Set) (*Drop, error) {
+	d := &Drop{doomed.Clone(), t.survivors.Clone(), min(max(t.Whole, doomed.Max()+1), t.Head.Claims)}
+	d.survivors.AddRange(t.Whole, d.whole)
+	held := d.survivors.Len()
+	if d.survivors.Subtract(doomed); held-d.survivors.Len() != doomed.Len() {
+		return nil, fmt.Errorf("some of the %d claims to be dropped are not held", doomed.Len())
 	}
-	t.survivors, t.lastDrop, t.Whole, t.Dropped = survivors, &d, whole, t.Dropped+d.Seqs.Len()
-	w.survivors.DropBefore(t.SurvivorsAt)
-	t.SurvivorsAt = w.survivors.Append(survivors.Append(nil))
-	return nil
+	return d, nil
+}
+
+// ShrinkTo spares the claims that a subset of Seqs lacks, and returns them in order.
+func (d *Drop) ShrinkTo(subset *seqset.Set) (spared []uint64) {
+	spared = d.Seqs.Beyond(subset)
+	for _, seq := range spared {
+		d.Seqs.Remove(seq)
+		d.survivors.Add(seq)
+	}
+	return spared
+}
+
+// Drop makes the ledger lack some claims. Their places can be read until their rows are dropped too.
+func (w *Writer) Drop(d *Drop) {
+	t := &w.tip
+	t.survivors, t.Whole, t.Dropped, w.unsaved = d.survivors, d.whole, t.Dropped+d.Seqs.Len(), d.survivors
+}
+
+// savedInTurn is the bytes of survivors that one turn of the writer takes.
+const savedInTurn = 1 << 20
+
+// SaveSurvivors must come between a Drop and the index's next commit, and beside neither. It takes turns of the writer as it needs them.
+func (w *Writer) SaveSurvivors(turn func(func(*index.DB)) error) (err error) {
+	if w.unsaved == nil {
+		return nil
+	}
+	encoded := w.unsaved.Append(nil)
+	for piece := range slices.Chunk(encoded, savedInTurn) {
+		if err := turn(func(*index.DB) { w.survivors.Append(piece) }); err != nil {
+			return err
+		}
+	}
+	return turn(func(*index.DB) {
+		w.survivors.DropBefore(w.tip.SurvivorsAt)
+		w.tip.SurvivorsAt, w.unsaved = w.survivors.Len()-uint64(len(encoded)), nil
+	})
 }
 
 func (w *Writer) loadSurvivors() (err error) {
@@ -127,13 +154,6 @@ func (s State) EachSpan(seqs *seqset.Set, fn func(blocklog.Span)) error {
 func (s State) LogBytes(seqs *seqset.Set) (bytes uint64, err error) {
 	err = s.EachSpan(seqs, func(span blocklog.Span) { bytes += uint64(span.To - span.From) })
 	return bytes, err
-}
-
-// EachDoomed calls fn with the id of each claim that a Drop took, unless it has been accepted again.
-func (s State) EachDoomed(d *Doomed, fn func(claim.ID) bool) error {
-	return s.ids.Scan(nil, binary.BigEndian.AppendUint64(nil, d.Before), func(key, value []byte) bool {
-		return !d.Seqs.Contains(seqIn(value)) || fn(claim.ID(key))
-	})
 }
 
 // IsDead reports whether an entry in the table of ids is that of a dropped claim.

@@ -25,7 +25,7 @@ const IDsTable = "ids"
 // The ledger's part of the index. A row of places is a place, and survivors ends in the set of the held seqs below Whole.
 var (
 	Tables  = []index.TableSpec{{Name: IDsTable, Lookups: true}}
-	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize}, {Name: "survivors", Whole: true}}
+	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize, Fields: []int{7, 1, 4, 4}}, {Name: "survivors", Whole: true}}
 )
 
 // place is a claim's record, as the index knows it.
@@ -63,7 +63,6 @@ type Tip struct {
 	log       *blocklog.Log
 	recent    recent
 	survivors *seqset.Set
-	lastDrop  *Doomed
 }
 
 // Writer enters claims.
@@ -71,12 +70,13 @@ type Writer struct {
 	tip               Tip
 	ids               *index.Table
 	places, survivors *index.Column
+	unsaved           *seqset.Set // survivors that the column lacks
 }
 
 // NewWriter returns the writer of an index that was committed with an extent.
 func NewWriter(db *index.DB, log *blocklog.Log, e Extent) (*Writer, error) {
 	tip := Tip{Extent: e, log: log, recent: recent{first: e.Head.Claims}}
-	w := &Writer{tip, db.Table(IDsTable), db.Column("places"), db.Column("survivors")}
+	w := &Writer{tip, db.Table(IDsTable), db.Column("places"), db.Column("survivors"), nil}
 	return w, w.loadSurvivors()
 }
 

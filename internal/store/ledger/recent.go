@@ -41,3 +41,14 @@ func (r *recent) forget(below uint64) {
 		r.first, r.chunks = r.first+n*briefsInChunk, slices.Clone(r.chunks[n:])
 	}
 }
+
+// RecentIDs appends the ids from one seq up to another, or none if any of them has been forgotten.
+func (t *Tip) RecentIDs(dst []claim.ID, from, to uint64) []claim.ID {
+	if from < t.recent.first || to > t.Head.Claims {
+		return dst
+	}
+	for seq := from; seq < to; seq++ {
+		dst = append(dst, t.recent.at(seq).ID)
+	}
+	return dst
+}

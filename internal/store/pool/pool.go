@@ -65,13 +65,40 @@ type Orphan struct {
 	Err error
 }
 
-// Restore enters a block that is in the pool's log, unless an unfinished compaction left an earlier copy.
+// Restore enters a block that is in the pool's log, unless an unfinished compaction left an earlier copy. An adopted one replaces that.
 func (p *Pool) Restore(o *Orphan, at blocklog.Position) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.find(&o.ID) == 0 {
+	if slot := p.find(&o.ID); slot == 0 {
 		p.park(p.add(o, at), o.Missing)
+	} else if !o.Copy {
+		p.entry(slot).position = at
 	}
+}
+
+// Adopt writes again, as no copies, those of some blocks that wait as copies, and calls adopted for each.
+func (p *Pool) Adopt(ids []claim.ID, adopted func(*Waiting)) error {
+	p.appending.Lock()
+	defer p.appending.Unlock()
+	for i := range ids {
+		w, err := p.Find(&ids[i])
+		if w != nil && w.Copy {
+			record := []blocklog.Record{{Block: w.Block, Stamp: 1}}
+			if err = p.log.AppendStamped(record); err == nil {
+				p.mu.Lock()
+				if slot := p.find(&ids[i]); slot != 0 { // it may have been accepted meanwhile
+					p.entry(slot).position = record[0].Position
+				}
+				p.mu.Unlock()
+				w.Copy = false
+				adopted(w)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Hold takes orphans, but for those that would pass a budget. After an error it has taken none.

@@ -8,13 +8,12 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Resolved is a claim with what it inherits and its count. A pending one has
 // only what it says itself: no count, no finding and, if it is a relay, no source.
-// A retraction is its own source, and has the subject and verdict of its finding.
+// A retraction or a resolve is its own source, and has the subject and verdict of its finding.
 type Resolved struct {
 	ID      claim.ID
 	Block   claim.Block // whole, even if Withheld
@@ -33,7 +32,15 @@ type Resolved struct {
 	AssertedBy  string
 	ObservedAt  uint64
 	DerivedFrom []claim.ID
-	Retracted   bool // a retraction or a void has withdrawn Source
+	About       []claim.ID
+	Retracted   bool       // Source is withdrawn
+	WithdrawnBy Withdrawer // if so, by what
+
+	// Stands says that an accepted observation or derivation puts its origin in its finding's count. If it does not,
+	// Why says so. All three are empty for a claim of another kind.
+	Stands bool
+	Why    Reason
+	CopyOf Original // if it is Copied
 
 	Subject, Verdict, Body, Run string
 	Evidence                    []claim.Evidence
@@ -57,7 +64,7 @@ func (q *Queries) Claim(id claim.ID) (r Resolved, err error) {
 			r, err = v.lookUp(&id)
 			return err
 		})
-		if err != nil || !r.Pending || len(r.Missing) > 0 || q.source.Unwritable() != nil {
+		if err != nil || !r.Pending || len(r.Missing) > 0 || q.source.Unwritable() != nil || q.source.Replaying() {
 			return r, err
 		}
 		<-stale
@@ -90,7 +97,7 @@ func (v *view) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 
 // inherit fills in the fields that come from the source.
 func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
-	r.Hops, r.ObservedAt, r.DerivedFrom = int(h.Hops), source.At, source.Parents
+	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
 	if !h.BodyDropped {
 		r.Body = source.Body
@@ -121,11 +128,10 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	}
 	r.Source, r.AssertedBy = h.ID, v.census.Name(row.Signer)
 	r.inherit(inherited, &h.Claim)
-	if row.States() {
-		var fate standing.Fate
-		fate, _, err = v.withdrawal(&row, func() (claim.ID, error) { return r.Source, nil })
-		r.Retracted = fate != standing.Stands
-	} else {
+	if err := v.judge(&r, &row); err != nil {
+		return Resolved{}, err
+	}
+	if !row.States() {
 		h, err = v.speakerOf(row.Finding)
 		r.Subject, r.Verdict = h.Subject, h.Verdict
 	}
@@ -138,6 +144,18 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	return r, v.hide(&r, row.States())
 }
 
+// statement returns what an observation or a derivation says itself, which needs only its record.
+func (v *view) statement(seq uint64) (Resolved, error) {
+	h, err := v.load(seq)
+	if err != nil {
+		return Resolved{}, err
+	}
+	r := v.own(h.ID, h.Record.Block, &h.Claim)
+	r.Source, r.AssertedBy, r.Finding = r.ID, r.Agent, h.Finding()
+	r.inherit(tally.Inheritance{}, &h.Claim)
+	return r, v.hide(&r, true)
+}
+
 // sourceOf returns the row of a claim's source, and what the relays since have done to it.
 func (v *view) sourceOf(seq uint64) (source tally.Row, h tally.Inheritance, err error) {
 	if source, err = v.ix.Row(seq); err != nil || source.Kind != claim.Relay {
@@ -147,25 +165,6 @@ func (v *view) sourceOf(seq uint64) (source tally.Row, h tally.Inheritance, err 
 		source, err = v.ix.Row(h.Source)
 	}
 	return source, h, err
-}
-
-// withdrawal says whether an observation or derivation is Voided, is Retracted
-// and by what, or else Stands. It asks for the claim's id only if it must.
-func (v *view) withdrawal(r *tally.Row, id func() (claim.ID, error)) (fate standing.Fate, by claim.ID, err error) {
-	if v.census.Voided(r.Signer, r.At, r.At) {
-		return standing.Voided, by, nil
-	}
-	if by, err = v.ix.LatestRetraction(v.state, v.census.Name(r.Signer), r.Finding); err != nil || by.Clock() < r.At || by == (claim.ID{}) {
-		return standing.Stands, claim.ID{}, err
-	}
-	if r.Kind == claim.Observe && r.At < by.Clock() {
-		return standing.Retracted, by, nil
-	}
-	own, err := id()
-	if own.Compare(by) > 0 {
-		return standing.Stands, claim.ID{}, err
-	}
-	return standing.Retracted, by, err
 }
 
 // pending finds a claim that this moment lacks: in the pool or, since it may just have left that, in a later moment.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -20,15 +21,11 @@ import (
 type dossier struct {
 	mu     sync.Mutex
 	claims []standing.Claim
-	runs   map[string]uint32
+	runs   runNames
+	// reckoning is nil, or of the first so many claims.
+	reckoning *reckoning
 
-	// reckoning is of the first so many claims, under one edition of the census.
-	reckoning   *standing.Reckoning
-	edition     uint64
-	first, last uint64 // its Span, as of spanned claims
-	spanned     int
-
-	evidence
+	evidence evidence
 
 	// A thinned finding has no head or sum to tell these: its claims below next,
 	// and each cited enrolment with the index of the first claim that cites it.
@@ -39,7 +36,8 @@ type dossier struct {
 
 	// dropped is 0, or for a thinned finding one more than the claims that the store had dropped.
 	dropped uint64
-	weight  int // as dossiers last counted it
+	size    atomic.Int64 // its bytes, but for the evidence
+	weight  int          // with that, as dossiers last counted it
 }
 
 type citation struct{ enrolment, claim uint32 }
@@ -57,6 +55,7 @@ func (d *dossier) citedBy(n int) (cited lineage.Set) {
 type dossiers struct {
 	mu     sync.Mutex
 	kept   map[uint64]*dossier
+	costly map[uint64]bool
 	weight int
 	// dropped is how many claims the store had dropped when forgetStale last ran.
 	dropped uint64
@@ -68,7 +67,11 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	return 1024 + 96*len(d.claims) + 128*len(d.runs) + d.evidence.bytes() + 8*len(d.citations)
+	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citations)
+	if r := d.reckoning; r != nil {
+		bytes += r.Bytes() + 96*r.remembered
+	}
+	return bytes
 }
 
 // get returns a finding's dossier, or a private one for a reader from before the last drop.
@@ -90,6 +93,23 @@ func (c *dossiers) get(finding, dropped uint64) *dossier {
 	return c.kept[finding]
 }
 
+// markCostly has a finding's dossier kept from its next reader on. That is for one of few steps, which rest on many roots.
+func (c *dossiers) markCostly(finding uint64) {
+	const mostCostly = 4096
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.costly == nil || len(c.costly) == mostCostly {
+		c.costly = map[uint64]bool{}
+	}
+	c.costly[finding] = true
+}
+
+func (c *dossiers) isCostly(finding uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.costly[finding]
+}
+
 // forgetStale frees the dossiers that a drop has made useless: those of the findings that have ended or are thinned.
 func (c *dossiers) forgetStale(tip *ledger.Tip) {
 	c.mu.Lock()
@@ -107,12 +127,14 @@ func (c *dossiers) forgetStale(tip *ledger.Tip) {
 }
 
 // weigh notes a dossier's size, and drops others at random while all are too large.
-func (c *dossiers) weigh(finding uint64, d *dossier, bytes int) {
+func (c *dossiers) weigh(finding uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.kept[finding] != d {
+	d := c.kept[finding]
+	if d == nil {
 		return
 	}
+	bytes := int(d.size.Load() + d.evidence.bytes.Load())
 	if c.weight, d.weight = c.weight-d.weight+bytes, bytes; c.weight <= mostDossierBytes {
 		return
 	}
@@ -126,8 +148,12 @@ func (c *dossiers) weigh(finding uint64, d *dossier, bytes int) {
 
 // withDossier calls fn with a finding's dossier, whose first n claims are its steps at a stage.
 func (v *view) withDossier(s *stage, fn func(d *dossier, n int) error) (err error) {
-	thinned, d := s.head.Thinned(), new(dossier)
+	var d *dossier
+	thinned := s.head.Thinned()
 	keep := s.Steps >= leastKeptSteps || thinned && s.head.Claims >= leastKeptSteps
+	if !keep && (s.Conclusions || thinned) {
+		keep = v.dossiers.isCostly(s.finding)
+	}
 	if keep {
 		v.dossiers.forgetStale(v.Tip)
 	}
@@ -135,23 +161,34 @@ func (v *view) withDossier(s *stage, fn func(d *dossier, n int) error) (err erro
 		d = v.dossiers.get(s.finding, v.Dropped+1)
 	} else if keep {
 		d = v.dossiers.get(s.finding, 0)
+	} else if d = v.private; d == nil || v.privateOf != s.finding {
+		d = new(dossier)
+		v.private, v.privateOf = d, s.finding
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	n := int(s.Steps)
 	if thinned {
 		err = d.gather(v, s.finding)
-		n = sort.Search(len(d.claims), func(i int) bool { return d.claims[i].Seq >= s.end })
+		n = d.below(s.end)
 	} else {
-		err = d.load(v, s.Step)
+		err = d.load(v, s)
 	}
 	if err == nil {
 		err = fn(d, n)
 	}
 	if keep {
-		v.dossiers.weigh(s.finding, d, d.bytes())
+		d.size.Store(int64(d.bytes()))
+		v.dossiers.weigh(s.finding)
+	} else if d.reckoning != nil && d.reckoning.remembered > 0 {
+		v.dossiers.markCostly(s.finding)
 	}
 	return err
+}
+
+// below returns how many of the claims are below a seq.
+func (d *dossier) below(seq uint64) int {
+	return sort.Search(len(d.claims), func(i int) bool { return d.claims[i].Seq >= seq })
 }
 
 // gather is load for a thinned finding. It goes forwards, over the relays too.
@@ -175,7 +212,7 @@ func (d *dossier) gather(v *view, finding uint64) (err error) {
 
 func (d *dossier) add(v *view, r *tally.Row) error {
 	s, stepErr := v.ix.StepOf(r)
-	run, runErr := d.runNumber(v, s.Text)
+	run, runErr := d.runs.number(v, s.Text)
 	origins, err := v.ix.Graph.Members(r.Origins)
 	if err = cmp.Or(stepErr, runErr, err); err != nil {
 		return err
@@ -191,88 +228,25 @@ func (d *dossier) add(v *view, r *tally.Row) error {
 	return nil
 }
 
-// load follows the links back from a step to those that it has. It does not give
+// load goes back from a stage to the steps that it has. It does not give
 // up with its caller, or a finding that takes longer than a deadline could never be read.
-func (d *dossier) load(v *view, s tally.Step) (err error) {
-	had, want := len(d.claims), int(s.Steps)
+func (d *dossier) load(v *view, at *stage) (err error) {
+	had, want := len(d.claims), int(at.Steps)
 	if want <= had {
 		return nil
 	}
-	claims := slices.Grow(d.claims, want-had)[:want]
-	for i := want - 1; err == nil; i-- {
-		if int(s.Steps) != i+1 {
-			return fmt.Errorf("%w: claim %d is out of step", ledger.ErrInconsistent, s.Seq)
+	claims, i := slices.Grow(d.claims, want-had)[:want], want
+	listErr := v.ix.EachStep(at.finding, &at.head, at.Step, want-had, func(s *tally.Step) bool {
+		if i--; int(s.Steps) != i+1 {
+			err = fmt.Errorf("%w: claim %d is out of step", ledger.ErrInconsistent, s.Seq)
+		} else {
+			claims[i] = s.Claim
+			claims[i].Run, err = d.runs.number(v, s.Text)
 		}
-		claims[i] = s.Claim
-		if claims[i].Run, err = d.runNumber(v, s.Text); err != nil || i == had {
-			break
-		}
-		s, err = v.ix.Step(s.Previous)
-	}
-	if err == nil {
+		return err == nil
+	})
+	if err = cmp.Or(err, listErr); err == nil {
 		d.claims = claims
 	}
 	return err
-}
-
-func (d *dossier) runNumber(v *view, ref tally.RunRef) (uint32, error) {
-	if ref == 0 {
-		return 0, nil
-	}
-	var room tally.RunText
-	text, err := v.ix.Run(ref, &room)
-	n, known := d.runs[string(text)]
-	if !known && err == nil {
-		if d.runs == nil {
-			d.runs = map[string]uint32{}
-		}
-		n = uint32(len(d.runs) + 1)
-		d.runs[string(text)] = n
-	}
-	return n, err
-}
-
-// reckon returns a reckoning of at least the first n claims or, if exact, of just those.
-func (d *dossier) reckon(v *view, n int, census *standing.Census, exact bool) (*standing.Reckoning, error) {
-	current := census == v.census
-	if current && v.state.Edition > d.edition {
-		d.reckoning, d.edition, d.spanned = standing.NewReckoning(), v.state.Edition, 0
-	}
-	r := d.reckoning
-	if !current || v.state.Edition != d.edition || exact && r.Len() > n {
-		r = standing.NewReckoning()
-	}
-	var err error
-	if r.Len() < n {
-		r.Extend(d.claims[:n], census, v.order(&err))
-	}
-	if err != nil && r == d.reckoning {
-		d.edition = 0 // it may have been told a wrong order
-	}
-	return r, err
-}
-
-// span is Span, which goes over every claim, remembered.
-func (d *dossier) span(r *standing.Reckoning) (first, last uint64) {
-	if r != d.reckoning {
-		return r.Span()
-	}
-	if d.spanned != r.Len() {
-		d.first, d.last = r.Span()
-		d.spanned = r.Len()
-	}
-	return d.first, d.last
-}
-
-// order compares claims by id. Only where their clocks are equal must it read them. It leaves any error in *err.
-func (v *view) order(err *error) standing.Order {
-	return func(a, b *standing.Claim) int {
-		if a.Clock != b.Clock || a.Seq == b.Seq {
-			return cmp.Compare(a.Clock, b.Clock)
-		}
-		idA, errA := v.idOf(a.Seq)
-		idB, errB := v.idOf(b.Seq)
-		*err = cmp.Or(*err, errA, errB)
-		return idA.Compare(idB)
-	}
 }

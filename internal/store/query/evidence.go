@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Two pieces of evidence are the same if their hashes are. Where one has no hash,
@@ -28,29 +30,58 @@ type piece struct {
 	repeated     bool   // another piece has its URI or its hash
 }
 
-// evidence is what a dossier knows of its claims' evidence.
+// evidence is what a dossier knows of its claims' evidence. It has a lock of its own, since to read it takes long.
 type evidence struct {
+	mu      sync.Mutex
 	pieces  []piece // of the first read claims
 	read    int
+	vast    bool            // there are over mostPieces, and none is kept
 	digests hashtable.Table // of URIs and hashes: the first piece with each, counted from 1
 	givers  givers
+	copiers copiers
+	bytes   atomic.Int64
 
-	// The last answers, each for so many claims under an edition of the census.
+	// The last answers, and the weighings that they were for.
 	own         int
-	ownAsked    [3]uint64 // and so many withdrawals
+	ownAsked    [3]uint64
 	shared      []*sharing
-	sharedAsked [3]uint64 // and with so many claims hidden
+	sharedAsked [3]uint64 // with the number of hidden claims as its last
 }
 
-func (e *evidence) bytes() int {
-	return 32*len(e.pieces) + 16*e.digests.Len() + 32*len(e.givers.first) + 128*len(e.shared)
+// mostPieces bounds the memory that a finding's evidence takes, at about 200 bytes each.
+const mostPieces = 1 << 20
+
+// weighing is a question about the evidence of a dossier's first claims.
+type weighing struct {
+	*evidence
+	v      *view
+	claims []standing.Claim
+	// fates names the fates of the claims: the reckoning's Settled, the edition of the census and the withdrawals that it heeds.
+	fates [3]uint64
 }
+
+// weighing needs the dossier's lock, and what it returns does not.
+func (d *dossier) weighing(v *view, n int, settled uint64, census *standing.Census) *weighing {
+	return &weighing{&d.evidence, v, d.claims[:n], [3]uint64{settled, v.state.Edition, census.Heeded()}}
+}
+
+// do calls fn with the evidence to itself, and then counts its memory against a finding's dossier.
+func (d *weighing) do(finding uint64, fn func() error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := fn()
+	d.bytes.Store(int64(32*len(d.pieces) + 16*d.digests.Len() + 32*len(d.givers.first) + 128*len(d.shared)))
+	d.v.dossiers.weigh(finding)
+	return err
+}
+
+func (d *weighing) originOf(i int32) uint32 { return d.v.census.Origin(d.claims[i].Enrolment) }
 
 var pieceSeed = maphash.MakeSeed()
 
 func pieceOf(e claim.Evidence) (p piece) {
 	if e.URI != "" {
-		p.uri, p.ending = maphash.String(pieceSeed, e.URI)|1, endingOf(e.URI).digest()
+		p.uri = maphash.String(pieceSeed, e.URI) | 1
 	}
 	if len(e.SHA256) > 0 {
 		p.hash = maphash.Bytes(pieceSeed, e.SHA256) | 1
@@ -58,73 +89,95 @@ func pieceOf(e claim.Evidence) (p piece) {
 	return p
 }
 
-// piecesOf returns the pieces of the first n claims. What it has read is kept, even if it gives up.
-func (d *dossier) piecesOf(v *view, n int) ([]piece, error) {
+// allPieces returns the claims' pieces, unless they prove to be vast. What it has read is kept, even if it gives up.
+func (d *weighing) allPieces() ([]piece, error) {
+	if d.vast {
+		return nil, nil
+	}
 	had := len(d.pieces)
-	err := d.readPieces(v, n)
+	err := d.eachBatch(d.read, nil, func(pieces []piece, end int) bool {
+		if d.vast = len(d.pieces)+len(pieces) > mostPieces; !d.vast {
+			d.pieces, d.read = append(d.pieces, pieces...), end
+		}
+		return !d.vast
+	})
+	if d.vast {
+		d.pieces, d.digests, d.givers = nil, hashtable.Table{}, givers{}
+		return nil, err
+	}
 	d.markRepeats(had)
-	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= n })], err
+	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= len(d.claims) })], err
 }
 
-// A busy finding's claims are read from the log by up to mostReaders goroutines, each taking at least leastShare.
-const mostReaders, leastShare = 8, 1024
+// A busy finding's claims are read from the log by up to mostReaders goroutines, each taking a share at a time.
+const mostReaders, share = 8, 1024
 
-// readPieces adds the pieces of the claims below n, or of as many as are read before the caller gives up.
-func (d *dossier) readPieces(v *view, n int) error {
-	const mostAtOnce = 1 << 16
-	for d.read < n {
-		from, size := d.read, min(n-d.read, mostAtOnce)
-		shares := make([][]piece, min(max(size/leastShare, 1), mostReaders))
+// eachBatch calls fn, in order, with the pieces of the claims from one on, and the end of
+// those read so far, until it returns false. For a search, it gives only pieces that may matter, and no endings.
+func (d *weighing) eachBatch(from int, among *giverSearch, fn func(pieces []piece, end int) bool) error {
+	var shares [mostReaders][]piece
+	for n := len(d.claims); from < n; from += mostReaders * share {
+		readers := min((n-from+share-1)/share, mostReaders)
+		end := func(i int) int { return min(from+(i+1)*share, n) }
 		read := func(i int) (err error) {
-			shares[i], err = d.piecesBetween(v.ReusingReader(), from+i*size/len(shares), from+(i+1)*size/len(shares))
+			r, pieces := pieceReader{log: d.v.ReusingReader()}, shares[i][:0]
+			for c := from + i*share; c < end(i) && err == nil; c++ {
+				pieces, err = r.appendPieces(pieces, d.claims, int32(c), among)
+			}
+			shares[i] = pieces
 			return err
 		}
 		var others errgroup.Group
-		for i := 1; i < len(shares); i++ {
+		for i := 1; i < readers; i++ {
 			others.Go(func() error { return read(i) })
 		}
 		if err := errors.Join(read(0), others.Wait()); err != nil {
 			return err
 		}
-		added := 0
-		for _, share := range shares {
-			added += len(share)
+		for i := range readers {
+			if !fn(shares[i], end(i)) {
+				return nil
+			}
 		}
-		d.pieces, d.read = slices.Grow(d.pieces, added), from+size
-		for _, share := range shares {
-			d.pieces = append(d.pieces, share...)
-		}
-		if err := v.ctx.Err(); err != nil {
+		if err := d.v.ctx.Err(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *dossier) piecesBetween(log ledger.Reader, from, to int) (pieces []piece, err error) {
-	var decoder claim.Decoder
-	var c claim.Claim
-	pieces = make([]piece, 0, 2*(to-from))
-	for i := from; i < to; i++ {
-		record, err := log.Record(d.claims[i].Seq)
-		if err != nil {
-			return nil, err
+type pieceReader struct {
+	log     ledger.Reader
+	decoder claim.Decoder
+	claim   claim.Claim
+}
+
+func (r *pieceReader) appendPieces(pieces []piece, claims []standing.Claim, i int32, among *giverSearch) ([]piece, error) {
+	if among != nil && claims[i].Clock > among.latest {
+		return pieces, nil
+	}
+	record, err := r.log.Record(claims[i].Seq)
+	if err != nil {
+		return pieces, err
+	}
+	r.decoder.Reset()
+	if err := r.decoder.DecodeWithoutID(record.Payload, &r.claim); err != nil {
+		return pieces, fmt.Errorf("%w: %v: %w", blocklog.ErrDamaged, record.Position, err)
+	}
+	for place, e := range r.claim.Evidence {
+		p := pieceOf(e)
+		if p.claim, p.place = i, int32(place); among != nil && !among.mayHold(p.uri) && !among.mayHold(p.hash) {
+			continue
+		} else if among == nil && e.URI != "" {
+			p.ending = endingOf(e.URI).digest()
 		}
-		decoder.Reset()
-		if err := decoder.DecodeWithoutID(record.Payload, &c); err != nil {
-			return nil, fmt.Errorf("%w: %v: %w", blocklog.ErrDamaged, record.Position, err)
-		}
-		for place, e := range c.Evidence {
-			p := pieceOf(e)
-			p.claim, p.place = int32(i), int32(place)
-			pieces = append(pieces, p)
-		}
+		pieces = append(pieces, p)
 	}
 	return pieces, nil
 }
 
 // markRepeats enters the pieces from one on in digests. Most are given once, and so need no more thought.
-func (d *dossier) markRepeats(from int) {
+func (d *evidence) markRepeats(from int) {
 	if from == 0 {
 		d.digests = hashtable.New(2 * len(d.pieces))
 	}
@@ -145,8 +198,8 @@ func (d *dossier) markRepeats(from int) {
 
 func tagOf(digest uint64) uint32 { return uint32(digest >> 32) }
 
-func (e *evidence) has(digest uint64) hashtable.Match {
-	return func(n uint32) bool { return e.pieces[n-1].uri == digest || e.pieces[n-1].hash == digest }
+func (d *evidence) has(digest uint64) hashtable.Match {
+	return func(n uint32) bool { return d.pieces[n-1].uri == digest || d.pieces[n-1].hash == digest }
 }
 
 // likeness names some pieces that are all the same as some other.
@@ -177,6 +230,14 @@ func (p *piece) eachLikeness(run uint32, fn func(likeness)) {
 			fn(likeness{p.uri, someRun, kind})
 		}
 	}
+}
+
+// eachSame calls fn with the likenesses of the pieces that are the same as p.
+func (p *piece) eachSame(run uint32, fn func(likeness)) {
+	if p.hash != 0 {
+		fn(likeness{digest: p.hash})
+	}
+	p.eachSameByURI(run, fn)
 }
 
 // eachSameByURI calls fn with the likenesses of the pieces that its URI makes the same as p.

@@ -14,7 +14,10 @@ import (
 // the roots beneath it, but for Finding, Changed, Rivals and Similar.
 type Explanation struct {
 	Finding   Finding
-	Witnesses []Witness // one for each counted origin; those past the limit have no ID
+	Witnesses []Witness // one for each counted origin; those without Testimony have no ID
+	// Testimony is the claims of the first Witnesses, as far as the limit and MostQuoted go. In that of a
+	// finding each has only what it says itself.
+	Testimony []Resolved
 	// Standing is those of them with a claim that is not withdrawn, and OwnEvidence
 	// those that gave some evidence which no earlier origin gave.
 	Standing, OwnEvidence int
@@ -24,14 +27,7 @@ type Explanation struct {
 	// Rivals are the other findings on the subject. Similar are those that make the
 	// same statement but for letter case or an old spelling. Both come highest count first.
 	Rivals, Similar []Finding
-	More            bool // a list was cut, or a claim has too many roots to read all their evidence
-}
-
-// Reason says why a claim does not stand.
-type Reason string
-
-var reasons = map[standing.Fate]Reason{
-	standing.Retracted: "retracted", standing.Voided: "voided", standing.Revoked: "revoked", standing.Copied: "copied",
+	More            bool // a list was cut, or there is too much evidence to compare it all
 }
 
 // Uncounted is an origin none of whose claims stands, and the latest of them.
@@ -60,22 +56,28 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 		if err != nil {
 			return e, err
 		}
-		if e.Witnesses, err = v.witnessesOf(&s, limit); err != nil {
-			return e, err
-		}
-		e.Standing = len(e.Witnesses)
-		err = v.withReckoning(&s, func(d *dossier, r *standing.Reckoning) error {
-			fates := r.Fates()
-			counts := func(i int) bool { return fates[i] == standing.Stands }
-			return e.weigh(v, d, fates, counts, limit, func(i int, u *Uncounted) (err error) {
-				cause := &d.claims[r.Cause(i)]
-				if fates[i] == standing.Copied {
-					u.CopyOf = v.census.Name(cause.Enrolment)
+		var w *weighing
+		var witnesses map[uint32]uint64
+		var fates []standing.Fate
+		err = v.withReckoning(&s, v.census, func(d *dossier, r *reckoning) error {
+			w, fates = d.weighing(v, r.Len(), r.Settled(), v.census), r.allFates()
+			witnesses = d.firstStanding(v, fates)
+			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
+				if fates[i] == standing.Retracted {
+					u.By, err = v.idOf(d.claims[r.Retraction(i)].Seq)
+					return err
 				}
-				u.By, err = v.idOf(cause.Seq)
+				original, err := d.original(v, r, i)
+				u.By, u.CopyOf = original.ID, original.Origin
 				return err
 			})
 		})
+		if e.Standing = len(witnesses); err == nil {
+			err = e.hear(v, witnesses, limit, v.statement)
+		}
+		if err == nil {
+			err = e.weigh(w, s.finding, fates, func(i int) bool { return fates[i] == standing.Stands }, limit)
+		}
 		if err == nil {
 			err = e.compare(v, &s, limit)
 		}
@@ -90,17 +92,22 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 		if err != nil {
 			return e, err
 		}
-		roots, sweep, err := v.roots(&row, limit)
+		roots, witnesses, sweep, err := v.roots(&row)
+		if e.Standing, e.More = roots.Standing, roots.Roots > mostRoots; err == nil {
+			err = e.hear(v, witnesses, limit, v.resolve)
+		}
 		if err != nil {
 			return e, err
 		}
-		e.Witnesses, e.Standing, e.More = roots.Witnesses, roots.Standing, roots.Roots > mostRoots
 		d, fates, retractions, err := v.dossierOfRoots(sweep)
 		if err != nil {
 			return e, err
 		}
 		counts := func(i int) bool { return fates[i] != standing.Revoked }
-		err = e.weigh(v, d, fates, counts, limit, func(i int, u *Uncounted) error { u.By = retractions[i]; return nil })
+		err = e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) error { u.By = retractions[i]; return nil })
+		if err == nil {
+			err = e.weigh(d.weighing(v, len(fates), 0, v.census), row.Finding, fates, counts, limit)
+		}
 		if err != nil {
 			return e, err
 		}
@@ -112,9 +119,31 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 	})
 }
 
+// MostQuoted bounds the bytes of the blocks in Testimony.
+const MostQuoted = 4 << 20
+
+// hear fills in the witnesses from the claim of each origin, and quotes the first of those.
+func (e *Explanation) hear(v *view, seqs map[uint32]uint64, limit int, quote func(seq uint64) (Resolved, error)) error {
+	origins, quoted := byName(v, seqs), 0
+	e.Witnesses, e.Testimony = make([]Witness, len(origins)), make([]Resolved, 0, min(len(origins), limit))
+	for i, origin := range origins {
+		w := &e.Witnesses[i]
+		if w.Origin = v.census.Name(origin); i >= limit || quoted > MostQuoted {
+			continue
+		}
+		r, err := quote(seqs[origin])
+		if err != nil {
+			return err
+		}
+		e.Testimony, w.ID, quoted = append(e.Testimony, r), r.ID, quoted+r.Block.Size()
+	}
+	return nil
+}
+
 // dossierOfRoots gathers roots as if they were one finding's, with their fates and retractions.
 func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standing.Fate, retractions map[int]claim.ID, err error) {
 	d, retractions = new(dossier), map[int]claim.ID{}
+	withdrawals := v.withdrawals()
 	for seq := range sweep.Roots() {
 		if len(fates) == mostRoots {
 			break
@@ -123,7 +152,7 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 		if err = cmp.Or(err, v.pace(len(fates))); err != nil {
 			return nil, nil, nil, err
 		}
-		fate, by, err := v.withdrawal(&row, func() (claim.ID, error) { return v.idOf(seq) })
+		fate, by, err := withdrawals.of(&row)
 		if err = cmp.Or(err, d.add(v, &row)); err != nil {
 			return nil, nil, nil, err
 		}
@@ -137,18 +166,12 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 	return d, fates, retractions, nil
 }
 
-// weigh fills in what is said of the evidence and the uncounted, from some claims
-// and their fates. cause fills in what lies behind one that is Retracted or Copied.
-func (e *Explanation) weigh(
-	v *view, d *dossier, fates []standing.Fate, counts func(i int) bool, limit int, cause func(i int, u *Uncounted) error,
-) (err error) {
-	var counted, stands lineage.Set
+// findUncounted fills in the uncounted, from some claims and their fates. cause fills in what lies behind one that is Retracted or Copied.
+func (e *Explanation) findUncounted(v *view, d *dossier, fates []standing.Fate, limit int, cause func(i int, u *Uncounted) error) (err error) {
+	var stands lineage.Set
 	latest, order := map[uint32]int{}, v.order(&err)
 	for i, fate := range fates {
 		origin := v.census.Origin(d.claims[i].Enrolment)
-		if counts(i) {
-			counted.Add(origin)
-		}
 		if fate == standing.Stands {
 			stands.Add(origin)
 		} else if fate == standing.Inert {
@@ -169,18 +192,26 @@ func (e *Explanation) weigh(
 		}
 		e.Uncounted = append(e.Uncounted, u)
 	}
-	if err != nil {
-		return err
-	}
-	if e.OwnEvidence, err = d.ownEvidence(v, len(fates), v.census, counts); err != nil {
-		return err
-	}
-	var more bool
-	e.Shared, more, err = d.sharedEvidence(v, len(fates), limit, func(i int) bool {
-		return d.claims[i].Role == standing.Own && counted.Has(v.census.Origin(d.claims[i].Enrolment))
-	})
-	e.More = e.More || more
 	return err
+}
+
+// weigh fills in what is said of the evidence.
+func (e *Explanation) weigh(w *weighing, finding uint64, fates []standing.Fate, counts func(i int) bool, limit int) error {
+	var counted lineage.Set
+	for i := range fates {
+		if counts(i) {
+			counted.Add(w.originOf(int32(i)))
+		}
+	}
+	return w.do(finding, func() (err error) {
+		if e.OwnEvidence, err = w.ownEvidence(counts); err != nil {
+			return err
+		}
+		var more bool
+		e.Shared, more, err = w.sharedEvidence(limit, func(i int) bool { return fates[i] != standing.Inert && counted.Has(w.originOf(int32(i))) })
+		e.More = e.More || more
+		return err
+	})
 }
 
 // cut shortens a list of an explanation.

@@ -26,16 +26,33 @@ type Finding struct {
 	FirstAt, LastAt        uint64 // of those claims, or 0
 	Cited                  int    // origins at or beneath any of its claims
 	Claims, Relays         int    // messages, and how many of them are relays
+
+	// OpenCount is the origins with a standing claim that is later than the latest resolve, or Count if there is none.
+	OpenCount  int
+	ResolvedAt uint64 // of that resolve, or 0
+	ResolvedBy string // its origin
 }
 
 func (f Finding) size() int { return len(f.Subject) + len(f.Body) }
 
 // Threshold is the least numbers that a finding must have.
-type Threshold struct{ MinCount, MinCited, MinNodes int }
+type Threshold struct {
+	MinCount, MinCited, MinNodes int
+	Open                         bool // MinCount is of OpenCount, and a resolved finding must have one
+}
 
 // Meets reports whether a finding has a threshold's numbers.
 func (f *Finding) Meets(t Threshold) bool {
-	return f.Count >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes
+	closed := t.Open && f.ResolvedBy != "" && f.OpenCount == 0
+	return t.countOf(f) >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes && !closed
+}
+
+// countOf returns the count that the threshold goes by.
+func (t Threshold) countOf(f *Finding) int {
+	if t.Open {
+		return f.OpenCount
+	}
+	return f.Count
 }
 
 // witnesses returns the fewest enrolments with a standing claim that can meet the threshold.
@@ -64,13 +81,25 @@ func (v *view) latest(finding uint64) (stage, error) { return v.stageBefore(find
 
 // stageBefore returns a finding as it was among the claims below a seq, which must include its first.
 func (v *view) stageBefore(finding, end uint64) (s stage, err error) {
+	if c := v.card; c != nil && c.Finding == finding && c.Whole && end == v.Head.Claims {
+		return stage{finding, end, c.Head, false, c.Step}, nil
+	}
 	h, err := v.ix.Head(finding)
 	if s = (stage{finding, end, h, v.WasDropped(h.Speaker), unknownStep}); err != nil || s.dead || h.Thinned() {
 		return s, err
 	}
 	s.Step, err = v.ix.Step(h.LastStep)
-	for err == nil && s.Seq >= end && s.Steps > 1 {
-		s.Step, err = v.ix.Step(s.Previous)
+	for back := 0; err == nil && s.Seq >= end && s.Steps > 1; back++ {
+		previous := s.Previous
+		if back == readStep { // a watch that is far behind comes here again and again
+			err = v.withDossier(&s, func(d *dossier, n int) error {
+				previous = d.claims[max(d.below(end), 1)-1].Seq
+				return nil
+			})
+		}
+		if err == nil {
+			s.Step, err = v.ix.Step(previous)
+		}
 	}
 	return s, err
 }
@@ -99,17 +128,26 @@ func (v *view) find(id *claim.FindingID) (stage, error) {
 // summed fills in Count and Nodes if the stage's sum tells them. It does where every
 // claim that can stand does, unless it is revoked.
 func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, err error) {
-	if s.head.Thinned() || s.Retractions || s.Runs && s.Own.Size > 1 {
+	if s.head.Thinned() || s.Irregular || s.Runs && s.Own.Size > 1 {
 		return false, nil
 	}
 	if enrolment, one := s.Own.Only(); one {
 		if !census.Revoked(enrolment) {
 			f.Count, f.Nodes = 1, 1
 		}
-		return !census.Voided(enrolment, s.First.At, s.Last.At), nil
+		f.OpenCount = f.Count
+		shaken := s.Conclusions && v.state.MayHaveWithdrawn(census, enrolment)
+		return !shaken && !census.Voided(enrolment, s.First.At, s.Last.At), nil
 	}
 	members, err := v.ix.Graph.Members(s.Own)
 	f.Count, f.Nodes = census.Count(members), census.Nodes(members)
+	if f.OpenCount = f.Count; s.Conclusions {
+		for enrolment := range members.All() {
+			if v.state.MayHaveWithdrawn(census, enrolment) {
+				return false, err
+			}
+		}
+	}
 	return !census.AnyVoided(members, s.First.At, s.Last.At), err
 }
 
@@ -133,17 +171,30 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 		if s.head.Thinned() {
 			f.Claims, f.Relays, f.Cited = d.members, d.relays, census.Count(d.citedBy(n))
 		}
-		r, err := d.reckon(v, n, census, span)
-		if f.Count, f.Nodes = int(r.After(n).Count), int(r.After(n).Nodes); span {
-			f.FirstAt, f.LastAt = d.span(r)
+		r, err := d.reckon(v, s, n, census, span)
+		if err != nil {
+			return err
 		}
-		return err
+		numbers := r.Before(s.end)
+		if f.Count, f.Nodes, f.OpenCount = int(numbers.Count), int(numbers.Nodes), int(numbers.Open); numbers.Resolve != standing.None {
+			resolve := &d.claims[numbers.Resolve]
+			f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
+		}
+		if span {
+			f.FirstAt, f.LastAt = r.span()
+		}
+		return nil
 	})
 	return f, err
 }
 
 // describe fills in a finding's statement, with copies, which do not keep the rest of the claim in memory.
 func (v *view) describe(f *Finding, finding uint64) error {
+	if c := v.card; c != nil && c.Finding == finding && f.describeBy(c) {
+		return nil
+	} else if c := v.entry.Statement(finding); f.describeBy(&c) {
+		return nil
+	}
 	first, err := v.speakerOf(finding)
 	if err != nil {
 		return err
@@ -156,6 +207,23 @@ func (v *view) describe(f *Finding, finding uint64) error {
 		f.Body = strings.Clone(first.Body)
 	}
 	return err
+}
+
+// describeBy fills in a finding's statement, if its card has it.
+func (f *Finding) describeBy(c *tally.Card) (ok bool) {
+	if c.Verdict != "" {
+		f.ID, f.Subject, f.Verdict = claim.FindingOf(c.Subject, c.Verdict, ""), c.Subject, c.Verdict
+	}
+	return c.Verdict != ""
+}
+
+// holding makes a list's fn from one that takes findings, and is spared whatever their cards tell.
+func (v *view) holding(fn func(finding uint64) bool) func(*tally.Card) bool {
+	return func(c *tally.Card) bool {
+		v.card = c
+		defer func() { v.card = nil }()
+		return fn(c.Finding)
+	}
 }
 
 // whole returns a finding's statement and all its numbers at a stage.
@@ -181,7 +249,7 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 			f, err = v.whole(&s)
 		}
 		if err == nil {
-			witnesses, err = v.witnessesOf(&s, math.MaxInt)
+			witnesses, err = v.witnessesOf(&s)
 		}
 		return err
 	})
@@ -189,34 +257,52 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 }
 
 // witnessesOf returns each counted origin's standing claim that was accepted first.
-func (v *view) witnessesOf(s *stage, limit int) ([]Witness, error) {
+func (v *view) witnessesOf(s *stage) ([]Witness, error) {
 	first := map[uint32]uint64{} // by origin
 	summed, err := v.summed(new(Finding), s, v.census)
 	if summed && err == nil {
-		err = v.eachGrowth(s.Step, func(c *standing.Claim) {
+		err = v.eachGrowth(s, func(c *standing.Claim) {
 			if c.Role == standing.Own && !v.census.Revoked(c.Enrolment) {
 				first[v.census.Origin(c.Enrolment)] = c.Seq
 			}
 		})
 	} else if err == nil {
-		err = v.withReckoning(s, func(d *dossier, r *standing.Reckoning) error {
-			for i := r.Len() - 1; i >= 0; i-- {
-				if r.Fate(i) == standing.Stands {
-					first[v.census.Origin(d.claims[i].Enrolment)] = d.claims[i].Seq
-				}
-			}
+		err = v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
+			first = d.firstStanding(v, r.allFates())
 			return nil
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
-	return v.witnesses(first, limit)
+	return v.witnesses(first)
+}
+
+// firstStanding returns, by origin, the standing claim that was accepted first.
+func (d *dossier) firstStanding(v *view, fates []standing.Fate) map[uint32]uint64 {
+	var seen lineage.Set
+	first := map[uint32]uint64{}
+	for i, fate := range fates {
+		if origin := v.census.Origin(d.claims[i].Enrolment); fate == standing.Stands && !seen.Has(origin) {
+			seen.Add(origin)
+			first[origin] = d.claims[i].Seq
+		}
+	}
+	return first
 }
 
 // eachGrowth calls fn, newest first, for the first step and each that added to Own.
-func (v *view) eachGrowth(s tally.Step, fn func(*standing.Claim)) (err error) {
-	for err == nil {
+func (v *view) eachGrowth(at *stage, fn func(*standing.Claim)) (err error) {
+	const cardsForALink = 8
+	if at.Steps <= cardsForALink*uint64(at.Own.Size) {
+		return v.ix.EachStep(at.finding, &at.head, at.Step, int(at.Steps), func(s *tally.Step) bool {
+			if s.Grown == s.Seq {
+				fn(&s.Claim)
+			}
+			return true
+		})
+	}
+	for s := at.Step; err == nil; {
 		next := s.Grown
 		if next == s.Seq {
 			if fn(&s.Claim); s.Steps == 1 {
@@ -229,26 +315,13 @@ func (v *view) eachGrowth(s tally.Step, fn func(*standing.Claim)) (err error) {
 	return err
 }
 
-// withReckoning calls fn with the fates of a finding's claims at a stage.
-func (v *view) withReckoning(s *stage, fn func(*dossier, *standing.Reckoning) error) error {
-	return v.withDossier(s, func(d *dossier, n int) error {
-		r, err := d.reckon(v, n, v.census, true)
-		if err != nil {
-			return err
-		}
-		return fn(d, r)
-	})
-}
-
-// witnesses lists some origins in order of name. The first limit of them get the id of their claim.
-func (v *view) witnesses(seqs map[uint32]uint64, limit int) (list []Witness, err error) {
+// witnesses lists some origins in order of name, each with the id of its claim.
+func (v *view) witnesses(seqs map[uint32]uint64) (list []Witness, err error) {
 	origins := byName(v, seqs)
 	list = make([]Witness, len(origins))
-	inLogOrder := make([]int, min(len(origins), limit))
+	inLogOrder := make([]int, len(origins))
 	for i, origin := range origins {
-		if list[i].Origin = v.census.Name(origin); i < limit {
-			inLogOrder[i] = i
-		}
+		list[i].Origin, inLogOrder[i] = v.census.Name(origin), i
 	}
 	slices.SortFunc(inLogOrder, func(i, j int) int { return cmp.Compare(seqs[origins[i]], seqs[origins[j]]) })
 	for _, i := range inLogOrder {

@@ -15,6 +15,7 @@ type FindingQuery struct {
 	MinCount, MinCited, MinNodes int
 	Since                        uint64 // the least LastAt
 	ByCount                      bool
+	Open                         bool // MinCount and ByCount go by OpenCount, and a finding whose resolve leaves none is left out
 	Limit                        int
 	After                        string
 }
@@ -28,7 +29,7 @@ func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []
 }
 
 func (v *view) findings(q FindingQuery) (findings []Finding, next string, err error) {
-	s := selection{v, newWording(q.Subject, q.Prefix, q.Verdict), Threshold{q.MinCount, q.MinCited, q.MinNodes}, newSearch(q.Search), q.Since}
+	s := selection{v, newWording(q.Subject, q.Prefix, q.Verdict), Threshold{q.MinCount, q.MinCited, q.MinNodes, q.Open}, newSearch(q.Search), q.Since, pageLimit(q.Limit)}
 	if s.search.named, err = v.named(s.search.id); err != nil {
 		return nil, "", err
 	}
@@ -47,16 +48,16 @@ type selection struct {
 	Threshold
 	search search
 	since  uint64
+	limit  int
 }
 
 // source returns the narrowest list that holds every match.
 func (s *selection) source() list {
 	if s.hasSubject {
-		wanted := tally.TagOf(s.verdict)
+		tag := tally.TagOf(s.verdict)
+		wanted := func(other tally.VerdictTag) bool { return !s.hasVerdict || other == tag }
 		return newestFirst(func(from uint64, fn func(uint64) bool) error {
-			return s.ix.EachFiledUnder(tally.Filed(s.subject), from, func(finding uint64, tag tally.VerdictTag) bool {
-				return s.hasVerdict && tag != wanted || fn(finding)
-			})
+			return s.ix.EachCard(tally.Filed(s.subject), from, s.limit+1, wanted, s.holding(fn))
 		})
 	}
 	var lists []list
@@ -118,7 +119,7 @@ func (s *selection) pick(finding uint64, wanted func(count int) bool) (f Finding
 	if err != nil || at.dead || !s.within(&at.Sum) || at.Last.At < s.since {
 		return f, false, err
 	}
-	if f, err = s.numbers(&at, s.census, true); err != nil || !f.Meets(s.Threshold) || f.LastAt < s.since || !wanted(f.Count) {
+	if f, err = s.numbers(&at, s.census, true); err != nil || !f.Meets(s.Threshold) || f.LastAt < s.since || !wanted(s.countOf(&f)) {
 		return f, false, err
 	}
 	err = s.describe(&f, finding)

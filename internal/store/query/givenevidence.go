@@ -61,20 +61,31 @@ func (e ending) hash() []byte {
 	return nil
 }
 
-// giversOfLike lists the claims that may have given a piece with an ending. It reads none that its dossier has read.
+// giversOfLike lists the claims that may have given a piece with an ending. It reads none whose pieces its dossier keeps.
 func (v *view) giversOfLike(s *stage, like ending) (list, error) {
 	var seqs []uint64
 	sought, digest := pieceOf(claim.Evidence{SHA256: like.hash()}), like.digest()
-	err := v.withDossier(s, func(d *dossier, n int) error {
-		pieces, err := d.piecesOf(v, n)
+	var w *weighing
+	if err := v.withDossier(s, func(d *dossier, n int) error { w = d.weighing(v, n, 0, v.census); return nil }); err != nil {
+		return nil, err
+	}
+	gather := func(pieces []piece, _ int) bool {
 		for _, p := range pieces {
-			if p.ending == digest || p.hash == sought.hash && p.hash != 0 {
-				seqs = append(seqs, d.claims[p.claim].Seq)
+			if seq := w.claims[p.claim].Seq; p.ending == digest || p.hash == sought.hash && p.hash != 0 {
+				if len(seqs) == 0 || seqs[len(seqs)-1] != seq {
+					seqs = append(seqs, seq)
+				}
 			}
+		}
+		return true
+	}
+	err := w.do(s.finding, func() error {
+		pieces, err := w.allPieces()
+		if gather(pieces, 0); err == nil && w.vast {
+			err = w.eachBatch(0, nil, gather)
 		}
 		return err
 	})
-	seqs = slices.Compact(seqs)
 	return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
 		for i, _ := slices.BinarySearch(seqs, from); i < len(seqs) && fn(seqs[i]); {
 			i++

@@ -15,25 +15,25 @@ import (
 type kin struct {
 	Finding // its numbers and, if it is needed, its statement
 	stage
-	tag tally.VerdictTag
+	card tally.Card
 }
 
 // kinOf returns the kin of a finding, highest count first.
 func (e *Explanation) kinOf(v *view, finding uint64) (all []*kin, err error) {
 	const mostKin = 1000
-	add := func(other uint64, tag tally.VerdictTag) bool {
-		k := &kin{tag: tag}
+	add := v.holding(func(other uint64) bool {
+		k := &kin{card: *v.card}
 		if k.stage, err = v.latest(other); err == nil && !k.dead && other != finding {
 			k.Finding, err = v.numbers(&k.stage, v.census, true)
 			all = append(all, k)
 		}
 		e.More = e.More || len(all) == mostKin
 		return err == nil && len(all) < mostKin
-	}
+	})
 	filed := tally.Filed(e.Finding.Subject)
-	listErr := v.ix.EachFiledUnder(filed, math.MaxUint64, add)
+	listErr := v.ix.EachCard(filed, math.MaxUint64, mostKin+1, nil, add)
 	if listErr == nil && err == nil && len(all) < mostKin {
-		listErr = v.ix.EachInOtherCase(filed, add)
+		listErr = v.ix.EachCardInOtherCase(filed, mostKin, add)
 	}
 	slices.SortStableFunc(all, func(a, b *kin) int { return cmp.Compare(b.Count, a.Count) })
 	return all, cmp.Or(err, listErr)
@@ -54,15 +54,15 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 	var dissent []*kin
 	for _, k := range all {
 		heard, err := e.mayHaveWitness(v, k)
-		if err == nil && (heard || k.tag == tag || len(e.Rivals) <= most) {
-			err = v.describe(&k.Finding, k.finding)
-		} else if err == nil {
+		if err == nil && !heard && k.card.Tag != tag && len(e.Rivals) > most {
 			continue
+		} else if err == nil && !k.describeBy(&k.card) {
+			err = v.describe(&k.Finding, k.finding)
 		}
 		if err != nil {
 			return err
 		}
-		sameVerdict := k.tag == tag && claim.NormalVerdict(k.Verdict) == verdict
+		sameVerdict := k.card.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
 		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
 			e.Similar = append(e.Similar, k.Finding)
 		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
@@ -107,7 +107,7 @@ func (e *Explanation) findChanged(v *view, s *stage, others []*kin, limit int) (
 	}
 	latest, order := map[string]word{}, v.order(&err)
 	hear := func(s *stage, in *kin) error {
-		return v.withReckoning(s, func(d *dossier, r *standing.Reckoning) error {
+		return v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
 			for i, c := range d.claims[:r.Len()] {
 				if r.Fate(i) != standing.Stands {
 					continue

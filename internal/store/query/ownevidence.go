@@ -12,25 +12,34 @@ type givers struct {
 	pieces int
 }
 
+func (g *givers) firstWith(l likeness) int32 {
+	if first, ok := g.first[l]; ok {
+		return first
+	}
+	return standing.None
+}
+
 // ownEvidence counts the origins that have, in a claim that counts, a piece which no other origin gave before.
-// Which claims count must follow from n and the census.
-func (d *dossier) ownEvidence(v *view, n int, census *standing.Census, counts func(i int) bool) (int, error) {
-	if asked := [3]uint64{uint64(n), v.state.Edition, census.Heeded()}; d.ownAsked != asked {
-		own, err := d.countOwnEvidence(v, n, counts)
+// Which claims count must follow from their fates.
+func (d *weighing) ownEvidence(counts func(i int) bool) (int, error) {
+	if d.ownAsked != d.fates {
+		own, err := d.countOwnEvidence(counts)
 		if err != nil {
 			return 0, err
 		}
-		d.own, d.ownAsked = own, asked
+		d.own, d.ownAsked = own, d.fates
 	}
 	return d.own, nil
 }
 
-func (d *dossier) countOwnEvidence(v *view, n int, counts func(i int) bool) (int, error) {
-	pieces, err := d.piecesOf(v, n)
-	if err != nil || len(pieces) == 0 {
+func (d *weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
+	pieces, err := d.allPieces()
+	if err == nil && d.vast {
+		return d.searchOwnEvidence(counts)
+	} else if err != nil || len(pieces) == 0 {
 		return 0, err
 	}
-	order := v.order(&err)
+	order := d.v.order(&err)
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
 	g := d.givers
 	if g.first == nil || g.pieces > len(pieces) {
@@ -62,21 +71,22 @@ func (d *dossier) countOwnEvidence(v *view, n int, counts func(i int) bool) (int
 	}
 	var own lineage.Set
 	for _, p := range pieces {
-		origin, giver := v.census.Origin(d.claims[p.claim].Enrolment), p.claim
-		if own.Has(origin) || !counts(int(p.claim)) {
-			continue
-		}
-		yield := func(l likeness) {
-			if other, ok := g.first[l]; ok && earlier(other, giver) {
-				giver = other
-			}
-		}
-		yield(likeness{digest: p.hash})
-		if p.eachSameByURI(d.claims[p.claim].Run, yield); v.census.Origin(d.claims[giver].Enrolment) == origin {
+		if origin := d.originOf(p.claim); !own.Has(origin) && counts(int(p.claim)) && d.isOwn(&p, g.firstWith, order) {
 			own.Add(origin)
 		}
 	}
 	return own.Len(), err
+}
+
+// isOwn reports whether a piece's origin was the first to give it, given the first claim with each likeness that is repeated.
+func (d *weighing) isOwn(p *piece, firstWith func(likeness) int32, order standing.Order) bool {
+	giver := p.claim
+	p.eachSame(d.claims[p.claim].Run, func(l likeness) {
+		if other := firstWith(l); other != standing.None && order(&d.claims[other], &d.claims[giver]) < 0 {
+			giver = other
+		}
+	})
+	return d.originOf(giver) == d.originOf(p.claim)
 }
 
 // ownEvidenceAt is ownEvidence for a finding at a stage.
@@ -88,11 +98,17 @@ func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err er
 		h, err := v.load(s.Seq)
 		return min(len(h.Evidence), 1), err
 	}
-	err = v.withDossier(s, func(d *dossier, n int) error {
-		r, err := d.reckon(v, n, census, true)
-		if err == nil {
-			own, err = d.ownEvidence(v, n, census, func(i int) bool { return r.Fate(i) == standing.Stands })
-		}
+	var w *weighing
+	var fates []standing.Fate
+	err = v.withReckoning(s, census, func(d *dossier, r *reckoning) error {
+		w, fates = d.weighing(v, r.Len(), r.Settled(), census), r.allFates()
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = w.do(s.finding, func() (err error) {
+		own, err = w.ownEvidence(func(i int) bool { return fates[i] == standing.Stands })
 		return err
 	})
 	return own, err

@@ -12,6 +12,7 @@ import (
 type Preview struct {
 	Claims   int    // the observations and derivations that it covers, and no earlier record does
 	Total    int    // the findings whose count would fall
+	Raised   int    // those whose count or open count would rise
 	Findings []Fall // some of them, highest count first
 }
 
@@ -46,6 +47,9 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 				return p, err
 			} else if would.Count < is.Count {
 				falls = append(falls, fall{rank{is.Count, finding}, would.Count})
+			}
+			if would.Count > is.Count || would.OpenCount > is.OpenCount {
+				p.Raised++
 			}
 		}
 		slices.SortFunc(falls, func(a, b fall) int { return a.compare(b.rank) })

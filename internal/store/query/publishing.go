@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -28,7 +27,7 @@ func (q *Queries) RetractedUntil(origin string, id claim.FindingID) (clock uint6
 		if !found || err != nil {
 			return 0, err
 		}
-		latest, err := v.ix.LatestRetraction(v.state, origin, finding)
+		latest, err := v.ix.LatestRetraction(v.state, v.census, origin, finding, v.Head.Claims)
 		return latest.Clock(), err
 	})
 }
@@ -47,7 +46,7 @@ func (q *Queries) StatedUntil(origin string, id claim.FindingID) (clock uint64, 
 		}
 		return v.withDossier(&s, func(d *dossier, n int) error {
 			for _, c := range d.claims[:n] {
-				if c.Clock > clock && c.Role != standing.Retraction && v.census.Name(c.Enrolment) == origin {
+				if c.Clock > clock && c.States() && v.census.Name(c.Enrolment) == origin {
 					clock = c.Clock
 				}
 			}
@@ -57,7 +56,7 @@ func (q *Queries) StatedUntil(origin string, id claim.FindingID) (clock uint64, 
 	return clock, err
 }
 
-// AnyRetraction returns the index of the first of some ids that is an accepted retraction, or -1.
+// AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.
 func (q *Queries) AnyRetraction(ids []claim.ID) (index int, err error) {
 	return answer(context.Background(), q, func(v *view) (int, error) {
 		for i := 0; i < len(ids) && v.state.AnyRetracted(); i++ {
@@ -67,7 +66,7 @@ func (q *Queries) AnyRetraction(ids []claim.ID) (index int, err error) {
 			} else if !held {
 				continue
 			}
-			if r, err := v.ix.Row(seq); err != nil || r.Kind == claim.Retract {
+			if r, err := v.ix.Row(seq); err != nil || r.Kind == claim.Retract || r.Kind == claim.Resolve {
 				return i, err
 			}
 		}

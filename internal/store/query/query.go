@@ -27,6 +27,8 @@ var (
 type Signers interface {
 	tally.Records
 	Lab() claim.LabID
+	// AgentCount returns how many agents have ever been enrolled.
+	AgentCount() int
 	WithdrawalStamp(n uint64) (stamp uint64, ok bool)
 	// Withheld returns every withheld id, and the findings that records name with them, in order of arrival.
 	Withheld() ([]claim.ID, []claim.FindingID)
@@ -36,8 +38,12 @@ type Signers interface {
 type Source interface {
 	// Read calls fn with the newest moment. An error that shows damage takes the store out of service.
 	Read(fn func(tally.Pinned) error) error
+	// Pin returns the newest moment, which can be read until unpin is called.
+	Pin() (p tally.Pinned, unpin func())
 	// Unwritable returns why the store cannot write, or nil.
 	Unwritable() error
+	// Replaying is true while blocks wait in the pool even if they lack no parent.
+	Replaying() bool
 }
 
 // Queries reads a store. It is safe for concurrent use.
@@ -49,10 +55,12 @@ type Queries struct {
 
 	// What readers work out for each other. The writer knows nothing of these.
 	dossiers    dossiers
+	chains      chains
 	filters     filters
 	tagLists    tagLists
 	withholding withholding
 	touched     touched
+	recentDrops recentDrops
 }
 
 // New returns the queries of a store. A block leaves the pool only after a moment that holds it is published.
@@ -72,6 +80,13 @@ type view struct {
 
 	loaded    ledger.Held // the last that load read
 	loadedSeq uint64
+	card      *tally.Card        // of the finding in hand, if its list came with cards
+	entry     tally.SubjectEntry // likewise
+	ahead     retractionsAhead
+	followed  stage // the last that a watch came to
+	// private is the last dossier that was not worth keeping for others.
+	private   *dossier
+	privateOf uint64
 }
 
 func (q *Queries) viewOf(ctx context.Context, p tally.Pinned) *view {

@@ -113,7 +113,7 @@ func (r *ranking) consider(finding uint64, low, high int) error {
 		return low <= count && count <= high && at.compare(r.from) >= 0 && (!r.full() || at.compare(r.best[r.limit].rank) < 0)
 	})
 	if ok {
-		at := rank{f.Count, finding}
+		at := rank{r.countOf(&f), finding}
 		i, _ := slices.BinarySearchFunc(r.best, at, func(held ranked, at rank) int { return held.compare(at) })
 		r.best = slices.Insert(r.best[:min(len(r.best), r.limit)], i, ranked{at, f})
 	}

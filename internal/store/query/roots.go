@@ -3,7 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
-	"math"
+	"iter"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -48,8 +48,50 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 		both, errB := v.ix.Graph.Members(rowA.Origins, rowB.Origins)
 		c = sweep.Compare()
 		c.NewOrigins = v.census.Count(both) - countA
-		return c, cmp.Or(errA, errB)
+		if err = cmp.Or(errA, errB); err == nil && c.OnlyB > 0 && c.RunsCompared() {
+			c.Copied, err = v.copiedRuns(sweep)
+		}
+		return c, err
 	})
+}
+
+// copiedRuns counts the roots beneath b alone whose run a root of a has too.
+func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
+	ofA := map[string]bool{}
+	if err := v.eachRun(sweep.Roots(), func(run []byte) { ofA[string(run)] = true }); err != nil || len(ofA) == 0 {
+		return 0, err
+	}
+	err = v.eachRun(sweep.OnlyB(), func(run []byte) {
+		if ofA[string(run)] {
+			copied++
+		}
+	})
+	return copied, err
+}
+
+// eachRun calls fn with the run of each root that has one.
+func (v *view) eachRun(roots iter.Seq[uint64], fn func(run []byte)) error {
+	var text tally.RunText
+	read := 0
+	for seq := range roots {
+		read++
+		root, err := v.ix.Row(seq)
+		if err = cmp.Or(err, v.pace(read)); err != nil {
+			return err
+		}
+		ref, err := v.ix.RunOf(&root)
+		if err != nil {
+			return err
+		} else if ref == 0 {
+			continue
+		}
+		run, err := v.ix.Run(ref, &text)
+		if err != nil {
+			return err
+		}
+		fn(run)
+	}
+	return nil
 }
 
 // Roots counts the observations at or beneath a claim. It is exact, or ends with the context's error.
@@ -59,37 +101,41 @@ func (q *Queries) Roots(ctx context.Context, id claim.ID) (Roots, error) {
 		if err != nil {
 			return Roots{}, err
 		}
-		roots, _, err := v.roots(&row, math.MaxInt)
+		roots, witnesses, _, err := v.roots(&row)
+		if err == nil {
+			roots.Witnesses, err = v.witnesses(witnesses)
+		}
 		return roots, err
 	})
 }
 
-// roots reads roots until each origin has one that stands.
-func (v *view) roots(of *tally.Row, limit int) (r Roots, sweep *lineage.Sweep, err error) {
+// roots reads roots until each origin has one that stands. It returns the witnesses as a seq for each origin.
+func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep *lineage.Sweep, err error) {
 	if sweep, err = v.ix.Graph.Sweep(v.ctx, of.Anchor, of.Anchor); err != nil {
-		return r, nil, err
+		return r, nil, nil, err
 	}
 	if r.Count, err = v.count(of.Origins, v.census); err != nil {
-		return r, nil, err
+		return r, nil, nil, err
 	}
 	r.Roots = sweep.Compare().Shared
 	witnesses, read := make(map[uint32]uint64, r.Count), 0
 	var stands lineage.Set
+	withdrawals := v.withdrawals()
 	for seq := range sweep.Roots() {
 		if read++; r.Standing == r.Count {
 			break
 		}
 		root, err := v.ix.Row(seq)
 		if err = cmp.Or(err, v.pace(read)); err != nil {
-			return r, nil, err
+			return r, nil, nil, err
 		}
 		origin := v.census.Origin(root.Signer)
 		if stands.Has(origin) || v.census.Revoked(root.Signer) {
 			continue
 		}
-		fate, _, err := v.withdrawal(&root, func() (claim.ID, error) { return v.idOf(seq) })
+		fate, _, err := withdrawals.of(&root)
 		if err != nil {
-			return r, nil, err
+			return r, nil, nil, err
 		}
 		if _, seen := witnesses[origin]; !seen || fate == standing.Stands {
 			witnesses[origin] = seq
@@ -99,6 +145,5 @@ func (v *view) roots(of *tally.Row, limit int) (r Roots, sweep *lineage.Sweep, e
 			r.Standing++
 		}
 	}
-	r.Witnesses, err = v.witnesses(witnesses, limit)
-	return r, sweep, err
+	return r, witnesses, sweep, nil
 }

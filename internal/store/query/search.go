@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -93,12 +94,20 @@ func (v *view) named(digits string) (findings []uint64, err error) {
 	}
 	start, _ := hex.DecodeString((digits + "0")[:(len(digits)+1)&^1])
 	starts := func(hash []byte) bool { return strings.HasPrefix(hex.EncodeToString(hash), digits) }
+	kept := digits[:min(len(digits), 2*tally.KeptOfFinding)]
 	idsErr := v.ix.EachFindingFrom(start, func(id []byte, finding uint64) bool {
-		if starts(id) {
+		if !strings.HasPrefix(hex.EncodeToString(id), kept) {
+			return false
+		}
+		var speaker ledger.Held
+		if speaker, err = v.speakerOf(finding); err == nil && starts(new(speaker.Finding())[:]) {
 			findings = append(findings, finding)
 		}
-		return starts(id)
+		return err == nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	tagsErr := v.ix.EachTagged([tally.TagSize]byte(start), func(seq uint64) bool {
 		id, idErr := v.idOf(seq)
 		if hash := id.Hash(); idErr == nil && starts(hash[:]) {

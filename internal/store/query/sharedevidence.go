@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -12,6 +13,8 @@ import (
 type SharedEvidence struct {
 	claim.Evidence
 	Origins []string
+	// Withheld says that one of them gave it in a withheld claim. Evidence is then empty.
+	Withheld bool
 }
 
 // sharing is the origins that gave the same URI or hash.
@@ -19,6 +22,7 @@ type sharing struct {
 	origins []uint32
 	first   piece
 	isHash  bool
+	hidden  bool // one of its pieces is
 }
 
 func (s *sharing) holds(other *sharing) bool {
@@ -29,9 +33,9 @@ func (s *sharing) holds(other *sharing) bool {
 }
 
 // sharings groups the pieces that different origins gave, the most shared first.
-func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
+func (d *weighing) sharings(pieces []piece, isHidden func(piece) bool) (shared []*sharing) {
 	const several = ^uint32(0)
-	originOf := func(p *piece) uint32 { return v.census.Origin(d.claims[p.claim].Enrolment) }
+	originOf := func(p *piece) uint32 { return d.originOf(p.claim) }
 	gave := map[likeness]uint32{}
 	for _, p := range pieces {
 		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
@@ -49,6 +53,7 @@ func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
 			shared = append(shared, groups[l])
 		}
 		groups[l].origins = append(groups[l].origins, originOf(&p))
+		groups[l].hidden = groups[l].hidden || isHidden(p)
 	}
 	for _, p := range pieces {
 		run, byURI, byItsHash := d.claims[p.claim].Run, false, gave[likeness{digest: p.hash}] == several
@@ -74,7 +79,7 @@ func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
 		slices.Sort(s.origins)
 		s.origins = slices.Compact(s.origins)
 	}
-	slices.SortStableFunc(shared, func(a, b *sharing) int { return cmp.Compare(len(b.origins), len(a.origins)) })
+	slices.SortStableFunc(shared, mostSharedFirst)
 	largest := map[uint64]*sharing{} // for each URI
 	return slices.DeleteFunc(shared, func(s *sharing) bool {
 		if s.isHash || len(s.origins) < 2 {
@@ -85,34 +90,65 @@ func (d *dossier) sharings(v *view, pieces []piece) (shared []*sharing) {
 	})
 }
 
-// sharedEvidence returns what the witnesses among the first n claims share, as far as it is not withheld.
-func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bool) (list []SharedEvidence, more bool, err error) {
+// findShared groups what the witnesses share in the open, and adds each group of origins that shares something withheld.
+func (d *weighing) findShared(hidden hidden, isWitness func(i int) bool) ([]*sharing, error) {
+	pieces, err := d.allPieces()
+	if err == nil && d.vast {
+		pieces, err = d.sampleOfWitnesses(isWitness)
+	}
+	var repeated []piece
+	for _, p := range pieces {
+		if p.repeated && isWitness(int(p.claim)) {
+			repeated = append(repeated, p)
+		}
+	}
+	isHidden := func(p piece) bool { return hidden.seqs[d.claims[p.claim].Seq] }
+	shared := d.sharings(repeated, isHidden)
+	if !slices.ContainsFunc(repeated, isHidden) {
+		return shared, err
+	}
+	listed := map[string]bool{}
+	shared = slices.DeleteFunc(shared, func(s *sharing) bool {
+		if origins := fmt.Sprint(s.origins); s.hidden && !listed[origins] {
+			listed[origins] = true
+			return false
+		}
+		return true
+	})
+	shared = append(d.sharings(slices.DeleteFunc(repeated, isHidden), isHidden), shared...)
+	slices.SortStableFunc(shared, mostSharedFirst)
+	return shared, err
+}
+
+func mostSharedFirst(a, b *sharing) int { return cmp.Compare(len(b.origins), len(a.origins)) }
+
+// sharedEvidence returns what the witnesses share, and whether they may share more.
+func (d *weighing) sharedEvidence(limit int, isWitness func(i int) bool) (list []SharedEvidence, more bool, err error) {
 	const mostBytes = 1 << 20
-	pieces, err := d.piecesOf(v, n)
+	v := d.v
+	hidden, err := v.hidden()
+	if asked := [3]uint64{d.fates[0], d.fates[1], uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
+		var shared []*sharing
+		if shared, err = d.findShared(hidden, isWitness); err == nil {
+			d.shared, d.sharedAsked = shared, asked
+		}
+	}
 	if err != nil {
 		return nil, false, err
 	}
-	hidden, err := v.hidden()
-	if asked := [3]uint64{uint64(n), v.state.Edition, uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
-		var repeated []piece
-		for _, p := range pieces {
-			if p.repeated && isWitness(int(p.claim)) && !hidden.seqs[d.claims[p.claim].Seq] {
-				repeated = append(repeated, p)
-			}
-		}
-		d.shared, d.sharedAsked = d.sharings(v, repeated), asked
-	}
 	bytes := 0
 	for _, s := range d.shared {
-		if err != nil || len(list) == limit || bytes > mostBytes {
-			return list, true, err
+		if len(list) == limit || bytes > mostBytes {
+			return list, true, nil
 		}
 		h, loadErr := v.load(d.claims[s.first.claim].Seq)
 		if loadErr != nil {
 			return nil, false, loadErr
 		}
 		e := SharedEvidence{Evidence: h.Evidence[s.first.place]}
-		if s.isHash {
+		if s.hidden {
+			e = SharedEvidence{Withheld: true}
+		} else if s.isHash {
 			e.URI, e.SHA256 = "", slices.Clone(e.SHA256)
 		} else {
 			e.URI, e.SHA256 = strings.Clone(e.URI), nil
@@ -123,5 +159,5 @@ func (d *dossier) sharedEvidence(v *view, n, limit int, isWitness func(i int) bo
 		slices.Sort(e.Origins)
 		list, bytes = append(list, e), bytes+evidenceSize(e.Evidence)
 	}
-	return list, false, err
+	return list, d.vast, nil
 }

@@ -9,33 +9,45 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// touchedBy returns, in order, the findings of the claims that a later census covers and
-// an earlier one does not, and how many of those claims are observations or derivations.
+// touchedBy returns, in order, the findings of the claims that a later census covers and an earlier one does not, and
+// those of the conclusions that may rest on them. It also returns how many of the claims are observations or derivations.
 func (v *view) touchedBy(before, after *standing.Census) (findings []uint64, statements int, err error) {
 	for enrolment := range uint32(after.Len()) {
 		if before.Revoked(enrolment) || !before.Differs(after, enrolment) {
 			continue
 		}
 		revoked, read := after.Revoked(enrolment), 0
+		var shaken standing.Trace
 		listErr := v.ix.EachBy(enrolment, 0, func(seq uint64) bool {
 			r, rowErr := v.ix.Row(seq)
 			read++
-			covered := r.States() && !before.Voided(enrolment, r.At, r.At) && (revoked || after.Voided(enrolment, r.At, r.At))
-			if covered {
-				statements++
-			}
-			if covered || revoked && r.Role == standing.Retraction {
-				findings = append(findings, r.Finding)
+			if r.Role != standing.Bystander && !before.Voided(enrolment, r.At, r.At) && (revoked || after.Voided(enrolment, r.At, r.At)) {
+				findings, shaken = append(findings, r.Finding), shaken.Join(standing.TraceOf(r.Finding, false))
+				if r.States() {
+					statements++
+				}
 			}
 			err = cmp.Or(rowErr, v.pace(read))
 			return err == nil
 		})
-		if err = cmp.Or(err, listErr); err != nil {
+		if err = cmp.Or(err, listErr); err == nil && shaken != 0 {
+			findings, err = v.ix.AppendResting(findings, after.Enrolments(after.Name(enrolment)), 0, v.Head.Claims, shaken.MayMeet)
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 	}
 	slices.Sort(findings)
 	return slices.Compact(findings), statements, nil
+}
+
+// shakenBy returns the findings of the earlier conclusions that may rest on what a retraction withdraws, in no order.
+func (v *view) shakenBy(retraction *tally.Row) ([]uint64, error) {
+	enrolments := []uint32{retraction.Signer}
+	if v.census.Special(retraction.Signer) {
+		enrolments = v.census.Enrolments(v.census.Name(retraction.Signer))
+	}
+	return v.ix.AppendResting(nil, enrolments, retraction.Finding, retraction.Seq, func(t standing.Trace) bool { return t.MayRestOn(retraction.Finding) })
 }
 
 // touched is the findings that the latest records touch, which every watch asks for.

@@ -23,7 +23,7 @@ type WatchEvent struct {
 	Finding     Finding
 	OwnEvidence int
 	Fell        bool
-	// Outdated says that the numbers are those of an earlier moment than the Step's. Another event will follow.
+	// Outdated says that the numbers are those of an earlier moment than the Step's.
 	Outdated bool
 }
 
@@ -34,27 +34,35 @@ type Watch struct {
 	query   WatchQuery
 	wording wording
 	at      watchPosition
-	// fromEmpty says that the reader had been told nothing when this watch began.
-	fromEmpty bool
 }
 
 // Watch starts a watch after an event or, for "", with the findings that meet
-// the threshold now. An event of a history that the store does not have is ErrGone.
+// the threshold now. An event of a history that the store does not have is ErrGone, and so is
+// one from before a drop that open watches have passed. The caller must Close it.
 func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
 	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict)}
 	w.stream = stream[WatchEvent]{queries: q, advance: w.advance}
-	return w, q.read(context.Background(), func(v *view) (err error) {
-		if lastEventID != "" {
-			w.at, err = v.parseWatchPosition(lastEventID)
-			w.fromEmpty = w.at.Claims == 0
-			return err
-		}
-		w.at.Mark = v.Head
-		if w.at.records, _ = v.recordsMark(v.census.Heeded()); !query.FromNow {
+	w.note()
+	err := q.read(context.Background(), func(v *view) error { return w.start(v, lastEventID) })
+	if w.note(); err != nil {
+		w.Close()
+	}
+	return w, err
+}
+
+func (w *Watch) start(v *view, lastEventID string) (err error) {
+	if lastEventID == "" {
+		w.at.Mark, w.at.dropped = v.Head, v.Dropped
+		if w.at.records, _ = v.recordsMark(v.census.Heeded()); !w.query.FromNow {
 			w.at.scan, w.at.below = scanOfStanding, v.Head.Claims
 		}
 		return nil
-	})
+	}
+	w.at, err = v.parseWatchPosition(lastEventID)
+	if err != nil || w.at.dropped == v.Dropped {
+		return err
+	}
+	return w.queries.recentDrops.read(w.at.dropped, func(*recentDrop) error { return nil })
 }
 
 // Position returns the event id from which a watch would go on as this one will.
@@ -68,22 +76,37 @@ type batch struct {
 
 func (b *batch) full() bool { return b.bytes > 64<<10 }
 
+func (b *batch) add(e WatchEvent) {
+	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
+}
+
 func (w *Watch) advance(v *view) (events []WatchEvent, idle bool, err error) {
+	var b batch
+	if w.at.dropped == v.Dropped {
+		idle, err = w.step(v, &b)
+		return b.events, idle, err
+	}
+	err = w.crossDrop(v.ctx, &b)
+	for i := range b.events {
+		b.events[i].Outdated = true
+	}
+	return b.events, false, err
+}
+
+// step goes on in a moment that has no drop since the position, and reports whether it has reached the end.
+func (w *Watch) step(v *view, b *batch) (idle bool, err error) {
 	if !v.means(&w.at) || v.overtaken(w.at.Mark) {
-		return nil, false, ErrGone
+		return false, ErrGone
 	}
 	if heeded := v.census.Heeded(); w.at.scan == noScan && w.at.records.withdrawals != heeded {
 		w.at.scan, w.at.before, w.at.below = scanOfRecords, w.at.records, w.at.Claims
 		w.at.records, _ = v.recordsMark(heeded)
 	}
-	var b batch
 	if w.at.scan != noScan {
-		err = w.scanSome(v, &b)
-	} else {
-		err = w.followSome(v, &b)
-		idle = w.at.Claims == v.Head.Claims
+		return false, w.scanSome(v, b)
 	}
-	return b.events, idle, err
+	err = w.followSome(v, b)
+	return w.at.Claims == v.Head.Claims && w.at.scan == noScan, err
 }
 
 // heeding returns the census under the first so many withdrawals.
@@ -94,18 +117,39 @@ func (v *view) heeding(m recordsMark) *standing.Census {
 	return new(v.census.Heeding(m.withdrawals))
 }
 
-// scanSome goes on through the findings that could meet the threshold.
-func (w *Watch) scanSome(v *view, b *batch) (err error) {
-	candidates := v.ix.Reaching(w.query.witnesses(), w.query.MinCited)
+// reaching lists the findings that could meet the threshold.
+func (w *Watch) reaching(v *view) tally.Falling {
 	if w.wording.hasVerdict && tally.Level(max(w.query.witnesses(), w.query.MinCited)) == 0 {
-		candidates = v.ix.WithVerdict(w.wording.verdict)
+		return v.ix.WithVerdict(w.wording.verdict)
 	}
+	return v.ix.Reaching(w.query.witnesses(), w.query.MinCited)
+}
+
+// scanSome goes on through the findings that stand, or that records or a retraction may have changed.
+func (w *Watch) scanSome(v *view, b *batch) (err error) {
+	candidates := w.reaching(v)
 	// A record changes the count only where its own agents have claims, but cited wherever those are cited.
 	if w.at.scan == scanOfRecords && w.query.MinCited == 0 {
 		if candidates, err = v.touchedBetween(w.at.before, w.at.records, w.at.Claims); err != nil {
 			return err
 		}
+	} else if w.at.scan == scanOfRoots {
+		if !v.Holds(w.at.Claims - 1) {
+			return ErrGone
+		}
+		retraction, rowErr := v.ix.Row(w.at.Claims - 1)
+		shaken, err := v.shakenBy(&retraction)
+		if err = cmp.Or(rowErr, err); err != nil {
+			return err
+		}
+		candidates = fallingOf(append(shaken, retraction.Finding))
 	}
+	_, err = w.scan(candidates, b, func(finding uint64) error { return w.examine(v, finding, b) })
+	return err
+}
+
+// scan examines the next few candidates, and ends the position's scan if they were the last.
+func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding uint64) error) (finished bool, err error) {
 	examined, finished := 0, true
 	if w.at.below > 0 {
 		listErr := candidates(w.at.below-1, func(finding uint64) bool {
@@ -114,7 +158,7 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 				return false
 			}
 			w.at.below = finding
-			err = w.examine(v, finding, b)
+			err = examine(finding)
 			return err == nil
 		})
 		err = cmp.Or(err, listErr)
@@ -122,7 +166,7 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 	if finished {
 		w.at.scan, w.at.before, w.at.below = noScan, recordsMark{}, 0
 	}
-	return err
+	return finished, err
 }
 
 // examine adds the event, if any, that the present scan owes for a finding.
@@ -131,17 +175,22 @@ func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 	if err != nil || s.dead || !w.query.within(&s.Sum) {
 		return err
 	}
-	var was *Finding
-	if w.at.scan == scanOfRecords {
-		if s.head.Thinned() && w.at.before.withdrawals < v.state.LastDrop.Withdrawals {
-			return ErrGone
+	var was Finding
+	switch w.at.scan {
+	case scanOfRecords:
+		was, err = v.numbers(&s, v.heeding(w.at.before), false)
+	case scanOfRoots:
+		var before stage
+		if before, err = v.stageBefore(finding, w.at.Claims-1); err == nil {
+			was, err = v.numbers(&before, v.heeding(w.at.records), false)
 		}
-		f, err := v.numbers(&s, v.heeding(w.at.before), false)
-		if was = &f; err != nil {
-			return err
-		}
+	default:
+		return w.report(v, nil, &s, b)
 	}
-	return w.report(v, was, &s, b)
+	if err != nil {
+		return err
+	}
+	return w.report(v, &was, &s, b)
 }
 
 // followSome goes on through the claims, looking for those that make news.
@@ -151,10 +200,12 @@ func (w *Watch) followSome(v *view, b *batch) (err error) {
 		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
 			return true
 		}
-		if err = w.follow(v, r, b); b.full() {
+		err = w.follow(v, r, b)
+		more := err == nil && !b.full() && w.at.scan == noScan
+		if !more {
 			end = r.Seq + 1
 		}
-		return err == nil && !b.full()
+		return more
 	})
 	if err = cmp.Or(err, rowErr); err == nil {
 		w.at.Mark, err = v.MarkAt(end)
@@ -162,24 +213,36 @@ func (w *Watch) followSome(v *view, b *batch) (err error) {
 	return err
 }
 
-// follow adds the event, if any, that a claim makes.
+// follow adds the event, if any, that a claim makes. If it may change other findings too, it starts a scan instead.
 func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
+	if r.Role == standing.Retraction {
+		if shaken, err := v.shakenBy(r); err != nil || len(shaken) > 0 {
+			w.at.scan, w.at.below = scanOfRoots, r.Seq
+			return err
+		}
+	}
 	s := stage{finding: r.Finding, end: r.Seq + 1}
 	if s.Step, err = v.ix.StepOf(r); err != nil || !w.query.within(&s.Sum) {
 		return err
 	}
-	if s.head, err = v.ix.Head(r.Finding); err != nil {
-		return err
-	} else if r.Seq < min(s.head.Floor, v.state.LastDrop.Claims) && !w.fromEmpty {
-		return ErrGone // claims that the reader was told of may have gone, because of this one
+	before := v.followed
+	if before.end == 0 || before.finding != r.Finding {
+		before = stage{finding: r.Finding}
+		if before.head, err = v.ix.Head(r.Finding); err != nil {
+			return err
+		}
 	}
+	s.head, before.end = before.head, r.Seq
+	v.followed = s
 	var was *Finding
 	if !r.Starts() {
-		before := stage{finding: r.Finding, end: r.Seq, head: s.head}
 		if !s.head.Thinned() {
-			if before.Step, err = v.ix.Step(s.Previous); err != nil {
+			if before.Steps == 0 || before.Seq != s.Previous {
+				before.Step, err = v.ix.Step(s.Previous)
+			}
+			if err != nil {
 				return err
-			} else if before.Own == s.Own && before.Cited == s.Cited && !s.Retractions && !s.Runs && !v.census.HasVoids() {
+			} else if before.Own == s.Own && before.Cited == s.Cited && !s.Irregular && !s.Runs && !s.Conclusions && !v.census.HasVoids() {
 				return nil
 			}
 		}
@@ -195,7 +258,7 @@ func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
 // isNews reports whether a reader who knows one state of a finding, or none, is to be told of another.
 func (w *Watch) isNews(was, is *Finding) bool {
 	met, meets := was != nil && was.Meets(w.query.Threshold), is.Meets(w.query.Threshold)
-	return met != meets || meets && w.query.Changes && was.Count != is.Count
+	return met != meets || meets && w.query.Changes && w.query.countOf(was) != w.query.countOf(is)
 }
 
 // report adds an event for a finding at a stage, if that is news. The position is already past it.
@@ -213,7 +276,7 @@ func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
 		w.at.Mark, err = v.MarkAt(w.at.Claims)
 	}
 	e.EventID = w.Position()
-	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
+	b.add(e)
 	return err
 }
 
@@ -225,7 +288,7 @@ const mostReplayed = 256
 // times and own evidence, or a reader that is behind would fall ever further behind.
 func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
 	newest := *s
-	if s.head.LastStep >= s.end {
+	if newest.end = v.Head.Claims; s.head.LastStep >= s.end {
 		newest, err = v.latest(s.finding)
 	}
 	if err == nil {
@@ -245,6 +308,7 @@ func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (
 	f := &e.Finding
 	if f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld; e.Outdated {
 		f.Count, f.Nodes, f.Cited, e.OwnEvidence = is.Count, is.Nodes, is.Cited, min(e.OwnEvidence, is.Count)
+		f.OpenCount, f.ResolvedAt, f.ResolvedBy = is.OpenCount, is.ResolvedAt, is.ResolvedBy
 	}
 	if f.Count == 0 {
 		f.FirstAt, f.LastAt = 0, 0

@@ -15,6 +15,7 @@ type watchPosition struct {
 	scan    scanKind
 	before  recordsMark // of a scanOfRecords
 	below   uint64
+	dropped uint64 // how many claims the store had dropped
 }
 
 type scanKind uint64
@@ -23,6 +24,8 @@ const (
 	noScan         scanKind = iota
 	scanOfStanding          // the reader had been told nothing
 	scanOfRecords           // revocations or voids have arrived
+	scanOfDrop              // the next drop has come
+	scanOfRoots             // the last claim is a retraction, which may have withdrawn the roots of conclusions
 )
 
 // recordsMark is the first so many revocations and voids. Nodes get those in
@@ -44,7 +47,7 @@ func (v *view) means(p *watchPosition) bool {
 }
 
 func (p *watchPosition) fields() []*uint64 {
-	return []*uint64{&p.records.withdrawals, &p.records.stamp, (*uint64)(&p.scan), &p.before.withdrawals, &p.before.stamp, &p.below}
+	return []*uint64{&p.records.withdrawals, &p.records.stamp, (*uint64)(&p.scan), &p.before.withdrawals, &p.before.stamp, &p.below, &p.dropped}
 }
 
 func (p *watchPosition) token() string {
@@ -60,7 +63,10 @@ func (v *view) parseWatchPosition(token string) (p watchPosition, err error) {
 	if p.Mark, b, err = v.resume(token); err != nil {
 		return p, err
 	}
-	for _, field := range p.fields() {
+	for i, field := range p.fields() {
+		if i > 0 && len(b) == 0 { // an earlier release had fewer fields, and its readers know to start afresh
+			return p, ErrGone
+		}
 		var size int
 		if *field, size = binary.Uvarint(b); size <= 0 {
 			return p, ErrBadCursor
@@ -68,10 +74,10 @@ func (v *view) parseWatchPosition(token string) (p watchPosition, err error) {
 		b = b[size:]
 	}
 	switch {
-	case p.scan > scanOfRecords || p.below > p.Claims:
+	case p.scan > scanOfRoots || p.below > p.Claims:
 		return p, ErrBadCursor
 	case p.Claims == 0: // nothing was told, under whatever records
-		p = watchPosition{}
+		p = watchPosition{dropped: v.Dropped}
 		p.records, _ = v.recordsMark(v.census.Heeded())
 	case !v.means(&p):
 		return p, ErrGone

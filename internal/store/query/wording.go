@@ -53,7 +53,11 @@ func (w *wording) prefixList(v *view) list {
 	return func(from []byte, fn func([]byte, uint64) bool) (err error) {
 		from, more := bytes.Clone(from), true
 		for i := 0; i < len(prefixes) && more && err == nil; i++ {
-			err = v.ix.EachWithPrefix(prefixes[i], from, func(key []byte, finding uint64) bool { more = fn(key, finding); return more })
+			err = v.ix.EachWithPrefix(prefixes[i], from, func(key []byte, entry tally.SubjectEntry) bool {
+				v.entry = entry
+				more, v.entry = fn(key, entry.Finding()), tally.SubjectEntry{}
+				return more
+			})
 		}
 		return err
 	}

@@ -80,6 +80,18 @@ func (p *page) each(from uint16, fn func(low uint16) bool) bool {
 	return true
 }
 
+// eachBeyond calls fn, in order, for the members that another page lacks.
+func (p *page) eachBeyond(other *page, fn func(low uint16)) {
+	ours, theirs := *p, *other
+	ours.expand()
+	theirs.expand()
+	for i := range ours.bits {
+		for word := ours.bits[i] &^ theirs.bits[i]; word != 0; word &= word - 1 {
+			fn(uint16(64*i + bits.TrailingZeros64(word)))
+		}
+	}
+}
+
 // prev returns the greatest member below end, which may be pageSize.
 func (p *page) prev(end int) (low uint16, ok bool) {
 	for _, low := range slices.Backward(p.list) {

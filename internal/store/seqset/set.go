@@ -5,6 +5,7 @@
 package seqset
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"iter"
@@ -118,6 +119,17 @@ func (s *Set) Subtract(other *Set) {
 			})
 		}
 	}
+}
+
+// Beyond returns, in order, the members that a subset lacks. It looks only at the pages that differ.
+func (s *Set) Beyond(subset *Set) (seqs []uint64) {
+	for i := 0; i < len(s.pages) && uint64(len(seqs)) < s.len-subset.len; i++ {
+		number := s.first + uint64(i)
+		if p, q := s.pages[i], cmp.Or(subset.page(number), &page{}); p != nil && p.len != q.len {
+			p.eachBeyond(q, func(low uint16) { seqs = append(seqs, number<<pageBits|uint64(low)) })
+		}
+	}
+	return seqs
 }
 
 // Clone returns a copy that shares nothing.

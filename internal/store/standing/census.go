@@ -25,6 +25,8 @@ type Census struct {
 	special lineage.Set
 	heeded  uint64
 	voids   bool // some enrolment has one
+	// mostKeys is the most enrolments of any origin, and unknown those that have none.
+	mostKeys, unknown int
 }
 
 type member struct {
@@ -36,11 +38,12 @@ type member struct {
 type Enroller struct {
 	census         Census
 	origins, nodes map[string]uint32
+	keys           map[string]int
 }
 
 // NewEnroller starts a Census that heeds the first so many revocations and voids.
 func NewEnroller(withdrawals uint64) *Enroller {
-	return &Enroller{Census{heeded: withdrawals}, map[string]uint32{}, map[string]uint32{}}
+	return &Enroller{Census{heeded: withdrawals}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
 }
 
 // Add numbers the next enrolment. One without an origin is never counted.
@@ -51,6 +54,11 @@ func (e *Enroller) Add(s identity.Signer) {
 	c.nodes = append(c.nodes, firstWith(e.nodes, s.Node, n))
 	c.digests = append(c.digests, digestOf(s.Origin))
 	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
+	if e.keys[s.Origin]++; s.Origin == "" {
+		c.unknown++
+	} else {
+		c.mostKeys = max(c.mostKeys, e.keys[s.Origin])
+	}
 	if m.origin != n || s.RevokedAt != 0 || s.Origin == "" || len(s.Voids) > 0 {
 		c.special = slices.Clone(c.special)
 		c.special.Add(m.origin)
@@ -77,7 +85,9 @@ func (c *Census) Heeded() uint64 { return c.heeded }
 
 // Heeding returns the Census as it was after fewer revocations and voids.
 func (c *Census) Heeding(withdrawals uint64) Census {
-	return Census{c.members, c.nodes, c.digests, c.special, withdrawals, c.voids}
+	earlier := *c
+	earlier.heeded = withdrawals
+	return earlier
 }
 
 // Len returns the number of enrolments.
@@ -169,8 +179,43 @@ func (c *Census) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
 	}
 }
 
-// Honours reports whether a retraction that one enrolment signed, of a claim
-// that another signed, withdraws anything.
-func (c *Census) Honours(signer, target uint32) bool {
-	return !c.Revoked(signer) && c.Origin(signer) == c.Origin(target)
+// Honours reports whether a retraction withdraws anything.
+func (c *Census) Honours(r *Claim) bool {
+	return !c.Revoked(r.Enrolment) && !c.Voided(r.Enrolment, r.At, r.At) && c.Origin(r.Enrolment) == c.Origin(r.Target)
+}
+
+// Special is false of an enrolment that is its origin's only one, and of which no record withdraws anything.
+func (c *Census) Special(enrolment uint32) bool { return c.special.Has(enrolment) }
+
+// AllOf reports whether every member of a set is of an enrolment's origin.
+func (c *Census) AllOf(set lineage.Set, enrolment uint32) bool {
+	for member := range set.All() {
+		if c.Origin(member) != c.Origin(enrolment) {
+			return false
+		}
+	}
+	return true
+}
+
+// MostKeys returns the most enrolments that could be of one origin.
+func (c *Census) MostKeys() int { return c.mostKeys + c.unknown }
+
+// Group tells whether some enrolments are of one origin, in a way that no later record can prove wrong.
+type Group struct {
+	Several bool // they are not
+	Guessed bool // the origin of one is not known yet
+	census  *Census
+	origin  uint32 // plus 1
+}
+
+// NewGroup returns a Group of no enrolments.
+func (c *Census) NewGroup() Group { return Group{census: c} }
+
+// Add puts an enrolment in the group.
+func (g *Group) Add(enrolment uint32) {
+	if m := &g.census.members[enrolment]; m.Origin == "" {
+		g.Guessed = true
+	} else {
+		g.origin, g.Several = m.origin+1, g.Several || g.origin != 0 && g.origin != m.origin+1
+	}
 }

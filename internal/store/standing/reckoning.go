@@ -2,283 +2,303 @@ package standing
 
 import (
 	"slices"
-
-	"tallowreach.example/echomem/claim"
+	"sort"
 )
 
-// Role is what a claim can do to the count of its finding.
-type Role uint8
-
-// The roles.
-const (
-	// Bystander is a relay, or a retraction of something that cannot be retracted.
-	Bystander Role = iota
-	// Own is an observation, or a derivation all of whose roots its own enrolment signed.
-	Own
-	// Borrowed is any other derivation. It never stands.
-	Borrowed
-	// Retraction is a retraction of an observation or derivation.
-	Retraction
-)
-
-// Claim is what the count needs to know of one of a finding's claims.
-type Claim struct {
-	Seq       uint64 // the caller's name for it
-	Clock, At uint64 // of its id, and as it was signed
-	Enrolment uint32
-	Run       uint32 // equal for equal runs within the finding; 0 if it has none
-	Target    uint32 // of a retraction: the enrolment that signed its parent
-	Role      Role
+// Numbers is what a finding's standing claims come to.
+type Numbers struct {
+	Count, Nodes int32 // their origins, and the nodes that they were signed on
+	Open         int32 // the origins of those that are later than the resolve
+	Resolve      int32 // the index of the latest resolve that is not withdrawn, or None
 }
 
-// Linked is a Claim with its finding and its parents' seqs. Its Run is left 0.
-type Linked struct {
-	Claim
-	Text    uint64 // the caller's reference to its run, or 0. Equal runs may have different ones.
-	Finding uint64
-	Kind    claim.Kind
-	Parents []uint64
+// None is the index of no claim.
+const None = -1
+
+// Facts is what a Reckoning asks about its claims.
+type Facts struct {
+	Census *Census
+	Order  Order
+	// Basis returns a conclusion's, heeding the retractions below a seq.
+	Basis func(c *Claim, end uint64) *Basis
 }
 
-// Order compares two claims as their ids compare.
-type Order func(a, b *Claim) int
-
-// Fate says whether a claim stands, or else the first reason why not.
-type Fate uint8
-
-// The fates.
-const (
-	Inert Fate = iota // its role is not Own
-	Stands
-	Copied // another origin has a claim of the same run with a lower id
-	Retracted
-	Voided
-	Revoked
-)
-
-// FateAlone returns the fate that a claim would have as the only one of its finding.
-func (c *Census) FateAlone(claim *Claim) Fate {
-	switch {
-	case claim.Role != Own:
-		return Inert
-	case c.Revoked(claim.Enrolment):
-		return Revoked
-	case c.Voided(claim.Enrolment, claim.At, claim.At):
-		return Voided
-	}
-	return Stands
-}
-
-// Numbers is the origins that have a standing claim, and the nodes that those claims were signed on.
-type Numbers struct{ Count, Nodes int32 }
-
-// none ends a list of claims.
-const none = -1
-
-// Reckoning works out the fates of one finding's claims. It takes them one at a
-// time, in any order, and never goes over them all again: a claim costs a
-// constant, and a retraction as much as its origin's claims and their runs' copies.
+// Reckoning works out the fates of one finding's claims. It starts from those below some
+// seq, and then follows the order of acceptance, remembering the numbers as they change.
+//
+// A claim that comes after all those that it shares a run with costs a constant. Another, or
+// a retraction, costs as much as its origin's claims and those that runs link to them.
+//
+// Invariant: a claim that is not Live never becomes so. Only a record could do that, and
+// each edition of the records has a Reckoning of its own.
 type Reckoning struct {
-	fates   []Fate
-	links   []links
-	history []Numbers // before any claim, and after each
+	states  []state
 	origins map[uint32]*origin
 	nodes   map[uint32]int // standing claims
-	runs    map[uint32]run
-	numbers Numbers
+	runs
+	resolves []int32 // those that are not withdrawn
+	numbers  Numbers
 
-	// What Extend was last given.
+	history []change // the first is the start
+	settled uint64   // nothing has changed from this seq on
+	weight  int      // of the bases, in bytes
+
 	claims []Claim
-	census Census // a copy, since the caller's may lie in something large that a kept Reckoning should not hold on to
-	order  Order
+	// facts holds a copy of the census, since the caller's may lie in something large, and the rest only during a call.
+	facts  Facts
+	census Census
+	lone   Basis // see basisOf
 }
 
-// A claim that is not revoked, voided or retracted is live. It is in its origin's list, and in its run's.
-type links struct{ inOrigin, inRun int32 }
+type state struct {
+	basis    *Basis // of a conclusion
+	inOrigin int32  // the next in its origin's list
+	visit    uint32 // see runs
+	fate     Fate
+	open     bool
+}
 
 type origin struct {
-	standing   int
-	live       int32
-	retraction int32 // that with the highest id
+	standing, open int
+	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
+	retraction     int32 // that with the highest id
+	trace          Trace // of all its conclusions
 }
 
-// run is the claims that report one act of observing. The holder is the live one
-// with the lowest id. The list may still hold some that have been retracted.
-type run struct{ holder, members int32 }
-
-// NewReckoning returns the reckoning of no claims.
-func NewReckoning() *Reckoning {
-	return &Reckoning{history: []Numbers{{}}, origins: map[uint32]*origin{}, nodes: map[uint32]int{}, runs: map[uint32]run{}}
+// change is the numbers among the claims below a seq, and until the next change.
+type change struct {
+	end uint64
+	Numbers
 }
 
-// Extend takes in the claims beyond those that it has, which must come first.
-// The census may have more enrolments than before, but must heed the same records.
-func (r *Reckoning) Extend(claims []Claim, census *Census, order Order) {
-	r.claims, r.census, r.order = claims, *census, order
-	for i := len(r.fates); i < len(claims); i++ {
-		r.fates, r.links = append(r.fates, Inert), append(r.links, links{none, none})
-		switch c := &claims[i]; {
-		case c.Role == Own:
-			r.state(int32(i))
-		case c.Role == Retraction && census.Honours(c.Enrolment, c.Target):
-			r.retract(int32(i))
-		}
-		r.history = append(r.history, r.numbers)
+// Reckon returns the reckoning of some claims, which are all of a finding's below a seq, in order of acceptance.
+func Reckon(claims []Claim, end uint64, facts Facts) *Reckoning {
+	r := &Reckoning{
+		states: make([]state, 0, len(claims)), origins: map[uint32]*origin{}, nodes: map[uint32]int{}, numbers: Numbers{Resolve: None},
 	}
-	r.order = nil // it may hold on to much
+	defer r.borrow(facts)()
+	for r.claims = claims; len(r.states) < len(claims); {
+		r.take(end, false)
+	}
+	r.note(end)
+	return r
+}
+
+// Extend takes in the claims beyond those that it has, which must come first. The census
+// may have more enrolments than before, but must heed the same records. Any retraction that
+// was accepted between two of them must be given to Revise between them.
+func (r *Reckoning) Extend(claims []Claim, facts Facts) {
+	if len(claims) <= len(r.states) {
+		return
+	}
+	defer r.borrow(facts)()
+	for r.claims = claims; len(r.states) < len(claims); {
+		end := claims[len(r.states)].Seq + 1
+		r.take(end, true)
+		r.note(end)
+	}
+}
+
+// MayRestOn reports whether any conclusion of an origin may rest on a finding.
+func (r *Reckoning) MayRestOn(origin uint32, finding uint64) bool {
+	o := r.origins[origin]
+	return o != nil && o.trace.MayRestOn(finding)
+}
+
+// Revise heeds an origin's retraction in a finding of which MayRestOn is true.
+func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
+	defer r.borrow(facts)()
+	var shaken []int32
+	for i := r.origins[origin].claims; i != None; i = r.states[i].inOrigin {
+		if r.states[i].fate.Live() && r.claims[i].Trace.MayRestOn(finding) {
+			shaken = append(shaken, i)
+		}
+	}
+	for _, i := range slices.Backward(shaken) { // each is then most likely to build on the last
+		r.leaveRuns(i)
+		b := facts.Basis(&r.claims[i], seq+1)
+		if r.states[i].basis = b; len(b.uses) == 0 {
+			r.settle(i, b.Fate)
+		} else {
+			r.disturb(i)
+		}
+	}
+	r.note(seq + 1)
+}
+
+func (r *Reckoning) borrow(facts Facts) (giveBack func()) {
+	r.facts, r.census = facts, *facts.Census
+	return func() { r.facts = Facts{} }
+}
+
+// note finishes the work that is due, and records the numbers.
+func (r *Reckoning) note(end uint64) {
+	r.judgeDisturbed()
+	if r.numbers.Resolve == None {
+		r.numbers.Open = r.numbers.Count
+	}
+	if r.settled = end; len(r.history) == 0 || r.history[len(r.history)-1].Numbers != r.numbers {
+		r.history = append(r.history, change{end, r.numbers})
+	}
+}
+
+// take takes in the next claim. Unless it is judged at once, one with runs waits for note.
+func (r *Reckoning) take(end uint64, atOnce bool) {
+	i := int32(len(r.states))
+	r.states = append(r.states, state{inOrigin: None})
+	switch c := &r.claims[i]; {
+	case c.Role == Own:
+		r.state(i, end, atOnce)
+	case c.Role == Retraction && r.census.Honours(c):
+		r.retract(i)
+	case c.Role == Resolution:
+		r.resolve(i)
+	case c.Role == Reopening:
+		r.reopen(i)
+	}
 }
 
 func (r *Reckoning) originOf(i int32) *origin {
 	n := r.census.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
-		o = &origin{live: none, retraction: none}
+		o = &origin{claims: None, retraction: None}
 		r.origins[n] = o
 	}
 	return o
 }
 
-func (r *Reckoning) before(i, j int32) bool { return r.order(&r.claims[i], &r.claims[j]) < 0 }
+func (r *Reckoning) before(i, j int32) bool { return r.facts.Order(&r.claims[i], &r.claims[j]) < 0 }
 
-func (r *Reckoning) state(i int32) {
-	c, o := &r.claims[i], r.originOf(i)
-	switch fate := r.census.FateAlone(c); {
+func (r *Reckoning) sameOrigin(i, j int32) bool {
+	return r.census.Origin(r.claims[i].Enrolment) == r.census.Origin(r.claims[j].Enrolment)
+}
+
+// basisOf returns an Own claim's basis. That of an observation is good until the next call.
+func (r *Reckoning) basisOf(i int32) *Basis {
+	if b := r.states[i].basis; b != nil {
+		return b
+	}
+	c, b := &r.claims[i], &r.lone
+	if *b = (Basis{Stands, b.uses[:0], b.needs[:0], c.At}); c.Run != 0 {
+		b.uses, b.needs, b.newest = append(b.uses, use{c.Run, c.At}), append(b.needs, runSet{1}), 0
+	}
+	return b
+}
+
+func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
+	c, s, o := &r.claims[i], &r.states[i], r.originOf(i)
+	if c.Trace != 0 {
+		s.basis, o.trace = r.facts.Basis(c, end), o.trace.Join(c.Trace)
+		r.weight += 64 + 24*len(s.basis.uses) + 32*len(s.basis.needs)
+	}
+	switch b, fate := r.basisOf(i), r.census.FateAlone(c); {
+	case b.Fate == Inert:
 	case fate != Stands:
-		r.fates[i] = fate
-	case o.retraction != none && r.before(i, o.retraction):
-		r.fates[i] = Retracted
-	case c.Run == 0:
-		r.links[i].inOrigin, o.live = o.live, i
-		r.settle(i, Stands)
+		s.fate = fate
+	case o.retraction != None && r.before(i, o.retraction):
+		s.fate = Retracted
+	case len(b.uses) == 0:
+		s.inOrigin, o.claims = o.claims, i
+		r.settle(i, b.Fate)
 	default:
-		r.links[i].inOrigin, o.live = o.live, i
-		r.joinRun(i)
-	}
-}
-
-func (r *Reckoning) joinRun(i int32) {
-	number := r.claims[i].Run
-	was, known := r.runs[number]
-	if !known {
-		was = run{none, none}
-	}
-	r.links[i].inRun = was.members
-	r.runs[number] = run{was.holder, i}
-	if was.holder == none || r.before(i, was.holder) {
-		r.award(number, i)
-	} else {
-		r.judge(i, was.holder)
-	}
-}
-
-// award makes a claim the holder of its run.
-func (r *Reckoning) award(number uint32, holder int32) {
-	was := r.runs[number]
-	r.runs[number] = run{holder, was.members}
-	if was.holder != none && r.originOf(was.holder) == r.originOf(holder) {
-		r.judge(holder, holder)
-		return
-	}
-	for i := was.members; i != none; i = r.links[i].inRun {
-		if r.fates[i] != Retracted {
-			r.judge(i, holder)
+		s.inOrigin, o.claims, s.fate = o.claims, i, Copied
+		if changesOthers := r.joinRuns(i); !atOnce || changesOthers || r.isFresh(i) && !r.isLastUser(i) {
+			r.disturb(i)
+		} else {
+			r.judge(i)
 		}
-	}
-}
-
-func (r *Reckoning) judge(i, holder int32) {
-	if r.census.Origin(r.claims[i].Enrolment) == r.census.Origin(r.claims[holder].Enrolment) {
-		r.settle(i, Stands)
-	} else {
-		r.settle(i, Copied)
 	}
 }
 
 func (r *Reckoning) retract(retraction int32) {
 	o := r.originOf(retraction)
-	if o.retraction != none && r.before(retraction, o.retraction) {
+	if o.retraction != None && r.before(retraction, o.retraction) {
 		return
 	}
 	o.retraction = retraction
-	var vacant []uint32
-	for link := &o.live; *link != none; {
+	for link := &o.claims; *link != None; {
 		i := *link
 		if !r.before(i, retraction) {
-			link = &r.links[i].inOrigin
+			link = &r.states[i].inOrigin
 			continue
 		}
-		*link = r.links[i].inOrigin
+		*link = r.states[i].inOrigin
+		r.leaveRuns(i)
 		r.settle(i, Retracted)
-		if number := r.claims[i].Run; number != 0 && r.runs[number].holder == i {
-			vacant = append(vacant, number)
-		}
-	}
-	for _, number := range vacant {
-		r.reaward(number)
 	}
 }
 
-// reaward finds a new holder for a run whose holder was retracted.
-func (r *Reckoning) reaward(number uint32) {
-	lowest := int32(none)
-	for i := r.runs[number].members; i != none; i = r.links[i].inRun {
-		if r.fates[i] != Retracted && (lowest == none || r.before(i, lowest)) {
-			lowest = i
-		}
-	}
-	if lowest == none {
-		delete(r.runs, number)
-	} else {
-		r.award(number, lowest)
-	}
-}
-
-// settle gives a claim a fate, and keeps the numbers in step.
+// settle gives an Own claim a fate, and keeps the numbers in step.
 func (r *Reckoning) settle(i int32, fate Fate) {
-	was := r.fates[i]
-	if r.fates[i] = fate; (was == Stands) == (fate == Stands) {
-		return
+	s, o := &r.states[i], r.originOf(i)
+	stood, stands := s.fate == Stands, fate == Stands
+	open := stands && r.numbers.Resolve != None && r.lateness(i) > r.claims[r.numbers.Resolve].At
+	if stood != stands {
+		node := r.census.nodes[r.claims[i].Enrolment]
+		o.standing = tick(o.standing, stands, &r.numbers.Count)
+		r.nodes[node] = tick(r.nodes[node], stands, &r.numbers.Nodes)
 	}
-	step, edge := 1, 1
-	if was == Stands {
-		step, edge = -1, 0
+	if s.open != open {
+		o.open = tick(o.open, open, &r.numbers.Open)
 	}
-	o, node := r.originOf(i), r.census.nodes[r.claims[i].Enrolment]
-	if o.standing += step; o.standing == edge {
-		r.numbers.Count += int32(step)
+	s.fate, s.open = fate, open
+}
+
+// tick returns one more or fewer claims of a group, and keeps a count of the groups that have any.
+func tick(claims int, up bool, groups *int32) int {
+	if up && claims == 0 {
+		*groups++
+	} else if !up && claims == 1 {
+		*groups--
 	}
-	if r.nodes[node] += step; r.nodes[node] == edge {
-		r.numbers.Nodes += int32(step)
+	if up {
+		return claims + 1
 	}
+	return claims - 1
 }
 
 // Len returns how many claims have been taken in.
-func (r *Reckoning) Len() int { return len(r.fates) }
+func (r *Reckoning) Len() int { return len(r.states) }
 
-// After returns the numbers as they were after the first n claims.
-func (r *Reckoning) After(n int) Numbers { return r.history[n] }
+// Start returns the seq that Reckon was given.
+func (r *Reckoning) Start() uint64 { return r.history[0].end }
+
+// Settled returns the seq from which on no fate has changed.
+func (r *Reckoning) Settled() uint64 { return r.settled }
+
+// Bytes returns about how much memory the reckoning takes.
+func (r *Reckoning) Bytes() int {
+	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 32*len(r.byNumber)
+}
+
+// Before returns the numbers as they were among the claims below a seq, which is at least Start.
+func (r *Reckoning) Before(end uint64) Numbers {
+	return r.history[sort.Search(len(r.history), func(i int) bool { return r.history[i].end > end })-1].Numbers
+}
 
 // Fate returns the fate of the claim at an index.
-func (r *Reckoning) Fate(i int) Fate { return r.fates[i] }
+func (r *Reckoning) Fate(i int) Fate { return r.states[i].fate }
 
-// Fates returns a copy of every claim's fate.
-func (r *Reckoning) Fates() []Fate { return slices.Clone(r.fates) }
-
-// Cause returns the index of the retraction behind a Retracted claim, or of the original of a Copied one.
-func (r *Reckoning) Cause(i int) int {
-	if r.fates[i] == Copied {
-		return int(r.runs[r.claims[i].Run].holder)
+// Fates returns every claim's fate.
+func (r *Reckoning) Fates() []Fate {
+	fates := make([]Fate, len(r.states))
+	for i := range fates {
+		fates[i] = r.states[i].fate
 	}
-	return int(r.originOf(int32(i)).retraction)
+	return fates
 }
+
+// Retraction returns the index of the retraction behind a Retracted observation or derivation.
+func (r *Reckoning) Retraction(i int) int { return int(r.originOf(int32(i)).retraction) }
 
 // Span returns the earliest and latest At of the standing claims, or zeros.
 func (r *Reckoning) Span() (first, last uint64) {
 	found := false
-	for i, fate := range r.fates {
-		if at := r.claims[i].At; fate == Stands && !found {
+	for i := range r.states {
+		if at := r.claims[i].At; r.states[i].fate == Stands && !found {
 			first, last, found = at, at, true
-		} else if fate == Stands {
+		} else if r.states[i].fate == Stands {
 			first, last = min(first, at), max(last, at)
 		}
 	}

@@ -2,7 +2,6 @@ package tally
 
 import (
 	"bytes"
-	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -28,13 +27,13 @@ func (w *Writer) apply(e *Entry) (err error) {
 	switch r.Kind {
 	case claim.Observe:
 		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), standing.Own
-		err = w.state(e, &r, w.storeRun(r.Signer, e.Claim.Run))
+		err = w.state(e, &r, w.storeRun(r.Signer, e.Claim.Run), 0)
 	case claim.Derive:
 		err = w.derive(e, &r)
 	case claim.Relay:
 		err = w.relay(e, &r, &parents[0])
-	case claim.Retract:
-		err = w.retract(e, &r, &parents[0])
+	case claim.Retract, claim.Resolve:
+		err = w.remark(e, &r, &parents[0])
 	}
 	if err != nil {
 		return err
@@ -49,7 +48,7 @@ func (w *Writer) apply(e *Entry) (err error) {
 }
 
 type storedRun struct {
-	text string
+	text []byte
 	ref  RunRef
 }
 
@@ -57,10 +56,12 @@ func (w *Writer) storeRun(signer uint32, text string) RunRef {
 	if text == "" {
 		return 0
 	}
-	last := w.lastRuns[signer]
-	if last.text != text {
-		last = storedRun{strings.Clone(text), w.appendRun(text)}
-		w.lastRuns[signer] = last
+	for int(signer) >= len(w.lastRuns) {
+		w.lastRuns = append(w.lastRuns, storedRun{})
+	}
+	last := &w.lastRuns[signer]
+	if string(last.text) != text {
+		last.text, last.ref = append(last.text[:0], text...), w.appendRun(text)
 	}
 	return last.ref
 }
@@ -74,35 +75,35 @@ func (w *Writer) derive(e *Entry, r *Row) (err error) {
 	if r.Summary, err = w.Graph.Merge(w.summaries); err != nil {
 		return err
 	}
-	r.Role = roleOf(r, parents)
-	run, err := w.leastRun(r, parents)
-	if err != nil {
-		return err
+	d, err := w.descentOf(r, parents)
+	if r.Role = d.role; err == nil {
+		err = w.state(e, r, d.run, d.trace)
 	}
-	return w.state(e, r, run)
+	if err == nil && r.Role == standing.Own {
+		w.postConclusion(r, d.trace)
+	}
+	return err
 }
 
-// roleOf needs the row's Summary.
-func roleOf(r *Row, parents []Row) standing.Role {
+// roleOf returns the role of a claim that is no derivation.
+func roleOf(kind claim.Kind, parents []Row) standing.Role {
 	switch {
-	case r.States() && r.Origins == lineage.One(r.Signer):
+	case kind == claim.Observe:
 		return standing.Own
-	case r.States():
-		return standing.Borrowed
-	case r.Kind == claim.Retract && parents[0].States():
+	case kind == claim.Retract && parents[0].States():
 		return standing.Retraction
+	case kind == claim.Resolve && parents[0].States():
+		return standing.Resolution
+	case kind == claim.Retract && parents[0].Role == standing.Resolution:
+		return standing.Reopening
 	}
 	return standing.Bystander
 }
 
-// leastRun returns the least run among a derivation's roots. Over the roots of
-// several enrolments it returns none, since nothing that cites them can stand.
-func (ix *Index) leastRun(r *Row, parents []Row) (least RunRef, err error) {
-	if r.Origins.Size > 1 {
-		return 0, nil
-	}
+// leastRun returns the least run among the roots of some parents, which are of one origin.
+func (ix *Index) leastRun(parents []Row) (least RunRef, err error) {
 	for i := range parents {
-		run, err := ix.runOf(&parents[i])
+		run, err := ix.RunOf(&parents[i])
 		if err == nil && run != 0 && run != least {
 			least, err = ix.lesserRun(least, run)
 		}
@@ -139,33 +140,38 @@ func (w *Writer) relay(e *Entry, r, parent *Row) error {
 // standBy adds a Bystander to its finding.
 func (w *Writer) standBy(r *Row) error {
 	h, err := w.head(r.Finding, w.entry.read.headHint(r.Finding))
-	w.join(r, &h)
+	if parent := &w.entry.read.parents[0]; parent.Starts() {
+		h.Topic = Topic(parent.link)
+	}
+	w.join(r, &h, nil)
 	return err
 }
 
-// retract adds a retraction to its parent's finding. Whether its signer may
-// withdraw the parent depends on the records, so that is left to readers.
-func (w *Writer) retract(e *Entry, r, parent *Row) error {
-	run, err := w.runOf(parent)
+// remark adds a retraction or a resolve to its parent's finding. Whether it
+// has any effect depends on the records, so that is left to readers.
+func (w *Writer) remark(e *Entry, r, parent *Row) error {
+	run, err := w.RunOf(parent)
 	if err != nil {
 		return err
 	}
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
 	w.signers.retracts(r.Signer)
-	if r.Role = roleOf(r, e.read.parents); r.Role == standing.Bystander {
+	if r.Role = roleOf(r.Kind, e.read.parents); r.Role == standing.Bystander {
 		r.note = w.appendNote(uint64(run))
 		return w.standBy(r)
 	}
 	s := Step{Claim: r.claim(), Text: run}
-	s.Clock, s.Target = e.ID.Clock(), parent.Signer
-	w.fileRetraction(e.ID, r.Finding, &s.Claim)
+	s.Clock = e.ID.Clock()
+	if s.aimAt(parent); r.Role == standing.Retraction {
+		w.fileRetraction(e.ID, r.Finding, &s.Claim)
+	}
 	return w.addStep(r, &s)
 }
 
 // state puts an observation or derivation in its finding, which it may start.
-func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
+func (w *Writer) state(e *Entry, r *Row, run RunRef, trace standing.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
-	s.Clock, r.hasRun = e.ID.Clock(), run != 0
+	s.Clock, s.Trace, r.hasRun = e.ID.Clock(), trace, run != 0
 	var joins bool
 	if r.Finding, joins, err = w.find(&e.finding, &e.read.finding); err != nil {
 		return err
@@ -180,7 +186,8 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef) (err error) {
 		w.filing = appendFiling(w.filing[:0], &e.Claim)
 		e.read.filing = w.filing
 	}
-	w.file(e.read.filing, r.Seq, Level(int(s.Cited.Size)))
+	r.link = uint64(e.read.filing.topic())
+	w.file(e.read.filing, &s, &e.Claim)
 	w.findingCount++
 	return nil
 }
@@ -202,7 +209,10 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	}
 	r.note, h.LastStep = w.appendStep(s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)
-	w.join(r, &h)
+	if h.Claims == 1 {
+		h.Topic = before.topic
+	}
+	w.join(r, &h, s)
 	return nil
 }
 

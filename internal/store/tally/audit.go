@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -14,29 +15,39 @@ import (
 // Audit checks what is noted of each claim against its parents, and against the
 // step before it in its finding. By induction, that checks it against all of them.
 type Audit struct {
-	w       *Writer
-	problem func(id *claim.ID, problem string)
-	id      claim.ID // of the claim in hand
-
-	claims, findings, inFindings uint64
+	of                           *Writer
+	problem                      func(id *claim.ID, problem string)
+	claims, findings, inFindings atomic.Uint64
 }
 
 // Audit starts an audit of an index that does not change. It tells problem of each
-// that it finds, with the claim concerned or nil.
+// that it finds, with the claim concerned or nil, on any goroutine.
 func (w *Writer) Audit(problem func(id *claim.ID, problem string)) *Audit {
-	w.look()
-	return &Audit{w: w, problem: problem}
+	return &Audit{of: w, problem: problem}
 }
 
-func (a *Audit) expect(ok bool, problem string) {
+// Auditor checks some of the claims, on one goroutine.
+type Auditor struct {
+	*Audit
+	w  *Writer  // it only reads
+	id claim.ID // of the claim in hand
+}
+
+// Auditor returns one that reads the index's last moment.
+func (a *Audit) Auditor(p Pinned) *Auditor {
+	return &Auditor{Audit: a, w: &Writer{Index: Read(p), signers: signerTable{Signing: p.State.Signing}}}
+}
+
+func (a *Auditor) expect(ok bool, problem string) {
 	if !ok {
 		a.problem(&a.id, problem)
 	}
 }
 
 // Claim checks the next claim, given its parents' seqs.
-func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
-	a.id, a.claims = h.ID, a.claims+1
+func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
+	a.id = h.ID
+	a.claims.Add(1)
 	r, err := a.w.Row(seq)
 	parents := make([]Row, len(parentSeqs))
 	for i := 0; i < len(parents) && err == nil; i++ {
@@ -49,8 +60,9 @@ func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if a.expect(slices.Equal(noted, parentSeqs) || err != nil, "its note names other parents"); err != nil {
 		return err
 	}
-	signer, numbered := a.w.signers.numbers[h.Enrolment]
-	a.expect(numbered && r.Signer == signer && r.At == h.At && r.Kind == h.Kind && r.Role == roleOf(&r, parents), "its row is not its own")
+	signer, numbered := a.of.signers.numbers[h.Enrolment]
+	a.expect(numbered && r.Signer == signer && r.At == h.At && r.Kind == h.Kind, "its row is not its own")
+	a.expect(r.Kind == claim.Derive || r.Role == roleOf(r.Kind, parents), "it has the wrong role")
 	for _, check := range []func(*Row, *ledger.Held, []Row) error{a.checkSummary, a.checkRun, a.checkPlace, a.checkStep} {
 		if err := check(&r, h, parents); err != nil {
 			return err
@@ -63,10 +75,36 @@ func (a *Audit) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if err != nil || head.Speaker != seq {
 		return err
 	}
-	return a.checkFinding(r.Finding, head)
+	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h))
 }
 
-func (a *Audit) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
+// checkCards holds a finding's cards against its head, its steps and a claim that states it.
+func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) error {
+	var card Card
+	err := a.w.EachCard(Filed(speaker.Subject), finding, 1, nil, func(c *Card) bool { card = *c; return false })
+	if err != nil {
+		return err
+	}
+	spoken := card.Verdict == "" || card.Subject == speaker.Subject && card.Verdict == speaker.Verdict
+	if a.expect(card.Finding == finding && spoken && card.Tag == TagOf(speaker.Verdict), "its finding is not filed under its subject"); head.Thinned() {
+		a.expect(!card.Whole, "its finding's cards hide that it has lost claims")
+		return nil
+	}
+	if head.Last = finding; head.Claims == 1 {
+		head.Topic = card.Head.Topic
+	}
+	a.expect(card.Head == head && card.Whole, "its finding's cards differ from its head")
+	listErr := a.w.EachStep(finding, &card.Head, card.Step, int(card.Step.Steps), func(s *Step) bool {
+		var kept Step
+		kept, err = a.w.Step(s.Seq)
+		kept.topic = s.topic
+		a.expect(kept == *s || err != nil, "its finding's cards differ from its steps")
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+func (a *Auditor) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
 	if len(parents) == 0 {
 		a.expect(r.Summary == lineage.Root(r.Seq, r.Signer), "it is not its own root")
 		return nil
@@ -80,13 +118,15 @@ func (a *Audit) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
 	return err
 }
 
-func (a *Audit) checkRun(r *Row, h *ledger.Held, parents []Row) error {
-	ref, err := a.w.runOf(r)
+func (a *Auditor) checkRun(r *Row, h *ledger.Held, parents []Row) error {
+	ref, err := a.w.RunOf(r)
 	if err != nil {
 		return err
 	}
-	if len(parents) > 0 {
-		least, err := a.w.leastRun(r, parents)
+	if r.Kind == claim.Derive {
+		return a.checkDescent(r, parents)
+	} else if len(parents) > 0 {
+		least, err := a.w.leastRun(parents)
 		a.expect(least == ref || err != nil, "its run is not the least of its roots'")
 		return err
 	}
@@ -98,7 +138,22 @@ func (a *Audit) checkRun(r *Row, h *ledger.Held, parents []Row) error {
 	return err
 }
 
-func (a *Audit) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
+// checkDescent cannot judge what was noted, or would be now, while an enrolment's record was missing.
+func (a *Auditor) checkDescent(r *Row, parents []Row) error {
+	want, err := a.w.descentOf(r, parents)
+	if err != nil {
+		return err
+	}
+	kept, err := a.w.StepOf(r)
+	if err != nil || want.guessed || kept.Trace&standing.Unsure == standing.Unsure {
+		return err
+	}
+	a.expect(kept.Role == want.role && kept.Trace == want.trace, "its role or its trace does not follow from its parents")
+	a.expect(kept.Text == want.run || want.run == 0 && r.Origins.Size > 1, "its run is not the least of its roots'")
+	return nil
+}
+
+func (a *Auditor) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
 	if r.States() {
 		finding, found, err := a.w.Find(new(h.Finding()))
 		a.expect(err != nil || found && finding == r.Finding, "it is in the wrong finding")
@@ -116,7 +171,7 @@ func (a *Audit) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
 	return err
 }
 
-func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
+func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	if r.Role == standing.Bystander {
 		return nil
 	}
@@ -128,8 +183,8 @@ func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 		return err
 	}
 	want := Step{Claim: kept.Claim, Text: kept.Text}
-	if want.Target = 0; r.Role == standing.Retraction {
-		want.Target = parents[0].Signer
+	if !r.States() {
+		want.aimAt(&parents[0])
 	}
 	before, err := a.w.Step(kept.Previous)
 	if err != nil {
@@ -155,8 +210,8 @@ func (a *Audit) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 }
 
 // checkFinding works a finding's head out again from its claims.
-func (a *Audit) checkFinding(finding uint64, kept Head) (err error) {
-	want := Head{LastStep: finding, Speaker: finding}
+func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
+	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic}
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq
@@ -171,14 +226,15 @@ func (a *Audit) checkFinding(finding uint64, kept Head) (err error) {
 	if err != nil || listErr != nil {
 		return cmp.Or(err, listErr)
 	}
-	a.findings, a.inFindings = a.findings+1, a.inFindings+want.Claims
+	a.findings.Add(1)
+	a.inFindings.Add(want.Claims)
 	a.expect(kept == want || kept.Thinned(), "its finding's numbers are not those of its claims")
 	return nil
 }
 
 // Finish checks that the index holds nothing beyond the claims.
 func (a *Audit) Finish() error {
-	if a.inFindings != a.claims || a.findings != a.w.findingCount {
+	if a.inFindings.Load() != a.claims.Load() || a.findings.Load() != a.of.findingCount {
 		a.problem(nil, "the findings do not hold each claim once")
 	}
 	return nil

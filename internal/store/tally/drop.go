@@ -3,6 +3,7 @@ package tally
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"tallowreach.example/echomem/internal/index"
@@ -18,19 +19,11 @@ import (
 // Thinning changes no answer. So it is done beforehand, a little at a time, and the
 // writer is held for the drop itself only as long as the latest claims take.
 
-// DropPlan is what is left to do once the Repairs for dropping some claims are made.
+// DropPlan is what dropping some claims needs of the tally.
 type DropPlan struct {
-	doomed *seqset.Set
-	claims uint64      // when it was made
-	dead   *seqset.Set // findings
-}
-
-// DropMark is the claims and withdrawals that the choice of a drop may have heeded.
-// How a thinned finding stood before those can no longer be told.
-type DropMark struct{ Claims, Withdrawals uint64 }
-
-// Repairs is a batch of those that can be made beforehand.
-type Repairs struct {
+	followed uint64      // the claims that it allows for
+	dead     *seqset.Set // findings
+	// The repairs that have been found and not yet made.
 	marks []mark
 	thin  []thinning
 }
@@ -44,20 +37,18 @@ type thinning struct{ finding, speaker uint64 }
 
 // PlanDrop works out the repairs, and has them made a batch at a time. The doomed must include every
 // held claim that cites one of them, and no retraction that withdraws anything.
-func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*Repairs) error) (_ *DropPlan, err error) {
-	p := &DropPlan{doomed: doomed.Clone(), claims: ix.Claims(), dead: new(seqset.Set)}
+func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*DropPlan) error) (_ *DropPlan, err error) {
+	p := &DropPlan{followed: ix.Claims(), dead: new(seqset.Set)}
 	if doomed.Len() == 0 {
 		return p, nil
 	}
-	var batch Repairs
 	flush := func() error {
 		// Their heads are read in this order.
-		slices.SortFunc(batch.thin, func(a, b thinning) int { return cmp.Compare(a.finding, b.finding) })
-		defer func(was Repairs) { batch = Repairs{was.marks[:0], was.thin[:0]} }(batch)
-		return repair(&batch)
+		slices.SortFunc(p.thin, func(a, b thinning) int { return cmp.Compare(a.finding, b.finding) })
+		return repair(p)
 	}
 	goOn := func(seq uint64) bool {
-		if len(batch.marks)+len(batch.thin) == repairsInBatch {
+		if len(p.marks)+len(p.thin) == repairsInBatch {
 			err = flush()
 		} else if seq%looksAtContext == 0 {
 			err = ctx.Err()
@@ -66,7 +57,7 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 	}
 	scanErr := ix.EachRowIn(doomed, func(r *Row) bool {
 		if p.dead.Add(r.Finding); !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
-			batch.marks = append(batch.marks, mark{r.Finding, r.link})
+			p.marks = append(p.marks, mark{r.Finding, r.link})
 		}
 		return goOn(r.Seq)
 	})
@@ -75,10 +66,10 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 	}
 	// Of the findings that lose a claim, those live in which an observation or a derivation stays.
 	var r Row
-	scanErr = ix.scanRows(p.dead.Min(), p.claims, func(seq uint64, b *rawRow) bool {
-		if p.dead.Contains(b.field(atFinding)) && !doomed.Contains(seq) {
+	scanErr = ix.scanRows(p.dead.Min(), p.followed, func(seq uint64, b *rawRow) bool {
+		if p.dead.Contains(b.finding(seq)) && !doomed.Contains(seq) {
 			if b.decode(seq, &r); r.States() {
-				batch.thin = append(batch.thin, thinning{r.Finding, seq})
+				p.thin = append(p.thin, thinning{r.Finding, seq})
 				p.dead.Remove(r.Finding)
 			}
 		}
@@ -89,6 +80,30 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 	}
 	return p, flush()
 }
+
+// FollowDrop adds to a plan the repairs for some claims that have been spared, and for those that have come since it last looked.
+func (ix *Index) FollowDrop(p *DropPlan, spared []uint64) error {
+	stays := func(r *Row) bool {
+		if r.States() && p.dead.Remove(r.Finding) {
+			p.thin = append(p.thin, thinning{r.Finding, r.Seq})
+		}
+		return true
+	}
+	for _, seq := range spared {
+		r, err := ix.Row(seq)
+		if err != nil {
+			return err
+		}
+		p.marks = append(p.marks, mark{r.Finding, seq})
+		stays(&r)
+	}
+	from := p.followed
+	p.followed = ix.Claims()
+	return ix.EachRow(from, p.followed, stays)
+}
+
+// Repaired reports whether all the repairs that have been found are made.
+func (p *DropPlan) Repaired() bool { return len(p.marks)+len(p.thin) == 0 }
 
 // looksAtContext is how many seqs a long scan passes between looks at its context.
 const looksAtContext = 1024
@@ -106,25 +121,16 @@ func (ix *Index) eachHead(from, to uint64, fn func(finding uint64, h *Head) bool
 	return cmp.Or(err, scanErr)
 }
 
-// speaker returns a finding's first observation or derivation that is not doomed.
-func (ix *Index) speaker(finding uint64, doomed *seqset.Set) (seq uint64, found bool, err error) {
-	err = ix.EachInFinding(finding, 0, func(r *Row) bool {
-		seq, found = r.Seq, r.States() && !doomed.Contains(r.Seq)
-		return !found
-	})
-	return seq, found, err
-}
-
-// Thin makes up to so many of a batch's repairs, and reports whether that was the last of them.
-func (w *Writer) Thin(p *Repairs, most int) (done bool, err error) {
-	w.look()
+// Repair makes up to so many of a plan's repairs.
+func (w *Writer) Repair(p *DropPlan, most int) (err error) {
+	w.Look()
 	for ; most > 0 && len(p.marks) > 0; most, p.marks = most-1, p.marks[1:] {
 		w.post(listOfMarks, p.marks[0].finding, p.marks[0].seq, nil)
 	}
 	for ; most > 0 && len(p.thin) > 0 && err == nil; most, p.thin = most-1, p.thin[1:] {
 		err = w.thin(p.thin[0])
 	}
-	return len(p.marks)+len(p.thin) == 0, err
+	return err
 }
 
 // thin cuts a finding loose from its steps so far. The sets of its sum may lie in the
@@ -145,6 +151,14 @@ func (w *Writer) thin(t thinning) error {
 			return err
 		}
 		w.heads.Put(baseKey(t.finding), appendSet(appendSet(nil, own), cited))
+	}
+	if !h.Thinned() {
+		first, err := w.Row(t.finding)
+		if err != nil {
+			return err
+		}
+		h.Topic = Topic(first.link)
+		w.voidCards(t.finding, &h)
 	}
 	h.Speaker, h.Floor = t.speaker, w.Claims()
 	w.putHead(t.finding, &h, &index.Hint{})
@@ -186,71 +200,9 @@ func (w *Writer) lastStep(finding uint64, h *Head) (s Step, err error) {
 	return s, err
 }
 
-// Drop makes the last repairs, in the turn in which the ledger drops the doomed.
-// They are those of the plan, less any that were spared since.
-func (w *Writer) Drop(p *DropPlan, doomed *seqset.Set) (err error) {
-	w.look()
-	var joined []uint64
-	p.doomed.Subtract(doomed)
-	for spared := range p.doomed.From(0) {
-		r, err := w.Row(spared)
-		if err != nil {
-			return err
-		}
-		w.post(listOfMarks, r.Finding, r.Seq, nil)
-		joined = append(joined, r.Finding)
-	}
-	err = w.EachRow(p.claims, w.Claims(), func(r *Row) bool { joined = append(joined, r.Finding); return true })
-	for _, finding := range joined {
-		if err == nil && p.dead.Remove(finding) {
-			t := thinning{finding: finding}
-			if t.speaker, _, err = w.speaker(finding, doomed); err == nil {
-				err = w.thin(t)
-			}
-		}
-	}
-	w.findingCount, w.lastDrop = w.findingCount-p.dead.Len(), DropMark{p.claims, w.signers.Census.Heeded()}
+// Drop makes the last repairs, in the turn in which the ledger drops the doomed. The plan must be up to date.
+func (w *Writer) Drop(p *DropPlan) error {
+	err := w.Repair(p, math.MaxInt)
+	w.findingCount -= p.dead.Len()
 	return err
-}
-
-// Weeded is a block of the catalogue without its dead findings.
-type Weeded struct {
-	block   uint64
-	entries Block
-}
-
-// Weed returns up to so many blocks that still list a plan's dead findings beside
-// living ones, once it is carried out. Blocks of the dead alone are left to be swept.
-func (ix *Index) Weed(p *DropPlan, most int) (weeded []Weeded, done bool, err error) {
-	buffer := make([]byte, MostBlock)
-	for ; most > 0 && p.dead.Len() > 0 && err == nil; most-- {
-		finding, w := p.dead.Max(), Weeded{}
-		var b Block
-		listErr := ix.EachBlock(finding, func(block uint64) bool {
-			w.block = block
-			b, err = ix.Block(block, buffer)
-			return false
-		})
-		w.entries = make(Block, 0, len(b))
-		for l := range b.All {
-			if !p.dead.Contains(l.Finding()) && ix.lives(l.Finding(), &err) {
-				w.entries = append(w.entries, l...)
-			}
-		}
-		for dead, ok := p.dead.Next(w.block); ok; dead, ok = p.dead.Next(dead) {
-			p.dead.Remove(dead)
-		}
-		if len(w.entries) > 0 && ix.Closed(w.block) {
-			weeded = append(weeded, w)
-		}
-		err = cmp.Or(err, listErr)
-	}
-	return slices.Clip(weeded), p.dead.Len() == 0, err
-}
-
-// Replace stores weeded blocks.
-func (w *Writer) Replace(weeded []Weeded) {
-	for _, b := range weeded {
-		w.catalogue.Put(seqKey(nil, b.block), b.entries)
-	}
 }

@@ -3,20 +3,45 @@ package tally
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
 )
 
-// Find returns the finding with an id.
-func (ix *Index) Find(id *claim.FindingID) (finding uint64, found bool, err error) {
-	return ix.find(id, &index.Hint{})
+// A findingKey is the first bytes of a finding's id, and a hash of the rest that is keyed by the index's salt.
+// Nobody who lacks the salt can make two ids share one, but for a chance of 1 in 2^64 for each pair whose first bytes they have made equal.
+type findingKey [KeptOfFinding + 8]byte
+
+// KeptOfFinding is how many bytes of a finding's id the index has.
+const KeptOfFinding = 8
+
+// salt is drawn when an index is made, and never leaves the node.
+type salt [4]uint64
+
+// keyOf takes the rest as four numbers, multiplies each by a part of the salt, and adds them modulo a prime.
+func (s *salt) keyOf(id *claim.FindingID) (key findingKey) {
+	const prime, limb = 1<<64 - 59, (len(id) - KeptOfFinding) / len(s)
+	var high, low uint64
+	for i, factor := range s {
+		h, l := bits.Mul64(factor, binary.LittleEndian.Uint64(id[KeptOfFinding+limb*(i+1)-8:])>>(64-8*limb))
+		low, l = bits.Add64(low, l, 0)
+		high += h + l
+	}
+	copy(key[:KeptOfFinding], id[:])
+	binary.LittleEndian.PutUint64(key[KeptOfFinding:], bits.Rem64(high, low, prime))
+	return key
 }
 
-func (ix *Index) find(id *claim.FindingID, hint *index.Hint) (finding uint64, found bool, err error) {
+// Find returns the finding with an id.
+func (ix *Index) Find(id *claim.FindingID) (finding uint64, found bool, err error) {
+	return ix.find(new(ix.salt.keyOf(id)), &index.Hint{})
+}
+
+func (ix *Index) find(key *findingKey, hint *index.Hint) (finding uint64, found bool, err error) {
 	var buffer [binary.MaxVarintLen64]byte
-	value, found, err := ix.findings.GetHinted(id[:], hint, buffer[:0])
+	value, found, err := ix.findings.GetHinted(key[:], hint, buffer[:0])
 	finding = findingIn(value)
 	found = found && ix.lives(finding, &err)
 	return finding, found, err
@@ -28,10 +53,14 @@ func findingIn(value []byte) uint64 {
 	return finding
 }
 
-// EachFindingFrom calls fn for the findings in the order of their ids, from an id
-// on, until it returns false.
-func (ix *Index) EachFindingFrom(id []byte, fn func(id []byte, finding uint64) bool) error {
-	return ix.findings.Scan(id, nil, func(key, value []byte) bool { return fn(key, findingIn(value)) })
+// EachFindingFrom calls fn, in order, for the living findings whose ids start with some bytes or above, until
+// it returns false. It heeds and gives only the first KeptOfFinding bytes.
+func (ix *Index) EachFindingFrom(start []byte, fn func(start []byte, finding uint64) bool) (err error) {
+	scanErr := ix.findings.Scan(start[:min(len(start), KeptOfFinding)], nil, func(key, value []byte) bool {
+		finding := findingIn(value)
+		return (!ix.lives(finding, &err) || fn(key[:KeptOfFinding], finding)) && err == nil
+	})
+	return cmp.Or(err, scanErr)
 }
 
 // Head is the part of a finding that changes with each claim.
@@ -42,6 +71,7 @@ type Head struct {
 	Speaker uint64
 	// Floor is 0, or the seq below which some of its claims may have been dropped.
 	Floor uint64
+	Topic Topic // left 0 while it has one claim
 }
 
 // Thinned reports whether the finding may have lost some claims. The links between
@@ -51,7 +81,7 @@ func (h *Head) Thinned() bool { return h.Floor != 0 }
 // Head returns a finding's head.
 func (ix *Index) Head(finding uint64) (Head, error) { return ix.head(finding, &index.Hint{}) }
 
-const headNumbers = 6
+const headNumbers = 7
 
 func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
 	var buffer [8 + headNumbers*binary.MaxVarintLen64]byte
@@ -66,15 +96,19 @@ func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
 // parseHead reads a value of the heads table. A finding has none until its second claim.
 func parseHead(finding uint64, value []byte, found bool) (Head, error) {
 	if !found {
-		return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}, nil
+		return firstHead(finding), nil
 	}
 	var n [headNumbers]uint64
 	_, err := readNumbers(value, n[:])
-	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5]}, err
+	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6])}, err
+}
+
+func firstHead(finding uint64) Head {
+	return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}
 }
 
 func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
-	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor)
+	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor, uint64(h.Topic))
 	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
 
@@ -92,8 +126,8 @@ func (ix *Index) lives(finding uint64, err *error) bool {
 // also posted, so that they can be listed forwards from anywhere.
 const markEvery = 64
 
-// join makes a claim the last of the finding whose head is h.
-func (w *Writer) join(r *Row, h *Head) {
+// join makes a claim the last of the finding whose head is h. A Bystander has no step.
+func (w *Writer) join(r *Row, h *Head, s *Step) {
 	r.link, h.Last = h.Last, r.Seq
 	if r.Kind == claim.Relay {
 		h.Relays++
@@ -102,6 +136,7 @@ func (w *Writer) join(r *Row, h *Head) {
 		w.post(listOfMarks, r.Finding, r.Seq, nil)
 	}
 	w.putHead(r.Finding, h, w.entry.read.headHint(r.Finding))
+	w.putCard(r, h, s)
 }
 
 // EachInFinding calls fn for a finding's claims from a seq on, in order, until it returns false.

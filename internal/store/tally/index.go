@@ -13,7 +13,9 @@
 //
 //	row       the fixed-size facts of one claim; its note has the rest
 //	step      a claim that can change its finding's count, stored with the Sum of the steps so far
+//	conclusion  a derivation from its origin's own roots; its trace says roughly which findings they are in
 //	head      the part of a finding that changes: its last claim, its last step, its totals
+//	card      a copy of a head or a step, kept with the others of its subject
 //	speaker   a held claim from which a finding's subject and verdict can be read
 //	thinned   of a finding: some of its claims have been dropped, so its sums cannot be trusted
 //	level     a size class of origin sets, by which findings are listed
@@ -32,16 +34,16 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 10
+const Version = 14
 
 // Tables and Columns are what the index must be opened with.
 var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
-		{Name: "subjects"}, {Name: "postings"}, {Name: "retractions"},
+		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
 	}
 	Columns = []index.ColumnSpec{
-		{Name: "rows", Row: rowSize}, {Name: "notes"}, {Name: "lineage"},
+		{Name: "rows", Row: rowSize, Fields: rowFields}, {Name: "notes"}, {Name: "lineage"},
 		{Name: "tags", Row: TagSize}, {Name: "signers", Whole: true},
 	}
 )
@@ -63,12 +65,13 @@ type Pinned struct {
 
 // Index reads the tables and columns.
 type Index struct {
-	findings    *index.Table // a finding's id → finding
+	findings    *index.Table // findingKey → finding
 	heads       *index.Table // finding → Head, once it has a second claim
 	catalogue   *index.Table // the finding that a Block is known by → the Block
-	subjects    *index.Table // subjectKey → VerdictTag
+	subjects    *index.Table // subjectKey → the first card
+	cards       *index.Table // cardKey → a later card
 	postings    *index.Table // postingKey
-	retractions *index.Table // retractionKey → the enrolment that signed its parent
+	retractions *index.Table // retractionKey → the enrolment that signed its parent, its seq and its At
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
@@ -79,10 +82,13 @@ type Index struct {
 	held *ledger.Tip
 }
 
-// unposted is the newest entries of the lists that are posted in bulk. Both are only appended to.
+// unposted is what readers need of the writer's memory. Most is the newest entries of the lists that are posted in bulk, which are only appended to.
 type unposted struct {
 	tail Block    // the catalogue's last
 	page []uint32 // the signer of each claim in the last page
+
+	retractedBelow uint64 // no retraction has this seq or a higher one
+	salt           salt
 }
 
 // Read returns the Index of a moment. It is safe for concurrent use.
@@ -91,7 +97,7 @@ func Read(p Pinned) Index { return indexOf(p.Index, p.State.unposted, p.Ledger.T
 func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
-		subjects: parts.Table("subjects"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
+		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}
@@ -100,6 +106,16 @@ func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 func seqKey(key []byte, seq uint64) []byte { return binary.BigEndian.AppendUint64(key, seq) }
 
 func seqOfKey(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
+
+// A seq has 56 bits. In the keys of subjects and cards, the highest comes first.
+const seqSize, mostSeq = 7, 1<<56 - 1
+
+func appendFalling(key []byte, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(key, ^min(seq, mostSeq)<<8)[:len(key)+seqSize]
+}
+
+// lastFalling returns the seq at the end of a key, which has something before it.
+func lastFalling(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) & mostSeq }
 
 // Claims returns the seq that the next claim will get.
 func (ix *Index) Claims() uint64 { return ix.rows.Len() / rowSize }

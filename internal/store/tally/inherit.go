@@ -57,7 +57,7 @@ func (w *Writer) appendInheritance(seq uint64, h Inheritance) noteRef {
 // Inheritance returns a claim's inheritance. One that is no relay is its own source.
 func (ix *Index) Inheritance(r *Row) (Inheritance, error) {
 	if r.Kind != claim.Relay {
-		run, err := ix.runOf(r)
+		run, err := ix.RunOf(r)
 		return Inheritance{Source: r.Seq, run: run}, err
 	}
 	var n [inheritanceNumbers]uint64

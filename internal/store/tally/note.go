@@ -21,7 +21,12 @@ const mostNumbers = 16
 
 // appendNote stores the note of the claim that is being applied.
 func (w *Writer) appendNote(numbers ...uint64) noteRef {
-	w.scratch = appendParents(appendNumbers(w.scratch[:0], numbers...), w.entry)
+	return w.endNote(appendNumbers(w.scratch[:0], numbers...))
+}
+
+// endNote is appendNote for numbers that are in the scratch space.
+func (w *Writer) endNote(numbers []byte) noteRef {
+	w.scratch = appendParents(numbers, w.entry)
 	return noteRef(w.notes.Append(w.scratch) + 1)
 }
 
@@ -66,8 +71,8 @@ func (ix *Index) Run(ref RunRef, buffer *RunText) ([]byte, error) {
 	return nil, fmt.Errorf("%w: run %d is cut short", ledger.ErrInconsistent, ref)
 }
 
-// runOf returns the least run among a claim's roots, if one enrolment signed them all.
-func (ix *Index) runOf(r *Row) (RunRef, error) {
+// RunOf returns the least run among a claim's roots, if one origin signed them all.
+func (ix *Index) RunOf(r *Row) (RunRef, error) {
 	if !r.hasRun {
 		return 0, nil
 	}

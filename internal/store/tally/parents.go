@@ -61,7 +61,7 @@ func (r *Row) noteNumbers() int {
 	case r.Role == standing.Bystander:
 		return 1
 	case r.Starts():
-		return firstStepNumbers
+		return firstStepNumbers + int(bit(r.Concludes()))
 	}
 	return stepNumbers
 }

@@ -12,8 +12,10 @@ type listKind byte
 
 const (
 	// These lists rise.
-	listOfMarks   listKind = iota // some of a finding's claims, from which links lead to all the rest
-	listOfSigners                 // the pages in which a group of enrolments has claims
+	listOfMarks       listKind = iota // some of a finding's claims, from which links lead to all the rest
+	listOfSigners                     // the pages in which a group of enrolments has claims
+	listOfConclusions                 // an enrolment's; the value leads to the finding, and has the Trace
+	listOfRetractions                 // all those of an observation or a derivation; the value has the signer, and leads to the finding
 
 	// These fall.
 	listOfBlocks     // the catalogue's blocks

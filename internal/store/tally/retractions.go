@@ -1,7 +1,10 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -14,6 +17,8 @@ func retractionPrefix(key []byte, signer uint32, finding uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, signer), finding)
 }
 
+func signerInFinding(key, _ []byte) uint64 { return xxhash.Sum64(key[:retractionPrefixSize]) }
+
 func inverted(id claim.ID) claim.ID {
 	for i := range id {
 		id[i] = ^id[i]
@@ -21,19 +26,25 @@ func inverted(id claim.ID) claim.ID {
 	return id
 }
 
-// fileRetraction lets a reader of one claim find whether it is retracted, without going over its finding.
+// fileRetraction lets a reader of one claim find whether it is retracted, without going
+// over its finding, and a reader of conclusions whether any root has been since it last looked.
 func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *standing.Claim) {
 	id = inverted(id)
-	w.retractions.Put(append(retractionPrefix(nil, c.Enrolment, finding), id[:]...), binary.BigEndian.AppendUint32(nil, c.Target))
+	w.retractions.Put(append(retractionPrefix(nil, c.Enrolment, finding), id[:]...), appendNumbers(nil, uint64(c.Target), c.Seq, c.At))
+	w.post(listOfRetractions, 0, c.Seq, appendNumbers(nil, uint64(c.Enrolment), c.Seq-finding))
+	w.retractedBelow = c.Seq + 1
 }
 
-// LatestRetraction returns the highest id among an origin's retractions in a
-// finding that withdraw anything, or the zero id. The origin's claims below it are withdrawn.
-func (ix *Index) LatestRetraction(state *State, origin string, finding uint64) (latest claim.ID, err error) {
+// LatestRetraction returns the highest id among an origin's retractions in a finding that are below
+// a seq, and that a census honours, or the zero id. The origin's claims below it are withdrawn.
+func (ix *Index) LatestRetraction(state *State, census *standing.Census, origin string, finding, end uint64) (latest claim.ID, err error) {
 	for _, signer := range state.retractorsOf(origin) {
 		low, high := retractionPrefix(nil, signer, finding), retractionPrefix(nil, signer, finding+1)
-		err = ix.retractions.Scan(low, high, func(key, target []byte) bool {
-			if !state.Census.Honours(signer, binary.BigEndian.Uint32(target)) {
+		scanErr := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, value []byte) bool {
+			var n [3]uint64
+			if _, err = readNumbers(value, n[:]); err != nil {
+				return false
+			} else if n[1] >= end || !census.Honours(&standing.Claim{Enrolment: signer, Target: uint32(n[0]), At: n[2]}) {
 				return true
 			}
 			if id := inverted(claim.ID(key[retractionPrefixSize:])); id.Compare(latest) > 0 {
@@ -41,17 +52,37 @@ func (ix *Index) LatestRetraction(state *State, origin string, finding uint64) (
 			}
 			return false
 		})
-		if err != nil {
+		if err = cmp.Or(err, scanErr); err != nil {
 			break
 		}
 	}
 	return latest, err
 }
 
-// EachRetraction calls fn with the id of each retraction of an observation or a derivation, in no order.
-func (ix *Index) EachRetraction(fn func(claim.ID)) error {
-	return ix.retractions.Scan(nil, nil, func(key, _ []byte) bool {
-		fn(inverted(claim.ID(key[retractionPrefixSize:])))
-		return true
+// Retraction is one of an observation or a derivation.
+type Retraction struct {
+	Seq, Finding uint64
+	Signer       uint32
+}
+
+// RetractionsFrom returns, in order, the retractions from a seq on: up to most below another, and then a lead of so many more.
+// They are all those below end. Some may have been dropped.
+func (ix *Index) RetractionsFrom(from, to uint64, most, lead int) (list []Retraction, end uint64, err error) {
+	if end = ix.Claims(); from >= ix.retractedBelow {
+		return nil, end, nil
+	}
+	listErr := ix.eachPosting(listOfRetractions, 0, from, func(seq uint64, value []byte) bool {
+		if lead -= int(bit(seq >= to)); lead < 0 || seq < to && len(list) == most {
+			end = seq
+			return false
+		}
+		var n [2]uint64
+		_, err = readNumbers(value, n[:])
+		list = append(list, Retraction{seq, seq - n[1], uint32(n[0])})
+		return err == nil
 	})
+	if err = cmp.Or(err, listErr); err != nil {
+		return nil, 0, err
+	}
+	return list, end, nil
 }

@@ -24,7 +24,7 @@ type Row struct {
 	Kind    claim.Kind
 	Role    standing.Role
 
-	// link is the seq of the finding's claim before this one.
+	// link is the seq of the finding's claim before this one. The first has the finding's Topic there.
 	link uint64
 	// note is a relay's Inheritance, or the rest of another claim's Step. Either starts with the claim's run.
 	note   noteRef
@@ -37,15 +37,22 @@ func (r *Row) Starts() bool { return r.Finding == r.Seq }
 // States reports whether the claim is an observation or a derivation.
 func (r *Row) States() bool { return r.Kind == claim.Observe || r.Kind == claim.Derive }
 
+// HasRun reports whether any of the claim's roots has a run, if one origin signed them all.
+func (r *Row) HasRun() bool { return r.hasRun }
+
 // Where a row's fields lie. A seq or a reference has 56 bits, which at a million
 // claims a second last for over ten years of a thousand bytes of notes each.
 const (
 	atOrigins, atAnchor, atFinding, atLink, atNote = 0, 7, 14, 21, 28
-	atAt, atSigner, atSize, atFlags                = 35, 43, 47, 51
+	atAt, atSigner, atSize, atFlags, atTopOfAt     = 35, 42, 46, 50, 51
 	rowSize                                        = 52
 )
 
-// rawRow is a Row as it is stored.
+// rowFields splits the origins, whose reference may be a few enrolments end to end.
+var rowFields = []int{2, 2, 3, 7, 7, 7, 7, 7, 4, 4, 2}
+
+// rawRow is a Row as it is stored. So that it packs well, seqs are distances back,
+// and what an observation that starts a finding would have in a field is 0.
 type rawRow [rowSize]byte
 
 func (b *rawRow) field(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) & (1<<56 - 1) }
@@ -54,25 +61,36 @@ func (b *rawRow) signer() uint32 { return binary.LittleEndian.Uint32(b[atSigner:
 
 func (b *rawRow) kind() claim.Kind { return claim.Kind(b[atFlags] & 15) }
 
+func (b *rawRow) finding(seq uint64) uint64 { return seq - b.field(atFinding) }
+
 func (b *rawRow) decode(seq uint64, r *Row) {
-	r.Seq, r.Finding, r.link, r.note = seq, b.field(atFinding), b.field(atLink), noteRef(b.field(atNote))
-	r.Origins = lineage.Origins{Ref: b.field(atOrigins), Size: binary.LittleEndian.Uint32(b[atSize:])}
-	r.Anchor, r.At, r.Signer = lineage.Anchor(b.field(atAnchor)), binary.LittleEndian.Uint64(b[atAt:]), b.signer()
+	r.Seq, r.Finding, r.link, r.note = seq, b.finding(seq), b.field(atLink), noteRef(b.field(atNote))
+	if !r.Starts() {
+		r.link = seq - r.link
+	}
+	r.At, r.Signer = b.field(atAt)|uint64(b[atTopOfAt])<<56, b.signer()
+	root := lineage.Root(seq, r.Signer)
+	r.Origins = lineage.Origins{Ref: b.field(atOrigins) ^ root.Origins.Ref, Size: binary.LittleEndian.Uint32(b[atSize:]) ^ root.Origins.Size}
+	r.Anchor = root.Anchor ^ lineage.Anchor(b.field(atAnchor))
 	flags := b[atFlags]
 	r.Kind, r.Role, r.hasRun = b.kind(), standing.Role(flags>>4&7), flags>>7 == 1
 }
 
 func (b *rawRow) encode(r *Row) {
+	root, link := lineage.Root(r.Seq, r.Signer), r.link
+	if !r.Starts() {
+		link = r.Seq - link
+	}
 	// Each of these overwrites the spare byte of the one before.
-	binary.LittleEndian.PutUint64(b[atOrigins:], r.Origins.Ref)
-	binary.LittleEndian.PutUint64(b[atAnchor:], uint64(r.Anchor))
-	binary.LittleEndian.PutUint64(b[atFinding:], r.Finding)
-	binary.LittleEndian.PutUint64(b[atLink:], r.link)
+	binary.LittleEndian.PutUint64(b[atOrigins:], r.Origins.Ref^root.Origins.Ref)
+	binary.LittleEndian.PutUint64(b[atAnchor:], uint64(r.Anchor^root.Anchor))
+	binary.LittleEndian.PutUint64(b[atFinding:], r.Seq-r.Finding)
+	binary.LittleEndian.PutUint64(b[atLink:], link)
 	binary.LittleEndian.PutUint64(b[atNote:], uint64(r.note))
 	binary.LittleEndian.PutUint64(b[atAt:], r.At)
 	binary.LittleEndian.PutUint32(b[atSigner:], r.Signer)
-	binary.LittleEndian.PutUint32(b[atSize:], r.Origins.Size)
-	b[atFlags] = byte(r.Kind) | byte(r.Role)<<4 | byte(bit(r.hasRun))<<7
+	binary.LittleEndian.PutUint32(b[atSize:], r.Origins.Size^root.Origins.Size)
+	b[atFlags], b[atTopOfAt] = byte(r.Kind)|byte(r.Role)<<4|byte(bit(r.hasRun))<<7, byte(r.At>>56)
 }
 
 // Row returns the row of a claim.

@@ -21,7 +21,6 @@ type Records interface {
 // State is the part of the tally that is kept in memory. It never changes.
 type State struct {
 	Findings uint64
-	LastDrop DropMark
 	unposted
 	Signing
 }
@@ -35,14 +34,14 @@ type Signing struct {
 	Unknown uint64
 
 	ids []claim.EnrolmentID
-	// retractors has, for an origin, its enrolments that have signed a retraction. Later
-	// states add to it, which only makes a reader look where it will find nothing.
-	retractors   *sync.Map
-	anyRetracted bool
+	// retracted is the enrolments that have signed a retraction or a resolve, and retractors has them by
+	// origin. Later states add to that, which only makes a reader look where it will find nothing.
+	retracted  lineage.Set
+	retractors *sync.Map
 }
 
 func (s *Signing) retractorsOf(origin string) []uint32 {
-	if !s.anyRetracted {
+	if !s.AnyRetracted() {
 		return nil
 	}
 	value, _ := s.retractors.Load(origin)
@@ -53,8 +52,13 @@ func (s *Signing) retractorsOf(origin string) []uint32 {
 // HasRetracted reports whether an origin may have signed a retraction.
 func (s *Signing) HasRetracted(origin string) bool { return s.retractorsOf(origin) != nil }
 
-// AnyRetracted reports whether any retraction is held.
-func (s *Signing) AnyRetracted() bool { return s.anyRetracted }
+// AnyRetracted reports whether any retraction or resolve may be held.
+func (s *Signing) AnyRetracted() bool { return len(s.retracted) > 0 }
+
+// MayHaveWithdrawn is false if, under a census, nothing of an enrolment's origin can be retracted, voided or revoked.
+func (s *Signing) MayHaveWithdrawn(census *standing.Census, enrolment uint32) bool {
+	return census.Special(enrolment) || s.retracted.Has(enrolment)
+}
 
 // CensusOf returns what other records would say of the same enrolments.
 func (s *Signing) CensusOf(records Records) standing.Census {
@@ -67,12 +71,11 @@ func (s *Signing) CensusOf(records Records) standing.Census {
 // accepted. The numbers belong to the index; names and revocations do not.
 type signerTable struct {
 	Signing
-	records   Records
-	column    *index.Column
-	numbers   map[claim.EnrolmentID]uint32
-	guesses   [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
-	enroller  *standing.Enroller
-	retracted lineage.Set
+	records  Records
+	column   *index.Column
+	numbers  map[claim.EnrolmentID]uint32
+	guesses  [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
+	enroller *standing.Enroller
 }
 
 func (t *signerTable) load() error {
@@ -149,9 +152,10 @@ func (t *signerTable) numberOf(id claim.EnrolmentID) uint32 {
 	return n
 }
 
-// retracts notes that an enrolment has signed a retraction.
+// retracts notes that an enrolment has signed a retraction or a resolve.
 func (t *signerTable) retracts(n uint32) {
 	if !t.retracted.Has(n) {
+		t.retracted = slices.Clone(t.retracted)
 		t.retracted.Add(n)
 		t.addRetractor(n)
 	}
@@ -160,5 +164,4 @@ func (t *signerTable) retracts(n uint32) {
 func (t *signerTable) addRetractor(n uint32) {
 	origin := t.Census.Name(n)
 	t.retractors.Store(origin, append(slices.Clip(t.retractorsOf(origin)), n))
-	t.anyRetracted = true
 }

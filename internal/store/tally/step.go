@@ -13,6 +13,8 @@ type Step struct {
 	Text           RunRef
 	Previous       uint64 // the seq of the step before; 0 in the first
 	Sum
+
+	topic Topic // of a first step that was read from its row
 }
 
 // Sum is a finding's steps summed up as if nothing had been withdrawn or copied.
@@ -25,8 +27,10 @@ type Sum struct {
 	First, Last Moment
 	// Grown is the seq of the latest step that added to Own, or else of the first step.
 	Grown uint64
-	// Whether any claim that can stand has a run, and whether any step is a retraction.
-	Runs, Retractions bool
+	// Whether any claim that can stand has a run at or beneath it, and whether any is a conclusion.
+	Runs, Conclusions bool
+	// Irregular says that some step is a retraction, a resolve, or a conclusion that needs a walk.
+	Irregular bool
 }
 
 // Moment is when a claim was made, and by which enrolment.
@@ -40,7 +44,37 @@ func (s *Step) start(origins lineage.Origins) {
 	s.Sum = Sum{Steps: 1, Cited: origins, Grown: s.Seq}
 	if s.Role == standing.Own {
 		now := Moment{s.At, s.Enrolment}
-		s.Own, s.First, s.Last, s.Runs = origins, now, now, s.Text != 0
+		s.Own, s.First, s.Last = lineage.One(s.Enrolment), now, now
+		s.flag()
+	}
+}
+
+// flag enters in the sum what kind of claim the step is, which can stand.
+func (s *Step) flag() {
+	s.Runs, s.Conclusions, s.Irregular = s.Runs || s.Text != 0, s.Conclusions || s.Trace != 0, s.Irregular || s.Trace.NeedsWalk()
+}
+
+// aimAt notes what the step needs of the parent of a retraction or a resolve.
+func (s *Step) aimAt(parent *Row) {
+	switch s.Role {
+	case standing.Retraction:
+		s.Target = parent.Signer
+	case standing.Reopening:
+		s.Reopens = parent.Seq
+	}
+}
+
+// detail is whichever of Trace, Target and Reopens the step has.
+func (s *Step) detail() uint64 { return uint64(s.Trace) | uint64(s.Target) | s.Reopens }
+
+func setDetail(s *standing.Claim, n uint64) {
+	switch s.Role {
+	case standing.Own:
+		s.Trace = standing.Trace(n)
+	case standing.Reopening:
+		s.Reopens = n
+	default:
+		s.Target = uint32(n)
 	}
 }
 
@@ -48,16 +82,16 @@ func (s *Step) start(origins lineage.Origins) {
 func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lineage.Origins) (lineage.Origins, error)) (err error) {
 	s.Previous, s.Sum = before.Seq, before.Sum
 	s.Steps++
-	if s.Role == standing.Retraction {
-		s.Retractions = true
+	if !s.States() {
+		s.Irregular = true
 		return nil
 	}
 	if s.Cited, err = union(before.Cited, origins); err != nil || s.Role != standing.Own {
 		return err
 	}
-	if before.Own == before.Cited {
+	if signer := lineage.One(s.Enrolment); before.Own == before.Cited && origins == signer {
 		s.Own = s.Cited
-	} else if s.Own, err = union(before.Own, origins); err != nil {
+	} else if s.Own, err = union(before.Own, signer); err != nil {
 		return err
 	}
 	if s.Own.Size > before.Own.Size {
@@ -70,25 +104,52 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	if before.Own.Size == 0 || now.At > s.Last.At {
 		s.Last = now
 	}
-	s.Runs = s.Runs || s.Text != 0
+	s.flag()
 	return nil
 }
 
+// A finding's first step has one more number if it is a conclusion.
 const firstStepNumbers, stepNumbers = 2, 14
 
 // appendStep stores what the step's row cannot tell. For an observation that starts a finding and has no run, that is nothing.
 func (w *Writer) appendStep(s *Step) noteRef {
 	if s.Steps > 1 {
-		return w.appendNote(
-			uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, uint64(s.Target), s.Steps<<2|bit(s.Runs)<<1|bit(s.Retractions),
-			s.Own.Ref, uint64(s.Own.Size), s.Cited.Ref, uint64(s.Cited.Size), s.Seq-s.Grown,
-			s.First.At, uint64(s.First.By), s.Last.At-s.First.At, uint64(s.Last.By),
-		)
+		return w.endNote(s.appendNumbers(w.scratch[:0]))
 	}
-	if s.Text == 0 && len(w.entry.Parents) == 0 {
+	if s.Text == 0 && len(w.entry.Parents) == 0 && s.Clock == s.At {
 		return 0
 	}
+	if s.Trace != 0 {
+		return w.appendNote(uint64(s.Text), s.Clock-s.At, s.detail())
+	}
 	return w.appendNote(uint64(s.Text), s.Clock-s.At)
+}
+
+// appendNumbers appends what the row of a later step cannot tell.
+func (s *Step) appendNumbers(b []byte) []byte {
+	first, last := s.First.At, s.Last.At
+	if s.Own.Size > 0 { // mostly a few bytes, or 0
+		first, last = first^s.At, last^s.At
+	}
+	return appendNumbers(b,
+		uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, s.detail(), s.Steps<<3|bit(s.Conclusions)<<2|bit(s.Runs)<<1|bit(s.Irregular),
+		s.Own.Ref, uint64(s.Own.Size), s.Cited.Ref^s.Own.Ref, uint64(s.Cited.Size), s.Seq-s.Grown,
+		first, uint64(s.First.By), last, uint64(s.Last.By^s.Enrolment),
+	)
+}
+
+// setNumbers undoes appendNumbers, in a step that has its row's fields.
+func (s *Step) setNumbers(n *[stepNumbers]uint64) {
+	s.Text, s.Clock, s.Previous = RunRef(n[0]), s.At+n[1], s.Seq-n[2]
+	setDetail(&s.Claim, n[3])
+	s.Sum = Sum{
+		Steps: n[4] >> 3, Conclusions: n[4]&4 != 0, Runs: n[4]&2 != 0, Irregular: n[4]&1 != 0, Grown: s.Seq - n[9],
+		Own: lineage.Origins{Ref: n[5], Size: uint32(n[6])}, Cited: lineage.Origins{Ref: n[7] ^ n[5], Size: uint32(n[8])},
+		First: Moment{n[10], uint32(n[11])}, Last: Moment{n[12], uint32(n[13]) ^ s.Enrolment},
+	}
+	if s.Own.Size > 0 {
+		s.First.At, s.Last.At = s.First.At^s.At, s.Last.At^s.At
+	}
 }
 
 func (r *Row) claim() standing.Claim {
@@ -101,19 +162,15 @@ func (ix *Index) StepOf(r *Row) (s Step, err error) {
 	if !r.Starts() {
 		err = ix.readNote(r.note, n[:])
 	} else if r.note != 0 {
-		err = ix.readNote(r.note, n[:firstStepNumbers])
+		err = ix.readNote(r.note, n[:r.noteNumbers()])
 	}
-	s.Claim, s.Text = r.claim(), RunRef(n[0])
-	if s.Clock += n[1]; r.Starts() {
-		s.start(r.Origins)
+	if s.Claim = r.claim(); !r.Starts() {
+		s.setNumbers(&n)
 		return s, err
 	}
-	s.Previous, s.Target = r.Seq-n[2], uint32(n[3])
-	s.Sum = Sum{
-		Steps: n[4] >> 2, Runs: n[4]&2 != 0, Retractions: n[4]&1 != 0, Grown: r.Seq - n[9],
-		Own: lineage.Origins{Ref: n[5], Size: uint32(n[6])}, Cited: lineage.Origins{Ref: n[7], Size: uint32(n[8])},
-		First: Moment{n[10], uint32(n[11])}, Last: Moment{n[10] + n[12], uint32(n[13])},
-	}
+	s.Text, s.Clock, s.topic = RunRef(n[0]), s.At+n[1], Topic(r.link)
+	setDetail(&s.Claim, n[2])
+	s.start(r.Origins)
 	return s, err
 }
 

@@ -3,7 +3,6 @@ package tally
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 	"unicode"
 	"unicode/utf8"
@@ -61,64 +60,88 @@ func shifted(filed []byte) []byte {
 	return filed
 }
 
-func appendKeyEnd(key []byte, finding uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(key, 0), ^finding)
-}
+func appendKeyEnd(key []byte, finding uint64) []byte { return appendFalling(append(key, 0), finding) }
 
-func findingOfSubjectKey(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) }
+func findingOfSubjectKey(key []byte) uint64 { return lastFalling(key) }
 
-// filing is a new finding's entry in the catalogue and then its subject's key, but for the finding itself.
+// filing is a new finding's entry in the catalogue, its Topic, whether its subject is filed as it
+// was signed, and its subject's key but for the finding itself.
 type filing []byte
 
 func appendFiling(b []byte, c *claim.Claim) filing {
-	filed := appendFiled(make([]byte, 0, 256), c.Subject)
-	return append(appendListed(b, filed, c.Verdict), shifted(filed)...)
+	filed, start := appendFiled(make([]byte, 0, 256), c.Subject), len(b)
+	b = appendListed(b, filed, c.Verdict)
+	b = binary.BigEndian.AppendUint32(b, uint32(topicOfFolded(Listed(b[start:]).Subject())))
+	b = append(b, byte(bit(string(filed) == c.Subject)))
+	return append(b, shifted(filed)...)
 }
+
+func (f filing) topic() Topic { return Topic(binary.BigEndian.Uint32(f[sizeOfListed(f):])) }
+
+func (f filing) asSigned() bool { return f[sizeOfListed(f)+4] == 1 }
 
 // file makes a new finding findable by its subject, its verdict and the level of its Cited.
-func (w *Writer) file(f filing, finding uint64, level int) {
+func (w *Writer) file(f filing, first *Step, c *claim.Claim) {
 	size := sizeOfListed(f)
-	w.list(Listed(f[:size]), finding, level)
-	w.scratch = appendKeyEnd(append(w.scratch[:0], f[size:]...), finding)
-	w.subjects.Put(w.scratch, []byte{byte(Listed(f).verdict())})
+	w.list(Listed(f[:size]), first.Seq, Level(int(first.Cited.Size)))
+	key := appendKeyEnd(append(w.scratch[:0], f[size+5:]...), first.Seq)
+	w.scratch = appendFirstCard(key, f, first, c)
+	w.subjects.Put(w.scratch[:len(key)], w.scratch[len(key):])
 }
 
-// VerdictTag is the value of a subject's key. Findings whose tags differ have different verdicts.
+// VerdictTag is a byte of a verdict's number. Findings whose tags differ have different verdicts.
 type VerdictTag byte
 
 // TagOf returns the tag of a verdict, however it is spelt.
 func TagOf(verdict string) VerdictTag { return VerdictTag(verdictNumber(verdict)) }
 
-// scanSubjects calls fn for the keys that start with prefix, from a key on.
-func (ix *Index) scanSubjects(prefix, from []byte, fn func(key, tag []byte) bool) error {
-	if bytes.Compare(from, prefix) < 0 {
-		from = prefix
+// endOfPrefix returns a key above all those with a prefix, and below any other that is above them.
+func endOfPrefix(prefix []byte) []byte {
+	return append(slices.Clip(prefix), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff)
+}
+
+// SubjectEntry is a finding in the table of subjects. It is valid during the call that gives it.
+type SubjectEntry struct{ key, card []byte }
+
+// Finding returns the entry's finding.
+func (e SubjectEntry) Finding() uint64 { return findingOfSubjectKey(e.key) }
+
+// Statement returns a card that has a finding's subject and verdict, if this is its entry and tells them. It is not Whole.
+func (e SubjectEntry) Statement(finding uint64) (c Card) {
+	if e.key == nil || e.Finding() != finding {
+		return c
 	}
-	end := append(slices.Clone(prefix), 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff)
-	if bytes.Compare(from, end) >= 0 {
-		return nil
+	filed := slices.Clone(e.key[:len(e.key)-1-seqSize])
+	for i := range filed {
+		filed[i]--
 	}
-	return ix.subjects.Scan(from, end, fn)
+	if c.readFirst(string(filed), finding, e.card) != nil {
+		return Card{}
+	}
+	c.Whole = false
+	return c
 }
 
 // EachWithPrefix calls fn, in the order of their keys and from one on, for the
 // findings whose filed subject has a prefix, until it returns false.
-func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, finding uint64) bool) error {
-	return ix.scanSubjects(shifted([]byte(filed)), from, func(key, _ []byte) bool { return fn(key, findingOfSubjectKey(key)) })
+func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, entry SubjectEntry) bool) error {
+	prefix := shifted([]byte(filed))
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	end := endOfPrefix(prefix)
+	if bytes.Compare(from, end) >= 0 {
+		return nil
+	}
+	return ix.subjects.Scan(from, end, func(key, value []byte) bool { return fn(key, SubjectEntry{key, value}) })
 }
 
-// EachFiledUnder calls fn, newest first, for the findings with a filed subject that are not above from, until it returns false.
-func (ix *Index) EachFiledUnder(filed string, from uint64, fn func(finding uint64, tag VerdictTag) bool) error {
-	first := appendKeyEnd(shifted([]byte(filed)), from)
-	return ix.scanSubjects(first[:len(filed)+1], first, func(key, tag []byte) bool { return fn(findingOfSubjectKey(key), VerdictTag(tag[0])) })
-}
-
-// EachInOtherCase calls fn for the findings whose filed subject differs from this one
-// only in letter case, until it returns false. It needs no index of its own: it tries
-// each case of each letter in turn, and goes on only where some subject starts so.
-func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64, tag VerdictTag) bool) (err error) {
+// otherCases returns the spellings, among them all filed subjects, that differ from this one only in letter case.
+// It needs no index of its own: it tries each case of each letter in turn, and goes on only where such a subject may start so.
+func (ix *Index) otherCases(filed string) (starts []string, err error) {
 	const mostSpellings = 256
-	starts := []string{""}
+	topic := uint64(topicOf(filed))
+	starts = []string{""}
 	for _, letter := range filed {
 		var longer []string
 		for _, start := range starts {
@@ -126,10 +149,11 @@ func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64, tag Verdi
 				spelling := start + string(r)
 				used := len(spelling) <= len(filed) && spelling == filed[:len(spelling)] || unicode.SimpleFold(r) == r
 				if !used {
-					err = ix.EachWithPrefix(spelling, nil, func([]byte, uint64) bool { used = true; return false })
+					prefix := shifted([]byte(spelling))
+					err = ix.subjects.ScanGroup(topic, prefix, endOfPrefix(prefix), func(_, _ []byte) bool { used = true; return false })
 				}
 				if err != nil {
-					return err
+					return nil, err
 				} else if used && len(longer) < mostSpellings {
 					longer = append(longer, spelling)
 				}
@@ -137,9 +161,5 @@ func (ix *Index) EachInOtherCase(filed string, fn func(finding uint64, tag Verdi
 		}
 		starts = longer
 	}
-	starts, more := slices.DeleteFunc(starts, func(s string) bool { return s == filed }), true
-	for i := 0; i < len(starts) && more && err == nil; i++ {
-		err = ix.EachFiledUnder(starts[i], math.MaxUint64, func(finding uint64, tag VerdictTag) bool { more = fn(finding, tag); return more })
-	}
-	return err
+	return slices.DeleteFunc(starts, func(s string) bool { return s == filed }), nil
 }

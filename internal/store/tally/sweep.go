@@ -40,7 +40,7 @@ func (s *stretch) read(ix *Index, from, to, reach uint64) error {
 	var first, last *Row // with a note
 	err := ix.scanRows(from, to, func(seq uint64, b *rawRow) bool {
 		// Only a derivation has parents outside its finding.
-		if b.field(atFinding) <= reach || b.kind() == claim.Derive {
+		if b.finding(seq) <= reach || b.kind() == claim.Derive {
 			s.rows = s.rows[:len(s.rows)+1]
 			r := &s.rows[len(s.rows)-1]
 			if b.decode(seq, r); r.note != 0 {
@@ -101,7 +101,8 @@ func link(c *standing.Linked, r *Row, notes []byte) (err error) {
 	note, unread := notes[min(r.note.offset(), uint64(len(notes))):], r.noteNumbers()
 	if r.Role != standing.Bystander {
 		note, err = readNumbers(note, n[:min(unread, len(n))])
-		c.Text, c.Clock, c.Target, unread = n[0], r.At+n[1], uint32(n[3]), unread-min(unread, len(n))
+		c.Text, c.Clock, unread = n[0], r.At+n[1], unread-min(unread, len(n))
+		setDetail(&c.Claim, n[3-bit(r.Starts())])
 	}
 	if err != nil || r.Kind == claim.Observe {
 		return err

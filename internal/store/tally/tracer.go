@@ -2,9 +2,11 @@ package tally
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
@@ -16,7 +18,6 @@ type Tracer struct {
 	// are those that have lost a claim, and the loose those of them whose Floor is above every dropped claim.
 	outliving, thinned, loose seqset.Set
 	surveyed                  bool
-	block                     [MostBlock]byte
 }
 
 func (t *Tracer) survey(ix *Index) (err error) {
@@ -38,70 +39,118 @@ func (t *Tracer) survey(ix *Index) (err error) {
 	return err
 }
 
-// Dead returns the test for the entries of a table that no longer matter. An entry that it cannot judge stays.
-func (t *Tracer) Dead(p Pinned, table string) func(key, value []byte) bool {
+// Sifter returns what tells the dead part of a table, or nil if it has none or cannot judge. Besides whole entries, that is
+// the dropped among the many findings of a catalogue's block, and among the many claims of a page's posting.
+func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 	ix := Read(p)
 	if t.survey(&ix) != nil {
 		return nil
 	}
 	dead := func(finding uint64) bool { return ix.held.WasDropped(finding) && !t.outliving.Contains(finding) }
-	allDead := func(b Block) bool {
-		for l := range b.All {
-			if !dead(l.Finding()) {
-				return false
-			}
-		}
-		return true
-	}
+	var rest []byte
 	switch table {
 	case "findings":
-		return func(_, value []byte) bool { return dead(findingIn(value)) }
+		return index.Unless(func(_, value []byte) bool { return dead(findingIn(value)) })
 	case "heads":
-		return func(key, _ []byte) bool { return dead(seqOfKey(key)) }
+		return index.Unless(func(key, _ []byte) bool { return dead(seqOfKey(key)) })
 	case "subjects":
-		return func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) }
+		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })
+	case "cards":
+		return index.Unless(func(key, _ []byte) bool {
+			finding, step := parseCardKey(key)
+			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
+		})
 	case "catalogue":
-		return func(key, value []byte) bool { return allDead(value) || ix.wasWeeded(seqOfKey(key), value, t.block[:]) }
+		return func(_, value []byte) ([]byte, bool) {
+			rest = rest[:0]
+			for l := range Block(value).All {
+				if !dead(l.Finding()) {
+					rest = append(rest, l...)
+				}
+			}
+			return rest, len(rest) > 0
+		}
 	case "postings":
-		return func(key, value []byte) bool {
+		living, err := ix.livingBlocks(dead)
+		if err != nil {
+			return nil
+		}
+		return func(key, value []byte) (_ []byte, lives bool) {
 			kind := listKind(key[0])
 			seq := kind.flip(binary.BigEndian.Uint64(key[listPrefixSize:]))
 			switch kind {
-			case listOfMarks:
-				return ix.held.WasDropped(seq)
+			case listOfMarks, listOfConclusions, listOfRetractions:
+				return value, !ix.held.WasDropped(seq)
 			case listOfSigners:
-				for _, seq := range placesIn(seq, value) {
-					if !ix.held.WasDropped(seq) {
-						return false
-					}
-				}
-				return true
+				rest, lives = appendPlaces(rest[:0], seq, value, ix.held.WasDropped)
+				return rest, lives
 			case listOfFirstLevel:
-				return !slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
+				return value, slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:
-				return ix.held.WasDropped(seq) && ix.lacks(seq, kind, uint32(binary.BigEndian.Uint64(key[1:])), t.block[:])
+				return value, !ix.held.WasDropped(seq) || !ix.Closed(seq) || living.mayHave(listedBlock{kind, binary.BigEndian.Uint64(key[1:]), seq})
 			}
-			return dead(seq)
+			return value, !dead(seq)
 		}
 	}
 	return nil
 }
 
-// wasWeeded reports whether a shorter block has taken the place of one. All weeding must be committed.
-func (ix *Index) wasWeeded(block uint64, entries Block, buffer []byte) bool {
-	now, err := ix.Block(block, buffer)
-	return err == nil && ix.Closed(block) && len(now) > 0 && len(now) < len(entries)
-}
-
-// lacks reports whether a block has no living finding or, for listOfVerdict, none with a verdict.
-func (ix *Index) lacks(block uint64, kind listKind, verdict uint32, buffer []byte) bool {
-	b, err := ix.Block(block, buffer)
-	for l := range b.All {
-		if (kind == listOfBlocks || l.verdict() == verdict) && ix.lives(l.Finding(), &err) {
-			return false
+// appendPlaces appends a page's posting without some of its claims, and reports whether any is left.
+func appendPlaces(b []byte, page uint64, value []byte, without func(seq uint64) bool) (_ []byte, left bool) {
+	var places []byte
+	var signer uint32
+	end := func() {
+		b, places, signer = append(appendNumbers(b, uint64(len(places))), places...), places[:0], signer+1
+	}
+	for by, seq := range placesIn(page, value) {
+		if !without(seq) {
+			for signer < by {
+				end()
+			}
+			places, left = binary.BigEndian.AppendUint16(places, uint16(seq-page)), true
 		}
 	}
-	return err == nil && ix.Closed(block)
+	end()
+	return b, left
+}
+
+// listedBlock is a posting of listOfBlocks or listOfVerdict.
+type listedBlock struct {
+	kind          listKind
+	number, block uint64
+}
+
+// blockFilter is a set of them with one hashed bit for each. What it wrongly has differs from one filter to the next.
+type blockFilter struct {
+	seed maphash.Seed
+	bits []byte
+}
+
+func (f blockFilter) bit(b listedBlock) (at *byte, mask byte) {
+	hash := maphash.Comparable(f.seed, b)
+	return &f.bits[hash/8%uint64(len(f.bits))], 1 << (hash % 8)
+}
+
+func (f blockFilter) add(b listedBlock)          { at, mask := f.bit(b); *at |= mask }
+func (f blockFilter) mayHave(b listedBlock) bool { at, mask := f.bit(b); return *at&mask != 0 }
+
+// livingBlocks returns the postings that lead to a living finding, among the closed blocks that may have lost some. The
+// postings are in order of verdict, so looking each up would read the catalogue at random, and many times over.
+func (ix *Index) livingBlocks(dead func(finding uint64) bool) (blockFilter, error) {
+	f := blockFilter{maphash.MakeSeed(), make([]byte, MostBlock+ix.held.HeldBefore(ix.held.Whole)/2)}
+	return f, ix.catalogue.Scan(nil, seqKey(nil, ix.held.Whole), func(key, value []byte) bool {
+		block, lives := seqOfKey(key), false
+		for l := range Block(value).All {
+			if !dead(l.Finding()) {
+				f.add(listedBlock{listOfVerdict, uint64(l.verdict()), block})
+				lives = true
+			}
+		}
+		if lives {
+			f.add(listedBlock{listOfBlocks, 0, block})
+		}
+		return true
+	})
 }
 
 // Extents names the notes and lineage records that a claim wrote or refers to.
@@ -118,7 +167,7 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 		}
 	}
 	if r.Kind == claim.Observe && r.hasRun {
-		run, err := ix.runOf(&r)
+		run, err := ix.RunOf(&r)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -17,7 +18,7 @@ type Entry struct {
 	Size    int         // of its block
 	Parents []uint64    // their seqs
 
-	finding claim.FindingID // of an observation or derivation
+	finding findingKey // of an observation or derivation
 	signer  uint32
 	read    *reading // see Ahead
 }
@@ -25,18 +26,10 @@ type Entry struct {
 func (e *Entry) states() bool { return e.Claim.Kind == claim.Observe || e.Claim.Kind == claim.Derive }
 
 // Prepare does the part of Apply that needs no index. It may run on any goroutine, and needs only Claim.
-func (*Writer) Prepare(e *Entry) {
+func (w *Writer) Prepare(e *Entry) {
 	if e.states() {
-		e.finding = e.Claim.Finding()
+		e.finding = w.salt.keyOf(new(e.Claim.Finding()))
 	}
-}
-
-// Joins reports whether a prepared entry states a finding that is held.
-func (w *Writer) Joins(e *Entry) (held bool, err error) {
-	if w.look(); e.states() {
-		_, held, err = w.Find(&e.finding)
-	}
-	return held, err
 }
 
 // Writer adds claims to the index. It is for one goroutine at a time.
@@ -45,13 +38,12 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
-	lastDrop     DropMark
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
 	// Each enrolment's latest run, since an import gives the same one many times. It
 	// is forgotten at each commit, so that no claim refers to bytes of an earlier generation.
-	lastRuns map[uint32]storedRun
+	lastRuns []storedRun
 
 	// Scratch space.
 	entry     *Entry
@@ -64,49 +56,57 @@ type Writer struct {
 // Open returns the Writer of an index whose last commit had this Meta, or none.
 func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, error) {
 	w := &Writer{
-		signers:  signerTable{records: records, column: db.Column("signers")},
-		lastRuns: map[uint32]storedRun{}, ledger: l, tip: l.Tip(),
+		signers: signerTable{records: records, column: db.Column("signers")},
+		ledger:  l, tip: l.Tip(),
 	}
 	w.Index = indexOf(db, unposted{}, &w.tip)
 	if err := w.signers.load(); err != nil {
 		return nil, err
 	}
-	if len(meta) > 0 {
-		n := make([]uint64, 3+2*len(w.signers.ids))
-		tail, err := readNumbers(meta, n)
+	if len(meta) == 0 {
+		w.salt = salt{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
+	} else {
+		n := make([]uint64, 1+2*len(w.signers.ids))
+		tail, err := readNumbers(meta, w.salt[:])
+		if err == nil {
+			tail, err = readNumbers(tail, n)
+		}
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.lastDrop, w.tail = n[0], DropMark{n[1], n[2]}, append(Block(nil), tail...)
+		w.findingCount, w.tail = n[0], append(Block(nil), tail...)
 		for i := range w.signers.ids {
-			claims, bytes := n[3+2*i], n[4+2*i]
+			claims, bytes := n[1+2*i], n[2+2*i]
 			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
 				w.signers.retracted.Add(uint32(i))
 			}
 		}
 	}
 	w.signers.refresh()
+	w.retractedBelow = w.Claims()
 	return w, w.loadPage()
 }
 
-// Meta returns what must be committed with the index: the number of findings, the last drop, for each
+// Meta returns what must be committed with the index: the salt, the number of findings, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last block.
 func (w *Writer) Meta() []byte {
-	b := appendNumbers(nil, w.findingCount, w.lastDrop.Claims, w.lastDrop.Withdrawals)
+	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
-	clear(w.lastRuns)
+	for i := range w.lastRuns {
+		w.lastRuns[i].text = w.lastRuns[i].text[:0]
+	}
 	return append(b, w.tail...)
 }
 
 // State returns the state that goes with the writes so far.
 func (w *Writer) State() State {
-	return State{w.findingCount, w.lastDrop, w.unposted, w.signers.Signing}
+	return State{w.findingCount, w.unposted, w.signers.Signing}
 }
 
-// look learns which claims have been dropped.
-func (w *Writer) look() { w.tip = w.ledger.Tip() }
+// Look learns which claims have been dropped.
+func (w *Writer) Look() { w.tip = w.ledger.Tip() }
 
 // SignersChanged heeds the records that have arrived, and reports whether State has changed.
 func (w *Writer) SignersChanged() bool {
@@ -119,7 +119,12 @@ func (w *Writer) SignersChanged() bool {
 
 // Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.
 func (w *Writer) Apply(entries []*Entry) error {
-	w.look()
+	w.Look()
+	return w.ApplyLooked(entries)
+}
+
+// ApplyLooked is Apply for a goroutine that runs beside the ledger's writer, after Look.
+func (w *Writer) ApplyLooked(entries []*Entry) error {
 	w.signers.number(entries)
 	const distance = 8
 	for _, e := range entries[:min(distance, len(entries))] {

@@ -9,15 +9,18 @@ export const session = {
   },
   /** The reader has chosen to see a node's answers while it catches up. */
   stale: false,
+  /** How far the browser's clock is ahead of the lab's time, in milliseconds. */
+  clockAhead: 0,
 };
 
 /** A refusal by the node, or with status 0, no answer from it. */
 export class Problem extends Error {
-  /** @param {number} status @param {string} detail @param {string} field */
-  constructor(status, detail, field = "") {
+  /** @param {number} status @param {string} detail @param {string} field @param {string} path */
+  constructor(status, detail, field = "", path = "") {
     super(detail);
     this.status = status;
     this.field = field;
+    this.path = path;
   }
 }
 
@@ -47,12 +50,18 @@ async function get(path, token, signal, covers) {
     throw new Problem(0, "The node does not answer.");
   }
   covers?.(response.headers.get("Echomem-Connected") ?? "");
-  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title, reply.field);
+  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title, reply.field, path);
   return reply;
 }
 
 /** @type {(token: string) => Promise<Status>} */
 export const readStatus = (token) => get("status", token, AbortSignal.timeout(patience.status));
+
+/** Refuses an id that is cut or mangled, which in a path could lead to another call. @param {string} id */
+function whole(id) {
+  if (!/^([0-9a-f]{16}-)?[0-9a-f]{64}$/.test(id)) throw new Problem(422, "is not whole", "id");
+  return id;
+}
 
 /** The calls behind one showing of a view. */
 export class Reading {
@@ -85,15 +94,17 @@ export class Reading {
   /** @type {(query: Query) => Promise<FindingPage>} */
   findings = (query) => this.#read("findings", query);
   /** @type {(id: string) => Promise<Explanation>} */
-  explain = (id) => this.#read(`findings/${encodeURIComponent(id)}/explain`);
+  explain = (id) => this.#read(`findings/${whole(id)}/explain`);
   /** @type {(query: Query) => Promise<ClaimPage>} */
   claims = (query) => this.#read("claims", query);
   /** @type {(id: string) => Promise<Claim>} */
-  claim = (id) => this.#read(`claims/${encodeURIComponent(id)}`);
+  claim = (id) => this.#read(`claims/${whole(id)}`);
   /** @type {(id: string) => Promise<Lineage>} */
-  lineage = (id) => this.#read(`claims/${encodeURIComponent(id)}/lineage`);
+  lineage = (id) => this.#read(`claims/${whole(id)}/lineage`);
   /** @type {(query: Query) => Promise<{ids: string[]}>} */
   ids = (query) => this.#read("ids", query);
   /** @type {(query: Query) => Promise<Agents>} */
   agents = (query) => this.#get("agents", query);
+  /** @type {() => Promise<Roster>} */
+  roster = () => this.#get("roster", { health: "true" });
 }

@@ -1,11 +1,27 @@
 // What the boxes and lines of a lineage say, whether it is drawn or listed.
 
-import { number, plural } from "./parts.js";
+import { fateOf, number, plural } from "./parts.js";
+import { oneLine } from "./text.js";
 
 export const restLabel = "more claims, not drawn";
 
 /** @param {LineageNode} n */
 export const isCounted = (n) => n.kind === "observe" && !n.revoked;
+
+/**
+ * Marks each observation whose run another origin that is drawn reported earlier.
+ * @type {(lineage: Lineage) => Lineage}
+ */
+export function markCopies(lineage) {
+  const reports = [...lineage.nodes, ...lineage.beyond].filter((n) => n.run && isCounted(n));
+  /** @param {LineageNode} n */
+  const marked = (n) => ({
+    ...n,
+    copied:
+      reports.includes(n) && reports.some((first) => first.run === n.run && first.agent !== n.agent && first.id < n.id),
+  });
+  return { ...lineage, nodes: lineage.nodes.map(marked), beyond: lineage.beyond.map(marked) };
+}
 
 const leastGroup = 3;
 
@@ -17,7 +33,7 @@ const leastGroup = 3;
 export function fold(lineage) {
   const above = Map.groupBy(lineage.links, (l) => l.from);
   const groups = Map.groupBy(lineage.nodes, (n) =>
-    n.kind === "observe" ? JSON.stringify([n.agent, n.revoked, n.retracted, above.get(n.id)?.map((l) => l.to)]) : n.id,
+    n.kind === "observe" ? JSON.stringify([n.agent, fateOf(n), above.get(n.id)?.map((l) => l.to)]) : n.id,
   );
   const large = [...groups.values()].filter((group) => group.length >= leastGroup);
   const folded = new Set(large.flatMap((group) => group.slice(1).map((n) => n.id)));
@@ -38,10 +54,10 @@ export function boxLines(n) {
   };
   const kind = n.group ? plural(all.length, "observation") : n.kind;
   return {
-    kind: [kind, n.revoked && "revoked", n.retracted && "retracted"].filter(Boolean).join(", "),
+    kind: [kind, ...fateOf(n)].join(", "),
     count: n.kind === "observe" ? "" : `count ${number(n.count)}`,
     subject: common("subject", "subject"),
-    summary: common("summary", "statement") || (n.withheld ? "(withheld)" : ""),
+    summary: oneLine(common("summary", "statement")) || (n.withheld ? "(withheld)" : ""),
   };
 }
 

@@ -5,6 +5,7 @@ import { verdicts } from "./finding.js";
 import { lineageSection } from "./lineage.js";
 import {
   claimLink,
+  claimLinks,
   evidenceList,
   marks,
   prose,
@@ -19,7 +20,7 @@ import {
 
 /** @import { Child } from "./dom.js" */
 
-const verbs = { observe: "Observed", relay: "Relayed", derive: "Derived", retract: "Retracted" };
+const verbs = { observe: "Observed", relay: "Relayed", derive: "Derived", retract: "Retracted", resolve: "Resolved" };
 
 /** @param {Claim} c */
 function fields(c) {
@@ -31,6 +32,7 @@ function fields(c) {
       c.kind === "relay" && c.source && [claimLink(c.source), ` by ${c.asserted_by}, ${time(c.observed_at ?? c.at)}`],
     ],
     ["Retracts", c.kind === "retract" && c.parents.map(claimLink)],
+    ["About", claimLinks(c.about)],
     ["Verdict", c.verdict && statement(c)],
     ["Body", c.withheld ? withheld() : c.body && prose(c.body)],
     ["Evidence", evidenceList(c.evidence)],
@@ -54,17 +56,33 @@ const waiting = (c) =>
     c.missing?.map((id) => [html("a", { class: "id whole", href: route("claim", { id }) }, id), " "]),
   );
 
+const withdrawals = {
+  retraction: "its agent retracted it",
+  void: "the lab's authority voided it",
+  roots: "the observations that it rests on were withdrawn",
+};
+
+/** Says why a claim adds nothing to its finding's count. @param {Claim} c */
+const standing = (c) =>
+  c.withdrawn_by
+    ? html(
+        "p",
+        { class: "notice", id: "retracted" },
+        `What this claim says has been withdrawn: ${withdrawals[c.withdrawn_by]}.`,
+      )
+    : c.why && html("p", { class: "notice", id: "why" }, `This claim does not count: ${c.why}.`);
+
 /** @type {import("./main.js").View} */
 export async function claimView(api, { id = "" }) {
   const c = await api.claim(id);
   const [finding, lineage] = await Promise.all([
     c.finding && api.explain(c.finding),
-    c.status === "pending" ? waiting(c) : c.kind !== "retract" && lineageSection(api, id, ""),
+    c.status === "pending" ? waiting(c) : !["retract", "resolve"].includes(c.kind) && lineageSection(api, id, ""),
   ]);
   return [
     html("p", { class: "eyebrow" }, `${verbs[c.kind]} by ${c.agent}, ${time(c.at)}`, marks(c)),
     subjectHeading(c.subject || "A claim"),
-    c.retracted && html("p", { class: "notice", id: "retracted" }, "What this claim says has been withdrawn."),
+    standing(c),
     finding && section("finding", "Its finding", "With any rivals on the same subject.", verdicts(finding)),
     lineage,
     section("claim", "Claim", "", fields(c)),

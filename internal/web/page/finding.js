@@ -6,12 +6,14 @@ import {
   claimLink,
   figure,
   glossary,
+  mark,
   marks,
   number,
   pager,
   plural,
   prose,
   quoted,
+  resolvedMark,
   route,
   section,
   statement,
@@ -28,7 +30,7 @@ const verdictCard = (f, current, subject) =>
   html(
     "a",
     { class: "card rival", href: route("finding", { id: f.id }), "aria-current": current && "true" },
-    html("div", {}, subject, statement(f)),
+    html("div", {}, subject, statement(f), resolvedMark(f)),
     html(
       "div",
       { class: "figures" },
@@ -88,12 +90,13 @@ function messageRow(key, group, whole) {
     cells: [
       [
         html("span", { class: `kind ${c.kind}` }, group.length > 1 ? relays : c.kind),
-        marks({ retracted: c.retracted }),
+        marks({ withdrawn_by: c.withdrawn_by, copied: c.reason === "copied" }),
+        c.reason === "borrowed" && mark("borrowed"),
       ],
       agents > 1 ? plural(agents, "agent") : [c.agent, marks({ revoked: c.revoked })],
       c.kind === "relay" && `${c.asserted_by}, ${group.length > 1 ? "up to " : ""}${plural(c.hops ?? 1, "hop")} back`,
       time(c.at),
-      c.kind !== "retract" && number(c.count ?? 0),
+      !["retract", "resolve"].includes(c.kind) && number(c.count ?? 0),
       claimLink(c.id),
     ],
   };
@@ -117,6 +120,16 @@ function messages(f, page, query) {
   );
 }
 
+/** @param {Finding} f */
+const resolution = (f) =>
+  f.resolved_at &&
+  html(
+    "p",
+    { class: f.open_count > 0 ? "notice" : "muted seen", id: "resolved" },
+    `Resolved by ${f.resolved_by}, ${time(f.resolved_at)}, `,
+    f.open_count > 0 ? `but ${plural(f.open_count, "agent has", "agents have")} seen it since.` : "and not seen since.",
+  );
+
 /** @type {import("./main.js").View} */
 export async function findingView(api, query) {
   const { id = "", after } = query;
@@ -133,6 +146,7 @@ export async function findingView(api, query) {
     f.first_at &&
       f.last_at &&
       html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
+    resolution(f),
     verdicts(e),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     witnesses(e),

@@ -1,10 +1,10 @@
 // The live list of findings, which is also the search's result.
 
-import { Problem } from "./api.js";
+import { Problem, session } from "./api.js";
 import { claimView } from "./claim.js";
 import { html, svg } from "./dom.js";
 import { findingView } from "./finding.js";
-import { glossary, heading, number, pager, quoted, route, statement, table, time } from "./parts.js";
+import { glossary, heading, number, pager, quoted, resolvedMark, route, statement, table, time } from "./parts.js";
 
 /** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -33,12 +33,12 @@ function findingTable(findings) {
     findings.map((f) => ({
       key: f.id,
       cells: [
-        html("b", { class: f.count > 1 ? "count corroborated" : "count" }, number(f.count)),
+        html("b", { class: f.open_count > 1 ? "count corroborated" : "count" }, number(f.count)),
         number(f.nodes),
         number(f.claims),
         bars(f, most),
         html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
-        statement(f),
+        [statement(f), resolvedMark(f)],
         f.last_at && time(f.last_at),
         number(f.cited),
       ],
@@ -51,6 +51,10 @@ const atLeast = [["", "Any"], ...["1", "2", "3", "5", "10"].map((n) => [n, `${n}
 const orders = [
   ["", "Highest count"],
   ["listed", "Newest"],
+];
+const states = [
+  ["", "Shown"],
+  ["true", "Left out"],
 ];
 const ages = [
   ["", "Any time"],
@@ -84,6 +88,7 @@ const filters = (query) =>
     choice("Count", "min", atLeast, query),
     choice("Nodes", "nodes", atLeast, query),
     choice("Last seen", "hours", ages, query),
+    choice("Resolved", "open", states, query),
     html(
       "label",
       {},
@@ -114,6 +119,11 @@ async function fullPage(api, query) {
   return page;
 }
 
+/** Takes off what is pasted along with a search: any punctuation round an id, and quotes round words. @param {string} text */
+const bare = (text) =>
+  /^[^\p{L}\p{N}]*([0-9a-f]{16}-[0-9a-f]{1,64}|[0-9a-f]{64})[^\p{L}\p{N}]*$/iu.exec(text)?.[1] ??
+  text.replace(/^[\s"'`“”‘’]+|[\s"'`“”‘’….,]+$/g, "");
+
 /** Finds the one claim whose id starts with text. @type {(api: Reading, text: string) => Promise<string | undefined>} */
 async function claimNamed(api, text) {
   const length = 81;
@@ -122,13 +132,18 @@ async function claimNamed(api, text) {
   const { ids } = await api.ids({ after: text.padEnd(length, "0"), limit: 2 });
   const matches = ids.filter((id) => id.startsWith(text));
   if (matches.length > 1) throw new Problem(409, "Several claims have an id that starts like that. Give more of it.");
+  // The node refuses any id with this clock as expired, if it is from before the horizon.
+  if (matches.length === 0)
+    await api.claim(text.padEnd(length, "0")).catch((/** @type {Problem} */ error) => {
+      if (error.status === 410) throw new Problem(410, "That claim is older than what this node keeps.");
+    });
   return matches[0];
 }
 
 /** @type {import("./main.js").View} */
 export async function findingsView(api, query) {
   const { subject, verdict, order, after } = query;
-  const q = (query.q ?? "").replace(/^[\s"'`“”‘’]+|[\s"'`“”‘’….,]+$/g, "");
+  const q = bare(query.q ?? "");
   const claim = await claimNamed(api, q.toLowerCase());
   if (claim) return claimView(api, { id: claim });
   const hours = whole(query.hours, "The number of hours");
@@ -137,7 +152,8 @@ export async function findingsView(api, query) {
     verdict,
     min_count: whole(query.min, "The least count"),
     min_nodes: whole(query.nodes, "The least number of nodes"),
-    since: hours > 0 && new Date(Math.max(Date.now() - hours * 3_600_000, 0)).toISOString(),
+    since: hours > 0 && new Date(Math.max(Date.now() - session.clockAhead - hours * 3_600_000, 0)).toISOString(),
+    open: query.open && "true",
     after,
   };
   const page = await fullPage(api, { q, ...narrowed, sort: !order && "count" });

@@ -1,11 +1,12 @@
 // Draws a claim's lineage, with the claim at the top and its observations at the bottom.
 
-import { boxLines, fold, isCounted, linkLabel, restLabel } from "./boxes.js";
+import { boxLines, fold, isCounted, linkLabel, markCopies, restLabel } from "./boxes.js";
 import { Graph, layout } from "./dagre/dagre.esm.js";
 import { byID, html, svg } from "./dom.js";
 import { outline } from "./outline.js";
 import { number, plural, route, section, time } from "./parts.js";
-import { clip, visible } from "./text.js";
+import { clip, oneLine, visible } from "./text.js";
+import { withholdable } from "./withholding.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Reading } from "./api.js" */
@@ -110,7 +111,11 @@ function drawNode(graph, n, colours) {
       href: route("claim", { id: n.id }),
       transform: `translate(${x - box.width / 2} ${y - box.height / 2})`,
     },
-    svg("title", {}, [`${n.kind} by ${n.agent}, ${time(n.at)}`, n.subject, n.summary].map(visible).join("\n")),
+    svg(
+      "title",
+      withholdable,
+      [`${n.kind} by ${n.agent}, ${time(n.at)}`, n.subject, oneLine(n.summary)].map(visible).join("\n"),
+    ),
     svg("rect", { ...box, rx: 8, class: "ground" }),
     svg("rect", { ...box, rx: 8, class: colour ? "root" : "frame", stroke: colour, fill: colour }),
     svg(
@@ -120,7 +125,7 @@ function drawNode(graph, n, colours) {
       svg("text", { x: box.width - 24, y: 18, class: "small end" }, lines.count),
       svg("text", { y: 37, class: "agent" }, clip(n.agent, 22)),
       svg("text", { y: 55, class: "subject" }, clip(lines.subject, 28)),
-      svg("text", { y: 72, class: "summary" }, clip(lines.summary, 28)),
+      svg("text", { y: 72, class: "summary", ...withholdable }, clip(lines.summary, 28)),
     ),
     dots.map((fill, i) => svg("circle", { cx: box.width - 14 - 10 * i, cy: box.height, r: 4.5, fill })),
   );
@@ -166,7 +171,8 @@ const legend = (colours) =>
 
 /** @type {(api: Reading, id: string, which: Child) => Promise<Child>} */
 export async function lineageSection(api, id, which) {
-  const lineage = fold(await api.lineage(id));
+  const lineage = fold(markCopies(await api.lineage(id)));
+  const copies = [...lineage.nodes, ...lineage.beyond].some((n) => n.copied);
   const colours = originColours([...lineage.nodes, ...lineage.beyond]);
   const picture =
     draw(lineage, coloursBeneath(lineage, colours), byID("main").clientWidth) || outline(lineage, colours);
@@ -175,7 +181,8 @@ export async function lineageSection(api, id, which) {
     "Lineage",
     [
       which,
-      `This claim rests on ${plural(lineage.count, "independent origin")}.`,
+      `This claim rests on ${plural(lineage.count, copies || lineage.cut ? "origin" : "independent origin")}.`,
+      copies && " Some of them reported the same run, which counts once in a finding.",
       lineage.standing < lineage.count &&
         ` ${number(lineage.count - lineage.standing)} of them withdrew what it rests on.`,
     ],

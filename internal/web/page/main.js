@@ -6,10 +6,12 @@ import { claimView } from "./claim.js";
 import { byID, html, show } from "./dom.js";
 import { findingView } from "./finding.js";
 import { findingsView } from "./findings.js";
-import { heading, route } from "./parts.js";
-import { forget, hasArrived, move, present } from "./place.js";
+import { nodesView } from "./nodes.js";
+import { heading, route, sentence, time } from "./parts.js";
+import { forget, hasArrived, isRefining, move, present, refine } from "./place.js";
 import { showHealth } from "./status.js";
 import { visible } from "./text.js";
+import { conceal } from "./withholding.js";
 
 /** @import { Child } from "./dom.js" */
 /** @typedef {(api: Reading, query: Record<string, string>) => Promise<Child>} View */
@@ -18,6 +20,7 @@ const views = new Map([
   ["#/finding", findingView],
   ["#/claim", claimView],
   ["#/agents", agentsView],
+  ["#/nodes", nodesView],
 ]);
 
 // Milliseconds: the pause between two readings, and how long one may take before the page says so.
@@ -57,8 +60,7 @@ const fieldAdvice = {
 function causeOf(error) {
   if (error instanceof Problem && error.status === 422 && error.field)
     return fieldAdvice[error.field] ?? "This address asks for something that the node does not understand.";
-  const text = visible(error instanceof Error ? error.message : String(error)).replace(/^\w+: /, "");
-  return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
+  return sentence(visible(error instanceof Error ? error.message : String(error)).replace(/^\w+: /, ""));
 }
 
 /** @param {unknown} error */
@@ -77,6 +79,17 @@ const refusalTitles = { 404: "Not found", 409: "Not clear", 410: "Expired", 422:
 function showFailure(error) {
   const title = refusalTitles[statusOf(error)];
   const catchingUp = statusOf(error) === 503 && String(error).includes("stale=true");
+  const horizon = health.status?.horizon;
+  // A finding's id has no time in it, so the node cannot tell one that has expired from one that never was.
+  if (horizon && statusOf(error) === 404 && error instanceof Problem && error.path.startsWith("findings/")) {
+    present(
+      apology(
+        "Expired, or not found",
+        `This node holds no such finding. One whose claims were all from before ${time(horizon)} may have expired.`,
+      ),
+    );
+    return report({ viewFailure: "", readAt: undefined });
+  }
   if (title || catchingUp) {
     present(
       title
@@ -126,8 +139,9 @@ async function refreshStatus() {
   if ([401, 403].includes(statusOf(status))) return setToken("", causeOf(status));
   if (status instanceof Error) report({ statusFailure: causeOf(status) });
   else {
-    const changed = health.status && health.status.state !== status.state;
+    const changed = health.status ? health.status.state !== status.state : status.horizon; // either alters the view
     session.stale &&= status.state !== "ready";
+    session.clockAhead = Date.now() - Date.parse(status.lab_time);
     report({ status, statusFailure: "" });
     if (changed) refreshView();
   }
@@ -136,7 +150,8 @@ async function refreshStatus() {
 }
 
 function follow() {
-  search.value = search.defaultValue = address()[1].q ?? "";
+  search.defaultValue = address()[1].q ?? "";
+  if (!isRefining()) search.value = search.defaultValue;
   if (!session.token) return;
   const place = move(health.readAt);
   if (place) {
@@ -159,7 +174,7 @@ function setToken(token, refusal = "") {
   show(byID("refusal"), refusal);
   signIn.reset();
   signIn.hidden = token !== "";
-  for (const id of ["search", "agents", "sign-out", "main"]) byID(id).hidden = !token;
+  for (const id of ["search", "nodes", "agents", "sign-out", "main"]) byID(id).hidden = !token;
   if (!token) signIn.querySelector("input")?.focus();
   refreshStatus();
   follow();
@@ -185,7 +200,7 @@ function applyFilters(event) {
   event.preventDefault();
   const form = main.querySelector("form");
   const chosen = [...new FormData(form ?? undefined)].map(([name, value]) => [name, String(value).trim()]);
-  location.hash = route("", { ...address()[1], ...Object.fromEntries(chosen), after: "" });
+  refine(route("", { ...address()[1], q: search.value.trim(), ...Object.fromEntries(chosen), after: "" }));
 }
 main.addEventListener("change", applyFilters);
 main.addEventListener("submit", applyFilters);
@@ -198,6 +213,10 @@ byID("notices").addEventListener("click", (event) => {
 });
 
 byID("sign-out").addEventListener("click", () => setToken(""));
-document.addEventListener("visibilitychange", () => document.hidden || Promise.all([refreshStatus(), refreshView()]));
+// A hidden tab reads nothing, and neither does a page that the browser keeps for Back.
+document.addEventListener("visibilitychange", () => {
+  conceal(main);
+  if (!document.hidden) Promise.all([refreshStatus(), refreshView()]);
+});
 addEventListener("hashchange", follow);
 setToken(session.token);

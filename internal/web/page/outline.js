@@ -3,6 +3,7 @@
 import { boxLines, isCounted, linkLabel, restLabel } from "./boxes.js";
 import { html, svg } from "./dom.js";
 import { quoted, route } from "./parts.js";
+import { withholdable } from "./withholding.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -22,7 +23,7 @@ function box(n, colour, note) {
     html("small", {}, [lines.kind, lines.count].filter(Boolean).join(" · ")),
     html("b", {}, n.agent),
     quoted(lines.subject, 80),
-    html("span", { class: "summary" }, quoted(lines.summary, 80)),
+    html("span", { class: "summary", ...withholdable }, quoted(lines.summary, 80)),
   );
 }
 

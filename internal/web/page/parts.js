@@ -2,7 +2,8 @@
 
 import { queryString } from "./api.js";
 import { html } from "./dom.js";
-import { clip, visible } from "./text.js";
+import { clip, oneLine, visible } from "./text.js";
+import { withholdable } from "./withholding.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -24,7 +25,7 @@ export const quoted = (text, limit) => html("bdi", {}, limit ? clip(text, limit)
 export const prose = (text) =>
   html(
     "pre",
-    {},
+    withholdable,
     html(
       "bdi",
       {},
@@ -33,7 +34,7 @@ export const prose = (text) =>
   );
 
 /** The start of a body, as one paragraph. @type {(text: string, limit: number) => Child} */
-export const excerpt = (text, limit) => quoted(text.replace(/[\t\r\n]+/g, " "), limit);
+export const excerpt = (text, limit) => html("bdi", withholdable, clip(oneLine(text), limit));
 
 /** A view's heading, which takes the focus and names the tab. @type {(...content: Child[]) => Child} */
 export const heading = (...content) => html("h1", { tabindex: -1 }, content);
@@ -52,8 +53,28 @@ export const withheld = () => html("i", { class: "withheld" }, "Withheld by the 
 /** @type {(label: string) => Child} */
 export const mark = (label) => [" ", html("span", { class: "mark" }, label)];
 
-/** What has happened to a claim since it was signed. @param {{revoked?: boolean, retracted?: boolean}} c */
-export const marks = (c) => [c.revoked && mark("revoked"), c.retracted && mark("retracted")];
+const withdrawals = { retraction: "retracted", void: "voided", roots: "roots withdrawn" };
+
+/** @typedef {{revoked?: boolean | undefined, withdrawn_by?: Withdrawal | undefined, copied?: boolean | undefined}} Fate */
+
+/** What keeps a claim from counting, in a word or two each. @type {(c: Fate) => string[]} */
+export const fateOf = (c) =>
+  [c.revoked && "revoked", c.withdrawn_by && withdrawals[c.withdrawn_by], c.copied && "copy"].filter(
+    (word) => typeof word === "string",
+  );
+
+/** @param {Fate} c */
+export const marks = (c) => fateOf(c).map(mark);
+
+/** @param {Finding} f */
+export const resolvedMark = (f) =>
+  f.resolved_by &&
+  (f.open_count > 0
+    ? mark(`back: ${number(f.open_count)} open`)
+    : [" ", html("span", { class: "mark resolved" }, "resolved")]);
+
+/** @type {(text: string) => string} */
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 
 /** What a finding or claim says of its subject. @param {{verdict: string, body: string, withheld?: boolean}} s */
 export const statement = (s) =>
@@ -64,13 +85,18 @@ export const statement = (s) =>
 /** It shows the start of the id, which is enough for the search box. @type {(id: string) => Child} */
 export const claimLink = (id) => html("a", { class: "id", href: route("claim", { id }), title: id }, id.slice(0, 21));
 
+/** @type {(ids?: string[]) => Child} */
+export const claimLinks = (ids) => ids?.map((id) => [claimLink(id), " "]);
+
 /** Evidence is never a link: it may well point at malware. @param {Evidence[]} evidence */
 export const evidenceList = (evidence) =>
   evidence.length > 0 &&
   html(
     "ul",
-    { class: "evidence" },
-    evidence.map((e) => html("li", {}, e.uri && quoted(e.uri), e.sha256 && ` sha256:${e.sha256}`)),
+    { class: "evidence", ...withholdable },
+    evidence.map((e) =>
+      html("li", {}, e.uri && quoted(e.uri), e.sha256 && ` sha256:${e.sha256}`, e.withheld && withheld()),
+    ),
   );
 
 /** @type {(value: number, label: string, main?: boolean) => Child} */

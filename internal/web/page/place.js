@@ -1,9 +1,11 @@
 // Keeps the reader's place: the scroll position, the focus and the tab's title, also through Back and Forward.
 
 import { byID, show } from "./dom.js";
+import { conceal } from "./withholding.js";
 
 /** @import { Child } from "./dom.js" */
-/** @typedef {{view: Node[], top: number, link: string | null, readAt: string | undefined}} Place */
+/** @typedef {{href: string | null, nth: number}} Link Several links may have one address. */
+/** @typedef {{view: Node[], top: number, link: Link, readAt: string | undefined}} Place */
 
 const main = byID("main");
 const mostPlaces = 30;
@@ -24,22 +26,45 @@ function currentEntry() {
 
 export const hasArrived = () => shown === currentEntry();
 
-/** @type {(link: string | null | undefined) => void} */
-function focusOn(link) {
-  const same = [...main.querySelectorAll("a")].find((a) => a.getAttribute("href") === link);
-  (same ?? main.querySelector("h1"))?.focus({ preventScroll: true });
+/** @type {(href: string | null | undefined) => HTMLAnchorElement[]} */
+const linksTo = (href) => [...main.querySelectorAll("a")].filter((a) => a.getAttribute("href") === href);
+
+/** @returns {Link} */
+function focusedLink() {
+  const href = document.activeElement?.getAttribute("href") ?? null;
+  return { href, nth: linksTo(href).findIndex((a) => a.matches(":focus")) };
 }
+
+/** @type {(link: Link | undefined) => void} */
+function focusOn(link) {
+  const same = linksTo(link?.href);
+  (same[link?.nth ?? 0] ?? same[0] ?? main.querySelector("h1"))?.focus({ preventScroll: true });
+}
+
+/** The address that a filter has just chosen. @type {string | undefined} */
+let refinedTo;
+
+/** Goes to the same list with other filters. The focus, and all that has been typed, stay. @param {string} address */
+export function refine(address) {
+  if (address === (location.hash || "#/")) return;
+  refinedTo = address;
+  location.hash = address;
+}
+
+export const isRefining = () => refinedTo === location.hash;
 
 /** Shows the current address's view. @param {Child} view */
 export function present(view) {
   const arriving = !hasArrived();
-  const focused = document.activeElement;
+  const [focused, link] = [document.activeElement, focusedLink()];
   shown = currentEntry();
   show(main, view);
   main.dataset.address = location.hash || "#/";
   document.title = `${main.querySelector("h1")?.textContent} · echomem`;
   const lost = !focused?.isConnected;
-  if (!arriving) return lost ? focusOn(focused?.getAttribute("href")) : undefined;
+  const refined = isRefining();
+  if (arriving) refinedTo = undefined;
+  if (!arriving || refined) return lost ? focusOn(link) : undefined;
   main.querySelector("form")?.reset();
   const place = places.get(shown);
   scrollTo(0, place?.top ?? 0);
@@ -50,13 +75,14 @@ export function present(view) {
 
 /**
  * Notes where the reader was, once the address has changed. If they have come back to a place, it
- * returns that, to be shown until the node gives a fresh view.
+ * returns that, without its bodies and evidence, to be shown until the node gives a fresh view.
  * @type {(readAt: string | undefined) => Place | undefined}
  */
 export function move(readAt) {
-  const view = [...main.childNodes].map((node) => node.cloneNode(true));
+  const copy = /** @type {Element} */ (main.cloneNode(true));
+  conceal(copy, main);
   places.delete(shown);
-  places.set(shown, { view, top: scrollY, link: document.activeElement?.getAttribute("href") ?? null, readAt });
+  places.set(shown, { view: [...copy.childNodes], top: scrollY, link: focusedLink(), readAt });
   for (const oldest of [...places.keys()].slice(0, -mostPlaces)) places.delete(oldest);
   return places.get(currentEntry());
 }

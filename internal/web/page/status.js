@@ -2,7 +2,8 @@
 
 import { session } from "./api.js";
 import { byID, html, show } from "./dom.js";
-import { number, plural, time } from "./parts.js";
+import { number, plural, sentence, time } from "./parts.js";
+import { visible } from "./text.js";
 
 /**
  * @typedef {object} Health
@@ -40,7 +41,10 @@ function notices({ status, statusFailure, viewFailure, slow, readAt, covered = I
         "partial",
         `This node sees only part of the lab: ${number(connected)} of ${plural(status.roster, "node")}.`,
         status.state === "ready" && " Counts may be too high or too low.",
+        " ",
+        html("a", { href: "#/nodes" }, "See which"),
       ),
+    status?.warnings?.map((text, i) => notice(`warning-${i}`, "Warning: ", sentence(visible(text)))),
   ];
 }
 

@@ -29,3 +29,6 @@ export function clip(text, limit) {
   const tail = Math.floor(limit / 3);
   return [...letters.slice(0, limit - tail - 1), "…", ...letters.slice(-tail)].join("");
 }
+
+/** Joins the lines of a body. @param {string} text */
+export const oneLine = (text) => text.replace(/[\t\r\n]+/g, " ").trim();

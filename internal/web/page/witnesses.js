@@ -3,6 +3,7 @@
 import { html } from "./dom.js";
 import {
   claimLink,
+  claimLinks,
   evidenceList,
   excerpt,
   mark,
@@ -57,6 +58,7 @@ function counted(e) {
         w.withheld ? withheld() : w.body && excerpt(w.body, 300),
         folded(w.evidence, inSight.pieces, "piece", evidenceList),
         w.run && html("div", { class: "evidence" }, "run ", quoted(w.run)),
+        w.about && html("div", { class: "evidence" }, "about ", claimLinks(w.about)),
         changed
           .get(w.origin)
           ?.map((c) =>
@@ -84,6 +86,9 @@ const whyNot = (u) =>
     voided: "Voided by the lab's authority",
     revoked: "Revoked",
     copied: `Reported the same run as ${u.copy_of}`,
+    borrowed: "Concluded it from other agents' observations",
+    too_many_runs: "Concluded it from too many runs to compare",
+    roots_withdrawn: "Concluded it from observations that were withdrawn",
   })[u.reason];
 
 /** @param {Explanation} e */

@@ -37,7 +37,8 @@ var (
 	feeds    = flag.Int("feeds", 8, "nodes whose feed is followed, for order and delays")
 	watches  = flag.Int("watches", 4, "nodes whose watch is followed, for rises and falls")
 	steady   = flag.Bool("steady", false, "publish without bursts and long bodies")
-	plain    = flag.Bool("plain", false, "publish no retractions or runs")
+	plain    = flag.Bool("plain", false, "publish no retractions, runs or resolves")
+	resolves = flag.Bool("resolves", true, "publish resolves, which a lab takes from feature level 2")
 	timeout  = flag.Duration("timeout", 5*time.Second, "how long a call waits before its outcome is unknown")
 	whole    = flag.Int("whole", 2, "nodes that list all their claims in the audit; the rest are sampled")
 	patience = flag.Duration("patience", 5*time.Minute, "how long to wait for agreement before auditing all the same")
@@ -121,7 +122,7 @@ func record() error {
 	log.Printf("publishing %v claims a second on %d nodes for %v", *rate, len(nodes), *duration)
 	load := workload.Start(workload.Config{
 		Nodes: nodes, Seed: *seed, Rate: *rate, Reads: *reads, Hearsay: *hearsay, Timeout: *timeout,
-		Withdrawals: !*plain, Bursts: !*steady, Feeds: *feeds, Watches: *watches, Unfollowed: untimedNodes(),
+		Withdrawals: !*plain, Resolves: !*plain && *resolves, Bursts: !*steady, Feeds: *feeds, Watches: *watches, Unfollowed: untimedNodes(),
 	}, recorder)
 	watch(nodes)
 	ended := history.Now()

@@ -81,7 +81,11 @@ const (
 
 // findEntries reads each lane's digit, which lie 8 bytes apart. The mask keeps every address within its table.
 func findEntries(tables, digits operand.Mem, mask reg.Register) (entries lanes, negative reg.Register) {
-	for lane := range cpu.width() {
+	return addressEntries(tables, digits, mask, cpu.width()), cpu.testBit(digits, signBit)
+}
+
+func addressEntries(tables, digits operand.Mem, mask reg.Register, width int) (entries lanes) {
+	for lane := range width {
 		r := asm.GP64()
 		asm.MOVBQZX(digits.Offset(8*lane), r)
 		asm.ANDQ(mask, r)
@@ -89,7 +93,7 @@ func findEntries(tables, digits operand.Mem, mask reg.Register) (entries lanes, 
 		asm.ADDQ(tables.Offset(8*lane), r)
 		entries = append(entries, operand.Mem{Base: r})
 	}
-	return entries, cpu.testBit(digits, signBit)
+	return entries
 }
 
 // load transposes one number of each lane's entry.
@@ -127,6 +131,14 @@ func curveKernels() {
 	})
 	kernel("finish", "p *byte, wantT bool, used int", func() {
 		finish(pointAt(pointer("p")), asm.Load(asm.Param("wantT"), asm.GP8()))
+	})
+	function("prefetchEntries", "tables, digits *byte, mask uint64", func() {
+		tables, digits := operand.Mem{Base: parameter("tables")}, operand.Mem{Base: parameter("digits")}
+		for _, entry := range addressEntries(tables, digits, parameter("mask"), 8) {
+			asm.PREFETCHT0(entry)
+			asm.PREFETCHT0(entry.Offset(3*numberBytes - 1))
+		}
+		asm.RET()
 	})
 	function("prefetch", "table *byte, bytes int", func() {
 		table, left := operand.Mem{Base: parameter("table")}, parameter("bytes")

@@ -1,0 +1,121 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/pause"
+)
+
+var (
+	cutShare = flag.Float64("cut", 0, "at the end, run three nodes with copies of the store under load, and move the horizon past this share of it")
+	cutFor   = flag.Duration("cut-for", time.Minute, "with -cut, how long the load lasts")
+	program  = flag.String("echomem", "bin/echomem", "with -cut or -serve, the echomem program")
+)
+
+// The policy is signed after calmFor, so that there are figures to compare with.
+const calmFor, lookEvery = 10 * time.Second, 20 * time.Millisecond
+
+// runCut leaves the lab with a policy, so its folder serves no later run.
+func runCut(l *lab, held int) (err error) {
+	s, err := l.openStore(disk.OS)
+	if err == nil {
+		err = s.Close()
+	}
+	for _, n := range l.Nodes[1:] {
+		if err == nil {
+			err = os.CopyFS(filepath.Join(l.NodeDir(n), node.DataDir), os.DirFS(l.dataDir()))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ctx := context.Background()
+	processes, err := l.StartAll(l.Nodes, cluster.Launch{Binary: *program})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.StopAll(processes)) }()
+	if err := cluster.WaitReady(ctx, processes...); err != nil {
+		return err
+	}
+	return loadThroughCut(ctx, l, client.Retention{
+		Claims: int(float64(held) * (1 - *cutShare)), KeepCount: *keepCount, Step: time.Second, Grace: 5 * time.Second,
+	})
+}
+
+func loadThroughCut(ctx context.Context, l *lab, policy client.Retention) error {
+	admin, err := cluster.NewAdmin(filepath.Join(l.Dir, cluster.AuthorityFile), l.Nodes[0].Client(0))
+	if err != nil {
+		return err
+	}
+	opts := load.Defaults()
+	opts.Duration, opts.Window = *cutFor, 5*time.Second
+	signAt := time.Now().Add(opts.Warmup + calmFor)
+	loading, loaded := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	var signErr error
+	beside.Go(func() {
+		if signErr = pause.For(loading, time.Until(signAt)); signErr == nil {
+			_, signErr = admin.Retain(loading, policy)
+		}
+	})
+	for _, n := range l.Nodes {
+		beside.Go(func() { watchCoverage(loading, n, signAt) })
+	}
+	report, err := load.Run(ctx, l.Nodes, opts)
+	loaded()
+	if beside.Wait(); err == nil {
+		fmt.Print(report)
+	}
+	return errors.Join(err, signErr)
+}
+
+// coverage is the worst that a node's status has shown.
+type coverage struct {
+	looks, partial int // partial ones failed, were not ready or left out a node
+	age, wait      time.Duration
+}
+
+func (c coverage) String() string {
+	return fmt.Sprintf("synced_at was at most %d ms old, a status took at most %d ms, and %d of %d were not ready with all nodes",
+		c.age.Milliseconds(), c.wait.Milliseconds(), c.partial, c.looks)
+}
+
+// watchCoverage prints when a node drops claims, and at the end how far its coverage lagged before and after the policy.
+func watchCoverage(ctx context.Context, n cluster.Node, signAt time.Time) {
+	var before, after coverage
+	var claims uint64
+	for caller := n.Client(0, client.RetryFor(0)); pause.For(ctx, lookEvery) == nil; {
+		began, c := time.Now(), &after
+		if began.Before(signAt.Add(-calmFor)) {
+			continue
+		} else if began.Before(signAt) {
+			c = &before
+		}
+		status, err := caller.Status(context.WithoutCancel(ctx))
+		c.looks, c.wait = c.looks+1, max(c.wait, time.Since(began))
+		if err != nil || status.State != client.Ready || status.Connected != status.Roster || status.SyncedAt == nil {
+			c.partial++
+			continue
+		}
+		if c.age = max(c.age, time.Since(*status.SyncedAt)); status.Claims < claims {
+			fmt.Printf("%s dropped %d of %d claims, %.1f s after the policy\n", n.Name, claims-status.Claims, claims, time.Since(signAt).Seconds())
+		}
+		claims = status.Claims
+	}
+	fmt.Printf("%s before the policy: %v\n%s after the policy: %v\n", n.Name, before, n.Name, after)
+}

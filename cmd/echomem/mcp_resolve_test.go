@@ -1,0 +1,23 @@
+package main
+
+import "testing"
+
+func TestMCPResolvesAndSeesARegression(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	ann, bob := connectAgent(t, node, 0), connectAgent(t, node, 1)
+	seen := sighting("exploitable", object{"uri": "ann/log"})
+	fix := object{"finding": ann.call("observe", seen, "Count 1")["id"], "body": "fixed in 9f2c1e"}
+	first := bob.call("resolve", fix, "Count 1", "Resolved by n0000-a1", "not seen since")
+	if again := bob.call("resolve", fix, "Count 1"); again["id"] != first["id"] || dig(again, "finding", "open_count") != 0.0 {
+		t.Errorf("a retry gave %v after %v", again, first)
+	}
+	ann.call("search", object{}, "Count 1", "Resolved by")
+	ann.call("search", object{"open": true}, "No finding matches")
+
+	// The very same calls are new claims once the other has come between.
+	ann.call("observe", seen, "Count 1", "seen again since: open count 1")
+	second := bob.call("resolve", fix, "Count 1", "not seen since")["id"]
+	bob.call("retract", object{"parent": second}, "Count 1", "open count 1")
+	bob.refused("resolve", object{"finding": ""}, "finding")
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
+)
+
+func init() { commands = append(commands, newResolveCommand) }
+
+func newResolveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "resolve FINDING|CLAIM",
+		Short: "Say that a finding is dealt with",
+		Long: "Say that a finding is dealt with, as when its bug is fixed. A claim stands for its finding.\n\n" +
+			"Its count stays. Its open count falls to 0, and rises again with each agent that sees it\n" +
+			"afterwards: `findings --open` and `watch --open` go by that. To undo, retract the resolve.",
+		Example: "  echomem resolve $finding --body 'fixed in 9f2c1e'",
+		Args:    arguments(1, 1),
+	}
+	flags := newPublishFlags(cmd, client.Resolve)
+	return withSession(cmd, func(s *session, args []string) error {
+		id, sort, err := s.anyID(args[0])
+		if err != nil {
+			return err
+		}
+		if sort == pasted.Finding {
+			flags.request.Finding = id
+			return flags.publish(s)
+		}
+		// A relay cannot be the parent, but its source can. A claim that the node lacks is left to the publish.
+		if held, err := s.node.With(client.Stale()).Claim(s.ctx, id); err == nil && held.Source != "" {
+			id = held.Source
+		}
+		flags.request.Parents = []string{id}
+		return flags.publish(s)
+	})
+}

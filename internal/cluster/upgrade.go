@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/release"
+)
+
+// Upgrade is how far a lab has got in moving to a new release.
+type Upgrade struct {
+	// Level is the lab's feature level. Next is the highest that any of its nodes, or this program, knows.
+	Level int `json:"feature_level"`
+	Next  int `json:"next_level"`
+	// Releases are those that the roster's nodes last announced, the oldest first.
+	Releases []Release `json:"releases"`
+	// Behind names the nodes that do not know Next.
+	Behind []string `json:"held_back_by"`
+}
+
+// Release is one release, and how many nodes run it.
+type Release struct {
+	Version string `json:"version"`
+	// Level is the highest that it knows. It is 0 for those from before there were levels.
+	Level int `json:"feature_level"`
+	Nodes int `json:"nodes"`
+}
+
+// UpgradeStatus asks a node how the lab stands.
+func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
+	status, err := node.Status(ctx)
+	if err != nil {
+		return Upgrade{}, err
+	}
+	roster, err := node.Roster(ctx)
+	u := Upgrade{Level: status.FeatureLevel, Next: max(status.FeatureLevel, release.Level), Behind: []string{}}
+	counts := map[Release]int{}
+	for _, n := range roster.Nodes {
+		u.Next = max(u.Next, n.FeatureLevel)
+		counts[Release{Version: n.Version, Level: n.FeatureLevel}]++
+	}
+	for r, nodes := range counts {
+		u.Releases = append(u.Releases, Release{r.Version, r.Level, nodes})
+	}
+	slices.SortFunc(u.Releases, func(a, b Release) int { return cmp.Or(a.Level-b.Level, strings.Compare(a.Version, b.Version)) })
+	for _, n := range roster.Nodes {
+		if n.FeatureLevel < u.Next {
+			u.Behind = append(u.Behind, n.Name)
+		}
+	}
+	slices.Sort(u.Behind)
+	return u, err
+}
+
+// Finalize raises the lab's feature level to the next, and returns that. It is refused while any node on the roster
+// does not know it. A lab that is there already is left as it is.
+func (a *Admin) Finalize(ctx context.Context) (Change, error) {
+	if _, err := a.currentRecords(ctx); err != nil {
+		return Change{}, err
+	}
+	u, err := UpgradeStatus(ctx, a.node)
+	switch {
+	case err != nil:
+		return Change{}, err
+	case u.Next == u.Level:
+		change, err := a.send(ctx)
+		change.FeatureLevel = u.Level
+		return change, err
+	case len(u.Behind) > 0:
+		return Change{}, fmt.Errorf("the lab stays at feature level %d: these nodes last ran a release that does not know level %d: %s; "+
+			"upgrade each, or retire it if it is gone for good", u.Level, u.Next, strings.Join(u.Behind, ", "))
+	}
+	record, err := a.authority.RaiseLevel(u.Next)
+	if err != nil {
+		return Change{}, err
+	}
+	change, err := a.send(ctx, record)
+	change.FeatureLevel = u.Next
+	return change, err
+}

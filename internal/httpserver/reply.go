@@ -1,0 +1,72 @@
+package httpserver
+
+import (
+	"bufio"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// reply is a lane's http.ResponseWriter, with the methods that an http.ResponseController looks for.
+// A reply that declares no length ends its connection.
+type reply struct {
+	conn    *timedConn
+	out     *bufio.Writer
+	header  http.Header
+	started bool
+	// unsent is how much of the declared length is still to be written, or -1 if there is none.
+	unsent int
+}
+
+func (w *reply) reset() {
+	clear(w.header)
+	w.started = false
+}
+
+func (w *reply) Header() http.Header { return w.header }
+
+// WriteHeader leaves any error to the next flush.
+func (w *reply) WriteHeader(status int) {
+	if w.started {
+		return
+	}
+	var err error
+	if w.unsent, err = strconv.Atoi(w.header.Get("Content-Length")); err != nil {
+		w.unsent = -1
+		w.header.Set("Connection", "close")
+	}
+	w.started = true
+	b := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
+	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nDate: "...)
+	_, _ = w.out.Write(append(time.Now().UTC().AppendFormat(b, http.TimeFormat), "\r\n"...))
+	_ = w.header.Write(w.out)
+	_, _ = w.out.WriteString("\r\n")
+}
+
+func (w *reply) Write(p []byte) (int, error) {
+	if w.WriteHeader(http.StatusOK); w.unsent >= 0 {
+		if len(p) > w.unsent {
+			return 0, http.ErrContentLength
+		}
+		w.unsent -= len(p)
+	}
+	return w.out.Write(p)
+}
+
+func (w *reply) FlushError() error {
+	w.WriteHeader(http.StatusOK)
+	return w.out.Flush()
+}
+
+func (w *reply) SetReadDeadline(t time.Time) error {
+	w.conn.readBy = t
+	return nil
+}
+
+func (w *reply) SetWriteDeadline(t time.Time) error {
+	w.conn.writeBy = t
+	return nil
+}
+
+// EnableFullDuplex has nothing to do: a lane never reads a body for its handler.
+func (*reply) EnableFullDuplex() error { return nil }

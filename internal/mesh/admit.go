@@ -1,0 +1,40 @@
+package mesh
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"tallowreach.example/echomem/internal/mesh/flow"
+)
+
+// Admit waits until the lab has room for about so many more claims, and returns what to call once they have been
+// published. It returns nil if claims come faster than the lab can take them, or ctx ends.
+func (m *Mesh) Admit(ctx context.Context, claims int) (leave func()) {
+	answer := make(chan bool, 1)
+	m.mu.Lock()
+	ticket := m.machine.Offer(m.clock.advance(), claims, rand.Float64(), func(admitted bool) { answer <- admitted })
+	m.mu.Unlock()
+	if len(answer) == 0 {
+		m.input(nil)
+	}
+	select {
+	case admitted := <-answer:
+		if !admitted {
+			return nil
+		}
+		return func() { m.leave(ticket) }
+	case <-ctx.Done():
+	case <-m.ctx.Done():
+	}
+	m.leave(ticket)
+	return nil
+}
+
+func (m *Mesh) leave(ticket *flow.Ticket) {
+	m.mu.Lock()
+	othersWait := m.machine.Leave(ticket)
+	m.mu.Unlock()
+	if othersWait {
+		m.input(nil)
+	}
+}

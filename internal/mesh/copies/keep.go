@@ -1,0 +1,228 @@
+package copies
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/flow"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/spread"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// A keeper starts a group at most every groupGap, while crowd peers send to it in each crowdTime. With fewer, the
+	// wait would save little, and hold up an agent that publishes one claim after another.
+	groupGap  = 4 * time.Millisecond
+	crowd     = 16
+	crowdTime = 50 * time.Millisecond
+	// It gathers for idleGap while nobody waits for an answer.
+	idleGap = 5 * groupGap
+	// Past mostQueued bytes, a keeper leaves out the blocks that come. Their senders ask again, or send them up a tree.
+	mostQueued = 4 * maxBytes
+)
+
+// A deposit is one Confirm at the node that received it.
+type deposit struct {
+	link   *links.Link
+	msg    *wire.Confirm
+	blocks []claim.Block
+	admit  func(clock uint64) bool
+	answer wire.Confirmed
+}
+
+// Keeper holds second copies for other nodes. It stores what they send in groups, and flushes one group while it
+// stores the next. No link's reader waits for either.
+//
+// Invariant: an answer leaves only after a flush that began once its claims were seen to be held. An accepted claim
+// has all its ancestors before it in the log, so the flush covers them too. Each link is answered in order.
+type Keeper struct {
+	links *links.Table
+	store Store
+	// forward is that of package spread, and admit that of package cuts.
+	forward func([]claim.ID, []claim.Block)
+	admit   func(from retention.Cut) func(clock uint64) bool
+	// A deposit is in each of these in turn. Storing and flushing each have a job under way unless they are empty.
+	queued, storing, stored, flushing []*deposit
+	queuedBytes                       int
+	meter                             flow.Queue
+	// unanswered counts each link's questions.
+	unanswered map[*links.Link]int
+	// The last group began at groupAt. asked is set if the next has a question.
+	groupAt time.Duration
+	asked   bool
+	// senders have sent since countedAt, and crowded says that they or those before were many.
+	senders   map[*links.Link]bool
+	countedAt time.Duration
+	crowded   bool
+	sweptAt   time.Duration
+}
+
+// NewKeeper returns a Keeper with nothing to do.
+func NewKeeper(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool) *Keeper {
+	return &Keeper{links: t, store: s, forward: forward, admit: admit, unanswered: map[*links.Link]int{}, senders: map[*links.Link]bool{}}
+}
+
+// Receive takes a peer's Confirm, and reports whether that is within the protocol's limits.
+func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
+	if !msg.Unasked {
+		k.unanswered[l]++
+	}
+	if k.queuedBytes > mostQueued {
+		msg.Blocks = nil
+	}
+	msg.Blocks = slices.Clone(msg.Blocks) // the frame's buffer is the reader's
+	blocks, err := msg.Blocks.Unpack(nil)
+	if err != nil || len(msg.IDs) > maxIDs || k.unanswered[l] > maxAsked {
+		return false
+	}
+	if msg.Unasked && len(blocks) == 0 {
+		return true
+	}
+	now := k.links.Now()
+	l.Need(msg.Through)
+	d := &deposit{link: l, msg: msg, blocks: blocks, admit: k.admit(msg.Cut), answer: wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}}
+	k.queued, k.queuedBytes = append(k.queued, d), k.queuedBytes+len(msg.Blocks)
+	k.meter.Add(k.links.Awake(), len(msg.Blocks))
+	k.asked = k.asked || !msg.Unasked
+	if now > k.countedAt+crowdTime {
+		k.crowded, k.countedAt = len(k.senders) >= crowd && now < k.countedAt+2*crowdTime, now
+		clear(k.senders)
+	}
+	k.senders[l] = true
+	return true
+}
+
+// NextGroup returns when the deposits that are being gathered go to the store, or 0 if they need not wait.
+func (k *Keeper) NextGroup() time.Duration {
+	switch {
+	case len(k.queued) == 0 || !k.crowded:
+		return 0
+	case k.asked:
+		return k.groupAt + groupGap
+	}
+	return k.groupAt + idleGap
+}
+
+// Needs returns how long the store will take over the blocks that wait for it.
+func (k *Keeper) Needs() time.Duration { return k.meter.Needs(k.links.Awake()) }
+
+// Busy returns the share of the time that the store has lately spent on them.
+func (k *Keeper) Busy() float64 { return k.meter.Busy(k.links.Awake()) }
+
+// Advance starts the jobs that are due.
+func (k *Keeper) Advance() {
+	if len(k.queued) > 0 && len(k.storing) == 0 && k.links.Due(k.NextGroup()) {
+		k.storeGroup()
+	}
+	if len(k.stored) > 0 && len(k.flushing) == 0 {
+		k.flushGroup()
+	}
+	if now := k.links.Now(); now > k.sweptAt+probeEvery {
+		k.sweptAt = now
+		k.sweep()
+	}
+}
+
+func (k *Keeper) storeGroup() {
+	group := k.queued
+	k.meter.Start(k.links.Awake(), k.queuedBytes)
+	k.storing, k.queued, k.queuedBytes, k.groupAt, k.asked = group, nil, 0, k.links.Now(), false
+	var results []store.Result
+	var failure error
+	k.links.Work(func() { results, failure = k.ingest(group) }, func() {
+		k.storing = nil
+		k.meter.Done(k.links.Awake())
+		for _, d := range group {
+			own := results[:min(len(results), len(d.blocks))]
+			if results = results[len(own):]; !k.links.Ingested(d.link, own, failure) {
+				continue
+			}
+			if k.forwardPending(d, own); d.msg.Unasked {
+				continue
+			}
+			for i := 0; i < len(own) && len(d.answer.Missing) < maxIDs; i++ {
+				d.answer.Missing = append(d.answer.Missing, own[i].Missing...)
+			}
+			d.msg, d.blocks, k.stored = nil, nil, append(k.stored, d)
+		}
+	})
+}
+
+func (k *Keeper) forwardPending(d *deposit, results []store.Result) {
+	var ids []claim.ID
+	var blocks []claim.Block
+	for i := range results {
+		if results[i].Status == store.Pending {
+			ids, blocks = append(ids, results[i].ID), append(blocks, d.blocks[i])
+		}
+	}
+	if ids != nil {
+		k.forward(ids, blocks)
+	}
+}
+
+// ingest stores a group's blocks, and then fills in how each claim that was asked about is held.
+func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
+	var blocks []claim.Block
+	var asked, adopted []claim.ID
+	for i, d := range group {
+		if blocks, asked = append(blocks, d.blocks...), append(asked, d.msg.IDs...); d.msg.Adopt {
+			adopted = append(adopted, d.msg.IDs...)
+		}
+		if len(blocks) > 0 && (i+1 == len(group) || group[i+1].msg.Cut != d.msg.Cut) {
+			more, err := k.links.Store.Ingest(blocks, store.IngestOptions{Source: spread.Kept, Admit: d.admit})
+			if err != nil {
+				return nil, err
+			}
+			results, blocks = append(results, more...), nil
+		}
+	}
+	if len(adopted) > 0 {
+		err = k.store.Adopt(adopted)
+	}
+	held, lookErr := k.store.Held(asked)
+	if err = cmp.Or(err, lookErr); err != nil {
+		return nil, err
+	}
+	for _, d := range group {
+		d.answer.Held = make([]wire.Holding, len(d.msg.IDs))
+		for i := range d.answer.Held {
+			d.answer.Held[i] = holding(held[i])
+		}
+		held = held[len(d.msg.IDs):]
+	}
+	return results, nil
+}
+
+func (k *Keeper) flushGroup() {
+	k.flushing, k.stored = k.stored, nil
+	var failure error
+	k.links.Work(func() { failure = k.store.Sync() }, func() {
+		for _, d := range k.flushing {
+			if k.links.Ingested(d.link, nil, failure) {
+				k.unanswered[d.link]--
+				k.links.Send(d.link, &d.answer, nil)
+			}
+		}
+		k.flushing = nil
+	})
+}
+
+// sweep forgets the links that have closed, and closes those whose dialler has stopped probing.
+func (k *Keeper) sweep() {
+	for _, l := range k.links.All() {
+		if l.Open() && l.Purpose() == wire.Copy && !l.Dialled() && k.links.Idle(l, 3*probeEvery) {
+			k.links.Drop(l, "idle")
+		}
+	}
+	for l := range k.unanswered {
+		if l.Closed() {
+			delete(k.unanswered, l)
+		}
+	}
+}

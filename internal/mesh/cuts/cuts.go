@@ -1,0 +1,289 @@
+// Package cuts joins a node's retention.Machine to its peers: it tells and hears the lab's cuts, learns who has marked for the
+// next, and hands out the machine's tasks as jobs.
+//
+// Watermarks pass only between nodes at one cut. Nothing old is taken from a peer at an earlier one, so no pull from it is complete.
+package cuts
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/retention"
+)
+
+const (
+	// A change of cut that takes longer than brief is treated as a heal, in which ready nodes stay so.
+	brief = time.Second
+	// An uplink that is still at an earlier cut after leaveAfter is left, since it passes on no watermarks.
+	leaveAfter = 2 * time.Second
+)
+
+// Collector is that of package retention.
+type Collector interface {
+	Cut() retention.Cut
+	Full() bool
+	Dropped(position uint64) bool
+	Admits(from retention.Cut, clock uint64) bool
+	Do(ctx context.Context, task retention.Task, needed retention.Needed) (retention.Cut, error)
+	Awaited() []wire.Prefix
+}
+
+// Host is what cuts need of the rest of the protocol.
+type Host interface {
+	// Standing fills in the time, and how the node stands in the lab.
+	Standing(*retention.Facts)
+	// Unspread is that of package copies.
+	Unspread() []wire.Prefix
+	// Members returns the nodes in this node's trees.
+	Members() roster.Set
+	// Announce has the neighbours sent a heartbeat soon.
+	Announce()
+	// Forget is that of package spread.
+	Forget(dropped func(position uint64) bool)
+	// Progressed reports that a heal is under way.
+	Progressed()
+}
+
+// Table is one node's view of the lab's cuts. It does nothing in a lab that has never had a policy.
+type Table struct {
+	links     *links.Table
+	coverage  *coverage.Table
+	collector Collector
+	host      Host
+	machine   *retention.Machine
+	facts     retention.Facts
+
+	// ctx ends with the node, and cancel ends the task under way.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// urgent is the machine's, for the job that marks.
+	urgent atomic.Bool
+
+	// neighbours holds the cut that each tree link's peer last told.
+	neighbours map[*links.Link]retention.Cut
+	// told is what they were last to hear. marked is the ranks of roster that have marked for its Next.
+	told   retention.Told
+	marked roster.Set
+	roster *roster.Roster
+	// awaited is what pending claims anywhere need at its Front and at its Next. The lists never change.
+	awaited map[retention.Cut][]wire.Prefix
+	// highest is the latest horizon that has been in force anywhere.
+	highest uint64
+	// movedAt is when this node's cut last changed, and currentAt when that was last the lab's.
+	startedAt, movedAt, currentAt time.Duration
+}
+
+// New returns a Table at the collector's cut.
+func New(ctx context.Context, t *links.Table, cov *coverage.Table, c Collector, host Host) *Table {
+	table := &Table{
+		links: t, coverage: cov, collector: c, host: host, machine: retention.NewMachine(t.Now(), c.Cut()),
+		ctx: ctx, neighbours: map[*links.Link]retention.Cut{}, awaited: map[retention.Cut][]wire.Prefix{}, startedAt: t.Now(),
+	}
+	table.told, table.highest, table.facts.AllMarked = table.machine.Told(), c.Cut().Horizon, table.allMarked
+	return table
+}
+
+func (t *Table) idle() bool {
+	return t.told.Next == retention.Cut{} && t.cancel == nil && !t.links.Roster().View.Policy().Expires()
+}
+
+func (t *Table) observe() *retention.Facts {
+	t.facts.Policies, t.facts.Full = t.links.Roster().View.Policies(), t.collector.Full()
+	t.host.Standing(&t.facts)
+	return &t.facts
+}
+
+// Own returns this node's cut.
+func (t *Table) Own() retention.Cut { return t.told.Cut }
+
+// Highest returns the clock before which a neighbour may rightly lack a claim that another node holds.
+func (t *Table) Highest() uint64 { return max(t.highest, t.told.Next.Horizon) }
+
+// Of returns the cut of a peer that has told something, or nothing.
+func Of(told *wire.Cuts) retention.Cut {
+	if told == nil {
+		return retention.Cut{}
+	}
+	return told.Cut
+}
+
+// Lags reports whether l leads to a neighbour at an earlier cut.
+func (t *Table) Lags(l *links.Link) bool {
+	return l.Purpose() == wire.Tree && t.neighbours[l].Before(t.told.Cut)
+}
+
+// Admit returns the IngestOptions.Admit for the claims of a peer at a cut.
+func (t *Table) Admit(from retention.Cut) func(clock uint64) bool {
+	if t.idle() {
+		return nil
+	}
+	return func(clock uint64) bool { return t.collector.Admits(from, clock) }
+}
+
+// AdmitOn is Admit for a tree link.
+func (t *Table) AdmitOn(l *links.Link) func(clock uint64) bool { return t.Admit(t.neighbours[l]) }
+
+// Tell returns what a Hello or a Heartbeat says of cuts, if anything.
+func (t *Table) Tell() *wire.Cuts {
+	if t.idle() {
+		return nil
+	}
+	told := &wire.Cuts{Told: t.told}
+	if told.Awaited[0] = t.awaited[t.told.Front]; t.told.Next != t.told.Front && t.roster == t.links.Roster() {
+		told.Marked, told.Awaited[1] = append(told.Marked, t.marked...), t.awaited[t.told.Next]
+	}
+	return told
+}
+
+// Hear takes what a peer has told, as it arrives.
+func (t *Table) Hear(l *links.Link, told *wire.Cuts) {
+	if told == nil && t.idle() {
+		return
+	}
+	if told != nil {
+		t.machine.Hear(t.observe(), told.Told)
+		t.follow()
+		t.await(told.Front, told.Awaited[0])
+		t.await(told.Next, told.Awaited[1])
+	}
+	if l.Purpose() == wire.Tree {
+		if was, known := t.neighbours[l]; known && Of(told).Before(was) {
+			t.movedAt = t.links.Now() // it has gone back, and this node may be about to
+		}
+		if t.neighbours[l] = Of(told); t.Lags(l) {
+			l.Doubt()
+		}
+	}
+}
+
+// Synced takes it again once this node holds all that the peer then did.
+func (t *Table) Synced(told *wire.Cuts) {
+	if told != nil {
+		t.machine.Synced(t.observe().Now, told.Cut)
+	}
+}
+
+// Marks returns a function to call for each watermark that a heartbeat advances, or nil if none need be. Who has marked
+// goes with the watermarks, so the latest word wins, and a node that has restarted is not taken to have its marking still.
+func (t *Table) Marks(heartbeat links.Heard) func(rank int) {
+	if t.told.Next == t.told.Front || t.roster != t.links.Roster() {
+		return nil
+	}
+	var theirs roster.Set
+	if told := heartbeat.Cuts; told != nil && told.Next == t.told.Next {
+		theirs = t.roster.Read(told.Marked, heartbeat.Order)
+	}
+	return func(rank int) { t.note(rank, theirs.Has(rank)) }
+}
+
+func (t *Table) note(rank int, marked bool) {
+	if rank < t.roster.Len() && t.marked.Has(rank) != marked {
+		t.marked[rank/8] ^= 1 << (rank % 8)
+		t.host.Announce()
+	}
+}
+
+// allMarked takes a node that this process has never heard to have been heard as it started. One in its trees is not absent,
+// however old its watermark, for in a heal none pass.
+func (t *Table) allMarked(within time.Duration) bool {
+	now, members := t.links.Now(), t.host.Members()
+	for rank := range t.roster.Nodes {
+		at, self := t.coverage.At(rank), rank == t.roster.Rank
+		absent := !self && (now > max(at, t.startedAt)+within && !members.Has(rank) || at == 0 && t.roster.Nodes[rank].Joining)
+		if !absent && (!t.marked.Has(rank) || !self && now >= at+coverage.Lifetime) {
+			return false
+		}
+	}
+	return true
+}
+
+// await adds to what a cut is to spare. A node's own share travels with its mark, so whoever leads has all of it.
+func (t *Table) await(cut retention.Cut, more []wire.Prefix) {
+	if len(more) > 0 && !slices.Equal(more, t.awaited[cut]) {
+		all := retention.Union(t.awaited[cut], more)
+		t.awaited[cut] = all[:min(len(all), retention.MostAwaited)]
+	}
+	maps.DeleteFunc(t.awaited, func(c retention.Cut, _ []wire.Prefix) bool { return c != t.told.Front && c != t.told.Next })
+}
+
+// follow takes up what the machine has come to.
+func (t *Table) follow() {
+	told, was := t.machine.Told(), t.told
+	if was.FrontAt = told.FrontAt; told.Next != was.Next || told.Cut != was.Cut || t.roster != t.links.Roster() {
+		t.roster = t.links.Roster()
+		t.marked = t.roster.NewSet()
+	}
+	if t.told, t.highest = told, max(t.highest, told.Front.Horizon); told != was {
+		t.host.Announce()
+	}
+	if told.Cut != was.Cut { // each neighbour may have kept, or be at a cut that keeps, what this node lacks
+		t.movedAt = t.links.Now()
+		t.host.Forget(t.collector.Dropped)
+		for _, l := range t.links.All() {
+			l.Doubt()
+		}
+	}
+}
+
+// Advance starts or cancels a task, if that is due.
+func (t *Table) Advance() {
+	now := t.links.Now()
+	if t.idle() {
+		t.currentAt = now
+		return
+	}
+	task, cancel := t.machine.Advance(t.observe())
+	t.follow()
+	if t.urgent.Store(t.machine.Urgent(&t.facts)); cancel {
+		t.cancel()
+	} else if task.Verb != 0 {
+		t.start(task)
+	}
+	maps.DeleteFunc(t.neighbours, func(l *links.Link, _ retention.Cut) bool { return l.Closed() })
+	lagging, comparing := false, false
+	for _, l := range t.links.All() {
+		switch {
+		case !l.Open() || l.Purpose() != wire.Tree:
+		case !t.Lags(l):
+			comparing = comparing || !l.Level()
+		case l.Dialled() && t.links.Due(t.movedAt+leaveAfter):
+			t.links.Drop(l, "it is at an earlier cut")
+		default:
+			lagging = true
+		}
+	}
+	// A neighbour that is behind has no watermark to be waited for by, so this node stands in for it.
+	t.note(t.roster.Rank, t.told.Next != t.told.Front && t.machine.Marked() && !lagging)
+	if t.told.Cut == t.told.Front {
+		t.currentAt = now
+	}
+	if now > t.currentAt+brief && !t.machine.Failing() || comparing && now > t.movedAt+brief && now < t.movedAt+2*coverage.Lifetime {
+		t.host.Progressed()
+	}
+}
+
+func (t *Table) start(task retention.Task) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	needed := retention.Needed{Lone: t.host.Unspread(), Awaited: t.awaited[task.Cut]}
+	if task.Verb == retention.Mark {
+		ctx = pause.Paced(ctx, t.urgent.Load)
+	}
+	var proposed retention.Cut
+	var err error
+	t.cancel = cancel
+	t.links.Work(func() { proposed, err = t.collector.Do(ctx, task, needed) }, func() {
+		cancel()
+		t.cancel = nil
+		t.machine.Done(t.observe().Now, proposed, err)
+		t.follow()
+		t.await(task.Cut, t.collector.Awaited())
+	})
+}

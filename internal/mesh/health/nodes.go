@@ -1,0 +1,91 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
+	"tallowreach.example/echomem/internal/mesh/vitals"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// silentAfter is how long a node may go unheard. It leaves room for a reply within the promised 10 s.
+const silentAfter = 8 * time.Second
+
+// State is how a node is. The numbers are on the wire.
+type State uint8
+
+// The states. A node never reports that it is Silent, and any that a later release adds reads as Slow.
+const (
+	OK State = iota
+	Slow
+	CatchingUp
+	Silent
+)
+
+func (s State) String() string { return [...]string{"ok", "slow", "catching_up", "silent"}[s] }
+
+// Node is how one node is, as far as this one knows.
+type Node struct {
+	State State
+	// Why is what is slow, if anything is. For a node that cannot write, it is its disk.
+	Why string
+	// Age is how long ago it is last known to have been running. Seen is false if this process has never heard of that.
+	Age      time.Duration
+	Seen     bool
+	Warnings []string
+}
+
+// ownState returns what this node should report. That it is catching up is left to the readings of its clock, unless it cannot write.
+func (t *Table) ownState() (State, string) {
+	why := ""
+	if t.config.Slow != nil {
+		why = t.config.Slow()
+	}
+	switch {
+	case !t.config.Coverage.Writable():
+		return CatchingUp, vitals.Disk
+	case why != "" && t.config.Coverage.Trusted(): // a refill works the machine hard
+		return Slow, why
+	}
+	return OK, ""
+}
+
+// Nodes returns how each node of the roster is, by name.
+func (t *Table) Nodes(ready bool) map[string]Node {
+	r, now := t.links.Roster(), t.links.Now()
+	nodes := make(map[string]Node, r.Len())
+	for rank, key := range r.Keys {
+		report := t.reports[key].Report
+		heard, catchingUp := t.config.Clocks.Heard(rank)
+		if rank == r.Rank {
+			report, heard, catchingUp = t.own, now, !ready
+		}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings}
+		switch {
+		case !n.Seen || n.Age > silentAfter:
+			n.State, n.Why = Silent, ""
+		case n.State >= Silent:
+			n.State = Slow
+		case catchingUp && n.State == OK: // one that is too slow to keep up is slow, which says more
+			n.State = CatchingUp
+		}
+		nodes[r.Nodes[rank].Name] = n
+	}
+	return nodes
+}
+
+// Witnesses returns the links by which this node can judge its own network: one to each peer that it sends live claims or
+// heartbeats, and that has not blamed its own. A keeper sends too little to those that it keeps for.
+func (t *Table) Witnesses() (ids []links.ID) {
+	var peers []uint64
+	for _, l := range t.links.All() {
+		key := roster.Key(*l.Peer())
+		sends := l.Purpose() == wire.Tree || l.Purpose() == wire.Copy && l.Dialled()
+		if l.Open() && sends && t.reports[key].Why != vitals.Network && !slices.Contains(peers, key) {
+			ids, peers = append(ids, l.ID()), append(peers, key)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/retention"
+)
+
+// dropped takes the place of a claim in a log.
+const dropped = -1
+
+// collector drops from a memStore. Of the old claims it keeps any two witnesses of one thing, the parents of what stays or
+// waits, and the node's own that may have one copy.
+type collector struct {
+	*node
+	// judged is the log's length as the last marking began. It judges no later claim.
+	judged int
+}
+
+func (c *collector) Cut() retention.Cut { return c.store.cut }
+
+func (c *collector) Full() bool { return c.store.full }
+
+func (c *collector) Dropped(position uint64) bool { return c.store.log[position] == dropped }
+
+func (c *collector) Admits(from retention.Cut, clock uint64) bool {
+	return retention.Admits(c.store.cut, from, clock)
+}
+
+func (c *collector) Do(ctx context.Context, task retention.Task, needed retention.Needed) (retention.Cut, error) {
+	switch task.Verb {
+	case retention.Look:
+		return retention.Propose(task.Policy, task.Cut, task.Clock, 0, true, func(before uint64) (n uint64) {
+			if before > 0 {
+				_, n, _ = c.store.ids.Tree().Digest(before)
+			}
+			return n
+		}), nil
+	case retention.Mark:
+		if c.judged, c.lasts = len(c.store.log), c.marking; c.marking == never {
+			c.lasts = 0
+			return retention.Cut{}, errors.New("it cannot mark")
+		}
+		c.markings++
+	case retention.Drop:
+		if ctx.Err() != nil {
+			return retention.Cut{}, ctx.Err()
+		}
+		if !task.Leads {
+			needed.Lone = nil
+		}
+		c.drop(task.Cut, slices.Concat(needed.Lone, needed.Awaited))
+	case retention.Retreat:
+		c.store.cut = retention.Cut{}
+	}
+	return retention.Cut{}, nil
+}
+
+func (c *collector) Awaited() (parents []wire.Prefix) {
+	for waiting := range c.store.pool {
+		for _, parent := range c.store.claim(waiting).parents {
+			if c.store.holds(parent) && !c.store.mere(waiting) {
+				parents = append(parents, wire.PrefixOf(c.store.claim(parent).id))
+			}
+		}
+	}
+	return parents
+}
+
+const never = time.Duration(-1)
+
+func (c *collector) drop(cut retention.Cut, spared []wire.Prefix) {
+	s, needed := c.store, map[int32]bool{}
+	maps.DeleteFunc(s.pool, func(index int32, _ uint64) bool { return s.claim(index).id.Clock() < cut.Horizon && s.mere(index) })
+	for waiting := range s.pool {
+		for _, parent := range s.claim(waiting).parents {
+			needed[parent] = true
+		}
+	}
+	s.ids, s.cut, s.flushed, c.w.horizon = reconcile.NewMemory(), cut, len(s.log), max(c.w.horizon, cut.Horizon)
+	for at, index := range slices.Backward(s.log) {
+		if index == dropped {
+			continue
+		}
+		sc := s.claim(index)
+		twin, paired := c.w.twins[index]
+		if sc.id.Clock() < cut.Horizon && at < c.judged && !needed[index] && (!paired || !s.holds(twin)) && !slices.Contains(spared, wire.PrefixOf(sc.id)) {
+			s.log[at], s.place[index] = dropped, 0
+			continue
+		}
+		s.ids.Insert(sc.id)
+		for _, parent := range sc.parents {
+			needed[parent] = true
+		}
+	}
+}
+
+func (s *memStore) Adopt(ids []claim.ID) error {
+	for _, id := range ids {
+		s.adopted[s.node.w.byID[id]] = true
+	}
+	return nil
+}
+
+// mayHaveExpired reports whether some node's horizon has passed a claim.
+func (w *world) mayHaveExpired(c int32) bool { return w.claims[c].id.Clock() < w.horizon }

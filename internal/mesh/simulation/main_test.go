@@ -1,0 +1,11 @@
+package simulation
+
+import (
+	"runtime/debug"
+	"testing"
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(300)
+	m.Run()
+}

@@ -1,0 +1,188 @@
+package spread
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// wave is what a node that leads a tree has yet to send to some of its children.
+type wave struct {
+	tree int
+	// turn, unless it is 0, is how far into each maxWave a wave of that length leaves.
+	turn time.Duration
+	// falling is the stored claims whose blocks are to go, in the order of the log. echo is those that are only to be named.
+	falling []*entry
+	echo    []wire.Key
+	// news counts those that the other tree has not had. There have been any, or a full wave, since a moment.
+	news  int
+	since time.Duration
+	// follows is set once one of the first tree's waves has ended. If the last wave was full, it filled in filledIn.
+	follows  bool
+	filledIn time.Duration
+	// announced is set if the next heartbeat would say something new.
+	announced bool
+	// The last frame left at leftAt. While its wave has more to send, goal is 1 more than the position at which that ends.
+	leftAt, beatAt time.Duration
+	goal           uint64
+}
+
+// leading returns the trees in which this node makes waves.
+func (s *Spread) leading() (in trees) {
+	for tree := range wire.Trees {
+		if s.host.Leads(tree) {
+			in |= only(tree)
+		}
+	}
+	if in == 0 {
+		return 0
+	}
+	return in & s.inner()
+}
+
+// fall has a stored claim go down the trees that this node leads.
+func (s *Spread) fall(e *entry, in trees) {
+	in &^= e.sent
+	for _, w := range s.waves {
+		if in&only(w.tree) == 0 || w.size() >= maxBehind {
+			continue
+		}
+		if e.pulled { // many nodes may have pulled it too
+			e.sent, w.echo = e.sent|only(w.tree), append(w.echo, e.key)
+		} else {
+			w.falling = append(w.falling, e)
+		}
+		if w.news++; w.news == 1 || w.news == fullWave {
+			w.since = s.links.Now()
+		}
+	}
+}
+
+func (w *wave) size() int { return len(w.falling) + len(w.echo) }
+
+// echo takes a frame of the other tree's wave.
+func (s *Spread) echo(tree int, a *arrival) {
+	var keys []wire.Key
+	for _, e := range slices.Concat(a.before.entries, a.entries) {
+		if e.sent&only(tree) == 0 {
+			e.sent, e.echoed, keys = e.sent|only(tree), e.echoed|only(tree), append(keys, e.key)
+		}
+	}
+	for _, w := range s.waves {
+		if w.tree == tree {
+			w.falling = slices.DeleteFunc(w.falling, func(e *entry) bool { return e.echoed&only(tree) != 0 })
+			w.echo, w.follows = append(w.echo, keys...), w.follows || tree > 0 && a.frame.Heartbeat != nil
+			w.news, w.since = len(w.falling), s.links.Now()
+		}
+	}
+}
+
+// lead sends a wave down a tree, if one is due.
+//
+// The first tree's root keeps the time. The second's follows each of its waves with one that names the same claims, and
+// has the blocks of those only which the first seems to have missed. If none comes, it sends all that it has, a little later.
+func (s *Spread) lead(w *wave) {
+	tree, now, lag := w.tree, s.links.Now(), time.Duration(0)
+	if tree > 0 && s.host.FirstSpans() {
+		lag = s.grace()
+	}
+	children, writing, news := 0, 0, w.announced && s.newsIsDue(w.leftAt)
+	for _, st := range s.streams {
+		if st.wave != w {
+			continue
+		}
+		if children++; w.goal != 0 && st.link.Writing() {
+			writing++
+		}
+	}
+	switch {
+	case w.goal != 0: // a long wave goes at the pace of most children
+		if 2*writing > children && !s.links.Due(w.leftAt+maxWave) {
+			return
+		}
+	case s.links.Due(s.nextWave(w) + lag), news && lag == 0:
+		w.goal = s.log.head + 1
+	case w.follows && s.links.Due(w.leftAt+maxWave-s.waveLength()*9/8), news: // short waves are followed a few at a time
+		w.goal = s.log.since(now-s.grace()) + 1
+	default:
+		return
+	}
+	if w.filledIn = 0; w.news >= fullWave {
+		w.filledIn = now - w.leftAt
+	}
+	w.leftAt, w.follows, w.announced = now, false, false
+	due, _ := slices.BinarySearchFunc(w.falling, w.goal-1, func(e *entry, end uint64) int { return int(e.position - end) })
+	p, rest := s.log.gather(w.falling[:due])
+	for _, e := range w.falling[:due-len(rest)] {
+		e.sent |= only(tree)
+	}
+	named := min(len(w.echo), frameBytes/len(wire.Key{}))
+	frame := wire.Stream{Keys: p.keys, Before: w.echo[:named:named], Bytes: p.bytes}
+	if w.falling, w.echo = w.falling[due-len(rest):], w.echo[named:]; len(rest) == 0 && len(w.echo) == 0 {
+		w.goal, w.echo = 0, nil
+	}
+	w.news = len(w.falling)
+	// A wave that only follows the first tree's needs no heartbeat, unless the next would be too late for one.
+	beats := tree == 0 || news || len(p.keys) > 0 || named >= fullWave || s.host.Urgent() || now+s.period() > w.beatAt+idleBeat
+	if beats {
+		w.beatAt = now
+	}
+	s.broadcast(func(st *stream) bool { return st.wave == w }, frame, w.goal == 0 && beats, s.readOnce(p, children))
+	s.links.Due(max(now+1, s.nextWave(w)+lag))
+	if w.goal != 0 {
+		s.links.Due(now + 1)
+	}
+}
+
+// readOnce returns what makes a Fill for each of several frames with a parcel's blocks.
+func (s *Spread) readOnce(p parcel, frames int) func() wire.Fill {
+	if frames == 1 || len(p.spans) < 4 {
+		return func() wire.Fill { return s.fill(p) }
+	}
+	read := sync.OnceValues(func() ([]byte, error) { return s.fill(p)(make([]byte, 0, p.bytes+p.bytes/8)) })
+	return func() wire.Fill {
+		return func(frame []byte) ([]byte, error) {
+			blocks, err := read()
+			return append(frame, blocks...), err
+		}
+	}
+}
+
+// passOn sends a verified frame of a wave on down its tree.
+func (s *Spread) passOn(a *arrival) {
+	frame := wire.Stream{Blocks: a.frame.Blocks, Keys: a.frame.Keys, Before: a.frame.Before}
+	isChild := func(st *stream) bool { return !st.up && st.tree == a.from.tree }
+	s.broadcast(isChild, frame, a.frame.Heartbeat != nil, func() wire.Fill {
+		release := keep(a.frame)
+		return func(frame []byte) ([]byte, error) {
+			release()
+			return frame, nil
+		}
+	})
+}
+
+// broadcast sends a frame to some children, and a heartbeat too if it ends a wave. A child that is far behind goes
+// without, and may ask.
+func (s *Spread) broadcast(to func(*stream) bool, frame wire.Stream, ends bool, fill func() wire.Fill) {
+	for _, st := range s.streams {
+		if !to(st) {
+			continue
+		}
+		if !st.link.Writing() {
+			st.unwritten = 0
+		} else if st.unwritten > 4*frameBytes {
+			continue
+		}
+		st.unwritten += max(len(frame.Blocks)+frame.Bytes, frameBytes/16)
+		if ends && !st.sending() {
+			s.begin(st)
+		}
+		own := frame
+		if st.sending() {
+			s.list(st, &own)
+		}
+		s.links.Send(st.link, &own, fill())
+	}
+}

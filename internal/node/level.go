@@ -1,0 +1,52 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/release"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// ErrTooOld means that this release does not know the feature level of a node's store or of its lab.
+var ErrTooOld = errors.New("this release is too old")
+
+func checkLevel(level int) error {
+	if level <= release.Level {
+		return nil
+	}
+	return fmt.Errorf("%w: the lab has been upgraded to feature level %d, and echomem %s knows only level %d; "+
+		"install the release that the other nodes run", ErrTooOld, level, release.Version(), release.Level)
+}
+
+// checkRecords refuses a lab whose level this release does not know.
+func (f *folder) checkRecords() error {
+	view := f.registry.View()
+	err := checkLevel(view.Level())
+	if self, _ := view.Node(f.key.Name()); err != nil && self.Retired {
+		return fmt.Errorf("%w. This node has also been retired: once upgraded it hands over what it alone holds, "+
+			"and `echomem enrol node %s --replace` puts it back on the roster", err, self.Name)
+	}
+	return err
+}
+
+// markStore keeps every release from a store that it would misread. It refuses one of a level that this release does
+// not know, and marks any other with the lab's level, unless it has a higher one.
+func (n *node) markStore() error {
+	n.marking.Lock()
+	defer n.marking.Unlock()
+	dir, level := filepath.Join(n.dir, DataDir), n.registry.View().Level()
+	marked, err := store.LevelOf(n.FS, dir)
+	if err == nil || errors.Is(err, blocklog.ErrDamaged) {
+		err = checkLevel(max(marked, level))
+	}
+	if err != nil || marked >= level {
+		return err
+	}
+	if err := store.SetLevel(n.FS, dir, level); err != nil {
+		return fmt.Errorf("marking the store as of feature level %d: %w", level, err)
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Reasons to refuse a draft, beside a *claim.FieldError and the two types below.
+var (
+	ErrNoSuchFinding = errors.New("this node holds no finding with that id")
+	ErrPurged        = errors.New("the pending pool was purged while this claim was entering it")
+)
+
+// ExpiredError refuses a field that names What is from before the Horizon.
+type ExpiredError struct {
+	Field, What string
+	Horizon     uint64
+}
+
+func (e *ExpiredError) Error() string { return e.Field + ": " + e.What + " is from before the horizon" }
+
+// RefusedError is the store's refusal of a sealed claim, with the parents that it lacks.
+type RefusedError struct {
+	Cause   error
+	Missing []claim.ID
+}
+
+func (e *RefusedError) Error() string { return e.Cause.Error() }
+func (e *RefusedError) Unwrap() error { return e.Cause }
+
+func invalid(field, format string, args ...any) error {
+	return &claim.FieldError{Field: field, Cause: fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,162 @@
+// Package publish takes an agent's claims from drafts to two disks. Publish is the only way in.
+package publish
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// ConfirmDeadline is how long a publish waits for a second copy.
+const ConfirmDeadline = 2 * time.Second
+
+// Mesh gets second copies. *mesh.Mesh is one.
+type Mesh interface {
+	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
+	// Every claim that a caller is promised must go through it, even if ctx has ended.
+	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
+	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool
+}
+
+// Config is what a Publisher is made from.
+type Config struct {
+	Store    *store.Store
+	Registry *identity.Registry
+	Keyring  *identity.Keyring
+	Mesh     Mesh
+	// Horizon returns the clock before which claims may have expired.
+	Horizon func() uint64
+}
+
+// Publisher publishes the claims of one node's agents. It is safe for concurrent use.
+type Publisher struct {
+	Config
+	singles gatherer
+}
+
+// New returns a Publisher. It starts no goroutine.
+func New(c Config) *Publisher { return &Publisher{Config: c} }
+
+// Request is the claims that one agent publishes at once.
+type Request struct {
+	Agent *identity.AgentKey
+	// Drafts passes each claim in turn to seal, which returns why that one is refused, if it is.
+	// An error from Drafts refuses them all. Unless Batch is set, it passes exactly one.
+	Drafts func(seal func(Draft) error) error
+	Batch  bool
+	// RefuseMissing refuses a claim that would have to wait for a parent.
+	RefuseMissing bool
+	// Charge is given the size of all that was sealed, before any is stored. Its error refuses them all.
+	Charge func(bytes int) error
+}
+
+// Outcome is what became of one draft.
+type Outcome struct {
+	// Err says why it was refused. The other fields then mean nothing.
+	Err error
+	ID  claim.ID
+	// Pending is set if it waits for a parent, and Copied if a second node has flushed it or the lab has none.
+	Pending, Copied bool
+	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, which may inherit much text.
+	Claim *store.Resolved
+
+	block   claim.Block
+	finding claim.FindingID // in a batch, of all but a relay
+	kind    claim.Kind
+	single  bool
+}
+
+// Publish checks and signs an agent's claims, stores them in order, and returns an outcome for each.
+//
+// When it returns with no error, every claim whose Err is nil is flushed to this node's disk, and so are all its
+// ancestors unless it is Pending. It then survives any crash or power cut. One that is Copied is flushed in the same way
+// on a second node too, which is on another host if the lab has one, and so survives the loss of either disk. The two
+// flushes run side by side. Publish waits for the second until ConfirmDeadline, and for its own however long that takes.
+//
+// After an error, any of the claims may be stored or not. Publishing them again is safe.
+func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) {
+	s := newSealer(ctx, p, r)
+	if err := r.Drafts(s.seal); err != nil {
+		return nil, err
+	}
+	if err := r.Charge(s.bytes); err != nil {
+		return nil, err
+	}
+	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
+		return s.all, p.commit(ctx, s.all, r.RefuseMissing)
+	}
+	// One caller's leaving must not cost the others their second copy.
+	return s.all, p.singles.join(s.all[0], func(group []*Outcome) error { return p.commit(context.WithoutCancel(ctx), group, false) })
+}
+
+// commit ingests the sealed claims of a group, and makes those that the store takes durable.
+func (p *Publisher) commit(ctx context.Context, group []*Outcome, refuseMissing bool) error {
+	sealed, blocks, ids := make([]*Outcome, 0, len(group)), make([]claim.Block, 0, len(group)), make([]claim.ID, 0, len(group))
+	for _, o := range group {
+		if o.Err == nil {
+			sealed, blocks, ids = append(sealed, o), append(blocks, o.block), append(ids, o.ID)
+		}
+	}
+	if len(sealed) == 0 {
+		return nil
+	}
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing})
+	if err != nil {
+		return err
+	}
+	taken := sealed[:0]
+	for i, o := range sealed {
+		if o.Err = p.classify(o, &results[i]); o.Err == nil {
+			taken = append(taken, o)
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	return p.flush(ctx, taken)
+}
+
+// classify records what ingesting did. It runs before the flush, so the flush covers the state that the outcome reports.
+func (p *Publisher) classify(o *Outcome, result *store.Result) error {
+	if result.Status == store.Refused {
+		return &RefusedError{result.Err, result.Missing}
+	}
+	if result.Status != store.Pending && !o.single {
+		return nil
+	}
+	var held store.Resolved
+	var err error
+	if result.Status == store.Accepted {
+		held, err = p.Store.JustAccepted(result.Seq, o.ID, o.block)
+	} else { // a pending claim's parents may have come since, perhaps later in the same batch
+		held, err = p.Store.Claim(o.ID)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return ErrPurged
+	}
+	if o.Pending = held.Pending; o.Pending || o.single {
+		o.Claim = &held
+	}
+	return err
+}
+
+// flush waits for this node's disk and a second node's side by side.
+func (p *Publisher) flush(ctx context.Context, taken []*Outcome) (err error) {
+	ids, accepted := make([]claim.ID, len(taken)), make([]claim.Block, 0, len(taken))
+	for i, o := range taken {
+		if ids[i] = o.ID; !o.Pending {
+			accepted = append(accepted, o.block)
+		}
+		o.block = claim.Block{} // a batch's reply may take long
+	}
+	ctx, cancel := context.WithTimeout(ctx, ConfirmDeadline)
+	defer cancel()
+	for i, copied := range p.Mesh.Confirm(ctx, ids, accepted, func() { err = p.Store.Sync() }) {
+		taken[i].Copied = copied
+	}
+	return err
+}

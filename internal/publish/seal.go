@@ -1,0 +1,241 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// MaxAhead is how far a claim's time may lie beyond the time by which this node dates claims.
+const MaxAhead = 10 * time.Minute
+
+// Draft is a claim as its agent asked for it, with no lab or enrolment.
+type Draft struct {
+	claim.Claim
+	// Finding, if set, stands in place of the subject and verdict, or of a resolve's parent.
+	Finding *claim.FindingID
+	// Now is the time by which this node dates claims, and Dated is set if the agent chose At itself.
+	Now   time.Time
+	Dated bool
+	// Err refuses a draft that could not be read.
+	Err error
+}
+
+// A sealer makes one request's drafts into blocks signed by its agent.
+type sealer struct {
+	*Publisher
+	ctx   context.Context
+	agent *identity.AgentKey
+	// all has an outcome for each draft so far, and bytes is the size of their blocks.
+	all   []*Outcome
+	bytes int
+	// earlier is what a batch has sealed so far, which the store has yet to see. It is nil for a single claim.
+	earlier map[claim.ID]*Outcome
+	// latest is the highest clock among those, on each side of each finding.
+	latest map[side]uint64
+}
+
+// A side is a finding's retractions, or else its observations and derivations. A claim must be later than the other side.
+type side struct {
+	finding     claim.FindingID
+	retractions bool
+}
+
+var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
+
+func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
+	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent}
+	if r.Batch {
+		s.earlier, s.latest = map[claim.ID]*Outcome{}, map[side]uint64{}
+	}
+	return s
+}
+
+// seal adds an outcome with a block, or with the error for which the draft is refused.
+func (s *sealer) seal(r Draft) error {
+	p := &Outcome{Err: r.Err, single: s.earlier == nil}
+	if s.all = append(s.all, p); p.Err == nil {
+		p.Err = s.sealInto(p, &r)
+	}
+	if p.Err != nil {
+		return p.Err
+	}
+	if s.bytes += p.block.Size(); s.earlier != nil {
+		s.earlier[p.ID] = p
+		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) {
+			s.latest[own] = max(s.latest[own], p.ID.Clock())
+		}
+	}
+	return nil
+}
+
+// sealInto checks and signs a draft, and fills in p.
+func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
+	c := r.Claim
+	c.Lab, c.Enrolment, p.kind = s.Registry.Lab(), s.agent.Enrolment(), c.Kind
+	if err := cmp.Or(s.CheckLevel(c.Kind), s.checkSecrets(&c)); err != nil {
+		return err
+	}
+	seal := claim.Seal
+	if r.Finding != nil && c.Kind == claim.Resolve {
+		if c.Parents, err = s.parentIn(*r.Finding); err != nil {
+			return err
+		}
+	} else if r.Finding != nil {
+		if err := s.join(&c, *r.Finding); err != nil {
+			return err
+		}
+		seal = claim.SealAsSpelt
+	}
+	if p.block, p.ID, err = seal(c, s.agent.Key); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(&c), s.checkHorizon(&c)); err != nil {
+		return err
+	}
+	// Unless the agent chose the time, a claim that is too early to have its effect is signed again with a later one.
+	// A clock in the future was wrong, and says nothing of order. So any claim passes that, and keeps its own time.
+	after, err := s.clockToPass(p, &c, r.Finding != nil)
+	future := after > uint64(r.Now.Add(MaxAhead).UnixMicro())
+	if err != nil || r.Dated && !future || p.ID.Clock() > after {
+		return err
+	}
+	// A retry must not move what its first attempt published past all that has come since.
+	if held, err := s.Store.Has(p.ID); held || err != nil {
+		return err
+	}
+	if future {
+		c.After = after
+	} else {
+		c.At = after + 1
+	}
+	p.block, p.ID, err = seal(c, s.agent.Key)
+	return err
+}
+
+// join makes c state a finding, in that finding's own spelling.
+func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
+	var body string
+	c.Subject, c.Verdict, body, err = s.Store.Statement(id)
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return ErrNoSuchFinding
+	case err != nil || c.Verdict != "":
+		return err
+	case c.Body != "" && c.Body != body:
+		return invalid("body", "must be left out: that finding has no verdict, so its body is its statement")
+	}
+	c.Body = body
+	return nil
+}
+
+// checkHorizon refuses a claim that is dated before the horizon, or cites an id from then that is not held.
+func (s *sealer) checkHorizon(c *claim.Claim) error {
+	horizon := s.Horizon()
+	if c.At < horizon {
+		return &ExpiredError{"at", "the claim", horizon}
+	}
+	for _, parent := range c.Parents {
+		if parent.Clock() >= horizon || s.earlier[parent] != nil {
+			continue
+		}
+		if held, err := s.Store.Held([]claim.ID{parent}); err != nil {
+			return err
+		} else if held[0] == 0 {
+			return &ExpiredError{"parents", parent.String() + " is not held, and", horizon}
+		}
+	}
+	return nil
+}
+
+// checkCitations refuses to rest anything on a retraction or a resolve.
+func (s *sealer) checkCitations(c *claim.Claim) error {
+	switch c.Kind {
+	case claim.Observe, claim.Retract: // retractedFinding checks a retraction's parent
+		return nil
+	case claim.Resolve:
+		return s.checkResolved(c.Parents[0])
+	}
+	parents := c.Parents
+	i, err := s.Store.AnyRetraction(parents)
+	if i < 0 && s.earlier != nil {
+		i = slices.IndexFunc(parents, func(id claim.ID) bool { return s.earlier[id] != nil && slices.Contains(uncitable, s.earlier[id].kind) })
+	}
+	if i < 0 || err != nil {
+		return err
+	}
+	return invalid("parents", "%s is a retraction or a resolve, which cannot be cited; to stand by a statement again, observe it again", parents[i])
+}
+
+// clockToPass returns the clock that a claim must pass to have its effect. A statement must
+// follow its origin's retractions in the finding, and a retraction its origin's statements.
+func (s *sealer) clockToPass(p *Outcome, c *claim.Claim, asSpelt bool) (clock uint64, err error) {
+	origin := s.agent.Name()
+	switch {
+	case c.Kind == claim.Retract:
+		if p.finding, err = s.retractedFinding(c.Parents[0]); err != nil || p.finding == (claim.FindingID{}) {
+			return 0, err
+		}
+		clock, err = s.Store.StatedUntil(origin, p.finding)
+	case !c.Kind.States() || s.earlier == nil && !s.Store.HasRetracted(origin):
+		return 0, nil
+	default:
+		if !asSpelt {
+			c.Subject, c.Verdict = claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict)
+		}
+		p.finding = c.Finding()
+		clock, err = s.Store.RetractedUntil(origin, p.finding)
+	}
+	return max(clock, s.latest[side{p.finding, c.Kind != claim.Retract}]), err
+}
+
+// retractedFinding checks a retraction's parent, and returns the finding in which it withdraws
+// statements. That is zero if the parent is not held, or is a resolve.
+func (s *sealer) retractedFinding(parent claim.ID) (none claim.FindingID, err error) {
+	held, known, err := s.parentOf(parent)
+	switch {
+	case !known:
+		return none, err
+	case !held.Kind.States() && held.Kind != claim.Resolve:
+		return none, invalid("parents", "is a claim of the kind %s; only an observation, a derivation or a resolve can be retracted", held.Kind)
+	case held.Agent != s.agent.Name():
+		return none, invalid("parents", "is a claim of %s; an agent can retract only its own", held.Agent)
+	case held.Kind == claim.Resolve:
+		return none, nil
+	}
+	return held.Finding, nil
+}
+
+// parentOf gives at least the kind, agent and finding of a claim in the store, or earlier in the batch.
+func (s *sealer) parentOf(id claim.ID) (held store.Resolved, known bool, err error) {
+	if earlier := s.earlier[id]; earlier != nil {
+		return store.Resolved{Agent: s.agent.Name(), Kind: earlier.kind, Finding: earlier.finding}, true, nil
+	}
+	if held, err = s.Store.Claim(id); errors.Is(err, store.ErrNotFound) {
+		return held, false, nil
+	}
+	return held, err == nil, err
+}
+
+// checkSecrets keeps a token from being sent to every machine, for good.
+func (s *sealer) checkSecrets(c *claim.Claim) error {
+	const cause = "holds the token of one of this node's agents, which every node would then show; take it out"
+	for _, text := range [][2]string{{"subject", c.Subject}, {"verdict", c.Verdict}, {"body", c.Body}, {"run", c.Run}} {
+		if s.Keyring.HoldsToken(text[1]) {
+			return invalid(text[0], cause)
+		}
+	}
+	for i, e := range c.Evidence {
+		if s.Keyring.HoldsToken(e.URI) {
+			return invalid(fmt.Sprintf("evidence[%d].uri", i), cause)
+		}
+	}
+	return nil
+}

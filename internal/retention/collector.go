@@ -1,0 +1,173 @@
+package retention
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store"
+)
+
+const (
+	// A marking is cheap in a store of fewer claims than this.
+	smallStore = 10_000
+	// So it is in one that has gained no claim for a step, after this much rest for each claim that it holds.
+	restPerClaim = 50 * time.Microsecond
+)
+
+// Collector carries out a Machine's tasks on a store, and says what the store may take in. It is safe for concurrent use, but for Do.
+type Collector struct {
+	store  *store.Store
+	policy func() identity.Policy
+	log    *slog.Logger
+
+	// pending is the marking that is being made or kept, if any.
+	pending atomic.Pointer[pending]
+	// unjudged counts the claims before the horizon that the cut had to spare, or that a restore has since brought.
+	unjudged atomic.Uint64
+	restores restores
+
+	// head is the store's as of grewAt, and droppedAt when the last cut was made.
+	head              uint64
+	grewAt, droppedAt time.Time
+	reported          string // each fault is logged once, however long it lasts
+}
+
+// NewCollector takes up the cut that a store was left at. Policy returns the latest.
+func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logger) *Collector {
+	c := &Collector{store: s, policy: policy, log: log}
+	if note := s.Note(); len(note) == 8 { // release 0.2.0 kept only the horizon
+		var cut Cut
+		if policy, horizon := policy(), binary.BigEndian.Uint64(note); policy.Expires() && horizon != 0 {
+			cut = Cut{Policy: policy.Issued, Horizon: horizon}
+		}
+		c.report(s.SetNote(noteOf(cut)))
+	}
+	return c
+}
+
+func noteOf(cut Cut) []byte {
+	note, _ := binary.Append(nil, binary.BigEndian, cut) // its size is fixed
+	return note
+}
+
+// Cut returns the store's. It changes in the same turn of the writer as the claims go.
+func (c *Collector) Cut() Cut {
+	note := c.store.Note()
+	if len(note) < 24 { // it has never dropped
+		return Cut{}
+	}
+	return Cut{binary.BigEndian.Uint64(note), binary.BigEndian.Uint64(note[8:]), binary.BigEndian.Uint64(note[16:])}
+}
+
+// Horizon returns the clock before which claims may be gone, or 0. Call it after a read, to know whether what that did not find has expired.
+func (c *Collector) Horizon() uint64 {
+	if cut := c.Cut(); cut.Policy >= c.policy().Loosened {
+		return cut.Horizon
+	}
+	return 0
+}
+
+// Full reports whether the store's disk is.
+func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }
+
+// Dropped is the store's.
+func (c *Collector) Dropped(seq uint64) bool { return c.store.Dropped(seq) }
+
+// Admits is the function of that name for this store. It is asked once about each new claim from a peer.
+func (c *Collector) Admits(from Cut, clock uint64) bool {
+	if p := c.pending.Load(); p != nil && clock < p.cut.Horizon && !from.Before(p.cut) {
+		p.vouched.Add(1)
+	}
+	return Admits(c.Cut(), from, clock)
+}
+
+// Do carries out a task.
+func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed Cut, err error) {
+	switch task.Verb {
+	case Look:
+		proposed, err = c.look(task, len(needed.Lone) > 0)
+	case Mark:
+		err = c.mark(ctx, task)
+	case Tend:
+		err = c.tend(ctx, Needed{Awaited: needed.Awaited})
+	case Drop:
+		if !task.Leads {
+			needed.Lone = nil
+		}
+		if err = c.tend(ctx, needed); err == nil {
+			err = c.drop(ctx)
+		}
+	case Settle:
+		err = c.settle()
+	case Retreat:
+		c.log.Info("the horizon has gone back to none", "from", timeOf(task.Cut.Horizon))
+		err = c.store.SetNote(noteOf(Cut{}))
+	}
+	if err != nil || task.Verb == Forget || task.Verb == Settle || task.Verb == Retreat {
+		if p := c.pending.Swap(nil); p != nil && p.drop != nil {
+			p.drop.Abandon()
+		}
+	}
+	if ctx.Err() == nil && !errors.Is(err, ErrStale) {
+		c.report(err)
+	}
+	return proposed, err
+}
+
+func (c *Collector) report(err error) {
+	if err != nil && err.Error() != c.reported {
+		c.reported = err.Error()
+		c.log.Warn("old claims could not be collected, and will be tried again", "cause", err)
+	}
+}
+
+func timeOf(clock uint64) time.Time { return time.UnixMicro(int64(clock)).UTC() }
+
+func (c *Collector) look(task Task, lone bool) (proposed Cut, err error) {
+	if head := c.store.Head(); head != c.head {
+		c.head, c.grewAt = head, time.Now()
+	}
+	held, unjudged := c.store.Stats().Claims, c.unjudged.Load()
+	quiet := time.Since(c.grewAt) >= task.Policy.Step && time.Since(c.droppedAt) >= time.Duration(held)*restPerClaim
+	if lone || c.restores.running(task.Policy) { // they would be spared again
+		unjudged = 0
+	}
+	err = c.withCounter(func(count Counter) {
+		proposed = Propose(task.Policy, task.Cut, task.Clock, unjudged, held < smallStore || quiet || c.Full(), count)
+	})
+	if err != nil {
+		return Cut{}, fmt.Errorf("counting the old claims: %w", err)
+	}
+	return proposed, nil
+}
+
+func (c *Collector) withCounter(fn func(Counter)) error {
+	return c.store.WithRanges(func(tree *reconcile.Tree) (err error) {
+		fn(func(before uint64) uint64 {
+			if before == 0 {
+				return 0
+			}
+			_, count, countErr := tree.Digest(before)
+			err = errors.Join(err, countErr)
+			return count
+		})
+		return err
+	})
+}
+
+// Collect makes a cut at once, with no regard for any peer. It is for a store that is on no mesh, as in tests and benchmarks.
+func (c *Collector) Collect(ctx context.Context, policy identity.Policy, cut Cut) error {
+	for _, verb := range []Verb{Mark, Drop, Settle} {
+		if _, err := c.Do(ctx, Task{Verb: verb, Cut: cut, Policy: policy}, Needed{}); err != nil {
+			return err
+		}
+	}
+	return c.store.Reclaim(ctx)
+}

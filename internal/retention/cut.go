@@ -1,0 +1,75 @@
+// Package retention lets a lab's old claims go, on all its nodes alike. It is the only package that knows what a horizon is.
+//
+// A lab moves from one Cut to the next. Each node marks ahead what the next cut drops, and hides nothing meanwhile. When all have
+// marked, one drops and the rest follow. Nodes at one cut then reconcile by plain union, so whatever any of them has kept, all keep.
+//
+// Machine decides when each of those steps is due, and does no I/O. Collector carries them out on a store. Package marking
+// says which old claims stay.
+package retention
+
+import (
+	"cmp"
+	"sort"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// Cut is a policy and a horizon. The zero value is none, and is the only one without a horizon.
+type Cut struct {
+	// Policy is the policy's Issued.
+	Policy uint64
+	// Horizon is the clock before which claims may be gone.
+	Horizon uint64
+	// Round tells apart the cuts of one horizon. Another takes the old claims that have come since the last, or that it had to spare.
+	Round uint64
+}
+
+// Before orders cuts, by policy first.
+func (c Cut) Before(d Cut) bool {
+	return cmp.Or(cmp.Compare(c.Policy, d.Policy), cmp.Compare(c.Horizon, d.Horizon), cmp.Compare(c.Round, d.Round)) < 0
+}
+
+func later(c, d Cut) Cut {
+	if c.Before(d) {
+		return d
+	}
+	return c
+}
+
+// Admits reports whether a node at one cut takes a claim from a peer at another. From an earlier cut it takes only young claims.
+func Admits(own, from Cut, clock uint64) bool { return clock >= own.Horizon || !from.Before(own) }
+
+// Counter returns how many of a node's claims have a clock below one.
+type Counter func(before uint64) uint64
+
+// horizonOf returns the latest multiple of the policy's step that is AtLeast before now, and has its number of Claims
+// between it and now. It is never below least.
+func horizonOf(p identity.Retention, now, least uint64, count Counter) uint64 {
+	step, dated := uint64(p.Step.Microseconds()), count(now+1)
+	first, latest := least/step, (now-min(now, uint64(p.AtLeast.Microseconds())))/step
+	allows := func(steps uint64) bool { return steps <= latest && dated-count(steps*step) >= p.Claims }
+	if !allows(first + 1) {
+		return least
+	}
+	return step * (first + uint64(sort.Search(int(latest-first), func(i int) bool { return !allows(first + uint64(i) + 1) })))
+}
+
+// A marking goes over all that a node holds, so it waits until one claim in this many is due.
+const worthShare = 4
+
+// Propose returns the cut that should come after one, or that same one. Unjudged counts the claims before its horizon that it did not judge.
+// If a marking is cheap just now, any gain is worth one.
+func Propose(p identity.Policy, last Cut, now, unjudged uint64, cheap bool, count Counter) Cut {
+	next := Cut{Policy: p.Issued, Horizon: horizonOf(p.Retention, now, last.Horizon, count)}
+	switch {
+	case next.Horizon == 0:
+		return last
+	case next.Policy != last.Policy:
+		return next
+	case !cheap && (count(next.Horizon)-count(last.Horizon)+unjudged)*worthShare < count(now+1):
+		return last
+	case next.Horizon == last.Horizon:
+		next.Round = last.Round + min(unjudged, 1)
+	}
+	return next
+}

@@ -1,0 +1,306 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+const (
+	// Fresh is how long word of a peer counts. No wait for the others is shorter, whatever the grace.
+	Fresh = 5 * time.Second
+	// A node looks for a next cut about twice a step, and at least every mostLookGap.
+	mostLookGap = 10 * time.Second
+	// tendGap separates the tasks that keep a marking up to date, and the tries of one that has failed.
+	tendGap = time.Second
+	// skew is how far two clocks may differ, or one may step, and both be taken as right.
+	skew = 5 * time.Second
+	// votingHosts is how many hosts it takes for one wrong clock to be outvoted.
+	votingHosts = 3
+)
+
+// Facts is how a node stands at one moment.
+type Facts struct {
+	// Now is on a monotonic clock that starts well after zero.
+	Now time.Duration
+	// Clock is the lab's time in microseconds since 1970, and Hosts how many have a vote in it. Of two, it is the earlier.
+	Clock uint64
+	Hosts int
+	// Policies is all that have been signed, the latest last.
+	Policies []identity.Policy
+	// Healing is set while any node nearby pulls a backlog, and Pulling while this one does.
+	Ready, Full, Healing, Pulling bool
+	// AllMarked reports whether every node that was heard within so long has marked for the next cut.
+	AllMarked func(within time.Duration) bool
+}
+
+// Told is what a node tells its peers.
+//
+// Invariant: Cut is no later than Front, nor Front than Next.
+type Told struct {
+	// Cut is the node's own, Front the latest that is in force anywhere, and Next the one that is to come, or else Front.
+	Cut, Front, Next Cut
+	// FrontAt is the lab's time at which some node was last known to be at Front. Once that is long ago, as when
+	// the only one has lost power before its drop was durable, Front is merely a next cut again.
+	FrontAt uint64
+}
+
+// Verb says what a Task is.
+type Verb uint8
+
+// The verbs. Each applies to the Task's Cut.
+const (
+	// Look gives the cut that should come after it.
+	Look Verb = iota + 1
+	// Mark works out what it drops, Tend brings that up to date, and Forget gives it up.
+	Mark
+	Tend
+	Forget
+	// Drop makes it this node's cut. Settle makes that durable, and clears up.
+	Drop
+	Settle
+	// Retreat leaves it for none.
+	Retreat
+)
+
+// Task is work on the store. A node does one at a time.
+type Task struct {
+	Verb   Verb
+	Cut    Cut
+	Policy identity.Policy
+	// Clock is the time by which Look judges age.
+	Clock uint64
+	// Leads is set in a Drop that follows no peer. Its own claims that no peer has seen then stay.
+	Leads bool
+	// Strict is set in the first Mark for a cut that is in force already. Only the first, so that an import cannot keep a node behind.
+	Strict bool
+}
+
+// ErrStale ends a Tend or a Drop whose marking must be made again.
+var ErrStale = errors.New("the marking is out of date")
+
+// Machine is one node's part in moving the lab from cut to cut. It is not safe for concurrent use.
+type Machine struct {
+	told Told
+	// lead is that of the lab's time over the monotonic clock, which last leapt at steppedAt.
+	lead, steppedAt time.Duration
+	// policy is the latest, which this process has known since policyAt.
+	policy              identity.Policy
+	startedAt, policyAt time.Duration
+
+	// task has been under way since taskAt, unless its Verb is 0. The last Mark took markTook.
+	task             Task
+	taskAt, markTook time.Duration
+	// unsettled is set from a Drop until its Settle, and failing if the last task failed.
+	unsettled, failing bool
+	// marked is the cut that the store has a marking for. The node has been ready, and has had one for waitingFor, since
+	// waitingSince, though it may have made that again.
+	marked, waitingFor Cut
+	waitingSince       time.Duration
+	// strictFor is the last cut that has had a strict Mark.
+	strictFor Cut
+	// synced is the cut of a later peer, all of whose claims this node held at syncedAt.
+	synced   Cut
+	syncedAt time.Duration
+
+	// calmAt is when no heal was last under way.
+	calmAt, lookAt, tendAt time.Duration
+}
+
+// NewMachine returns the Machine of a node that starts at a cut.
+func NewMachine(now time.Duration, cut Cut) *Machine {
+	return &Machine{told: Told{Cut: cut, Front: cut, Next: cut}, lead: math.MaxInt64, startedAt: now, calmAt: now}
+}
+
+// Told is as of the last call of any other method.
+func (m *Machine) Told() Told { return m.told }
+
+// Marked reports whether this node could drop for the next cut at once.
+func (m *Machine) Marked() bool { return m.marked == m.told.Next }
+
+// Failing reports whether the last task has failed.
+func (m *Machine) Failing() bool { return m.failing }
+
+// Urgent reports whether a marking is to go at full speed. Otherwise all nodes mark at once, so they do it slowly, but for no
+// longer than the policy lets a cut wait for anybody.
+func (m *Machine) Urgent(f *Facts) bool {
+	return m.told.Cut != m.told.Front || f.Full || m.task.Verb == Mark && f.Now > m.taskAt+max(m.policy.Grace, Fresh)
+}
+
+// Synced notes that this node holds all that a peer at a cut did.
+func (m *Machine) Synced(now time.Duration, peer Cut) {
+	if m.told.Cut.Before(peer) && !m.told.Front.Before(peer) && (!peer.Before(m.synced) || now > m.syncedAt+Fresh) {
+		m.synced, m.syncedAt = peer, now
+	}
+}
+
+// Hear takes the latest of the cuts that are known here or to a peer, and forgets any that no longer holds.
+func (m *Machine) Hear(f *Facts, peer Told) {
+	if n := len(f.Policies); n > 0 && f.Policies[n-1] != m.policy {
+		m.policy, m.policyAt, m.lookAt = f.Policies[n-1], f.Now, 0
+	}
+	lead := time.Duration(f.Clock)*time.Microsecond - f.Now
+	if lead-skew > m.lead {
+		m.steppedAt = f.Now
+	}
+	m.lead = lead
+	was := m.told
+	m.told = Told{Cut: was.Cut, Front: was.Cut}
+	if peer.Cut == peer.Front {
+		peer.FrontAt = f.Clock
+	}
+	for _, t := range []Told{was, peer} {
+		at := min(t.FrontAt, f.Clock)
+		if t.Front == m.told.Front {
+			m.told.FrontAt = max(m.told.FrontAt, at)
+		} else if m.told.Front.Before(t.Front) && f.Clock < at+uint64((Fresh+skew).Microseconds()) && m.holds(f, t.Front, f.Clock) {
+			m.told.Front, m.told.FrontAt = t.Front, at
+		}
+	}
+	m.told.Next = m.told.Front
+	for _, next := range []Cut{was.Next, peer.Next} {
+		if m.told.Next.Before(next) && next.Policy == m.policy.Issued && m.holds(f, next, m.surely(f)) {
+			m.told.Next = next
+		}
+	}
+}
+
+// holds reports whether a cut keeps all that it must at a time, under a policy that none has since loosened.
+func (m *Machine) holds(f *Facts, c Cut, clock uint64) bool {
+	p, clock := policyOf(f, c), clock+uint64(skew.Microseconds())
+	return p.Expires() && p.Issued >= m.policy.Loosened && c.Horizon <= clock-min(clock, uint64(p.AtLeast.Microseconds()))
+}
+
+func policyOf(f *Facts, c Cut) identity.Policy {
+	for _, p := range slices.Backward(f.Policies) {
+		if p.Issued == c.Policy {
+			return p
+		}
+	}
+	return identity.Policy{}
+}
+
+// surely returns a time that has surely come, by which this node may be the first to drop. A full disk waits for no grace,
+// so where its clock cannot be outvoted it goes by the authority's.
+func (m *Machine) surely(f *Facts) uint64 {
+	if f.Full && f.Hosts < votingHosts {
+		return min(f.Clock, m.policy.Issued)
+	}
+	return f.Clock
+}
+
+// mustRetreat gives a node that has just started the time to hear other clocks.
+func (m *Machine) mustRetreat(f *Facts) bool {
+	cut := m.told.Cut
+	return cut != Cut{} && !m.holds(f, cut, f.Clock) && (cut.Policy < m.policy.Loosened || f.Ready || f.Now > m.startedAt+Fresh)
+}
+
+// goal returns the cut to mark for, or none.
+func (m *Machine) goal() Cut {
+	switch t := &m.told; {
+	case t.Cut != t.Front:
+		return t.Front
+	case t.Cut != t.Next:
+		return t.Next
+	}
+	return Cut{}
+}
+
+// Advance returns the task to start, if its Verb is not 0, and whether the one under way is to be cancelled. Call Done when either ends.
+func (m *Machine) Advance(f *Facts) (start Task, cancel bool) {
+	m.Hear(f, Told{})
+	if !f.Healing || f.Full {
+		m.calmAt = f.Now
+	}
+	if m.marked != (Cut{}) && m.marked != m.waitingFor || !f.Ready {
+		m.waitingFor, m.waitingSince = m.marked, f.Now
+	}
+	switch m.task.Verb {
+	case 0:
+		m.task, m.taskAt = m.choose(f), f.Now
+		return m.task, false
+	case Mark, Tend, Drop:
+		return Task{}, m.task.Cut != m.goal() || m.mustRetreat(f)
+	}
+	return Task{}, false
+}
+
+func (m *Machine) choose(f *Facts) Task {
+	goal := m.goal()
+	task := Task{Cut: goal, Policy: policyOf(f, goal)}
+	switch {
+	case m.unsettled:
+		task = Task{Verb: Settle, Cut: m.told.Cut}
+	case m.marked != goal && m.marked != Cut{}:
+		task.Verb = Forget
+	case m.mustRetreat(f):
+		task = Task{Verb: Retreat, Cut: m.told.Cut}
+	case m.failing && f.Now < m.tendAt:
+	case goal == Cut{}:
+		// A heal changes what is due and needs the processors, so the next cut waits for it, though not for ever.
+		calm := f.Now == m.calmAt || f.Now > m.calmAt+max(m.policy.Grace, time.Minute)
+		if m.policy.Expires() && f.Now >= m.lookAt && (f.Ready && calm || f.Full) {
+			m.lookAt = f.Now + min(m.policy.Step/2, mostLookGap)
+			task = Task{Verb: Look, Cut: m.told.Cut, Policy: m.policy, Clock: m.surely(f)}
+		}
+	case m.marked != goal:
+		// A node that is still filling would judge only a part. The rest would stay, and the others would take it back.
+		if (!f.Pulling || goal == m.told.Front) && (f.Ready || f.Full || !m.synced.Before(goal)) {
+			if task.Verb, task.Strict = Mark, goal == m.told.Front && goal != m.strictFor; task.Strict {
+				m.strictFor = goal
+			}
+		}
+	case !m.synced.Before(goal) && f.Now <= m.syncedAt+Fresh:
+		task.Verb = Drop
+	case f.Full || m.mayLead(f):
+		task.Verb, task.Leads = Drop, true
+	case f.Now >= m.tendAt && !f.Pulling:
+		task.Verb = Tend
+	}
+	return task
+}
+
+// mayLead reports whether this node may drop for the cut that it has marked, with no peer to follow.
+func (m *Machine) mayLead(f *Facts) bool {
+	grace, since := m.policy.Grace, m.steppedAt
+	if m.marked.Policy != m.told.Cut.Policy { // a typo can still be undone
+		since = max(since, m.policyAt)
+	}
+	if f.Hosts < votingHosts { // the clock may have stepped while the node was down
+		since = max(since, m.startedAt)
+	}
+	if !f.Ready || since != 0 && f.Now < since+grace {
+		return false
+	}
+	patience := max(grace, Fresh) // and a node that marks at a third of this one's pace is not stuck
+	return f.Now >= m.waitingSince+patience+2*m.markTook && !f.Pulling || m.told.Cut == m.told.Front && f.AllMarked(patience)
+}
+
+// Done takes the outcome of the task under way. Only a Look gives a cut. A Mark, Tend or Drop that fails leaves no marking.
+func (m *Machine) Done(now time.Duration, proposed Cut, err error) {
+	task := m.task
+	if task.Verb == Mark {
+		m.markTook = now - m.taskAt
+	}
+	m.task, m.tendAt = Task{}, now+tendGap
+	m.failing = err != nil && !errors.Is(err, ErrStale) && !errors.Is(err, context.Canceled)
+	switch task.Verb {
+	case Look:
+		m.told.Next = later(m.told.Next, proposed)
+	case Settle:
+		m.unsettled = false
+	case Retreat:
+		m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
+	case Mark, Tend, Forget, Drop:
+		if m.marked = (Cut{}); err == nil && task.Verb == Drop {
+			m.told.Cut, m.told.Front, m.told.Next = task.Cut, later(m.told.Front, task.Cut), later(m.told.Next, task.Cut)
+			m.unsettled = true
+		} else if err == nil && task.Verb != Forget {
+			m.marked = task.Cut
+		}
+	}
+}

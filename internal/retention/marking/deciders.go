@@ -1,0 +1,78 @@
+package marking
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// Step is one of the claims that have a role in a finding's count.
+type Step struct {
+	standing.Claim
+	// HasRun is set if it has a run, or one beneath it, and Root if it has no parents.
+	HasRun, Root bool
+}
+
+// Deciders calls keep for those of a finding's steps that give the same count, nodes and times as they all do, whatever claims
+// and records come later. All nodes choose alike. It overwrites the steps.
+//
+// No claim with a run is ever forgotten, since any may become the run's first report when others are withdrawn, and only that tells
+// a copy from a fresh witness. Nor is a conclusion, which stands or falls with other findings, or a resolve.
+// Of the plain observations, it takes the
+// ends of each stretch that one enrolment has signed between two of its origin's retractions.
+func Deciders(steps []Step, census *standing.Census, order standing.Order, keep func(*Step)) {
+	var retractions []standing.Claim
+	plain := steps[:0]
+	for _, s := range steps {
+		switch {
+		case s.Role == standing.Retraction:
+			retractions = append(retractions, s.Claim)
+		case s.Role == standing.Borrowed:
+		case s.HasRun || !s.Root:
+			keep(&s)
+		case census.FateAlone(&s.Claim) == standing.Stands:
+			plain = append(plain, s)
+		}
+	}
+	byOrigin := func(a, b standing.Claim) int {
+		if n := cmp.Compare(census.Origin(a.Enrolment), census.Origin(b.Enrolment)); n != 0 {
+			return n
+		}
+		return order(&a, &b)
+	}
+	slices.SortFunc(retractions, byOrigin)
+	for i := range plain { // it has no run, so that field can number its stretch
+		stretch, _ := slices.BinarySearchFunc(retractions, plain[i].Claim, byOrigin)
+		plain[i].Run = uint32(stretch)
+	}
+	keepEnds(plain, order, keep)
+}
+
+// keepEnds keeps each stretch's earliest and latest, which give the finding's times, and its highest id: a later retraction that leaves any, leaves that.
+func keepEnds(steps []Step, order standing.Order, keep func(*Step)) {
+	byStretch := func(a, b Step) int {
+		return cmp.Compare(uint64(a.Enrolment)<<32|uint64(a.Run), uint64(b.Enrolment)<<32|uint64(b.Run))
+	}
+	isEarlier := func(a, b *Step) bool { return a.At < b.At || a.At == b.At && order(&a.Claim, &b.Claim) < 0 }
+	slices.SortFunc(steps, byStretch)
+	for len(steps) > 0 {
+		earliest, latest, highest, n := &steps[0], &steps[0], &steps[0], 1
+		for ; n < len(steps) && byStretch(steps[0], steps[n]) == 0; n++ {
+			s := &steps[n]
+			if isEarlier(s, earliest) {
+				earliest = s
+			}
+			if isEarlier(latest, s) {
+				latest = s
+			}
+			if order(&highest.Claim, &s.Claim) < 0 {
+				highest = s
+			}
+		}
+		keep(earliest)
+		keep(latest)
+		keep(highest)
+		steps = steps[n:]
+	}
+}

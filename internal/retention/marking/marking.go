@@ -1,0 +1,217 @@
+// Package marking says which of a node's old claims stay. It does no I/O, and knows no horizon: it is given the old ones.
+package marking
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Claims is a node's claims at one moment. Of a row, marking reads the seq, which is above its parents', the kind, and the
+// finding, whose number does not change and is above none of its claims' seqs.
+type Claims interface {
+	// Claims returns a seq above every claim's.
+	Claims() uint64
+	// EachBack calls fn for the claims, last first, until it returns false. It may pass over one whose
+	// finding and parents are all above reach. It is far cheaper, for a claim, than the rest.
+	EachBack(reach uint64, fn func(*standing.Linked) bool) error
+	// EachRow calls fn for the claims with seqs in [from, to), in order, until it returns false.
+	EachRow(from, to uint64, fn func(*tally.Row) bool) error
+	// EachRowIn is EachRow for the claims in a set.
+	EachRowIn(seqs *seqset.Set, fn func(*tally.Row) bool) error
+	Row(seq uint64) (tally.Row, error)
+	Parents(dst []uint64, seq uint64) ([]uint64, error)
+
+	CountAtLeast(finding uint64, count int) (bool, error)
+	EachInFinding(finding, from uint64, fn func(*tally.Row) bool) error
+	// Steps returns those of a finding's steps that are in a set.
+	Steps(finding uint64, among *seqset.Set) ([]Step, error)
+	Census() *standing.Census
+	// Order leaves any error in *err.
+	Order(err *error) standing.Order
+}
+
+// Marking works out which of a node's old claims may go. All other claims stay, and so do:
+//
+//   - every retraction;
+//   - every claim of a finding whose count is at least keepCount;
+//   - the parents of a claim that stays;
+//   - the deciders of a finding of which any claim stays.
+//
+// Call Start, and then Follow with each later moment. What is Doomed only shrinks.
+type Marking struct {
+	keepCount int
+	old       *seqset.Set
+	lastOld   uint64
+	// Doomed is the old claims that nothing has kept so far.
+	Doomed *seqset.Set
+	// The claims from swept up to end have been heeded. Start has yet to come to those below.
+	swept, end uint64
+
+	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
+	// more, the settled have nothing more to keep unless they come to be pinned.
+	several, settled, pinned seqset.Set
+
+	// The work that is left: claims whose parents must stay, and findings whose deciders must.
+	children, undecided []uint64
+	// unchecked is the findings that are to be judged again, under new records.
+	unchecked seqset.Set
+
+	parents []uint64
+}
+
+// Start marks the claims of one moment. The old must include their own ancestors. It takes over doomed, which is those
+// of them that may go if the policy says so.
+func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCount int) (*Marking, error) {
+	m := &Marking{keepCount: keepCount, old: old, lastOld: old.Max(), Doomed: doomed, end: claims.Claims()}
+	if old.Len() == 0 {
+		return m, nil
+	}
+	s := sweep{Marking: m, claims: claims}
+	if err := s.run(ctx); err != nil || m.pinned.Len() == 0 {
+		return m, err
+	}
+	// The relays of a finding are passed before it proves to be pinned.
+	return m, each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(m.Doomed.Clone(), fn) }, func(c *tally.Row) error {
+		if !c.Kind.States() && m.pinned.Contains(c.Finding) {
+			m.Doomed.Remove(c.Seq)
+		}
+		return nil
+	})
+}
+
+// each calls fn for all that a list gives, until an error or the context's end.
+func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) error) (err error) {
+	n := 0
+	listErr := list(func(item T) bool {
+		if err = fn(item); err == nil && n%1024 == 0 {
+			err = ctx.Err()
+		}
+		n++
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+// Keep makes a claim stay, and all that it needs by the end of the next Follow.
+func (m *Marking) Keep(claims Claims, seq uint64) error {
+	if !m.Doomed.Remove(seq) || seq < m.swept {
+		return nil
+	}
+	c, err := claims.Row(seq)
+	if c.Kind != claim.Observe {
+		m.children = append(m.children, seq)
+	}
+	if c.Kind != claim.Relay && m.several.Contains(c.Finding) && m.settled.Add(c.Finding) {
+		m.undecided = append(m.undecided, c.Finding)
+	}
+	return err
+}
+
+func (m *Marking) keepParents(claims Claims, seq uint64) (err error) {
+	m.parents, err = claims.Parents(m.parents[:0], seq)
+	for i := 0; i < len(m.parents) && err == nil; i++ {
+		err = m.Keep(claims, m.parents[i])
+	}
+	return err
+}
+
+// Follow keeps what the claims that have come since need, and finishes all work. Call Reconsider first
+// if the records have changed. If the context ends first, a later call carries on.
+func (m *Marking) Follow(ctx context.Context, claims Claims) error {
+	if m.Doomed.Len() == 0 {
+		return nil
+	}
+	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
+		m.end = c.Seq + 1
+		return m.greet(claims, c)
+	})
+	for err == nil && m.unchecked.Len() > 0 {
+		finding := m.unchecked.Max()
+		if m.unchecked.Remove(finding); m.settled.Contains(finding) {
+			m.undecided = append(m.undecided, finding)
+		}
+		err = cmp.Or(m.pinIfCounted(claims, finding), ctx.Err())
+	}
+	if err != nil {
+		return err
+	}
+	return m.finishWork(ctx, claims)
+}
+
+// Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
+// its deciders only if it has several steps, so that is far less work than another Start.
+func (m *Marking) Reconsider() { m.unchecked = *m.several.Clone() }
+
+func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
+	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0) {
+		if last := len(m.children) - 1; last >= 0 {
+			seq := m.children[last]
+			m.children = m.children[:last]
+			err = m.keepParents(claims, seq)
+		} else {
+			finding := m.undecided[len(m.undecided)-1]
+			m.undecided = m.undecided[:len(m.undecided)-1]
+			var steps []Step
+			if steps, err = claims.Steps(finding, m.old); err == nil {
+				err = m.decide(claims, steps)
+			}
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// greet takes a claim that came after Start.
+func (m *Marking) greet(claims Claims, c *tally.Row) error {
+	if c.Kind != claim.Observe {
+		m.children = append(m.children, c.Seq)
+	}
+	if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
+		return nil
+	}
+	if m.several.Add(c.Finding); m.settled.Add(c.Finding) {
+		m.undecided = append(m.undecided, c.Finding)
+	}
+	return m.pinIfCounted(claims, c.Finding)
+}
+
+// pinIfCounted keeps a finding whole if it has come to have the count for that.
+func (m *Marking) pinIfCounted(claims Claims, finding uint64) error {
+	if m.keepCount == 0 || m.pinned.Contains(finding) {
+		return nil
+	}
+	if pinned, err := claims.CountAtLeast(finding, m.keepCount); !pinned {
+		return err
+	}
+	m.pinned.Add(finding)
+	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
+		// Only a derivation has parents outside its finding.
+		if m.Doomed.Remove(c.Seq) && c.Kind == claim.Derive {
+			m.children = append(m.children, c.Seq)
+		}
+		return true
+	})
+}
+
+// keepStep keeps one of the steps of a finding that is being decided.
+func (m *Marking) keepStep(s *Step) {
+	if m.Doomed.Remove(s.Seq) && !s.Root {
+		m.children = append(m.children, s.Seq)
+	}
+}
+
+// decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
+func (m *Marking) decide(claims Claims, steps []Step) (err error) {
+	if slices.ContainsFunc(steps, func(s Step) bool { return s.Role != standing.Borrowed && m.Doomed.Contains(s.Seq) }) {
+		Deciders(steps, claims.Census(), claims.Order(&err), m.keepStep)
+	}
+	return err
+}

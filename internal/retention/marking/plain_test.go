@@ -1,0 +1,38 @@
+package marking
+
+import (
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/seqset"
+)
+
+// plainlyDoomed applies Marking's four rules to every claim, again and again until they keep no more.
+func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set {
+	doomed, census, heeded := old.Clone(), d.Census(), map[uint64]bool{}
+	doomed.Subtract(spared)
+	for _, b := range d.all() {
+		if old.Contains(d.seqs[b]) &&
+			(b.kind == claim.Retract || keepCount > 0 && len(d.records.stand(d.inFinding(b.finding)).agents) >= keepCount) {
+			doomed.Remove(d.seqs[b])
+		}
+	}
+	for size := uint64(0); size != doomed.Len(); clear(heeded) {
+		size = doomed.Len()
+		for _, b := range slices.Backward(d.all()) {
+			if doomed.Contains(d.seqs[b]) {
+				continue
+			}
+			for _, parent := range b.parents {
+				doomed.Remove(d.seqs[parent])
+			}
+			if heeded[b.finding] || !slices.ContainsFunc(d.inFinding(b.finding), func(o *block) bool { return doomed.Contains(d.seqs[o]) }) {
+				continue
+			}
+			heeded[b.finding] = true
+			steps, _ := d.Steps(d.numbers[b.finding], old)
+			Deciders(steps, census, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
+		}
+	}
+	return doomed
+}

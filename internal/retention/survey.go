@@ -1,0 +1,53 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/retention/marking"
+	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// survey is one moment of a store, as marking.Claims.
+type survey struct {
+	*query.Survey
+	tally.Pinned
+}
+
+func (c *Collector) surveyOf(p tally.Pinned) survey { return survey{c.store.Survey(p), p} }
+
+func (c *Collector) survey(fn func(survey) error) error {
+	return c.store.Read(func(p tally.Pinned) error { return fn(c.surveyOf(p)) })
+}
+
+// scan calls fn for the claims whose clocks are in [from, to).
+func (v survey) scan(ctx context.Context, from, to uint64, fn func(id []byte, seq uint64)) error {
+	err := v.Ledger.Scan(binary.BigEndian.AppendUint64(nil, from), binary.BigEndian.AppendUint64(nil, to), func(id []byte, seq uint64) bool {
+		fn(id, seq)
+		return seq%1024 != 0 || ctx.Err() == nil
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// before returns the seqs of the claims whose clocks are below one.
+func (v survey) before(ctx context.Context, clock uint64) (*seqset.Set, error) {
+	set := new(seqset.Set)
+	return set, v.scan(ctx, 0, clock, func(_ []byte, seq uint64) { set.Add(seq) })
+}
+
+func (v survey) Steps(finding uint64, among *seqset.Set) (steps []marking.Step, err error) {
+	listErr := v.EachInFinding(finding, 0, func(r *tally.Row) bool {
+		if r.Role != standing.Bystander && among.Contains(r.Seq) {
+			var step tally.Step
+			step, err = v.StepOf(r)
+			steps = append(steps, marking.Step{Claim: step.Claim, HasRun: step.Text != 0, Root: r.Kind == claim.Observe})
+		}
+		return err == nil
+	})
+	return steps, cmp.Or(err, listErr)
+}

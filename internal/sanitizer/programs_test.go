@@ -1,0 +1,193 @@
+package sanitizer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// programs has what an analyst would call the bugs of each program. After "|" comes the second build's name, where its log says something else.
+var programs = map[string][]string{
+	"mill": {
+		"ABRT mill.c weigh < run < main",
+		"heap-buffer-overflow WRITE mill.c label < run < main|ABRT mill.c label < run < main", // _FORTIFY_SOURCE stops it first
+		"use-of-uninitialized-value mill.c sift < run < main",
+		"data-race mill.c count / mill.c fill",
+		"data-race mill.c drain / mill.c fill",
+		"lock-order-inversion mill.c open_first / mill.c turn_first",
+		"ABRT mill.c weigh < run < LLVMFuzzerTestOneInput",
+		"timeout mill.c spin < run < LLVMFuzzerTestOneInput",
+		"out-of-memory mill.c hoard < run < LLVMFuzzerTestOneInput",
+		"fuzz-target-exited mill.c leave < run < LLVMFuzzerTestOneInput",
+	},
+	"kiln": {
+		"heap-use-after-free READ kiln.cc kiln::find_pot < main",
+		"heap-use-after-free READ kiln.cc kiln::find_lid < main",
+		"ABRT kiln.cc kiln::heat < main",
+		"ABRT kiln.cc kiln::cool < main",
+		"ABRT kiln.cc kiln::pick < main",
+		"memory-leak kiln.cc fill < kiln::stock < main|memory-leak kiln.cc kiln::Rack::fill < kiln::stock < main", // gcc does not give the class
+	},
+	"loom": {
+		"index-out-of-bounds loom.rs loom::Warp::at < loom::main",
+		"heap-buffer-overflow READ loom.rs loom::Warp::Thread::pull < loom::main",
+		"heap-use-after-free READ loom.rs loom::dye::closure < loom::dye < loom::main",
+		"memory-leak loom.rs loom::spool < loom::main",
+		"index-out-of-bounds loom.rs loom::Weft::at < loom::main",
+		"unwrap-failed loom.rs loom::knot < loom::main",
+	},
+	"forge": {
+		"index-out-of-range forge.go main.anvil.strike < main.run < main.main",
+		"nil-dereference forge.go main.anvil.strike < main.run < main.main",
+		"integer-divide-by-zero forge.go main.share < main.run < main.main",
+		"panic forge.go main.temper < main.run < main.main",
+		"stack-overflow forge.go main.bend < main.fold",
+		"heap-buffer-overflow WRITE forge.go quench",
+		"heap-use-after-free WRITE forge.go main.reuse",
+		"data-race forge.go main.gauge / forge.go main.stoke",
+		"index-out-of-range forge.go main.anvil.strike < main.run < main.LLVMFuzzerTestOneInput",
+	},
+}
+
+func TestTwoBuildsOfEachLanguage(t *testing.T) {
+	runs := map[[32]byte]bool{}
+	for program, bugs := range programs {
+		for i, build := range []string{"-a", "-b"} {
+			var want []string
+			for _, bug := range bugs {
+				names := strings.Split(bug, "|")
+				want = append(want, names[i%len(names)])
+			}
+			log, got := mustRead(t, saved(t, program+build))
+			if !slices.Equal(got, want) || len(log.Warnings) > 0 {
+				t.Errorf("%s%s: got\n%s\n%q", program, build, strings.Join(got, "\n"), log.Warnings)
+			}
+			for _, fault := range log.Faults {
+				if runs[fault.Run] {
+					t.Errorf("%s%s: %s has another report's run", program, build, fault.Name)
+				}
+				runs[fault.Run] = true
+			}
+		}
+	}
+}
+
+func prefixed(text, format string) string {
+	var copied strings.Builder
+	for i, line := range strings.Split(text, "\n") {
+		fmt.Fprintf(&copied, format+"%s\n", i, line)
+	}
+	return copied.String()
+}
+
+func TestACopyHasTheSameNamesAndRuns(t *testing.T) {
+	for _, file := range []string{"mill-a", "mill-b", "kiln-a", "loom-a", "loom-b", "forge-a", "forge-b", "gcc-ub", "clang-ub", "clang-ubstack"} {
+		text := "case 1\n\n" + saved(t, file)
+		original, _ := mustRead(t, text)
+		for how, copied := range map[string]string{
+			"times":        prefixed(text, "2031-03-04T10:00:00.%07dZ "),
+			"a build step": prefixed(text, "#12 0.%d "),
+			"a test's tag": prefixed(text, "job_1  | [%d] "),
+			"hidden times": prefixed(text, "\x1b_bk;t=%d\x07"),
+			"other lines":  "Cloning...\n" + text + "make: *** Error 1\n",
+			"blank lines":  strings.ReplaceAll(text, "\n", "\r\n\r\n"),
+			"other paths":  strings.NewReplacer("/home/ann", "/x", "/srv/ci/job-81", "/y7").Replace(text),
+		} {
+			got, names := mustRead(t, copied)
+			if !slices.EqualFunc(got.Faults, original.Faults, func(a, b Fault) bool { return a.Name == b.Name && a.Run == b.Run }) {
+				t.Errorf("%s with %s: other names or runs: %q", file, how, names)
+			}
+		}
+	}
+}
+
+// crash is a report of AddressSanitizer with these frames.
+func crash(pid int, kind string, frames ...string) string {
+	text := fmt.Sprintf("==%d==ERROR: AddressSanitizer: %s on address 0x60\n", pid, kind)
+	for i, frame := range frames {
+		text += fmt.Sprintf("    #%d 0x%x %s\n", i, 0x500+i, frame)
+	}
+	return text + fmt.Sprintf("\nSUMMARY: AddressSanitizer: %s %d\n", kind, pid)
+}
+
+func TestWhatTellsRunsApart(t *testing.T) {
+	run := func(text string) [32]byte {
+		log, _ := mustRead(t, text)
+		return log.Faults[0].Run
+	}
+	frames := []string{"in a a.c:1", "in b a.c:2", "in c a.c:3", "in d a.c:4"}
+	whole := crash(7, "SEGV", frames...)
+	if run(whole) != run("job 2\n"+whole[:strings.Index(whole, "    #3")]) {
+		t.Error("an excerpt has another run")
+	}
+	if run(whole) == run(crash(8, "SEGV", frames...)) {
+		t.Error("another process has the same run")
+	}
+	const undefined = "a.c:1:2: runtime error: division by zero\n"
+	if run("input 1\n"+undefined) == run("input 2\n"+undefined) {
+		t.Error("two runs of UBSan that print no address have one run")
+	}
+}
+
+func TestNeighbours(t *testing.T) {
+	const (
+		goPanic   = "panic: sesame\n\ngoroutine 1 [running]:\nmill.Grind(0x1)\n\t/w/mill.go:3 +0x1\nmain.main()\n\t/w/main.go:9 +0x2\n"
+		rustPanic = "thread 'main' panicked at src/io/mod.rs:4:5:\nfatal error: sesame\n"
+		undefined = "a.c:1:2: runtime error: division by zero\n"
+		refused   = "refused"
+	)
+	a, b := strings.SplitAfter(crash(7, "SEGV", "in a a.c:1", "in main a.c:2"), "\n"), strings.SplitAfter(crash(8, "FPE", "in b b.c:1", "in main b.c:2"), "\n")
+	join := func(parts ...[]string) string { return strings.Join(slices.Concat(parts...), "") }
+	for _, c := range []struct {
+		what, text string
+		want       []string
+	}{
+		{"the program's own way to die", crash(7, "ABRT", "in abort", "in die u.c:1", "in log_fatal u.c:2", "in check_failed u.c:3", "in a a.c:1", "in main a.c:2"),
+			[]string{"ABRT u.c die < log_fatal < check_failed < a < main"}},
+		{"a system library in between", crash(7, "SEGV", "in a a.c:1", "(/usr/lib/libuv.so.1+0x10)", "in main a.c:2"), []string{"SEGV a.c a < main"}},
+		{"a system library on top", crash(7, "SEGV", "(/lib/libz.so.1.3+0x10)", "(/lib/libz.so.1.3+0x20)", "in main a.c:2"), []string{"SEGV libz < main"}},
+		{"only the fuzzer's frames", crash(7, "SEGV", "in fuzzer::FuzzerDriver(int*) (/w/f+0x1)", "in main (/w/f+0x2)"), []string{refused}},
+		{"a Go panic, and another process's abort", goPanic + crash(7, "ABRT", "in abort", "in main a.c:2"),
+			[]string{"panic mill.go mill.Grind < main.main", "ABRT a.c main"}},
+		{"Go's abort alone", crash(7, "ABRT", "in runtime.raise.abi0 runtime/sys.s:1"), []string{refused}},
+		{"a Go panic that is raised again", strings.Replace(goPanic, "mill.Grind", "mill.Serve.func1()\n\t/w/serve.go:1\npanic({0x1, 0x2})\n\t/go/src/runtime/panic.go:9\nmill.Grind", 1),
+			[]string{"panic mill.go mill.Grind < main.main"}},
+		{"a compiler's words", "a.c:1:2: fatal error: b.h: No such file\n" + undefined, []string{"division-by-zero a.c:1"}},
+		{"a Rust panic with no stack", rustPanic, []string{"panic src/io/mod.rs:4"}},
+		{"a Rust panic and its abort", rustPanic + crash(7, "ABRT", "in core::panicking::panic_fmt", "in a::f /w/src/io/mod.rs:4:5"), []string{"panic mod.rs a::f"}},
+		{"a Rust panic and another's abort", rustPanic + crash(7, "ABRT", "in core::panicking::panic_fmt", "in a::g /w/src/lib.rs:4:5"),
+			[]string{"panic src/io/mod.rs:4", "panic lib.rs a::g"}},
+		{"a line of the C++ library", "/usr/include/c++/12/bits/stl_vector.h:9:1: runtime error: division by zero\n", []string{refused}},
+		{"UBSan, and a report with no first line", undefined + join(b[1:]), []string{"division-by-zero a.c:1", refused}},
+		{"a report with no stack, and a whole one", join(a[:1], b), []string{refused, "FPE b.c b < main"}},
+		{"frames in turn", join(a[:1], b[:1], a[1:2], b[1:2], a[2:], b[2:]), []string{refused, refused, refused}},
+		{"stacks in turn", join(a[:1], b[:1], a[1:], b[1:]), []string{refused, refused, refused}},
+		{"a summary said again", join(a, a[4:]), []string{"SEGV a.c a < main"}},
+		{"no leak after the heading", "==7==ERROR: LeakSanitizer: detected memory leaks\n", []string{refused}},
+		{"the sanitizer's own failure", "==7==ERROR: AddressSanitizer failed to allocate 0x10 bytes\n", []string{refused}},
+		{"Python", " === Uncaught Python exception: ===\n==7== ERROR: libFuzzer: fuzz target exited\n#0 0x1 in run_mod a.c:1\n", []string{refused}},
+	} {
+		log, got := mustRead(t, c.text)
+		for i, fault := range log.Faults {
+			if fault.Err != nil {
+				got[i] = refused
+			}
+			if strings.Contains(fault.Text, "sesame") {
+				t.Errorf("%s: the program's own words are in %q", c.what, fault.Text)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %q, want %q", c.what, got, c.want)
+		}
+	}
+}
+
+func TestBugsWithNoSymbolsStayApartBelowTheSanitizersFrames(t *testing.T) {
+	bug := func(offset string) string {
+		return crash(7, "ABRT", "(/w/f+0x1)", "(/w/f+0x2)", "(/w/f+0x3)", "(/w/f+"+offset+")")
+	}
+	if _, got := mustRead(t, bug("0x40")+bug("0x50")+bug("0x40")); len(got) != 2 {
+		t.Errorf("got %q", got)
+	}
+}

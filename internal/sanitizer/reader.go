@@ -1,0 +1,177 @@
+package sanitizer
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// A reader gathers reports from a log's lines.
+type reader struct {
+	log   Log
+	named map[string]bool
+	cache frameCache
+
+	open *report // the report whose lines are being read
+	last *report // the one before it, held back since open may be its abort
+
+	leaks      string // the values in the heading of the present list of leaks
+	directLeak bool   // that list has had a direct one
+
+	// summaryDue holds whether a report has started since the last summary, by whether it is UBSan's. gcc's UBSan prints none.
+	summaryDue map[bool]bool
+	summaries  map[string]bool
+	quoted     bool // a line of JSON has quoted a report
+	output     recent
+}
+
+func newReader() *reader {
+	return &reader{named: map[string]bool{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
+}
+
+var summaryLine = pattern.Lazy(`SUMMARY: (?:\w+Sanitizer|libFuzzer): .*`)
+
+func (r *reader) take(number int, raw []byte) {
+	marked := mayStart(raw)
+	if !marked && (r.open == nil || r.open.ended) {
+		r.output.add(raw)
+		return
+	}
+	line := plain(raw)
+	var next *report
+	if marked {
+		next = started(line)
+	}
+	switch {
+	case line == "":
+	case isObject(line):
+		if next != nil && !next.tentative && !r.quoted {
+			r.quoted = true
+			r.warn(number, "a report that is quoted in JSON is not read; import the text itself")
+		}
+	case next != nil && next.tentative && r.open != nil && r.open.outranks():
+	case next != nil:
+		next.line = number
+		r.start(next)
+	case marked && r.takeSummary(number, line):
+	case r.open == nil || r.open.ended || !r.open.take(line, r.cache):
+		r.output.add(raw)
+	}
+}
+
+func (r *reader) start(next *report) {
+	if open := r.open; open != nil && open.kind == leakList && next.kind == leaked {
+		r.open = nil
+	} else if open != nil && open.syntax == sanitizerSyntax && open.site == "" && !open.ended {
+		next.interrupts = true
+	}
+	r.close()
+	if r.open = next; next.syntax == sanitizerSyntax {
+		r.summaryDue[strings.HasPrefix(next.heading, ubsan)] = true
+	}
+	switch {
+	case next.kind == leakList:
+		r.leaks, r.directLeak = next.values, false
+	case next.kind == leaked:
+		next.values, next.interrupts = r.leaks+next.values, false
+		// An indirect leak follows from a direct one, and those are listed first. Only a cycle has none.
+		if r.directLeak = r.directLeak || !next.indirect; next.indirect && r.directLeak {
+			r.open = nil
+		}
+	case next.syntax == sanitizerSyntax && next.site != "":
+		next.before = r.output.last(next.prefixWords)
+	}
+}
+
+// takeSummary ends a report at its last line. That is also the sign of a report whose start was lost.
+func (r *reader) takeSummary(number int, line string) bool {
+	m := find(summaryLine(), "SUMMARY: ", line)
+	if m == nil {
+		return false
+	}
+	if r.open != nil {
+		r.open.ended = true
+	}
+	// Test runners repeat summaries.
+	undefined := strings.Contains(m[0], ubsan)
+	if !r.summaryDue[undefined] && !r.summaries[m[0]] {
+		if r.open != nil && r.open.interrupts { // the report that it broke into went on
+			r.open.err = errMixed
+		}
+		r.close()
+		r.open = &report{line: number, ended: true, err: errors.New("this ends a report whose first line is missing or not understood; keep the whole log")}
+	}
+	r.summaryDue[undefined], r.summaries[m[0]] = false, true
+	return true
+}
+
+func (r *reader) close() {
+	report := r.open
+	switch r.open = nil; {
+	case report == nil:
+	case report.tentative:
+		if strings.Contains(report.heading, "panic: runtime error: ") {
+			r.warn(report.line, "this panic has no stack, so it is left out")
+		}
+	case r.last == nil || !r.last.absorb(report):
+		r.emit(r.last)
+		r.last = report
+	}
+}
+
+func (r *reader) finish() {
+	r.close()
+	r.emit(r.last)
+}
+
+func (r *reader) emit(report *report) {
+	if report == nil {
+		return
+	}
+	name, err := report.name()
+	if err != nil {
+		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
+		return
+	}
+	if r.named[name.text] {
+		return
+	}
+	r.named[name.text] = true
+	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: report.run(name)})
+	if report.cutShort() {
+		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")
+	}
+	if name.byOffset {
+		r.warn(report.line, "the top frame has no symbol, so only runs of the same build will meet")
+	}
+}
+
+func (r *reader) warn(line int, text string) {
+	r.log.Warnings = append(r.log.Warnings, fmt.Sprintf("line %d: %s", line, text))
+}
+
+// recent holds the last few lines that are no part of a report.
+type recent struct {
+	lines [8][]byte
+	added int
+}
+
+func (r *recent) add(line []byte) {
+	if len(line) > 0 {
+		slot := &r.lines[r.added%len(r.lines)]
+		*slot = append((*slot)[:0], line...)
+		r.added++
+	}
+}
+
+// last returns the last line that has more than a prefix of so many words, without that prefix.
+func (r *recent) last(prefixWords int) string {
+	for i := r.added - 1; i >= max(r.added-len(r.lines), 0); i-- {
+		if words := strings.Fields(plain(r.lines[i%len(r.lines)])); len(words) > prefixWords {
+			return strings.Join(words[prefixWords:], " ")
+		}
+	}
+	return ""
+}

@@ -1,0 +1,182 @@
+package sanitizer
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// take reads a line that follows the heading, and reports whether it is a part of the report.
+func (r *report) take(line string, cache frameCache) bool {
+	r.taken++
+	switch r.syntax {
+	case goSyntax:
+		return r.takeGo(line, cache)
+	case rustSyntax:
+		return r.takeRust(line, cache)
+	default:
+		return r.takeSanitizer(line, cache)
+	}
+}
+
+func (r *report) startStack(title string) {
+	if r.inStack = len(r.stacks) < maxStacks; r.inStack {
+		r.stacks = append(r.stacks, stack{title: title})
+	}
+}
+
+// frames returns the stack that is being read.
+func (r *report) frames() []frame { return r.stacks[len(r.stacks)-1].frames }
+
+func (r *report) add(f frame) {
+	if s := &r.stacks[len(r.stacks)-1]; len(s.frames) < maxFrames {
+		s.frames = append(s.frames, f)
+	} else {
+		r.ended = true
+	}
+}
+
+var (
+	accessLine = pattern.Lazy(`(?i)(read|write) of size [0-9]+`)
+	// sideLine starts the stack of one side of a race or deadlock.
+	sideLine = pattern.Lazy(`(?i)(?:previous )?(?:atomic )?(?:read|write) (?:of size [0-9]+ )?at 0x.* by .*|Mutex \S+ acquired here while .*`)
+	// laterParts have stacks that are not the fault's.
+	laterParts = []string{
+		"SUMMARY: ", "allocated by ", "freed by ", "is located ", "Location is ", "Previous write ", "Previous read ", "Uninitialized value was ",
+		"can not provide additional", "As if synchronized", "previously acquired by", "created at:", "<empty stack>",
+	}
+	memoryLine = pattern.Lazy(`( [0-9a-f]{2}){8}$`)
+
+	errMixed = errors.New("the frames of this report are out of order, or mixed with another's; give each process a log of its own")
+)
+
+// isNote reports a line that UBSan prints between its heading and its stack.
+func isNote(line string) bool {
+	return strings.Contains(line, "note: ") || strings.HasSuffix(strings.TrimRight(line, "~"), "^") || strings.HasSuffix(line, "<memory cannot be printed>") ||
+		strings.Count(line, " ") >= 8 && memoryLine().MatchString(line)
+}
+
+// takeTitle reads a line that starts a side or a later part of a report, if it is one.
+func (r *report) takeTitle(line string) bool {
+	if r.twoSided() && strings.HasSuffix(line, ":") {
+		if title := sideLine().FindString(line); title != "" {
+			r.values += " " + title
+			r.startStack(title)
+			return true
+		}
+	}
+	if slices.ContainsFunc(laterParts, func(part string) bool { return strings.Contains(line, part) }) ||
+		r.kind != threadLeak && strings.Contains(line, "created by ") {
+		// With second_deadlock_stack, other stacks lie between the sides.
+		r.inStack, r.ended = false, r.kind != lockOrder || strings.Contains(line, "created ")
+		return true
+	}
+	return false
+}
+
+func (r *report) takeSanitizer(line string, cache frameCache) bool {
+	number, f, isFrame := cache.sanitizerFrame(line)
+	afterFrame := r.afterFrame
+	if r.afterFrame = isFrame; !isFrame {
+		if len(r.stacks) == 0 && r.access == "" && r.site == "" && !r.twoSided() {
+			if m := find(accessLine(), " of size ", line); m != nil {
+				r.access = strings.ToUpper(m[1]) + m[0][len(m[1]):]
+				return true
+			}
+		}
+		return r.takeTitle(line) || r.site != "" && isNote(line)
+	}
+	if len(r.stacks) == 0 {
+		r.startStack("")
+	}
+	switch {
+	case !r.inStack:
+	case number == len(r.frames()):
+		r.add(f)
+	case r.site != "" && len(r.frames()) == 0: // the rest of a stack that this line broke into
+		r.stacks, r.ended = nil, true
+	case r.interrupts || (number > 0 || afterFrame) && !settled(r.frames()):
+		r.err, r.ended = errMixed, true
+	default: // a stack under a title that is not known here
+		r.inStack, r.ended = false, !r.twoSided()
+	}
+	return true
+}
+
+// goPatience is how many lines may lie between Go's heading and its first goroutine.
+const goPatience = 200
+
+var (
+	goroutineLine = pattern.Lazy(`goroutine ([0-9]+) .*\[.*\]:$`)
+	goCall        = pattern.Lazy(`(\S+)\(([^()]*)\)$`)
+	goSource      = pattern.Lazy(`(\S+):[0-9]+( \+0x.*)?$`)
+)
+
+// takeGo reads the first goroutine's stack, in which each frame takes two lines.
+func (r *report) takeGo(line string, cache frameCache) bool {
+	call := r.function
+	r.function = frame{}
+	if m := find(goroutineLine(), "goroutine ", line); m != nil && r.kind != dataRace {
+		if r.ended = !r.tentative; r.tentative && m[1] != "0" { // which is the scheduler
+			r.tentative, r.values = false, r.values+" "+m[1]
+			r.startStack("")
+		}
+		return true
+	}
+	switch {
+	case r.tentative:
+		r.ended = r.taken > goPatience
+	case r.takeTitle(line):
+		return true
+	case !r.inStack:
+	case strings.HasSuffix(line, ")"):
+		if m := goCall().FindStringSubmatch(line); m != nil {
+			r.function = frame{text: m[1], address: m[2]}
+			return true
+		}
+	case call.text != "":
+		if m := goSource().FindStringSubmatch(line); m != nil {
+			f := cache.frame("in " + call.text + " " + strings.TrimSuffix(m[0], m[2]))
+			f.address = call.address + m[2]
+			r.add(f)
+			return true
+		}
+	}
+	return false
+}
+
+var (
+	rustCall   = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
+	rustSource = pattern.Lazy(`(?:^| )at (.+:[0-9]+)$`)
+)
+
+// takeRust reads a backtrace, in which a frame's source, if it is known, has a line of its own.
+func (r *report) takeRust(line string, cache frameCache) bool {
+	if !r.inStack {
+		if strings.HasSuffix(line, "stack backtrace:") {
+			r.startStack("")
+		}
+		return r.inStack
+	}
+	frames, call := r.frames(), r.function
+	r.function = frame{}
+	label := " " + strconv.Itoa(len(frames)) + ": "
+	if m := find(rustSource(), "at ", line); m != nil {
+		if call.text != "" {
+			frames[len(frames)-1] = cache.frame(call.text + " " + m[1])
+			frames[len(frames)-1].address = call.address
+		}
+	} else if at := strings.LastIndex(" "+line, label); at >= 0 {
+		m := rustCall().FindStringSubmatch(line[at+len(label)-1:])
+		r.function = cache.frame("in " + m[2])
+		r.function.address = m[1]
+		r.add(r.function)
+	} else {
+		r.ended = strings.Contains(line, "note: Some details are omitted")
+		return r.ended
+	}
+	return true
+}

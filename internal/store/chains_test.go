@@ -1,0 +1,64 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// chainOfFindings has an origin conclude from each last link and a new root, each time in a finding of its own.
+func (w *world) chainOfFindings(by, links int, subjectOfRoot func(i int) string) (roots, chain []*made) {
+	for i := range links {
+		roots = append(roots, w.saw(by, subjectOfRoot(i), ""))
+		parents := append([]*made{roots[i]}, chain[max(i-1, 0):]...)
+		chain = append(chain, w.make(w.enrolments[by], claim.Claim{Kind: claim.Derive, Subject: fmt.Sprint("link-", i), Verdict: "holds"}, parents...))
+	}
+	return roots, chain
+}
+
+func TestLinksInFindingsOfTheirOwnShareOneWalk(t *testing.T) {
+	const links = 2000
+	w := newWorld(t, 1, 2)
+	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	roots, chain := w.chainOfFindings(1, links, func(i int) string { return fmt.Sprint(i) })
+	w.retract(1, w.saw(1, "other", ""))
+	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
+	must(t, err)
+	standing := func() (n int) {
+		for i := range chain {
+			r, err := s.Claim(chain[i*7%links].id)
+			if must(t, err); r.Stands {
+				n++
+			}
+		}
+		return n
+	}
+	if allocated := allocatedBy(func() { w.equal("links that stand", standing(), links) }); allocated > links*16<<10 {
+		t.Fatalf("it allocated %d bytes", allocated)
+	}
+	ingest(t, s, w.retract(1, roots[500]))
+	w.equal("links that stand once a root is retracted", standing(), 500)
+}
+
+// Roots share findings, so a later link can stand again. The last seeds retract in more findings than an outline holds.
+func TestLongChainsCountAsThePlainWalkDoes(t *testing.T) {
+	for seed, findings := range []int{3, 10, 40, 100} {
+		w := newWorld(t, uint64(seed), 3)
+		s := w.open(disktest.New())
+		_, chain := w.chainOfFindings(1, 1, func(int) string { return "0" })
+		for round, taken := 0, 0; round < 3; round++ {
+			for range 70 {
+				root := w.saw(1, fmt.Sprint(w.rng.IntN(findings)), "")
+				c := claim.Claim{Kind: claim.Derive, Subject: fmt.Sprint("link-", len(chain)), Verdict: "holds"}
+				if chain = append(chain, w.make(w.enrolments[1], c, root, chain[len(chain)-1])); w.rng.IntN(110) < findings {
+					w.retract(1, root)
+				}
+			}
+			ingest(t, s, w.claims[taken:]...)
+			w.check(s, w.claims)
+			taken = len(w.claims)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+// Package compact takes a given set of claims out of a store, and then takes back their room. It knows nothing of why they go.
+//
+// All that takes longer in a larger store is done before the drop, while claims keep coming
+// and can still be spared, or after it. The drop itself is one short turn of the writer.
+package compact
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/ranges"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Host is the rest of the store.
+type Host interface {
+	Read(func(tally.Pinned) error) error
+	// AwaitReaders returns once the reads that have begun are over.
+	AwaitReaders(context.Context) error
+	// Turn runs fn as the writer, and publishes what it wrote. It needs no room on the disk.
+	Turn(fn func() error) error
+	// ShowDrop publishes a drop, within the Turn that made it.
+	ShowDrop()
+	// FailOn takes the store out of service, unless the cause is nil.
+	FailOn(cause error) error
+
+	// Record calls fn with no checkpoint beside it, and will make what it returns durable, all or none.
+	Record(fn func() (*Gone, error)) error
+	// Checkpoint commits the index. Relieve does so only if much has gathered in memory, and says if the disk takes no writes.
+	Checkpoint() error
+	Relieve() (unwritable, err error)
+	// ReclaimLog takes back the log's room, and resumes writes if they had stopped for want of it.
+	ReclaimLog(context.Context) error
+	// GiveUpReserve does so if the cause is a full disk, and reports whether the index can then use the room.
+	GiveUpReserve(cause error) bool
+	// WantReclaim has Reclaim called soon, and again until the disk allows it.
+	WantReclaim()
+
+	// SettlePool calls fn with each block in the pool, and sees to it that no restart brings back one that has left.
+	SettlePool(ctx context.Context, fn func(*pool.Waiting)) error
+}
+
+// Gone is what a drop took, and the note that goes with that.
+type Gone struct {
+	Seqs *seqset.Set
+	Note []byte
+}
+
+// Parts is what a Compactor works on. The writers are used only within a Turn.
+type Parts struct {
+	Log     *blocklog.Log
+	DB      *index.DB
+	Tables  []index.TableSpec
+	Columns []index.ColumnSpec
+	Ledger  *ledger.Writer
+	Tally   *tally.Writer
+	Ranges  *ranges.Keeper
+}
+
+// Compactor drops a store's claims. It is safe for concurrent use.
+type Compactor struct {
+	host Host
+	Parts
+	note atomic.Pointer[[]byte]
+
+	busy sync.Mutex // held for a commit or a reclaim; guards owed
+	owed bool       // there may be room to take back
+
+	mu          sync.Mutex // guards the rest
+	prepared    *Drop
+	awaited     []claim.ID // the parents of orphans, which the prepared drop has yet to look up
+	waiting     int        // commits, for busy
+	stopReclaim context.CancelFunc
+}
+
+// New returns the compactor of a store that is being opened.
+func New(host Host, parts Parts) *Compactor {
+	c := &Compactor{host: host, Parts: parts, owed: parts.Log.Serial() != 0, stopReclaim: func() {}}
+	c.note.Store(new(parts.Log.Note()))
+	return c
+}
+
+// Note returns the note of the last Commit or SetNote. It changes just before the claims vanish. Do not write to it.
+func (c *Compactor) Note() []byte { return *c.note.Load() }
+
+// SetNote is a Commit that drops nothing.
+func (c *Compactor) SetNote(note []byte) error {
+	c.note.Store(&note)
+	return c.record(func() (*Gone, error) { return &Gone{new(seqset.Set), note}, nil })
+}
+
+// record is the host's Record, for which any reclaim gives way.
+func (c *Compactor) record(fn func() (*Gone, error)) error {
+	c.mu.Lock()
+	c.waiting++
+	c.stopReclaim()
+	c.mu.Unlock()
+	c.busy.Lock()
+	defer func() {
+		c.mu.Lock()
+		c.waiting--
+		c.mu.Unlock()
+		c.busy.Unlock()
+		c.host.WantReclaim()
+	}()
+	return c.host.Record(fn)
+}
+
+// Await notes a block that has just been put in the pool, or adopted. No drop takes its parents, unless it is a mere copy that is old itself.
+func (c *Compactor) Await(w *pool.Waiting) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if d := c.prepared; d != nil && (!w.Mere() || !d.old(w.ID.Clock())) {
+		c.awaited = append(c.awaited, w.Claim.Parents...)
+	}
+}

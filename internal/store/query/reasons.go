@@ -1,0 +1,40 @@
+package query
+
+import "tallowreach.example/echomem/internal/store/standing"
+
+// Reason says why a claim does not stand.
+type Reason string
+
+// The reasons. Where several hold, the first is given.
+const (
+	Borrowed       Reason = "borrowed" // another origin signed one of its roots
+	Revoked        Reason = "revoked"
+	Voided         Reason = "voided"
+	Retracted      Reason = "retracted"
+	TooManyRuns    Reason = "too_many_runs"   // more than standing.MostRuns lie beneath it
+	RootsWithdrawn Reason = "roots_withdrawn" // all its roots in some finding are retracted, voided or revoked
+	Copied         Reason = "copied"          // in some finding it has only roots whose runs another origin used first
+)
+
+var reasons = map[standing.Fate]Reason{
+	standing.Retracted: Retracted, standing.Voided: Voided, standing.Revoked: Revoked, standing.Copied: Copied,
+	standing.Inert: Borrowed, standing.Overloaded: TooManyRuns, standing.Unfounded: RootsWithdrawn,
+}
+
+// Withdrawer says what has withdrawn a claim.
+type Withdrawer string
+
+// What can withdraw a claim. Where several have, the first is given.
+const (
+	ByVoid       Withdrawer = "void"
+	ByRetraction Withdrawer = "retraction"
+	ByRoots      Withdrawer = "roots"
+)
+
+var withdrawers = map[standing.Fate]Withdrawer{standing.Voided: ByVoid, standing.Retracted: ByRetraction, standing.Unfounded: ByRoots}
+
+// Original is the earlier standing claim that makes another a copy, and the run that both use.
+type Original struct {
+	Witness
+	Run string
+}

@@ -1,0 +1,149 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// reckoning is the fates of a dossier's claims under one edition of the census.
+type reckoning struct {
+	*standing.Reckoning
+	edition uint64
+	end     uint64 // it has heeded the claims below this seq, in its finding or not
+	walks
+
+	first, last uint64 // its Span, as of a Settled
+	spanned     uint64
+	fates       []standing.Fate // likewise
+	listed      uint64
+}
+
+// reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.
+func (d *dossier) reckon(v *view, s *stage, n int, census *standing.Census, exact bool) (r *reckoning, err error) {
+	r = d.reckoning
+	keep := census == v.census && (r == nil || r.edition <= v.state.Edition)
+	if keep && r != nil && r.edition == v.state.Edition && r.Start() <= s.end {
+		if keep = !exact || r.Settled() <= s.end; keep {
+			if extended, err := d.extend(v, n, s.end); err != nil {
+				d.reckoning = nil // it may have been told wrong facts
+				return nil, err
+			} else if extended {
+				return r, nil
+			}
+		}
+	}
+	r = &reckoning{edition: v.state.Edition, end: s.end}
+	if n > 0 && !slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool { return c.Trace != 0 }) {
+		r.end = d.claims[n-1].Seq + 1 // so that it serves the readers of earlier moments too
+	}
+	if r.Reckoning = standing.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err)); keep && err == nil {
+		d.reckoning = r
+	}
+	return r, err
+}
+
+// extend brings the kept reckoning up to a seq, unless a new one would cost less.
+func (d *dossier) extend(v *view, n int, end uint64) (extended bool, err error) {
+	r := d.reckoning
+	if end <= r.end {
+		return true, nil
+	}
+	facts, from := d.facts(v, r, v.census, &err), r.end
+	if !r.concludes && !slices.ContainsFunc(d.claims[r.Len():n], func(c standing.Claim) bool { return c.Trace != 0 }) {
+		from = end
+	}
+	retractions, all, err := v.retractionsBetween(from, end, 16*n+256)
+	if err != nil || !all {
+		return false, err
+	}
+	taken := r.Len()
+	for _, retraction := range retractions {
+		for taken < n && d.claims[taken].Seq <= retraction.Seq {
+			taken++
+		}
+		r.Extend(d.claims[:taken], facts)
+		if origin := v.census.Origin(retraction.Signer); r.MayRestOn(origin, retraction.Finding) {
+			r.forget(origin)
+			r.Revise(origin, retraction.Finding, retraction.Seq, facts)
+		}
+	}
+	r.Extend(d.claims[:n], facts)
+	r.end = end
+	return true, err
+}
+
+// retractionsAhead is all the retractions of [from, to).
+type retractionsAhead struct {
+	from, to uint64
+	list     []tally.Retraction
+}
+
+// retractionsBetween returns up to about so many of [from, to), in order, and whether that is all. It reads ahead, since a watch asks again at each claim.
+func (v *view) retractionsBetween(from, to uint64, most int) (_ []tally.Retraction, all bool, err error) {
+	const lead = 64
+	a := &v.ahead
+	if from >= to {
+		return nil, true, nil
+	} else if from < a.from || to > a.to {
+		a.from = from
+		a.list, a.to, err = v.ix.RetractionsFrom(from, to, most, lead)
+	}
+	below := func(seq uint64) int {
+		return sort.Search(len(a.list), func(i int) bool { return a.list[i].Seq >= seq })
+	}
+	return a.list[below(from):below(to)], to <= a.to, err
+}
+
+// facts answers a reckoning's questions. It leaves any error in *err.
+func (d *dossier) facts(v *view, r *reckoning, census *standing.Census, err *error) standing.Facts {
+	return standing.Facts{Census: census, Order: v.order(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
+		b, walkErr := r.basis(v, &d.runs, c, census, end)
+		*err = cmp.Or(*err, walkErr)
+		return b
+	}}
+}
+
+// span is Span, which goes over every claim, remembered.
+func (r *reckoning) span() (first, last uint64) {
+	if r.spanned != r.Settled() {
+		r.first, r.last = r.Span()
+		r.spanned = r.Settled()
+	}
+	return r.first, r.last
+}
+
+// allFates is Fates, remembered. The caller must not change them.
+func (r *reckoning) allFates() []standing.Fate {
+	if r.listed != r.Settled() {
+		r.fates, r.listed = r.Fates(), r.Settled()
+	}
+	return r.fates
+}
+
+// withReckoning calls fn with the fates of a finding's claims at a stage.
+func (v *view) withReckoning(s *stage, census *standing.Census, fn func(*dossier, *reckoning) error) error {
+	return v.withDossier(s, func(d *dossier, n int) error {
+		r, err := d.reckon(v, s, n, census, true)
+		if err != nil {
+			return err
+		}
+		return fn(d, r)
+	})
+}
+
+// order compares claims by id. Only where their clocks are equal must it read them. It leaves any error in *err.
+func (v *view) order(err *error) standing.Order {
+	return func(a, b *standing.Claim) int {
+		if a.Clock != b.Clock || a.Seq == b.Seq {
+			return cmp.Compare(a.Clock, b.Clock)
+		}
+		idA, errA := v.idOf(a.Seq)
+		idB, errB := v.idOf(b.Seq)
+		*err = cmp.Or(*err, errA, errB)
+		return idA.Compare(idB)
+	}
+}

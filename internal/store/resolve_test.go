@@ -1,0 +1,96 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func (w *world) resolve(by int, parent *made) *made {
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Resolve, Body: "patched"}, parent)
+}
+
+// In each story agents 1 and 2 have reported x, in the runs "one" and "two", and agent 3 has resolved it. Enrolment 9 is agent 4's second key.
+func TestWhatAResolveLeavesOpen(t *testing.T) {
+	for name, c := range map[string]struct {
+		story func(w *world, resolve *made)
+		want  string // count, open count, and who resolved it
+	}{
+		"nothing more":                    {func(*world, *made) {}, "2 0 agent-003"},
+		"both see it again":               {func(w *world, _ *made) { w.report(1, "", 0); w.report(2, "three", 0) }, "2 2 agent-003"},
+		"an old report is imported again": {func(w *world, _ *made) { w.report(1, "one", 0); w.report(4, "two", 0) }, "2 0 agent-003"},
+		"a late claim of an early time":   {func(w *world, r *made) { w.report(4, "", r.At) }, "3 0 agent-003"},
+		"a run proves to be old":          {func(w *world, r *made) { w.report(4, "three", 0); w.report(4, "three", r.At-1) }, "3 0 agent-003"},
+		"a conclusion from an old crash": {func(w *world, _ *made) {
+			crash := w.saw(4, "x", "")
+			w.resolve(5, w.claims[0])
+			w.infer(4, crash)
+		}, "3 0 agent-005"},
+		"a conclusion from an old crash and a new one": {func(w *world, _ *made) {
+			crash := w.saw(4, "x", "")
+			w.resolve(5, w.claims[0])
+			w.infer(4, crash, w.saw(4, "x", ""))
+		}, "3 1 agent-005"},
+		"the new crash is voided": {func(w *world, _ *made) {
+			crash := w.saw(4, "x", "")
+			w.resolve(5, w.claims[0])
+			w.voidOnly(w.infer(4, crash, w.saw(4, "x", "")).parents[1])
+		}, "3 0 agent-005"},
+		"a conclusion from an old run": {func(w *world, _ *made) { w.infer(1, w.saw(1, "x", "one")) }, "2 0 agent-003"},
+		"the copy that made a run old is retracted": {func(w *world, _ *made) {
+			crash := w.saw(4, "x", "three")
+			w.resolve(5, w.claims[0])
+			w.report(6, "three", 0)
+			w.retract(4, w.infer(4, crash))
+		}, "3 1 agent-005"},
+		"it is retracted":          {func(w *world, r *made) { w.retract(3, r) }, "2 2 "},
+		"a stranger retracts it":   {func(w *world, r *made) { w.retract(1, r) }, "2 0 agent-003"},
+		"its retraction is voided": {func(w *world, r *made) { w.voidOnly(w.retract(3, r)) }, "2 0 agent-003"},
+		"it is voided":             {func(w *world, r *made) { w.voidOnly(r) }, "2 2 "},
+		"it is revoked":            {func(w *world, _ *made) { w.revoke(w.enrolments[3]) }, "2 2 "},
+		"a witness retracts its resolve, and only that": {func(w *world, _ *made) { w.report(4, "", 0); w.retract(9, w.resolve(4, w.claims[0])) }, "3 1 agent-003"},
+		"a witness retracts its claim, and only that":   {func(w *world, _ *made) { w.resolve(1, w.claims[0]); w.retract(1, w.claims[0]) }, "1 0 agent-001"},
+		"a resolve of a relay says nothing":             {func(w *world, _ *made) { w.resolve(5, w.relay(5, w.report(4, "", 0))) }, "3 1 agent-003"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 8)
+			for range 12 { // so many that the reckoning is kept, and follows each claim
+				w.report(1, "one", 0)
+			}
+			c.story(w, w.resolve(3, w.report(2, "two", 0)))
+			w.inAnyOrder(func(s *Store) {
+				f, _, err := s.Finding(exploitableX)
+				must(t, err)
+				w.equal("the finding", fmt.Sprint(f.Count, f.OpenCount, " ", f.ResolvedBy), c.want)
+			})
+		})
+	}
+}
+
+func TestAnOpenWatchTellsOfAResolveAndOfARegression(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		s := w.open(disktest.New())
+		var told [2][]string
+		var watches [2]*Watch
+		for i := range watches {
+			watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 2, Open: i == 1}}, "")
+			must(t, err)
+			defer watch.Close()
+			watches[i] = watch
+		}
+		for _, m := range []*made{w.report(0, "", 0), w.report(1, "", 0), w.resolve(3, w.claims[0]), w.report(1, "", 0), w.report(0, "", 0)} {
+			ingest(t, s, m)
+			for i, watch := range watches {
+				for _, e := range soon(t, watch.Next) {
+					told[i] = append(told[i], fmt.Sprint(e.Fell, e.Finding.OpenCount, " ", e.Finding.ResolvedBy))
+				}
+			}
+		}
+		w.equal("events", told, [2][]string{{"false 2 "}, {"false 2 ", "true 0 agent-003", "false 2 agent-003"}})
+	})
+}

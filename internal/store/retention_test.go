@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"context"
+	"log/slog"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/retention"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// Package retention imports the store, so the store's own tests reach it through here.
+func init() {
+	collector := func(s *store.Store, policy identity.Policy) *retention.Collector {
+		return retention.NewCollector(s, func() identity.Policy { return policy }, slog.New(slog.DiscardHandler))
+	}
+	store.Collect = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
+		policy := identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}
+		c := collector(s, policy)
+		for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
+			task := retention.Task{Verb: verb, Cut: retention.Cut{Policy: 1, Horizon: sweep.Horizon}, Policy: policy, Leads: true, Strict: sweep.Strict}
+			if _, err := c.Do(ctx, task, retention.Needed{Lone: sweep.Lone, Awaited: sweep.Awaited}); err != nil {
+				return err
+			} else if verb == retention.Mark && sweep.Meanwhile != nil {
+				sweep.Meanwhile()
+			}
+		}
+		return s.Reclaim(ctx)
+	}
+	store.HorizonOf = func(s *store.Store) uint64 { return collector(s, identity.Policy{}).Cut().Horizon }
+	store.Holders = func(s *store.Store, policy identity.Retention, now uint64) (held map[string]uint64, err error) {
+		f, err := collector(s, identity.Policy{}).Forecast(context.Background(), policy, now)
+		held = map[string]uint64{}
+		for _, h := range f.Holders {
+			held[h.ID.String()] = h.Holds
+		}
+		return held, err
+	}
+	store.ErrStale = retention.ErrStale
+}

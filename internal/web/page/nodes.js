@@ -1,0 +1,32 @@
+// How each of the lab's nodes is, the unwell first.
+
+import { html } from "./dom.js";
+import { heading, mark, number, plural, sentence, table, time } from "./parts.js";
+import { visible } from "./text.js";
+
+/** @type {import("./main.js").View} */
+export async function nodesView(api) {
+  const { nodes } = await api.roster();
+  const unwell = nodes.filter((n) => n.health !== "ok").length;
+  const rows = nodes.map((n) => ({
+    key: n.name,
+    cells: [
+      n.name,
+      n.health === "ok" ? "ok" : mark(n.health.replace("_", " ") + (n.why ? `: ${visible(n.why)}` : "")),
+      n.health === "silent" ? (n.seen_at ? time(n.seen_at) : "not lately") : "",
+      n.host,
+      visible(n.version ?? ""),
+      n.warnings?.map((text) => html("div", {}, sentence(visible(text)))),
+    ],
+  }));
+  return [
+    heading("Nodes"),
+    html(
+      "p",
+      { class: "muted", id: "unwell" },
+      unwell ? `Unwell: ${number(unwell)} of ${plural(nodes.length, "node")}.` : "Every node is well.",
+      " This is as this node hears it, and at most 10 seconds old.",
+    ),
+    table(["Node", "Health", "Last heard", "Host", "Version", "Warnings"], rows, "nodes"),
+  ];
+}
