@@ -74,9 +74,16 @@ func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
 		return Block{}, ID{}, err
 	}
 	var payload bytes.Buffer
-	c.encode(&payload)
-	id := MakeID(c.clock(), sha256.Sum256(payload.Bytes()))
+	id := c.encodeWithID(&payload)
 	return Block{payload.Bytes(), key.Sign(id.SignedMessage())}, id, nil
+}
+
+// ID returns the id of a claim that is valid and in its canonical form, as Decode gives one.
+func (c *Claim) ID() ID { return c.encodeWithID(new(bytes.Buffer)) }
+
+func (c *Claim) encodeWithID(payload *bytes.Buffer) ID {
+	c.encode(payload)
+	return MakeID(c.clock(), sha256.Sum256(payload.Bytes()))
 }
 
 // sortedSet returns the ids in ascending order without repeats, and leaves its argument as it is.

@@ -57,7 +57,7 @@ type Request struct {
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N."`
 	At         time.Time  `json:"at,omitzero" doc:"When the agent observed, relayed or derived it. Default now."`
 	// DefaultAt is set to the present by the client if both times are zero, so that a retry gives the same id.
-	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike at, it is moved on where the claim must follow the origin's own retraction, or what it retracts."`
+	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike with at, the claim then follows its origin's retractions, or all that it retracts."`
 }
 
 // Claim is a claim with everything that it inherits resolved. A pending relay

@@ -13,7 +13,7 @@ import (
 
 // Publish signs and publishes one claim. The reply's Status says what is
 // promised: Stored, Local or Pending. After an error the claim may or may not
-// exist; to try again later without making a second one, set DefaultAt or At yourself.
+// exist; to try again later without making a second one, set DefaultAt yourself.
 func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
 	r, err := r.pinned(time.Now())
 	if err != nil {
@@ -54,12 +54,17 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 // PublishBatchJSON is PublishBatch for requests that are already JSON, such as
 // the lines of a file, so that the node judges them as they were written.
 func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
+	return publishBatch(ctx, c, PinJSON(requests))
+}
+
+// PinJSON gives a default_at to each request that has no time. The result names the same claims however often it is published.
+func PinJSON(requests []json.RawMessage) []json.RawMessage {
 	now := time.Now().UTC()
 	pinned := make([]json.RawMessage, len(requests))
 	for i, r := range requests {
 		pinned[i] = pinnedJSON(r, itemTime(now, i))
 	}
-	return publishBatch(ctx, c, pinned)
+	return pinned
 }
 
 // pinnedJSON gives a request that has no time a default_at. What is no object, or has a

@@ -23,3 +23,5 @@ A retry can come late. If the observation was taken, then retracted, and its ret
 under a new id; a retried retraction would likewise withdraw what was observed since. So before moving a claim, the node looks
 for the unmoved one, and answers with it if it is held. A claim that was moved on its first attempt, and is retried after yet
 another retraction, is still moved twice.
+
+[A later entry](320-retry-of-a-moved-claim.md) mends that, by leaving `at` alone.

@@ -33,6 +33,11 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		p.request.At, err = client.ParseTime(text)
 		return err
 	})
+	flags.Func("default-at", "the `time` to take as now, with which a publish that failed is repeated as the same claim", func(text string) (err error) {
+		p.request.DefaultAt, err = client.ParseTime(text)
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive("at", "default-at")
 	if states || kind == client.Relay {
 		flags.Float64Var(&p.confidence, "confidence", 0, "how sure you are, from 0 to 1")
 	}
@@ -78,7 +83,7 @@ func (p *publishFlags) build() (client.Request, error) {
 	if p.cmd.Flags().Changed("confidence") {
 		request.Confidence = &p.confidence
 	}
-	if request.At.IsZero() {
+	if request.At.IsZero() && request.DefaultAt.IsZero() {
 		request.DefaultAt = time.Now().UTC().Truncate(time.Microsecond)
 	}
 	for _, text := range p.evidence {
@@ -110,7 +115,11 @@ func (p *publishFlags) publish(s *session) error {
 	problem, refused := errors.AsType[*client.Problem](err)
 	switch {
 	case client.Temporary(err):
-		return fmt.Errorf("the claim may or may not be kept; add --at %s to try again without making a second: %w", cmp.Or(request.At, request.DefaultAt).Format(time.RFC3339Nano), err)
+		advice := "add --default-at " + request.DefaultAt.Format(time.RFC3339Nano)
+		if p.cmd.Flags().Changed("at") || p.cmd.Flags().Changed("default-at") {
+			advice = "repeat this command"
+		}
+		return fmt.Errorf("the claim may or may not be kept; %s to try again without making a second: %w", advice, err)
 	case refused && len(problem.Missing) > 0:
 		return codedError{fmt.Errorf("nothing was published; check these ids, which the node has not accepted, or pass --allow-pending to wait for them:\n%s",
 			strings.Join(problem.Missing, "\n")), exitNotHeld}

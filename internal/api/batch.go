@@ -46,6 +46,7 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	if err != nil {
 		return err
 	}
+	s.coverAgain(c, batch)
 	return s.writeResults(c, batch)
 }
 

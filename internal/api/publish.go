@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -69,6 +71,19 @@ func (s *server) publish(c *call, params *publishParams, batch bool, drafts func
 	})
 }
 
+// coverAgain replaces coverage that has lapsed during an upload, a flush or the wait for a second copy.
+func (s *server) coverAgain(c *call, outcomes []*publish.Outcome) {
+	if time.Since(c.peers.SyncedAt) <= coverage.Lifetime {
+		return
+	}
+	c.cover(s.Mesh.Status())
+	for _, o := range outcomes {
+		if !o.Pending {
+			o.Claim = nil // it is read again, so that it is as new as the reply says
+		}
+	}
+}
+
 func (s *server) publishOne(c *call, params *publishParams) error {
 	body, err := s.openClaims(c, maxClaimBytes)
 	if err != nil {
@@ -87,6 +102,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 	if err != nil {
 		return err
 	}
+	s.coverAgain(c, outcomes)
 	reply, err := s.replyTo(c, outcomes[0])
 	if err != nil {
 		return err

@@ -102,9 +102,10 @@ func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
 }
 
 func TestAByteLimitIsWaitedOut(t *testing.T) {
-	calls := 0
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if calls++; calls == 1 {
+	var bodies []string
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bodies = append(bodies, string(body)); len(bodies) == 1 {
 			w.WriteHeader(http.StatusTooManyRequests)
 			_, _ = io.WriteString(w, `{"detail":"past the limit"}`)
 			return
@@ -121,6 +122,9 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
 	if err != nil || im.Summary.Stored != 1 || cause != "past the limit" {
 		t.Errorf("got %+v, %v, after waiting for %q", im.Summary, err, cause)
+	}
+	if len(bodies) != 2 || bodies[0] != bodies[1] {
+		t.Errorf("the attempts name different claims: %q", bodies)
 	}
 }
 

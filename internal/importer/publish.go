@@ -119,6 +119,7 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 // publishBatch waits out every 429, however long the client's own retries last.
 // An agent's byte limit sets the pace of a large import, and is no failure of it.
 func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
 	for {
 		results, err := node.PublishBatchJSON(ctx, requests)
 		problem, refused := errors.AsType[*client.Problem](err)

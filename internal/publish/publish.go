@@ -35,11 +35,14 @@ type Config struct {
 // Publisher publishes the claims of one node's agents. It is safe for concurrent use.
 type Publisher struct {
 	Config
-	singles gatherer
+	singles  gatherer
+	underway underway
 }
 
 // New returns a Publisher. It starts no goroutine.
-func New(c Config) *Publisher { return &Publisher{Config: c} }
+func New(c Config) *Publisher {
+	return &Publisher{Config: c, underway: underway{requests: map[claim.ID]*attempts{}}}
+}
 
 // Request is the claims that one agent publishes at once.
 type Request struct {
@@ -65,7 +68,7 @@ type Outcome struct {
 	Claim *store.Resolved
 
 	block   claim.Block
-	finding claim.FindingID // in a batch, of all but a relay
+	finding claim.FindingID // in which it makes or withdraws a statement, if that is known
 	kind    claim.Kind
 	single  bool
 }
@@ -80,6 +83,7 @@ type Outcome struct {
 // After an error, any of the claims may be stored or not. Publishing them again is safe.
 func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) {
 	s := newSealer(ctx, p, r)
+	defer func() { p.underway.leave(s.entered) }()
 	if err := r.Drafts(s.seal); err != nil {
 		return nil, err
 	}

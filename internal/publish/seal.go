@@ -38,14 +38,10 @@ type sealer struct {
 	bytes int
 	// earlier is what a batch has sealed so far, which the store has yet to see. It is nil for a single claim.
 	earlier map[claim.ID]*Outcome
-	// latest is the highest clock among those, on each side of each finding.
-	latest map[side]uint64
-}
-
-// A side is a finding's retractions, or else its observations and derivations. A claim must be later than the other side.
-type side struct {
-	finding     claim.FindingID
-	retractions bool
+	// clocks has the clocks of those, on each side of each finding.
+	clocks map[side][]uint64
+	// entered names the requests that it has entered as underway.
+	entered []claim.ID
 }
 
 var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
@@ -53,7 +49,7 @@ var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
 func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent}
 	if r.Batch {
-		s.earlier, s.latest = map[claim.ID]*Outcome{}, map[side]uint64{}
+		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
 	}
 	return s
 }
@@ -70,7 +66,7 @@ func (s *sealer) seal(r Draft) error {
 	if s.bytes += p.block.Size(); s.earlier != nil {
 		s.earlier[p.ID] = p
 		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) {
-			s.latest[own] = max(s.latest[own], p.ID.Clock())
+			s.clocks[own] = append(s.clocks[own], p.ID.Clock())
 		}
 	}
 	return nil
@@ -100,24 +96,10 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
 	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(&c), s.checkHorizon(&c)); err != nil {
 		return err
 	}
-	// Unless the agent chose the time, a claim that is too early to have its effect is signed again with a later one.
-	// A clock in the future was wrong, and says nothing of order. So any claim passes that, and keeps its own time.
-	after, err := s.clockToPass(p, &c, r.Finding != nil)
-	future := after > uint64(r.Now.Add(MaxAhead).UnixMicro())
-	if err != nil || r.Dated && !future || p.ID.Clock() > after {
+	if p.finding, err = s.findingOf(&c, r.Finding != nil); err != nil || p.finding == (claim.FindingID{}) {
 		return err
 	}
-	// A retry must not move what its first attempt published past all that has come since.
-	if held, err := s.Store.Has(p.ID); held || err != nil {
-		return err
-	}
-	if future {
-		c.After = after
-	} else {
-		c.At = after + 1
-	}
-	p.block, p.ID, err = seal(c, s.agent.Key)
-	return err
+	return s.order(p, r)
 }
 
 // join makes c state a finding, in that finding's own spelling.
@@ -174,26 +156,17 @@ func (s *sealer) checkCitations(c *claim.Claim) error {
 	return invalid("parents", "%s is a retraction or a resolve, which cannot be cited; to stand by a statement again, observe it again", parents[i])
 }
 
-// clockToPass returns the clock that a claim must pass to have its effect. A statement must
-// follow its origin's retractions in the finding, and a retraction its origin's statements.
-func (s *sealer) clockToPass(p *Outcome, c *claim.Claim, asSpelt bool) (clock uint64, err error) {
-	origin := s.agent.Name()
+// findingOf returns the finding in which a claim makes or withdraws a statement, or zero.
+func (s *sealer) findingOf(c *claim.Claim, asSpelt bool) (claim.FindingID, error) {
 	switch {
 	case c.Kind == claim.Retract:
-		if p.finding, err = s.retractedFinding(c.Parents[0]); err != nil || p.finding == (claim.FindingID{}) {
-			return 0, err
-		}
-		clock, err = s.Store.StatedUntil(origin, p.finding)
-	case !c.Kind.States() || s.earlier == nil && !s.Store.HasRetracted(origin):
-		return 0, nil
-	default:
-		if !asSpelt {
-			c.Subject, c.Verdict = claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict)
-		}
-		p.finding = c.Finding()
-		clock, err = s.Store.RetractedUntil(origin, p.finding)
+		return s.retractedFinding(c.Parents[0])
+	case !c.Kind.States():
+		return claim.FindingID{}, nil
+	case asSpelt:
+		return c.Finding(), nil
 	}
-	return max(clock, s.latest[side{p.finding, c.Kind != claim.Retract}]), err
+	return claim.FindingOf(claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict), c.Body), nil
 }
 
 // retractedFinding checks a retraction's parent, and returns the finding in which it withdraws

@@ -153,16 +153,20 @@ func (w *world) checkFindings(s *Store, o *oracle) {
 		f := o.findings[findingOf(like)]
 		w.checkExplanation(s, o, f)
 		w.checkEvidence(s, o, f)
-		var stated, retracted uint64
+		var stated, retracted []uint64
+		from := like.id.Clock() * uint64(w.rng.IntN(2))
 		for _, m := range f.members {
-			if m.by.Origin == like.by.Origin && states(m) {
-				stated = max(stated, m.id.Clock())
-			} else if m.by.Origin == like.by.Origin && honoured(m) {
-				retracted = max(retracted, m.id.Clock())
+			if own := m.by.Origin == like.by.Origin && m.id.Clock() >= from; own && states(m) {
+				stated = append(stated, m.id.Clock())
+			} else if own && m.Kind == claim.Retract && states(m.parents[0]) {
+				retracted = append(retracted, m.id.Clock())
 			}
 		}
-		gotStated, errStated := s.StatedUntil(like.by.Origin, f.ID)
-		gotRetracted, errRetracted := s.RetractedUntil(like.by.Origin, f.ID)
+		gotStated, errStated := s.StatementClocks(like.by.Origin, f.ID, from)
+		gotRetracted, errRetracted := s.RetractionClocks(like.by.Origin, f.ID, from)
+		for _, clocks := range [][]uint64{stated, retracted, gotStated, gotRetracted} {
+			slices.Sort(clocks)
+		}
 		at, err := s.AnyRetraction([]claim.ID{{}, like.id})
 		must(w.t, errors.Join(errStated, errRetracted, err))
 		w.equal("what a publisher is told", []any{gotStated, gotRetracted, at == 1}, []any{stated, retracted, like.Kind == claim.Retract || like.Kind == claim.Resolve})

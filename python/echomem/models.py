@@ -58,6 +58,8 @@ class Request:
     finding: str | None = None
     run: str | None = None
     about: Sequence[str] = ()
+    default_at: datetime | None = None
+    """Without `at`: the time to take as now. Set it to repeat a publish that failed as the same claim."""
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -81,7 +83,7 @@ class Request:
             "finding": self.finding,
             "run": self.run,
             "about": list(self.about) or None,
-            "at" if self.at else "default_at": format_time(self.at or now),
+            "at" if self.at else "default_at": format_time(self.at or self.default_at or now),
         }
         return {name: value for name, value in fields.items() if value is not None}
 

@@ -4,11 +4,11 @@ import socket
 import threading
 import time
 import unittest
-from datetime import datetime
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest.mock import patch
 
-from echomem import Client, EchomemError, Evidence, Problem, Status, Unreachable
+from echomem import Client, EchomemError, Evidence, Problem, Request, Status, Unreachable
 
 LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
 "parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
@@ -48,6 +48,14 @@ class Scripted(unittest.TestCase):
         self.assertIs(claim.status, Status.LOCAL)
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
+        self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_request_with_a_default_time_is_repeated_as_it_was(self):
+        client = self.client((202, LOCAL), (202, LOCAL))
+        request = Request(kind="retract", parents=["p"], default_at=datetime.now(UTC))
+        client.publish(request)
+        client.publish(request)
+        self.assertEqual(self.seen[0], self.seen[1])
         self.assertIn(b'"default_at": "2', self.seen[0][2])
 
     def test_a_frozen_node_is_a_time_out(self):

@@ -10,31 +10,25 @@ import (
 
 // What a node must know before it signs a claim.
 
-// HasRetracted reports whether an origin has signed any retraction. It reads only memory.
-func (q *Queries) HasRetracted(origin string) (has bool) {
-	_ = q.source.Read(func(p tally.Pinned) error { has = p.State.HasRetracted(origin); return nil }) // the publish will meet the error
-	return has
-}
-
-// RetractedUntil returns the clock of an origin's latest retraction in a finding, or 0.
-// A claim with a later clock is not withdrawn.
-func (q *Queries) RetractedUntil(origin string, id claim.FindingID) (clock uint64, err error) {
-	return answer(context.Background(), q, func(v *view) (uint64, error) {
-		if !v.state.HasRetracted(origin) {
-			return 0, nil
+// RetractionClocks returns the clocks, from one on, of an origin's retractions in a finding, withdrawn ones too.
+// It reads only memory if the origin has never retracted anything.
+func (q *Queries) RetractionClocks(origin string, id claim.FindingID, from uint64) (clocks []uint64, err error) {
+	err = q.source.Read(func(p tally.Pinned) error {
+		if !p.State.HasRetracted(origin) {
+			return nil
 		}
+		v := q.viewOf(context.Background(), p)
 		finding, found, err := v.ix.Find(&id)
-		if !found || err != nil {
-			return 0, err
+		if found && err == nil {
+			clocks, err = v.ix.RetractionClocks(p.State, origin, finding, from)
 		}
-		latest, err := v.ix.LatestRetraction(v.state, v.census, origin, finding, v.Head.Claims)
-		return latest.Clock(), err
+		return err
 	})
+	return clocks, err
 }
 
-// StatedUntil returns the clock of an origin's latest observation or derivation in
-// a finding, or 0. A retraction with a later clock withdraws them all.
-func (q *Queries) StatedUntil(origin string, id claim.FindingID) (clock uint64, err error) {
+// StatementClocks returns the clocks, from one on, of an origin's observations and derivations in a finding.
+func (q *Queries) StatementClocks(origin string, id claim.FindingID, from uint64) (clocks []uint64, err error) {
 	err = q.read(context.Background(), func(v *view) error {
 		finding, found, err := v.ix.Find(&id)
 		if !found || err != nil {
@@ -46,14 +40,14 @@ func (q *Queries) StatedUntil(origin string, id claim.FindingID) (clock uint64, 
 		}
 		return v.withDossier(&s, func(d *dossier, n int) error {
 			for _, c := range d.claims[:n] {
-				if c.Clock > clock && c.States() && v.census.Name(c.Enrolment) == origin {
-					clock = c.Clock
+				if c.Clock >= from && c.States() && v.census.Name(c.Enrolment) == origin {
+					clocks = append(clocks, c.Clock)
 				}
 			}
 			return nil
 		})
 	})
-	return clock, err
+	return clocks, err
 }
 
 // AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.

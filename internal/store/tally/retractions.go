@@ -59,6 +59,23 @@ func (ix *Index) LatestRetraction(state *State, census *standing.Census, origin 
 	return latest, err
 }
 
+// RetractionClocks returns the clocks, from one on, of an origin's retractions in a finding, honoured or not.
+func (ix *Index) RetractionClocks(state *State, origin string, finding, from uint64) (clocks []uint64, err error) {
+	for _, signer := range state.retractorsOf(origin) {
+		low, high := retractionPrefix(nil, signer, finding), retractionPrefix(nil, signer, finding+1)
+		if err := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, _ []byte) bool {
+			clock := inverted(claim.ID(key[retractionPrefixSize:])).Clock()
+			if clock >= from {
+				clocks = append(clocks, clock)
+			}
+			return clock >= from
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return clocks, nil
+}
+
 // Retraction is one of an observation or a derivation.
 type Retraction struct {
 	Seq, Finding uint64

@@ -1,0 +1,119 @@
+package publish
+
+import (
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// To have its effect, a statement must follow its origin's retractions in the finding, and a retraction its origin's
+// statements. A claim that is too early for that is given an After, and nothing else in it changes.
+//
+// So the id that a claim has with no After names the request. Invariant: all attempts of a request get one After.
+
+// A side is a finding's retractions, or else its observations and derivations.
+type side struct {
+	finding     claim.FindingID
+	retractions bool
+}
+
+// underway has the requests that are sealed and perhaps not yet stored, by name.
+type underway struct {
+	mu       sync.Mutex
+	requests map[claim.ID]*attempts
+}
+
+// attempts are those of one request that overlap. The first decides for all.
+type attempts struct {
+	n       int
+	decided sync.Once
+	after   uint64
+	err     error
+}
+
+func (u *underway) enter(name claim.ID) *attempts {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	a := u.requests[name]
+	if a == nil {
+		a = new(attempts)
+		u.requests[name] = a
+	}
+	a.n++
+	return a
+}
+
+func (u *underway) leave(names []claim.ID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, name := range names {
+		if a := u.requests[name]; a.n > 1 {
+			a.n--
+		} else {
+			delete(u.requests, name)
+		}
+	}
+}
+
+// order signs p again with an After, if it needs one or an earlier attempt had one.
+func (s *sealer) order(p *Outcome, r *Draft) error {
+	a := s.underway.enter(p.ID)
+	s.entered = append(s.entered, p.ID)
+	if a.decided.Do(func() { a.after, a.err = s.afterOf(p, r) }); a.after == 0 || a.err != nil {
+		return a.err
+	}
+	c, _, err := claim.Decode(p.block.Payload)
+	if err != nil {
+		return err
+	}
+	c.After = a.after
+	p.block, p.ID, err = claim.SealAsSpelt(c, s.agent.Key)
+	return err
+}
+
+// afterOf returns the After of a claim that was sealed with none, or 0.
+func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
+	clocks, err := s.clocksToPass(p)
+	if err != nil || len(clocks) == 0 {
+		return 0, err
+	}
+	if after, found, err := s.earlierAttempt(p, clocks); found || err != nil {
+		return after, err
+	}
+	// A time that the agent chose says where the claim belongs. But a clock in the future was wrong, and says nothing of order.
+	if last := slices.Max(clocks); !r.Dated || last > uint64(r.Now.Add(MaxAhead).UnixMicro()) {
+		return last, nil
+	}
+	return 0, nil
+}
+
+// clocksToPass returns the clocks, from p's own on, of its origin's claims on the other side of its finding.
+func (s *sealer) clocksToPass(p *Outcome) (clocks []uint64, err error) {
+	other, from := side{p.finding, p.kind != claim.Retract}, p.ID.Clock()
+	if other.retractions {
+		clocks, err = s.Store.RetractionClocks(s.agent.Name(), p.finding, from)
+	} else {
+		clocks, err = s.Store.StatementClocks(s.agent.Name(), p.finding, from)
+	}
+	for _, clock := range s.clocks[other] {
+		if clock >= from {
+			clocks = append(clocks, clock)
+		}
+	}
+	return clocks, err
+}
+
+// earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks.
+func (s *sealer) earlierAttempt(p *Outcome, clocks []uint64) (after uint64, found bool, err error) {
+	c, _, err := claim.Decode(p.block.Payload)
+	if err != nil {
+		return 0, false, err
+	}
+	for _, c.After = range append([]uint64{0}, clocks...) {
+		if held, err := s.Store.Held([]claim.ID{c.ID()}); err != nil || held[0] != 0 {
+			return c.After, err == nil, err
+		}
+	}
+	return 0, false, nil
+}
