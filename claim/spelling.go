@@ -16,7 +16,10 @@ func NormalSubject(subject string) string {
 	if !mayHoldLowerCaseID(subject) {
 		return subject
 	}
-	return catalogueID.ReplaceAllStringFunc(subject, strings.ToUpper)
+	return catalogueID.ReplaceAllStringFunc(subject, func(match string) string {
+		id := len(match) - len("cve-1") // a mark such as ⓐ has an upper case too
+		return match[:id] + strings.ToUpper(match[id:])
+	})
 }
 
 // NormalVerdict returns a verdict as it is signed: spelt as a subject is, but all in lower case.
@@ -25,8 +28,9 @@ func NormalVerdict(verdict string) string {
 	return norm.NFC.String(strings.ToLower(plain(verdict)))
 }
 
-// catalogueID matches the start of a CVE or CWE id, and the ASCII mark or space before it.
-var catalogueID = regexp.MustCompile(`(?:^|[\x00-/:-@\[-\x60{-\x7f])[Cc][VvWw][Ee]-[0-9]`)
+// catalogueID matches the start of a CVE or CWE id, and what comes before it. That is no letter with a
+// case, accent or digit, but may be a letter of a script such as Chinese, which puts no space between words.
+var catalogueID = regexp.MustCompile(`(?:^|[^\p{Lu}\p{Ll}\p{Lt}\pM\p{Nd}])[Cc][VvWw][Ee]-[0-9]`)
 
 // mayHoldLowerCaseID spares nearly every subject the regular expression.
 func mayHoldLowerCaseID(s string) bool {

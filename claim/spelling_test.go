@@ -6,13 +6,14 @@ import (
 )
 
 var spellings = map[string]string{
-	"cve-2031-0042":                          "CVE-2031-0042",
-	"Cve\u20112031\u20130042":                "CVE-2031-0042",
-	"\ufeff CVE-\u200b2031-00\u00ad42\u2060": "CVE-2031-0042",
-	"png/cwe-79,cwe-80 fix_cve-2031-1.c":     "png/CWE-79,CWE-80 fix_CVE-2031-1.c",
-	"no\u00a0break\u3000here\U000e0041":      "no break here",
-	"cafe\u200d\u0301":                       "café",
-	"archive-2031 xcve-1 cve-list Parser":    "archive-2031 xcve-1 cve-list Parser",
+	"cve-2031-0042":                                     "CVE-2031-0042",
+	"Cve\u20112031\u20130042":                           "CVE-2031-0042",
+	"\ufeff CVE-\u200b2031-00\u00ad42\u2060":            "CVE-2031-0042",
+	"png/cwe-79,cwe-80 fix_cve-2031-1.c":                "png/CWE-79,CWE-80 fix_CVE-2031-1.c",
+	"no\u00a0break\u3000here\U000e0041":                 "no break here",
+	"“cve-1” •cwe-2 →cve-3（cve-4）ⓐcve-5 漏洞cve-6 écve-7": "“CVE-1” •CWE-2 →CVE-3（CVE-4）ⓐCVE-5 漏洞CVE-6 écve-7",
+	"cafe\u200d\u0301":                                  "café",
+	"archive-2031 xcve-1 cve-list Parser":               "archive-2031 xcve-1 cve-list Parser",
 }
 
 func TestSubjectsThatLookAlikeAreSpeltAlike(t *testing.T) {

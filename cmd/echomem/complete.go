@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pattern"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -28,8 +30,11 @@ func completeStatement(cmd *cobra.Command, args []string, prefix string) ([]cobr
 	return nil, cobra.ShellCompDirectiveNoFileComp
 }
 
-// completeFindings offers nothing if the node is slow or away. It leaves out text
-// that a shell might expand or a terminal obey.
+// plainWord matches what every shell reads as one word, unquoted, and no command as a flag. So does each
+// start of it, which matters since bash puts the common start of several offers on the line as it is.
+var plainWord = pattern.Lazy(`^[\pL\pN][-\pL\pM\pN_./:+@]*$`)
+
+// completeFindings offers nothing if the node is slow or away, and of agents' text only plain words.
 func completeFindings(cmd *cobra.Command, query client.FindingQuery, part func(client.Finding) string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	node, err := client.FromEnv(client.RetryFor(0), client.Stale())
 	if err != nil {
@@ -42,7 +47,7 @@ func completeFindings(cmd *cobra.Command, query client.FindingQuery, part func(c
 	var offers []cobra.Completion
 	for _, finding := range page.Findings {
 		text := part(finding)
-		if text != "" && text == terminal.Line(text) && !strings.ContainsAny(text, "$`<>") && !slices.Contains(offers, text) {
+		if plainWord().MatchString(text) && text == terminal.Line(text) && !slices.Contains(offers, text) {
 			offers = append(offers, text)
 		}
 	}
@@ -51,4 +56,21 @@ func completeFindings(cmd *cobra.Command, query client.FindingQuery, part func(c
 
 func completeFiles(*cobra.Command, []string, string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	return nil, cobra.ShellCompDirectiveDefault
+}
+
+// mendFishScript makes the script for fish quote the words on the line. Cobra's takes their quotes off and
+// then evaluates them, which would run a subject that was pasted there.
+func mendFishScript(root *cobra.Command) {
+	root.InitDefaultCompletionCmd("completion")
+	fish, _, err := root.Find([]string{"completion", "fish"})
+	cobra.CheckErr(err)
+	fish.RunE = func(cmd *cobra.Command, _ []string) error {
+		var script strings.Builder
+		bare, _ := cmd.Flags().GetBool("no-descriptions")
+		if err := root.GenFishCompletion(&script, !bare); err != nil {
+			return err
+		}
+		_, err := io.WriteString(cmd.OutOrStdout(), strings.ReplaceAll(script.String(), "(commandline -opc)", "(string escape -- (commandline -opc))"))
+		return err
+	}
 }

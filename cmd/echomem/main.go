@@ -48,5 +48,6 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(newCommand())
 	}
 	groupCommands(root)
+	mendFishScript(root)
 	return root
 }

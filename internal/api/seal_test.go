@@ -22,6 +22,9 @@ func TestATokenInAnyTextIsRefusedAndNotRepeated(t *testing.T) {
 		reply := n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token)+`}`)
 		wantProblem(t, reply, 422, field)
 		equal(t, "the token in the refusal", strings.Contains(reply.text, token), false)
+		for _, mark := range []string{"\u00ad", "\u200b", "\ufe0f"} {
+			wantProblem(t, n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token[:13]+mark+token[13:])+`}`), 422, field)
+		}
 		equal(t, "with all but its end", n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token[:len(token)-1])+`}`).status, 201)
 	}
 }

@@ -197,16 +197,22 @@ func (s *sealer) parentOf(id claim.ID) (held store.Resolved, known bool, err err
 	return held, err == nil, err
 }
 
+// holdsToken reads text as it was sent, and as it is respelt, which is also how it looks.
+func (s *sealer) holdsToken(text string) bool {
+	spelt := claim.NormalSubject(text)
+	return s.Keyring.HoldsToken(text) || spelt != text && s.Keyring.HoldsToken(spelt)
+}
+
 // checkSecrets keeps a token from being sent to every machine, for good.
 func (s *sealer) checkSecrets(c *claim.Claim) error {
 	const cause = "holds the token of one of this node's agents, which every node would then show; take it out"
 	for _, text := range [][2]string{{"subject", c.Subject}, {"verdict", c.Verdict}, {"body", c.Body}, {"run", c.Run}} {
-		if s.Keyring.HoldsToken(text[1]) {
+		if s.holdsToken(text[1]) {
 			return invalid(text[0], cause)
 		}
 	}
 	for i, e := range c.Evidence {
-		if s.Keyring.HoldsToken(e.URI) {
+		if s.holdsToken(e.URI) {
 			return invalid(fmt.Sprintf("evidence[%d].uri", i), cause)
 		}
 	}

@@ -63,3 +63,14 @@ func TestProgressInALogIsSparse(t *testing.T) {
 		}
 	})
 }
+
+func TestNoInvisibleCharacterIsWrittenRaw(t *testing.T) {
+	const text, want = "\u200c\u200d\ufe0f\U000e0100\u3164\u034f\u180b\uffa0", `\u200c\u200d\ufe0f\U000e0100\u3164\u034f\u180b\uffa0`
+	if got := Line(text); got != want {
+		t.Errorf("got %+q, want %s", got, want)
+	}
+	var out strings.Builder
+	if err := JSON(&out, text); err != nil || strings.ContainsAny(out.String(), text) {
+		t.Errorf("got %+q, %v", out.String(), err)
+	}
+}

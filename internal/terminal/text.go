@@ -15,13 +15,13 @@ import (
 	"unicode/utf8"
 )
 
-// hidden reports whether r acts on a terminal or cannot be seen. The two joiners
-// are spared because ordinary text in many scripts needs them.
+// hidden reports whether r acts on a terminal or cannot be seen. Joiners and variation
+// selectors have honest uses, but any two such characters can spell a hidden sentence.
 func hidden(r rune) bool {
 	if r < utf8.RuneSelf {
 		return r < ' ' || r == 0x7f
 	}
-	return r != '\u200c' && r != '\u200d' && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp)
+	return unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 }
 
 // Line returns text as one line, with hidden characters written as escapes.
