@@ -10,13 +10,14 @@ import (
 
 // Drained answers Drain.
 type Drained struct {
-	Drained bool     `json:"drained" doc:"All that the node held as the call began is flushed on two other hosts, or on every other in a smaller lab."`
-	Holders []string `json:"holders,omitempty" doc:"If so: the nodes that have it."`
-	Reason  string   `json:"reason,omitempty" doc:"If not: what it waits for."`
+	Drained  bool     `json:"drained" doc:"All that the node held as the call began is flushed on two other hosts that are staying, or on the only one."`
+	Holders  []string `json:"holders,omitempty" doc:"If so: the nodes that have it."`
+	Reason   string   `json:"reason,omitempty" doc:"If not: what it waits for."`
+	NoHolder bool     `json:"no_holder,omitempty" doc:"If not: waiting will not help, since the lab has no other node or this node's key has ended."`
 }
 
 // Drain waits a while for the node's whole log and pool to be flushed on
-// other hosts. Call it again until the answer is Drained.
+// other hosts. Call it again until the answer is Drained, or NoHolder.
 func (c *Client) Drain(ctx context.Context) (d Drained, err error) {
 	err = c.call(ctx, http.MethodPost, "/v1/drain", nil, nil, &d)
 	return d, err

@@ -150,6 +150,9 @@ func TestExpiryThroughDamagedLogs(t *testing.T) {
 		l.AwaitReady(node)
 		l.Drain(node)
 		l.Drain(3)
+		l.Stop(node, 3) // both are staying, and must take the next round's drains
+		l.Start(node, 3)
+		l.AwaitReady(node, 3)
 	}
 	run.checkExpiry()
 }

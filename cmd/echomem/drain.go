@@ -22,9 +22,11 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain",
 		Short: "Wait until all that this node holds is safe on other hosts",
 		Long: "Wait until this node's whole log and pending pool are flushed on two other hosts, or\n" +
-			"on every other in a smaller lab. Run it before you stop a node for good, wipe it or\n" +
-			"retire it, and go on only if its exit code is 0. Stop the node's agents first: it\n" +
-			"does not cover what they publish afterwards.",
+			"on the only one. Run it before you stop a node for good, wipe it or retire it, and\n" +
+			"go on only if its exit code is 0. Stop the node's agents first: it does not cover\n" +
+			"what they publish afterwards.\n\n" +
+			"Until it restarts, a drained node does not count as a host in another's drain. So\n" +
+			"several may be drained at once, but never all. For a lab's last node, use export.",
 		Example: "  ECHOMEM_API=http://127.0.0.1:7400 echomem drain --dir /var/lib/echomem && systemctl stop echomem",
 		Args:    arguments(0, 0),
 	}
@@ -61,12 +63,15 @@ func nodeToDrain(dir string) (*client.Client, error) {
 }
 
 func drain(s *session) error {
-	const betweenCalls = 100 * time.Millisecond
+	const betweenCalls = 500 * time.Millisecond
 	for reason := "the time ran out before the node answered, which it does within seconds"; ; time.Sleep(betweenCalls) {
 		answer, err := s.node.Drain(s.ctx)
 		switch {
 		case err == nil && answer.Drained:
-			return s.answer(answer, client.View{}, s.saying("Drained: all that the node holds is flushed on other hosts."))
+			return s.answer(answer, client.View{}, s.saying("Drained: all that the node holds is flushed on %s.", terminal.Line(strings.Join(answer.Holders, " and "))))
+		case err == nil && answer.NoHolder:
+			reason = answer.Reason
+			fallthrough
 		case s.ctx.Err() != nil:
 			return codedError{fmt.Errorf("the node is not drained, so keep its disk: %s", terminal.Line(reason)), exitTemporary}
 		case err != nil:

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 )
 
 // perPending is what each pending claim adds to the time that a drain may take. Every try asks two hosts about
@@ -28,7 +30,7 @@ func (s *server) drain(c *call, _ *OperatorParams) error {
 	outcome := make(chan client.Drained, 1)
 	go func() {
 		if holders, err := s.Mesh.Drain(ctx); err != nil {
-			outcome <- client.Drained{Reason: err.Error()}
+			outcome <- client.Drained{Reason: err.Error(), NoHolder: errors.Is(err, mesh.ErrNoHolder)}
 		} else {
 			outcome <- client.Drained{Drained: true, Holders: holders}
 		}

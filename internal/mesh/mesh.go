@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
@@ -23,9 +25,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/vitals"
 	"tallowreach.example/echomem/internal/store"
 )
-
-// drainHosts is how many other hosts must have all that a drained node holds.
-const drainHosts = 2
 
 // Store is the part of the store that the mesh uses.
 type Store interface {
@@ -64,6 +63,8 @@ type Config struct {
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
 type Mesh struct {
 	log      *slog.Logger
+	registry *identity.Registry
+	self     *identity.NodeKey
 	state    *stateFiles
 	tls      *identity.TLS
 	listener net.Listener
@@ -75,6 +76,10 @@ type Mesh struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	// draining lets one Drain run at a time, and guards drained, which is set once any has succeeded.
+	draining *semaphore.Weighted
+	drained  bool
 
 	// jobs leads to the workers that are idle.
 	jobs chan *links.Job
@@ -106,6 +111,7 @@ func Start(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: vitals.New()}
+	m.registry, m.self, m.draining = c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
 	var seed [32]byte
@@ -174,25 +180,6 @@ func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block
 func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
 	_, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
 	return complete
-}
-
-// Drain returns once this node's records, log and pool are flushed on two other hosts, or on every other in a smaller
-// lab. It returns the names of the nodes that have them, also when ctx ends first.
-func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
-	var holders []identity.Node
-	for len(holders) < drainHosts {
-		r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request {
-			return m.machine.Handover(now, holders, done)
-		})
-		if r == nil && m.ctx.Err() == nil {
-			break
-		}
-		if !complete {
-			return names, fmt.Errorf("only %d of the other hosts have taken all that this node holds", len(holders))
-		}
-		holders, names = append(holders, r.Holder), append(names, r.Holder.Name)
-	}
-	return names, nil
 }
 
 // await starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.

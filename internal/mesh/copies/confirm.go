@@ -162,7 +162,11 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 		if len(held) < len(part.indexes) {
 			return false
 		}
-		if r := part.request; !r.over && (!r.handover || r.asking == p) {
+		switch r := part.request; {
+		case r.over:
+		case r.adopt && (msg.Leaving || !c.suits(l.Peer(), r)):
+			c.passOver(r, l.Peer(), msg.Leaving)
+		case !r.handover || r.asking == p:
 			stuck = !c.noteAnswer(l, part, held, msg) && q.withBlocks || stuck
 		}
 		held = held[len(part.indexes):]

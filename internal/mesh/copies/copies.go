@@ -45,8 +45,10 @@ type Host interface {
 type Request struct {
 	// Held says for each id whether a second node has flushed it. It may change until the request is done or cancelled.
 	Held []bool
-	// Holder is the node that has taken a handover, once that is done.
+	// Holder is the node that has taken a handover, once that is done. It has no name if none was left to ask.
 	Holder identity.Node
+	// Leaving names the nodes that a drain's handover has passed over, because they are drained themselves.
+	Leaving []string
 
 	ids []claim.ID
 	// blocks has the claims of a publish if all were accepted at cut, and given the peers that have been sent those.
@@ -176,7 +178,11 @@ func (r *Request) reopen() {
 
 // Possible reports whether the roster has a node that could take a handover after these holders.
 func (c *Copies) Possible(holders []identity.Node) bool {
-	return slices.ContainsFunc(c.links.Roster().Nodes, func(n identity.Node) bool { return c.suits(&n, holders) })
+	return c.possible(&Request{excluded: holders})
+}
+
+func (c *Copies) possible(r *Request) bool {
+	return slices.ContainsFunc(c.links.Roster().Nodes, func(n identity.Node) bool { return c.suits(&n, r) })
 }
 
 // Cancel gives up on a request. The claims of a publish that still have no second copy count as lone.

@@ -24,6 +24,16 @@ func (c *Copies) handOver(r *Request) *Request {
 	return r
 }
 
+// passOver takes an answer to a drain from a node that is leaving, or has been retired since it was asked.
+func (c *Copies) passOver(r *Request, n *identity.Node, leaving bool) {
+	if leaving && !slices.Contains(r.Leaving, n.Name) {
+		r.Leaving = append(r.Leaving, n.Name)
+	}
+	if r.dueAt = 0; !c.possible(r) {
+		c.complete(r)
+	}
+}
+
 // list finds the pending claims that a handover is to ask about.
 func (c *Copies) list(r *Request) {
 	var lasting, mere []claim.ID

@@ -60,12 +60,17 @@ type Keeper struct {
 	countedAt time.Duration
 	crowded   bool
 	sweptAt   time.Duration
+	// Answers say that this node is leaving until leavingUntil.
+	leavingUntil time.Duration
 }
 
 // NewKeeper returns a Keeper with nothing to do.
 func NewKeeper(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool) *Keeper {
 	return &Keeper{links: t, store: s, forward: forward, admit: admit, unanswered: map[*links.Link]int{}, senders: map[*links.Link]bool{}}
 }
+
+// Leave has answers say, until a moment, that this node's disk may be about to go.
+func (k *Keeper) Leave(until time.Duration) { k.leavingUntil = until }
 
 // Receive takes a peer's Confirm, and reports whether that is within the protocol's limits.
 func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
@@ -206,6 +211,7 @@ func (k *Keeper) flushGroup() {
 		for _, d := range k.flushing {
 			if k.links.Ingested(d.link, nil, failure) {
 				k.unanswered[d.link]--
+				d.answer.Leaving = k.links.Now() < k.leavingUntil
 				k.links.Send(d.link, &d.answer, nil)
 			}
 		}

@@ -118,15 +118,18 @@ func (c *Copies) dial(n *identity.Node) {
 	c.peers = append(c.peers, &peer{link: c.links.Dial(*n, wire.Copy), askedAt: now, usedAt: now})
 }
 
-// suits reports whether a copy on n is worth having beside this node's and the holders'. Where the whole lab is on one
-// host, any other node will do.
-func (c *Copies) suits(n *identity.Node, holders []identity.Node) bool {
+// suits reports whether a copy on n is worth having beside this node's, and for a request if one is given. Where the
+// whole lab is on one host, any other node will do.
+func (c *Copies) suits(n *identity.Node, request *Request) bool {
 	r := c.links.Roster()
 	if c.hostsOf != r {
 		c.hostsOf, c.manyHosts = r, slices.ContainsFunc(r.Nodes, func(n identity.Node) bool { return n.Host != r.Self.Host })
 	}
 	clashes := func(o identity.Node) bool { return o.Name == n.Name || c.manyHosts && o.Host == n.Host }
-	return !n.Retired && n.Address != "" && !clashes(r.Self) && !slices.ContainsFunc(holders, clashes)
+	if request != nil && (slices.ContainsFunc(request.excluded, clashes) || slices.Contains(request.Leaving, n.Name)) {
+		return false
+	}
+	return !n.Retired && n.Address != "" && !clashes(r.Self)
 }
 
 // ask puts r to the best peer that does not have it yet. It dials a spare if all are late, or the best keeps refusing.
@@ -139,7 +142,7 @@ func (c *Copies) ask(r *Request) {
 	var quickest time.Duration // the least patience of a peer that suits, if any does
 	prompt := false
 	for _, p := range c.peers {
-		if !p.link.Open() || !c.suits(p.link.Peer(), r.excluded) {
+		if !p.link.Open() || !c.suits(p.link.Peer(), r) {
 			continue
 		}
 		if patience := p.patience(least); quickest == 0 || patience < quickest {
@@ -152,7 +155,7 @@ func (c *Copies) ask(r *Request) {
 	// A handover has its holder pull, which the keepers of a whole lab should be spared.
 	sparing := r.handover && prompt && best.keeper && now < r.began+least
 	if wait := c.links.Patience(2 * quickest); (sparing || !prompt && now >= r.began+wait) && now >= c.dialledAt+wait+least {
-		c.dialSpare(r.excluded, stranger)
+		c.dialSpare(r, stranger)
 	}
 	if best == nil || sparing && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.link.Open() }) {
 		r.dueAt = c.links.After(hedge)
@@ -206,11 +209,11 @@ func (c *Copies) worth(rank int, members roster.Set) int {
 }
 
 // dialSpare dials a random one of the best nodes that suit, if that is worth at least so much.
-func (c *Copies) dialSpare(holders []identity.Node, least int) {
+func (c *Copies) dialSpare(r *Request, least int) {
 	nodes, members := c.links.Roster().Nodes, c.host.Members()
 	var choice *identity.Node
 	for _, rank := range c.links.Rand.Perm(len(nodes)) {
-		if n := &nodes[rank]; c.suits(n, holders) && !c.linked(n) {
+		if n := &nodes[rank]; c.suits(n, r) && !c.linked(n) {
 			if worth := c.worth(rank, members); worth >= least {
 				choice, least = n, worth+1
 			}

@@ -363,6 +363,9 @@ func (m *Machine) Handover(now time.Duration, holders []identity.Node, done func
 	return m.copies.Handover(holders, done)
 }
 
+// LeaveUntil is copies.Keeper.Leave.
+func (m *Machine) LeaveUntil(until time.Duration) { m.keeper.Leave(until) }
+
 // Cancel gives up on a Confirm or a Handover.
 func (m *Machine) Cancel(r *copies.Request) { m.copies.Cancel(r) }
 

@@ -153,6 +153,8 @@ type Confirmed struct {
 	Held  []Holding
 	// Missing lists parents that the Confirm's blocks wait for.
 	Missing []claim.ID
+	// Leaving says that the sender is drained, or is being drained, so its disk may be about to go.
+	Leaving bool
 }
 
 // Compare carries one request of a range reconciliation.
@@ -315,6 +317,7 @@ func (m *Confirmed) fields(c *codec) {
 	c.flag(1, &m.Level)
 	list(c, 2, &m.Held, 1, func(h *Holding) { number(c, bare, h) })
 	c.ids(3, &m.Missing)
+	c.flag(4, &m.Leaving)
 }
 
 func (m *Compare) fields(c *codec) {

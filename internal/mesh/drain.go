@@ -1,0 +1,94 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies"
+)
+
+const (
+	// drainHosts is how many other hosts must have all that a drained node holds.
+	drainHosts = 2
+	// betweenDrains is how long a node is still leaving after a drain has failed, since its caller may be about to ask again.
+	betweenDrains = 2 * time.Second
+)
+
+// ErrNoHolder marks a drain that cannot succeed until the lab's records change.
+var ErrNoHolder = errors.New("no other node can take this one's claims")
+
+// Drain returns once this node's records, log and pool are flushed on two other hosts that are staying, or on the only
+// one, and names the nodes that have them.
+//
+// Invariant: the node tells peers that it is leaving from before it looks at what it holds, and after a success for as
+// long as it runs. So whatever it has taken in another's drain is in its own.
+func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
+	if err := m.draining.Acquire(ctx, 1); err != nil {
+		return nil, errors.New("another drain of this node is under way")
+	}
+	defer m.draining.Release(1)
+	if err := m.checkHolders(); err != nil {
+		return nil, err
+	}
+	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })
+	names, err = m.handOver(ctx)
+	if m.drained = m.drained || err == nil; !m.drained {
+		m.input(func(now time.Duration) { m.machine.LeaveUntil(now + betweenDrains) })
+	}
+	return names, err
+}
+
+// checkHolders says why no node could be asked, if so.
+func (m *Mesh) checkHolders() error {
+	view := m.registry.View()
+	if !view.Admits(m.self.Enrolment()) {
+		return fmt.Errorf("%w: its key has been replaced or revoked; copy its new bundle over its folder, keep data/, and drain it then", ErrNoHolder)
+	}
+	stays := func(n identity.Node) bool { return n.Name != m.self.Name() && !n.Retired && !n.Revoked }
+	switch {
+	case slices.ContainsFunc(view.Roster(), stays):
+		return nil
+	case slices.ContainsFunc(view.Nodes(), stays):
+		return errors.New("no other node has joined the lab: those that are enrolled have not run, or have not reached this one")
+	}
+	return fmt.Errorf("%w: the lab has none; enrol and start one, or keep the claims with `echomem export`", ErrNoHolder)
+}
+
+// handOver makes one handover after another, each to a new host.
+func (m *Mesh) handOver(ctx context.Context) (names []string, err error) {
+	var holders []identity.Node
+	var leaving []string
+	for len(holders) < drainHosts {
+		r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request {
+			return m.machine.Handover(now, holders, done)
+		})
+		if r != nil {
+			leaving = slices.Compact(slices.Sorted(slices.Values(append(leaving, r.Leaving...))))
+		}
+		nobodyLeft := r == nil && m.ctx.Err() == nil || complete && r.Holder.Name == ""
+		if nobodyLeft && len(holders) > 0 {
+			break
+		} else if nobodyLeft || !complete {
+			return nil, notDrained(names, leaving)
+		}
+		holders, names = append(holders, r.Holder), append(names, r.Holder.Name)
+	}
+	return names, nil
+}
+
+func notDrained(holders, leaving []string) error {
+	reason := "no other host has taken all that this node holds"
+	if len(holders) > 0 {
+		reason = "only " + strings.Join(holders, ", ") + " has taken all that this node holds"
+	}
+	if len(leaving) > 0 {
+		reason += "; a node that is drained itself does not count until it restarts: " + strings.Join(leaving, ", ")
+	}
+	return errors.New(reason)
+}
