@@ -97,9 +97,10 @@ type DB struct {
 	// current is replaced under mu.
 	current atomic.Pointer[Snapshot]
 
-	open   context.Context // ends at Close
-	close  context.CancelFunc
-	merges sync.WaitGroup
+	open    context.Context // ends at Close
+	close   context.CancelFunc
+	merges  sync.WaitGroup
+	merging atomic.Int32 // how many that has
 
 	// publishing is held from reading the state below until the manifest that
 	// describes it is durable, so that manifests are written in order.

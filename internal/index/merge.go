@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 const (
@@ -50,11 +52,22 @@ func (db *DB) startMerges() {
 		if !db.busy[l] {
 			if m := db.plan(l); m != nil {
 				db.busy[l] = true
-				db.merges.Go(func() { db.runLane(l, m) })
+				db.merging.Add(1)
+				db.merges.Go(func() { db.runLane(l, m); db.merging.Add(-1) })
 			}
 		}
 		db.mu.Unlock()
 	}
+}
+
+// AwaitMerges returns once no merge is running in the background. Only a commit then starts one.
+func (db *DB) AwaitMerges(ctx context.Context) error {
+	for db.merging.Load() > 0 {
+		if err := pause.For(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // runLane merges until the lane has no work or a merge fails. Small merges come

@@ -270,6 +270,23 @@ func TestARebuildOnAFullDiskLeavesRoomToCollect(t *testing.T) {
 	w.holdsExactly(w.open(fs.Crash(nil)), claims[10_000:])
 }
 
+// The log's dead part is less than a working store needs, so the index must shrink too, after a checkpoint that has failed once.
+func TestAFullStoreWhoseCheckpointFailedShrinksItsIndex(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := open(t, Options{FS: fs, Dir: "data", Signers: w}), w.loners(36_000, 1)
+	ingest(t, s, claims[:32_000]...)
+	must(t, s.checkpoints.take())
+	ingest(t, s, claims[32_000:]...)
+	must(t, s.resumeWrites())
+	fs.SetCapacity(fs.Used() - reserveBytes + 300<<10)
+	if err := s.checkpoints.take(); !errors.Is(err, ErrFull) {
+		t.Fatalf("a checkpoint on a full disk gave %v", err)
+	}
+	must(t, Collect(t.Context(), s, sweepTo(claims[27_000].id.Clock(), 2)))
+	must(t, s.Writable())
+	w.holdsExactly(w.open(fs.Crash(nil)), claims[27_000:])
+}
+
 // A few findings stay in every part of the store, so that none of it ever dies whole.
 func TestTheIndexStaysNearWhatTheKeptClaimsNeed(t *testing.T) {
 	w := newWorld(t, 1, 5)

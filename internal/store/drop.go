@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
@@ -114,11 +115,18 @@ func (s compactHost) ReclaimLog(ctx context.Context) error {
 	return s.resumeWrites()
 }
 
-func (s compactHost) GiveUpReserve(cause error) bool {
+func (s compactHost) IsFull(cause error) bool {
 	if disk.IsFull(cause) {
 		cause = s.health.block(cause)
 	}
-	return errors.Is(cause, ErrFull) && !s.checkpoints.failed.Load()
+	return errors.Is(cause, ErrFull)
+}
+
+func (s compactHost) WithReserve(fn func() error) error {
+	s.resuming.Lock()
+	defer s.resuming.Unlock()
+	_ = s.health.block(syscall.ENOSPC)
+	return fn()
 }
 
 func (s compactHost) SettlePool(ctx context.Context, fn func(*pool.Waiting)) error {

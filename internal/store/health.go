@@ -185,6 +185,8 @@ func (h *health) unblock() error {
 
 // resumeWrites ends a time without writes, if the disk now takes a probe and any checkpoint that it refused.
 func (s *Store) resumeWrites() error {
+	s.resuming.Lock()
+	defer s.resuming.Unlock()
 	if s.Unwritable() == nil {
 		if err := s.health.judgeWrite(s.health.keepReserve()); err != nil || !s.checkpoints.failed.Load() {
 			return err

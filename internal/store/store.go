@@ -85,6 +85,8 @@ type Store struct {
 
 	readers readers
 	custody sync.Mutex // held to adopt pending claims, or to discard copies
+	// resuming is held to try a disk that takes no writes, which takes room, and by a reclaim that needs all of the room.
+	resuming sync.Mutex
 
 	changes  beacon
 	flushed  atomic.Uint64

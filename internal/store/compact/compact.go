@@ -38,8 +38,10 @@ type Host interface {
 	Relieve() (unwritable, err error)
 	// ReclaimLog takes back the log's room, and resumes writes if they had stopped for want of it.
 	ReclaimLog(context.Context) error
-	// GiveUpReserve does so if the cause is a full disk, and reports whether the index can then use the room.
-	GiveUpReserve(cause error) bool
+	// IsFull reports whether the cause is a full disk. If so, the store takes no claims until there is room.
+	IsFull(cause error) bool
+	// WithReserve gives up the reserve, and calls fn while the store makes no try to get it back.
+	WithReserve(fn func() error) error
 	// WantReclaim has Reclaim called soon, and again until the disk allows it.
 	WantReclaim()
 

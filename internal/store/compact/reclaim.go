@@ -30,8 +30,8 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	}
 	paced := pause.Paced(untilCommit, urgent)
 	err := c.reclaim(paced)
-	if c.host.GiveUpReserve(err) { // the store may get that back only if the tables shrink first
-		if err = c.shrinkTables(paced, new(tally.Tracer)); err == nil {
+	if c.host.IsFull(err) { // the store may get its reserve back only if the tables shrink first
+		if err = c.host.WithReserve(func() error { return c.shrinkAlone(paced) }); err == nil {
 			err = c.reclaim(paced)
 		}
 	}
@@ -51,10 +51,28 @@ func (c *Compactor) reclaim(ctx context.Context) error {
 	if err == nil {
 		err = c.dropGenerations(ctx, tracer)
 	}
+	if err == nil {
+		err = c.host.Checkpoint()
+	}
 	if err != nil {
 		return err
 	}
 	return c.shrinkTables(ctx, tracer)
+}
+
+// shrinkAlone shrinks the tables of a store that takes no claims. A merge would take room, and hide its runs from the sieve.
+func (c *Compactor) shrinkAlone(ctx context.Context) error {
+	err := c.DB.AwaitMerges(ctx)
+	if err == nil {
+		err = c.host.Checkpoint()
+	}
+	if err == nil {
+		err = c.DB.AwaitMerges(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.shrinkTables(ctx, new(tally.Tracer))
 }
 
 // change takes a turn of the writer that changes no answer, once the index has room for it.
@@ -65,11 +83,8 @@ func (c *Compactor) change(ctx context.Context, fn func()) error {
 	return c.host.Turn(func() error { fn(); return nil })
 }
 
-// shrinkTables needs no turn of the writer but a checkpoint's, so it works while the store takes no claims.
+// shrinkTables follows a checkpoint. It needs no turn of the writer.
 func (c *Compactor) shrinkTables(ctx context.Context, tracer *tally.Tracer) error {
-	if err := c.host.Checkpoint(); err != nil {
-		return err
-	}
 	for _, table := range append(slices.Clip(c.Tables), index.TableSpec{Name: index.Carried}) {
 		var sift index.Sifter
 		err := c.host.Read(func(p tally.Pinned) error {
