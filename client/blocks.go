@@ -8,7 +8,32 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 )
+
+// LinesHeader says how many lines the reply to an export or an import has when it is whole.
+const LinesHeader = "Echomem-Lines"
+
+// countedLines reads such a reply, and fails at its end unless it was whole.
+type countedLines struct {
+	resp  *http.Response
+	lines int
+}
+
+func (r *countedLines) Read(p []byte) (int, error) {
+	n, err := r.resp.Body.Read(p)
+	if r.lines += bytes.Count(p[:n], []byte("\n")); err != io.EOF {
+		return n, err
+	}
+	switch whole := r.resp.Header.Get(LinesHeader); whole {
+	case strconv.Itoa(r.lines):
+		return n, io.EOF
+	case "":
+		return n, fmt.Errorf("the reply has no %s header, so it may not be whole: the node is older than this client, or a proxy removes that header", LinesHeader)
+	default:
+		return n, fmt.Errorf("%w after %d of %s lines", io.ErrUnexpectedEOF, r.lines, whole)
+	}
+}
 
 // Export copies every accepted block to w as JSON Lines, parents first. If it
 // returns an error, what was written is incomplete.
@@ -25,7 +50,7 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer discard(resp)
-	if _, err := io.Copy(w, resp.Body); err != nil {
+	if _, err := io.Copy(w, &countedLines{resp: resp}); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	return nil
@@ -45,7 +70,7 @@ func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportR
 		return err
 	}
 	defer discard(resp)
-	for answers := json.NewDecoder(resp.Body); ; {
+	for answers := json.NewDecoder(&countedLines{resp: resp}); ; {
 		var result ImportResult
 		if err := answers.Decode(&result); errors.Is(err, io.EOF) {
 			return nil

@@ -88,7 +88,7 @@ func TestASlowTransferIsNoTimeOut(t *testing.T) {
 			if request, err := http.ReadRequest(bufio.NewReaderSize(slow, 64<<10)); err == nil {
 				_, _ = io.Copy(io.Discard, request.Body)
 			}
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 30\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Length: 30\r\nEchomem-Lines: 10\r\n\r\n")
 			for range 10 {
 				_, _ = io.WriteString(slow, "{}\n")
 			}

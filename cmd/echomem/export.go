@@ -22,7 +22,7 @@ func newExportCommand() *cobra.Command {
 		Long: "Write the node's signed records and accepted claims to a file that `echomem restore`\n" +
 			"reads. The file appears only once it is whole. With - it goes to standard output,\n" +
 			"and the summary to standard error. It holds no key, no token and no pending claim.",
-		Example:           "  echomem export lab.jsonl\n  echomem export - | gzip > lab.jsonl.gz",
+		Example:           "  echomem export lab.jsonl && gzip -f lab.jsonl",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}

@@ -141,4 +141,7 @@ after_export_and_restore() {
 	[[ $(count rack2 fuzz-2) == 3 ]] || fail "an agent of the new lab became a second origin"
 }
 
-after_keep_a_fixed_amount() { [[ $(alone) == 2000 ]] || fail "a claim that the policy keeps is gone"; }
+after_keep_a_fixed_amount() {
+	echomem status --json | jq -e .policy || fail "no policy was set"
+	[[ $(alone) == 2000 ]] || fail "a claim that the policy keeps is gone"
+}

@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"net/http"
+	"strconv"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -24,6 +25,12 @@ func (s *server) routeBlocks() {
 	}, s.importBlocks)
 }
 
+// startLines starts a reply of so many JSON Lines. A proxy may end a cut reply cleanly, so only their number shows that it is whole.
+func (c *call) startLines(lines uint64) {
+	c.writer.Header().Set(client.LinesHeader, strconv.FormatUint(lines, 10))
+	c.start(http.StatusOK, linesType)
+}
+
 func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	// It is asked for each block, since a claim may be withheld while the export runs.
 	allowed := func() error {
@@ -39,9 +46,8 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 		return err
 	}
 	s.Widen()
-	c.start(http.StatusOK, linesType)
 	out := bufio.NewWriterSize(c, chunkBytes)
-	err := s.Store.Export(c, func(id claim.ID, b claim.Block) error {
+	err := s.Store.ExportCounted(c, c.startLines, func(id claim.ID, b claim.Block) error {
 		if err := allowed(); err != nil {
 			return err
 		}

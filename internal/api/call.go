@@ -36,11 +36,14 @@ type call struct {
 	writer  http.ResponseWriter
 	control *http.ResponseController
 	agent   *identity.AgentKey // nil for a public call, or the operator's
+	keyring *identity.Keyring  // which knew the agent's token, if there is one
 	peers   mesh.Status        // as of before the store was read
 	replies *budget            // pays for a large reply until it is sent; nil if none may be refused
 	stale   bool               // it may be answered while the node catches up
 	drained bool               // the request's body has been read to its end
+	failed  error              // why the rest of the body cannot be read
 	started bool               // the status code has been written
+	written bool               // some of the reply's body has too
 	unseen  int                // how much of the reply the caller may be reading with no sign of it
 	resumes bool               // it is a stream, whose caller loses nothing if it is dropped
 }
@@ -77,9 +80,26 @@ func (c *call) start(status int, mediaType string) {
 	c.started, c.resumes = true, mediaType == eventsType
 }
 
+// checkToken refuses a call whose token has ended since it began. A caller can keep a call open for as long as it likes,
+// so all that it sends is checked once it has come, and all that it is sent is checked after it was read from the store.
+// The one exception is the first chunk of a reply that says what was done, which a change to the caller's own token needs.
+func (c *call) checkToken() error {
+	if c.keyring == nil {
+		return nil
+	}
+	_, err := authenticate(c.keyring, c.request)
+	return err
+}
+
 // Write sends part of the reply to a caller that keeps reading. The deadline is for each chunk, and not for all of p.
 func (c *call) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
+		if c.written {
+			if err := c.checkToken(); err != nil {
+				return sent, err
+			}
+		}
+		c.written = true
 		_ = c.control.SetWriteDeadline(time.Now().Add(patience + time.Duration(c.unseen)*time.Second/slowestReader)) // fails only where there is no connection
 		var n int
 		n, err = c.writer.Write(p[sent:min(sent+chunkBytes, len(p))])
@@ -92,6 +112,9 @@ func (c *call) Write(p []byte) (sent int, err error) {
 
 // Read reads part of the request's body from a caller that keeps sending.
 func (c *call) Read(p []byte) (int, error) {
+	if c.failed != nil {
+		return 0, c.failed
+	}
 	_ = c.control.SetReadDeadline(time.Now().Add(patience))
 	n, err := c.request.Body.Read(p)
 	if err == io.EOF {
@@ -99,7 +122,11 @@ func (c *call) Read(p []byte) (int, error) {
 		// Left in place, the deadline would later cancel the request's context.
 		_ = c.control.SetReadDeadline(time.Time{})
 	} else if err != nil {
-		err = refuse(http.StatusBadRequest, "the request's body could not be read: %v", err)
+		c.failed = refuse(http.StatusBadRequest, "the request's body could not be read: %v", err)
+		return n, c.failed
+	}
+	if c.failed = c.checkToken(); c.failed != nil {
+		return 0, c.failed
 	}
 	return n, err
 }
@@ -137,6 +164,11 @@ func (c *call) send(status int, mediaType string, value any) error {
 		body.Write(append(appendClaim(body.AvailableBuffer(), held), '\n'))
 	} else if err := writeLine(body, value); err != nil {
 		return err
+	}
+	if c.request.Method == http.MethodGet && status < http.StatusBadRequest {
+		if err := c.checkToken(); err != nil {
+			return err
+		}
 	}
 	if size := int64(body.Len()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
 		if err := c.replies.take(c.caller(), size); err != nil {

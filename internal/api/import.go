@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -52,7 +51,7 @@ func (s *server) importBlocks(c *call, _ *struct{}) error {
 	if err != nil {
 		return err
 	}
-	c.start(http.StatusOK, linesType)
+	c.startLines(answers.lines)
 	return s.answerImport(c, jsontext.NewDecoder(spooled))
 }
 
@@ -156,6 +155,10 @@ func (in *blockImport) ingestWindow() error {
 		if err := pause.For(in.call, overloadPoll); err != nil {
 			return err
 		}
+	}
+	if err := in.call.checkToken(); err != nil { // the wait may have been long
+		leave()
+		return err
 	}
 	blocks := in.blocks
 	in.earlier, in.window, in.blocks, in.bytes = in.window, in.earlier, nil, 0

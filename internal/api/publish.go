@@ -67,7 +67,12 @@ func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 func (s *server) publish(c *call, params *publishParams, batch bool, drafts func(seal func(publish.Draft) error) error) ([]*publish.Outcome, error) {
 	return s.publisher.Publish(c, publish.Request{
 		Agent: c.agent, Drafts: drafts, Batch: batch, RefuseMissing: params.Missing == "refuse",
-		Charge: func(bytes int) error { return s.Allowances.spend(c.agent.Name(), bytes) },
+		Charge: func(bytes int) error {
+			if err := c.checkToken(); err != nil { // signing may have waited for the disk
+				return err
+			}
+			return s.Allowances.spend(c.agent.Name(), bytes)
+		},
 	})
 }
 

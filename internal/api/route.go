@@ -116,9 +116,10 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		return nil
 	}
 	if !r.operator || !s.isOperator(c.request.Header.Get(operatorHeader)) {
-		if c.agent, err = s.authenticate(c.request); err != nil {
+		if c.agent, err = authenticate(s.Keyring, c.request); err != nil {
 			return err
 		}
+		c.keyring = s.Keyring
 	}
 	if c.stale, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
 		return err
@@ -151,12 +152,12 @@ func (s *server) requireOperator(given, why string) error {
 	return nil
 }
 
-func (s *server) authenticate(r *http.Request) (*identity.AgentKey, error) {
+func authenticate(keyring *identity.Keyring, r *http.Request) (*identity.AgentKey, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, refuseField(http.StatusUnauthorized, "Authorization", "must be Bearer and an agent's token")
 	}
-	agent, err := s.Keyring.Lookup(strings.TrimSpace(token))
+	agent, err := keyring.Lookup(strings.TrimSpace(token))
 	switch {
 	case errors.Is(err, identity.ErrUnknownToken):
 		return nil, refuseField(http.StatusUnauthorized, "Authorization", "no agent on this node has that token")

@@ -25,6 +25,7 @@ type spool struct {
 	diskFree func() uint64
 	// read is the bytes of the request so far, and size those of the answers. The disk is next looked at once size reaches recheck.
 	read, size, recheck uint64
+	lines               uint64
 	firstRefused        *client.ImportResult
 }
 
@@ -63,6 +64,7 @@ func (s *spool) add(answer client.ImportResult) error {
 				"this node's disk has no room for the answers past line %d; send the blocks in several smaller requests", answer.Line)
 		}
 	}
+	s.lines++
 	return writeLine(s, &answer)
 }
 

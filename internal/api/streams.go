@@ -244,11 +244,8 @@ func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
 	}
 }
 
-// flush sends what has been encoded, unless the caller's token has ended meanwhile.
+// flush sends what has been encoded.
 func (s *stream[E]) flush() error {
-	if _, err := s.server.authenticate(s.call.request); err != nil {
-		return err
-	}
 	if _, err := s.out.WriteTo(s.call); err != nil {
 		return err
 	}

@@ -82,8 +82,14 @@ func (s *Store) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 // Export calls fn for each claim that the store holds as the call begins, parents first. It fails
 // with ErrGone if a drop takes any of them first.
 func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error) error {
+	return s.ExportCounted(ctx, func(uint64) {}, fn)
+}
+
+// ExportCounted is Export, and first tells begin how many claims there are.
+func (s *Store) ExportCounted(ctx context.Context, begin func(claims uint64), fn func(claim.ID, claim.Block) error) error {
 	var batch []ledger.Held
 	start := s.now().ledger
+	begin(start.Held())
 	for seq, end, left := uint64(0), start.Head.Claims, start.Held(); left > 0; left -= uint64(len(batch)) {
 		// fn may be slow, so it runs with nothing pinned.
 		err := s.readLedger(func(r ledger.Reader) error {

@@ -1,0 +1,47 @@
+# shellcheck shell=bash
+# Runs the functions of docs/operations.md with a command that fails, or a connection that ends early.
+
+failed=0
+rack1=$MACHINES/rack1
+mkdir -p deploy lab/nodes/rack1/agents
+echo unit >deploy/echomem.service
+echo '{"token": "first"}' >lab/nodes/rack1/agents/operator.key
+# shellcheck disable=SC2016
+printf '#!/bin/sh\necho exported\nexit "${EXPORT_EXITS:-0}"\n' >echomem
+systemctl() { :; }
+export -f systemctl
+
+# With CUT set, a command that matches $IN sees its input end after so many bytes.
+eval "whole_$(declare -f ssh)"
+ssh() {
+	if [[ -n $CUT && $2 == *$IN* ]]; then head -c "$CUT" | whole_ssh "$@"; else whole_ssh "$@"; fi
+}
+
+succeeds() { "$@" || { echo "FAIL: $* failed" && failed=1; }; }
+
+# keeps PATH COMMAND... wants the command to fail, and to leave the path as it was.
+keeps() {
+	local before
+	before=$(find "$1" -type f -exec cksum {} + 2>&1)
+	"${@:2}" && echo "FAIL: ${*:2} succeeded" && failed=1
+	[[ $(find "$1" -type f -exec cksum {} + 2>&1) == "$before" ]] || { echo "FAIL: ${*:2} changed $1" && failed=1; }
+}
+
+CUT=3 IN=echomem.service keeps "$rack1/var/lib/echomem" install_node rack1
+for bytes in 0 100; do CUT=$bytes IN=tar keeps "$rack1/var/lib/echomem" install_node rack1; done
+mv lab/nodes/rack1 elsewhere
+keeps "$rack1/var/lib/echomem" install_node rack1
+mv elsewhere lab/nodes/rack1
+succeeds install_node rack1
+keeps "$rack1/var/lib/echomem" install_node rack1
+
+CUT=12 keeps "$rack1/usr/local/bin/echomem" send_program rack1
+succeeds send_program rack1
+CUT=12 keeps "$rack1/var/lib/echomem/agents/operator.key" send_agent operator rack1
+succeeds send_agent operator rack1
+
+succeeds archive lab.jsonl.gz
+succeeds test "$(gunzip <lab.jsonl.gz)" = exported
+echo last night >lab.jsonl.gz
+EXPORT_EXITS=3 keeps lab.jsonl.gz archive lab.jsonl.gz
+exit $failed
