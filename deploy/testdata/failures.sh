@@ -1,4 +1,4 @@
-# shellcheck shell=bash
+# shellcheck shell=bash disable=SC2329
 # Runs the functions of docs/operations.md with a command that fails, or a connection that ends early.
 
 failed=0
