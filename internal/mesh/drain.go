@@ -36,6 +36,10 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 	if err := m.checkHolders(); err != nil {
 		return nil, err
 	}
+	if m.store.LeftOut() > 0 {
+		return nil, errors.New("its log has claims that descend from a damaged one, and found no room in the pending pool; " +
+			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
+	}
 	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })
 	names, err = m.handOver(ctx)
 	if m.drained = m.drained || err == nil; !m.drained {

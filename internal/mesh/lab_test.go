@@ -54,6 +54,8 @@ type node struct {
 	// reserved keeps the node's port until it starts.
 	reserved net.Listener
 	compress bool
+	// poolBytes is the budget of its pool, or 0 for the default.
+	poolBytes int64
 }
 
 // newLab enrols nodes, and starts none.
@@ -124,7 +126,7 @@ func (n *node) restart(assumeReady bool) {
 		n.registry = l.Registry()
 	}
 	var err error
-	n.store, err = store.Open(store.Options{Dir: n.dataDir(), Signers: n.registry})
+	n.store, err = store.Open(store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes})
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)

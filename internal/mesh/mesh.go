@@ -7,6 +7,7 @@ import (
 	crand "crypto/rand"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/vitals"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -31,6 +33,9 @@ type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
 	Stats() store.Stats
+	LostPending() bool
+	LeftOut() uint64
+	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64
 	Stamp(position uint64) (uint64, error)
 	Renumbered(position, stamp uint64) (now uint64, found bool)
@@ -63,6 +68,7 @@ type Config struct {
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
 type Mesh struct {
 	log      *slog.Logger
+	store    Store
 	registry *identity.Registry
 	self     *identity.NodeKey
 	state    *stateFiles
@@ -111,7 +117,7 @@ func Start(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: vitals.New()}
-	m.registry, m.self, m.draining = c.Registry, c.Self, semaphore.NewWeighted(1)
+	m.store, m.registry, m.self, m.draining = c.Store, c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
 	var seed [32]byte
@@ -127,6 +133,7 @@ func Start(c Config) (*Mesh, error) {
 	m.running.Go(m.acceptPeers)
 	m.running.Go(func() { m.watchVitals(c.DataDir) })
 	m.running.Go(func() { m.follow(c.Registry, c.Store) })
+	m.running.Go(func() { m.takeLeftOut(c.Collector) })
 	return m, nil
 }
 
@@ -159,6 +166,19 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 		case <-m.ctx.Done():
 			return
 		}
+	}
+}
+
+// takeLeftOut has the store try its left-out records again whenever it has grown, for up to a tenth of the time.
+func (m *Mesh) takeLeftOut(collector cuts.Collector) {
+	type try struct{ head, horizon uint64 }
+	for last, rest := (try{head: math.MaxUint64}), time.Duration(0); m.store.LeftOut() > 0 && pause.For(m.ctx, rest) == nil; {
+		began, next := time.Now(), try{m.store.Head(), collector.Cut().Horizon}
+		if next != last && m.store.TakeLeftOut(m.ctx, next.horizon) == nil {
+			last = next
+			m.input(nil)
+		}
+		rest = max(time.Second, 9*time.Since(began))
 	}
 }
 

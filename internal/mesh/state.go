@@ -32,9 +32,10 @@ type saved struct {
 	Epochs  map[uint64]uint64 `json:"epochs"`
 	Lone    uint64            `json:"one_copy"`
 	// The log was flushed up to Position, where its history had this Stamp.
-	Position uint64      `json:"position"`
-	Stamp    uint64      `json:"stamp"`
-	Past     volume.Past `json:"past"`
+	Position   uint64      `json:"position"`
+	Stamp      uint64      `json:"stamp"`
+	Past       volume.Past `json:"past"`
+	Reclaiming []string    `json:"reclaiming,omitempty"`
 }
 
 const stateVersion = 1
@@ -99,6 +100,9 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	if state.Lone > 0 || innerErr != nil {
 		state.Lone = min(state.Lone, head) + c.Store.Stats().Pending
 	}
+	if state.Reclaiming = inner.Reclaiming; c.Store.LostPending() {
+		state.Reclaiming = roster.New(c.Registry.View(), c.Self.Name()).Names()
+	}
 	running := state
 	running.Lone = max(1, state.Lone)
 	if err := f.save(running); err != nil {
@@ -150,7 +154,7 @@ func (f *stateFiles) save(state protocol.State) error {
 	if err := f.Store.Sync(); err != nil {
 		return err
 	}
-	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Past: state.Past, Position: f.Store.Flushed()}
+	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Past: state.Past, Reclaiming: state.Reclaiming, Position: f.Store.Flushed()}
 	var err error
 	if s.Stamp, err = f.Store.Stamp(s.Position); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (m *Mesh) Status() Status {
 	}
 	status := Status{
 		Ready: s.Ready, Reason: s.Reason, Warnings: *s.Warnings,
-		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy,
+		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy + m.store.LeftOut(),
 		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
 		Uplink: s.Uplinks[0], SecondUplink: s.Uplinks[1], Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,
 	}

@@ -86,7 +86,11 @@ func (c *Checked) Drop() { c.batch.finish() }
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
 	b := s.start(blocks, o, false)
 	s.take(&intake{batch: b})
-	return s.outcome(b)
+	results, err := s.outcome(b)
+	if err == nil && o.Source == 0 && !o.Copy {
+		err = s.adoptPending(results)
+	}
+	return results, err
 }
 
 // start makes a batch and, if it is large or others will follow, sets the other cores to check it.

@@ -44,7 +44,7 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if unflushed != nil {
+	if s.lostPending = poolHasGap; unflushed != nil {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
@@ -126,6 +126,9 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
 	defer s.writer.tally.Meter.Restart()
+	if err := s.loadLeftOut(); err != nil {
+		return nil, false, err
+	}
 	s.warm()
 	if err = s.replay(report); err != nil {
 		s.checkpoints.whileIdle(func() { _ = s.health.fail(err) }) // for the callers that came meanwhile
@@ -168,7 +171,7 @@ func (s *Store) assemble() error {
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
-		generation: h.Generation,
+		generation: h.Generation, leaveOut: s.leaveOut,
 	}
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
 		return err

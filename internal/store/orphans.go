@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"tallowreach.example/echomem/claim"
@@ -11,17 +12,40 @@ import (
 
 // eachOrphan calls fn for the blocks in the pool, until an error.
 func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
+	var failure error
+	_, err := s.scanPool(0, func(w *pool.Waiting) bool {
+		failure = fn(w)
+		return failure == nil
+	})
+	return cmp.Or(err, failure)
+}
+
+// scanPool is ScanPool with all that is known of each block.
+func (s *Store) scanPool(from pool.Slot, visit func(*pool.Waiting) bool) (next pool.Slot, err error) {
 	reader := s.pool.Reader()
-	for slot := s.pool.Next(0, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
+	for slot := s.pool.Next(from, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
 		waiting, err := s.pool.Read(reader, slot)
-		if err = s.health.judgeRead(err); waiting != nil && err == nil {
-			err = fn(waiting)
-		}
 		if err != nil {
-			return err
+			return 0, s.health.judgeRead(err)
+		} else if waiting != nil && !visit(waiting) {
+			return slot + 1, nil
 		}
 	}
-	return nil
+	return 0, nil
+}
+
+// adoptPending makes claims that are published here last, though the pool had them as copies.
+func (s *Store) adoptPending(results []Result) error {
+	var ids []claim.ID
+	for i := range results {
+		if results[i].Status == Pending {
+			ids = append(ids, results[i].ID)
+		}
+	}
+	if ids == nil {
+		return nil
+	}
+	return s.Adopt(ids)
 }
 
 // DiscardCopies takes out of the pool the mere copies whose clocks are old, and returns how many.

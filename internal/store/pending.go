@@ -50,6 +50,30 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 	return purged, s.compactPool(context.Background())
 }
 
+// Waiting returns how many claims are pending. It needs no disk.
+func (s *Store) Waiting() int { return s.pool.Size().Blocks }
+
+// LostPending reports whether Open found that damage has taken some of the pool.
+func (s *Store) LostPending() bool { return s.lostPending }
+
+// Pooled is a pending claim. Origin signed it, on Node, and Copy is set unless it was published here or adopted.
+type Pooled struct {
+	ID           claim.ID
+	Block        claim.Block
+	Origin, Node string
+	Copy         bool
+}
+
+// ScanPool visits the pending claims from a place in the pool on, until visit returns false. It returns the place from
+// which to go on, or 0 at the end. A claim keeps its place for as long as it waits, and a block is valid during its visit only.
+func (s *Store) ScanPool(from uint32, visit func(Pooled) bool) (next uint32, err error) {
+	slot, err := s.scanPool(pool.Slot(from), func(w *pool.Waiting) bool {
+		signer, _ := s.options.Signers.Signer(w.Claim.Enrolment)
+		return visit(Pooled{ID: w.ID, Block: w.Block, Origin: signer.Origin, Node: signer.Node, Copy: w.Copy})
+	})
+	return uint32(slot), cmp.Or(s.Err(), err)
+}
+
 // PendingIDs returns the ids in the pool, with the mere copies apart. Any that it misses were accepted or purged before it returned.
 func (s *Store) PendingIDs() (lasting, mere []claim.ID, err error) {
 	err = s.eachOrphan(func(w *pool.Waiting) error {

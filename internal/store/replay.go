@@ -78,8 +78,8 @@ func (s *Store) replay(report func(problem string)) error {
 		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
 	}
 	if r.leftOut > 0 {
-		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; peers will send them again, "+
-			"and if none has them, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))
+		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
+			"and if no peer has it, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))
 	}
 	return err
 }
@@ -175,12 +175,15 @@ func (w *writer) planStored(p *plan, b *batch, piece *piece) error {
 		}
 		orphan, err := w.enter(p, c, nil)
 		if orphan {
-			// The record stays in the log whatever the pool says, and repair brings it again.
+			// The record stays in the log whatever the pool says, and TakeLeftOut finds it.
 			// Nobody was told that it is pending, so it may go with the horizon, as a copy does.
 			c.copy = true
 			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) {
 				c.refuse(err)
 				err = nil
+			}
+			if c.result.Status == Refused && err == nil {
+				err = w.leaveOut()
 			}
 		} else if c.result.Status == Accepted {
 			p.records[len(p.records)-1] = *record

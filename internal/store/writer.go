@@ -28,6 +28,7 @@ type writer struct {
 	compactor  *compact.Compactor
 	plans      [2]plan // admit's
 	releasing  plan
+	leaveOut   func() error
 	generation uint64 // the seq at which the columns' last generation ended
 
 	runs    runs

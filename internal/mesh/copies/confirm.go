@@ -23,6 +23,8 @@ type question struct {
 	at         time.Duration
 	parts      []part
 	withBlocks bool
+	// answer, in one of an audit, takes the reply and reports whether it fits.
+	answer func([]wire.Holding) bool
 }
 
 // part is the ids that a question has from one request, by their indexes.
@@ -150,7 +152,9 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	}
 	p := c.peers[i]
 	q, held := p.asked[0], msg.Held
-	p.asked = slices.Delete(p.asked, 0, 1)
+	if p.asked = slices.Delete(p.asked, 0, 1); q.answer != nil {
+		return q.answer(held)
+	}
 	if took := c.links.Now() - q.at; len(q.parts) == 0 { // a probe, after which the earlier times mean nothing
 		p.usual = took
 	} else {
@@ -164,10 +168,10 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 		}
 		switch r := part.request; {
 		case r.over:
-		case r.adopt && (msg.Leaving || !c.suits(l.Peer(), r)):
+		case r.drain && (msg.Leaving || !c.suits(l.Peer(), r)):
 			c.passOver(r, l.Peer(), msg.Leaving)
 		case !r.handover || r.asking == p:
-			stuck = !c.noteAnswer(l, part, held, msg) && q.withBlocks || stuck
+			stuck = !c.noteAnswer(p, part, held, msg) && q.withBlocks || stuck
 		}
 		held = held[len(part.indexes):]
 	}
@@ -178,8 +182,8 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 }
 
 // noteAnswer reports whether the peer has got anywhere with a request's claims.
-func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *wire.Confirmed) (progress bool) {
-	r := part.request
+func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.Confirmed) (progress bool) {
+	r, l := part.request, p.link
 	if r.handover && r.process != l.Hello().Process {
 		r.process = l.Hello().Process
 		r.reopen()
@@ -188,7 +192,9 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 	r.lacking = false
 	for at, i := range part.indexes {
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
-		r.lacking = r.lacking || !r.Held[i]
+		if r.lacking = r.lacking || !r.Held[i]; held[at] == wire.Pooled && !r.handover {
+			p.vouched++
+		}
 	}
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
 	progress = len(r.open) < before
@@ -202,6 +208,8 @@ func (c *Copies) noteAnswer(l *links.Link, part part, held []wire.Holding, msg *
 		c.complete(r)
 	case progress || r.lacking && !lacked:
 		r.dueAt = 0
+	case r.drain && r.lacking: // each try sends the same blocks
+		r.dueAt = c.links.After(retryAfter << min(p.refused, 5))
 	default:
 		r.dueAt = c.links.After(retryAfter)
 	}

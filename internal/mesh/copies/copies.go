@@ -2,7 +2,8 @@
 //
 // A publish sends its claims to both of this node's keepers, which take them to the trees. It asks the quicker to flush
 // them, and the other too if that one is late. It asks by id, which works while the peer is far behind. A handover asks
-// for the whole log, by position, and the whole pool. All of this has links of its own.
+// for the whole log, by position, and in a drain for the whole pool. An audit keeps a second copy of each pending claim,
+// and a reclaim fetches those back after a loss. All of this has links of its own.
 package copies
 
 import (
@@ -24,6 +25,8 @@ type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
 	AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error)
 	PendingIDs() (lasting, mere []claim.ID, err error)
+	Waiting() int
+	ScanPool(from uint32, visit func(store.Pooled) bool) (next uint32, err error)
 	Adopt(ids []claim.ID) error
 	Sync() error
 }
@@ -75,9 +78,9 @@ type Request struct {
 	handover bool
 	process  uint64
 	excluded []identity.Node
-	// It is unlisted until it has the pool's ids, and listing while a job finds them. The first so many are lasting, and
-	// the rest mere copies. If adopt is set, the peer keeps the former for good.
-	unlisted, listing, adopt bool
+	// That of a drain is unlisted until it has the pool's ids, and listing while a job finds them. The peer keeps the first
+	// so many for good, and the rest are mere copies.
+	drain, unlisted, listing bool
 	lasting                  int
 }
 
@@ -96,18 +99,21 @@ type Copies struct {
 	manyHosts bool
 	hostsOf   *roster.Roster
 
-	// lone is at least the number of acknowledged claims that have only this disk. makingUp is the handover that will make
-	// up for the first of them, and holders has the process of each peer that has confirmed anything.
+	// With those of the audit, lone is at least the number of acknowledged claims that have only this disk. makingUp is the
+	// handover that will make up for the first of them, and holders has the process of each peer that has confirmed anything.
 	lone     uint64
 	makingUp *Request
 	holders  map[string]uint64
 	// unspread is those of them that this process knows.
 	unspread []wire.Prefix
+
+	audit   audit
+	reclaim reclaim
 }
 
-// New returns the Copies of a node that starts with so many claims that may have one copy.
+// New returns the Copies of a node that starts with so many claims that may have one copy, beside its pool.
 func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
-	return &Copies{links: t, store: s, host: host, lone: lone, holders: map[string]uint64{}}
+	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}}
 }
 
 // Unspread returns the claims for which this process has found no second copy. Do not write to it.
@@ -119,7 +125,12 @@ func (c *Copies) Unspread() []wire.Prefix {
 }
 
 // Lone returns at least the number of acknowledged claims that only this disk holds.
-func (c *Copies) Lone() uint64 { return c.lone }
+func (c *Copies) Lone() uint64 {
+	if c.makingUp != nil { // the audit that began with it goes over the same claims
+		return max(c.lone, c.audit.lone())
+	}
+	return c.lone + c.audit.lone()
+}
 
 // Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one.
 // The blocks, if given, are those of the ids that are accepted. The rest are read from the store.
@@ -201,7 +212,7 @@ func (c *Copies) Stop() uint64 {
 	for _, r := range c.requests {
 		c.Cancel(r)
 	}
-	return c.lone
+	return c.Lone()
 }
 
 func (c *Copies) complete(r *Request) {
@@ -216,17 +227,20 @@ func (c *Copies) Opened(l *links.Link) {
 		delete(c.holders, name)
 		c.lone += c.host.Head()
 	}
-	if l.Purpose() == wire.Copy && l.Dialled() {
+	if slices.Contains(c.reclaim.links, l) {
+		c.links.Send(l, new(wire.Reclaim), nil)
+	} else if l.Purpose() == wire.Copy && l.Dialled() {
 		c.retry()
 	}
 }
 
 // Advance asks about all that is due.
 func (c *Copies) Advance() {
-	if lone, known := c.lone, len(c.unspread); lone > 0 && c.makingUp == nil && !c.links.Roster().Alone() {
-		c.makingUp = c.handOver(&Request{done: func() { c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil }})
+	if c.forgetClosed(); !c.links.Roster().Alone() {
+		c.makeUp()
+		c.advanceAudit()
 	}
-	if c.forgetClosed(); c.links.Now() >= c.tendedAt+tendEvery {
+	if c.links.Now() >= c.tendedAt+tendEvery {
 		c.tend()
 	}
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })
@@ -242,6 +256,30 @@ func (c *Copies) Advance() {
 	for _, p := range c.peers {
 		c.askWaiting(p)
 	}
+}
+
+// makeUp begins the audit or the handover that is due. The pool is listed before the log is handed over, so a lone claim
+// is in one or the other.
+func (c *Copies) makeUp() {
+	lone, known := c.lone, len(c.unspread)
+	switch needed := lone > 0 && c.makingUp == nil; {
+	case c.audit.listing:
+	case needed && c.store.Waiting() == 0:
+		c.handOverLog(lone, known)
+	case needed && c.auditDue(true):
+		c.beginAudit(func(stillOpen uint64) {
+			c.lone += stillOpen
+			c.handOverLog(lone+stillOpen, known)
+		})
+	case !needed && c.store.Waiting() > 0 && c.auditDue(c.audit.roster != c.links.Roster().Hash):
+		c.beginAudit(nil)
+	}
+}
+
+// handOverLog makes up for so many lone claims, and the first of the unspread ones.
+func (c *Copies) handOverLog(lone uint64, known int) {
+	c.makingUp = c.handOver(&Request{done: func() { c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil }})
+	c.makingUp.begin(nil, c.host.Head())
 }
 
 // retry asks at once about all that is open, because a link has come or gone.

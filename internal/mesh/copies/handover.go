@@ -15,11 +15,11 @@ const relistAfter = time.Second
 // Handover starts asking one more peer, beside the holders so far, to flush this node's records and log, and its pool, and to
 // adopt what is to last of that.
 func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
-	return c.handOver(&Request{excluded: holders, adopt: true, done: done})
+	return c.handOver(&Request{excluded: holders, drain: true, unlisted: true, done: done})
 }
 
 func (c *Copies) handOver(r *Request) *Request {
-	r.handover, r.unlisted, r.began = true, true, c.links.Now()
+	r.handover, r.began = true, c.links.Now()
 	c.requests = append(c.requests, r)
 	return r
 }
@@ -55,7 +55,7 @@ func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
 	if !r.handover {
 		return r.open, false
 	} else if n, _ := slices.BinarySearch(r.open, r.lasting); n > 0 {
-		return r.open[:n], r.adopt
+		return r.open[:n], true
 	}
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.ids[i].Clock() < horizon })
 	return r.open, false

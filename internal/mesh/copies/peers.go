@@ -41,6 +41,11 @@ type peer struct {
 	// usual is about the longest that its recent answers took, and refused counts those in a row that got nowhere.
 	usual   time.Duration
 	refused int
+	// vouched is at least the number of pending claims whose second copy rests on this link. polled is set once the
+	// present audit has asked the peer about all, and sends spaces its tries to send it any.
+	vouched uint64
+	polled  bool
+	sends   backoff
 }
 
 func (p *peer) noteTime(took time.Duration) {
@@ -69,6 +74,9 @@ func (c *Copies) forgetClosed() {
 		if p.link.Closed() && len(p.waiting)+len(p.asked) > 0 {
 			c.retry()
 		}
+		if p.link.Closed() {
+			c.lone += p.vouched
+		}
 		return p.link.Closed()
 	})
 }
@@ -93,12 +101,15 @@ func (c *Copies) tend() {
 		}
 	}
 	for _, p := range slices.Backward(c.peers) {
+		if c.store.Waiting() == 0 {
+			p.vouched = 0
+		}
 		if !p.keeper {
 			wanted--
 		}
 		switch {
 		case !p.link.Open() || len(p.asked) > 0:
-		case !p.keeper && wanted < 0 && now > p.usedAt+probeEvery:
+		case !p.keeper && wanted < 0 && now > p.usedAt+probeEvery && p.vouched == 0 && len(c.audit.open) == 0:
 			c.links.Drop(p.link, "idle")
 		case now > p.askedAt+probeEvery:
 			c.send(p, new(question), &wire.Confirm{Cut: p.cut})
@@ -222,8 +233,8 @@ func (c *Copies) dialSpare(r *Request, least int) {
 	if choice == nil {
 		return
 	}
-	// A dial that has yet to open is left alone, for its name may be slow to look up.
-	spares := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.keeper || !p.link.Open() })
+	// A dial that has yet to open is left alone, for its name may be slow to look up. So is one that holds pending claims.
+	spares := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.keeper || !p.link.Open() || p.vouched > 0 })
 	if len(spares) >= maxSpares {
 		c.links.Drop(spares[0].link, "it has confirmed nothing")
 	}

@@ -128,7 +128,9 @@ func New(now time.Duration, c Config) *Machine {
 	m.cuts = cuts.New(c.Context, m.links, m.coverage, c.Collector, h)
 	m.disk = volume.New(m.links, m.coverage, c.Store.Head(), volume.Config{
 		State: c.State, Save: c.Save, Writable: c.Store.Writable, Join: c.Join, AssumeReady: c.AssumeReady, Wall: c.Wall, Past: m.health.Past,
+		Reclaiming: m.copies.Reclaiming,
 	})
+	m.copies.Resume(c.State.Reclaiming)
 	return m
 }
 
@@ -168,6 +170,9 @@ func (m *Machine) advanceParts(now time.Duration) {
 		m.spread.Announce()
 	}
 	m.judge()
+	if !m.coverage.Trusted() && m.disk.Returned() {
+		m.copies.Lost()
+	}
 	m.cuts.Advance()
 	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
@@ -191,6 +196,7 @@ func (m *Machine) advanceParts(now time.Duration) {
 	if m.disk.Writable() {
 		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: uplinks[0], Ready: m.verdict.Ready, Late: late, Healing: healing, Settled: settled})
 		m.levelLinks()
+		m.copies.AdvanceReclaim()
 	}
 	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)
 	m.keeper.Advance()
@@ -259,6 +265,10 @@ func (m *Machine) route(l *links.Link, message wire.Message) bool {
 		return valid
 	case *wire.Confirmed:
 		return m.copies.Answered(l, msg)
+	case *wire.Reclaim:
+		return m.copies.GiveBack(l, msg)
+	case *wire.Reclaimed:
+		return m.copies.Reclaimed(l, msg, m.cuts.Admit(msg.Cut))
 	}
 	return m.repair.Receive(l, message)
 }

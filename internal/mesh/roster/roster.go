@@ -45,6 +45,15 @@ func Key(n identity.Node) uint64 { return binary.BigEndian.Uint64(n.Rank[:]) }
 // Len returns the number of nodes.
 func (r *Roster) Len() int { return len(r.Nodes) }
 
+// Names returns the nodes' names, by rank.
+func (r *Roster) Names() []string {
+	names := make([]string, r.Len())
+	for i := range r.Nodes {
+		names[i] = r.Nodes[i].Name
+	}
+	return names
+}
+
 // Joining returns the number of nodes that have yet to be level for the first time.
 func (r *Roster) Joining() (n int) {
 	for i := range r.Nodes {

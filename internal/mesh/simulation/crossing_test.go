@@ -49,6 +49,7 @@ func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	w.byID[w.claims[first].id] = first
 	early.ingest(first)
 	early.confirm(first)
+	early.publish() // the workload sometimes cites the newest claim, which rightly keeps that
 	away.ingest(first)
 	w.within(time.Second, "spread", func() error { return unless(w.all[1].store.holds(first)) })
 	w.within(5*time.Second, "dropped", func() error { return unless(!early.store.holds(first) && !w.all[1].store.holds(first)) })

@@ -38,6 +38,8 @@ type node struct {
 	markings       int
 	// A slow disk takes no write until thawsAt. A slow link sends a byte in perByte, and is busy until sentBy.
 	thawsAt, perByte, sentBy time.Duration
+	// poolRoom, unless it is 0, is how many claims its pool takes.
+	poolRoom int
 	// apart has all of its tree links refused. So are those between two camps.
 	apart bool
 	camp  int

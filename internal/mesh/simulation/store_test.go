@@ -36,7 +36,7 @@ type memStore struct {
 	// cut is the node's, and adopted the pending claims that it keeps for good.
 	cut     retention.Cut
 	adopted map[int32]bool
-	// listErr, if set, fails the next call of PendingIDs.
+	// listErr, if set, fails the next call of PendingIDs or ScanPool.
 	listErr error
 }
 
@@ -128,6 +128,8 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 			r.Status, r.Err = store.Refused, store.ErrNotAdmitted
 		case len(r.Missing) > 0 && o.RefuseMissing:
 			r.Status, r.Err = store.Refused, store.ErrMissingParents
+		case len(r.Missing) > 0 && !s.waits(c) && s.node.poolRoom > 0 && len(s.pool) >= s.node.poolRoom:
+			r.Status, r.Err = store.Refused, store.ErrPoolFull
 		case len(r.Missing) > 0:
 			r.Status = store.Pending
 			s.hold(c, o.Source)
@@ -211,6 +213,21 @@ func (s *memStore) PendingIDs() (lasting, mere []claim.ID, err error) {
 		}
 	}
 	return lasting, mere, nil
+}
+
+func (s *memStore) Waiting() int { return len(s.pool) }
+
+func (s *memStore) ScanPool(from uint32, visit func(store.Pooled) bool) (next uint32, err error) {
+	if err, s.listErr = s.listErr, nil; err != nil {
+		return 0, err
+	}
+	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
+		sc := s.claim(c)
+		if name := sc.publisher.peer.Name; uint32(c) >= from && !visit(store.Pooled{ID: sc.id, Block: sc.block, Origin: name, Node: name, Copy: s.mere(c)}) {
+			return uint32(c) + 1, nil
+		}
+	}
+	return 0, nil
 }
 
 func (s *memStore) mere(c int32) bool { return s.claim(c).publisher != s.node && !s.adopted[c] }

@@ -31,6 +31,8 @@ type State struct {
 	// Lone is at least the number of acknowledged claims that only this disk held.
 	Lone uint64
 	Past Past
+	// Reclaiming names the nodes that have yet to give back the pending claims that this disk has lost.
+	Reclaiming []string
 }
 
 // Past is what a folder remembers of the processes that have run with its key.
@@ -56,6 +58,8 @@ type Config struct {
 	Wall func() time.Time
 	// Past returns what to save as that.
 	Past func(stopping bool) Past
+	// Reclaiming does the same.
+	Reclaiming func() []string
 }
 
 // Disk is what the node knows of its own disk.
@@ -101,6 +105,9 @@ func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
 
 // Writable reports whether the disk takes writes, as far as is known.
 func (d *Disk) Writable() bool { return d.failure == nil }
+
+// Returned reports whether this node is known to have been admitted before, on this disk or another.
+func (d *Disk) Returned() bool { return d.epochs.of(d.self) > 0 }
 
 // Restart has the node get level with the lab again before it answers.
 func (d *Disk) Restart() {
@@ -190,7 +197,7 @@ func (d *Disk) work(run func() error, done func(error)) {
 
 // state counts at least one lone claim, for a crash may come just after one is acknowledged.
 func (d *Disk) state(lone uint64) State {
-	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false)}
+	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming()}
 }
 
 func (d *Disk) save(s State, done func(error)) {

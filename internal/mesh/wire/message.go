@@ -157,6 +157,16 @@ type Confirmed struct {
 	Leaving bool
 }
 
+// Reclaim asks for the receiver's pending claims that were signed on the sender, from a place in its pool on.
+type Reclaim struct{ From uint32 }
+
+// Reclaimed brings some of them, which were held at Cut. Next is where to go on, or 0 at the end.
+type Reclaimed struct {
+	Next   uint32
+	Cut    retention.Cut
+	Blocks Blocks
+}
+
 // Compare carries one request of a range reconciliation.
 type Compare struct {
 	First bool
@@ -215,6 +225,8 @@ const (
 	_
 	kindTaken
 	kindWant
+	kindReclaim
+	kindReclaimed
 )
 
 var blank = [...]func() Message{
@@ -232,6 +244,8 @@ var blank = [...]func() Message{
 	kindSupply:    func() Message { return new(Supply) },
 	kindTaken:     func() Message { return new(Taken) },
 	kindWant:      func() Message { return new(Want) },
+	kindReclaim:   func() Message { return new(Reclaim) },
+	kindReclaimed: func() Message { return new(Reclaimed) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -245,6 +259,8 @@ func (*Compare) kind() kind   { return kindCompare }
 func (*Compared) kind() kind  { return kindCompared }
 func (*Fetch) kind() kind     { return kindFetch }
 func (*Supply) kind() kind    { return kindSupply }
+func (*Reclaim) kind() kind   { return kindReclaim }
+func (*Reclaimed) kind() kind { return kindReclaimed }
 func (*Unknown) kind() kind   { return 0 }
 func (*Taken) kind() kind     { return kindTaken }
 
@@ -320,6 +336,12 @@ func (m *Confirmed) fields(c *codec) {
 	c.flag(4, &m.Leaving)
 }
 
+func (m *Reclaimed) fields(c *codec) {
+	number(c, 1, &m.Next)
+	c.cut(2, &m.Cut)
+	c.blocks(&m.Blocks)
+}
+
 func (m *Compare) fields(c *codec) {
 	c.flag(1, &m.First)
 	number(c, 2, &m.Share)
@@ -346,5 +368,6 @@ func (m *Fetch) fields(c *codec) {
 func (m *Summary) fields(c *codec) { c.bytes(1, &m.Buckets) }
 func (m *Ranks) fields(c *codec)   { c.keys(1, &m.Keys) }
 func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
+func (m *Reclaim) fields(c *codec) { number(c, 1, &m.From) }
 func (*Taken) fields(*codec)       {}
 func (*Unknown) fields(*codec)     {}
