@@ -34,7 +34,7 @@ func (c *call) startLines(lines uint64) {
 func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	// It is asked for each block, since a claim may be withheld while the export runs.
 	allowed := func() error {
-		if !s.Registry.View().AnyWithheld() {
+		if !s.Registry.Heard().AnyWithheld() {
 			return nil
 		}
 		return s.requireOperator(params.OperatorToken, "to export a lab in which a claim is withheld")

@@ -135,7 +135,7 @@ func TestAFlippedBitInACompressedFileCostsAFrameAtMost(t *testing.T) {
 		at := []int64{table + rng.Int64N(file.storedSize-2*table), rng.Int64N(table), file.storedSize - 1 - rng.Int64N(table)}[i%3]
 		must(t, fs.FlipBit(firstSegment+compressedSuffix, 8*at+rng.Int64N(8)))
 		l, reported := open(t, fs), ""
-		must(t, l.MendHeaders(func(problem string) { reported = problem }))
+		must(t, l.MendHeaders(func(problem string, _ Position) { reported = problem }))
 		var lost []Record
 		reader := l.Reader()
 		for _, r := range records {
@@ -151,6 +151,6 @@ func TestAFlippedBitInACompressedFileCostsAFrameAtMost(t *testing.T) {
 		if inTable != strings.Contains(reported, "damaged") {
 			t.Fatalf("byte %d is reported as %q", at, reported)
 		}
-		must(t, open(t, fs.Crash(nil)).MendHeaders(func(problem string) { t.Errorf("after mending byte %d: %s", at, problem) }))
+		must(t, open(t, fs.Crash(nil)).MendHeaders(func(problem string, _ Position) { t.Errorf("after mending byte %d: %s", at, problem) }))
 	}
 }

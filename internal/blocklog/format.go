@@ -43,6 +43,9 @@ func positionOf(segment uint32, offset int64) Position {
 func (p Position) segment() uint32 { return uint32(p >> offsetBits) }
 func (p Position) offset() int64   { return int64(p & (1<<offsetBits - 1)) }
 
+// FileStart returns where the position's segment begins.
+func (p Position) FileStart() Position { return positionOf(p.segment(), 0) }
+
 func (p Position) String() string {
 	return fmt.Sprintf("%s at byte %d", segmentName(p.segment()), p.offset())
 }

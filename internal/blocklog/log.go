@@ -53,6 +53,9 @@ type Log struct {
 	segmentSize int64
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
+	// The positions from floor up to durable are what Flushed returns.
+	floor, durable atomic.Uint64
+	onRemove       func()
 
 	dropping sync.Mutex // held for a Propose, an Adopt or a Reclaim
 	dropped  atomic.Pointer[dropped]
@@ -72,8 +75,7 @@ type Log struct {
 	end    Position
 
 	syncMu  sync.Mutex // held across a flush; guards the rest
-	synced  Position
-	suspect *suspect // to be written again before the next flush
+	suspect *suspect   // to be written again before the next flush
 	syncErr error
 }
 
@@ -220,7 +222,7 @@ func (l *Log) Sync() error {
 	_, wanted := l.tailAndEnd()
 	l.syncMu.Lock()
 	defer l.syncMu.Unlock()
-	if l.syncErr != nil || l.synced >= wanted {
+	if l.syncErr != nil || Position(l.durable.Load()) >= wanted {
 		return l.syncErr
 	}
 	if err := l.rewriteSuspect(); err != nil {
@@ -231,7 +233,7 @@ func (l *Log) Sync() error {
 		l.syncErr = &syncError{l.path(tail), err}
 		return l.syncErr
 	}
-	l.synced = end
+	l.durable.Store(uint64(end))
 	return nil
 }
 
@@ -248,6 +250,8 @@ func (l *Log) RemoveBefore(seal Position) error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
+	l.floor.Store(uint64(seal))
+	l.onRemove()
 	for _, s := range l.segments() {
 		if s.From >= seal {
 			break

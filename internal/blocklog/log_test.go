@@ -97,7 +97,7 @@ func TestADamagedHeaderIsReportedAndMended(t *testing.T) {
 		must(t, fs.FlipBit(firstSegment, bit))
 		for _, want := range []int{1, 0} {
 			reports := 0
-			must(t, open(t, fs).MendHeaders(func(string) { reports++ }))
+			must(t, open(t, fs).MendHeaders(func(string, Position) { reports++ }))
 			if fs = fs.Crash(nil); reports != want {
 				t.Fatalf("bit %d: %d reports, not %d", bit, reports, want)
 			}

@@ -16,7 +16,7 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}}
 	l.setSegments(nil)
 	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {
 		return nil, errors.Join(err, l.Close())

@@ -58,12 +58,12 @@ func (l *Log) Recover(synced Position) error {
 
 // MendHeaders reports each segment whose header is damaged, and writes it again
 // if the disk has room. Call it after Recover, which empties a torn new segment.
-func (l *Log) MendHeaders(report func(problem string)) error {
+func (l *Log) MendHeaders(report func(problem string, at Position)) error {
 	for _, s := range l.segments() {
 		if !s.badHeader || s.size.Load() == 0 && s.compressed == nil {
 			continue
 		}
-		report(fmt.Sprintf("the header of %s is damaged", l.path(s)))
+		report(fmt.Sprintf("the header of %s is damaged", l.path(s)), s.From)
 		if err := s.writeHeader(); disk.IsFull(err) {
 			continue
 		} else if err != nil {

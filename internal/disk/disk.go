@@ -201,3 +201,11 @@ func removeTree(fsys FS, path string) error {
 	}
 	return fsys.Remove(path)
 }
+
+// Born returns when a file was made, in nanoseconds, or 0 if the system does not say. No program that copies files can set that.
+func Born(file File) int64 {
+	if f, ok := file.(interface{ born() int64 }); ok {
+		return f.born()
+	}
+	return 0
+}

@@ -17,6 +17,24 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
+// ReadOnly is the real file system, on which nothing can be changed.
+var ReadOnly FS = readOnlyFS{}
+
+type readOnlyFS struct{ osFS }
+
+func (readOnlyFS) OpenFile(path string, _ bool) (File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return newOSFile(file), nil
+}
+
+func (readOnlyFS) Remove(string) error         { return unix.EROFS }
+func (readOnlyFS) Rename(string, string) error { return unix.EROFS }
+func (readOnlyFS) MkdirAll(string) error       { return unix.EROFS }
+func (readOnlyFS) SyncDir(string) error        { return nil }
+
 type osFile struct {
 	*os.File
 	// unwritten counts the bytes since the disk was last asked to write.

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -60,8 +59,8 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 			return nil, ErrUnknownToken
 		}
 	}
-	unsaved, view := k.registry.unsaved.Load(), k.registry.View() // in this order, or a save could fall between
-	if cmp.Or(unsaved, view).revokedAt(key.enrolment) != 0 {
+	view := k.registry.Heard()
+	if view.revokedAt(key.enrolment) != 0 {
 		return nil, ErrRevoked
 	}
 	if view.agents[key.Name()].id != key.Enrolment() {

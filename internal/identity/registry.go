@@ -29,7 +29,6 @@ type Registry struct {
 	lab       claim.LabID
 	view      atomic.Pointer[View]
 	// unsaved is the view that the disk last refused, until a save takes all of its records.
-	// Tokens that it revokes stop working, though nothing else may rest on it.
 	unsaved atomic.Pointer[View]
 
 	mu       sync.Mutex // held from the start of a change until onChange returns
@@ -61,6 +60,13 @@ func newRegistry(authority sig.PublicKey, verified []*record) *Registry {
 // View returns the present state.
 func (r *Registry) View() *View { return r.view.Load() }
 
+// Heard is View with the records that the disk has refused. It is for denying alone: a token that it ends, or text that it
+// withholds, is denied at once, but nothing may be granted on a record that a restart would forget.
+func (r *Registry) Heard() *View {
+	unsaved := r.unsaved.Load() // first, or a save could fall between
+	return cmp.Or(unsaved, r.View())
+}
+
 // Lab returns the lab's id.
 func (r *Registry) Lab() claim.LabID { return r.lab }
 
@@ -73,9 +79,9 @@ func (r *Registry) Withdrawals() uint64 { return r.View().Withdrawals() }
 // WithdrawalStamp is View.WithdrawalStamp on the present state.
 func (r *Registry) WithdrawalStamp(n uint64) (uint64, bool) { return r.View().WithdrawalStamp(n) }
 
-// Withheld is View.AllWithheld and View.WithheldFindings on the present state.
+// Withheld is View.AllWithheld and View.WithheldFindings on all that has been Heard.
 func (r *Registry) Withheld() ([]claim.ID, []claim.FindingID) {
-	v := r.View()
+	v := r.Heard()
 	return v.AllWithheld(), v.WithheldFindings()
 }
 

@@ -39,6 +39,9 @@ type Store interface {
 	Flushed() uint64
 	Stamp(position uint64) (uint64, error)
 	Renumbered(position, stamp uint64) (now uint64, found bool)
+	Holds(position, stamp uint64) bool
+	Doubt() error
+	DoubtRecorded()
 }
 
 // Config is what a Mesh is made from.

@@ -172,7 +172,7 @@ func TestADiskIsJudgedAtEachStart(t *testing.T) {
 		}, true},
 		"a damaged file": {func(n *node, _ string) error {
 			err := os.WriteFile(filepath.Join(n.dataDir(), StateFile), []byte("{}\n00000000\n"), 0o600)
-			if err == nil && VerifyState(disk.OS, n.dataDir()) == nil {
+			if err == nil && VerifyState(disk.OS, n.dir, n.dataDir(), nil) == nil {
 				err = errors.New("verify finds no damage")
 			}
 			return err

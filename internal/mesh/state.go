@@ -12,12 +12,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/volume"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // StateFile is the name of the mesh's file in a store's folder, and of its copy in the node's. A store whose file is
@@ -28,6 +29,7 @@ const StateFile = "mesh.state"
 type saved struct {
 	Version int               `json:"version"`
 	Node    uint64            `json:"node"`
+	Records int               `json:"records"` // how many of the authority's the node held
 	Trusted bool              `json:"trusted"`
 	Epochs  map[uint64]uint64 `json:"epochs"`
 	Lone    uint64            `json:"one_copy"`
@@ -52,27 +54,64 @@ func decodeState(content []byte) (s saved, err error) {
 	return s, nil
 }
 
-// VerifyState checks the StateFile in a store's folder, if there is one.
-func VerifyState(fsys disk.FS, dataDir string) error {
-	content, err := disk.ReadFile(fsys, filepath.Join(dataDir, StateFile))
-	if err == nil {
-		_, err = decodeState(content)
+func readState(fsys disk.FS, dir string) (saved, error) {
+	content, err := disk.ReadFile(fsys, filepath.Join(dir, StateFile))
+	if err != nil {
+		return saved{}, err
 	}
+	return decodeState(content)
+}
+
+// VerifyState checks the StateFile in a store's folder, if there is one, and the store against that and the node's copy.
+func VerifyState(fsys disk.FS, dir, dataDir string, s Store) error {
+	inner, err := readState(fsys, dataDir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s: %w; the next start writes it again", StateFile, err)
 	}
+	outer, _ := readState(fsys, dir)
+	for _, state := range []saved{inner, outer} {
+		if !s.Holds(state.Position, state.Stamp) {
+			return fmt.Errorf("the log no longer has the %d claims that %s says it had", state.Position, StateFile)
+		}
+	}
 	return nil
+}
+
+// CheckRecords returns an error if a node has fewer of the authority's records than it had. The store's folder is on fsys.
+func CheckRecords(fsys disk.FS, dir, dataDir string, view *identity.View, name string) error {
+	self, _ := view.Node(name)
+	f := &stateFiles{key: roster.Key(self)}
+	inner, _ := f.read(fsys, dataDir)
+	outer, _ := f.read(disk.ReadOnly, dir)
+	if had := max(inner.Records, outer.Records); view.Issued() < had {
+		return fmt.Errorf("this node has lost some of the lab's records: it had %d, and has %d", had, view.Issued())
+	}
+	return nil
+}
+
+// NoteRecords writes down how many records the node holds, if that has changed. What the disk refuses waits for the next save.
+func (m *Mesh) NoteRecords() {
+	f := m.state
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.records != f.Registry.View().Issued() {
+		_ = f.saveLocked(f.last)
+	}
 }
 
 type stateFiles struct {
 	Config
 	key uint64
+
+	mu      sync.Mutex     // held for a save
+	last    protocol.State // that was saved, or else as at the start
+	records int            // as last saved
 }
 
 // openState judges the disk, and writes down the result before any claim can arrive.
 func openState(c Config) (*stateFiles, protocol.State) {
 	self, _ := c.Registry.View().Node(c.Self.Name())
-	f := &stateFiles{c, roster.Key(self)}
+	f := &stateFiles{Config: c, key: roster.Key(self)}
 	inner, innerErr := f.read(c.FS, c.DataDir)
 	outer, outerErr := f.read(disk.OS, c.Dir)
 	if errors.Is(innerErr, errStateDamaged) {
@@ -94,6 +133,10 @@ func openState(c Config) (*stateFiles, protocol.State) {
 			c.Log.Warn("this node's disk is older than it was")
 		}
 	}
+	if doubt := errors.Join(c.Store.Doubt(), CheckRecords(c.FS, c.Dir, c.DataDir, c.Registry.View(), c.Self.Name())); doubt != nil {
+		state.Trusted = false
+		c.Log.Warn("this node's disk may be older than it was, so it counts for nothing until it has caught up", "cause", doubt)
+	}
 	for key, epoch := range outer.Epochs {
 		state.Epochs[key] = max(state.Epochs[key], epoch)
 	}
@@ -105,6 +148,7 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	}
 	running := state
 	running.Lone = max(1, state.Lone)
+	f.last = running
 	if err := f.save(running); err != nil {
 		c.Log.Warn("cannot write the mesh's state", "cause", err)
 	}
@@ -129,11 +173,7 @@ func place(c Config) uint64 {
 // read returns an empty state with its error, if the file is missing, damaged or another node's.
 func (f *stateFiles) read(fsys disk.FS, dir string) (saved, error) {
 	empty := saved{Epochs: map[uint64]uint64{}}
-	var s saved
-	content, err := disk.ReadFile(fsys, filepath.Join(dir, StateFile))
-	if err == nil {
-		s, err = decodeState(content)
-	}
+	s, err := readState(fsys, dir)
 	if err == nil && s.Node != f.key {
 		err = fs.ErrInvalid
 	}
@@ -144,13 +184,15 @@ func (f *stateFiles) read(fsys disk.FS, dir string) (saved, error) {
 }
 
 // holds reports whether the log still has all that it had when s was saved.
-func (f *stateFiles) holds(s saved) bool {
-	stamp, err := f.Store.Stamp(s.Position)
-	expired := errors.Is(err, store.ErrNoSuchPosition) && s.Position < f.Store.Head()
-	return expired || err == nil && stamp == s.Stamp
-}
+func (f *stateFiles) holds(s saved) bool { return f.Store.Holds(s.Position, s.Stamp) }
 
 func (f *stateFiles) save(state protocol.State) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saveLocked(state)
+}
+
+func (f *stateFiles) saveLocked(state protocol.State) error {
 	if err := f.Store.Sync(); err != nil {
 		return err
 	}
@@ -159,6 +201,7 @@ func (f *stateFiles) save(state protocol.State) error {
 	if s.Stamp, err = f.Store.Stamp(s.Position); err != nil {
 		return err
 	}
+	s.Records = f.Registry.View().Issued()
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err
@@ -168,5 +211,7 @@ func (f *stateFiles) save(state protocol.State) error {
 		return err
 	}
 	_ = disk.WriteAtomic(disk.OS, filepath.Join(f.Dir, StateFile), content) // a copy that is behind accuses nobody
+	f.last, f.records = state, s.Records
+	f.Store.DoubtRecorded()
 	return nil
 }

@@ -33,18 +33,20 @@ func (c *certificate) load(dir string) (renewed bool, err error) {
 	if c == nil {
 		return false, nil
 	}
-	within := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(dir, path)
-	}
-	pair, err := tls.LoadX509KeyPair(within(c.certFile), within(c.keyFile))
+	pair, err := tls.LoadX509KeyPair(within(dir, c.certFile), within(dir, c.keyFile))
 	if err != nil {
 		return false, fmt.Errorf("tls_cert and tls_key: %w", err)
 	}
 	last := c.pair.Swap(&pair)
 	return last != nil && !bytes.Equal(last.Leaf.Raw, pair.Leaf.Raw), nil
+}
+
+// within returns the path that a setting of the node in dir names.
+func within(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dir, path)
 }
 
 func (c *certificate) config() *tls.Config {

@@ -4,9 +4,9 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -30,21 +30,24 @@ const (
 	// OperatorTokenFile holds the secret that an agent's token cannot stand in
 	// for: the one that allows a purge of the pending pool, or a read of a withheld block.
 	OperatorTokenFile = "operator.token"
-	// lockFile is locked by the process that uses the folder, and holds its pid.
+	// lockFile is locked, like the folder itself, by the process that uses it, and holds the node's pid.
 	lockFile = "lock"
+	// receiptFile is the store's Receipt.
+	receiptFile = "flushed"
 )
 
 // folder is a node's folder, locked and read.
 type folder struct {
 	dir      string
-	lock     *os.File
+	locks    []*os.File
 	settings Settings
 	tls      *certificate
 	key      *identity.NodeKey
 	registry *identity.Registry
 }
 
-func openFolder(dir string) (*folder, error) {
+// openFolder writes nothing to the folder unless fsys, which holds the records, is disk.OS.
+func openFolder(dir string, fsys disk.FS) (*folder, error) {
 	f := &folder{dir: dir}
 	var err error
 	if f.settings, err = readSettings(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
@@ -62,10 +65,10 @@ func openFolder(dir string) (*folder, error) {
 	if f.key, err = identity.ReadNodeKey(filepath.Join(dir, KeyFile)); err != nil {
 		return nil, err
 	}
-	if f.lock, err = lock(dir); err != nil {
-		return nil, err
+	if err := f.lock(fsys == disk.OS); err != nil {
+		return nil, errors.Join(err, f.close())
 	}
-	if f.registry, err = identity.Open(disk.OS, filepath.Join(dir, RecordsDir)); err != nil {
+	if f.registry, err = identity.Open(fsys, filepath.Join(dir, RecordsDir)); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w; copy the folder %s/ from any other node of the lab", err, RecordsDir)
 		}
@@ -83,30 +86,51 @@ func ReadOperatorToken(dir string) (string, error) {
 	return string(bytes.TrimSpace(content)), err
 }
 
-// lock takes the folder for this process. The kernel frees the lock however the process ends.
-func lock(dir string) (*os.File, error) {
-	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+// lock takes the folder for this process, until that ends, however it does. The lock on the folder itself cannot be
+// deleted. Older releases know only the one on lockFile, and some network file systems can lock no folder.
+func (f *folder) lock(writing bool) error {
+	flags, path := os.O_RDONLY, filepath.Join(f.dir, lockFile)
+	if writing {
+		flags = os.O_RDWR | os.O_CREATE
+	}
+	_, err := f.take(f.dir, os.O_RDONLY)
+	var file *os.File
+	if !errors.Is(err, unix.EWOULDBLOCK) {
+		file, err = f.take(path, flags)
+	}
+	switch {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		pid, _ := os.ReadFile(path)
+		return fmt.Errorf("%s is in use by process %s; stop that first", f.dir, cmp.Or(string(bytes.TrimSpace(pid)), "unknown"))
+	case !writing:
+		return nil
+	case err == nil:
+		// The pid is a courtesy: a full disk must not keep the node from serving
+		// reads. Its width is fixed so that it overwrites the last one in place.
+		_, _ = fmt.Fprintf(file, "%-10d\n", os.Getpid())
+	}
+	return err
+}
+
+func (f *folder) take(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			pid, _ := io.ReadAll(file)
-			err = fmt.Errorf("%s is in use by process %s; stop that first", dir, bytes.TrimSpace(pid))
-		}
-		return nil, errors.Join(err, file.Close())
-	}
-	// The pid is a courtesy: a full disk must not keep the node from serving
-	// reads. Its width is fixed so that it overwrites the last one in place.
-	_, _ = fmt.Fprintf(file, "%-10d\n", os.Getpid())
-	return file, nil
+	f.locks = append(f.locks, file)
+	return file, unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 }
 
-func (f *folder) close() error { return f.lock.Close() }
+func (f *folder) close() (err error) {
+	for _, file := range f.locks {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
 
 func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 	return store.Options{
 		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log, CompressLog: f.settings.Compress,
-		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
+		Receipt: filepath.Join(f.dir, receiptFile), PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,10 +78,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	options.FS = cmp.Or(options.FS, disk.OS)
 	PaceCollector()
 	n := &node{Options: options, cores: newCores()}
-	if n.folder, err = openFolder(options.Dir); err != nil {
+	if n.folder, err = openFolder(options.Dir, disk.OS); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
+	if err := n.judgeRecords(); err != nil {
+		return err
+	}
 	n.gate = newGate(n.registry)
 	n.allowances = api.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
 	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())
@@ -96,6 +100,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer stopHTTP()
+	if err := n.flush(); err != nil {
+		return fmt.Errorf("flushing the node's folder: %w", err)
+	}
 	defer n.startUpkeep()()
 
 	current, err := n.open(ctx)
@@ -114,6 +121,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			return errors.Join(err, n.shut(current, err.Error()))
 		}
 		_ = n.markStore() // upkeep reports a failure, and tries again
+		current.mesh.NoteRecords()
 		select {
 		case <-view.Stale():
 		case <-ctx.Done():
@@ -129,6 +137,16 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}
 	return n.checkRecords()
+}
+
+// judgeRecords refuses a node that has lost records, and knows of no peer from which to learn them again.
+func (n *node) judgeRecords() error {
+	view := n.registry.View()
+	err := mesh.CheckRecords(disk.ReadOnly, n.dir, filepath.Join(n.dir, DataDir), view, n.key.Name())
+	if err == nil || n.AssumeReady || slices.ContainsFunc(view.Roster(), func(peer identity.Node) bool { return peer.Name != n.key.Name() }) {
+		return nil
+	}
+	return fmt.Errorf("%w; copy the folder %s/ from any other node of the lab or, if there is none, start once with --assume-ready", err, RecordsDir)
 }
 
 // parts are the store and the mesh that feeds it. They open and close together.

@@ -3,17 +3,23 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/store"
 )
 
-// Verify rechecks the records and the store of a stopped node. The node is
-// sound if there is no error and the report lists no problems.
+// Verify rechecks the records, the keys and the store of a stopped node, and opens none of their files for writing.
+// The node is sound if there is no error and the report lists no problems.
 func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(done, total uint64)) (report store.Report, err error) {
-	f, err := openFolder(dir)
+	overlay := disk.NewOverlay(disk.ReadOnly) // for the records that agents' keys bring
+	defer func() { err = errors.Join(err, overlay.Close()) }()
+	f, err := openFolder(dir, overlay)
 	if err != nil {
 		return report, err
 	}
@@ -21,17 +27,26 @@ func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(don
 	if err := f.registry.Verify(); err != nil {
 		return report, err
 	}
-	options := f.storeOptions(disk.OS, log)
-	level, unmarked := store.LevelOf(disk.OS, options.Dir)
+	options := f.storeOptions(disk.ReadOnly, log)
+	if _, err := os.Stat(options.Dir); err != nil {
+		return report, fmt.Errorf("the node has no store: %w", err)
+	}
+	level, unmarked := store.LevelOf(options.FS, options.Dir)
 	if err := checkLevel(level); err != nil {
 		return report, err
 	}
-	report, err = store.Verify(ctx, options, progress)
-	if problem := mesh.VerifyState(disk.OS, options.Dir); problem != nil {
-		report.Problems = append(report.Problems, problem.Error())
+	problems := []error{
+		mesh.CheckRecords(options.FS, f.dir, options.Dir, f.registry.View(), f.key.Name()),
+		identity.OpenKeyring(filepath.Join(f.dir, AgentsDir), f.registry, f.key.Name()).Reload(),
 	}
 	if unmarked != nil {
-		report.Problems = append(report.Problems, unmarked.Error()+"; the next start writes it again")
+		problems = append(problems, fmt.Errorf("%w; the next start writes it again", unmarked))
+	}
+	report, err = store.Verify(ctx, options, progress, func(s *store.Store) error { return mesh.VerifyState(options.FS, f.dir, options.Dir, s) })
+	for _, problem := range problems {
+		if problem != nil {
+			report.Problems = append(report.Problems, problem.Error())
+		}
 	}
 	return report, err
 }

@@ -83,13 +83,15 @@ func (s *Store) Sync() error {
 	if err := s.health.writeErr(); err != nil {
 		return err
 	}
-	head := s.Head()
+	log := &s.now().ledger.Extent
+	head := log.Head.Claims
 	if head > s.Flushed() {
 		runtime.Gosched() // on one processor, so that whoever is about to append shares this flush
 	}
 	if err := s.health.judgeWrite(errors.Join(s.log.Sync(), s.poolLog.Sync())); err != nil {
 		return err
 	}
+	s.noteFlushed(log)
 	for old := s.flushed.Load(); old < head && !s.flushed.CompareAndSwap(old, head); {
 		old = s.flushed.Load()
 	}

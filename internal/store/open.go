@@ -48,7 +48,8 @@ func Open(o Options) (*Store, error) {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
-	if err = s.Sync(); err == nil && poolHasGap {
+	err = s.Sync()
+	if s.openReceipt(err == nil); err == nil && poolHasGap {
 		err = s.compactPool(context.Background())
 	}
 	if err != nil && !errors.Is(err, ErrUnwritable) {
@@ -61,6 +62,7 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.scrub(ctx) })
+	s.workers.Go(func() { s.receipts.keepFlushed(ctx) })
 	if o.CompressLog {
 		s.workers.Go(func() { s.compressLog(ctx) })
 	}
@@ -102,7 +104,7 @@ func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.
 
 func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
 	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
-	s.pulled = s.Stream()
+	s.pulled, s.receipts = s.Stream(), readReceipts(&o)
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.closeFiles())
@@ -120,7 +122,7 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	if poolHasGap, err = s.loadPool(report); err != nil {
 		return nil, false, err
 	}
-	if err := errors.Join(s.log.MendHeaders(report), s.poolLog.MendHeaders(report)); err != nil {
+	if err := errors.Join(s.log.MendHeaders(s.unlessTorn(s.log, report)), s.poolLog.MendHeaders(s.unlessTorn(s.poolLog, report))); err != nil {
 		return nil, false, err
 	}
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
@@ -153,6 +155,7 @@ func (s *Store) openFiles() (err error) {
 	if s.poolLog, err = blocklog.Open(o.FS, filepath.Join(o.Dir, pendingDir), o.segmentSize); err != nil {
 		return err
 	}
+	s.poolLog.OnRemove(s.notePoolShrinks)
 	s.db, err = index.Open(o.FS, filepath.Join(o.Dir, indexDir), indexTables, indexColumns)
 	return err
 }
@@ -241,6 +244,7 @@ func (s *Store) close() error {
 }
 
 func (s *Store) closeFiles() (err error) {
+	s.receipts.close()
 	if s.db != nil {
 		err = s.db.Close()
 	}

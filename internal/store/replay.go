@@ -27,9 +27,14 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 	if err := s.poolLog.Recover(0); err != nil {
 		return false, err
 	}
-	reportGap := func(problem string) {
+	if r := s.receipts.atOpen; r != nil && !s.poolLog.Holds(r.Pool) {
+		hasGap, s.poolLoss = true, errPoolLost
+		report(errPoolLost.Error())
+	}
+	reportLoss := s.unlessTorn(s.poolLog, func(problem string) { s.poolLoss = errPoolLost; report(problem) })
+	reportGap := func(problem string, at blocklog.Position) {
 		hasGap = true
-		report(problem)
+		reportLoss(problem, at)
 	}
 	err = s.readLedger(func(accepted ledger.Reader) error {
 		return s.scanRecords(s.poolLog, 0, reportGap, func(r blocklog.Record) error {
@@ -65,7 +70,7 @@ func (s *Store) replay(report func(problem string)) error {
 	})
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	r := replayer{Stream: s.Stream(), filling: new(reading)}
-	err := s.scanRecords(s.log, s.now().ledger.End, report, r.add)
+	err := s.scanRecords(s.log, s.now().ledger.End, s.unlessTorn(s.log, report), r.add)
 	if err == nil {
 		r.submit()
 	}
@@ -195,18 +200,18 @@ func (w *writer) planStored(p *plan, b *batch, piece *piece) error {
 	return nil
 }
 
-// scanRecords calls fn for each sound record of a log from a position on, and reports each gap.
+// scanRecords calls fn for each sound record of a log from a position on, and reports each gap with where it starts.
 // The payload is valid during the call only.
 func (s *Store) scanRecords(
-	log *blocklog.Log, from blocklog.Position, report func(problem string), fn func(blocklog.Record) error,
+	log *blocklog.Log, from blocklog.Position, report func(problem string, at blocklog.Position), fn func(blocklog.Record) error,
 ) error {
 	return log.Scan(from, func(r blocklog.Record, afterDamage bool) error {
 		if afterDamage && r.Position != from {
-			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position))
+			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position), max(from, r.Position.FileStart()))
 		}
 		from = r.End()
 		if afterDamage && !s.checker.isSigned(r.Block) {
-			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position))
+			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position), r.Position)
 			return nil
 		}
 		return fn(r)

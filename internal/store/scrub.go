@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 // The scrubber reads this much of the log each tick, and rests between passes.
@@ -20,13 +22,35 @@ const (
 // scrub looks for damage in what nobody is reading, so that it is repaired
 // while peers still have sound copies. Damage takes the store out of service.
 func (s *Store) scrub(ctx context.Context) {
-	for s.scrubPass(ctx, scrubTick) == nil && pause.For(ctx, scrubRest) == nil {
+	s.scrubEvery(ctx, scrubTick, scrubRest)
+}
+
+// scrubEvery outlasts any error but damage.
+func (s *Store) scrubEvery(ctx context.Context, tick, rest time.Duration) {
+	for s.Err() == nil {
+		if err := s.scrubPass(ctx, tick); err != nil && cmp.Or(ctx.Err(), s.Err()) == nil {
+			s.options.Log.Warn("the search for damage was cut short, and will begin again", "cause", err)
+		}
+		if pause.For(ctx, rest) != nil {
+			return
+		}
 	}
 }
 
-// scrubPass reads every record, then the whole index. It starts at a random
+// scrubPass reads the pool, every record, and then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
+	unpaced := scrubBytes
+	err := s.eachOrphan(func(w *pool.Waiting) error {
+		if unpaced += w.Block.Size(); unpaced < scrubBytes {
+			return nil
+		}
+		unpaced = 0
+		return pause.For(ctx, tick)
+	})
+	if err != nil {
+		return err
+	}
 	end := s.Head()
 	start := end - rand.Uint64N(s.now().ledger.Held()+1)
 	for _, part := range [][2]uint64{{start, end}, {0, start}} {

@@ -37,8 +37,10 @@ type Signer = identity.Signer
 
 // Options says where a store is and whom it trusts.
 type Options struct {
-	FS      disk.FS // disk.OS if nil
-	Dir     string
+	FS  disk.FS // disk.OS if nil
+	Dir string
+	// Receipt, if set, names a file outside Dir in which the store notes how far it has flushed. See Doubt.
+	Receipt string
 	Signers Signers
 	Log     *slog.Logger // silent if nil
 	// Abort, once closed, makes Open give up a replay of the log, which after a
@@ -79,6 +81,9 @@ type Store struct {
 	ranges       *ranges.Keeper
 	checkpoints  *checkpoints
 	compactor    *compact.Compactor
+	receipts     *receipts
+	// poolLoss is set if the pool falls short of its receipt. It is a part of doubt.
+	poolLoss, doubt error
 
 	// upgraded is set if Open replaced another release's index, and met no damage.
 	upgraded bool

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -30,14 +32,22 @@ var errEnoughProblems = errors.New("too many problems to list")
 
 // Verify rechecks a store that nobody has open: every checksum, hash, signature
 // and ancestor, and every count, finding and range against the claims
-// themselves. It recovers from a crash as Open does. progress may be nil.
-func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (Report, error) {
+// themselves. It recovers from a crash as Open does, but on an overlay, so it changes nothing.
+// progress may be nil. Each of others may find one more problem in the recovered store.
+func Verify(ctx context.Context, o Options, progress func(done, total uint64), others ...func(*Store) error) (_ Report, err error) {
+	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
+	defer func() { err = errors.Join(err, overlay.Close()) }()
 	a := &audit{signers: o.Signers}
 	defer a.frequent.Forget()
-	o.Abort = ctx.Done()
+	o.FS, o.Abort = overlay, ctx.Done()
 	s, _, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
 		return a.Report, err
+	}
+	for _, check := range append(others, (*Store).logLoss) {
+		if problem := check(s); problem != nil {
+			a.problem(nil, problem.Error())
+		}
 	}
 	a.Pending = uint64(s.pool.Size().Blocks)
 	err = s.Read(func(p tally.Pinned) error {

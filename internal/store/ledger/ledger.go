@@ -302,12 +302,49 @@ func (s State) Knows(m Mark) (bool, error) {
 	return ours == m && s.HasMark(m.Claims), err
 }
 
-// CheckLog returns ErrInconsistent if the index was made from another log.
+// CheckLog returns ErrInconsistent or ErrDamaged if the index was made from another log, or names a file that is
+// missing or cut short. It reads the last claim of each file.
 func (r Reader) CheckLog() error {
-	seq, some := r.Prev(r.Head.Claims)
-	if !some {
-		return nil
+	for seq := r.Next(0); seq < r.Head.Claims; {
+		first, err := r.place(seq)
+		if err != nil {
+			return err
+		}
+		end, found := r.log.FileEnd(first.position)
+		if !found {
+			return fmt.Errorf("%w: %v is missing", ErrInconsistent, first.position)
+		}
+		last, err := r.lastBefore(seq, end)
+		if err == nil {
+			err = r.checkRecord(last)
+		}
+		if err != nil {
+			return err
+		}
+		seq = r.Next(last + 1)
 	}
+	return nil
+}
+
+// lastBefore returns the last held claim that lies before a position, given one that does. Positions rise with seqs.
+func (s State) lastBefore(seq uint64, end blocklog.Position) (uint64, error) {
+	for beyond := s.Head.Claims; seq+1 < beyond; {
+		middle := seq + (beyond-seq)/2
+		next := s.Next(middle)
+		if next < beyond {
+			if p, err := s.place(next); err != nil {
+				return 0, err
+			} else if p.position < end {
+				seq = next
+				continue
+			}
+		}
+		beyond = middle
+	}
+	return seq, nil
+}
+
+func (r Reader) checkRecord(seq uint64) error {
 	record, err := r.Record(seq)
 	if err != nil {
 		return err

@@ -1,0 +1,37 @@
+package blocklog
+
+// Extent is a part of a log, and how many bytes its files have of it.
+type Extent struct {
+	Span
+	Bytes int64
+}
+
+// Flushed returns the part of the log that is durable, and that RemoveBefore has not been asked to delete.
+func (l *Log) Flushed() Extent {
+	r := Span{Position(l.floor.Load()), Position(l.durable.Load())}
+	if bytes := l.bytesIn(r); bytes > 0 {
+		return Extent{r, bytes}
+	}
+	return Extent{}
+}
+
+// Holds reports whether the files still have every byte of an extent. That is for a log which drops no records.
+func (l *Log) Holds(e Extent) bool { return l.bytesIn(e.Span) >= e.Bytes }
+
+func (l *Log) bytesIn(r Span) (bytes int64) {
+	for _, s := range l.segments() {
+		bytes += max(0, int64(min(r.To, s.From+Position(s.size.Load())))-int64(max(r.From, s.From)))
+	}
+	return bytes
+}
+
+// OnRemove sets what RemoveBefore calls once Flushed has shrunk, and before any file goes. Call it straight after Open.
+func (l *Log) OnRemove(hook func()) { l.onRemove = hook }
+
+// FileEnd returns where the positions of the file that stands for a position end, or false if there is no such file.
+func (l *Log) FileEnd(at Position) (Position, bool) {
+	if s := l.segmentAt(at); s != nil {
+		return s.To, true
+	}
+	return 0, false
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// Reasons why a store may lack what it has flushed.
+var (
+	errLogLost        = errors.New("the log lacks claims that it had flushed")
+	errPoolLost       = errors.New("the pending pool lacks claims that it had flushed")
+	errCopied         = errors.New("the node's folder is a copy, and may be an old one")
+	errReceiptDamaged = errors.New("the note of how far the store had flushed is damaged; the next start writes it again")
+	errDoubted        = errors.New("an earlier start found that the store may lack claims")
+)
+
+// Doubt returns why the store may lack something that it had flushed, as Open found it, or nil.
+// Every Open says so again until DoubtRecorded is called.
+func (s *Store) Doubt() error { return s.doubt }
+
+// DoubtRecorded says that the caller has durably taken note of Doubt.
+func (s *Store) DoubtRecorded() { s.receipts.update(func(r *receipt) { r.Doubted = false }) }
+
+// receipt says what a store has flushed. It lies outside the store, and is written after each flush and before that is
+// acknowledged. So it outlives the process exactly, and a power cut to within receiptLag.
+//
+// Invariant: a receipt is never ahead of the disk, so a store that falls short of its receipt has lost something.
+type receipt struct {
+	Mark   Mark
+	LogEnd blocklog.Position
+	Pool   blocklog.Extent
+	// Born is when the receipt's file was made, which differs in a copy of it. It is 0 if the system does not say.
+	Born    int64
+	Doubted bool
+}
+
+const receiptLag = time.Second
+
+// receipts keeps the receipt's file: a receipt, big-endian, and its CRC-32. The file is overwritten in place, which takes no
+// room. Its errors are passed over, since a receipt that is behind only proves less.
+type receipts struct {
+	// atOpen is the receipt that Open found, or nil if there was none or it was damaged.
+	atOpen  *receipt
+	damaged bool
+	dirty   chan struct{}
+
+	mu   sync.Mutex
+	file disk.File // nil until Open has judged the store
+	last receipt
+}
+
+func readReceipts(o *Options) *receipts {
+	rs := &receipts{dirty: make(chan struct{}, 1)}
+	if o.Receipt == "" {
+		return rs
+	}
+	var r receipt
+	content, _ := disk.ReadFile(o.FS, o.Receipt)
+	if _, err := binary.Decode(content, binary.BigEndian, &r); err == nil && string(content) == string(r.encode()) {
+		rs.atOpen = &r
+	}
+	rs.damaged = rs.atOpen == nil && len(content) > 0
+	return rs
+}
+
+func (r *receipt) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, r) // its size is fixed
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func (rs *receipts) update(change func(*receipt)) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	before := rs.last
+	if change(&rs.last); rs.last != before && rs.file != nil {
+		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
+		signal(rs.dirty)
+	}
+}
+
+func (rs *receipts) flush() {
+	rs.mu.Lock()
+	file := rs.file
+	rs.mu.Unlock()
+	if file != nil {
+		_ = file.Sync()
+	}
+}
+
+func (rs *receipts) keepFlushed(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-rs.dirty:
+		}
+		if pause.For(ctx, receiptLag) == nil {
+			rs.flush()
+		}
+	}
+}
+
+func (rs *receipts) close() {
+	rs.flush()
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.file != nil {
+		_ = rs.file.Close()
+		rs.file = nil
+	}
+}
+
+// noteFlushed follows a flush that began once the log had an extent.
+func (s *Store) noteFlushed(log *ledger.Extent) {
+	s.receipts.update(func(r *receipt) {
+		if r.Pool = s.poolLog.Flushed(); log.Head.Claims > r.Mark.Claims {
+			r.Mark, r.LogEnd = log.Head, log.End
+		}
+	})
+}
+
+// notePoolShrinks comes before files of the pool are deleted.
+func (s *Store) notePoolShrinks() {
+	s.receipts.update(func(r *receipt) { r.Pool = s.poolLog.Flushed() })
+	s.receipts.flush()
+}
+
+// unlessTorn reports only the damage that starts in what was flushed. A power cut may tear the rest, which was never acknowledged.
+func (s *Store) unlessTorn(log *blocklog.Log, report func(problem string)) func(problem string, at blocklog.Position) {
+	return func(problem string, at blocklog.Position) {
+		if r := s.receipts.atOpen; r == nil || log == s.log && at < r.LogEnd || log == s.poolLog && at < r.Pool.To {
+			report(problem)
+		}
+	}
+}
+
+// Holds reports whether the log still has all that it had at a position with this Stamp.
+func (s *Store) Holds(position, stamp uint64) bool {
+	if _, found := s.Renumbered(position, stamp); found {
+		return true
+	}
+	now, err := s.Stamp(position)
+	expired := errors.Is(err, ErrNoSuchPosition) && position < s.Head()
+	return expired || err == nil && now == stamp
+}
+
+// logLoss compares a log that has been replayed with its receipt.
+func (s *Store) logLoss() error {
+	if r := s.receipts.atOpen; r != nil && !s.Holds(r.Mark.Claims, uint64(r.Mark.Stamp)) {
+		return errLogLost
+	} else if s.receipts.damaged {
+		return errReceiptDamaged
+	}
+	return nil
+}
+
+// openReceipt sets Doubt, and replaces the receipt by one of the store as it now is, if that has been flushed.
+func (s *Store) openReceipt(flushed bool) {
+	o, rs := &s.options, s.receipts
+	if s.doubt = errors.Join(s.logLoss(), s.poolLoss); o.Receipt == "" {
+		return
+	}
+	file, err := o.FS.OpenFile(o.Receipt, true)
+	if err != nil {
+		o.Log.Warn("the store cannot note how far it has flushed", "cause", err)
+		return
+	}
+	born := disk.Born(file)
+	if r := rs.atOpen; r != nil && s.doubt == nil && r.Born != born {
+		s.doubt = errCopied
+	} else if r != nil && s.doubt == nil && r.Doubted {
+		s.doubt = errDoubted
+	}
+	rs.mu.Lock()
+	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgraded {
+		rs.last = *rs.atOpen
+	}
+	rs.file, rs.last.Born, rs.last.Doubted = file, born, s.doubt != nil
+	content := rs.last.encode()
+	_, err = file.WriteAt(content, 0)
+	rs.mu.Unlock()
+	_ = errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), o.FS.SyncDir(filepath.Dir(o.Receipt)))
+}

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func (w *world) withReceipt(fs disk.FS) Options {
+	o := w.options(fs)
+	o.Receipt = "receipt"
+	return o
+}
+
+// contents returns every file of a store, and its receipt.
+func contents(t *testing.T, fs *disktest.FS) map[string]string {
+	all := map[string]string{}
+	for _, path := range append(fs.Files("data"), "receipt") {
+		content, err := disk.ReadFile(fs, path)
+		must(t, err)
+		all[path] = string(content)
+	}
+	return all
+}
+
+// fileOf returns one of a folder's files, a share of the way through them.
+func fileOf(fs *disktest.FS, dir string, share float64) string {
+	files := fs.Files("data/" + dir)
+	return files[int(share*float64(len(files)-1))]
+}
+
+func shorten(fs *disktest.FS, path string) error {
+	content, err := disk.ReadFile(fs, path)
+	return errors.Join(err, disk.WriteAtomic(fs, path, content[:len(content)-1]))
+}
+
+func flipLastBit(fs *disktest.FS, path string) error {
+	content, err := disk.ReadFile(fs, path)
+	return errors.Join(err, fs.FlipBit(path, 8*int64(len(content))-1))
+}
+
+func TestAStoreKnowsWhatItHasLost(t *testing.T) {
+	for name, lose := range map[string]func(*disktest.FS) error{
+		"a middle file of the log": func(fs *disktest.FS) error { return fs.Remove(fileOf(fs, logDir, 0.5)) },
+		"the end of a middle file": func(fs *disktest.FS) error { return shorten(fs, fileOf(fs, logDir, 0.5)) },
+		"the log's last record":    func(fs *disktest.FS) error { return flipLastBit(fs, fileOf(fs, logDir, 1)) },
+		"a file and the index": func(fs *disktest.FS) error {
+			return errors.Join(fs.Remove(fileOf(fs, logDir, 0.5)), disk.RemoveAll(fs, "data/"+indexDir))
+		},
+		"the pool's last record":    func(fs *disktest.FS) error { return flipLastBit(fs, fileOf(fs, pendingDir, 1)) },
+		"a middle file of the pool": func(fs *disktest.FS) error { return fs.Remove(fileOf(fs, pendingDir, 0.5)) },
+		"the whole pool":            func(fs *disktest.FS) error { return disk.RemoveAll(fs, "data/"+pendingDir) },
+		"a bit of its receipt":      func(fs *disktest.FS) error { return flipLastBit(fs, "receipt") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, fs := newWorld(t, 1, 4), disktest.New()
+			s, absent := open(t, w.withReceipt(fs)), w.observe(0, "absent")
+			for i := range 300 {
+				ingest(t, s, w.loners(1, 200)[0], w.derive(1, strings.Repeat("x", 1+i), absent))
+			}
+			must(t, errors.Join(s.checkpoints.take(), s.Sync()))
+			fs = fs.Kill()
+			must(t, lose(fs))
+
+			before := contents(t, fs)
+			report, err := Verify(t.Context(), w.withReceipt(fs), nil)
+			must(t, err)
+			w.equal("Verify finds it, and changes nothing", []bool{len(report.Problems) > 0, maps.Equal(before, contents(t, fs))}, []bool{true, true})
+
+			for range 2 { // a crash does not make it forget
+				s = open(t, w.withReceipt(fs))
+				w.equal("in doubt", s.Doubt() != nil, true)
+				must(t, s.scrubPass(t.Context(), 0))
+				fs = fs.Crash(nil)
+			}
+			s = open(t, w.withReceipt(fs))
+			s.DoubtRecorded()
+			must(t, open(t, w.withReceipt(fs.Kill())).Doubt())
+		})
+	}
+}
+
+// The power is cut before every operation in turn, and leaves any part of what was not flushed.
+func TestAPowerCutLosesNothingAndIsNoDamage(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, order := open(t, w.withReceipt(fs)), w.deliveries(w.grow(150))
+	cuts := make(chan *disktest.FS, 400)
+	var seed atomic.Uint64
+	fs.SetHook(func(op disktest.Op) error {
+		if op.Mutates() {
+			select {
+			case cuts <- fs.Crash(rand.New(rand.NewPCG(seed.Add(1), 0))):
+			default:
+			}
+		}
+		return nil
+	})
+	for i, batch := range slices.Collect(slices.Chunk(order, 8)) {
+		if ingest(t, s, batch...); i%3 == 0 {
+			must(t, errors.Join(s.Sync(), s.compactPool(t.Context())))
+		}
+	}
+	must(t, s.Close())
+	close(cuts)
+	for cut := range cuts {
+		report, err := Verify(t.Context(), w.withReceipt(cut), nil)
+		w.equal("what Verify finds", []any{report.Problems, err}, []any{[]string(nil), nil})
+		s := open(t, w.withReceipt(cut))
+		must(t, errors.Join(s.Doubt(), s.Close()))
+	}
+}
+
+func TestTheSweepOutlastsAnErrorAndCoversThePool(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := w.open(fs)
+	ingest(t, s, w.observe(0, "held"), w.relay(1, w.observe(0, "absent")))
+	must(t, s.checkpoints.take())
+	var failed atomic.Bool
+	fs.SetHook(func(op disktest.Op) error {
+		if op.Kind == disktest.Open && strings.HasSuffix(op.Path, "manifest") && failed.CompareAndSwap(false, true) {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan struct{})
+	go func() { s.scrubEvery(ctx, 0, time.Millisecond); close(ended) }()
+	defer func() { stop(); <-ended }()
+	eventually(t, failed.Load)
+	must(t, flipLastBit(fs, fileOf(fs, pendingDir, 1)))
+	eventually(t, func() bool { return s.Err() != nil })
+}

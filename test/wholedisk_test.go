@@ -1,0 +1,111 @@
+//go:build linux
+
+package test
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+// copyAside copies a folder of a node that is not writing, and returns what puts the copy in its place.
+func copyAside(t *testing.T, dir string) (putBack func()) {
+	aside := filepath.Join(lab.Scratch(t), "copy")
+	must(t, exec.Command("cp", "-a", dir, aside).Run())
+	return func() {
+		names, err := filepath.Glob(filepath.Join(dir, "*"))
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(name))
+		}
+		must(t, errors.Join(err, exec.Command("cp", "-a", aside+"/.", dir).Run()))
+	}
+}
+
+// The peer that is left has seen nothing of what was lost, and no epoch has risen since.
+func TestARecentLossMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	snapshot := func(dir func(*lab.Lab, int) string) loss {
+		return func(t *testing.T, l *lab.Lab, node int) func() {
+			l.Pause(node)
+			defer l.Resume(node)
+			return copyAside(t, dir(l, node))
+		}
+	}
+	for name, prepare := range map[string]loss{
+		"a snapshot of the store":  snapshot((*lab.Lab).DataDir),
+		"a snapshot of the folder": snapshot((*lab.Lab).NodeDir),
+		"a flipped bit": func(t *testing.T, l *lab.Lab, node int) func() {
+			return func() { flipBit(t, filepath.Join(l.DataDir(node), "log", "00000001.log"), 1) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab.Isolate(t, func() {
+				l := lab.Up(t, lab.Plan{Nodes: 3})
+				a := agentOf(t, l, 0, 0)
+				a.observeMany("before", 1)
+				awaitWhole(l)
+				l.Kill(2)
+				lose := prepare(t, l, 0)
+				stored := a.observeMany("s", 20)
+				l.Kill(0, 1)
+				lose()
+				l.Start(0, 2)
+				wantRefusalsFor(t, l, 4*time.Second, 0, 2)
+
+				l.Start(1)
+				l.AwaitReady(0)
+				wantHeld(a, a.name, stored)
+			})
+		})
+	}
+}
+
+func TestAFounderThatLostWhatItLearnedIsNoLabOfOne(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 1})
+		l.Start(l.Enrol(1)...)
+		awaitWhole(l)
+		l.Stop(0)
+		learned := func(node int) string { return filepath.Join(l.NodeDir(node), "records", "learned") }
+		must(t, os.Remove(learned(0)))
+		for _, command := range []string{"verify", "serve"} {
+			cmd, out := l.Command(httpapi.Client{}, command, "--dir", l.NodeDir(0)), new(bytes.Buffer)
+			cmd.Stdout, cmd.Stderr = out, out
+			must(t, cmd.Start())
+			stuck := time.AfterFunc(lab.Patience, func() { _ = cmd.Process.Kill() })
+			if err := cmd.Wait(); !stuck.Stop() || err == nil || !strings.Contains(out.String(), "lost some of the lab's records") {
+				t.Fatalf("%s gave %v: %s", command, err, out)
+			}
+		}
+		must(t, exec.Command("cp", "-a", "--remove-destination", filepath.Dir(learned(1)), l.NodeDir(0)).Run())
+		l.Start(0)
+		awaitWhole(l)
+	})
+}
+
+func TestAFolderThatWasJustCopiedSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 1})
+		l.RealDisk(0, "128M")
+		copyAside(t, l.NodeDir(0))()
+		l.Start(0)
+		l.AwaitReady(0)
+		a := agentOf(t, l, 0, 0)
+		stored := a.observeMany("s", 1)
+		l.CutPower(0)
+		l.Start(0)
+		same(t, "the claim", a.awaitAnswer("/v1/claims/"+stored[0], nil).Code, http.StatusOK)
+	})
+}
