@@ -4,6 +4,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -91,14 +92,34 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 		return nil, err
 	}
 	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
-		return s.all, p.commit(ctx, s.all, r.RefuseMissing)
+		taken, err := p.ingest(s.all, r.RefuseMissing)
+		if err != nil {
+			return s.all, err
+		}
+		return s.all, p.flush(ctx, taken)
 	}
-	// One caller's leaving must not cost the others their second copy.
-	return s.all, p.singles.join(s.all[0], func(group []*Outcome) error { return p.commit(context.WithoutCancel(ctx), group, false) })
+	return s.all, p.publishSingle(ctx, s.all[0])
 }
 
-// commit ingests the sealed claims of a group, and makes those that the store takes durable.
-func (p *Publisher) commit(ctx context.Context, group []*Outcome, refuseMissing bool) error {
+// publishSingle shares a write with others, and their wait too unless the claim is pending. A peer may have no room for
+// one agent's pending claims, which must hold up no other's.
+func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
+	ctx = context.WithoutCancel(ctx) // one caller's leaving must not cost the others their second copy
+	err := p.singles.join(o, func(group []*Outcome) error {
+		taken, err := p.ingest(group, false)
+		if err != nil {
+			return err
+		}
+		return p.flush(ctx, slices.DeleteFunc(taken, func(o *Outcome) bool { return o.Pending }))
+	})
+	if err != nil || o.Err != nil || !o.Pending {
+		return err
+	}
+	return p.flush(ctx, []*Outcome{o})
+}
+
+// ingest gives the store the sealed claims of a group, and returns those that it takes.
+func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, error) {
 	sealed, blocks, ids := make([]*Outcome, 0, len(group)), make([]claim.Block, 0, len(group)), make([]claim.ID, 0, len(group))
 	for _, o := range group {
 		if o.Err == nil {
@@ -106,11 +127,11 @@ func (p *Publisher) commit(ctx context.Context, group []*Outcome, refuseMissing 
 		}
 	}
 	if len(sealed) == 0 {
-		return nil
+		return nil, nil
 	}
 	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	taken := sealed[:0]
 	for i, o := range sealed {
@@ -118,10 +139,7 @@ func (p *Publisher) commit(ctx context.Context, group []*Outcome, refuseMissing 
 			taken = append(taken, o)
 		}
 	}
-	if len(taken) == 0 {
-		return nil
-	}
-	return p.flush(ctx, taken)
+	return taken, nil
 }
 
 // classify records what ingesting did. It runs before the flush, so the flush covers the state that the outcome reports.
@@ -150,6 +168,9 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 
 // flush waits for this node's disk and a second node's side by side.
 func (p *Publisher) flush(ctx context.Context, taken []*Outcome) (err error) {
+	if len(taken) == 0 {
+		return nil
+	}
 	ids, accepted := make([]claim.ID, len(taken)), make([]claim.Block, 0, len(taken))
 	for i, o := range taken {
 		if ids[i] = o.ID; !o.Pending {

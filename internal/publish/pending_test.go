@@ -1,0 +1,62 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// fullPeer confirms accepted claims at once, and pending ones only when room is closed.
+type fullPeer struct{ room chan struct{} }
+
+func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
+	if meanwhile(); len(accepted) < len(ids) {
+		<-m.room
+	}
+	return slices.Repeat([]bool{true}, len(ids))
+}
+
+func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.AddNode("n", "127.0.0.1:1")
+	agent, peer := lab.AddAgent("a", "n"), fullPeer{make(chan struct{})}
+	registry := lab.Registry()
+	s, err := store.Open(store.Options{FS: disktest.New(), Dir: "/data", Signers: registry})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = s.Close() }()
+	p := New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: func() uint64 { return 0 }})
+	publish := func(c claim.Claim) {
+		c.At = uint64(time.Now().UnixMicro())
+		outcomes, err := p.Publish(t.Context(), Request{
+			Agent: agent, Charge: func(int) error { return nil },
+			Drafts: func(seal func(Draft) error) error { return seal(Draft{Claim: c, Now: time.Now()}) },
+		})
+		if err != nil || !outcomes[0].Copied || outcomes[0].Pending != (c.Kind == claim.Relay) {
+			t.Errorf("a publish gave %+v, %v", outcomes, err)
+		}
+	}
+	var sound, waiting sync.WaitGroup
+	for i := range 100 {
+		waiting.Go(func() {
+			publish(claim.Claim{Kind: claim.Relay, Parents: []claim.ID{claim.MakeID(1, [32]byte{byte(i)})}})
+		})
+		sound.Go(func() { publish(claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint("s", i), Verdict: "v"}) })
+	}
+	makeRoom := sync.OnceFunc(func() { close(peer.room) })
+	stuck := time.AfterFunc(20*time.Second, makeRoom)
+	if sound.Wait(); !stuck.Stop() {
+		t.Error("accepted claims waited for the second copy of a pending one")
+	}
+	makeRoom()
+	waiting.Wait()
+}
