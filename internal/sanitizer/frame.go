@@ -1,6 +1,7 @@
 package sanitizer
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -12,7 +13,9 @@ type frame struct {
 	text     string // all but the number, address and build id
 	address  string // in Go, the arguments too
 	function string // without its result, parameters and template arguments
+	linkage  linkage
 	file     string
+	line     string // with its colon
 	module   string
 	offset   string
 
@@ -45,7 +48,11 @@ func (c frameCache) frame(text string) frame {
 	return f
 }
 
-var frameStart = pattern.Lazy(`#([0-9]+) (0x[0-9a-fA-F]+ )?`)
+var (
+	frameStart = pattern.Lazy(`#([0-9]+) (0x[0-9a-fA-F]+ )?`)
+	// debuggerFrame is gdb's form, which gives the values of the arguments.
+	debuggerFrame = pattern.Lazy(`^in .* \((\w+=.*)?\)( (at|from) .*)?$|^in \S+ \(\w+=`)
+)
 
 // sanitizerFrame reads a line of a sanitizer's stack. ThreadSanitizer's have no address, and always end in a module.
 func (c frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
@@ -56,6 +63,9 @@ func (c frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
 		}
 		_, line, _ = strings.Cut(line, m[0])
 		text, _, _ := strings.Cut(line, " (BuildId: ")
+		if debuggerFrame().MatchString(text) {
+			break
+		}
 		if m[2] == "" {
 			if !strings.HasSuffix(text, ")") || !strings.Contains(text, "+0x") || frameStart().MatchString(text) {
 				continue // a prefix, such as the number of a build's step
@@ -73,7 +83,8 @@ func (c frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
 var (
 	inModule = pattern.Lazy(`^(?:(.*) )?\(((?:/|[A-Za-z]:\\).*?|[^ ()]+?)(?::\w+)?(\+0x[0-9a-fA-F]+)\)$`)
 	// source is the last word if it has a line or an extension, or else all from the start of an absolute path, which may hold spaces.
-	source = pattern.Lazy(`^in (.+?) ((?:/|[A-Za-z]:\\).*|\S+:[0-9]+|\S+\.\w+|_\w+_rtl_)$`)
+	source       = pattern.Lazy(`^in (.+?) ((?:/|[A-Za-z]:\\).*|\S+:[0-9]+|\S+\.\w+|_\w+_rtl_)$`)
+	absolutePath = pattern.Lazy(`^(/|[A-Za-z]:\\)`)
 	// noSource is how symbolizers say that they know none. For Rust they then give the unit that was compiled.
 	noSource = pattern.Lazy(`( (\?\?|<null>|\S+-cgu\.[0-9]+|[0-9][0-9a-z]{24}|:[?0])(:[?0])*)+$|:\?$`)
 )
@@ -89,9 +100,9 @@ func parseFrame(text string) frame {
 		text = noSource().ReplaceAllString(text, "")
 	}
 	if m := source().FindStringSubmatch(text); m != nil {
-		signature, f.file = m[1], m[2]
+		signature, f.file = splitAtFunction(m[1], m[2])
 		if file, line := splitSource(f.file); line != "" {
-			f.file = file
+			f.file, f.line = file, line
 		}
 	} else if rest, named := strings.CutPrefix(text, "in "); named {
 		signature = rest
@@ -100,10 +111,56 @@ func parseFrame(text string) frame {
 	if signature != "<unknown>" {
 		f.function, library = functionName(signature, f.file)
 	}
-	f.foreign = library || f.saysNothing()
+	if !strings.HasSuffix(f.file, ".rs") && !rustSign().MatchString(signature) {
+		f.linkage = linkageOf(signature, f.function)
+	}
+	f.foreign = library || f.saysNothing(signature)
 	f.system = f.function == "" && systemFolder().MatchString(modulePath)
 	f.entry = entryPoint().MatchString(f.function) || strings.HasSuffix(f.file, ".rs") && rustMain().MatchString(f.function)
 	return f
+}
+
+var (
+	// unbracketed is what has a bracket or a space that belongs to one word of a signature.
+	unbracketed = pattern.Lazy("operator(\\(\\)|\\[\\]|[-+*/%^&|~!=<>,]+)|->|.anonymous namespace.|decltype ?")
+	qualifier   = pattern.Lazy(`^(const\b|volatile\b|&&?$|\[clone )`)
+)
+
+// splitAtFunction moves to the file the words of a relative path that has spaces. The function
+// ends with its parameters and what qualifies them, or is one word if it has no parameters.
+func splitAtFunction(before, file string) (signature, path string) {
+	if !strings.Contains(before, " ") || absolutePath().MatchString(file) {
+		return before, file
+	}
+	shape := unbracketed().ReplaceAllStringFunc(before, func(part string) string {
+		if strings.HasPrefix(part, "decltype") {
+			return strings.Repeat("/", len(part)) // so that it is not taken for a function
+		}
+		return strings.Repeat("_", len(part))
+	}) + " "
+	end, first, start, depth := 0, 0, 0, 0
+	for i, c := range []byte(shape) {
+		switch {
+		case strings.IndexByte("(<[{", c) >= 0:
+			depth++
+		case strings.IndexByte(")>]}", c) >= 0:
+			depth--
+		case c == ' ' && depth == 0:
+			word := shape[start:i]
+			hasParameters := strings.Index(word, "(") > 0 && !strings.HasPrefix(word, "/") && strings.HasSuffix(word, ")")
+			if end == 0 && hasParameters || end > 0 && end == start-1 && qualifier().MatchString(word) {
+				end = i
+			}
+			first, start = cmp.Or(first, i), i+1
+		}
+	}
+	if end == 0 && !strings.Contains(before, "operator ") {
+		end = first
+	}
+	if end == 0 || end == len(before) {
+		return before, file
+	}
+	return before[:end], before[end+1:] + " " + file
 }
 
 // splitSource returns a location's file and ":LINE", or nothing if it has no line.

@@ -24,34 +24,48 @@ const (
 	stackOverflow = "stack-overflow"
 )
 
-const ubsan = "UndefinedBehaviorSanitizer"
+const (
+	ubsan = "UndefinedBehaviorSanitizer"
+	// sanitizers are listed, since a program may have an InputSanitizer that logs errors too.
+	sanitizers = `(?:(?:HW)?Address|Leak|Thread|Memory|UndefinedBehavior|Type|Realtime|NumericalStability|DataFlow)Sanitizer`
+	// goFatal is the kind of a fatal error whose message is not known to be the runtime's.
+	goFatal = "fatal-error"
+)
 
 // A heading is one form of a report's first line. Its pattern may match anywhere in a line,
 // since CI systems and containers put a prefix on each.
 type heading struct {
 	marker  string // a part of every match, which spares nearly all lines the pattern
 	pattern func() *regexp.Regexp
-	start   func(match []string) *report
+	start   func(match []string) *report // or nil, if the line is the program's own after all
 }
 
 var (
-	toolError = pattern.Lazy(`(==[0-9]+== ?)?(?:ERROR|WARNING): ?(\w+Sanitizer|libFuzzer): (.+)`)
+	toolError = pattern.Lazy(`(==[0-9]+== ?)?(?:ERROR|WARNING): ?(` + sanitizers + `|libFuzzer): (.+)`)
 	// The patterns of Go also match a program's own words, so its reports are tentative until a stack follows.
-	goSignal = pattern.Lazy(`(?:^| )SIG(SEGV|BUS|ABRT|ILL|FPE|TRAP): [a-z].*`)
-	goPanic  = pattern.Lazy(`(?:^| )panic(?: serving \S+)?: (runtime error: )?(.+)`)
-	goFatal  = pattern.Lazy(`(?:^| )fatal error: (.+)`)
+	goSignal = pattern.Lazy(`(?:^| )SIG(SEGV|BUS|ABRT|ILL|FPE|TRAP): (?:segmentation violation|bus error|abort|illegal instruction|floating-point exception|trace trap)`)
+	goPanic  = pattern.Lazy(`(?:^| )panic(?: serving \S+)?: (.+)`)
+	// goRuntimeError and goThrow match the start of the runtime's own messages, as far as nothing of the program's can be in them.
+	goRuntimeError = pattern.Lazy(`^runtime error: (index out of range( \[-?[0-9]+\]( with length [0-9]+)?)?|slice bounds out of range( \[[-:0-9]+\]( with (length|capacity) [0-9]+)?)?` +
+		`|invalid memory address or nil pointer dereference|integer (divide by zero|overflow)|floating point error|negative shift amount|allocation size out of range` +
+		`|(makeslice|growslice|unsafe\.(Slice|String)): (len|cap|ptr) (out of range|is nil and len is not zero)|(hash of unhashable|comparing uncomparable) type` +
+		`|cannot convert slice with length [0-9]+ to array or pointer to array with length [0-9]+|cgo (argument|result|function result) (has|is) (unpinned )?Go pointer` +
+		`|range function (continued iteration|recovered a loop body panic))`)
+	goThrow = pattern.Lazy(`^(all goroutines are asleep - deadlock!|concurrent map (writes|read and map write|iteration and map write)|stack overflow|out of memory|fault$` +
+		`|runtime: (out of memory|cannot allocate memory)|sync: (unlock|R?Unlock) of unlocked (RW)?[mM]utex|unexpected signal( during runtime execution)?|thread exhaustion` +
+		`|checkptr: [a-z ]+$|found (bad pointer in Go heap|pointer to free object)|invalid pointer found on stack|go of nil func value|no goroutines)`)
 
 	headings = []heading{
 		{"Sanitizer", toolError, startToolError},
-		{"Sanitizer", pattern.Lazy(`(?:ERROR|FATAL): \w+Sanitizer\b|Sanitizer:? (?:CHECK failed|has encountered a fatal|nested bug)`),
+		{"Sanitizer", pattern.Lazy(`(?:ERROR|FATAL): ` + sanitizers + `\b|Sanitizer:? (?:CHECK failed|has encountered a fatal|nested bug)`),
 			refuse("the sanitizer itself failed, so this says nothing of the program")},
 		{"libFuzzer:", toolError, startToolError},
-		{"runtime error:", pattern.Lazy(`([^\s:\]]+:[0-9]+(?::[0-9]+)?|<unknown>|\(\S+\+0x[0-9a-f]+\)): runtime error: (.+)`), startUndefined},
-		{"leak", pattern.Lazy(`(Direct|Indirect) leak of [0-9]+ byte.*`), startLeak},
+		{"runtime error:", undefinedLine, startUndefined},
+		{"leak", pattern.Lazy(`(Direct|Indirect) leak of [0-9]+ byte(?:\(s\) in [0-9]+ object\(s\) allocated from:)?`), startLeak},
 		{"RACE", pattern.Lazy(`WARNING: DATA RACE$`), startGoRace},
-		{"panic", pattern.Lazy(`thread '.*' (\([0-9]+\) )?panicked at (?:'.*', )?(?:(.+?:[0-9]+)(?::[0-9]+)?:?$)?`), startRustPanic},
+		{"panic", pattern.Lazy(`thread '.*' (\([0-9]+\) )?panicked at (?:'.*', )?(?:([^'].*?\.rs:[0-9]+)(?::[0-9]+)?:?$)?`), startRustPanic},
 		{"panic", goPanic, startGoPanic},
-		{"fatal error:", goFatal, func(m []string) *report { return startGo(kindOf(m[1]), m[0]) }},
+		{"fatal error:", pattern.Lazy(`(?:^| )fatal error: (.+)`), startGoFatal},
 		{"SIG", goSignal, func(m []string) *report { return startGo(m[1], m[0]) }},
 		{"xception", pattern.Lazy(`=== Uncaught Python exception|== (?:Java|Uncaught) Exception:`),
 			refuse("exceptions of Python, Java and JavaScript are not read")},
@@ -75,9 +89,10 @@ var markers = func() (all [][]byte) {
 func started(line string) *report {
 	for _, h := range headings {
 		if m := find(h.pattern(), h.marker, line); m != nil {
-			r := h.start(m)
-			r.prefixWords = strings.Count(line[:strings.Index(line, m[0])], " ")
-			return r
+			if r := h.start(m); r != nil {
+				r.prefix = line[:strings.Index(line, m[0])]
+				return r
+			}
 		}
 	}
 	return nil
@@ -99,10 +114,6 @@ func startToolError(m []string) *report {
 	return &report{kind: kindOf(m[3]), heading: m[2] + ": " + m[3], values: m[1] + m[3]}
 }
 
-func startUndefined(m []string) *report {
-	return &report{kind: kindOf(m[2]), heading: ubsan + ": " + m[0], site: m[1], values: m[2]}
-}
-
 func startLeak(m []string) *report {
 	return &report{kind: leaked, heading: "LeakSanitizer: " + m[0], values: m[0], indirect: m[1] == "Indirect"}
 }
@@ -117,13 +128,19 @@ func startGo(kind, text string) *report {
 
 // startGoPanic keeps only the runtime's own messages. The program's may quote its input, or a secret.
 func startGoPanic(m []string) *report {
-	message, _, _ := strings.Cut(m[2], " [recovered")
-	if m[1] == "" {
-		r := startGo(panicked, "panic")
-		r.values = message
-		return r
+	if message := goRuntimeError().FindString(m[1]); message != "" {
+		return startGo(kindOf(strings.TrimPrefix(message, "runtime error: ")), "panic: "+message)
 	}
-	return startGo(kindOf(message), "panic: "+m[1]+message)
+	r := startGo(panicked, "panic")
+	r.values, _, _ = strings.Cut(m[1], " [recovered")
+	return r
+}
+
+func startGoFatal(m []string) *report {
+	if message := goThrow().FindString(m[1]); message != "" {
+		return startGo(kindOf(message), "fatal error: "+message)
+	}
+	return startGo(goFatal, "fatal error")
 }
 
 func startRustPanic(m []string) *report {
@@ -137,15 +154,16 @@ var (
 	particulars = pattern.Lazy(`[:;,(\[]| on | which | after [0-9]| (of|for|in|to|with) (\S+-bit )?type\b`)
 	// shortKinds are the usual names of the wordiest faults.
 	shortKinds = map[string]string{
-		"attempting-double-free":                            "double-free",
-		"attempting-free":                                   "bad-free",
-		"requested-allocation-size":                         "allocation-size-too-big",
-		"invalid-memory-address-or-nil-pointer-dereference": "nil-dereference",
-		"all-goroutines-are-asleep---deadlock!":             "deadlock",
-		"concurrent-map-read-and-map-write":                 "concurrent-map-access",
-		"concurrent-map-iteration-and-map-write":            "concurrent-map-access",
-		"concurrent-map-writes":                             "concurrent-map-access",
-		"access-violation":                                  "SEGV", // on Windows
+		"attempting-double-free":                              "double-free",
+		"attempting-free":                                     "bad-free",
+		"requested-allocation-size":                           "allocation-size-too-big",
+		"allocator-is-out-of-memory-trying-to-allocate-bytes": "out-of-memory",
+		"invalid-memory-address-or-nil-pointer-dereference":   "nil-dereference",
+		"all-goroutines-are-asleep---deadlock!":               "deadlock",
+		"concurrent-map-read-and-map-write":                   "concurrent-map-access",
+		"concurrent-map-iteration-and-map-write":              "concurrent-map-access",
+		"concurrent-map-writes":                               "concurrent-map-access",
+		"access-violation":                                    "SEGV", // on Windows
 	}
 )
 

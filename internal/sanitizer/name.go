@@ -38,8 +38,14 @@ func (r *report) name() (n name, err error) {
 	if r.err != nil {
 		return n, r.err
 	}
-	if !passes(r.first(), r.site) && r.syntax == sanitizerSyntax {
-		r.stacks = nil // printed later, by something else
+	if r.needsSummary && len(r.stacks) > 0 {
+		return n, errMixed
+	}
+	if r.syntax == sanitizerSyntax && !slices.ContainsFunc(r.first(), r.atSite) && !passes(r.first(), r.site) {
+		r.stacks = nil // printed by something else
+	}
+	if file, _ := splitSource(r.site); r.doubtful && !slices.ContainsFunc(r.first(), func(f frame) bool { return baseName(f.file) == baseName(file) }) {
+		return n, errGlued
 	}
 	kind := r.exactKind()
 	var sides []string
@@ -68,7 +74,7 @@ func (r *report) name() (n name, err error) {
 	}
 	switch slices.Sort(sides); {
 	case len(sides) > 0:
-	case r.place() != "":
+	case r.place() != "" && !installed().MatchString(r.site):
 		sides = []string{r.place()}
 	case r.site != "" && len(r.first()) == 0:
 		return n, errNoStack
@@ -156,15 +162,23 @@ func passes(frames []frame, site string) bool {
 
 // ownFrames returns the program's own frames, and whether they reach down to where it was entered.
 func ownFrames(frames []frame) (own []frame, entered bool) {
-	for _, f := range frames {
+	var at []int // of each own frame, in frames
+	for i, f := range frames {
 		if f.function == "panic" && strings.HasSuffix(f.file, "runtime/panic.go") {
-			own = nil // deferred calls, which ran after the fault
+			own, at = nil, nil // deferred calls, which ran after the fault
 		}
 		if !f.foreign {
-			own = append(own, f)
+			own, at = append(own, f), append(at, i)
 		}
 		if entered = f.entry; entered {
 			break
+		}
+	}
+	for i := range own {
+		if i+1 < len(own) {
+			own[i].function = own[i].sharedName(own[i+1], at[i+1] == at[i]+1)
+		} else {
+			own[i].function = own[i].sharedName(frame{}, false)
 		}
 	}
 	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
@@ -206,6 +220,10 @@ func topFrames(kind string, own []frame) []frame {
 		helper = stopper()
 	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
 		helper = allocator()
+	}
+	// A fault in an installed library's header may be that library's or its caller's, so both name it.
+	if callers := slices.IndexFunc(own, func(f frame) bool { return !installed().MatchString(f.file) }); callers > 0 && kind != stackOverflow {
+		return slices.Concat(own[:min(callers, namedFrames)], topFrames(kind, own[callers:]))
 	}
 	helpers := 0
 	for helper != nil && helpers < min(len(own), maxHelpers) && helper.MatchString(own[helpers].function) {

@@ -22,12 +22,46 @@ var programs = map[string][]string{
 		"fuzz-target-exited mill.c leave < run < LLVMFuzzerTestOneInput",
 	},
 	"kiln": {
-		"heap-use-after-free READ kiln.cc kiln::find_pot < main",
-		"heap-use-after-free READ kiln.cc kiln::find_lid < main",
-		"ABRT kiln.cc kiln::heat < main",
-		"ABRT kiln.cc kiln::cool < main",
-		"ABRT kiln.cc kiln::pick < main",
-		"memory-leak kiln.cc fill < kiln::stock < main|memory-leak kiln.cc kiln::Rack::fill < kiln::stock < main", // gcc does not give the class
+		"heap-use-after-free READ kiln.cc find_pot < main",
+		"heap-use-after-free READ kiln.cc find_lid < main",
+		"ABRT kiln.cc heat < main",
+		"ABRT kiln.cc cool < main",
+		"ABRT kiln.cc pick < main",
+		"memory-leak kiln.cc fill < stock < main",
+	},
+	"vat": {
+		"heap-buffer-overflow READ z.c parse_name < main",
+		"heap-buffer-overflow READ z.c inflate_row < main",
+		"heap-buffer-overflow READ proc.c read_maps < main",
+		"heap-buffer-overflow READ net.c parse_route < main",
+		"heap-buffer-overflow READ vat.c send < main",
+		"heap-buffer-overflow READ vat.c recv < main",
+		"heap-buffer-overflow READ vat.c wrap_free < main",
+		"out-of-memory vat.c hoard < main",
+		"heap-buffer-overflow WRITE vat.c title < main",
+		"heap-buffer-overflow WRITE vat.c fetch < main",
+		"ABRT vat.c weigh < main",
+		"heap-buffer-overflow READ vat.c order < rank < main",
+		"SEGV vat.c closef < main",
+		"heap-use-after-free READ vat.c show < main",
+	},
+	"urn": {
+		"heap-buffer-overflow READ urn.cc peek < main",
+		"heap-buffer-overflow READ urn.cc get < main",
+		"heap-buffer-overflow READ urn.cc read < main",
+		"heap-buffer-overflow READ urn.cc recv < main",
+		"heap-buffer-overflow READ urn.cc operator[] < main",
+		"heap-buffer-overflow WRITE urn.cc ~Lid < main",
+		"heap-buffer-overflow READ urn.cc pick < main",
+		"heap-buffer-overflow READ urn.cc urn::Row::at < main",
+		"heap-buffer-overflow READ urn.cc urn::Col::at < main",
+		"heap-buffer-overflow READ urn.cc operator() < decode < main",
+		"heap-buffer-overflow READ urn.cc operator():24 < viafn < main",
+		"heap-buffer-overflow WRITE urn.cc operator():26",
+		"heap-buffer-overflow READ urn.cc go < local < main",
+		"heap-buffer-overflow READ urn.cc urn::Both::run < main",
+		"out-of-memory urn.cc huge < main",
+		"heap-buffer-overflow READ urn.cc operator():49 < ptr < main",
 	},
 	"loom": {
 		"index-out-of-bounds loom.rs loom::Warp::at < loom::main",
@@ -73,6 +107,14 @@ func TestTwoBuildsOfEachLanguage(t *testing.T) {
 	}
 }
 
+func TestGccAndClangAgreeOnUndefinedBehaviour(t *testing.T) {
+	_, gcc := mustRead(t, saved(t, "ub-a"))
+	_, clang := mustRead(t, saved(t, "ub-b"))
+	if len(gcc) != 20 || !slices.Equal(gcc, clang) || strings.Contains(fmt.Sprint(gcc), "refused") {
+		t.Errorf("20 bugs gave %q\nand %q", gcc, clang)
+	}
+}
+
 func prefixed(text, format string) string {
 	var copied strings.Builder
 	for i, line := range strings.Split(text, "\n") {
@@ -90,6 +132,7 @@ func TestACopyHasTheSameNamesAndRuns(t *testing.T) {
 			"a build step": prefixed(text, "#12 0.%d "),
 			"a test's tag": prefixed(text, "job_1  | [%d] "),
 			"hidden times": prefixed(text, "\x1b_bk;t=%d\x07"),
+			"tput's reset": prefixed(text, "\x1b[3%dm\x1b(B\x1b[m"),
 			"other lines":  "Cloning...\n" + text + "make: *** Error 1\n",
 			"blank lines":  strings.ReplaceAll(text, "\n", "\r\n\r\n"),
 			"other paths":  strings.NewReplacer("/home/ann", "/x", "/srv/ci/job-81", "/y7").Replace(text),
@@ -163,6 +206,29 @@ func TestNeighbours(t *testing.T) {
 		{"a report with no stack, and a whole one", join(a[:1], b), []string{refused, "FPE b.c b < main"}},
 		{"frames in turn", join(a[:1], b[:1], a[1:2], b[1:2], a[2:], b[2:]), []string{refused, refused, refused}},
 		{"stacks in turn", join(a[:1], b[:1], a[1:], b[1:]), []string{refused, refused, refused}},
+		{"another's stack, and then the end of the log", join(a[:1], b[:1], a[1:3]), []string{refused, refused}},
+		{"another's stack and summary", join(a[:1], b[:1], a[1:]), []string{refused, refused}},
+		{"another's later stack", join(a[:3], []string{"allocated by thread T0 here:\n"}, b[:1], a[1:]), []string{"SEGV a.c a < main", refused}},
+		{"UBSan's stack under another's heading", undefined + join(b[:1], a[1:4], b[1:]), []string{"division-by-zero a.c:1", refused}},
+		{"a line of an installed library", "/usr/include/boost/any.hpp:9:1: runtime error: division by zero\n", []string{refused}},
+		{"frames of an installed library", crash(7, "SEGV", "in w /usr/include/l.h:1", "in x /usr/include/l.h:2", "in y /usr/include/l.h:3", "in z /usr/include/l.h:4", "in a a.c:1"),
+			[]string{"SEGV l.h w < x < y < a"}},
+		{"namespaces that another file calls", crash(7, "SEGV", "in png::peek(int) png/a.cc:1", "in png::load(int) png/a.cc:2", "in main m.cc:2"), []string{"SEGV a.cc peek < png::load < main"}},
+		{"a method of a class in lower case", crash(7, "SEGV", "in row::at(int) const a.cc:1", "in main a.cc:2"), []string{"SEGV a.cc row::at < main"}},
+
+		{"output that runs into UBSan's line", "token=sesame" + undefined + "..." + undefined + "Using sesame" + undefined + "Zq81xKw7" + undefined, []string{refused, refused, refused, refused}},
+		{"the same before a folder", "token=sesamesrc/" + undefined, []string{"division-by-zero a.c:1"}},
+		{"the same with a stack", "sesame" + undefined + join(a[1:3]), []string{"division-by-zero a.c:1 a < main"}},
+		{"the same with a summary", "sesame" + undefined + "SUMMARY: UndefinedBehaviorSanitizer: undefined-behavior a.c:1:2 in\n", []string{"division-by-zero a.c:1"}},
+		{"a later stack in UBSan's file", undefined + "watchdog\n#0 0x1 in sesame a.c:70\n", []string{"division-by-zero a.c:1"}},
+		{"UBSan's stack after other output", undefined + "working\n" + join(a[1:3]), []string{"division-by-zero a.c:1 a < main"}},
+		{"a debugger's stack", undefined + "#0  0x1 in a (password=0x2 \"sesame\") at a.c:1\n", []string{"division-by-zero a.c:1"}},
+		{"the program's own errors", "s.go:42: runtime error: index out of range (sesame)\ndb.c:4: runtime error: division by zero for sesame\n" +
+			"ERROR: InputSanitizer: sesame\n" + join(a), []string{"SEGV a.c a < main"}},
+		{"output after UBSan's message", strings.Replace(undefined, "\n", " 'sesame'\n", 1), []string{"division-by-zero a.c:1"}},
+		{"a message that UBSan does not write", "a.c:1:2: runtime error: sesame\n", []string{refused}},
+		{"a panic in the runtime's words", strings.Replace(goPanic, "sesame", "runtime error: sesame", 1), []string{"panic mill.go mill.Grind < main.main"}},
+		{"the program's fatal error, and a panic", "fatal error: sesame\n" + goPanic, []string{"panic mill.go mill.Grind < main.main"}},
 		{"a summary said again", join(a, a[4:]), []string{"SEGV a.c a < main"}},
 		{"no leak after the heading", "==7==ERROR: LeakSanitizer: detected memory leaks\n", []string{refused}},
 		{"the sanitizer's own failure", "==7==ERROR: AddressSanitizer failed to allocate 0x10 bytes\n", []string{refused}},

@@ -23,7 +23,9 @@ type reader struct {
 	// summaryDue holds whether a report has started since the last summary, by whether it is UBSan's. gcc's UBSan prints none.
 	summaryDue map[bool]bool
 	summaries  map[string]bool
-	quoted     bool // a line of JSON has quoted a report
+	unfinished string // the kind of the last report whose summary is due, but for UBSan's
+	above      []byte // the last line that was not blank
+	quoted     bool   // a line of JSON has quoted a report
 	output     recent
 }
 
@@ -31,9 +33,12 @@ func newReader() *reader {
 	return &reader{named: map[string]bool{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
 }
 
-var summaryLine = pattern.Lazy(`SUMMARY: (?:\w+Sanitizer|libFuzzer): .*`)
+var summaryLine = pattern.Lazy(`SUMMARY: (?:` + sanitizers + `|libFuzzer): (.*)`)
 
 func (r *reader) take(number int, raw []byte) {
+	if len(raw) > 0 {
+		defer func() { r.above = append(r.above[:0], raw[:min(len(raw), shownBytes)]...) }()
+	}
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)
@@ -65,12 +70,21 @@ func (r *reader) start(next *report) {
 	if open := r.open; open != nil && open.kind == leakList && next.kind == leaked {
 		r.open = nil
 	} else if open != nil && open.syntax == sanitizerSyntax && open.site == "" && !open.ended {
-		next.interrupts = true
+		next.interrupts, next.needsSummary = true, len(open.stacks) == 0
+		if len(open.stacks) == 0 {
+			open.err = errBrokenInto
+		}
+	} else if open != nil && open.message != "" && len(open.stacks) == 0 && !open.gap && !open.ended {
+		next.interrupts, next.gap = next.message == "", true // the next stack may be that check's
 	}
 	r.close()
 	if r.open = next; next.syntax == sanitizerSyntax {
 		r.summaryDue[strings.HasPrefix(next.heading, ubsan)] = true
+		if next.message == "" && next.kind != leaked {
+			next.overlaps, r.unfinished = r.unfinished, next.kind
+		}
 	}
+	next.needsSummary = next.needsSummary && next.syntax == sanitizerSyntax && next.message == "" && next.kind != leaked
 	switch {
 	case next.kind == leakList:
 		r.leaks, r.directLeak = next.values, false
@@ -81,7 +95,8 @@ func (r *reader) start(next *report) {
 			r.open = nil
 		}
 	case next.syntax == sanitizerSyntax && next.site != "":
-		next.before = r.output.last(next.prefixWords)
+		next.before = r.output.last(strings.Count(next.prefix, " "))
+		next.doubtful = mayBeGlued(next.site, next.prefix, plain(r.above))
 	}
 }
 
@@ -91,13 +106,16 @@ func (r *reader) takeSummary(number int, line string) bool {
 	if m == nil {
 		return false
 	}
+	undefined := strings.Contains(m[0], ubsan)
 	if r.open != nil {
-		r.open.ended = true
+		r.open.summarise(m[1], undefined)
+	}
+	if !undefined || r.open != nil && r.open.message == "" {
+		r.unfinished = ""
 	}
 	// Test runners repeat summaries.
-	undefined := strings.Contains(m[0], ubsan)
 	if !r.summaryDue[undefined] && !r.summaries[m[0]] {
-		if r.open != nil && r.open.interrupts { // the report that it broke into went on
+		if r.open != nil && (r.open.interrupts || r.open.overlaps != "") { // the report that it broke into went on
 			r.open.err = errMixed
 		}
 		r.close()
@@ -105,6 +123,22 @@ func (r *reader) takeSummary(number int, line string) bool {
 	}
 	r.summaryDue[undefined], r.summaries[m[0]] = false, true
 	return true
+}
+
+var summarySite = pattern.Lazy(`\S+:[0-9]+(?::[0-9]+)?`)
+
+// summarise ends the report at a summary, which starts with the kind of fault and may give its place.
+func (r *report) summarise(summary string, undefined bool) {
+	names := func(kind string) bool {
+		return kind != "" && strings.HasPrefix(strings.ReplaceAll(summary, " ", "-"), kind)
+	}
+	if names(r.overlaps) && !names(r.kind) {
+		r.err = errMixed
+	}
+	if undefined && r.message != "" {
+		r.confirmSite(splitSource(summarySite().FindString(summary)))
+	}
+	r.ended, r.needsSummary = true, r.needsSummary && undefined != strings.HasPrefix(r.heading, ubsan)
 }
 
 func (r *reader) close() {

@@ -29,15 +29,16 @@ const (
 
 // A report is the start of what a tool says of one fault.
 type report struct {
-	line        int
-	prefixWords int // how many words come before the heading on its line
-	syntax      syntax
-	heading     string
-	kind        string
-	access      string // such as "READ of size 4"
-	site        string // where a check of UBSan failed, or Rust panicked
-	indirect    bool   // a leak that is reached from another
-	err         error  // why it cannot be read
+	line     int
+	prefix   string // what comes before the heading on its line
+	syntax   syntax
+	heading  string
+	kind     string
+	access   string // such as "READ of size 4"
+	site     string // where a check of UBSan failed, or Rust panicked
+	message  string // of that check
+	indirect bool   // a leak that is reached from another
+	err      error  // why it cannot be read
 
 	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
 	values string
@@ -47,6 +48,13 @@ type report struct {
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack
 
+	// overlaps is the kind of an earlier report whose summary had not come when this one started.
+	overlaps string
+	// needsSummary is set if that report had no stack yet, so that only a summary says whose the next is.
+	needsSummary bool
+
+	doubtful   bool  // the program's output may have run into the name of the site's file
+	gap        bool  // other output has come between UBSan's line and any stack
 	taken      int   // lines since the heading
 	tentative  bool  // it may be the program's own words, until a stack follows
 	interrupts bool  // it started inside the stack of another report
@@ -70,7 +78,7 @@ func (r *report) twoSided() bool { return r.kind == dataRace || r.kind == lockOr
 // outranks reports whether a tentative heading that comes now is a part of r, or output in the midst of it.
 func (r *report) outranks() bool {
 	if r.tentative || r.syntax == rustSyntax {
-		return r.taken == 0 // a panic during a panic, or its message
+		return r.taken == 0 && r.kind != goFatal // a panic during a panic, or its message
 	}
 	return r.syntax == sanitizerSyntax && r.site == "" && !r.ended
 }
@@ -92,6 +100,10 @@ var (
 func (r *report) absorb(next *report) bool {
 	if r.exitSeen {
 		return false
+	}
+	if r.follows(next) {
+		r.values, r.exitSeen = r.values+" "+next.values, next.message == ""
+		return true
 	}
 	if r.syntax == rustSyntax && next.syntax == rustSyntax && strings.Contains(next.site, "core/src/panicking.rs") {
 		r.unwound = true // "panic in a function that cannot unwind"
@@ -117,6 +129,9 @@ func (r *report) absorb(next *report) bool {
 // text is the body of the fault's claim.
 func (r *report) text() string {
 	lines := []string{r.heading}
+	if r.message != "" {
+		lines[0] += ": " + baseName(r.site) + ": runtime error: " + r.message
+	}
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}

@@ -50,7 +50,8 @@ var (
 	}
 	memoryLine = pattern.Lazy(`( [0-9a-f]{2}){8}$`)
 
-	errMixed = errors.New("the frames of this report are out of order, or mixed with another's; give each process a log of its own")
+	errBrokenInto = errors.New("another report starts before the stack of this one; give each process a log of its own, as with ASAN_OPTIONS=log_path=crash")
+	errMixed      = errors.New("the frames of this report are out of order, or mixed with another's; give each process a log of its own")
 )
 
 // isNote reports a line that UBSan prints between its heading and its stack.
@@ -87,9 +88,16 @@ func (r *report) takeSanitizer(line string, cache frameCache) bool {
 				return true
 			}
 		}
-		return r.takeTitle(line) || r.site != "" && isNote(line)
+		taken := r.takeTitle(line) || r.site != "" && isNote(line)
+		r.gap = r.gap || !taken
+		return taken
 	}
 	if len(r.stacks) == 0 {
+		// UBSan may print no stack, so one that does not come at once is its own only if it starts at the site.
+		if r.site != "" && !r.atSite(f) && (r.gap || f.function == "__sanitizer_print_stack_trace") {
+			r.ended = true
+			return false
+		}
 		r.startStack("")
 	}
 	switch {

@@ -12,13 +12,17 @@ var (
 	noise = pattern.Lazy(` \[clone [^\]]+\]|\b\[[^\]]+\]|\.(part|isra|constprop|cold|llvm|lto_priv|__uniq|localalias|abi0)\b[.\w]*|@@?[A-Z][\w.]*$|\+0x[0-9a-f]+$`)
 	// rustSign is in no name of C++, whose demangled names also have parameters.
 	rustSign = pattern.Lazy(`^<|^_?\$LT\$|::h[0-9a-f]{16}$|::<|\{closure|^(core|alloc)::[a-z_]+::[^(]*$`)
-	goSign   = pattern.Lazy(`^[\w./-]+\.(\(\*\w+\)\.)?[\w.-]+$`)
+	// objectiveC is a method, such as -[Parser read:], or a block inside one.
+	objectiveC = pattern.Lazy(`^(__[0-9]+)?[-+]\[\S+ \S+\]`)
+	goSign     = pattern.Lazy(`^[\w./-]+\.(\(\*\w+\)\.)?[\w.-]+$`)
 )
 
 // functionName gives a function the one name that all builds share, and reports whether its language's own library has it.
 func functionName(signature, file string) (name string, library bool) {
 	signature = noise().ReplaceAllString(signature, "")
 	switch {
+	case objectiveC().MatchString(signature):
+		return signature, false
 	case strings.HasSuffix(file, ".rs") || (file == "" || !strings.Contains(baseName(file), ".c")) && rustSign().MatchString(signature):
 		return rustName(signature)
 	case strings.Contains(signature, ".") && goSign().MatchString(signature):
@@ -76,19 +80,13 @@ var (
 	operator = pattern.Lazy(`\boperator(\(\)|\[\]|[-+*/%^&|~!=<>,]+| [^(]+)`)
 )
 
-// cppName leaves of a C or C++ signature only the qualified name. gcc gives no scope to a
-// function in an anonymous namespace, so one that is no method loses it here too.
+// cppName leaves of a C or C++ signature only the qualified name.
 func cppName(signature string) string {
 	if !strings.ContainsAny(signature, " (<:") {
 		return signature
 	}
-	const mark = "\x00"
-	signature = anonymous().ReplaceAllString(qualifiers().ReplaceAllString(signature, ""), mark)
-	name := qualifiedName(lambda().ReplaceAllString(signature, "lambda"))
-	if last := name[strings.LastIndex(name, mark)+1:]; !strings.Contains(last, "::") && !foreignScope().MatchString(name) {
-		return last
-	}
-	return strings.ReplaceAll(name, mark, "")
+	signature = anonymous().ReplaceAllString(qualifiers().ReplaceAllString(signature, ""), "")
+	return qualifiedName(lambda().ReplaceAllString(signature, "lambda"))
 }
 
 // qualifiedName drops the result, the parameters and the template arguments.

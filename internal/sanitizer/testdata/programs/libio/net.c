@@ -1,0 +1,1 @@
+int parse_route(char *p) { return p[9]; }

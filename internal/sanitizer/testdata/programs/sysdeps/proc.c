@@ -1,0 +1,1 @@
+int read_maps(char *p) { return p[9]; }

@@ -1,0 +1,23 @@
+# 234: What a program printed before UBSan's line became part of the subject
+
+**Found by** a model that tested the importers.
+
+**How it showed.** A program printed `login token=Zq81xKw7` with no line end, and overflowed. The subject was `signed-integer-overflow
+token=Zq81xKw7sum.c:3`. Progress dots made another finding of the same bug.
+
+**Cause.** UBSan starts its line where the cursor is, and every byte back to the last space was taken for the file's name.
+
+**Fix.** The name is taken from a frame or a summary at the same line, if there is one, since nothing runs into those. Only the last part of the path
+is published, in the body too, so output that runs into a folder does no harm.
+
+That leaves gcc with no stack and a file in the build's own folder. The report is refused if the name has marks that a file's would not, looks random,
+or follows plain words on its line that are no prefix of the line above.
+
+**What did not work.** Cutting the name at the last odd mark gives `Zq81xKw7sum.c`, which still has the token. Refusing every bare name would refuse
+the commonest log there is.
+
+**Test.** `TestNeighbours`, "output that runs into UBSan's line" and the three after it. Without the fix: `division-by-zero token=sesamea.c:1`.
+
+**Cost.** A sound report can be refused, with advice to set `print_stacktrace=1`.
+
+**What is left.** One plain word at the start of a line, as in `loadingsum.c:3:30`, cannot be told from a file of that name.
