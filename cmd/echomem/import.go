@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -60,6 +61,7 @@ func newImportCommand() *cobra.Command {
 		return publishFiles(s, args, options)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		debug.SetGCPercent(25) // a report is held whole, and by default garbage would double that
 		if *dryRun {
 			return listFiles(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args, options)
 		}

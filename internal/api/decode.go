@@ -27,7 +27,7 @@ func decode(data []byte, target any) error {
 		switch {
 		case errors.Is(err, jsontext.ErrDuplicateName):
 			return invalid(fieldAt(e.JSONPointer), "is given more than once")
-		case jsontext.Value(data).IsValid(lenient):
+		case jsontext.Value(data).IsValid(lenient, jsontext.AllowDuplicateNames(true)):
 			return invalid(fieldAt(e.JSONPointer), "is not valid UTF-8 text: %v", e.Err)
 		}
 	}

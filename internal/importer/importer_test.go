@@ -119,7 +119,7 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 	}
 	var cause string
 	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(c string) { cause = c }}
-	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
+	err = im.Publish(t.Context(), client.New(node.URL, "token"), source)
 	if err != nil || im.Summary.Stored != 1 || cause != "past the limit" {
 		t.Errorf("got %+v, %v, after waiting for %q", im.Summary, err, cause)
 	}

@@ -10,6 +10,8 @@ import (
 	"iter"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // maxLine is more than a claim at every limit takes with each byte escaped.
@@ -60,6 +62,8 @@ func parseLine(line []byte, where string) (item Item, blank bool) {
 		item.Err = fmt.Errorf("not valid JSON: %w", json.Unmarshal(request, new(any)))
 	case request[0] != '{':
 		item.Err = errors.New("not a JSON object")
+	case !jsontext.Value(request).IsValid():
+		item.Err = fmt.Errorf("a name is given twice, or text has half of a surrogate pair: %w", jsontext.NewDecoder(bytes.NewReader(request)).SkipValue())
 	default:
 		item.Request = request
 	}

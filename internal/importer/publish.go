@@ -93,7 +93,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 				round[i].claim, round[i].Err, results = &results[0].Claim, im.Summary.count(results[0]), results[1:]
 			}
 		}
-		return nil
+		return im.useFileRuns(ctx, node, round)
 	})
 }
 
@@ -121,9 +121,12 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
 	for {
-		results, err := node.PublishBatchJSON(ctx, requests)
-		problem, refused := errors.AsType[*client.Problem](err)
-		if !refused || problem.Status != http.StatusTooManyRequests {
+		results, err := node.With(client.RetryFor(0)).PublishBatchJSON(ctx, requests) // or a 429 would be waited out in silence
+		if client.Temporary(err) && throttled(err) == nil {
+			results, err = node.PublishBatchJSON(ctx, requests)
+		}
+		problem := throttled(err)
+		if problem == nil {
 			return results, err
 		}
 		im.OnWait(problem.Detail)
@@ -133,6 +136,13 @@ func (im *Import) publishBatch(ctx context.Context, node *client.Client, request
 			return nil, ctx.Err()
 		}
 	}
+}
+
+func throttled(err error) *client.Problem {
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusTooManyRequests {
+		return problem
+	}
+	return nil
 }
 
 // List hands the request of every readable item to show, and publishes nothing.

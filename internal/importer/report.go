@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,12 +32,21 @@ func sizeOf(file io.Reader) int64 {
 	return 0
 }
 
+// readWhole never doubles a buffer, which would take up to three times the text's size.
+func readWhole(text io.Reader, size int64) ([]byte, error) {
+	if size == 0 {
+		return io.ReadAll(text)
+	}
+	whole := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	_, err := whole.ReadFrom(text)
+	return whole.Bytes(), err
+}
+
 func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
-	whole := bytes.NewBuffer(make([]byte, 0, min(size, maxReport)+bytes.MinRead))
-	if _, err := whole.ReadFrom(io.LimitReader(text, maxReport+1)); err != nil {
+	data, err := readWhole(io.LimitReader(text, maxReport+1), min(size, maxReport))
+	if err != nil {
 		return nil, err
 	}
-	data := whole.Bytes()
 	if len(data) > maxReport {
 		return nil, fmt.Errorf("the report is larger than the limit of %d GiB; split its runs or results", maxReport>>30)
 	}
@@ -64,7 +72,7 @@ func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
 		for i, place := range result.Places {
 			evidence[i] = client.Evidence(place)
 		}
-		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence})
+		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence}, options.Run)
 	}), nil
 }
 
@@ -84,8 +92,8 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 		hash := fmt.Sprintf("sha256:%x", fault.Run)
 		return Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
-			Run: cmp.Or(options.Run, hash), Evidence: []client.Evidence{{URI: "log:" + hash}},
-		})
+			Run: hash, Evidence: []client.Evidence{{URI: "log:" + hash}},
+		}, options.Run)
 	}), nil
 }
 
@@ -115,9 +123,13 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 
 // observing gives the item its request, unless it is skipped or refused. The verdict
 // says only that a tool reported the thing, and keeps the body out of the finding.
-func (item Item) observing(request client.Request) Item {
+func (item Item) observing(request client.Request, namedRun string) Item {
 	if item.Skip == "" && item.Err == nil {
 		request.Kind, request.Verdict = client.Observe, "reported"
+		if namedRun != "" && namedRun != request.Run {
+			item.asFile = new(request)
+			request.Run = namedRun
+		}
 		item.Request, item.Err = json.Marshal(request)
 	}
 	return item

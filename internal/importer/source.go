@@ -42,7 +42,8 @@ type Item struct {
 	Skip    sarif.Skip
 	Err     error
 
-	claim *client.Claim // once it is published
+	claim  *client.Claim   // once it is published
+	asFile *client.Request // where the user named the run: Request with the run that the file has
 }
 
 // A Source is an open file.
@@ -59,7 +60,7 @@ type Source struct {
 // Options are what a user adds to a report or a log. JSON Lines takes none.
 type Options = sarif.Options
 
-// Open starts to read a file. It is SARIF if its name or its first member says
+// Open starts to read a file. It is SARIF if its name or its first object says
 // so. It is a log if a sanitizer's report starts near its top; since that may come
 // after any amount of a program's output, so is any other file that has a project.
 func Open(name string, file io.Reader, options Options) (*Source, error) {
@@ -74,7 +75,10 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if len(options.Run) > claim.MaxRun {
 		return nil, fmt.Errorf("--run is longer than the limit of %d bytes", claim.MaxRun)
 	}
-	options.Project = sarif.ProjectName(options.Project)
+	var err error
+	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
+		return nil, err
+	}
 	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 64<<10)
 	head, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -83,46 +87,76 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
 		return openSARIF(text, sizeOf(file), options)
 	}
-	hasRequest, hasReport := lineKinds(head)
+	kinds := lineKinds(head)
 	switch {
-	case hasReport || options.Project != "":
+	case kinds.reports > 0 && !kinds.mostlyRequests() || options.Project != "":
 		return openLog(text, options)
 	case len(options.Rebases) > 0 || len(options.Roots) > 0 || options.Run != "" || options.Suppressed:
 		return nil, errors.New(`--root, --rebase, --run and --suppressed are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines gives its own "run"`)
 	}
-	if err := checkLayout(head); err != nil {
+	if err := checkLayout(head); err != nil && !kinds.mostlyRequests() {
 		return nil, err
 	}
-	if !hasRequest && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
+	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
 	return &Source{Format: JSONLines, Items: lines(text)}, nil
 }
 
-// lineKinds says which kinds of line head has. A request may quote a sanitizer, and is still a request.
-func lineKinds(head []byte) (hasRequest, hasReport bool) {
+// kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.
+type kinds struct{ all, objects, requests, reports int }
+
+func (k kinds) mostlyRequests() bool { return k.requests > 0 && 2*k.requests >= k.all }
+
+// lineKinds counts the lines of head that are not blank. A request may quote a sanitizer, and is still a request.
+func lineKinds(head []byte) (k kinds) {
 	for line := range bytes.Lines(head) {
-		if bytes.HasPrefix(bytes.TrimLeft(line, " \t\ufeff"), []byte("{")) {
-			hasRequest = true
-		} else if sanitizer.Starts(line) {
-			hasReport = true
+		switch line = bytes.Trim(line, " \t\r\n\ufeff"); {
+		case len(line) == 0:
+			continue
+		case line[0] == '{':
+			if k.objects++; bytes.Contains(line, []byte(`"kind"`)) && json.Valid(line) {
+				k.requests++
+			}
+		case sanitizer.Starts(line):
+			k.reports++
 		}
+		k.all++
 	}
-	return hasRequest, hasReport
+	return k
 }
 
-// isSARIF relies on a SARIF log and a request having no member in common.
+// isSARIF reads the members of the first object, as far as head has them. A request, or a line of a
+// program's log, may have a "version" too, so it takes a list of runs, or else no member that SARIF lacks.
 func isSARIF(head []byte) bool {
 	decoder := json.NewDecoder(bytes.NewReader(head))
 	if first, _ := decoder.Token(); first != json.Delim('{') {
 		return false
 	}
-	name, _ := decoder.Token()
-	if name == "version" || name == "properties" { // or else a request with a stray field
-		line, _, _ := bytes.Cut(head[decoder.InputOffset():], []byte("\n"))
-		return bytes.Contains(head, []byte(`"runs"`)) || !bytes.Contains(line, []byte(`"kind"`))
+	own, other := 0, 0
+	for decoder.More() {
+		name, err := decoder.Token()
+		if err != nil {
+			break
+		}
+		switch value := bytes.TrimLeft(head[decoder.InputOffset():], ": \t\r\n"); {
+		case name == "kind":
+			return false
+		case name == "runs" && bytes.HasPrefix(value, []byte("[")) && (own > 0 || other == 0):
+			return true
+		case slices.Contains([]json.Token{"$schema", "version", "runs", "properties", "inlineExternalProperties"}, name):
+			own++
+		default:
+			other++
+		}
+		if decoder.Decode(new(json.RawMessage)) != nil {
+			break
+		}
 	}
-	return slices.Contains([]json.Token{"$schema", "runs", "inlineExternalProperties"}, name)
+	if end, _ := decoder.Token(); end == json.Delim('}') && len(bytes.TrimSpace(head[decoder.InputOffset():])) > 0 {
+		return false
+	}
+	return own > 0 && other == 0
 }
 
 // checkLayout refuses, as a whole, files in which nearly every line would be bad.

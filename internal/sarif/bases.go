@@ -75,9 +75,13 @@ func (r *run) baseIDs() []string {
 		ids[listed.Location.URIBaseID] = true
 	}
 	for i := range r.Results {
-		ids[r.Results[i].AnalysisTarget.URIBaseID] = true
-		for j := range r.Results[i].Locations {
-			ids[r.Results[i].Locations[j].PhysicalLocation.ArtifactLocation.URIBaseID] = true
+		res, err := r.result(i)
+		if err != nil {
+			continue // which the result reports
+		}
+		ids[res.AnalysisTarget.URIBaseID] = true
+		for j := range res.Locations {
+			ids[res.Locations[j].PhysicalLocation.ArtifactLocation.URIBaseID] = true
 		}
 	}
 	delete(ids, "")

@@ -3,6 +3,7 @@ package sarif
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -20,12 +21,21 @@ type rules struct {
 	rebased  []bool
 	rooted   bool // a root has held a location
 	unrooted bool // an absolute location has been left to the report's own root
+
+	// nearby are roots as seen from where the import runs. A relative location starts at the root,
+	// so these are not cut from it: a project often has a folder of its own name.
+	nearby  []folder
+	doubled string // one of those, with which a location starts
 }
 
 func newRules(options Options) *rules {
 	r := &rules{rebased: make([]bool, len(options.Rebases))}
 	for _, root := range options.Roots {
-		r.roots = append(r.roots, normalPath(root))
+		if root = normalPath(root); !relative(root) {
+			r.roots = append(r.roots, root)
+		} else if root != "" {
+			r.nearby = append(r.nearby, folder{root, root})
+		}
 	}
 	for _, rebase := range options.Rebases {
 		r.rebases = append(r.rebases, folder{normalPath(rebase.From), normalPath(rebase.To)})
@@ -56,8 +66,11 @@ func innermost(folders []folder, path string) (name, rest string, found bool) {
 }
 
 func (r *rules) fromRoot(path string) (string, bool) {
+	if name, _, ok := innermost(r.nearby, path); ok {
+		r.doubled = name
+	}
 	for _, root := range r.roots {
-		if rest, ok := below(root, path); ok && root != "" {
+		if rest, ok := below(root, path); ok {
 			r.rooted = true
 			return rest, true
 		}
@@ -109,8 +122,40 @@ func newFiles(r *run, project string, rules *rules) *files {
 			f.checkouts = append(f.checkouts, folder{path, repositoryName(repository.RepositoryURI)})
 		}
 	}
+	if f.fixed && f.several {
+		f.adoptCheckouts(len(unmapped) > 0)
+	}
 	return f
 }
+
+// adoptCheckouts makes the given project of one checkout and its submodules, so that paths are
+// the same whether or not a report lists those. Checkouts beside it keep their repositories' names.
+func (f *files) adoptCheckouts(someUnmapped bool) {
+	var paths []string
+	for _, checkout := range f.checkouts {
+		paths = append(paths, checkout.path)
+	}
+	own := slices.IndexFunc(f.checkouts, func(c folder) bool { return c.name == f.project || strings.EqualFold(baseOf(c.name), f.project) })
+	if own < 0 && !someUnmapped {
+		own = slices.Index(paths, outermost(paths))
+	}
+	root := f.bases.root
+	if own >= 0 {
+		root = paths[own]
+	}
+	f.checkouts = slices.DeleteFunc(f.checkouts, func(c folder) bool {
+		_, inside := below(root, c.path)
+		if strings.HasPrefix(c.path, "%") { // a base whose place the report withholds
+			return inside && root != ""
+		}
+		return inside || own < 0 && relative(c.path)
+	})
+	if own >= 0 {
+		f.checkouts = append(f.checkouts, folder{root, f.project})
+	}
+}
+
+func baseOf(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
 
 // find resolves a location. A member of an archive is written ARCHIVE!/MEMBER.
 // The path is "" if the location names no file.
@@ -189,7 +234,7 @@ func (f *files) artifact(index int) (*artifact, error) {
 	if index >= len(f.run.Artifacts) {
 		return nil, fmt.Errorf("artifact index %d is out of range: the run has %d", index, len(f.run.Artifacts))
 	}
-	return &f.run.Artifacts[index], nil
+	return &f.run.Artifacts[index], f.run.Artifacts[index].err
 }
 
 // container returns the top-level file that holds a, and the way to a inside it.

@@ -1,6 +1,7 @@
 package sarif
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"path"
@@ -14,7 +15,7 @@ import (
 // An identity is what makes a result one finding and not another.
 type identity struct {
 	subject string
-	// twins is equal for the results of a run that the subject does not tell apart for good. It is
+	// twins is equal for the results of a tool that the subject does not tell apart for good. It is
 	// the subject, less any number that the tool gave to a repeat of one fingerprint.
 	twins string
 	// details are left out of the subject because they change while the bug stays
@@ -60,7 +61,10 @@ func identify(tool, rule string, res *result, spots []spot, target file, request
 	} else if stable = fingerprint(tool, res); stable.text != "" {
 		position = "#" + shortHash(stable.text)
 	}
-	if first.path != "" && position != "" {
+	// Equal code in two functions has one fingerprint, and a scan may hold either alone.
+	if stable.text != "" && first.path != "" {
+		logical, id.details[logicalDetail] = brief(logical), ""
+	} else if first.path != "" && position != "" {
 		logical = ""
 	}
 	id.subject = words(first.project, tool, rule, first.path+position, logical, request)
@@ -79,7 +83,7 @@ func portable(file string) string {
 	return file
 }
 
-// separate parts the twins among one run's results, by the details in which they
+// separate parts the twins among one tool's results, by the details in which they
 // differ. Those that differ in none stay one finding.
 func separate(ids []*identity) {
 	for detail := range details {
@@ -107,7 +111,7 @@ func separate(ids []*identity) {
 				among = "among #" + layout(group)
 			}
 			for _, id := range group {
-				added := words(brief(id.details[detail]), among)
+				added := cmp.Or(words(brief(id.details[detail]), among), "-") // or it would take the subject that any twin has alone
 				id.subject, id.twins = words(id.subject, added), words(id.twins, added)
 			}
 		}
@@ -157,9 +161,14 @@ var toolAliases = []struct {
 	{pattern.Lazy(`^semgrep-(oss|ce|pro)$`), "semgrep"},
 }
 
-// toolName is in lower case, and is one word.
+// toolVersion matches a version after a tool's name, and all that follows it. A number with no dot
+// is one only as a word of its own, since it may be a part of the name, as in flake8 or cwe-78.
+var toolVersion = pattern.Lazy(`([ ,(]+(version|ver|release))?([-_ ,(/@:]+v?[0-9]+\.[0-9].*| \(?v?[0-9]+\)?$|[-_@]v[0-9]+$)`)
+
+// toolName is in lower case, is one word, and has no version.
 func toolName(name string) string {
-	name = strings.Join(strings.Fields(strings.ToLower(name)), "-")
+	name = strings.Join(strings.Fields(strings.ToLower(name)), " ")
+	name = strings.ReplaceAll(cmp.Or(toolVersion().ReplaceAllString(name, ""), name), " ", "-")
 	for _, alias := range toolAliases {
 		if alias.pattern().MatchString(name) {
 			return alias.name

@@ -83,7 +83,8 @@ func TestOneBugHasOneSubject(t *testing.T) {
 			of(hit("R", "../src/a.c^PWD", line7)).with(base("PWD", "file:///w/build/")).root("/w"),
 			of(hit("R", "/w/src/a.c^%SRCROOT%", line7)).root("/w/"),
 			of(hit("R", "file://localhost/my%20w/src/a.c", line7)).root("/my w"),
-			of(hit("R", "app/src/a.c", line7)).root("./app"),
+			plain.root("./src"),
+			{results: []string{hit("R", "app/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{"app", ""}}}},
 			of(hit("R", `.\\src\\a.c`, line7)), of(hit("R", `src%5Ca.c`, line7)),
 			of(hit("R", "file:///D:/b/app/src/a.c", line7)).root(`D:\b\app`),
 			of(hit("R", "file:///d%3A/B/app/src/a.c", line7)).root(`D:/b/app`),
@@ -106,11 +107,11 @@ func TestOneBugHasOneSubject(t *testing.T) {
 			of(hit("R", "lib/b.c^/home/ann/png/", line7)), of(hit("R", "b.c^/srv/png/lib", line7)).root("/srv/png"), of(hit("R", "lib/b.c^file:///srv/png/", line7)),
 			of(hit("R", `b.c^D:\\png\\lib`, line7)).root("d:/png"), of(hit("R", "lib/b.c^.", line7)), of(hit("R", "b.c^lib/", line7)),
 		},
-		"p CVE-2031-0007 go.mod":                       {of(hit("CVE-2031-0007", "go.mod", line7, own)), of(hit("cve-2031-0007", "go.mod", "")).by("Other"), of(hit("CVE-2031-0007-zed", "go.mod", line9)).by("grype")},
-		"registry.example:5000/app probe R etc/a.conf": {of(hit("R", "/etc/a.conf", "")).with(image("registry.example:5000/app:1")).noProject()},
+		"p CVE-2031-0007 go.mod":                  {of(hit("CVE-2031-0007", "go.mod", line7, own)), of(hit("cve-2031-0007", "go.mod", "")).by("Other"), of(hit("CVE-2031-0007-zed", "go.mod", line9)).by("grype")},
+		"registry.example/app probe R etc/a.conf": {of(hit("R", "/etc/a.conf", "")).with(image("registry.example:5000/app:1")).noProject()},
 		"git.example/o/app probe R src/a.c:7": {
 			plain.with(repository("https://git.example/o/app")).noProject(),
-			{results: plain.results, options: Options{Project: ProjectName("git@git.example:o/app.git")}},
+			{results: plain.results, options: Options{Project: "git.example/o/app"}},
 			{results: []string{hit("R", "/w/src/a.c", line7)}, options: Options{Project: "git.example/o/app", Rebases: []Rebase{{"/w", "https://git.example/o/app"}}}},
 			of(hit("R", "file:///w/src/a.c", line7)).noProject().with(`"versionControlProvenance": [{"repositoryUri": "https://git.example/o/app", "mappedTo": {"uri": "file:///w/"}}]`),
 		},
@@ -279,16 +280,18 @@ func TestProjectsHaveOneSpelling(t *testing.T) {
 		"git.example/org/app": {
 			"git.example/org/app", "https://Git.Example/Org/App.git/", "http://ann:pw@www.git.example:80/org/app", "git://git.example/org/app",
 			"git@git.example:org/app.git", "git.example:org/app", "ssh://git@git.example:2222/org/app.git", "git+https://git.example/org/app#main",
+			"https://git.example:8443/org/app.git", "git.example:8443/org/app", "ssh://git@ssh.git.example:443/org/app", "https://git.example/scm/org/app.git",
 		},
 		"dev.azure.com/org/team/app": {"https://org@dev.azure.com/org/team/_git/app", "git@ssh.dev.azure.com:v3/org/team/app"},
-		"registry.example:5000/app":  {"registry.example:5000/app:1.2", "registry.example:5000/app@sha256:0123", "registry.example:5000/app:1@sha256:0123"},
-		"nginx":                      {"nginx", "docker.io/library/nginx:1.25", "index.docker.io/nginx"},
+		"localhost/billing":          {"localhost/billing:1.4", "localhost:5000/billing"},
+		"registry.example/app":       {"ci:a^b@registry.example/app:1", "registry.example:5000/app:1.2", "registry.example:5000/app@sha256:0123", "registry.example:5000/app:1@sha256:0123"},
+		"nginx":                      {"nginx", "nginx@sha256:0123", "nginx:1.25@sha256:0123", "docker.io/library/nginx:1.25", "index.docker.io/nginx"},
 		"Team A/app:2":               {" Team A/app:2 "},
 		"app.js:v2":                  {"app.js:v2"},
 	} {
 		for _, spelling := range spellings {
-			if got := ProjectName(spelling); got != want {
-				t.Errorf("%q: got %q, want %q", spelling, got, want)
+			if got, err := ProjectName(spelling); err != nil || got != want {
+				t.Errorf("%q: got %q, %v; want %q", spelling, got, err, want)
 			}
 		}
 	}
@@ -329,8 +332,5 @@ func TestRuns(t *testing.T) {
 	}
 	if got := runOf(guid("0000-0000"), project); !strings.HasPrefix(got, "sha256:") {
 		t.Errorf("with a GUID of zeros: %q", got)
-	}
-	if got := runOf(guid("AB-12"), Options{Project: "p", Run: "job-7"}); got != "job-7" {
-		t.Errorf("with --run: %q", got)
 	}
 }

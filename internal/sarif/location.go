@@ -86,7 +86,7 @@ func (r *run) logicalName(loc logicalLocation) (string, error) {
 			if decorated != name {
 				name += " " + decorated
 			}
-			return strings.TrimSpace(name), err
+			return maskAddresses(strings.TrimSpace(name)), err
 		}
 		inner = "." + loc.Name + inner
 		loc, err = r.listedLogical(logicalLocation{Index: loc.ParentIndex})

@@ -73,7 +73,7 @@ func (m message) fill(template string) (string, error) {
 		case text.Len() > maxMessage:
 			return "", errors.New("the message grows past 1 MiB when its arguments are filled in")
 		default:
-			text.WriteString(m.Arguments[n])
+			text.WriteString(string(m.Arguments[n]))
 		}
 	}
 	text.WriteString(template[done:])

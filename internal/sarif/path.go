@@ -46,6 +46,12 @@ func normalPath(text string) string {
 	} else if name != "" {
 		return normalRemote(text)
 	}
+	if host, onHost := strings.CutPrefix(text, "//"); onHost && !absolute(host) {
+		text = "//" + withoutCredentials(host)
+	}
+	if strings.Contains(text, "=") { // a page, given from the root of its site
+		text = maskParameters(text, strings.Contains(text, "?"))
+	}
 	var segments []string
 	for segment := range strings.SplitSeq(text, "/") {
 		if segment = normalSegment(segment); segment != "" && segment != "." {
@@ -85,17 +91,6 @@ func normalSegment(segment string) string {
 		segment = segment[size:]
 	}
 	return text.String()
-}
-
-// normalRemote lowers the scheme and host, and drops a user's name and password.
-func normalRemote(text string) string {
-	parsed, err := url.Parse(text)
-	if err != nil {
-		return maskAddresses(text)
-	}
-	parsed.Host, parsed.User = strings.ToLower(parsed.Host), nil
-	parsed.Path, parsed.RawPath = strings.TrimRight(parsed.Path, "/"), strings.TrimRight(parsed.RawPath, "/")
-	return maskAddresses(parsed.String())
 }
 
 // below returns the rest of path if it lies in folder. The empty folder holds every relative path.

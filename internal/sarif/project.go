@@ -1,7 +1,7 @@
 package sarif
 
 import (
-	"cmp"
+	"errors"
 	"net/url"
 	"slices"
 	"strings"
@@ -9,58 +9,74 @@ import (
 	"tallowreach.example/echomem/internal/pattern"
 )
 
+var errProject = errors.New("--project is no address that can be read, and may hold a password; give it without the user and password, or give a plain name")
+
 // ProjectName spells a project that a user names as a report's own repository or
-// image would be spelt, so that the two meet. A plain name stays as it is.
-func ProjectName(name string) string {
+// image would be spelt, so that the two meet. A plain name or a folder stays as it is.
+func ProjectName(name string) (string, error) {
 	name = strings.TrimSpace(name)
 	host, _, isPath := strings.Cut(name, "/")
-	if isAddress := isPath && strings.ContainsAny(host, ".:") || strings.Contains(host, "@") && scpAddress().MatchString(name); !isAddress {
-		return name
+	if isAddress := isPath && (strings.ContainsAny(host, ".:") || host == "localhost") || userOrDigest().MatchString(name); !isAddress {
+		return name, nil
 	}
-	return cmp.Or(imageName(repositoryName(name)), name)
+	switch project := imageName(repositoryName(name)); {
+	case project != "":
+		return project, nil
+	case strings.ContainsAny(name, "@?") || strings.Contains(name, "://") && !strings.HasPrefix(name, "file:"):
+		return "", errProject
+	}
+	return name, nil
 }
 
 var (
-	scpAddress = pattern.Lazy(`^([\w.-]+@[\w.-]+|[\w-]+\.[\w.-]+):/?([^/]+.*)$`)
-	portFirst  = pattern.Lazy(`^[0-9]+/`)
-	azureSSH   = pattern.Lazy(`^ssh\.(dev\.azure\.com)/v3/`)
+	userOrDigest = pattern.Lazy(`:.*@|@.*:`)
+	scpAddress   = pattern.Lazy(`^([\w.-]+@[\w.-]+|[\w-]+\.[\w.-]+):/?([^/@][^@]*)$`)
+	digest       = pattern.Lazy(`@sha256:[0-9a-f]*$`)
+	// A server may have another host name for each protocol, and Bitbucket's puts /scm before a path over HTTP.
+	hostAlias = pattern.Lazy(`^(www|ssh|altssh)\.([^/.]+\.)`)
+	bitbucket = pattern.Lazy(`^([^/]+)/scm(/[^/]+/[^/]+)$`)
+	portFirst = pattern.Lazy(`^[0-9]+/`)
+	azureSSH  = pattern.Lazy(`^(dev\.azure\.com)/v3/`)
 	// An archive or an id says where an image was or what it held, and not whose it is.
 	unnamedImage = pattern.Lazy(`^$|^[/.]|\.(tar|tar\.gz|tgz)$|^(sha256:)?[0-9a-f]{12,64}$`)
-	tagOrDigest  = pattern.Lazy(`(:[^/@]*)?(@sha256:.*)?$`)
+	portOrTag    = pattern.Lazy(`^([^/:]*):[0-9]+(/)|:[^/]*$`)
 	dockerHub    = pattern.Lazy(`^((index\.|registry-1\.)?docker\.io/)?(library/)?`)
 )
 
 // repositoryName drops what differs between clones of a repository: the
-// protocol, the user, a port for SSH, letter case and ".git". A folder on one
+// protocol, the user, the port, letter case and ".git". A folder on one
 // machine names no repository, and gives "".
 func repositoryName(address string) string {
-	address = strings.ToLower(strings.TrimSpace(address))
-	if !strings.Contains(address, "://") {
+	address = digest().ReplaceAllString(strings.ToLower(strings.TrimSpace(address)), "")
+	protocol, rest, isURL := strings.Cut(address, "://")
+	if !isURL {
+		protocol, rest = "", address
 		if scp := scpAddress().FindStringSubmatch(address); scp != nil && (strings.Contains(scp[1], "@") || !portFirst().MatchString(scp[2])) {
-			address = scp[1] + "/" + scp[2]
+			rest = scp[1] + "/" + scp[2]
 		}
-		address = "//" + address
 	}
-	parsed, err := url.Parse(address)
-	if err != nil || parsed.Scheme == "file" || len(parsed.Hostname()) < 2 || parsed.Host == ".." {
+	if rest = withoutCredentials(rest); !isURL && !strings.Contains(rest, "/") { // an image with no registry
+		rest, _, _ = strings.Cut(rest, ":")
+	}
+	parsed, err := url.Parse("//" + rest)
+	if err != nil || protocol == "file" || len(parsed.Hostname()) < 2 || parsed.Host == ".." ||
+		strings.Contains(rest, "@") && !domainAlone().MatchString(parsed.Host) {
 		return ""
 	}
-	host := parsed.Host
-	if port := parsed.Port(); port == "80" || port == "443" || strings.Contains(parsed.Scheme, "ssh") {
-		host = parsed.Hostname()
-	}
-	name := strings.TrimPrefix(host, "www.") + strings.TrimSuffix(strings.TrimRight(parsed.Path, "/"), ".git")
-	return azureSSH().ReplaceAllString(strings.Replace(name, "/_git/", "/", 1), "$1/")
+	repository, _, _ := strings.Cut(parsed.Path, ";")
+	name := hostAlias().ReplaceAllString(parsed.Hostname(), "$2") + strings.TrimSuffix(strings.TrimRight(repository, "/"), ".git")
+	return bitbucket().ReplaceAllString(azureSSH().ReplaceAllString(strings.Replace(name, "/_git/", "/", 1), "$1/"), "$1$2")
 }
 
-// imageName drops the tag and digest, which name a build as a commit does, and
-// the parts of an address that Docker Hub makes optional.
+// imageName drops the tag and digest, which name a build as a commit does, the user, the
+// port, and the parts of an address that Docker Hub makes optional.
 func imageName(reference string) string {
 	reference = strings.ToLower(strings.TrimSpace(reference))
 	if unnamedImage().MatchString(reference) {
 		return ""
 	}
-	return dockerHub().ReplaceAllString(tagOrDigest().ReplaceAllString(reference, ""), "")
+	reference = withoutCredentials(digest().ReplaceAllString(reference, ""))
+	return dockerHub().ReplaceAllString(portOrTag().ReplaceAllString(reference, "$1$2"), "")
 }
 
 // image returns the name of the image that the run scanned, if it gives one.

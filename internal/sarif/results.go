@@ -15,8 +15,8 @@ type Options struct {
 	Project    string   // spelt by ProjectName
 	Roots      []string // the project's root, in each form in which the report may have it
 	Rebases    []Rebase
-	Run        string
-	Suppressed bool // take suppressed results too
+	Run        string // which the importer signs with; a Result has the report's own
+	Suppressed bool   // take suppressed results too
 }
 
 // A Result is one result of a report. With Skip or Err set, only Where counts.
@@ -36,29 +36,39 @@ type Place struct {
 	SHA256 string // of the file, in hex, if the report gives it
 }
 
-// Results uses the report up. It returns every result in order, and warnings about the whole. A fault in
+// Results returns every result in order, and warnings about the whole. A fault in
 // one result is that result's Err. It is an error for all of them if a project or a
 // root is unknown, since a guess would join different bugs or split one.
 func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
-	rules := newRules(options)
+	rules, total := newRules(options), 0
+	for i := range r.runs {
+		total += len(r.runs[i].Results)
+	}
+	results = make([]Result, total)
+	ids, byTool, done := make([]identity, total), map[string][]*identity{}, 0
 	for i := range r.runs {
 		run := &r.runs[i]
 		reader := runReader{
 			run: run, files: newFiles(run, options.Project, rules), options: options,
-			tool: toolName(run.Tool.Driver.Name), secretRules: map[string]bool{},
+			tool: toolName(run.Tool.Driver.Name), secretRules: map[resolvedRule]bool{},
 		}
-		read, err := reader.results(fmt.Sprintf("runs[%d]", i))
+		present, err := reader.results(fmt.Sprintf("runs[%d]", i), results[done:][:len(run.Results)], ids[done:])
 		if err != nil {
 			return nil, nil, err
 		}
-		if results == nil {
-			results = read
-		} else {
-			results = append(results, read...)
-		}
+		byTool[reader.tool], done = append(byTool[reader.tool], present...), done+len(run.Results)
 		if run.failed() {
 			warnings = append(warnings, fmt.Sprintf("runs[%d]: the tool did not finish, so results may be missing", i))
 		}
+	}
+	for _, present := range byTool {
+		separate(present)
+	}
+	for i := range results {
+		results[i].Subject = ids[i].subject
+	}
+	if len(r.runs) > 1 {
+		shareRuns(results)
 	}
 	// A clean report has no locations to match, and must not fail a script.
 	if unused := slices.Index(rules.rebased, false); unused >= 0 && len(results) > 0 {
@@ -68,7 +78,25 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 	if len(options.Roots) > 0 && !rules.rooted && rules.unrooted {
 		warnings = append(warnings, "no location lies below --root, so the report's own root was used")
 	}
+	if rules.doubled != "" {
+		warnings = append(warnings, fmt.Sprintf("locations that start with %s/ were taken to lie in a folder of that name inside the root; "+
+			"if the tool ran in the folder above the root, give --rebase %[1]s= in place of --root", rules.doubled))
+	}
 	return results, warnings, nil
+}
+
+// shareRuns gives a finding that several runs report the first of their names, in order of
+// name. With a name for each, importers of one file could each be the first with another.
+func shareRuns(results []Result) {
+	first := map[string]string{}
+	for _, result := range results {
+		if name, seen := first[result.Subject]; result.Skip == "" && result.Err == nil && (!seen || result.Run < name) {
+			first[result.Subject] = result.Run
+		}
+	}
+	for i := range results {
+		results[i].Run = first[results[i].Subject]
+	}
 }
 
 var errNoProject = errors.New("the report does not say which repository or image was scanned; name it with --project NAME")
@@ -79,18 +107,20 @@ type runReader struct {
 	files       *files
 	options     Options
 	tool        string
-	secretRules map[string]bool // by id
+	secretRules map[resolvedRule]bool
 	namer       runNamer
 }
 
-func (r *runReader) results(where string) ([]Result, error) {
-	results := make([]Result, len(r.run.Results))
-	ids := make([]identity, len(results))
-	var present []*identity
+// results fills in results but for their subjects, and ids. It returns the ids that take part in ties.
+func (r *runReader) results(where string, results []Result, ids []identity) (present []*identity, err error) {
 	for i := range results {
-		out, res := &results[i], r.run.Results[i]
-		r.run.Results[i] = nil // so that a large report is not held twice
+		out := &results[i]
 		out.Where = where + ".results[" + strconv.Itoa(i) + "]"
+		res, err := r.run.result(i)
+		if err != nil {
+			out.Err = err
+			continue
+		}
 		skip, skipErr := res.skip()
 		first, err := r.read(res, out, &ids[i])
 		// Suppressed results take part in ties, so that taking them renames no other.
@@ -109,12 +139,11 @@ func (r *runReader) results(where string) ([]Result, error) {
 			return nil, fmt.Errorf("%s: %w", out.Where, checkRoot(first))
 		}
 	}
-	separate(present)
-	name := cmp.Or(r.options.Run, r.namer.name(r.run, r.tool))
+	name := r.namer.name(r.run, r.tool)
 	for i := range results {
-		results[i].Subject, results[i].Run = ids[i].subject, name
+		results[i].Run = name
 	}
-	return results, nil
+	return present, nil
 }
 
 func checkRoot(first spot) error {
@@ -151,10 +180,10 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 }
 
 func (r *runReader) findsSecrets(rule resolvedRule) bool {
-	finds, known := r.secretRules[rule.id]
+	finds, known := r.secretRules[rule]
 	if !known {
 		finds = findsSecrets(r.run.Tool.Driver.Name, rule)
-		r.secretRules[rule.id] = finds
+		r.secretRules[rule] = finds
 	}
 	return finds
 }

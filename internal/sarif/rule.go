@@ -45,10 +45,11 @@ func (r *run) ruleOf(res *result) (resolvedRule, error) {
 	if found.id != "" && (found.descriptor == nil || !found.descriptor.covers(found.id)) {
 		found.descriptor, found.component = r.ruleByID(owner, found.id)
 	}
-	if found.id == "" && found.descriptor != nil {
-		found.id = found.descriptor.ID
+	if found.descriptor == nil {
+		return found, nil
 	}
-	return found, nil
+	found.id = cmp.Or(found.id, found.descriptor.ID)
+	return found, found.descriptor.err
 }
 
 // covers reports whether id is this rule's, perhaps with further components.

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -33,12 +32,8 @@ const (
 // A Report is a parsed SARIF log.
 type Report struct{ runs []run }
 
-// lenient takes what tools write and other readers accept: a name given twice, a
-// name in another letter case, and half of a surrogate pair where a snippet was cut.
-var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), json.MatchCaseInsensitiveNames(true), jsontext.AllowInvalidUTF8(true))
-
 // Parse reads a whole report. Faults of single results do not fail it: Results
-// reports them.
+// reports them. The Report keeps data.
 func Parse(data []byte) (*Report, error) {
 	var parsed report
 	err := json.Unmarshal(data, &parsed, lenient)
@@ -55,19 +50,17 @@ func Parse(data []byte) (*Report, error) {
 	case parsed.Runs == nil:
 		return nil, errors.New(`the report has no "runs", which means that its tool failed to start`)
 	}
-	for i := range *parsed.Runs {
-		run := &(*parsed.Runs)[i]
+	for i := range parsed.Runs {
+		run := &parsed.Runs[i]
+		run.report = data
 		if strings.TrimSpace(run.Tool.Driver.Name) == "" {
 			return nil, fmt.Errorf("runs[%d]: tool.driver.name is missing", i)
-		}
-		if j := slices.Index(run.Results, nil); j >= 0 {
-			return nil, fmt.Errorf("runs[%d].results[%d] is null", i, j)
 		}
 		if len(run.ExternalPropertyFileReferences.Results) > 0 {
 			return nil, fmt.Errorf("runs[%d]: results kept in external property files are not supported; merge them into the report", i)
 		}
 	}
-	return &Report{runs: *parsed.Runs}, nil
+	return &Report{runs: parsed.Runs}, nil
 }
 
 // locate words an error from the JSON decoder, with its line.
@@ -77,6 +70,9 @@ func locate(err error, data []byte) error {
 		return fmt.Errorf("line %d: not valid JSON: %w", line(syntax.ByteOffset), syntax.Err)
 	}
 	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
+		if errors.Is(err, errRepeated) {
+			return fmt.Errorf("line %d: %q %w", line(mismatch.ByteOffset), mismatch.JSONPointer, errRepeated)
+		}
 		return fmt.Errorf("line %d: SARIF does not allow this value at %q", line(mismatch.ByteOffset), mismatch.JSONPointer)
 	}
 	return err
@@ -84,7 +80,7 @@ func locate(err error, data []byte) error {
 
 func (r *run) failed() bool {
 	for _, invocation := range r.Invocations {
-		if invocation.ExecutionSuccessful != nil && !*invocation.ExecutionSuccessful {
+		if fmt.Sprint(invocation.ExecutionSuccessful) == "false" {
 			return true
 		}
 	}

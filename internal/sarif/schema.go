@@ -16,7 +16,7 @@ type versioned struct {
 
 type report struct {
 	versioned
-	Runs *[]run `json:"runs"`
+	Runs runList `json:"runs"`
 }
 
 type run struct {
@@ -29,9 +29,9 @@ type run struct {
 	} `json:"automationDetails"`
 	Properties  map[string]any `json:"properties"`
 	Invocations []struct {
-		ExecutionSuccessful *bool `json:"executionSuccessful"`
-		StartTimeUTC        any   `json:"startTimeUtc"`
-		EndTimeUTC          any   `json:"endTimeUtc"`
+		ExecutionSuccessful any `json:"executionSuccessful"`
+		StartTimeUTC        any `json:"startTimeUtc"`
+		EndTimeUTC          any `json:"endTimeUtc"`
 	} `json:"invocations"`
 	OriginalURIBaseIDs       map[string]artifactLocation `json:"originalUriBaseIds"`
 	VersionControlProvenance []struct {
@@ -45,7 +45,9 @@ type run struct {
 	Artifacts        []artifact        `json:"artifacts"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
 	WebRequests      []webRequest      `json:"webRequests"`
-	Results          []*result         `json:"results"`
+	Results          resultList        `json:"results"`
+
+	report []byte // in which the results lie
 }
 
 type component struct {
@@ -65,6 +67,14 @@ type rule struct {
 	FullDescription  messageString            `json:"fullDescription"`
 	Properties       map[string]any           `json:"properties"`
 	MessageStrings   map[string]messageString `json:"messageStrings"`
+	Help             messageString            `json:"help"`
+	Relationships    []struct {
+		Target struct {
+			ID any `json:"id"`
+		} `json:"target"`
+	} `json:"relationships"`
+
+	err error // why it could not be read
 }
 
 type messageString struct {
@@ -86,13 +96,14 @@ type result struct {
 	} `json:"suppressions"`
 	Message             message          `json:"message"`
 	Locations           []location       `json:"locations"`
+	RelatedLocations    []location       `json:"relatedLocations"`
 	AnalysisTarget      artifactLocation `json:"analysisTarget"`
 	WebRequest          webRequest       `json:"webRequest"`
 	Fingerprints        fingerprints     `json:"fingerprints"`
 	PartialFingerprints fingerprints     `json:"partialFingerprints"`
 }
 
-// fingerprints are an object's members. They are a list because a map for each result doubles a report's memory.
+// fingerprints are an object's members.
 type fingerprints []namedText
 
 type namedText struct{ name, text string }
@@ -134,16 +145,17 @@ type reference struct {
 }
 
 type message struct {
-	Text      string   `json:"text"`
-	Markdown  string   `json:"markdown"`
-	ID        string   `json:"id"`
-	Arguments []string `json:"arguments"`
+	Text      string     `json:"text"`
+	Markdown  string     `json:"markdown"`
+	ID        string     `json:"id"`
+	Arguments []argument `json:"arguments"`
 }
 
 type location struct {
 	PhysicalLocation struct {
 		ArtifactLocation artifactLocation `json:"artifactLocation"`
 		Region           region           `json:"region"`
+		ContextRegion    region           `json:"contextRegion"`
 		Address          *address         `json:"address"`
 	} `json:"physicalLocation"`
 	LogicalLocations []logicalLocation `json:"logicalLocations"`
@@ -170,6 +182,8 @@ type artifact struct {
 	Offset      *int              `json:"offset"`
 	Length      int               `json:"length"`
 	Hashes      map[string]string `json:"hashes"`
+
+	err error // why it could not be read
 }
 
 type region struct {

@@ -1,6 +1,7 @@
 package sarif
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -47,15 +48,22 @@ func namesSecret(text string) bool {
 func findsSecrets(tool string, rule resolvedRule) bool {
 	names := []string{tool, rule.id}
 	if d := rule.descriptor; d != nil && !advisoryID().MatchString(rule.id) {
-		names = append(names, d.Name, d.ShortDescription.Text)
-		tags, _ := d.Properties["tags"].([]any)
-		for _, tag := range tags {
-			name, _ := tag.(string)
-			names = append(names, name)
+		names = append(names, d.Name, d.ShortDescription.Text, d.FullDescription.Text, secretHelp().FindString(d.Help.Text))
+		for _, property := range []string{"tags", "cwe", "category"} {
+			names = append(names, fmt.Sprint(d.Properties[property]))
+		}
+		for _, related := range d.Relationships {
+			names = append(names, "cwe-"+strings.TrimPrefix(fmt.Sprint(related.Target.ID), "CWE-"))
 		}
 	}
-	return namesSecret(wordStart().ReplaceAllString(strings.Join(names, " "), "$1 $2"))
+	return secretScanner().MatchString(tool) || namesSecret(wordStart().ReplaceAllString(strings.Join(names, " "), "$1 $2"))
 }
+
+var (
+	secretScanner = pattern.Lazy(`(?i)leaks\b|trufflehog|ggshield|gitguardian|nosey ?parker`)
+	// A rule's help is long, and often names a key or a password in passing.
+	secretHelp = pattern.Lazy(`(?i)(hard.?coded|embedded|leaked|committed|exposed|literal) ([\w-]+ ){0,2}(passw|secret|credential|token|key)\w*`)
+)
 
 var (
 	pemBlock = pattern.Lazy(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
@@ -65,24 +73,10 @@ var (
 	introduced = pattern.Lazy(`(?i)(\b(?:password|passphrase|secret) (?:is |was |of )?)(\pL[-\pL]{3,})\b`)
 	prose      = pattern.Lazy(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)
 	// assigned finds the values in a line of code.
-	assigned = pattern.Lazy(`"([^"]+)"|'([^']+)'|[=:>][ \t]*([^\s"'=;,<]+)`)
+	assigned = pattern.Lazy(`"([^"]+)"|'([^']+)'|\x60([^\x60]+)\x60|[=:>][ \t]*([^\s"'\x60=;,<]+)`)
 	// harmless is a word of prose, a name from code, a version or a public id.
 	harmless = pattern.Lazy(`^(\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
-
-	userPassword = pattern.Lazy(`(://[^\s/:@]*:)[^\s/]+@`)
-	secretQuery  = pattern.Lazy(`(?i)([?&][\w.-]*(?:password|passwd|pwd|secret|credential|token|key)=)[^&#\s]+`)
 )
-
-// maskAddresses masks the password and the secret parameters of every URL in text.
-func maskAddresses(text string) string {
-	if strings.Contains(text, "://") {
-		text = userPassword().ReplaceAllString(text, "${1}"+masked+"@")
-	}
-	if strings.Contains(text, "?") {
-		text = secretQuery().ReplaceAllString(text, "${1}"+masked)
-	}
-	return text
-}
 
 // maskSecret masks all that may be the value in a message about a secret. Nothing
 // marks the value, and a claim cannot be unsaid, so it errs towards masking.
@@ -93,6 +87,14 @@ func maskSecret(text string, res *result, public []string) string {
 		if len(value) >= 4 && !slices.Contains(public, value) && !isSecretWord(value) {
 			text = strings.ReplaceAll(text, value, masked)
 		}
+	}
+	if shown := res.wordsOfCode(); len(shown) > 0 {
+		text = codeWord().ReplaceAllStringFunc(text, func(word string) string {
+			if shown[word] && !slices.Contains(public, word) && !isSecretWord(word) && !secretLabel().MatchString(word) {
+				return masked
+			}
+			return word
+		})
 	}
 	if strings.ContainsAny(text, ":=") {
 		text = labelled().ReplaceAllString(text, "${1}"+masked)
@@ -124,8 +126,8 @@ func maskQuoted(text string) string {
 		quote, size := utf8.DecodeRuneInString(text[at:])
 		before := text[len(strings.TrimRightFunc(text[:at], unicode.IsLetter)):at]
 		done.WriteString(text[:at+size])
-		if text = text[at+size:]; quote == '\'' && before != "" && before != "b" && before != "r" {
-			continue // an apostrophe, and not Python's b'...'
+		if text = text[at+size:]; quote == '\'' && isApostrophe(before, text) {
+			continue
 		}
 		done.WriteString(masked)
 		end := strings.LastIndex(text, closingQuote[quote])
@@ -135,6 +137,17 @@ func maskQuoted(text string) string {
 		done.WriteString(closingQuote[quote])
 		text = text[end+len(closingQuote[quote]):]
 	}
+}
+
+var (
+	contraction  = pattern.Lazy(`^(s|t|d|m|re|ve|ll)( |$)`)
+	stringPrefix = pattern.Lazy(`^(?i:[bfru]{1,2})$|^\pL$`)
+)
+
+// isApostrophe tells "don't" and "users' keys" from a quote with a prefix, as in Python's u'...' or SQL's N'...'.
+func isApostrophe(before, after string) bool {
+	return before != "" && (before == "I" || !stringPrefix().MatchString(before)) &&
+		(contraction().MatchString(after) || strings.HasSuffix(before, "s") && strings.HasPrefix(after, " "))
 }
 
 // maskOddWords masks each word that is neither harmless nor public.
@@ -176,17 +189,43 @@ func isSecretWord(value string) bool {
 
 // values lists, longest first, what a message may be quoting: its arguments, the code at its locations, and the values in that code.
 func (r *result) values() []string {
-	values := slices.Clone(r.Message.Arguments)
-	for i := range r.Locations {
-		code := r.Locations[i].PhysicalLocation.Region.Snippet.Text
+	var values []string
+	for _, argument := range r.Message.Arguments {
+		values = append(values, string(argument))
+	}
+	for _, code := range r.snippets() {
 		values = append(values, strings.TrimSpace(code))
-		if !strings.ContainsAny(code, `"'=:>`) {
+		if !strings.ContainsAny(code, `"'=:>`+"`") {
 			continue
 		}
 		for _, match := range assigned().FindAllStringSubmatch(code, 64) {
-			values = append(values, match[1]+match[2]+match[3])
+			values = append(values, match[1]+match[2]+match[3]+match[4])
 		}
 	}
 	slices.SortStableFunc(values, func(a, b string) int { return len(b) - len(a) })
 	return values
+}
+
+func (r *result) snippets() (all []string) {
+	for _, loc := range slices.Concat(r.Locations, r.RelatedLocations) {
+		all = append(all, loc.PhysicalLocation.Region.Snippet.Text, loc.PhysicalLocation.ContextRegion.Snippet.Text)
+	}
+	return all
+}
+
+var (
+	codeWord = pattern.Lazy(`[\pL\pN_]{4,}`)
+	// secretLabel is a name such as DB_PASSWORD, which says what the secret is for.
+	secretLabel = pattern.Lazy(`^(?i:[a-z]+_)+(?i:pass(word)?|secret|token|key)$`)
+)
+
+// wordsOfCode holds every word of the snippets, since a value needs no quotes or "=" in a Dockerfile or a command.
+func (r *result) wordsOfCode() map[string]bool {
+	shown := map[string]bool{}
+	for _, code := range r.snippets() {
+		for _, word := range codeWord().FindAllString(code, -1) {
+			shown[word] = true
+		}
+	}
+	return shown
 }

@@ -1,0 +1,122 @@
+package sarif
+
+import (
+	"net/url"
+	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// Tools print URLs as they found them, with passwords that hold / ? # or @ unescaped. A parser takes
+// the start of such a password for a host or a port, so the credentials come off before it sees the rest.
+
+var (
+	hostAndPort = pattern.Lazy(`^(\[[^\]]*\]|[^:]*)(:[0-9]*)?$`)
+	domainAlone = pattern.Lazy(`^[\w-]+(\.[\w-]+)+$`)
+	startsHost  = pattern.Lazy(`^([A-Za-z][\w.-]*|[0-9][\w-]*\.[\w.-]*[A-Za-z]{2}|[0-9]+(\.[0-9]+){3})([:/?#]|\W*$)|^\[`)
+	inParameter = pattern.Lazy(`[?&;#]` + parameterName + `=`)
+)
+
+// withoutCredentials returns what follows them in an address that is given from after its "://".
+func withoutCredentials(address string) string {
+	end := strings.IndexAny(address+"/", "/?#")
+	host := strings.LastIndexByte(address[:end], '@') + 1
+	last := strings.LastIndexByte(address, '@')
+	switch {
+	case last < end:
+	case !hostAndPort().MatchString(address[host:end]):
+		return address[last+1:]
+	case !domainAlone().MatchString(address[host:end]) && address[last-1] != '/' &&
+		!inParameter().MatchString(address[end:last]) && startsHost().MatchString(address[last+1:]):
+		return address[last+1:] // app:12/ab@db is a password, and web:80/?to=a@b is none
+	}
+	return address[host:]
+}
+
+const parameterName = `([\w.\[\]%$:-]+)`
+
+var (
+	secretParameter = pattern.Lazy(`(?i)pass|pwd|pswd|secret|cred|token|key|auth($|[^o]|ori[sz])|sess|cookie|signature|jwt|bearer|ticket|assertion` +
+		`|(^|[^a-z]|%5b)(pw|p|sig|sid|code|otp|pin|cvv)($|[^a-z])`)
+	smallNumber = pattern.Lazy(`^(-?[0-9]{1,6}|L[0-9]+(-L?[0-9]+)?)$`)
+)
+
+// maskParameters masks the values in a word that has a query, a fragment or parameters after ";". A value
+// runs to the next name, since it may hold any mark. In a URL only plain values stay, under whatever name.
+func maskParameters(word string, isURL bool) string {
+	names := inParameter().FindAllStringSubmatchIndex(word, -1)
+	start := len(word)
+	if len(names) > 0 {
+		start = names[0][0]
+	}
+	var done strings.Builder
+	if at := strings.IndexAny(word[:start], "?#"); isURL && at >= 0 && !plainValue(word[at+1:start]) {
+		done.WriteString(word[:at+1] + masked)
+	} else {
+		done.WriteString(word[:start])
+	}
+	for i, name := range names {
+		value := word[name[1]:]
+		if i+1 < len(names) {
+			value = word[name[1]:names[i+1][0]]
+		}
+		if value != "" && (secretParameter().MatchString(word[name[2]:name[3]]) || isURL && !plainValue(value)) {
+			value = masked
+		}
+		done.WriteString(word[name[0]:name[1]] + value)
+	}
+	return done.String()
+}
+
+func plainValue(value string) bool {
+	for part := range strings.FieldsFuncSeq(value, func(r rune) bool { return strings.ContainsRune("/,+&?#!", r) }) {
+		if !isHarmless(part) && !smallNumber().MatchString(part) {
+			return false
+		}
+	}
+	return true
+}
+
+var (
+	// spacedPassword is one that runs past the end of its word.
+	spacedPassword = pattern.Lazy(`://[^\s/:]*:[^\s/@]*( +[^\s@/]+){0,3} +[^\s@/]*@`)
+	// driverPassword matches the forms of Oracle's and Go's database drivers, which have no "://".
+	driverPassword = pattern.Lazy(`(?i)(jdbc:oracle:\w+:)\S+(@)|[^\s'"]+:\S+(@(?:tcp|unix)\()`)
+	addressWord    = pattern.Lazy(`\S*(://|[?&;#]\S*=)\S*`)
+)
+
+// maskAddresses masks the credentials and the parameters of every URL in text.
+func maskAddresses(text string) string {
+	if strings.Contains(text, "@") {
+		text = driverPassword().ReplaceAllString(spacedPassword().ReplaceAllString(text, "://"+masked+"@"), "${1}"+masked+"$2$3")
+	}
+	if !strings.Contains(text, "://") && !strings.Contains(text, "=") {
+		return text
+	}
+	return addressWord().ReplaceAllStringFunc(text, func(word string) string {
+		bare := strings.TrimRight(word, `.,:;)]>'"`+"`")
+		parts := strings.Split(bare, "://")
+		for i, address := range parts[1:] {
+			if rest := withoutCredentials(address); rest != address && address != "git@"+rest {
+				parts[i+1] = masked + "@" + rest
+			}
+		}
+		return maskParameters(strings.Join(parts, "://"), len(parts) > 1) + word[len(bare):]
+	})
+}
+
+// normalRemote lowers the scheme and host, drops the credentials and masks the parameters.
+// A URI that does not parse is named by a hash, since nothing says which part of it is safe.
+func normalRemote(text string) string {
+	if start, address, ok := strings.Cut(text, "://"); ok && !strings.ContainsAny(start, "/?#") {
+		text = start + "://" + withoutCredentials(address)
+	}
+	text = maskAddresses(maskParameters(text, true))
+	parsed, err := url.Parse(text)
+	if err != nil {
+		return "unparsed:" + shortHash(text)
+	}
+	parsed.Host, parsed.User = strings.ToLower(parsed.Host), nil
+	parsed.Path, parsed.RawPath = strings.TrimRight(parsed.Path, "/"), strings.TrimRight(parsed.RawPath, "/")
+	return parsed.String()
+}

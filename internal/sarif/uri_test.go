@@ -1,0 +1,66 @@
+package sarif
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// passwords all hold "quince", before and after each mark that ends a part of a URL.
+func passwords() (all []string) {
+	for _, mark := range `^|%#/[]?@:;&=\ !` {
+		all = append(all, "quince"+string(mark)+"quince", "81"+string(mark)+"quince", string(mark)+"quince")
+	}
+	return all
+}
+
+func TestAProjectNeverHoldsItsPassword(t *testing.T) {
+	for _, password := range passwords() {
+		for _, form := range []string{"https://ci:%s@git.example/org/png.git", "ci:%s@git.example/org/png", "https://ann@corp.example:%s@git.example:8443/org/png"} {
+			address := fmt.Sprintf(form, password)
+			if got, err := ProjectName(address); got != "git.example/org/png" && err == nil {
+				t.Errorf("%s: got %q", address, got)
+			}
+		}
+	}
+	for _, address := range []string{"https://ci:quince", "https://ci:quince@git example/png", "https://ci:quince@git.example/%zz"} {
+		if got, err := ProjectName(address); err == nil || strings.Contains(err.Error(), "quince") {
+			t.Errorf("%s: got %q, %v", address, got, err)
+		}
+	}
+}
+
+func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
+	addresses := []string{
+		"https://quince@git.example/a", "https://quince:x-oauth-basic@git.example/a", "jdbc:sqlserver://db.example;user=sa;password=quince",
+		"jdbc:oracle:thin:sa/quince@db.example:1521", "https://a.example/x;jsessionid=quince", "https://a.example/?Quince81xK", "https://a.example/#Quince81xK",
+		"https://a.example/?next=https://ann:quince@b.example/", "https://a.example/?v=Quince81xK", "https://a.example/?password=a;b#quince",
+	}
+	for _, name := range []string{"?pass", "?a=1&user%5Bpassword%5D", "?password1", "?password_confirmation", "#access_token", "#/in?pw", "?X-Amz-Signature"} {
+		addresses = append(addresses, "https://a.example/in"+name+"=quince", "/in"+name+"=quince")
+	}
+	for _, password := range passwords() {
+		addresses = append(addresses, "postgres://app:"+password+"@db/shop", "smtp://ann@corp.example:"+password+"@mail.example")
+	}
+	for _, address := range addresses {
+		text := strconv.Quote(address)
+		results, err := read(t, `"results": [{"message": {"text": `+strconv.Quote("No TLS to "+address+".")+`}},
+			{"webRequest": {"target": `+text+`}}, {"locations": [{"physicalLocation": {"artifactLocation": {"uri": `+text+`}}}]},
+			{"locations": [{"logicalLocations": [{"name": `+text+`}]}]}], "tool": {"driver": {"name": "T"}}`, Options{Project: "p", Roots: []string{"/"}})
+		if err != nil || strings.Contains(strings.ToLower(fmt.Sprint(results)), "quince") {
+			t.Errorf("%s: got %+v, %v", address, results, err)
+		}
+	}
+}
+
+func TestPlainURLsStay(t *testing.T) {
+	for _, address := range []string{
+		"https://a.example/index.php?page=admin&id=7#top", "https://cdn.example/pkg@1.2/a.js", "http://web:8080/@scope/pkg", "http://web:8080/a?to=a@b",
+		"https://a.example/a.c#L120", "pkg:npm/left@1.2.3",
+	} {
+		if inText, asPlace := maskAddresses(address), normalRemote(address); inText != address || asPlace != address {
+			t.Errorf("%s became %s and %s", address, inText, asPlace)
+		}
+	}
+}

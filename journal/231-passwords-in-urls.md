@@ -1,0 +1,28 @@
+# 231: Passwords in ordinary URLs were published
+
+**Found by** a model that tested the importers.
+
+**How it showed.** Another node served the passwords of `smtp://ada@corp.example:X@mail`, `postgres://app:k3/X@db`, `?user[password]=`, `?password1=`,
+`?password_confirmation=` and `;password=`. The last four were in subjects.
+
+**Cause.** Two patterns described the secrets that their author had thought of: a user with no `@`, a password with no `/`, and a name that ends in
+"password" after `?` or `&`.
+
+**Fix.** `sarif/uri.go` has one rule for messages, locations, web requests, logical locations and projects.
+
+- All of the credentials go, the user too. They end at the last `@` of the authority. If what stands in the host's place is no host, or is doubtful and a host follows a later `@`, they end there.
+- A parameter's value runs to the next name, since a password may hold `;`, `&` or `#`. It stays only if it is a plain word or a small number, and its name suggests no secret.
+- A location that does not parse is named by a hash.
+
+**What did not work.** Masking every value was weighed. It would join `?page=admin` and `?page=login`, which on many sites are different pages.
+Hashing values keeps them apart, but a weak password can be guessed from its hash, and a session id would split one bug by scan. Always cutting at the
+last `@` turns `https://cdn.example/pkg@1.2/a.js` into a host `1.2`. The first version missed a password with a space in a message, which the test's
+list of marks showed.
+
+**Test.** `TestNoPartOfAResultHoldsAURLsSecret` puts each of over 100 addresses in four places of a result. Without the fix it began with `No TLS to
+https://quince@git.example/a`. `TestPlainURLsStay` guards the other side.
+
+**Cost.** A subject whose URL has an odd value changes, and URLs that differ only in such values are one finding. A message no longer shows a URL's
+user.
+
+**What is left.** A token that is a segment of the path, as in a webhook's URL, looks like a commit's hash, and is published.

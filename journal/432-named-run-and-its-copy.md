@@ -1,0 +1,27 @@
+# 432: An author's `--run` and another's plain import counted 2
+
+**Found by** a model that tested the importers.
+
+**How it showed.** Ada imported her report with `--run job-17`, as the manual advises, and passed it on. Bo imported it as it was, and the count was
+2.
+
+**Cause.** The name replaced the file's own run, so nothing tied her claim to copies of the file.
+
+**Fix.** A claim has one run, so the importer observes twice: under the name, and then under the file's run. Bo's claim is then a copy of the second.
+A second author with another name still counts, by the first.
+
+**What did not work.** Each simpler form has a case against it.
+
+| Form | Goes wrong when |
+| --- | --- |
+| Always send both | Two agents give one `--run` to files that differ. The second file's own run is fresh, so the count is 2, where it was 1. Hence the second claim is sent only if the first stands. |
+| Send the second at the present time | Two agents import at once under one name, and each is first with one of the runs. Hence it has the time of the first. |
+| A conclusion that rests on both runs | It needs a second finding for each file, which lists and the pager would show. |
+| A claim with two runs | It changes the signed format and the rule of counting, for one flag. |
+
+**Test.** `import-runs.txtar`. Without the fix it found no `"count":1` after the copy.
+
+**Cost.** With `--run`, an import sends up to twice the claims and bytes. The summary and `--dry-run` show only the first of each pair.
+
+**What is left.** If the copy is imported before the author imports, the count is 2. Nothing tells that from an author who ran the tool again and got
+the same bytes.
