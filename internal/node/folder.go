@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -80,10 +81,10 @@ func openFolder(dir string, fsys disk.FS) (*folder, error) {
 	return f, nil
 }
 
-// ReadOperatorToken returns the operator's secret for the node in dir.
+// ReadOperatorToken returns the operator's secret for the node in dir, less the line ends and other controls that no header can carry.
 func ReadOperatorToken(dir string) (string, error) {
 	content, err := os.ReadFile(filepath.Join(dir, OperatorTokenFile))
-	return string(bytes.TrimSpace(content)), err
+	return string(slices.DeleteFunc(bytes.TrimSpace(content), func(b byte) bool { return b < ' ' && b != '\t' || b == 0x7f })), err
 }
 
 // lock takes the folder for this process, until that ends, however it does. The lock on the folder itself cannot be

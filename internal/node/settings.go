@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -85,6 +86,9 @@ func parseSettings(file io.Reader) (Settings, error) {
 	if err != nil {
 		return s, err
 	}
+	if err := checkSetOnce(text); err != nil {
+		return s, err
+	}
 	if s.Version == 0 {
 		return s, fmt.Errorf("the line `version = %d` is missing", settingsVersion)
 	}
@@ -92,6 +96,23 @@ func parseSettings(file io.Reader) (Settings, error) {
 		return s, err
 	}
 	return s.withDefaults(), nil
+}
+
+// checkSetOnce refuses two spellings of one name. The decoder matches names in any letter case, and would take the last.
+func checkSetOnce(text []byte) error {
+	var parser unstable.Parser
+	seen := map[string]bool{}
+	for parser.Reset(text); parser.NextExpression(); {
+		keys := parser.Expression().Key()
+		keys.Next()
+		key := keys.Node()
+		name := strings.ToLower(string(key.Data))
+		if seen[name] {
+			return fmt.Errorf("line %d: %s sets %s a second time", parser.Shape(key.Raw).Start.Line, key.Data, name)
+		}
+		seen[name] = true
+	}
+	return parser.Error()
 }
 
 // adviceOn says how to mend a line that gives a setting the wrong form of value. It is empty for any other fault.
