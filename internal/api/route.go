@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 )
 
@@ -66,10 +67,17 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 		}
 		next(huma.WithValue(ctx, callKey{}, c))
 	}}
+	// A public call, a refusal and a body that nobody wants are in no agent's share, so their connections may be closed to make room.
+	run := func(c *call, in *I) error {
+		if !r.public {
+			defer httpserver.Keep(c.request.Context())()
+		}
+		return handler(c, in)
+	}
 	huma.Register(s.huma, op, func(ctx context.Context, in *I) (*huma.StreamResponse, error) {
 		c := ctx.Value(callKey{}).(*call)
 		return &huma.StreamResponse{Body: func(huma.Context) {
-			if err := handler(c, in); err != nil {
+			if err := run(c, in); err != nil {
 				s.fail(c, err)
 			}
 		}}, nil

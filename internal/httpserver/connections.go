@@ -2,6 +2,8 @@ package httpserver
 
 import (
 	"container/list"
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -24,13 +26,13 @@ func ConnectionLimit() int {
 }
 
 // connections bounds an HTTP server's connections. Past the limit it closes the
-// one that has waited longest for a request, so that idle callers keep nobody out.
-// That is the newcomer if all the others are in the middle of one.
+// one that has waited longest, so that neither idle callers nor stalled strangers keep anybody out.
+// That is the newcomer if all the others are kept.
 type connections struct {
 	limit int
 
 	mu      sync.Mutex
-	open    map[net.Conn]*list.Element // its place in waiting, or nil during a request
+	open    map[net.Conn]*list.Element // its place in waiting, or nil while it is kept
 	waiting list.List                  // oldest first
 }
 
@@ -41,7 +43,38 @@ func newConnections(limit int) *connections {
 // track is an http.Server's ConnState. The server accepts no further connection until it returns.
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	if surplus := c.note(conn, state); surplus != nil {
-		_ = surplus.Close()
+		_ = socketOf(surplus).Close()
+	}
+}
+
+// socketOf unwraps a connection. To close one with TLS waits for a caller that may not be reading.
+func socketOf(conn net.Conn) net.Conn {
+	switch c := conn.(type) {
+	case *rewound:
+		return socketOf(c.Conn)
+	case *tls.Conn:
+		return c.NetConn()
+	}
+	return conn
+}
+
+// Keep spares a request's connection from being closed to make room, until release, which must come before the
+// handler returns. It is for a caller that has said who it is, and is within its share. It does nothing outside Serve.
+func Keep(request context.Context) (release func()) {
+	h, served := request.Value(historyKey{}).(*history)
+	if !served {
+		return func() {}
+	}
+	h.open.keep(h.conn)
+	return h.release
+}
+
+func (c *connections) keep(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if place := c.open[conn]; place != nil {
+		c.waiting.Remove(place)
+		c.open[conn] = nil
 	}
 }
 
@@ -49,7 +82,7 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 func (c *connections) adopt(conn net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.open[conn] = nil
+	c.open[conn] = c.waiting.PushBack(conn)
 }
 
 func (c *connections) note(conn net.Conn, state http.ConnState) (surplus net.Conn) {
@@ -63,10 +96,8 @@ func (c *connections) note(conn net.Conn, state http.ConnState) (surplus net.Con
 		c.waiting.Remove(place)
 	}
 	switch state {
-	case http.StateNew, http.StateIdle:
+	case http.StateNew, http.StateIdle, http.StateActive:
 		c.open[conn] = c.waiting.PushBack(conn)
-	case http.StateActive:
-		c.open[conn] = nil
 	default:
 		delete(c.open, conn)
 	}

@@ -14,11 +14,13 @@ import (
 
 func TestPastTheLimitIdleConnectionsGoAndBusyOnesStay(t *testing.T) {
 	entered, release := make(chan struct{}), make(chan struct{})
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		defer Keep(r.Context())()
 		entered <- struct{}{}
 		<-release
 	}))
-	server.Config.ConnState = newConnections(3).track
+	open := newConnections(3)
+	server.Config.ConnState, server.Config.ConnContext = open.track, open.withHistory
 	server.Start()
 	t.Cleanup(server.Close)
 	dial := func() net.Conn {

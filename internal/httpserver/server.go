@@ -51,7 +51,7 @@ func Serve(listener net.Listener, c Config) (stop func()) {
 	std := &http.Server{
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return requests },
-		ConnContext:       withHistory,
+		ConnContext:       s.open.withHistory,
 		ConnState:         s.open.track,
 		ReadHeaderTimeout: headerTime,
 		IdleTimeout:       idleTime,
@@ -79,12 +79,17 @@ func Serve(listener net.Listener, c Config) (stop func()) {
 }
 
 // history is what is remembered of a connection while net/http has it.
-type history struct{ lastWasPlain bool }
+type history struct {
+	lastWasPlain bool
+	open         *connections
+	conn         net.Conn
+	release      func() // undoes Keep
+}
 
 type historyKey struct{}
 
-func withHistory(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, historyKey{}, new(history))
+func (c *connections) withHistory(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, historyKey{}, &history{open: c, conn: conn, release: func() { c.track(conn, http.StateActive) }})
 }
 
 // ServeHTTP moves a connection to a lane at its second plain request in a row. A caller that reads between
