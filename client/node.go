@@ -31,6 +31,7 @@ type Status struct {
 	Horizon      *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
 	Policy       *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
 	Claims       uint64     `json:"claims" doc:"Accepted claims alone."`
+	Expired      uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`
 	Pending      uint64     `json:"pending"`
 	Findings     uint64     `json:"findings"`
 	Digest       string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`

@@ -23,8 +23,8 @@ test shuffles histories of enrolments, moves, revocations and changes of address
 
 The number is the authority's clock, pushed past every record that it has just fetched. We first thought the clock alone would
 do, since there is one authority. But the key moves between laptops, and a revocation signed on a slow clock would cover nothing
-and report success. `TestAnAuthorityWithASlowClockStillCoversEarlierEnrolments` holds the fix. What remains: an enrolment that
-is both unseen and dated after the revoker's clock escapes, and needs a second `revoke`.
+and report success. `TestAnAuthorityWithASlowClockStillCoversEarlierEnrolments` holds the fix. An enrolment that
+was both unseen and dated after the revoker's clock still escaped, [until later](215-what-escapes-a-revocation.md).
 
 The price of the last option is that revoking is all or nothing. A stolen key takes the agent's honest history out of the counts
 too. We found no sound way to keep it, because nothing dates a claim but its signer.

@@ -103,16 +103,18 @@ func newEnrolAgentCommand() *cobra.Command {
 		enrol := admin.EnrolAgent
 		if readOnly {
 			enrol = admin.EnrolReader
+		} else if cmd.Flags().Changed("read-only") {
+			enrol = admin.EnrolPublisher
 		}
 		done, err := enrol(s.ctx, args[0], nodeName, cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir)), flags.replace)
 		return done, func() {
 			s.print("Enrolled agent %s%s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
-				args[0], marks(mark(readOnly, "read-only")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)
+				args[0], marks(mark(done.Agent.ReadOnly, "read-only")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)
 		}, err
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&nodeName, "node", "", "the node that will hold the agent's key")
-	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give a token that cannot publish, for the page or a pager")
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give a token that cannot publish, for the page or a pager; a name stays so until it is given --read-only=false")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write NAME.key (default nodes/NODE/agents beside the authority's key)")
 	cmd.Flags().BoolVar(&flags.replace, "replace", false, "move an agent that is enrolled already, or change its key")
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))

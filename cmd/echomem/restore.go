@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,10 @@ func newRestoreCommand() *cobra.Command {
 			s.note("%s: line %d: %s", args[0], line, cause)
 		})
 		progress.Clear()
+		if len(r.Revoked) > 0 {
+			s.note("warning: the export has these agents revoked, so their tokens in this lab have ended: %s. `echomem enrol agent` brings one back,\n"+
+				"and `echomem revoke agent` withdraws whatever it published here before the restore", strings.Join(r.Revoked, ", "))
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}

@@ -137,6 +137,8 @@ after_export_and_restore() {
 	becomes 3 count rack3 fuzz-3
 	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3
+	becomes 3 count rack2 fuzz-2
+	refused_with 403 rack2 triage-2
 	as rack2 fuzz-2 observe overflow exploitable
 	[[ $(count rack2 fuzz-2) == 3 ]] || fail "an agent of the new lab became a second origin"
 }

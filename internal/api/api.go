@@ -67,7 +67,7 @@ type Config struct {
 	Cores int
 	Widen func()
 	Log   *slog.Logger
-	// Page answers every path outside the API.
+	// Page answers / and the paths under /page/.
 	Page http.Handler
 }
 
@@ -96,6 +96,7 @@ func newServer(config Config) *server {
 	if config.Allowances == nil {
 		config.Allowances = NewAllowances(0, 0)
 	}
+	config.Keyring.Guard(config.OperatorToken)
 	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt), cmp.Or(config.Cores, runtime.GOMAXPROCS(0))), metrics: newMetrics(config)}
 	s.publisher = publish.New(publish.Config{
 		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh, Horizon: s.Collector.Horizon,
@@ -119,6 +120,9 @@ func newServer(config Config) *server {
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	setDeadlines(w, r)
+	if strings.Contains(r.URL.Path, "//") || strings.Contains(r.URL.Path, "/.") {
+		s.newCall(w, r) // for its headers: the mux redirects such a path by itself
+	}
 	s.mux.ServeHTTP(w, r)
 }
 
@@ -145,7 +149,7 @@ func (s *server) unrouted(w http.ResponseWriter, r *http.Request) {
 		allow := strings.Join(allowed, ", ")
 		w.Header().Set("Allow", allow)
 		c.refuse(refuse(http.StatusMethodNotAllowed, "this path takes %s", allow))
-	case s.Page != nil && !strings.HasPrefix(r.URL.Path, "/v1/"):
+	case s.Page != nil && (r.URL.Path == "/" || r.URL.Path == "/index.html" || strings.HasPrefix(r.URL.Path, "/page/")):
 		s.Page.ServeHTTP(w, r)
 	default:
 		c.refuse(refuse(http.StatusNotFound, "there is no such path; /openapi.json lists them"))

@@ -52,7 +52,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	return client.Status{
 		Node: s.Node, Retired: self.Retired, Version: s.Version, FeatureLevel: s.Registry.View().Level(), Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
 		State: stateOf(peers), Reason: reasonOf(peers), Warnings: warningsOf(peers), View: c.view(),
-		Claims: stats.Claims, Pending: stats.Pending, Findings: stats.Findings,
+		Claims: stats.Claims, Expired: s.Store.Expired(), Pending: stats.Pending, Findings: stats.Findings,
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, SecondUplink: peers.SecondUplink, Children: peers.Children, LinkChanges: peers.LinkChanges,

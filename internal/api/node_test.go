@@ -140,7 +140,13 @@ func TestUnroutedRequests(t *testing.T) {
 
 	n.server.Page = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTeapot) })
 	equal(t, "the page", n.get("/").status, http.StatusTeapot)
+	equal(t, "its files", n.get("/page/app.js").status, http.StatusTeapot)
 	wantProblem(t, n.get("/v1/nothing"), 404, "")
+	wantProblem(t, n.get("/claims"), 404, "")
+
+	unclean := httptest.NewRecorder()
+	n.server.ServeHTTP(unclean, httptest.NewRequest(http.MethodGet, "/v1//status", nil))
+	equal(t, "the coverage of a redirect", unclean.Header().Get(client.ConnectedHeader), "2/3")
 
 	down := httptest.NewRecorder()
 	Unavailable("the store is being reopened", 3).ServeHTTP(down, httptest.NewRequest(http.MethodGet, "/v1/status", nil))

@@ -95,3 +95,11 @@ func TestAStalledBodyIsGivenUpAfterOneWait(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOperatorsTokenIsNotPublished(t *testing.T) {
+	n := newTestNode(t)
+	config := n.server.Config
+	config.OperatorToken = "any long random text"
+	newServer(config)
+	wantProblem(t, n.post("/v1/claims", `{"kind":"observe","subject":"s","body":"Operator-Token: any long random text"}`), 422, "body")
+}

@@ -8,11 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 const (
@@ -29,11 +33,15 @@ type Restored struct {
 	Accepted   int64 `json:"accepted"`
 	Pending    int64 `json:"pending"`
 	Refused    int64 `json:"refused"`
+	// Revoked are the agents whose tokens the export has ended, since it has them revoked.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 // Restore hands an export to a node of the same lab, which checks every record
 // and block as it would a peer's. Restoring again changes nothing. A block that
 // the node refuses goes to onRefusal with its line, and does not stop the rest.
+//
+// Old claims come before the later ones that keep them from expiring, so the export's policy is restored last.
 func Restore(ctx context.Context, node *client.Client, file io.Reader, progress Progress, onRefusal func(line int, cause string)) (Restored, error) {
 	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 1<<20), maxLine)
@@ -41,40 +49,94 @@ func Restore(ctx context.Context, node *client.Client, file io.Reader, progress 
 	if err != nil {
 		return Restored{}, err
 	}
-	added, err := node.AddAllRecords(ctx, head.Records)
-	restored := Restored{Records: len(head.Records), NewRecords: added.Added}
-	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Field != "" {
-		return restored, fmt.Errorf("the node refused the export's records; it must belong to the same lab, under the same authority key: %w", err)
-	} else if err != nil {
+	start, err := node.Status(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	merge, err := planMerge(ctx, node, start.Agent, head.Records)
+	if err != nil {
+		return Restored{}, err
+	}
+	restored := Restored{Records: len(head.Records), Revoked: merge.Revoked}
+	if err := restored.addRecords(ctx, node, merge.Records); err != nil {
 		return restored, err
 	}
-	blocks := &blockReader{lines: lines, line: 1}
-	for {
+	pieces, err := restored.addBlocks(ctx, node, lines, func() { progress(restored.answered(), head.Claims) }, onRefusal)
+	if err == nil && pieces > 1 {
+		err = checkNoneExpired(ctx, node, start)
+	}
+	if err == nil {
+		err = restored.addRecords(ctx, node, merge.Policies)
+	}
+	return restored, err
+}
+
+// planMerge refuses an export that would end keys which the lab needs. No record can be taken back.
+func planMerge(ctx context.Context, node *client.Client, caller string, export [][]byte) (identity.Merge, error) {
+	held, err := node.Records(ctx)
+	if err != nil {
+		return identity.Merge{}, err
+	}
+	merge, err := identity.PlanMerge(held, export)
+	switch {
+	case err != nil:
+	case len(merge.Ended) > 0:
+		err = fmt.Errorf("nothing was restored: the export would end this lab's keys of %s, since it has later records of those names. "+
+			"Found the lab again, or give them new keys with `echomem enrol --replace`, on a machine whose clock is past %s",
+			strings.Join(merge.Ended, ", "), merge.NotBefore.Format(time.RFC3339))
+	case slices.Contains(merge.Revoked, caller):
+		err = fmt.Errorf("nothing was restored: the export revokes %s, whose token this is; use another agent's", caller)
+	}
+	return merge, err
+}
+
+func (r *Restored) addRecords(ctx context.Context, node *client.Client, records [][]byte) error {
+	added, err := node.AddAllRecords(ctx, records)
+	r.NewRecords += added.Added
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Field == "records" {
+		return fmt.Errorf("the node refused the export's records; it must belong to the same lab, under the same authority key: %w", err)
+	}
+	return err
+}
+
+// checkNoneExpired fails if the node has dropped claims since start. It spares a restore's only while they keep coming, and not for ever.
+func checkNoneExpired(ctx context.Context, node *client.Client, start client.Status) error {
+	now, err := node.Status(ctx)
+	if err == nil && now.Expired != start.Expired {
+		return errors.New("claims expired while it ran, perhaps some that later ones in the export would have kept. " +
+			"End the lab's policy with `echomem retain --all`, restore again, and then set the policy again")
+	}
+	return err
+}
+
+// addBlocks sends all that follows the header.
+func (r *Restored) addBlocks(ctx context.Context, node *client.Client, lines *bufio.Scanner, progress func(), onRefusal func(int, string)) (pieces int, err error) {
+	for blocks := (&blockReader{lines: lines, line: 1}); ; pieces++ {
 		before := blocks.line
 		piece := blocks.next()
 		if len(piece) == 0 {
-			return restored, blocks.checkEnd(restored.answered())
+			return pieces, blocks.checkEnd(r.answered())
 		}
 		results, err := node.ImportPiece(ctx, piece)
 		if err != nil {
-			return restored, fmt.Errorf("stopped after %d blocks (restoring again is safe): %w", restored.answered(), err)
+			return pieces, fmt.Errorf("stopped after %d blocks (restoring again is safe): %w", r.answered(), err)
 		}
 		for _, result := range results {
 			switch result.Status {
 			case client.Accepted:
-				restored.Accepted++
+				r.Accepted++
 			case client.Pending:
-				restored.Pending++
+				r.Pending++
 			default:
-				restored.Refused++
+				r.Refused++
 				onRefusal(before+result.Line, result.Error.Detail)
 			}
 		}
-		progress(restored.answered(), head.Claims)
+		progress()
 	}
 }
 
-func (r Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused }
+func (r *Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused }
 
 func readHeader(lines *bufio.Scanner) (header, error) {
 	var head header

@@ -50,7 +50,7 @@ func NewAdmin(authorityFile string, node *client.Client) (*Admin, error) {
 // under dir. A node joins the roster when it first runs. Names in use are
 // refused unless replace is set: their old keys then end.
 func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool) (Change, error) {
-	registry, err := a.currentRecords(ctx)
+	registry, err := a.recordsToEnrol(ctx, replace)
 	if err != nil {
 		return Change{}, err
 	}
@@ -59,7 +59,7 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 			return Change{}, err
 		}
 	}
-	bundles, records, err := newBundles(a.authority, members)
+	bundles, records, err := newBundles(a.authority, members, registry.View())
 	if err != nil {
 		return Change{}, err
 	}
@@ -81,9 +81,9 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 
 // EnrolAgent enrols an agent on a node, and writes its key file into dir. A
 // name in use is refused unless replace is set, which moves the agent or
-// changes its key: the old token ends, and the name stays one origin.
+// changes its key: the old token ends, and the name stays one origin. One that was read-only stays so.
 func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
-	return a.enrolAgent(ctx, a.authority.EnrolAgent, name, nodeName, dir, replace)
+	return a.enrolAgent(ctx, nil, name, nodeName, dir, replace)
 }
 
 // EnrolReader is EnrolAgent for an agent that cannot publish.
@@ -91,8 +91,14 @@ func (a *Admin) EnrolReader(ctx context.Context, name, nodeName, dir string, rep
 	return a.enrolAgent(ctx, a.authority.EnrolReader, name, nodeName, dir, replace)
 }
 
+// EnrolPublisher is EnrolAgent for an agent that can publish, even if it could not before.
+func (a *Admin) EnrolPublisher(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
+	return a.enrolAgent(ctx, a.authority.EnrolAgent, name, nodeName, dir, replace)
+}
+
+// enrolAgent gives the agent the rights that it had if sign is nil.
 func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*identity.AgentKey, error), name, nodeName, dir string, replace bool) (Change, error) {
-	registry, err := a.currentRecords(ctx)
+	registry, err := a.recordsToEnrol(ctx, replace)
 	if err != nil {
 		return Change{}, err
 	}
@@ -103,6 +109,11 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 	if !replace {
 		if err := checkAgentUnused(view, name); err != nil {
 			return Change{}, err
+		}
+	}
+	if sign == nil {
+		sign = func(name, node string) (*identity.AgentKey, error) {
+			return enrolAsBefore(a.authority, view, name, node)
 		}
 	}
 	key, err := sign(name, nodeName)
@@ -122,7 +133,7 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 	if err != nil {
 		return Change{}, fmt.Errorf("%s will take effect once it is on %s, but the node did not take its enrolment: %w", path, nodeName, err)
 	}
-	change.Agent, change.KeyFile = &Agent{Name: name, Token: key.Token}, path
+	change.Agent, change.KeyFile = &Agent{Name: name, Token: key.Token, ReadOnly: key.ReadOnly()}, path
 	return change, nil
 }
 
@@ -198,6 +209,14 @@ func (a *Admin) records(ctx context.Context) (*identity.Registry, error) {
 	}
 	a.authority.Follow(registry.View())
 	return registry, nil
+}
+
+// recordsToEnrol needs a ready node only to tell that names are free. A lab may have none until its nodes are replaced.
+func (a *Admin) recordsToEnrol(ctx context.Context, replace bool) (*identity.Registry, error) {
+	if replace {
+		return a.records(ctx)
+	}
+	return a.currentRecords(ctx)
 }
 
 // currentRecords is records from a ready node. One that is catching up might

@@ -23,7 +23,7 @@ type bundle struct {
 }
 
 // newBundles enrols members and their agents, and returns the records too.
-func newBundles(authority *identity.Authority, members []Member) ([]bundle, [][]byte, error) {
+func newBundles(authority *identity.Authority, members []Member, lab *identity.View) ([]bundle, [][]byte, error) {
 	if err := checkDistinct(members); err != nil {
 		return nil, nil, err
 	}
@@ -37,7 +37,7 @@ func newBundles(authority *identity.Authority, members []Member) ([]bundle, [][]
 		bundles[i] = bundle{Member: m, key: key}
 		records = append(records, key.Record())
 		for _, name := range m.Agents {
-			agent, err := authority.EnrolAgent(name, m.Name)
+			agent, err := enrolAsBefore(authority, lab, name, m.Name)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -48,11 +48,19 @@ func newBundles(authority *identity.Authority, members []Member) ([]bundle, [][]
 	return bundles, records, nil
 }
 
+// enrolAsBefore enrols an agent, which stays read-only if it was.
+func enrolAsBefore(authority *identity.Authority, lab *identity.View, name, nodeName string) (*identity.AgentKey, error) {
+	if before, _ := lab.Agent(name); before.ReadOnly {
+		return authority.EnrolReader(name, nodeName)
+	}
+	return authority.EnrolAgent(name, nodeName)
+}
+
 // describe gives the bundle's entry in a manifest, its folder being under parent.
 func (b bundle) describe(parent string) Node {
 	n := Node{Name: b.Name, Dir: filepath.Join(parent, b.Name), API: "http://" + b.API, Peer: b.Peer}
 	for _, agent := range b.agents {
-		n.Agents = append(n.Agents, Agent{Name: agent.Name(), Token: agent.Token})
+		n.Agents = append(n.Agents, Agent{Name: agent.Name(), Token: agent.Token, ReadOnly: agent.ReadOnly()})
 	}
 	return n
 }

@@ -43,8 +43,9 @@ type Node struct {
 
 // Agent is an agent's name and its secret.
 type Agent struct {
-	Name  string `json:"name"`
-	Token string `json:"token"`
+	Name     string `json:"name"`
+	Token    string `json:"token"`
+	ReadOnly bool   `json:"read_only,omitzero"`
 }
 
 // Load reads the cluster in dir. Without one, the error matches fs.ErrNotExist.

@@ -31,7 +31,9 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 			return nil, err
 		}
 	}
-	bundles, records, err := newBundles(authority, founders)
+	authority = authority.Founding()
+	registry := identity.NewRegistry(authority.Public())
+	bundles, records, err := newBundles(authority, founders, registry.View())
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,6 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 	if err != nil {
 		return nil, err
 	}
-	registry := identity.NewRegistry(authority.Public())
 	if _, err := registry.Add(append(records, level)...); err != nil {
 		return nil, err
 	}

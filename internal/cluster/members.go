@@ -165,7 +165,7 @@ func headerError(line int, host string) error {
 	return fmt.Errorf("line %d looks like a header row: delete it, or put # before it (if %q is a host, add its port, such as :%d)", line, host, DefaultPort+1)
 }
 
-// checkDistinct refuses a list in which a later entry would supersede an earlier one.
+// checkDistinct refuses a list in which a later entry would supersede an earlier one, or two nodes could not both start.
 func checkDistinct(members []Member) error {
 	seen := map[string]bool{}
 	for _, m := range members {
@@ -178,6 +178,15 @@ func checkDistinct(members []Member) error {
 				return fmt.Errorf("%s is listed twice", use)
 			}
 			seen[use] = true
+		}
+	}
+	for _, m := range members {
+		host, _, _ := net.SplitHostPort(m.Peer)
+		apiHost, port, _ := net.SplitHostPort(m.API)
+		// A node with a DNS name listens on every interface, and one with an IP address on that alone.
+		if taken := normalAddress(net.JoinHostPort(host, port)); seen["address "+taken] &&
+			(net.ParseIP(host) == nil || identity.NormalHost(host) == identity.NormalHost(apiHost)) {
+			return fmt.Errorf("the API of node %s would be on port %s, where another node on %s listens for peers; put their ports two apart", m.Name, port, host)
 		}
 	}
 	return nil

@@ -38,6 +38,8 @@ func TestBadMembersAreRefusedByCause(t *testing.T) {
 		"a LOCALHOST x\nb localhost y":            "address 127.0.0.1:7401 is listed twice",
 		"a fd00::1 x\nb fd00:0::01 y":             "address [fd00::1]:7401 is listed twice",
 		"a h x\nb h y":                            "address h:7401 is listed twice",
+		"a h:7401 x\nb h:7402 y":                  "API of node b would be on port 7401",
+		"a 127.0.0.1:7402 x\nb localhost y":       "API of node a would be on port 7401",
 		"a h x\na i y":                            "node a is listed twice",
 		"a h x\nb i x":                            "agent x is listed twice",
 		"\n" + strings.Repeat("a", 1<<20):         "line 2: bufio.Scanner: token too long",

@@ -12,6 +12,9 @@ import (
 type Authority struct {
 	key        *sig.PrivateKey
 	lastIssued uint64
+	// revoked is the Issued of the last revocation of each name that it knows of.
+	revoked  map[endingKey]uint64
+	founding bool
 }
 
 // NewAuthority founds a lab.
@@ -23,17 +26,42 @@ func (a *Authority) Public() sig.PublicKey { return a.key.Public() }
 // Follow makes every later record come after all in view, whatever this
 // machine's clock says. A revocation then covers each enrolment in view, and a
 // new enrolment escapes each revocation.
-func (a *Authority) Follow(view *View) { a.lastIssued = max(a.lastIssued, view.lastIssued) }
+func (a *Authority) Follow(view *View) {
+	a.lastIssued = max(a.lastIssued, view.lastIssued)
+	for _, r := range view.records {
+		a.note(r.statement)
+	}
+}
+
+// Founding returns an authority with the same key, whose enrolments are those of a lab's founders.
+func (a *Authority) Founding() *Authority {
+	return &Authority{key: a.key, lastIssued: a.lastIssued, founding: true}
+}
+
+func (a *Authority) note(s statement) {
+	if s.Kind != nodeRevocation && s.Kind != agentRevocation {
+		return
+	}
+	if a.revoked == nil {
+		a.revoked = map[endingKey]uint64{}
+	}
+	key := endingKey{s.Kind, s.Name}
+	a.revoked[key] = max(a.revoked[key], s.Issued)
+}
 
 func (a *Authority) issue(s statement) ([]byte, error) {
 	a.lastIssued = issueAfter(a.lastIssued)
 	s.Lab, s.Issued = labOf(a.Public()), a.lastIssued
+	a.note(s)
 	return seal(s, a.key)
 }
 
 func (a *Authority) enrol(s statement) (enrolledKey, error) {
 	key := sig.GenerateKey()
-	s.Key = key.Public()
+	s.Key, s.Founder = key.Public(), a.founding
+	if s.Follows = a.revoked[endingKey{nodeRevocation, s.Name}]; s.Kind == agentEnrolment {
+		s.Follows = max(a.revoked[endingKey{agentRevocation, s.Name}], a.revoked[endingKey{nodeRevocation, s.Node}])
+	}
 	encoded, err := a.issue(s)
 	if err != nil {
 		return enrolledKey{}, err
@@ -72,13 +100,13 @@ func (a *Authority) enrolAgent(s statement) (*AgentKey, error) {
 
 // RevokeAgent returns a record that revokes every enrolment of an agent so far.
 func (a *Authority) RevokeAgent(name string) ([]byte, error) {
-	return a.issue(statement{Kind: agentRevocation, Name: name})
+	return a.issue(statement{Kind: agentRevocation, Name: name, Unseen: true})
 }
 
 // RevokeNode returns a record that revokes every enrolment so far of a node,
 // and every enrolment so far of an agent on it.
 func (a *Authority) RevokeNode(name string) ([]byte, error) {
-	return a.issue(statement{Kind: nodeRevocation, Name: name})
+	return a.issue(statement{Kind: nodeRevocation, Name: name, Unseen: true})
 }
 
 // Retire returns a record that takes a node off the roster and changes no count.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -29,7 +30,8 @@ type Keyring struct {
 	registry *Registry
 	node     string
 	// byToken is keyed by a hash, so that a lookup's timing tells nothing of a token.
-	byToken atomic.Pointer[map[[sha256.Size]byte]*AgentKey]
+	byToken       atomic.Pointer[map[[sha256.Size]byte]*AgentKey]
+	operatorToken atomic.Pointer[string]
 
 	mu    sync.Mutex // serialises Reload
 	files map[string]loadedKey
@@ -60,11 +62,15 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 		}
 	}
 	view := k.registry.Heard()
-	if view.revokedAt(key.enrolment) != 0 {
+	revoked, readOnly := view.rights(key.enrolment)
+	if revoked {
 		return nil, ErrRevoked
 	}
 	if view.agents[key.Name()].id != key.Enrolment() {
 		return nil, fmt.Errorf("%w: %s has been enrolled again", ErrUnknownToken, key.Name())
+	}
+	if readOnly && !key.ReadOnly() {
+		return &AgentKey{enrolledKey: key.enrolledKey, Token: key.Token, inheritsReadOnly: true}, nil
 	}
 	return key, nil
 }
@@ -72,8 +78,18 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 // tokenLength is the length of the tokens that an Authority makes, in letters and digits of base 32.
 const tokenLength = 26
 
-// HoldsToken reports whether text contains the token of an agent on this node.
+// Guard makes HoldsToken know the operator's token too, unless that is short enough to be a word.
+func (k *Keyring) Guard(operatorToken string) {
+	if len(operatorToken) >= 16 {
+		k.operatorToken.Store(&operatorToken)
+	}
+}
+
+// HoldsToken reports whether text contains the token of an agent on this node, or its operator's.
 func (k *Keyring) HoldsToken(text string) bool {
+	if token := k.operatorToken.Load(); token != nil && strings.Contains(text, *token) {
+		return true
+	}
 	byToken, run := *k.byToken.Load(), 0
 	for i := range len(text) {
 		if c := text[i]; c-'A' > 'Z'-'A' && c-'2' > '7'-'2' {

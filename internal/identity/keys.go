@@ -33,10 +33,12 @@ type NodeKey struct{ enrolledKey }
 type AgentKey struct {
 	enrolledKey
 	Token string
+	// inheritsReadOnly is set by a Keyring, for a founder whose name was read-only in the lab before.
+	inheritsReadOnly bool
 }
 
 // ReadOnly reports whether the agent may only read.
-func (k *AgentKey) ReadOnly() bool { return k.enrolment.ReadOnly }
+func (k *AgentKey) ReadOnly() bool { return k.enrolment.ReadOnly || k.inheritsReadOnly }
 
 // Address returns a record that announces where a founder listens. A running
 // node uses Registry.Announce, which also follows its earlier announcements.

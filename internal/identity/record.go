@@ -93,6 +93,12 @@ type statement struct {
 	Release string `cbor:"16,keyasint,omitempty"`
 	// Level is the feature level that the lab is raised to or, in an address, the highest that the program knows.
 	Level uint16 `cbor:"19,keyasint,omitempty"`
+	// Unseen marks a revocation that also covers later enrolments, unless they follow it.
+	Unseen bool `cbor:"22,keyasint,omitempty"`
+	// Follows is the Issued of the last revocation that an enrolment's signer knew of its name or its node.
+	Follows uint64 `cbor:"23,keyasint,omitempty"`
+	// Founder marks an enrolment that was signed with no knowledge of any other record.
+	Founder bool `cbor:"24,keyasint,omitempty"`
 }
 
 // record is a decoded record. It never changes once made.
@@ -226,13 +232,14 @@ func (s statement) validate() error {
 	var err error
 	switch s.Kind {
 	case nodeEnrolment:
-		allowed.Name, allowed.Key = s.Name, s.Key
+		allowed.Name, allowed.Key, allowed.Follows, allowed.Founder = s.Name, s.Key, s.Follows, s.Founder
 		err = CheckName(s.Name)
 	case agentEnrolment:
 		allowed.Name, allowed.Key, allowed.Node, allowed.ReadOnly = s.Name, s.Key, s.Node, s.ReadOnly
+		allowed.Follows, allowed.Founder = s.Follows, s.Founder
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
-		allowed.Name = s.Name
+		allowed.Name, allowed.Unseen = s.Name, s.Unseen && s.Kind != retirement
 		err = CheckName(s.Name)
 	case address:
 		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining

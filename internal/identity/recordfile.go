@@ -116,9 +116,9 @@ func decodeRecordFile(content []byte) (sig.PublicKey, []*record, error) {
 	if file.Version != formatVersion {
 		err = fmt.Errorf("record file version %d is unknown", file.Version)
 	}
-	records := make([]*record, len(file.Records))
-	for i := 0; err == nil && i < len(records); i++ {
-		records[i], err = decodeRecord(file.Records[i])
+	if err != nil {
+		return file.Authority, nil, err
 	}
+	records, err := decodeRecords(file.Records)
 	return file.Authority, records, err
 }

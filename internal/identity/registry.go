@@ -22,6 +22,9 @@ import (
 // that comes too soon is passed over, and comes again with the next repair.
 const movePace = 2 * time.Second
 
+// mostFaults is how many records of one call may fail their check before the rest are passed over. Anybody can make them, and each costs a signature's check.
+const mostFaults = 64
+
 // Registry holds the records of one lab. It is safe for concurrent use, and
 // reading takes no lock.
 type Registry struct {
@@ -101,23 +104,25 @@ func (r *Registry) OnFull(makeRoom func(cause error)) {
 }
 
 // Add verifies records and keeps those that are new, flushed to disk before any
-// view shows them. A bad record does not stop the others: the error then
+// view shows them. A few bad records do not stop the others: the error then
 // matches ErrBadRecord and describes one of them. Any other error is the
 // disk's: nothing was added, and the next call that brings a new record tries these again.
 func (r *Registry) Add(records ...[]byte) (added int, err error) {
+	sound, bad := r.verified(records)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.add(records...)
+	added, err = r.add(sound)
+	return added, cmp.Or(err, bad)
 }
 
-func (r *Registry) add(records ...[]byte) (added int, err error) {
+func (r *Registry) add(sound []*record) (added int, err error) {
 	old := r.View()
-	fresh, bad := r.sift(old, records)
+	fresh := r.sift(old, sound)
 	if len(fresh) == 0 {
-		return 0, bad
+		return 0, nil
 	}
 	if unsaved := r.unsaved.Load(); unsaved != nil {
-		fresh, _ = r.sift(old, slices.Concat(unsaved.Since(old), records))
+		fresh = r.sift(old, slices.Concat(unsaved.records, fresh))
 	}
 	next := newView(slices.Concat(old.records, fresh))
 	if err = r.save(next); disk.IsFull(err) && r.makeRoom != nil {
@@ -139,52 +144,64 @@ func (r *Registry) add(records ...[]byte) (added int, err error) {
 	if r.onChange != nil {
 		r.onChange()
 	}
-	return len(fresh), bad
+	return len(fresh), nil
 }
 
-// sift returns the sound records that would change the view, and the first fault.
-func (r *Registry) sift(view *View, records [][]byte) (fresh []*record, bad error) {
+// verified returns the sound records that the registry lacks, and the first fault. It takes no lock.
+func (r *Registry) verified(records [][]byte) (sound []*record, bad error) {
+	view, taken, faults := r.View(), map[claim.EnrolmentID]*record{}, 0
 	refuse := func(cause error) { bad = cmp.Or(bad, fmt.Errorf("%w: %w", ErrBadRecord, cause)) }
-	var unseen []*record
-	for _, encoded := range records {
-		if view.byID[idOf(encoded)] != nil {
-			continue
-		}
-		if decoded, err := decodeRecord(encoded); err != nil {
-			refuse(err)
-		} else {
-			unseen = append(unseen, decoded)
-		}
-	}
-	// An address is checked against its node's enrolment, which may have come with it.
-	slices.SortStableFunc(unseen, func(a, b *record) int { return cmp.Compare(a.Kind, b.Kind) })
-	taken := map[claim.EnrolmentID]*record{}
-	for _, candidate := range unseen {
-		if taken[candidate.id] != nil {
-			continue
-		}
-		signer := r.authority
-		if candidate.Kind == address {
-			node := cmp.Or(view.byID[candidate.Enrolment], taken[candidate.Enrolment])
-			if node == nil || node.Kind != nodeEnrolment {
-				refuse(errors.New("it is the address of a node whose enrolment is not held"))
-				continue
-			}
-			held := view.addresses[node.id]
-			if !candidate.supersedes(held) || r.tooSoon(held, candidate) {
-				continue
-			}
-			signer = node.verifier
+	verify := func(candidate *record, signer *sig.Verifier) {
+		if taken[candidate.id] != nil || faults == mostFaults {
+			return
 		}
 		if err := candidate.verify(r.lab, signer); err != nil {
+			faults++
 			refuse(err)
-			continue
+			return
 		}
 		candidate.encoded = bytes.Clone(candidate.encoded)
-		taken[candidate.id] = candidate
-		fresh = append(fresh, candidate)
+		taken[candidate.id], sound = candidate, append(sound, candidate)
 	}
-	return fresh, bad
+	var addresses []*record // each is checked against its node's enrolment, which may come after it
+	for i := 0; i < len(records) && faults < mostFaults; i++ {
+		if view.byID[idOf(records[i])] != nil {
+			continue
+		}
+		switch candidate, err := decodeRecord(records[i]); {
+		case err != nil:
+			refuse(err)
+		case candidate.Kind == address:
+			addresses = append(addresses, candidate)
+		default:
+			verify(candidate, r.authority)
+		}
+	}
+	for _, candidate := range addresses {
+		node := cmp.Or(view.byID[candidate.Enrolment], taken[candidate.Enrolment])
+		if node == nil || node.Kind != nodeEnrolment {
+			refuse(errors.New("it is the address of a node whose enrolment is not held"))
+		} else if candidate.supersedes(view.addresses[node.id]) {
+			verify(candidate, node.verifier)
+		}
+	}
+	return sound, bad
+}
+
+// sift returns those of some sound records that would change the view, each after those that it depends on. It needs mu.
+func (r *Registry) sift(view *View, sound []*record) (fresh []*record) {
+	taken := map[claim.EnrolmentID]bool{}
+	for _, candidate := range sound {
+		if view.byID[candidate.id] != nil || taken[candidate.id] {
+			continue
+		}
+		if held := view.addresses[candidate.Enrolment]; candidate.Kind == address && (!candidate.supersedes(held) || r.tooSoon(held, candidate)) {
+			continue
+		}
+		taken[candidate.id], fresh = true, append(fresh, candidate)
+	}
+	slices.SortStableFunc(fresh, func(a, b *record) int { return cmp.Compare(a.Kind, b.Kind) })
+	return fresh
 }
 
 // tooSoon reports whether an address that would replace another must wait for movePace. A few changes of release may
@@ -234,8 +251,9 @@ func (r *Registry) announce(self *NodeKey, s statement) error {
 		return err
 	}
 	delete(r.turn, self.Enrolment()) // a node takes its own word at once
-	_, err = r.add(self.Record(), announcement)
-	return err
+	sound, bad := r.verified([][]byte{self.Record(), announcement})
+	_, err = r.add(sound)
+	return cmp.Or(err, bad)
 }
 
 // Verify checks every record again, signatures included, which Open does not.

@@ -1,8 +1,11 @@
 package identity
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -11,11 +14,17 @@ import (
 	"fmt"
 	"math/big"
 	"net/url"
+	"slices"
 	"time"
 )
 
-// enrolmentScheme marks the URI by which a certificate carries its node's enrolment.
-const enrolmentScheme = "echomem-enrolment"
+// These mark the URI by which a certificate carries its node's enrolment. A dialler shows its own only to a node that it has
+// checked. A listener shows its own to anybody, so that is sealed, with a key that only the lab's members can work out.
+const (
+	enrolmentScheme = "echomem-enrolment"
+	sealedScheme    = "echomem-sealed"
+	sealingDomain   = "echomem certificate 1\n"
+)
 
 // ErrNotAdmitted means that a peer is not an enrolled, unrevoked node of this lab.
 var ErrNotAdmitted = errors.New("peer not admitted")
@@ -27,32 +36,50 @@ var ErrNotAdmitted = errors.New("peer not admitted")
 // on the enrolment says whose it is. So there is no chain, and no expiry for a
 // wrong clock to trip over.
 type TLS struct {
-	registry    *Registry
-	certificate tls.Certificate
+	registry *Registry
+	sealer   cipher.AEAD
+	// certificate is shown in dialling, and sealed in listening.
+	certificate, sealed tls.Certificate
 }
 
 // NewTLS returns the settings of the node whose key is self.
 func NewTLS(registry *Registry, self *NodeKey) (*TLS, error) {
+	authority := registry.authority.Public()
+	secret := sha256.Sum256(append([]byte(sealingDomain), authority[:]...))
+	block, err := aes.NewCipher(secret[:])
+	if err != nil {
+		return nil, err
+	}
+	t := &TLS{registry: registry}
+	if t.sealer, err = cipher.NewGCMWithRandomNonce(block); err != nil {
+		return nil, err
+	}
+	if t.certificate, err = envelope(self, enrolmentScheme, self.Record()); err != nil {
+		return nil, err
+	}
+	t.sealed, err = envelope(self, sealedScheme, t.sealer.Seal(nil, nil, self.Record(), nil))
+	return t, err
+}
+
+// envelope returns a certificate of a node's key that says nothing but its one URI.
+func envelope(self *NodeKey, scheme string, content []byte) (tls.Certificate, error) {
 	seed := self.Key.Seed()
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: self.Name()},
+		Subject:      pkix.Name{CommonName: "echomem"},
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
-		URIs:         []*url.URL{{Scheme: enrolmentScheme, Opaque: base64.RawURLEncoding.EncodeToString(self.Record())}},
+		URIs:         []*url.URL{{Scheme: scheme, Opaque: base64.RawURLEncoding.EncodeToString(content)}},
 	}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, err
-	}
-	return &TLS{registry, tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}}, nil
+	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
 }
 
 // Server returns settings that admit any enrolled, unrevoked node.
 func (t *TLS) Server() *tls.Config {
 	config := t.config(func(Node) error { return nil })
-	config.ClientAuth = tls.RequireAnyClientCert
+	config.Certificates, config.ClientAuth = []tls.Certificate{t.sealed}, tls.RequireAnyClientCert
 	return config
 }
 
@@ -88,7 +115,7 @@ func (t *TLS) config(check func(Node) error) *tls.Config {
 // Peer says which node is at the other end of a connection. It adds a
 // newcomer's enrolment to the registry.
 func (t *TLS) Peer(state tls.ConnectionState) (Node, error) {
-	enrolment, err := enrolmentIn(state.PeerCertificates)
+	enrolment, err := t.enrolmentIn(state.PeerCertificates)
 	if err == nil && t.registry.View().byID[enrolment.id] == nil {
 		_, err = t.registry.Add(enrolment.encoded)
 	}
@@ -103,13 +130,18 @@ func (t *TLS) Peer(state tls.ConnectionState) (Node, error) {
 }
 
 // enrolmentIn returns the unverified node enrolment of a certificate's own key.
-func enrolmentIn(chain []*x509.Certificate) (*record, error) {
-	if len(chain) == 0 || len(chain[0].URIs) != 1 || chain[0].URIs[0].Scheme != enrolmentScheme {
+func (t *TLS) enrolmentIn(chain []*x509.Certificate) (*record, error) {
+	if len(chain) == 0 || len(chain[0].URIs) != 1 || !slices.Contains([]string{enrolmentScheme, sealedScheme}, chain[0].URIs[0].Scheme) {
 		return nil, errors.New("its certificate carries no enrolment")
 	}
 	encoded, err := base64.RawURLEncoding.DecodeString(chain[0].URIs[0].Opaque)
 	if err != nil {
 		return nil, err
+	}
+	if chain[0].URIs[0].Scheme == sealedScheme {
+		if encoded, err = t.sealer.Open(nil, nil, encoded, nil); err != nil {
+			return nil, errors.New("it belongs to another lab")
+		}
 	}
 	enrolment, err := decodeRecord(encoded)
 	if err != nil {

@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net"
@@ -54,6 +56,7 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 
 	borrowed := as(member)
 	borrowed.certificate.PrivateKey = as(revoked).certificate.PrivateKey
+	borrowed.sealed.PrivateKey = borrowed.certificate.PrivateKey
 	for name, outsider := range map[string]*TLS{
 		"revoked":                   as(revoked),
 		"superseded":                as(replaced),
@@ -68,7 +71,8 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 		}
 		lenient := outsider.Server()
 		lenient.VerifyConnection = nil
-		claimed := must(x509.ParseCertificate(outsider.certificate.Certificate[0])).Subject.CommonName
+		uri := must(x509.ParseCertificate(outsider.certificate.Certificate[0])).URIs[0]
+		claimed := must(decodeRecord(must(base64.RawURLEncoding.DecodeString(uri.Opaque)))).Name
 		if _, clientErr, _ := handshake(t, as(host).Client(claimed), lenient); clientErr == nil {
 			t.Errorf("%s: admitted as a server", name)
 		}
@@ -79,5 +83,21 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 	}
 	if _, clientErr, _ := handshake(t, as(member).Client("replaced"), as(host).Server()); !errors.Is(clientErr, ErrNotAdmitted) {
 		t.Errorf("another node answering gave %v", clientErr)
+	}
+}
+
+func TestACallerWithNoKeyIsShownNoRecord(t *testing.T) {
+	authority := NewAuthority()
+	host := must(authority.EnrolNode("the-host"))
+	var shown []byte
+	outsider := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
+		shown = state.PeerCertificates[0].Raw
+		return nil
+	}}
+	_, _, _ = handshake(t, outsider, must(NewTLS(NewRegistry(authority.Public()), host)).Server())
+	for _, secret := range []string{host.Name(), string(host.Record()), base64.RawURLEncoding.EncodeToString(host.Record())} {
+		if shown == nil || bytes.Contains(shown, []byte(secret)) {
+			t.Errorf("the certificate is missing, or holds %.20q", secret)
+		}
 	}
 }

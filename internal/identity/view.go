@@ -60,6 +60,7 @@ type View struct {
 	byID             map[claim.EnrolmentID]*record
 	nodes            map[string]*record // each name's latest enrolment
 	agents           map[string]*record
+	superseded       map[string][]*record          // each agent's other enrolments
 	addresses        map[claim.EnrolmentID]*record // each node enrolment's latest
 	endings          map[endingKey][]ending
 	voids            map[string][]Void
@@ -78,8 +79,15 @@ type View struct {
 }
 
 // An ending is a revocation or a retirement. It covers the enrolments of its
-// name that were issued at or before it.
-type ending struct{ issued, position uint64 }
+// name that were issued at or before it and, if unseen is set, those that were signed without knowing of it.
+type ending struct {
+	issued, position uint64
+	unseen           bool
+}
+
+func (e ending) covers(enrolment *record) bool {
+	return e.issued >= enrolment.Issued || e.unseen && !enrolment.Founder && e.issued > enrolment.Follows
+}
 
 type endingKey struct {
 	kind kind
@@ -89,14 +97,15 @@ type endingKey struct {
 // newView works out the state from verified, distinct records, which it keeps.
 func newView(records []*record) *View {
 	v := &View{
-		byID:      make(map[claim.EnrolmentID]*record, len(records)),
-		nodes:     map[string]*record{},
-		agents:    map[string]*record{},
-		addresses: map[claim.EnrolmentID]*record{},
-		endings:   map[endingKey][]ending{},
-		voids:     map[string][]Void{},
-		withheld:  map[claim.ID]bool{},
-		stale:     make(chan struct{}),
+		byID:       make(map[claim.EnrolmentID]*record, len(records)),
+		nodes:      map[string]*record{},
+		agents:     map[string]*record{},
+		superseded: map[string][]*record{},
+		addresses:  map[claim.EnrolmentID]*record{},
+		endings:    map[endingKey][]ending{},
+		voids:      map[string][]Void{},
+		withheld:   map[claim.ID]bool{},
+		stale:      make(chan struct{}),
 	}
 	for _, r := range records {
 		v.apply(r)
@@ -105,7 +114,9 @@ func newView(records []*record) *View {
 		return r.Kind == address && v.addresses[r.Enrolment] != r
 	})
 	for _, r := range v.records {
-		v.byID[r.id] = r
+		if v.byID[r.id] = r; r.Kind == agentEnrolment && v.agents[r.Name] != r {
+			v.superseded[r.Name] = append(v.superseded[r.Name], r)
+		}
 	}
 	v.roster = slices.DeleteFunc(v.Nodes(), func(n Node) bool { return n.Address == "" || n.Retired || n.Revoked })
 	slices.SortFunc(v.roster, func(a, b Node) int {
@@ -130,7 +141,7 @@ func (v *View) apply(r *record) {
 			v.addWithdrawal(r)
 		}
 		key := endingKey{r.Kind, r.Name}
-		v.endings[key] = append(v.endings[key], ending{r.Issued, v.Withdrawals()})
+		v.endings[key] = append(v.endings[key], ending{r.Issued, v.Withdrawals(), r.Unseen})
 	case void:
 		v.addWithdrawal(r)
 		v.voids[r.Name] = append(v.voids[r.Name], Void{r.Since, r.Until, v.Withdrawals()})
@@ -158,7 +169,7 @@ func keepLatest[K comparable](latest map[K]*record, key K, r *record) {
 // ended finds the first ending of a kind and name that covers an enrolment.
 func (v *View) ended(enrolment *record, k kind, name string) (position uint64, found bool) {
 	for _, e := range v.endings[endingKey{k, name}] {
-		if e.issued >= enrolment.Issued {
+		if e.covers(enrolment) {
 			return e.position, true
 		}
 	}
@@ -190,10 +201,8 @@ func (v *View) node(enrolment *record) Node {
 }
 
 func (v *View) agent(enrolment *record) Agent {
-	return Agent{
-		Name: enrolment.Name, Node: enrolment.Node,
-		Revoked: v.revokedAt(enrolment) != 0, ReadOnly: enrolment.ReadOnly,
-	}
+	revoked, readOnly := v.rights(enrolment)
+	return Agent{Name: enrolment.Name, Node: enrolment.Node, Revoked: revoked, ReadOnly: readOnly}
 }
 
 // Stale is closed once the registry has a newer view.

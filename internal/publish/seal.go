@@ -205,7 +205,7 @@ func (s *sealer) holdsToken(text string) bool {
 
 // checkSecrets keeps a token from being sent to every machine, for good.
 func (s *sealer) checkSecrets(c *claim.Claim) error {
-	const cause = "holds the token of one of this node's agents, which every node would then show; take it out"
+	const cause = "holds the token of one of this node's agents or of its operator, which every node would then show; take it out"
 	for _, text := range [][2]string{{"subject", c.Subject}, {"verdict", c.Verdict}, {"body", c.Body}, {"run", c.Run}} {
 		if s.holdsToken(text[1]) {
 			return invalid(text[0], cause)

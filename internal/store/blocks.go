@@ -79,6 +79,12 @@ func (s *Store) IDs(after claim.ID, limit int) (ids []claim.ID, err error) {
 	return ids, err
 }
 
+// Expired returns how many claims have been dropped since the index was built.
+func (s *Store) Expired() uint64 {
+	now := s.now().ledger
+	return now.Head.Claims - now.Held()
+}
+
 // Export calls fn for each claim that the store holds as the call begins, parents first. It fails
 // with ErrGone if a drop takes any of them first.
 func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error) error {

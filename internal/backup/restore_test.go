@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+)
+
+// restoreInPieces restores an export of two pieces and a policy. The node expires so many claims with each piece.
+// It returns the order in which the node got them.
+func restoreInPieces(t *testing.T, expires int) (got []string, err error) {
+	lab := identitytest.NewLab(t)
+	policy := lab.Retain(identity.Retention{Claims: 10, AtLeast: time.Hour, Step: time.Minute})
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var given client.Records
+		if r.URL.Path == "/v1/blocks" {
+			got = append(got, "piece")
+			w.Header().Set(client.LinesHeader, "1")
+		} else if json.Unmarshal(body, &given) == nil && slices.ContainsFunc(given.Records, func(r []byte) bool { return bytes.Equal(r, policy) }) {
+			got = append(got, "policy")
+		}
+		_, _ = fmt.Fprintf(w, `{"status": "accepted", "expired": %d}`+"\n", expires*len(got))
+	}))
+	defer node.Close()
+	head, _ := json.Marshal(header{Format: formatName, Version: formatVersion, Records: lab.Records()})
+	export := fmt.Sprintf("%s\n%s\n{}\n"+`{"end":{"blocks":2}}`, head, strings.Repeat("x", pieceBytes))
+	_, err = Restore(t.Context(), client.New(node.URL, "token"), strings.NewReader(export), func(int64, int64) {}, nil)
+	return got, err
+}
+
+func TestThePolicyIsRestoredAfterTheClaims(t *testing.T) {
+	if got, err := restoreInPieces(t, 0); err != nil || !slices.Equal(got, []string{"piece", "piece", "policy"}) {
+		t.Errorf("the node got %v: %v", got, err)
+	}
+}
+
+func TestARestoreThatExpiryInterruptsFails(t *testing.T) {
+	if _, err := restoreInPieces(t, 1); err == nil || !strings.Contains(err.Error(), "retain --all") {
+		t.Errorf("got %v", err)
+	}
+}
