@@ -10,7 +10,8 @@ The restore exited with 0, and all 300 counted 1.
 ## Cause
 
 An export has old claims before the later ones that keep them. `restore` loaded the policy first, and the node takes a restore for ended after a minute without a piece.
-So it judged the first witnesses alone. The policy's grace of an hour, which came later, made the first script pass. But it only moves the fault to a longer stall or a shorter grace.
+So it judged the first witnesses alone. The policy's grace of an hour, which came later, made the first script pass. But it only moves the fault to a longer stall or a shorter grace:
+with `--grace 3s` the script again lost all 300, and with the fix it keeps them all.
 
 ## Fix
 
