@@ -214,6 +214,7 @@ func TestNeighbours(t *testing.T) {
 		{"frames of an installed library", crash(7, "SEGV", "in w /usr/include/l.h:1", "in x /usr/include/l.h:2", "in y /usr/include/l.h:3", "in z /usr/include/l.h:4", "in a a.c:1"),
 			[]string{"SEGV l.h w < x < y < a"}},
 		{"namespaces that another file calls", crash(7, "SEGV", "in png::peek(int) png/a.cc:1", "in png::load(int) png/a.cc:2", "in main m.cc:2"), []string{"SEGV a.cc peek < png::load < main"}},
+		{"a class inside a namespace", crash(7, "SEGV", "in png::row::at(int) a.cc:1", "in png::detail::f(int) a.cc:2"), []string{"SEGV a.cc png::row::at < f"}},
 		{"a method of a class in lower case", crash(7, "SEGV", "in row::at(int) const a.cc:1", "in main a.cc:2"), []string{"SEGV a.cc row::at < main"}},
 
 		{"output that runs into UBSan's line", "token=sesame" + undefined + "..." + undefined + "Using sesame" + undefined + "Zq81xKw7" + undefined, []string{refused, refused, refused, refused}},

@@ -21,8 +21,9 @@ const (
 var (
 	// fileLocal matches an anonymous namespace, a lambda or a local class, also as an argument.
 	fileLocal = pattern.Lazy("anonymous namespace|\\{anonymous\\}|\\{lambda|'lambda[0-9]*'|\\$_[0-9]|<lambda|\\)( const)?::")
-	// inNamespace goes by the custom that namespaces are in lower case and classes are not.
-	inNamespace = pattern.Lazy(`^([a-z_][a-z0-9_]*::)+\w+$`)
+	// inNamespace goes by custom. The outermost scope is a namespace if it is in lower case. One
+	// inside that may as well be a class, as in boost::any, unless it has a name that classes do not.
+	inNamespace = pattern.Lazy(`^[a-z_][a-z0-9_]*::(([a-z_][a-z0-9_]*::)*(details?|internal|utils?|helpers|priv|v[0-9]+)::)?\w+$`)
 	methodSign  = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
 	headerFile  = pattern.Lazy(`(?i)\.(h|hh|hpp|hxx|inl|ipp)$`)
 )
