@@ -33,7 +33,6 @@ type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
 	Stats() store.Stats
-	LostPending() bool
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64

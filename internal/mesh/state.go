@@ -143,9 +143,7 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	if state.Lone > 0 || innerErr != nil {
 		state.Lone = min(state.Lone, head) + c.Store.Stats().Pending
 	}
-	if state.Reclaiming = inner.Reclaiming; c.Store.LostPending() {
-		state.Reclaiming = roster.New(c.Registry.View(), c.Self.Name()).Names()
-	}
+	state.Reclaiming = inner.Reclaiming
 	running := state
 	running.Lone = max(1, state.Lone)
 	f.last = running

@@ -44,7 +44,7 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.lostPending = poolHasGap; unflushed != nil {
+	if unflushed != nil {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.

@@ -53,9 +53,6 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 // Waiting returns how many claims are pending. It needs no disk.
 func (s *Store) Waiting() int { return s.pool.Size().Blocks }
 
-// LostPending reports whether Open found that damage has taken some of the pool.
-func (s *Store) LostPending() bool { return s.lostPending }
-
 // Pooled is a pending claim. Origin signed it, on Node, and Copy is set unless it was published here or adopted.
 type Pooled struct {
 	ID           claim.ID

@@ -87,9 +87,8 @@ type Store struct {
 
 	// upgraded is set if Open replaced another release's index, and met no damage.
 	upgraded bool
-	// lostPending and leftOut are what the methods of those names return.
-	lostPending bool
-	leftOut     atomic.Uint64
+	// leftOut is what LeftOut returns.
+	leftOut atomic.Uint64
 
 	readers readers
 	custody sync.Mutex // held to adopt pending claims, or to discard copies

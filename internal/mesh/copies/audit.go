@@ -164,7 +164,7 @@ func (c *Copies) nextPass() *pass {
 	}
 	if c.links.Due(a.dials.until) {
 		a.dials.fail(c.links.Now())
-		c.dialSpare(nil, stranger)
+		c.dialSpare(nil, failed)
 	}
 	return nil
 }

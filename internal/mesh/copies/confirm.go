@@ -16,6 +16,8 @@ const (
 	// maxIDs and maxBytes bound the ids and blocks of one Confirm.
 	maxIDs   = 4096
 	maxBytes = 2 << 20
+	// A drain sends pageBytes at a time, which cross a narrow link in its patience, and names so many claims with them.
+	pageIDs = 512
 )
 
 // question is one Confirm.
@@ -61,12 +63,15 @@ func (c *Copies) askWaiting(p *peer) {
 	}
 	q, confirm, read := new(question), &wire.Confirm{Cut: c.host.Own()}, false
 	var parents []claim.ID
+	most := maxBytes
 	for _, r := range p.waiting {
 		next, adopt := r.next(confirm.Cut.Horizon)
 		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && adopt != confirm.Adopt {
 			break
 		}
-		confirm.Adopt = adopt
+		if confirm.Adopt = adopt; r.drain && r.lacking {
+			next, most = next[:min(len(next), r.lacked, pageIDs)], pageBytes
+		}
 		indexes := slices.Clone(next[:min(len(next), maxIDs-len(confirm.IDs))])
 		for _, i := range indexes {
 			confirm.IDs = append(confirm.IDs, r.ids[i])
@@ -82,7 +87,7 @@ func (c *Copies) askWaiting(p *peer) {
 		confirm.Cut = p.cut
 	}
 	if p.waiting = slices.Delete(p.waiting, 0, len(q.parts)); read {
-		c.sendWithBlocks(p, q, confirm, parents)
+		c.sendWithBlocks(p, q, confirm, parents, most)
 	} else {
 		c.send(p, q, confirm)
 	}
@@ -95,7 +100,7 @@ func (c *Copies) send(p *peer, q *question, confirm *wire.Confirm) {
 	c.links.Send(p.link, confirm, nil)
 }
 
-func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, parents []claim.ID) {
+func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, parents []claim.ID, most int) {
 	var here []store.Status
 	var blocks []claim.Block
 	var err error
@@ -106,7 +111,7 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 		ids := slices.Concat(parents, confirm.IDs)
 		slices.SortFunc(ids, claim.ID.Compare)
 		if here, err = c.store.Held(confirm.IDs); err == nil {
-			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, maxBytes-len(unsent)))
+			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, min(most, maxBytes-len(unsent))))
 		}
 	}, func() {
 		if p.reading = false; err != nil {
@@ -188,8 +193,8 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 		r.process = l.Hello().Process
 		r.reopen()
 	}
-	lacked, before := r.lacking, len(r.open)
-	r.lacking = false
+	lacked, wasLevel, before := r.lacking, r.level, len(r.open)
+	r.lacking, r.level = false, msg.Level
 	for at, i := range part.indexes {
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
 		if r.lacking = r.lacking || !r.Held[i]; held[at] == wire.Pooled && !r.handover {
@@ -197,7 +202,12 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 		}
 	}
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
-	progress = len(r.open) < before
+	if progress = len(r.open) < before; r.drain {
+		c.noteLog(p, msg.Level)
+		r.lacked = min(len(r.open), max(0, max(r.lacked, len(part.indexes))-(before-len(r.open))))
+		r.lacking = r.lacked > 0
+		p.taken = max(p.taken, uint64(len(r.ids)-len(r.open)))
+	}
 	if !r.handover { // its ancestors come with the log, or by a pull
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
 		r.parents = msg.Missing
@@ -206,7 +216,7 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 	case len(r.open) == 0 && (msg.Level || !r.handover):
 		r.Holder = *l.Peer()
 		c.complete(r)
-	case progress || r.lacking && !lacked:
+	case progress || r.lacking && !lacked || r.drain && r.level && !wasLevel:
 		r.dueAt = 0
 	case r.drain && r.lacking: // each try sends the same blocks
 		r.dueAt = c.links.After(retryAfter << min(p.refused, 5))

@@ -82,6 +82,10 @@ type Request struct {
 	// so many for good, and the rest are mere copies.
 	drain, unlisted, listing bool
 	lasting                  int
+	// level is set if the last answer was that the log is held. Until then nothing is said of the pool.
+	level bool
+	// The holder has said that it lacks the first lacked of the open claims. Only those are sent.
+	lacked int
 }
 
 // Copies is the state of getting second copies.
@@ -93,6 +97,8 @@ type Copies struct {
 	peers    []*peer
 	// A spare was last dialled at dialledAt.
 	dialledAt, tendedAt time.Duration
+	// failedAt has, for each node, when it last could not be dialled or was given up as behind.
+	failedAt map[string]time.Duration
 	// tendedHead is where the log ended at tendedAt.
 	tendedHead uint64
 	// manyHosts is set if the roster of hostsOf has a node on another host.
@@ -113,7 +119,7 @@ type Copies struct {
 
 // New returns the Copies of a node that starts with so many claims that may have one copy, beside its pool.
 func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
-	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}}
+	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}, failedAt: map[string]time.Duration{}}
 }
 
 // Unspread returns the claims for which this process has found no second copy. Do not write to it.
@@ -181,7 +187,7 @@ func (r *Request) begin(ids []claim.ID, through uint64) {
 
 func (r *Request) reopen() {
 	clear(r.Held)
-	r.open = make([]int, len(r.ids))
+	r.open, r.lacked = make([]int, len(r.ids)), 0
 	for i := range r.open {
 		r.open[i] = i
 	}

@@ -34,6 +34,17 @@ func (c *Copies) passOver(r *Request, n *identity.Node, leaving bool) {
 	}
 }
 
+// noteLog takes a peer's word on whether it has the log of a drain. One that is refilling may take hours over that.
+func (c *Copies) noteLog(p *peer, level bool) {
+	if level {
+		p.behindAt = 0
+	} else if p.behindAt == 0 {
+		if p.behindAt = c.links.Now(); p.link.Hello().Ready {
+			p.behindAt += drainPatience
+		}
+	}
+}
+
 // list finds the pending claims that a handover is to ask about.
 func (c *Copies) list(r *Request) {
 	var lasting, mere []claim.ID
@@ -54,6 +65,8 @@ func (c *Copies) list(r *Request) {
 func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
 	if !r.handover {
 		return r.open, false
+	} else if !r.level {
+		return nil, false
 	} else if n, _ := slices.BinarySearch(r.open, r.lasting); n > 0 {
 		return r.open[:n], true
 	}

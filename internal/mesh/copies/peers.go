@@ -17,6 +17,8 @@ const (
 	hedge = 6 * groupGap
 	// retryAfter is the wait before asking again, when the last try got nowhere.
 	retryAfter = 2 * hedge
+	// A drain gives a peer so long to take some of the pool, or to pull the log, before it tries another.
+	drainPatience = 2 * time.Second
 	// tendEvery is how soon the links follow the keepers.
 	tendEvery = 10 * hedge
 	// A link on which nothing has been asked for probeEvery is timed again, or closed if it is not needed.
@@ -46,7 +48,13 @@ type peer struct {
 	vouched uint64
 	polled  bool
 	sends   backoff
+	// taken is the most of the pool that a drain has found it to hold. From behindAt, unless that is 0, it is taking too
+	// long to pull the log for one.
+	taken    uint64
+	behindAt time.Duration
 }
+
+func (c *Copies) behind(p *peer) bool { return p.behindAt != 0 && c.links.Now() >= p.behindAt }
 
 func (p *peer) noteTime(took time.Duration) {
 	if took > p.usual {
@@ -76,6 +84,9 @@ func (c *Copies) forgetClosed() {
 		}
 		if p.link.Closed() {
 			c.lone += p.vouched
+		}
+		if p.link.Closed() && (!p.link.Connected() || c.behind(p)) {
+			c.failedAt[p.link.Peer().Name] = c.links.Now()
 		}
 		return p.link.Closed()
 	})
@@ -149,6 +160,10 @@ func (c *Copies) ask(r *Request) {
 	if r.handover {
 		least *= 10
 	}
+	allowed := least
+	if r.drain && len(r.ids) > 0 {
+		allowed = drainPatience
+	}
 	var best *peer
 	var quickest time.Duration // the least patience of a peer that suits, if any does
 	prompt := false
@@ -159,21 +174,21 @@ func (c *Copies) ask(r *Request) {
 		if patience := p.patience(least); quickest == 0 || patience < quickest {
 			quickest = patience
 		}
-		if !p.has(r) && (best == nil || c.cost(p, r, least) < c.cost(best, r, least)) {
-			best, prompt = p, !c.late(p, least) && p.refused <= 1
+		if !p.has(r) && (best == nil || c.cost(p, r, allowed) < c.cost(best, r, allowed)) {
+			best, prompt = p, !c.late(p, allowed) && p.refused <= 1 && (!r.drain || !c.behind(p))
 		}
 	}
 	// A handover has its holder pull, which the keepers of a whole lab should be spared.
 	sparing := r.handover && prompt && best.keeper && now < r.began+least
 	if wait := c.links.Patience(2 * quickest); (sparing || !prompt && now >= r.began+wait) && now >= c.dialledAt+wait+least {
-		c.dialSpare(r, stranger)
+		c.dialSpare(r, failed)
 	}
 	if best == nil || sparing && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.link.Open() }) {
 		r.dueAt = c.links.After(hedge)
 		return
 	}
 	best.waiting, best.usedAt = append(best.waiting, r), now
-	r.asking, r.dueAt = best, c.links.After(best.patience(least))
+	r.asking, r.dueAt = best, c.links.After(best.patience(allowed))
 }
 
 // late reports whether a peer owes an answer for longer than it may.
@@ -184,6 +199,8 @@ func (c *Copies) late(p *peer, least time.Duration) bool {
 // cost prefers a peer that is not late, then one that has not refused, then the one that a handover has begun with, and
 // then the quickest. A keeper has the claims of a publish anyway, and is allowed its wait for a group. The first counts as
 // the quickest while it is well within the hedge: if all nodes ask that, the second need not flush, and can gather for longer.
+//
+// A drain is asked for again and again, so it goes on with whoever has most of the pool. Peers that are behind take turns, last.
 func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	cost := max(p.usual, p.link.RoundTrip())
 	if p.first && cost < hedge*2/3 && p.link.RoundTrip() < hedge/3 {
@@ -191,6 +208,12 @@ func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	}
 	if cost += time.Duration(p.refused) * 2 * time.Minute; c.late(p, least) {
 		cost += time.Hour
+	}
+	if r.drain && c.behind(p) && !c.late(p, least) {
+		return time.Hour - min(c.links.Now()-p.usedAt, time.Minute)
+	}
+	if pool := uint64(len(r.ids)); r.drain && pool > 0 {
+		cost += time.Minute / 2 * time.Duration(pool-min(pool, max(p.taken, p.vouched))) / time.Duration(pool)
 	}
 	if r.handover && p.link.Hello().Process != r.process {
 		cost += time.Minute
@@ -201,9 +224,10 @@ func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	return cost
 }
 
-// What a node is worth as a spare. A neighbour in a tree is near, and in sync.
+// What a node is worth as a spare. A neighbour in a tree is near, and in sync. One that has lately failed is the last resort.
 const (
-	stranger = iota
+	failed = iota
+	stranger
 	member
 	neighbour
 )
@@ -211,6 +235,8 @@ const (
 func (c *Copies) worth(rank int, members roster.Set) int {
 	n := &c.links.Roster().Nodes[rank]
 	switch {
+	case c.links.Now() < c.failedAt[n.Name]+links.ShunFor:
+		return failed
 	case !members.Has(rank) || c.links.Shuns(n):
 		return stranger
 	case slices.ContainsFunc(c.links.All(), func(l *links.Link) bool { return l.Open() && l.Purpose() == wire.Tree && l.Peer().Name == n.Name }):

@@ -2,8 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // The peers have dropped a lone witness, whose finding has since gone on at the leaving node. That is drained before
@@ -45,4 +50,105 @@ func (w *world) holding(c int32) (nodes []*node) {
 		}
 	}
 	return nodes
+}
+
+// drain makes a node's two handovers as the command does, asking again every few seconds.
+func (w *world) drain(n *node, limit time.Duration) {
+	w.t.Helper()
+	for end := w.now + limit; w.now < end; {
+		var holders []identity.Node
+		for deadline := w.now + 5*time.Second + time.Duration(len(n.store.pool))*250*time.Microsecond; w.now < deadline && len(holders) < 2; {
+			var r *copies.Request
+			done := false
+			n.input(func(now time.Duration) { r = n.machine.Handover(now, holders, func() { done = true }) })
+			for !done && w.now < deadline {
+				w.run(10 * time.Millisecond)
+			}
+			if n.machine.Cancel(r); done {
+				holders = append(holders, r.Holder)
+			}
+		}
+		if len(holders) == 2 {
+			return
+		}
+	}
+	w.t.Fatalf("rank %d is not drained after %v", n.rank, limit)
+}
+
+// The pool is 14 MB, which takes 14 s of the link.
+func TestAPoolCrossesANarrowLinkOnceForEachHolder(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 6})
+	n := w.all[4]
+	w.split(w.isolate([]*node{n}))
+	w.run(6 * time.Second)
+	claims := w.orphans(n, 20_000)
+	n.perByte = time.Microsecond
+	w.heal()
+	w.within(30*time.Second, "copied", func() error { return unless(n.status().OneCopy == 0) })
+	w.drain(n, 60*time.Second)
+	atMost(t, "the fewest holders", 2, len(w.pooling(claims[len(claims)-1], n)))
+}
+
+// busiest returns a node with the most children.
+func (w *world) busiest() *node {
+	return slices.MaxFunc(w.all, func(a, b *node) int { return a.status().Children - b.status().Children })
+}
+
+// Its neighbours in the trees can dial it, but it can open no new link to them.
+func TestADrainGoesRoundPeersThatCannotBeDialled(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 22, hosts: 22})
+	w.run(5 * time.Second)
+	n := w.busiest()
+	w.unlisted = map[int]bool{}
+	for _, e := range n.ends {
+		if e.purpose == wire.Tree {
+			w.unlisted[e.other.node.rank] = true
+		}
+	}
+	for _, e := range n.ends {
+		if e.purpose == wire.Copy {
+			e.lose(errReset)
+		}
+	}
+	w.drain(n, 20*time.Second)
+}
+
+func TestADrainDoesNotWaitForPeersThatAreRefilling(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 22, hosts: 22})
+	w.fill(w.all[0], 5000)
+	w.converge(time.Minute)
+	n := w.busiest()
+	for _, o := range w.all {
+		if o.uplink() == n && o.rank%2 == 0 {
+			o.wipe()
+			o.perBlock = 100 * time.Millisecond
+			o.start()
+		}
+	}
+	w.run(5 * time.Second)
+	for range 5 {
+		w.drain(n, 5*time.Second)
+		w.run(30 * time.Second) // until its spares have been closed
+	}
+}
+
+func TestOneHiccupDoesNotDelayTheNextHedge(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, hosts: 5})
+	n := w.all[1]
+	holder := w.holderFor(n)
+	publishFor := func(d time.Duration) {
+		for end := w.now + d; w.now < end; {
+			w.storedWithin(100*time.Millisecond, n.publish())
+		}
+	}
+	holder.pause()
+	publishFor(1500 * time.Millisecond)
+	holder.resume()
+	publishFor(500 * time.Millisecond)
+	holder.pause()
+	publishFor(4 * time.Second)
 }
