@@ -6,9 +6,12 @@ type Extent struct {
 	Bytes int64
 }
 
-// Flushed returns the part of the log that is durable, and that RemoveBefore has not been asked to delete.
+// Flushed returns the part of the log that is durable, and that Remove has not been asked to delete.
 func (l *Log) Flushed() Extent {
-	r := Span{Position(l.floor.Load()), Position(l.durable.Load())}
+	r := Span{To: Position(l.durable.Load())}
+	if all := l.segments(); len(all) > 0 {
+		r.From = all[0].From
+	}
 	if bytes := l.bytesIn(r); bytes > 0 {
 		return Extent{r, bytes}
 	}
@@ -20,12 +23,22 @@ func (l *Log) Holds(e Extent) bool { return l.bytesIn(e.Span) >= e.Bytes }
 
 func (l *Log) bytesIn(r Span) (bytes int64) {
 	for _, s := range l.segments() {
-		bytes += max(0, int64(min(r.To, s.From+Position(s.size.Load())))-int64(max(r.From, s.From)))
+		if !s.leaving.Load() {
+			bytes += max(0, int64(min(r.To, s.From+Position(s.size.Load())))-int64(max(r.From, s.From)))
+		}
 	}
 	return bytes
 }
 
-// OnRemove sets what RemoveBefore calls once Flushed has shrunk, and before any file goes. Call it straight after Open.
+// Files returns the log's files, in order.
+func (l *Log) Files() (files []Extent) {
+	for _, s := range l.segments() {
+		files = append(files, Extent{s.Span, s.size.Load()})
+	}
+	return files
+}
+
+// OnRemove sets what Remove calls once Flushed has shrunk, and before any file goes. Call it straight after Open.
 func (l *Log) OnRemove(hook func()) { l.onRemove = hook }
 
 // FileEnd returns where the positions of the file that stands for a position end, or false if there is no such file.

@@ -22,7 +22,10 @@ const (
 	version = 1
 
 	segmentHeaderSize = len(magic) + 8
-	recordHeaderSize  = 12 + len(sig.Signature{})
+	recordHeaderSize  = RecordOverhead + len(sig.Signature{})
+
+	// RecordOverhead is what a record takes besides its block.
+	RecordOverhead = 12
 )
 
 // ErrDamaged means that a record fails its checksum, or is not there.

@@ -53,9 +53,8 @@ type Log struct {
 	segmentSize int64
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
-	// The positions from floor up to durable are what Flushed returns.
-	floor, durable atomic.Uint64
-	onRemove       func()
+	durable     atomic.Uint64 // the position up to which the log is flushed
+	onRemove    func()
 
 	dropping sync.Mutex // held for a Propose, an Adopt or a Reclaim
 	dropped  atomic.Pointer[dropped]
@@ -85,6 +84,8 @@ type segment struct {
 	name string
 	file disk.File
 	size atomic.Int64
+	// leaving is set once Remove has been asked to delete it.
+	leaving atomic.Bool
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
 	// compressed, if set, is file. Size and offsets are still those of the plain one.
@@ -241,26 +242,31 @@ func (l *Log) Sync() error {
 func (l *Log) Seal() Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.tail != nil && !l.sealed && l.tail.size.Load() == 0 {
+		return l.tail.From // or each try on a full disk would leave one more empty file
+	}
 	l.sealed = true
 	return positionOf(l.lastNumber+1, 0)
 }
 
-// RemoveBefore deletes the records below a position that Seal returned, once the rest are durable.
-func (l *Log) RemoveBefore(seal Position) error {
+// Remove deletes some Files from below a position that Seal returned, once the rest are durable.
+func (l *Log) Remove(files []Extent) error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
-	l.floor.Store(uint64(seal))
+	var leaving []*segment
+	for _, f := range files {
+		s := l.segmentAt(f.From)
+		s.leaving.Store(true)
+		leaving = append(leaving, s)
+	}
 	l.onRemove()
-	for _, s := range l.segments() {
-		if s.From >= seal {
-			break
-		}
+	for _, s := range leaving {
 		if err := l.fs.Remove(l.path(s)); err != nil {
 			return err
 		}
 		l.mu.Lock()
-		l.setSegments(l.segments()[1:])
+		l.setSegments(slices.DeleteFunc(slices.Clone(l.segments()), func(other *segment) bool { return other == s }))
 		l.torn = l.torn && s != l.tail
 		l.mu.Unlock()
 		if err := s.file.Close(); err != nil {

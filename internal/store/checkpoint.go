@@ -75,11 +75,12 @@ type checkpoints struct {
 	cold   func() bool
 	bytes  int // of memory between checkpoints, or 0 for the default
 
-	mu       sync.Mutex    // held for a checkpoint
-	unlogged *compact.Gone // a Drop that the log has yet to hear of
-	proposed *uint64       // its serial, once the log has it ready
-	wanted   chan struct{}
-	failed   atomic.Bool // the last one
+	mu        sync.Mutex    // held for a checkpoint
+	unlogged  *compact.Gone // a Drop that the log has yet to hear of
+	proposed  *uint64       // its serial, once the log has it ready
+	wanted    chan struct{}
+	failed    atomic.Bool   // the last one
+	committed atomic.Uint64 // the last one that succeeded has at least so many claims
 	// jitter scales their size. Nodes take the same claims, and would else all flush at once.
 	jitter float64
 
@@ -161,6 +162,7 @@ func (c *checkpoints) takeLocked() error {
 		err = c.health.judgeWrite(commit())
 	}
 	if err == nil {
+		c.committed.Store(folded)
 		err = c.logDrop()
 	}
 	if c.failed.Store(err != nil); err != nil && !errors.Is(err, ErrUnwritable) {

@@ -170,7 +170,7 @@ func (s *Store) assemble() error {
 	if err != nil {
 		return err
 	}
-	s.health = newHealth(*o, s.changes.signal, s.log.Bytes)
+	s.health = newHealth(*o, s.changes.signal, func() int64 { return s.log.Bytes() + s.poolLog.Bytes() })
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
@@ -195,6 +195,7 @@ func (s *Store) assemble() error {
 	})
 	s.writer.compactor = s.compactor
 	s.flushed.Store(h.Head.Claims)
+	s.checkpoints.committed.Store(h.Head.Claims)
 	s.writer.publish()
 	if h.LogSerial != s.log.Serial() {
 		return fmt.Errorf("%w: a collection was cut short", ledger.ErrInconsistent)

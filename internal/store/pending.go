@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -17,37 +19,68 @@ const (
 // leastPoolGarbage returns how many dead bytes it takes to make a compaction worth its flushes.
 func (s *Store) leastPoolGarbage() int64 { return min(8<<20, s.options.segmentSize) }
 
-// tendPool releases all that can be released, and then takes back the space.
-func (s *Store) tendPool(ctx context.Context) error {
-	for s.pool.HasReady() {
-		if err := ctx.Err(); err != nil {
-			return err
+// tendPool releases all that can be released, and then takes back the space, which on a full disk may let it release more.
+func (s *Store) tendPool(ctx context.Context) (err error) {
+	for err == nil && s.pool.HasReady() {
+		if err = ctx.Err(); err == nil {
+			err = s.write((*writer).release)
 		}
-		if err := s.write((*writer).release); err != nil {
-			return err
+		if err == nil {
+			signal(s.released)
 		}
-		signal(s.released)
 	}
-	if !s.pool.Wasteful(s.leastPoolGarbage()) {
-		return nil
-	}
-	return s.compactPool(ctx)
-}
-
-func (s *Store) compactPool(ctx context.Context) error {
-	if err := s.health.writeErr(); err != nil {
+	if err != nil && !errors.Is(err, ErrFull) || !s.compactionOwed.Load() && !s.pool.Wasteful(s.leastPoolGarbage()) {
 		return err
 	}
-	return s.health.judgeWrite(s.pool.Compact(ctx, s.Sync))
+	return cmp.Or(s.compactPool(ctx), err)
+}
+
+// compactPool gives ErrFull if it lacks room, which alone stops no other write. It is then tried again each second.
+func (s *Store) compactPool(ctx context.Context) error {
+	err := s.health.writeErr()
+	if err == nil {
+		s.compactionOwed.Store(false)
+		err = s.health.judgeWrite(s.pool.Compact(ctx, s.Sync, s.free))
+	}
+	if errors.Is(err, pool.ErrNoRoom) {
+		err = ErrFull
+	}
+	if errors.Is(err, ErrUnwritable) {
+		s.compactionOwed.Store(true)
+		signal(s.wantRelease)
+	}
+	return err
+}
+
+// free returns the room on the disk, which has no bound if the system cannot tell.
+func (s *Store) free() int64 {
+	free, err := s.options.FS.Free(s.options.Dir)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(free, math.MaxInt64))
 }
 
 // PurgePending discards one origin's waiting blocks or, for "", all of them, and returns how many.
+// If even the reserve's room would not do for that, it gives ErrFull and discards none.
 func (s *Store) PurgePending(origin string) (purged int, err error) {
-	if err := s.writer.turn(func(*writer) error { purged = s.pool.Drop(origin); return nil }); err != nil {
-		return 0, err
+	needed := s.pool.RoomToDrop(origin)
+	purge := func() error {
+		if needed > s.free() {
+			return ErrFull
+		}
+		if err := s.writer.turn(func(*writer) error { purged = s.pool.Drop(origin); return nil }); err != nil {
+			return err
+		}
+		s.changes.signal()
+		return s.compactPool(context.Background())
 	}
-	s.changes.signal()
-	return purged, s.compactPool(context.Background())
+	if needed > s.free() {
+		err = compactHost{s}.WithReserve(purge)
+	} else {
+		err = purge()
+	}
+	return purged, err
 }
 
 // Waiting returns how many claims are pending. It needs no disk.

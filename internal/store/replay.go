@@ -69,6 +69,7 @@ func (s *Store) replay(report func(problem string)) error {
 		}
 	})
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
+	beside.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) }) // or the rest of the index would gather in memory
 	r := replayer{Stream: s.Stream(), filling: new(reading)}
 	err := s.scanRecords(s.log, s.now().ledger.End, s.unlessTorn(s.log, report), r.add)
 	if err == nil {
@@ -117,10 +118,8 @@ func (r *replayer) add(record blocklog.Record) error {
 	if f.blocks, f.records = append(f.blocks, record.Block), append(f.records, record); len(f.payloads) < admitBytes && len(f.blocks) < admitBlocks {
 		return nil
 	}
-	select {
-	case <-r.store.options.Abort:
-		return errAborted
-	default:
+	if err := r.store.awaitRoom(); err != nil {
+		return err
 	}
 	r.store.options.Widen()
 	r.store.checkpoints.noteBacklog()
@@ -128,6 +127,26 @@ func (r *replayer) add(record blocklog.Record) error {
 		return nil
 	}
 	return r.awaitOldest()
+}
+
+// defaultMostUncommitted claims take about 150 MiB as an index in memory.
+const defaultMostUncommitted = 400_000
+
+// awaitRoom holds a replay back while the disk takes no writes and too much of the index is in memory.
+// A store that lacks less than that opens all the same, so that it can collect.
+func (s *Store) awaitRoom() error {
+	most := cmp.Or(s.options.mostUncommitted, defaultMostUncommitted)
+	for {
+		select {
+		case <-s.options.Abort:
+			return errAborted
+		default:
+		}
+		if s.Err() != nil || s.Unwritable() == nil || s.Head() <= s.checkpoints.committed.Load()+most {
+			return s.Err()
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (r *replayer) submit() {

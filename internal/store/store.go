@@ -62,6 +62,7 @@ type Options struct {
 	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
 	segmentSize     int64
 	checkpointBytes int
+	mostUncommitted uint64
 	// Tests start a new index at this seq, and its other columns at this offset, to reach great sizes.
 	firstSeq, firstOffset uint64
 }
@@ -99,11 +100,12 @@ type Store struct {
 	flushed  atomic.Uint64
 	released chan struct{}
 
-	awaitingRoom atomic.Int32 // counts the calls of Reclaim
-	wantReclaim  chan struct{}
-	wantRelease  chan struct{}
-	stop         context.CancelFunc
-	workers      sync.WaitGroup
+	awaitingRoom   atomic.Int32 // counts the calls of Reclaim
+	wantReclaim    chan struct{}
+	compactionOwed atomic.Bool // of the pool, since the last one found no room
+	wantRelease    chan struct{}
+	stop           context.CancelFunc
+	workers        sync.WaitGroup
 
 	closeOnce sync.Once
 	closeErr  error

@@ -1,13 +1,20 @@
 package pool
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
+	"sort"
 
 	"tallowreach.example/echomem/internal/blocklog"
 )
 
 // moveBytes is about how much a compaction copies at once.
 const moveBytes = 1 << 20
+
+// ErrNoRoom means that a compaction has stopped before a file whose live blocks the disk has no room to copy.
+var ErrNoRoom = errors.New("no room to compact the pool")
 
 // Wasteful reports whether the pool's log holds more dead bytes than live ones, and so many besides.
 func (p *Pool) Wasteful(besides int64) bool {
@@ -16,61 +23,123 @@ func (p *Pool) Wasteful(besides int64) bool {
 	return p.log.Bytes() > 2*p.stored+besides
 }
 
-// Compact copies the live blocks to the end of the pool's log, and deletes the
-// rest. syncAccepted must flush all that has been accepted.
-func (p *Pool) Compact(ctx context.Context, syncAccepted func() error) (err error) {
+// file is a file of the pool's log, and the blocks that were live in it.
+type file struct {
+	blocklog.Extent
+	slots []Slot
+	live  int64
+}
+
+// room returns what copying the live blocks takes, with some to spare for the file system's rounding.
+func (f *file) room() int64 {
+	if f.live == 0 {
+		return 0
+	}
+	return f.live + 16<<10
+}
+
+// files returns the files that start below a position, the cheapest to copy first, with their blocks that are to stay.
+func (p *Pool) files(below blocklog.Position, stays func(origin string) bool) (files []file) {
+	for _, e := range p.log.Files() {
+		if e.From < below {
+			files = append(files, file{Extent: e})
+		}
+	}
+	for slot := p.Next(0, ""); slot != 0; slot = p.Next(slot+1, "") {
+		p.mu.Lock()
+		if slot < p.slots {
+			e := p.entry(slot)
+			i := sort.Search(len(files), func(i int) bool { return files[i].To > e.position })
+			if i < len(files) && e.position != 0 && stays(p.accounts[e.account].origin) {
+				files[i].slots, files[i].live = append(files[i].slots, slot), files[i].live+int64(e.size)+blocklog.RecordOverhead
+			}
+		}
+		p.mu.Unlock()
+	}
+	slices.SortStableFunc(files, func(a, b file) int { return cmp.Compare(a.live, b.live) })
+	return files
+}
+
+// RoomToDrop returns the free bytes that the Compact after a Drop of an origin would need.
+func (p *Pool) RoomToDrop(origin string) (needed int64) {
+	var freed int64
+	for _, f := range p.files(^blocklog.Position(0), func(other string) bool { return origin != "" && other != origin }) {
+		needed, freed = max(needed, f.room()-freed), freed+f.Bytes-f.live
+	}
+	return needed
+}
+
+// Compact copies the live blocks to the end of the pool's log, and deletes the rest. Each file goes before the next is
+// copied, so it needs room for one file's live blocks, and wastes none if it stops. syncAccepted must flush all that has been accepted.
+func (p *Pool) Compact(ctx context.Context, syncAccepted func() error, free func() int64) error {
 	p.compacting.Lock()
 	defer p.compacting.Unlock()
 	p.appending.Lock()
 	seal := p.log.Seal()
 	p.appending.Unlock()
-	for next := Slot(1); next != 0 && err == nil; {
-		if err = ctx.Err(); err == nil {
-			next, err = p.move(next, seal)
+	var emptied []blocklog.Extent
+	remove := func() error {
+		if len(emptied) == 0 {
+			return nil
 		}
-	}
-	if err != nil {
+		// No live entry is in these files now, but a dead one's only durable copy may be.
+		err := syncAccepted()
+		if err == nil {
+			err, emptied = p.log.Remove(emptied), nil
+		}
 		return err
 	}
-	// No live entry is below the seal now, but a dead one's only durable copy may be.
-	if err := syncAccepted(); err != nil {
-		return err
+	for _, f := range p.files(seal, func(string) bool { return true }) {
+		if f.live > 0 {
+			if err := remove(); err != nil {
+				return err
+			} else if f.room() > free() {
+				return ErrNoRoom
+			}
+		}
+		for slots := f.slots; len(slots) > 0; {
+			err := ctx.Err()
+			if err == nil {
+				slots, err = p.move(slots, f.Span)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		emptied = append(emptied, f.Extent)
 	}
-	return p.log.RemoveBefore(seal)
+	return remove()
 }
 
-// move copies a batch of the entries below seal, from a slot on. It returns the next slot, or 0 at the end.
-func (p *Pool) move(slot Slot, seal blocklog.Position) (next Slot, err error) {
+// move copies a batch of those of some slots' blocks that still lie in a span, and returns the other slots.
+func (p *Pool) move(slots []Slot, from blocklog.Span) (rest []Slot, err error) {
 	p.appending.Lock()
 	defer p.appending.Unlock()
-	var slots []Slot
+	var moved []Slot
 	var records []blocklog.Record
 	reader := p.log.Reader()
-	for bytes := int64(0); bytes < moveBytes; slot++ {
-		if slot = p.Next(slot, ""); slot == 0 {
-			break
-		}
-		if p.position(slot) >= seal {
+	for bytes := int64(0); bytes < moveBytes && len(slots) > 0; slots = slots[1:] {
+		if at := p.position(slots[0]); at < from.From || at >= from.To {
 			continue
 		}
-		if record, ok, err := p.record(reader, slot); err != nil {
-			return 0, err
+		if record, ok, err := p.record(reader, slots[0]); err != nil {
+			return nil, err
 		} else if ok {
-			slots, records, bytes = append(slots, slot), append(records, record), bytes+charge(uint32(record.Size()))
+			moved, records, bytes = append(moved, slots[0]), append(records, record), bytes+charge(uint32(record.Size()))
 		}
 	}
 	if len(records) == 0 {
-		return 0, nil
+		return slots, nil
 	}
 	if err := p.log.AppendStamped(records); err != nil {
-		return 0, err
+		return nil, err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, moved := range slots {
-		if moved < p.slots && p.entry(moved).position != 0 { // it may have left meanwhile
-			p.entry(moved).position = records[i].Position
+	for i, slot := range moved {
+		if slot < p.slots && p.entry(slot).position != 0 { // it may have left meanwhile
+			p.entry(slot).position = records[i].Position
 		}
 	}
-	return slot, nil
+	return slots, nil
 }
