@@ -139,6 +139,19 @@ func TestStoredMeansAnotherHostAskedAfresh(t *testing.T) {
 	a.publish(request)
 }
 
+// awaitQuiet returns a node's status once it gets only heartbeats. Its neighbours go on naming claims to it after all hold them.
+func awaitQuiet(t *testing.T, l *lab.Lab, node int) (status httpapi.Status) {
+	t.Helper()
+	const longestHeartbeat, bytesOfHeartbeats = time.Second, 8000
+	eventually(t, "a quiet second", func() bool {
+		before := l.Status(node)
+		time.Sleep(longestHeartbeat)
+		status = l.Status(node)
+		return status.BytesReceived-before.BytesReceived < bytesOfHeartbeats
+	})
+	return status
+}
+
 // The peers move on during the pause. The node's first answer must have it all,
 // and nothing old may go round again.
 func TestAPausedNodeCatchesUpFirst(t *testing.T) {
@@ -151,7 +164,7 @@ func TestAPausedNodeCatchesUpFirst(t *testing.T) {
 	a := agentOf(t, l, 0, 0)
 	missed := a.observeMany("missed", 5000)
 	l.AwaitAgreed(0, 1, 2)
-	feed, before := a.stream(http.StatusOK, "/v1/feed", ""), l.Status(0)
+	feed, before := a.stream(http.StatusOK, "/v1/feed", ""), awaitQuiet(t, l, 0)
 
 	l.Resume(3)
 	same(t, "its first answer", agentOf(t, l, 3, 0).awaitAnswer("/v1/claims/"+missed[len(missed)-1], nil).Code, http.StatusOK)
