@@ -57,10 +57,11 @@ func Restore(ctx context.Context, node *client.Client, file io.Reader, progress 
 	if err != nil {
 		return Restored{}, err
 	}
-	restored := Restored{Records: len(head.Records), Revoked: merge.Revoked}
+	restored := Restored{Records: len(head.Records)}
 	if err := restored.addRecords(ctx, node, merge.Records); err != nil {
 		return restored, err
 	}
+	restored.Revoked = merge.Revoked
 	pieces, err := restored.addBlocks(ctx, node, lines, func() { progress(restored.answered(), head.Claims) }, onRefusal)
 	if err == nil && pieces > 1 {
 		err = checkNoneExpired(ctx, node, start)
