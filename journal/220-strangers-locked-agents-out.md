@@ -9,6 +9,6 @@ At its limit the server closed the connection that had been idle longest, and to
 Refusing bodies on public calls would have closed one door of several. So the default is turned round: any connection may be closed to make room, oldest first, unless its handler keeps it (`httpserver.Keep`).
 The API keeps one only while it works for a caller that has shown a token, where budgets bound each agent. A connection is now closed beneath its TLS, since a polite close waits for the very caller that has stalled, and no connection is accepted meanwhile.
 
-Without the fix, `TestStalledRequestsOfStrangersKeepNobodyOut` printed "a request for /stranger was not let in". The first script now gets 201 for 100 of 100.
+Without the fix, `TestStalledRequestsOfStrangersKeepNobodyOut` printed "a request for /stranger was not let in". `TestStrangersMakeRoomForAgentsAndEndNoStream` loses its stream if the API keeps nothing. The first script now gets 201 for 100 of 100.
 
 Each call takes the table's lock twice more. A flood still closes agents' idle connections, which the clients open again, and can cut off a slow read of `/metrics` or the page.
