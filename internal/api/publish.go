@@ -137,17 +137,9 @@ func (c *call) refusalOfDraft(err error) error {
 	return refuseField(http.StatusNotFound, "finding", "%v", err)
 }
 
-func lacksParent(err error) bool {
-	expired, _ := errors.AsType[*publish.ExpiredError](err)
-	refused, _ := errors.AsType[*publish.RefusedError](err)
-	return expired != nil && expired.Field == "parents" || refused != nil && errors.Is(refused.Cause, store.ErrMissingParents)
-}
-
 // replyTo gives the reply for an outcome. A node that is not ready leaves out the count, and whether it stands.
 func (s *server) replyTo(c *call, p *publish.Outcome) (client.Claim, error) {
-	if p.Err != nil && s.Store.Replaying() && lacksParent(p.Err) {
-		return client.Claim{}, refuse(http.StatusServiceUnavailable, "this node cannot tell yet whether it holds the parents: %s", reasonOf(c.peers))
-	} else if p.Err != nil {
+	if p.Err != nil {
 		return client.Claim{}, c.refusalOfDraft(p.Err)
 	}
 	held, peers := p.Claim, &c.peers

@@ -2,7 +2,6 @@ package node
 
 import (
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +17,6 @@ const gatePatience = time.Second
 type gate struct {
 	registry *identity.Registry
 	state    atomic.Pointer[gateState]
-	// publishes, if set, takes those while the gate is shut.
-	publishes atomic.Pointer[http.Handler]
 }
 
 type gateState struct {
@@ -48,10 +45,6 @@ func (g *gate) open(handler http.Handler) { close(g.state.Swap(&gateState{api: h
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	state := g.state.Load()
 	if state.api == nil {
-		if early := g.publishes.Load(); early != nil && r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, api.PublishPath) {
-			(*early).ServeHTTP(w, r)
-			return
-		}
 		select {
 		case <-state.opened:
 		case <-time.After(gatePatience):

@@ -69,8 +69,7 @@ type node struct {
 
 // Run runs the node in a folder until ctx ends, and then stops it cleanly.
 //
-// The API answers from the first moment, with 503 until the store is open, though
-// it takes publishes during a long replay. If
+// The API answers from the first moment, with 503 until the store is open. If
 // the store fails, on damage or a failed fsync, Run closes and reopens it, and
 // the node catches up as after any start.
 func Run(ctx context.Context, options Options) (err error) {
@@ -161,9 +160,6 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	started := time.Now()
 	options := n.storeOptions(n.FS, n.Log)
 	options.Abort, options.Widen = ctx.Done(), n.cores.widen
-	early := n.newEarlyAPI()
-	defer early.end()
-	options.Replaying = early.start
 	// A disk that takes no mark takes no claim either, and upkeep tries again.
 	if err := n.markStore(); err != nil && !disk.IsUnwritable(err) {
 		return nil, err
@@ -186,14 +182,13 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 		n.registry.OnFull(nil)
 		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
 	}
-	early.link(m)
 	n.gate.open(n.newAPI(s, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
 	return &parts{s, m, time.Now()}, nil
 }
 
-func (n *node) newAPI(s *store.Store, collector *retention.Collector, m api.Mesh) http.Handler {
+func (n *node) newAPI(s *store.Store, collector *retention.Collector, m *mesh.Mesh) http.Handler {
 	return api.New(api.Config{
 		Store: s, Collector: collector, Registry: n.registry, Keyring: n.keyring, Mesh: m,
 		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,

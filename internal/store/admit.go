@@ -57,7 +57,6 @@ func (w *writer) prepare(p *plan, in *intake) bool {
 		return false
 	}
 	p.start(w.ledger.Claims())
-	p.forPool = b.from != stored && w.replaying.Load()
 	for p.err == nil && !p.full() {
 		if piece := b.nextPiece(); piece != nil {
 			p.batch, p.err = b, w.planPiece(p, b, piece)

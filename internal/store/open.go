@@ -33,9 +33,6 @@ const (
 func Open(o Options) (*Store, error) {
 	// The folder may have just been copied into place, and a claim is only as durable as its ancestors.
 	unflushed := disk.SyncAll(cmp.Or(o.FS, disk.OS), o.Dir)
-	if unflushed != nil {
-		o.Replaying = nil
-	}
 	s, poolHasGap, err := recoverStore(o, func(problem string) {
 		if o.Log != nil {
 			o.Log.Warn("repairing the store", "problem", problem)
@@ -132,10 +129,7 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 		return nil, false, err
 	}
 	s.warm()
-	if err = s.replay(report); err != nil {
-		s.checkpoints.whileIdle(func() { _ = s.health.fail(err) }) // for the callers that came meanwhile
-	}
-	return s, poolHasGap, err
+	return s, poolHasGap, s.replay(report)
 }
 
 var (

@@ -2,9 +2,7 @@ package store
 
 import (
 	"errors"
-	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -74,40 +72,6 @@ func TestAStreamThatFillsTheDiskFailsOnlyWhatItDidNotTake(t *testing.T) {
 	fs.SetCapacity(1 << 40)
 	must(t, s.resumeWrites())
 	ingest(t, s, w.claims...)
-	w.check(s, w.claims)
-	w.verify(s)
-}
-
-func TestWhatIsFlushedDuringAReplaySurvivesAPowerCut(t *testing.T) {
-	w, fs := newWorld(t, 13, 6), disktest.New()
-	s := w.open(fs)
-	ingest(t, s, w.grow(300)...)
-	must(t, s.Close())
-	must(t, removeIndex(s.options))
-	late := append(slices.Clone(w.claims[280:]), w.observe(0, "meanwhile"), w.relay(1, w.claims[0]))
-
-	cut := make(chan struct{})
-	fs.SetHook(func(op disktest.Op) error {
-		if op.Kind == disktest.Read && strings.Contains(string(debug.Stack()), "(*Store).replay(") {
-			<-cut
-		}
-		return nil
-	})
-	var after *disktest.FS
-	o := s.options
-	o.Replaying = func(s *Store) {
-		defer close(cut)
-		results, err := s.Ingest(blocksOf(late...), IngestOptions{})
-		if err := errors.Join(err, s.Sync()); err != nil || slices.ContainsFunc(results, func(r Result) bool { return r.Status != Pending }) {
-			t.Errorf("got %+v, %v", results, err)
-		}
-		after = fs.Crash(w.rng)
-	}
-	if s, err := Open(o); err == nil { // it has lost its disk
-		_ = s.Close()
-	}
-	s = w.open(after)
-	must(t, s.tendPool(t.Context()))
 	w.check(s, w.claims)
 	w.verify(s)
 }

@@ -25,7 +25,6 @@ type plan struct {
 
 	// A plan that is made from a batch also has the blocks for the pool, and the pieces that nothing later needs.
 	batch   *batch
-	forPool bool // even those that lack no parent
 	orphans []*candidate
 	spent   []int
 	err     error

@@ -13,7 +13,6 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -63,11 +62,6 @@ func (s *Store) replay(report func(problem string)) error {
 	s.writer.replaying.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	var beside sync.WaitGroup
-	beside.Go(func() {
-		if s.options.Replaying != nil && pause.For(ctx, longReplay) == nil {
-			s.options.Replaying(s)
-		}
-	})
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	beside.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) }) // or the rest of the index would gather in memory
 	r := replayer{Stream: s.Stream(), filling: new(reading)}
@@ -89,11 +83,6 @@ func (s *Store) replay(report func(problem string)) error {
 	}
 	return err
 }
-
-const longReplay = time.Second
-
-// Replaying reports whether the index is still behind the log. See Options.
-func (s *Store) Replaying() bool { return s.writer.replaying.Load() }
 
 // replayer sends the log's records through a Stream.
 type replayer struct {

@@ -46,10 +46,6 @@ type Options struct {
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
-	// Replaying, if set, is called on another goroutine once Open has replayed the log for a second. Until the replay
-	// ends, the store holds what is ingested in the pool, and reads lack the rest of the log. If the index then
-	// turns out to be damaged, that store fails, and there may be a call with another.
-	Replaying func(*Store)
 	// Widen, if set, is called before work that keeps a processor for long: a checkpoint or a large batch.
 	Widen func()
 

@@ -114,7 +114,7 @@ func (w *writer) enter(p *plan, c *candidate, admit func(clock uint64) bool) (or
 			c.Parents[i], c.result.Missing = ledger.Unknown, append(c.result.Missing, c.Claim.Parents[i])
 		}
 	}
-	if len(c.result.Missing) > 0 || p.forPool {
+	if len(c.result.Missing) > 0 {
 		return true, nil
 	}
 	p.add(c)

@@ -64,7 +64,7 @@ func (q *Queries) Claim(id claim.ID) (r Resolved, err error) {
 			r, err = v.lookUp(&id)
 			return err
 		})
-		if err != nil || !r.Pending || len(r.Missing) > 0 || q.source.Unwritable() != nil || q.source.Replaying() {
+		if err != nil || !r.Pending || len(r.Missing) > 0 || q.source.Unwritable() != nil {
 			return r, err
 		}
 		<-stale

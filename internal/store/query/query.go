@@ -42,8 +42,6 @@ type Source interface {
 	Pin() (p tally.Pinned, unpin func())
 	// Unwritable returns why the store cannot write, or nil.
 	Unwritable() error
-	// Replaying is true while blocks wait in the pool even if they lack no parent.
-	Replaying() bool
 }
 
 // Queries reads a store. It is safe for concurrent use.

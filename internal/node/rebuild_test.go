@@ -15,7 +15,8 @@ import (
 	"tallowreach.example/echomem/internal/node"
 )
 
-func TestANodeTakesPublishesWhileItRebuilds(t *testing.T) {
+// Half an index cannot tell an echo, nor which claims a retraction must follow.
+func TestANodeSignsNothingWhileItRebuilds(t *testing.T) {
 	lab, fsys, ctx := newLab(t, 2), disktest.New(), t.Context()
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -40,28 +41,17 @@ func TestANodeTakesPublishesWhileItRebuilds(t *testing.T) {
 	})
 	run(t, node.Options{Dir: dir, FS: fsys})
 	defer proceed()
-	var ids []string
-	for _, request := range []client.Request{observation("new"), {Kind: client.Relay, Parents: []string{old.ID}}} {
-		reply, err := api.Publish(ctx, request)
-		must(err)
-		if ids = append(ids, reply.ID); reply.Status != client.Pending || reply.Copies != 1 || reply.Count != nil {
-			t.Errorf("during the replay a publish got %+v", reply)
+	echo := observation("old")
+	echo.Evidence = []client.Evidence{{URI: old.Finding}}
+	for began := time.Now(); time.Since(began) < 3*time.Second; { // however long the replay lasts
+		if reply, err := lab.Nodes[0].Client(0, client.RetryFor(0)).Publish(ctx, echo); err == nil {
+			t.Fatalf("during the replay an echo got %+v", reply)
+		} else if code := client.StatusCode(err); code != http.StatusServiceUnavailable && code != 0 {
+			t.Fatalf("during the replay an echo got %v", err)
 		}
-	}
-	if _, err := lab.Nodes[0].Client(0, client.RetryFor(0)).Claim(ctx, old.ID); client.StatusCode(err) != http.StatusServiceUnavailable {
-		t.Errorf("during the replay a read got %v", err)
 	}
 	proceed()
-	for _, n := range lab.Nodes {
-		for _, id := range ids {
-			for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-				held, err := n.Client(0).Claim(ctx, id)
-				if err == nil && held.Count != nil && *held.Count == 1 {
-					break
-				} else if time.Now().After(deadline) {
-					t.Fatalf("%s gives %+v, %v", n.Name, held, err)
-				}
-			}
-		}
+	if _, err := api.Publish(ctx, echo); client.StatusCode(err) != http.StatusUnprocessableEntity {
+		t.Errorf("after the replay an echo got %v", err)
 	}
 }
