@@ -26,7 +26,7 @@ in the receipt until `mesh.state` has it, so no crash in between forgets it. Bef
 | Tell the mesh when a rebuild meets damage | 301 alone | Nothing, but damage at the log's end is not seen as damage. |
 | Distrust every start after a crash | All but an image of a node that had stopped cleanly | A lab that lost power needs every node back, not half. With one node of three down, a `kill -9` of a second stops all reads until the first returns. |
 | A receipt, flushed with the log | As the next, with no second's lag | A second flush in series with each: one in parallel could run ahead of the log, and accuse every node after a power cut. |
-| **A receipt, written with each flush and flushed each second** | Any loss of the log or the pool; any older `data/`; any copied folder | One 56-byte write for each flush, and at most one more flush a second. |
+| **A receipt, written with each flush and flushed each second** | Any loss of the log or the pool; any older `data/`; any copied folder | One 57-byte write for each flush, and at most one more flush a second. |
 
 These were weighed by argument, and only the last was built.
 

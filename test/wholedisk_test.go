@@ -43,6 +43,14 @@ func TestARecentLossMakesNoMajority(t *testing.T) {
 	for name, prepare := range map[string]loss{
 		"a snapshot of the store":  snapshot((*lab.Lab).DataDir),
 		"a snapshot of the folder": snapshot((*lab.Lab).NodeDir),
+		"an earlier run's folder, written over it": func(t *testing.T, l *lab.Lab, node int) func() {
+			l.Stop(node)
+			aside := filepath.Join(lab.Scratch(t), "copy")
+			must(t, exec.Command("cp", "-a", l.NodeDir(node), aside).Run())
+			l.Start(node)
+			l.AwaitReady(node)
+			return func() { must(t, exec.Command("cp", "-a", aside+"/.", l.NodeDir(node)).Run()) }
+		},
 		"a flipped bit": func(t *testing.T, l *lab.Lab, node int) func() {
 			return func() { flipBit(t, filepath.Join(l.DataDir(node), "log", "00000001.log"), 1) }
 		},

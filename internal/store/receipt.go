@@ -175,19 +175,45 @@ func (s *Store) openReceipt(flushed bool) {
 		o.Log.Warn("the store cannot note how far it has flushed", "cause", err)
 		return
 	}
-	born := disk.Born(file)
-	if r := rs.atOpen; r != nil && s.doubt == nil && r.Born != born {
+	if r := rs.atOpen; r != nil && s.doubt == nil && r.Born != disk.Born(file) {
 		s.doubt = errCopied
 	} else if r != nil && s.doubt == nil && r.Doubted {
 		s.doubt = errDoubted
 	}
 	rs.mu.Lock()
+	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgraded {
 		rs.last = *rs.atOpen
 	}
-	rs.file, rs.last.Born, rs.last.Doubted = file, born, s.doubt != nil
+	rs.last.Doubted = s.doubt != nil
+	if rs.renew(o) == nil {
+		_ = file.Close()
+	} else {
+		_ = rs.moveTo(file) // the disk has no room for another
+	}
+	_ = o.FS.SyncDir(filepath.Dir(o.Receipt))
+}
+
+// renew gives the receipt a new file, so that an earlier run's content is told even if it is written over that file. It needs mu.
+func (rs *receipts) renew(o *Options) error {
+	temporary := o.Receipt + ".tmp"
+	file, err := o.FS.OpenFile(temporary, true)
+	if err != nil {
+		return err
+	}
+	if err = rs.moveTo(file); err == nil {
+		err = o.FS.Rename(temporary, o.Receipt)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), o.FS.Remove(temporary))
+	}
+	return nil
+}
+
+// moveTo durably writes the receipt to a file, which takes the later ones too. It needs mu.
+func (rs *receipts) moveTo(file disk.File) error {
+	rs.file, rs.last.Born = file, disk.Born(file)
 	content := rs.last.encode()
-	_, err = file.WriteAt(content, 0)
-	rs.mu.Unlock()
-	_ = errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), o.FS.SyncDir(filepath.Dir(o.Receipt)))
+	_, err := file.WriteAt(content, 0)
+	return errors.Join(err, file.Truncate(int64(len(content))), file.Sync())
 }
