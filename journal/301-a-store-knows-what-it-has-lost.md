@@ -35,6 +35,9 @@ These were weighed by argument, and only the last was built.
 `TestAStoreKnowsWhatItHasLost` takes eight kinds of loss. `TestAPowerCutLosesNothingAndIsNoDamage` cuts the power before each write, and wants no
 false accusation. `TestARecentLossMakesNoMajority` runs real nodes, and without the fix printed "n0000 answers after 911µs, at {State:ready ... Connected:2 Roster:3}".
 
+A doubt that is false costs availability, so a build that logged every doubt ran the tests of crashes, power cuts, full disks and rolling upgrades three times over. It logged
+12: nine on disks that were already distrusted as empty or old, and three where a test deletes records on purpose.
+
 ## What is left
 
 - After a power cut the receipt may be a second behind. Damage to what was flushed in that second passes for a torn write.
