@@ -155,7 +155,7 @@ func (s *session) runFor(report pager.Report, command string) error {
 	}
 	for wait := time.Second; ; wait = min(2*wait, longestWait) {
 		cmd := exec.Command("sh", "-c", command)
-		cmd.Env = append(os.Environ(), fmt.Sprintf("ECHOMEM_REPORT=%s-%d", report.ID, report.Number))
+		cmd.Env = append(os.Environ(), "ECHOMEM_REPORT="+report.Key)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(line.Bytes()), s.notes, s.notes
 		err := cmd.Run()
 		if err == nil {

@@ -2,13 +2,14 @@
 // After a restart, or on another node, it reports only what rose or fell meanwhile.
 //
 // It resumes the node's watch where it can. Otherwise it starts a new one, which
-// names all that stands, and asks after each remembered finding that goes unnamed.
+// names all that stands, and asks after each finding on which that and its memory differ.
 package pager
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"maps"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 const (
 	// spreadTime is how far a ready node may be behind the nodes that it covers.
 	spreadTime = 5 * time.Second
-	// upkeepEvery is how often the file is flushed, and unnamed findings are asked after.
+	// upkeepEvery is how often the file is flushed, and disputed findings are asked after.
 	upkeepEvery = 500 * time.Millisecond
 	retryAfter  = time.Second
 )
@@ -31,6 +32,8 @@ type Report struct {
 	// Number counts a file's reports from 1. A report that was being delivered as
 	// the pager died is the only one that comes twice, and has the same number.
 	Number uint64 `json:"report,omitzero"`
+	// Key is the same only for a report that comes twice, whichever pagers share a receiver.
+	Key string `json:"-"`
 }
 
 // Pager is the settings of one run.
@@ -51,9 +54,9 @@ type run struct {
 	Pager
 	*state
 	delivered int
-	// unnamed holds the standing findings that the present watch has not named.
-	// The node will never say that these fell, so no cursor is saved while there are any.
-	unnamed map[string]known
+	// disputed holds the findings on which the present watch and the memory differ.
+	// A resumed watch would not bring them up again, so no cursor is saved while there are any.
+	disputed map[string]bool
 }
 
 var errLimit = errors.New("the limit is reached")
@@ -66,16 +69,20 @@ func (p Pager) Run(ctx context.Context, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, saved.close()) }()
-	r := &run{Pager: p, state: saved}
+	r := &run{Pager: p, state: saved, disputed: map[string]bool{}}
 	r.Threshold.FromNow = false
 	if t.FromNow && !existed {
-		err = r.patiently(ctx, r.skipStanding)
+		r.SkipBefore = time.Now()
 	}
-	if err == nil {
+	if err = r.rewrite(); err == nil {
+		err = r.finishReport()
+	}
+	if err == nil && r.Name == "" { // only now, since a report that was begun keeps its key
+		r.Name = "-" + rand.Text()
 		err = r.rewrite()
 	}
-	if err == nil {
-		err = r.finishReport()
+	if err == nil && !r.SkipBefore.IsZero() {
+		err = r.patiently(ctx, r.skipStanding)
 	}
 	if err == nil {
 		err = r.patiently(ctx, r.watch)
@@ -98,28 +105,13 @@ func (r *run) patiently(ctx context.Context, step func(context.Context) error) e
 	}
 }
 
-// skipStanding takes the findings that stand now as reported.
-func (r *run) skipStanding(ctx context.Context) error {
-	s := r.Selection
-	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
-	for f, err := range r.Node.AllFindings(ctx, query) {
-		if err != nil {
-			return err
-		}
-		if s.reachedBy(f) {
-			r.remember(f)
-		}
-	}
-	return nil
-}
-
 // watch follows the node from the cursor, and afresh whenever the node does not know that.
 func (r *run) watch(ctx context.Context) error {
 	for {
 		if r.Cursor == "" {
 			// A node that has yet to hear of the last report would seem to undo it.
 			_ = pause.For(ctx, min(spreadTime, time.Until(r.ReportedAt.Add(spreadTime))))
-			r.unnamed = maps.Clone(r.Standing)
+			r.disputeAll()
 		}
 		err := r.follow(ctx)
 		if client.StatusCode(err) != http.StatusGone && !isAboutCursor(err) {
@@ -147,7 +139,7 @@ func (r *run) follow(ctx context.Context) error {
 	}
 	position := stream.LastEventID()
 	events, failed := read(ctx, stream)
-	for upkeep, unnamed := time.Tick(upkeepEvery), len(r.unnamed); err == nil; {
+	for upkeep, disputed := time.Tick(upkeepEvery), len(r.disputed); err == nil; {
 		select {
 		case event := <-events:
 			position = event.EventID
@@ -155,10 +147,10 @@ func (r *run) follow(ctx context.Context) error {
 		case err = <-failed:
 		case <-upkeep:
 			// A new watch names what stands first, so ask only once it has stopped naming.
-			if len(r.unnamed) == unnamed {
-				err = r.askAfterUnnamed(ctx)
+			if len(r.disputed) >= disputed {
+				err = r.askAfterDisputed(ctx)
 			}
-			if unnamed = len(r.unnamed); err == nil {
+			if disputed = len(r.disputed); err == nil {
 				err = r.saveCursor(position)
 			}
 		}
@@ -187,44 +179,8 @@ func read(ctx context.Context, stream *client.Stream[client.WatchEvent]) (<-chan
 	return events, failed
 }
 
-// take reports an event of the watch, if it is news.
-func (r *run) take(event Report) error {
-	delete(r.unnamed, event.ID)
-	was, stood := r.Standing[event.ID]
-	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(event.Finding)
-	// It was resolved and has come back, all while this pager was away.
-	returned := r.Threshold.Open && event.ResolvedAt.After(was.ResolvedAt)
-	if stood != event.Fell && (event.Fell || !changed && !returned) {
-		return nil
-	}
-	return r.report(event, r.usable(event.EventID))
-}
-
-// askAfterUnnamed reports the fall of each unnamed finding that no longer stands.
-func (r *run) askAfterUnnamed(ctx context.Context) error {
-	for id, was := range r.unnamed {
-		now, err := r.Node.Finding(ctx, id)
-		if code := client.StatusCode(err); code == http.StatusNotFound || code == http.StatusGone {
-			now.Finding = client.Finding{ID: id, Subject: was.Subject, Verdict: was.Verdict}
-			if problem, _ := errors.AsType[*client.Problem](err); problem.View != nil {
-				now.View = *problem.View
-			}
-		} else if err != nil {
-			return err
-		}
-		if r.Selection.reachedBy(now.Finding) {
-			continue
-		}
-		delete(r.unnamed, id)
-		if err := r.report(Report{WatchEvent: client.WatchEvent{Finding: now.Finding, Fell: true, View: now.View}}, ""); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (r *run) usable(position string) (cursor string) {
-	if len(r.unnamed) > 0 {
+	if len(r.disputed) > 0 {
 		return ""
 	}
 	return position
@@ -256,7 +212,9 @@ func (r *run) finishReport() (err error) {
 		err = r.sync()
 	}
 	if err == nil {
-		err = r.Deliver(*r.Unsure)
+		report := *r.Unsure
+		report.Key = fmt.Sprintf("%s%s-%d", report.ID, r.Name, report.Number)
+		err = r.Deliver(report)
 	}
 	if err == nil {
 		err = r.add(entry{Cursor: r.Cursor})

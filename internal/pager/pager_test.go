@@ -26,12 +26,13 @@ type fakeNode struct {
 }
 
 func stands(id string, count int) client.WatchEvent {
-	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: "about " + id, Count: count}}
+	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: "about " + id, Count: count, Claims: count}}
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if id, ok := strings.CutPrefix(r.URL.Path, "/v1/findings/"); ok {
 		if _, held := n.counts[id]; !held {
+			w.Header().Set(client.ConnectedHeader, "1/1")
 			w.WriteHeader(http.StatusNotFound)
 		}
 		_ = json.NewEncoder(w).Encode(stands(id, n.counts[id]).Finding)

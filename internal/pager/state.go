@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	formatVersion = 1
 	// slack is how many bytes of entries may follow a small snapshot before the file is rewritten.
 	slack = 1 << 20
+	// fallMemory is how long after a fall the lab must have been whole for the fall to be forgotten.
+	fallMemory = time.Hour
 )
 
 // A snapshot is all that a pager remembers, and the first line of its file.
@@ -27,8 +30,16 @@ type snapshot struct {
 	Format    string    `json:"format"`
 	Version   int       `json:"version"`
 	Selection selection `json:"selection"`
+	// Name sets this file's keys apart from those of every other.
+	Name string `json:"name,omitempty"`
+	// SkipBefore is the first start of a watch from now, until it has learnt what stood then.
+	SkipBefore time.Time `json:"skip_before,omitzero"`
 	// Standing holds the findings that were reported, and not since as fallen, by id.
 	Standing map[string]known `json:"standing"`
+	// Fallen holds those that were reported as fallen, until every node must know.
+	Fallen map[string]known `json:"fallen,omitempty"`
+	// WholeAt is when a report last came from a node that covered the whole lab.
+	WholeAt time.Time `json:"whole_at,omitzero"`
 	// Cursor is the event id at which the node's watch agrees with Standing, if there is one.
 	Cursor string `json:"cursor,omitempty"`
 	// Reports counts the reports that were begun, and ReportedAt is when the last was.
@@ -62,6 +73,12 @@ type known struct {
 	Count   int    `json:"count"` // the open count, in a watch of that
 	// ResolvedAt is that of the finding's latest resolve, when it was reported.
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
+	// LastAt is that of its latest standing claim then, and Statements the number of its claims that were no relays.
+	LastAt     time.Time `json:"last_at,omitzero"`
+	Statements int       `json:"statements,omitzero"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+	// watched says that the present watch itself told of this, so that its next event is news.
+	watched bool
 }
 
 // An entry is a later line of the file: it begins a report, or else says that
@@ -78,15 +95,28 @@ func (s *snapshot) apply(e entry) {
 		return
 	}
 	s.Reports, s.ReportedAt = e.Begin.Number, e.At
-	if e.Begin.Fell {
-		delete(s.Standing, e.Begin.ID)
-	} else {
-		s.remember(e.Begin.Finding)
+	if !e.Begin.Partial() {
+		s.WholeAt = e.At
 	}
+	s.remember(e.Begin.WatchEvent, e.At)
 }
 
-func (s *snapshot) remember(f client.Finding) {
-	s.Standing[f.ID] = known{f.Subject, f.Verdict, client.Threshold{Open: s.Selection.Open}.CountOf(f), f.ResolvedAt}
+func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
+	into, from := s.Standing, s.Fallen
+	if e.Fell {
+		into, from = from, into
+	}
+	delete(from, e.ID)
+	into[e.ID] = known{Subject: e.Subject, Verdict: e.Verdict, Count: client.Threshold{Open: s.Selection.Open}.CountOf(e.Finding),
+		ResolvedAt: e.ResolvedAt, LastAt: e.LastAt, Statements: e.Claims - e.Relays, ReportedAt: at}
+}
+
+// recall returns what was last reported of a finding, if that is remembered.
+func (s *snapshot) recall(id string) (was known, remembered bool) {
+	if was, remembered = s.Standing[id]; !remembered {
+		was, remembered = s.Fallen[id]
+	}
+	return was, remembered
 }
 
 // state keeps a snapshot in a file. An entry survives the process at once, and a power cut after sync.
@@ -101,7 +131,7 @@ type state struct {
 
 // openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
 func openState(path string, selected selection) (s *state, existed bool, err error) {
-	s = &state{path: path, snapshot: snapshot{Format: formatName, Version: formatVersion, Selection: selected, Standing: map[string]known{}}}
+	s = &state{path: path, snapshot: snapshot{Format: formatName, Version: formatVersion, Selection: selected, Standing: map[string]known{}, Fallen: map[string]known{}}}
 	if s.lock, err = os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, false, err
 	}
@@ -124,7 +154,7 @@ func (s *state) read(selected selection) (existed bool, err error) {
 		return false, err
 	}
 	first, entries, _ := bytes.Cut(content, []byte("\n"))
-	var saved snapshot
+	saved := snapshot{Fallen: s.Fallen}
 	err = json.Unmarshal(first, &saved)
 	// A pager may take up or give up the open count, and keep its memory.
 	asSaved := selected
@@ -154,6 +184,7 @@ func (s *state) read(selected selection) (existed bool, err error) {
 
 // rewrite replaces the file by the snapshot alone.
 func (s *state) rewrite() error {
+	maps.DeleteFunc(s.Fallen, func(_ string, was known) bool { return s.WholeAt.Sub(was.ReportedAt) > fallMemory })
 	line, err := json.Marshal(s.snapshot)
 	if err != nil {
 		return err

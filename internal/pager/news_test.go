@@ -1,0 +1,203 @@
+package pager
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+var half, whole = client.View{Connected: 2, Roster: 4}, client.View{Connected: 4, Roster: 4}
+
+// at is the event of a finding that has a count, out of so many claims.
+func at(id string, count, claims int, view client.View) client.WatchEvent {
+	return client.WatchEvent{Finding: client.Finding{ID: id, Count: count, OpenCount: count, Claims: claims}, Fell: count < 2, View: view}
+}
+
+// A move is a pager's start on a node whose watch sends first, and then later once the pager has had an answer to a question.
+type move struct {
+	reported     []client.WatchEvent // before the move
+	first, later []client.WatchEvent
+	answer       http.HandlerFunc
+	open         bool
+}
+
+func answerWith(e client.WatchEvent) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(e) }
+}
+
+// reports returns what the pager reports before the event that the node sends last.
+func (m move) reports(t *testing.T) (got []string) {
+	t.Helper()
+	path, threshold := filepath.Join(t.TempDir(), "state"), client.Threshold{MinCount: 2, Open: m.open}
+	s, _, err := openState(path, selection{MinCount: 2, Open: m.open})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range m.reported {
+		s.apply(entry{Begin: &Report{WatchEvent: e}, At: time.Now().Add(-time.Minute)})
+		s.apply(entry{})
+	}
+	if err := errors.Join(s.rewrite(), s.close()); err != nil {
+		t.Fatal(err)
+	}
+	asked := make(chan struct{}, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/watch" {
+			m.answer(w, r)
+			select {
+			case asked <- struct{}{}:
+			default:
+			}
+			return
+		}
+		send := func(events ...client.WatchEvent) {
+			for _, e := range events {
+				data, _ := json.Marshal(e)
+				_, _ = fmt.Fprintf(w, "id: 1\ndata: %s\n\n", data)
+			}
+			_ = http.NewResponseController(w).Flush()
+		}
+		_, _ = fmt.Fprint(w, "id: 0\n\n")
+		if send(m.first...); m.answer != nil {
+			select {
+			case <-asked:
+			case <-r.Context().Done():
+			}
+		}
+		send(append(m.later, at("end", 2, 2, whole))...)
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err = Pager{Node: client.New(server.URL, ""), Threshold: threshold, Waiting: func(err error) { t.Error(err) }, Deliver: func(r Report) error {
+		if r.ID == "end" {
+			return errRefused
+		}
+		got = append(got, map[bool]string{false: "+", true: "-"}[r.Fell]+r.ID)
+		return nil
+	}}.Run(ctx, path)
+	if !errors.Is(err, errRefused) {
+		t.Fatalf("after %q: %v", got, err)
+	}
+	return got
+}
+
+func TestAMovedPagerBelievesOnlyWhatIsLaterThanItsReports(t *testing.T) {
+	type events = []client.WatchEvent
+	rose, fell := at("f", 2, 2, half), at("f", 1, 3, half)
+	rose.LastAt = time.Unix(1_800_000_000, 0)
+	resolvedEarlier := at("f", 2, 3, whole)
+	resolvedEarlier.ResolvedAt = rose.LastAt.Add(-time.Hour)
+	unknownAt := func(connected string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(client.ConnectedHeader, connected)
+			http.NotFound(w, r)
+		}
+	}
+	for name, c := range map[string]struct {
+		move
+		want string
+	}{
+		"a 404 in a split":                {move{reported: events{rose}, answer: unknownAt("2/4"), later: events{rose}}, ""},
+		"a 404 of the whole lab":          {move{reported: events{rose}, answer: unknownAt("4/4")}, "-f"},
+		"a proxy's 404":                   {move{reported: events{rose}, answer: http.NotFound, later: events{rose}}, ""},
+		"a retraction in a split":         {move{reported: events{rose}, answer: answerWith(fell)}, "-f"},
+		"a side without the retraction":   {move{reported: events{rose, fell}, first: events{rose}, answer: answerWith(rose), later: events{fell}}, ""},
+		"a new witness in a split":        {move{reported: events{rose, fell}, first: events{at("f", 2, 4, half)}}, "+f"},
+		"events older than an answer":     {move{reported: events{rose}, answer: answerWith(at("f", 1, 3, whole)), later: events{at("f", 2, 2, whole), fell}}, "-f"},
+		"a resolve that closed no report": {move{reported: events{rose}, first: events{resolvedEarlier}, open: true}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := strings.Join(c.reports(t), " "); got != c.want {
+				t.Errorf("reported %q, and not %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestEventsDoNotWaitForQuestionsAboutAllThatIsKnown(t *testing.T) {
+	t.Parallel()
+	var asks atomic.Int64
+	m := move{answer: func(w http.ResponseWriter, r *http.Request) {
+		asks.Add(1)
+		answerWith(at(filepath.Base(r.URL.Path), 2, 2, whole))(w, r)
+	}}
+	for i := range 10_000 {
+		m.reported = append(m.reported, at(fmt.Sprint(i), 2, 2, whole))
+	}
+	if got := m.reports(t); len(got) > 0 || asks.Load() >= int64(len(m.reported)) {
+		t.Errorf("reported %q, after %d questions", got, asks.Load())
+	}
+}
+
+func TestKeysDifferBetweenFilesAndOutlastAnUpgrade(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(&fakeNode{name: "A", events: []client.WatchEvent{stands("a", 2)}})
+	defer server.Close()
+	key := func(path string) (key string) {
+		_ = Pager{Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2},
+			Deliver: func(r Report) error { key = r.Key; return errRefused }}.Run(t.Context(), path)
+		return key
+	}
+	dir := t.TempDir()
+	if one, again, other := key(dir+"/1"), key(dir+"/1"), key(dir+"/2"); one != again || one == other {
+		t.Errorf("one file gave %q and %q, and another %q", one, again, other)
+	}
+	const unnamed = `{"format":"echomem-watch","version":1,"selection":{"min_count":2},"standing":{},"reports":0}` + "\n" + `{"begin":{"id":"a","count":2,"report":1}}` + "\n"
+	if err := os.WriteFile(dir+"/old", []byte(unnamed), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := key(dir + "/old"); got != "a-1" {
+		t.Errorf("a report that was begun under a-1 came under %q", got)
+	}
+}
+
+func TestFromNowSkipsOnlyWhatStoodAtTheFirstStart(t *testing.T) {
+	t.Parallel()
+	p := Pager{Node: client.New("http://127.0.0.1:0", ""), Threshold: client.Threshold{MinCount: 2, FromNow: true}, Limit: 1}
+	path, before := filepath.Join(t.TempDir(), "state"), time.Now().Add(-time.Hour)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = p.Run(ended, path) // it ends before any node has answered
+	since := time.Now().Add(time.Second)
+	seen := map[string][]time.Time{"old": {before, before}, "seen again": {before, before, since}, "rose": {before, since}}
+	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("old", 2), stands("seen again", 3), stands("rose", 2), stands("end", 2)}}
+	mux := http.NewServeMux()
+	mux.Handle("/v1/watch", node)
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "{}") })
+	mux.HandleFunc("/v1/findings", func(w http.ResponseWriter, _ *http.Request) {
+		var page client.FindingPage
+		for id, times := range seen {
+			page.Findings = append(page.Findings, client.Finding{ID: id, Count: len(times), Cited: len(times), LastAt: slices.MaxFunc(times, time.Time.Compare)})
+		}
+		_ = json.NewEncoder(w).Encode(page)
+	})
+	mux.HandleFunc("/v1/findings/{id}/explain", func(w http.ResponseWriter, r *http.Request) {
+		var e client.Explanation
+		for _, at := range seen[r.PathValue("id")] {
+			e.Witnesses = append(e.Witnesses, client.Testimony{At: at})
+		}
+		_ = json.NewEncoder(w).Encode(e)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	var got string
+	p.Node, p.Deliver = client.New(server.URL, ""), func(r Report) error { got = r.ID; return nil }
+	if err := p.Run(t.Context(), path); err != nil || got != "rose" {
+		t.Errorf("the first report was of %q: %v", got, err)
+	}
+}
