@@ -43,7 +43,9 @@ func newEnrolNodeCommand() *cobra.Command {
 		Short: "Enrol machines, and write a bundle for each",
 		Long: "Enrol machines, and write a bundle for each.\n\n" +
 			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
-			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.",
+			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.\n\n" +
+			"--replace ends the old node at once: it takes no token, and cannot be drained. So drain\n" +
+			"it first, or copy the new bundle over its folder and keep data/.",
 		Args: arguments(0, 1),
 	}
 	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {

@@ -169,6 +169,8 @@ func authenticate(keyring *identity.Keyring, r *http.Request) (*identity.AgentKe
 	switch {
 	case errors.Is(err, identity.ErrUnknownToken):
 		return nil, refuseField(http.StatusUnauthorized, "Authorization", "no agent on this node has that token")
+	case errors.Is(err, identity.ErrNodeReplaced):
+		return nil, refuseField(http.StatusUnauthorized, "Authorization", "%v", err)
 	case errors.Is(err, identity.ErrRevoked):
 		return nil, refuseField(http.StatusForbidden, "Authorization", "the agent's enrolment has been revoked")
 	}

@@ -47,7 +47,7 @@ func NewAdmin(authorityFile string, node *client.Client) (*Admin, error) {
 }
 
 // EnrolNodes enrols members with their agents, and writes a bundle for each
-// under dir. A node joins the roster when it first runs. Names in use are
+// under dir. A new name joins the roster when its node first runs. Names in use are
 // refused unless replace is set: their old keys then end.
 func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool) (Change, error) {
 	registry, err := a.recordsToEnrol(ctx, replace)
@@ -254,7 +254,10 @@ func checkUnused(view *identity.View, members []Member) error {
 		holders[normalAddress(n.Address)] = n.Name
 	}
 	for _, m := range members {
-		if n, ok := view.Node(m.Name); ok && !n.Revoked && !n.Retired {
+		if n, ok := view.Node(m.Name); n.Retired && !n.Revoked {
+			return fmt.Errorf("node %s is retired, and its disk can still hand over what it alone holds; choose another name, "+
+				"or end that with --replace", m.Name)
+		} else if ok && !n.Revoked {
 			return fmt.Errorf("node %s is enrolled already; --replace gives it a new key and ends the old one", m.Name)
 		}
 		if holder, ok := holders[normalAddress(m.Peer)]; ok {

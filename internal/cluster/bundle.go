@@ -30,12 +30,20 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 	bundles := make([]bundle, len(members))
 	var records [][]byte
 	for i, m := range members {
-		key, err := authority.EnrolNode(m.Name)
+		key, err := authority.EnrolNodeAt(m.Name, m.Peer)
 		if err != nil {
 			return nil, nil, err
 		}
 		bundles[i] = bundle{Member: m, key: key}
 		records = append(records, key.Record())
+		// A name that has run keeps its place on the roster. Otherwise the others would take themselves for the whole lab.
+		if before, _ := lab.Node(m.Name); before.Address != "" {
+			address, err := key.JoiningAddress(m.Peer, Node{Peer: m.Peer}.Host())
+			if err != nil {
+				return nil, nil, err
+			}
+			records = append(records, address)
+		}
 		for _, name := range m.Agents {
 			agent, err := enrolAsBefore(authority, lab, name, m.Name)
 			if err != nil {

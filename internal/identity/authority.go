@@ -71,8 +71,11 @@ func (a *Authority) enrol(s statement) (enrolledKey, error) {
 }
 
 // EnrolNode makes and enrols a key for a node. It supersedes any earlier key of that name.
-func (a *Authority) EnrolNode(name string) (*NodeKey, error) {
-	key, err := a.enrol(statement{Kind: nodeEnrolment, Name: name})
+func (a *Authority) EnrolNode(name string) (*NodeKey, error) { return a.EnrolNodeAt(name, "") }
+
+// EnrolNodeAt is EnrolNode for a node that the others are to look for at an address until it has announced itself.
+func (a *Authority) EnrolNodeAt(name, hostPort string) (*NodeKey, error) {
+	key, err := a.enrol(statement{Kind: nodeEnrolment, Name: name, Address: hostPort})
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type Keyring struct {
 	dir      string
 	registry *Registry
 	node     string
+	// nodeKey, if set, is that node's.
+	nodeKey atomic.Pointer[NodeKey]
 	// byToken is keyed by a hash, so that a lookup's timing tells nothing of a token.
 	byToken       atomic.Pointer[map[[sha256.Size]byte]*AgentKey]
 	operatorToken atomic.Pointer[string]
@@ -51,7 +53,10 @@ func OpenKeyring(dir string, registry *Registry, node string) *Keyring {
 	return k
 }
 
-// Lookup returns the key of the agent that has token, or ErrUnknownToken or ErrRevoked.
+// EndWith makes every token end when the node's own key does.
+func (k *Keyring) EndWith(self *NodeKey) { k.nodeKey.Store(self) }
+
+// Lookup returns the key of the agent that has token, or ErrUnknownToken, ErrRevoked or ErrNodeReplaced.
 func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 	hash := sha256.Sum256([]byte(token))
 	key := (*k.byToken.Load())[hash]
@@ -65,6 +70,9 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 	revoked, readOnly := view.rights(key.enrolment)
 	if revoked {
 		return nil, ErrRevoked
+	}
+	if self := k.nodeKey.Load(); self != nil && !view.Admits(self.Enrolment()) {
+		return nil, ErrNodeReplaced
 	}
 	if view.agents[key.Name()].id != key.Enrolment() {
 		return nil, fmt.Errorf("%w: %s has been enrolled again", ErrUnknownToken, key.Name())

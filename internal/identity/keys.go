@@ -46,6 +46,11 @@ func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
 	return k.address(statement{Address: hostPort, Host: host})
 }
 
+// JoiningAddress is Address for a node that takes over from an earlier one of its name, and has yet to catch up.
+func (k *NodeKey) JoiningAddress(hostPort, host string) ([]byte, error) {
+	return k.address(statement{Address: hostPort, Host: host, Joining: true})
+}
+
 // address signs s as an address that is issued after s.Issued.
 func (k *NodeKey) address(s statement) ([]byte, error) {
 	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()

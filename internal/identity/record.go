@@ -233,7 +233,9 @@ func (s statement) validate() error {
 	switch s.Kind {
 	case nodeEnrolment:
 		allowed.Name, allowed.Key, allowed.Follows, allowed.Founder = s.Name, s.Key, s.Follows, s.Founder
-		err = CheckName(s.Name)
+		if allowed.Address, err = s.Address, CheckName(s.Name); err == nil && s.Address != "" {
+			err = CheckAddress(s.Address)
+		}
 	case agentEnrolment:
 		allowed.Name, allowed.Key, allowed.Node, allowed.ReadOnly = s.Name, s.Key, s.Node, s.ReadOnly
 		allowed.Follows, allowed.Founder = s.Follows, s.Founder

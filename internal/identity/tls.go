@@ -76,39 +76,39 @@ func envelope(self *NodeKey, scheme string, content []byte) (tls.Certificate, er
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
 }
 
-// Server returns settings that admit any enrolled, unrevoked node.
+// Server returns settings that shake hands with any enrolled, unrevoked node. Only Peer says whether it is
+// admitted, so that one whose key is superseded can be told.
 func (t *TLS) Server() *tls.Config {
-	config := t.config(func(Node) error { return nil })
+	config := t.config(func(_ Node, err error) error {
+		if ended := new(SupersededError); errors.As(err, &ended) {
+			return nil
+		}
+		return err
+	})
 	config.Certificates, config.ClientAuth = []tls.Certificate{t.sealed}, tls.RequireAnyClientCert
 	return config
 }
 
 // Client returns settings that admit the named node alone.
 func (t *TLS) Client(name string) *tls.Config {
-	config := t.config(func(peer Node) error {
-		if peer.Name != name {
+	config := t.config(func(peer Node, err error) error {
+		if err == nil && peer.Name != name {
 			return fmt.Errorf("%w: %s answered in place of %s", ErrNotAdmitted, peer.Name, name)
 		}
-		return nil
+		return err
 	})
 	config.InsecureSkipVerify = true // VerifyConnection takes the place of a chain
 	return config
 }
 
-func (t *TLS) config(check func(Node) error) *tls.Config {
+func (t *TLS) config(check func(Node, error) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{t.certificate},
 		SessionTicketsDisabled: true,
 		// Whole batches are read before use, so small first records only cost time.
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, err := t.Peer(state)
-			if err != nil {
-				return err
-			}
-			return check(peer)
-		},
+		VerifyConnection:            func(state tls.ConnectionState) error { return check(t.Peer(state)) },
 	}
 }
 
@@ -123,10 +123,14 @@ func (t *TLS) Peer(state tls.ConnectionState) (Node, error) {
 		return Node{}, fmt.Errorf("%w: %w", ErrNotAdmitted, err)
 	}
 	view := t.registry.View()
-	if !view.Admits(enrolment.id) {
-		return Node{}, fmt.Errorf("%w: this key of %s is revoked or superseded", ErrNotAdmitted, enrolment.Name)
+	peer := view.node(enrolment)
+	switch {
+	case peer.Revoked:
+		return Node{}, fmt.Errorf("%w: this key of %s is revoked", ErrNotAdmitted, peer.Name)
+	case !view.Admits(enrolment.id):
+		return Node{}, &SupersededError{peer.Name, view.nodes[peer.Name].encoded}
 	}
-	return view.node(enrolment), nil
+	return peer, nil
 }
 
 // enrolmentIn returns the unverified node enrolment of a certificate's own key.

@@ -66,7 +66,13 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 		"another's enrolment":       as(&NodeKey{enrolledKey{revoked.Key, member.enrolment}}),
 		"another's certificate":     borrowed,
 	} {
-		if _, _, serverErr := handshake(t, outsider.Client("host"), as(host).Server()); serverErr == nil {
+		server, ended := as(host), new(SupersededError)
+		state, _, err := handshake(t, outsider.Client("host"), server.Server())
+		if name == "superseded" {
+			if _, err := server.Peer(state); !errors.As(err, &ended) || !errors.Is(err, ErrNotAdmitted) {
+				t.Errorf("%s: as a client it gave %v", name, err)
+			}
+		} else if err == nil {
 			t.Errorf("%s: admitted as a client", name)
 		}
 		lenient := outsider.Server()

@@ -21,6 +21,8 @@ type Node struct {
 	// Address is where peers dial it, and Host names its machine. Host is spelt by
 	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
+	// Expected is where its enrolment says that it will first listen, if that says.
+	Expected string
 	// Release is the version that it announced with its address, if any, and Level the highest feature level that this knows.
 	Release string
 	Level   int
@@ -72,7 +74,8 @@ type View struct {
 	withheldFindings []claim.FindingID
 	level            uint16
 	lastIssued       uint64 // among the authority's records
-	roster           []Node
+	roster, awaited  []Node
+	rekeyed          map[string]bool
 	digests          digests
 	signers          func() map[claim.EnrolmentID]Signer
 	stale            chan struct{}
@@ -103,6 +106,7 @@ func newView(records []*record) *View {
 		superseded: map[string][]*record{},
 		addresses:  map[claim.EnrolmentID]*record{},
 		endings:    map[endingKey][]ending{},
+		rekeyed:    map[string]bool{},
 		voids:      map[string][]Void{},
 		withheld:   map[claim.ID]bool{},
 		stale:      make(chan struct{}),
@@ -118,7 +122,15 @@ func newView(records []*record) *View {
 			v.superseded[r.Name] = append(v.superseded[r.Name], r)
 		}
 	}
-	v.roster = slices.DeleteFunc(v.Nodes(), func(n Node) bool { return n.Address == "" || n.Retired || n.Revoked })
+	for _, n := range v.Nodes() {
+		switch {
+		case n.Retired || n.Revoked:
+		case n.Address != "":
+			v.roster = append(v.roster, n)
+		case n.Expected != "":
+			v.awaited = append(v.awaited, n)
+		}
+	}
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
 	})
@@ -133,6 +145,9 @@ func (v *View) apply(r *record) {
 		keepLatest(v.addresses, r.Enrolment, r)
 		return
 	case nodeEnrolment:
+		if v.nodes[r.Name] != nil {
+			v.rekeyed[r.Name] = true
+		}
 		keepLatest(v.nodes, r.Name, r)
 	case agentEnrolment:
 		keepLatest(v.agents, r.Name, r)
@@ -188,7 +203,7 @@ func (v *View) revokedAt(enrolment *record) uint64 {
 
 func (v *View) node(enrolment *record) Node {
 	n := Node{
-		Name: enrolment.Name, Enrolment: enrolment.id,
+		Name: enrolment.Name, Enrolment: enrolment.id, Expected: enrolment.Address,
 		Rank: sha256.Sum256(append([]byte(rankDomain), enrolment.Key[:]...)),
 	}
 	_, n.Retired = v.ended(enrolment, retirement, n.Name)
@@ -211,6 +226,9 @@ func (v *View) Stale() <-chan struct{} { return v.stale }
 // Roster lists, by ascending rank, the nodes that have announced an address and
 // are neither retired nor revoked.
 func (v *View) Roster() []Node { return v.roster }
+
+// Awaited lists the nodes that have yet to announce themselves, and are Expected somewhere.
+func (v *View) Awaited() []Node { return v.awaited }
 
 // Nodes lists every enrolled node by name, on the roster or not.
 func (v *View) Nodes() []Node { return listByName(v.nodes, v.node) }

@@ -50,10 +50,10 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 
 // checkHolders says why no node could be asked, if so.
 func (m *Mesh) checkHolders() error {
-	view := m.registry.View()
-	if !view.Admits(m.self.Enrolment()) {
-		return fmt.Errorf("%w: its key has been replaced or revoked; copy its new bundle over its folder, keep data/, and drain it then", ErrNoHolder)
+	if ended := m.ended(); ended != "" {
+		return fmt.Errorf("%w: %s", ErrNoHolder, ended)
 	}
+	view := m.registry.View()
 	stays := func(n identity.Node) bool { return n.Name != m.self.Name() && !n.Retired && !n.Revoked }
 	switch {
 	case slices.ContainsFunc(view.Roster(), stays):

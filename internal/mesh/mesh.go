@@ -125,7 +125,7 @@ func Start(c Config) (*Mesh, error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	m.machine = protocol.New(m.clock.advance(), protocol.Config{
-		Name: c.Self.Name(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
+		Name: c.Self.Name(), Enrolment: c.Self.Enrolment(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
 		Place: place(c), Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,

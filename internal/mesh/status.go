@@ -51,6 +51,9 @@ func (m *Mesh) Status() Status {
 	if other := status.Warnings[health.Version]; other != "" && !s.Ready {
 		status.Reason += "; " + other
 	}
+	if ended := m.ended(); ended != "" {
+		status.Ready, status.Reason = false, ended
+	}
 	if s.Oldest != 0 {
 		status.Lag = links.AtMost(max(0, now-s.Oldest))
 	}

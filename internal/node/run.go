@@ -87,6 +87,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.gate = newGate(n.registry)
 	n.allowances = api.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
 	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())
+	n.keyring.EndWith(n.key)
 	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}

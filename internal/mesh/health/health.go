@@ -63,10 +63,12 @@ type Table struct {
 	greeted map[*links.Link]greeting
 
 	reviewedAt, reportedAt, visitedAt time.Duration
-	wasReady                          bool
-	warnings                          *Warnings
-	duplicate                         duplicate
-	dials                             dials
+	// seekAt is when it next looks for a node that is awaited, or 0 while none is.
+	seekAt    time.Duration
+	wasReady  bool
+	warnings  *Warnings
+	duplicate duplicate
+	dials     dials
 }
 
 type greeting struct{ digest, serial uint64 }

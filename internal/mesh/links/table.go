@@ -49,12 +49,13 @@ type Host interface {
 
 // Config is what a Table is made from.
 type Config struct {
-	Name     string
-	Registry Registry
-	Store    Store
-	Host     Host
-	Rand     *rand.Rand
-	Log      *slog.Logger
+	Name      string
+	Enrolment claim.EnrolmentID
+	Registry  Registry
+	Store     Store
+	Host      Host
+	Rand      *rand.Rand
+	Log       *slog.Logger
 }
 
 // Table is all of a node's links.
@@ -80,7 +81,7 @@ type Table struct {
 // New returns a Table with no links.
 func New(now time.Duration, c Config) *Table {
 	return &Table{
-		Config: c, process: c.Rand.Uint64()<<2 | 2, roster: roster.New(c.Registry.View(), c.Name),
+		Config: c, process: c.Rand.Uint64()<<2 | 2, roster: roster.New(c.Registry.View(), c.Enrolment),
 		shunned: map[string]time.Duration{}, strangers: map[string]Stranger{}, now: now, wake: now,
 	}
 }
@@ -97,7 +98,7 @@ func (t *Table) Follow() bool {
 	if view == t.roster.View {
 		return false
 	}
-	t.roster = roster.New(view, t.Name)
+	t.roster = roster.New(view, t.Enrolment)
 	for _, l := range t.links {
 		if !view.Admits(l.peer.Enrolment) {
 			t.Drop(l, "the peer's enrolment has ended")

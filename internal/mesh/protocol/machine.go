@@ -55,9 +55,10 @@ type State = volume.State
 
 // Config is what a Machine is made from.
 type Config struct {
-	Name     string
-	Store    Store
-	Registry links.Registry
+	Name      string
+	Enrolment claim.EnrolmentID
+	Store     Store
+	Registry  links.Registry
 	// Collector lets claims go. Its jobs end early once Context has.
 	Collector cuts.Collector
 	Context   context.Context
@@ -113,7 +114,7 @@ type Machine struct {
 func New(now time.Duration, c Config) *Machine {
 	m := &Machine{noTree: c.NoTree}
 	h := host{m}
-	m.links = links.New(now, links.Config{Name: c.Name, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
+	m.links = links.New(now, links.Config{Name: c.Name, Enrolment: c.Enrolment, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
 	m.clocks = clocks.New(m.links, clocks.Config{Wall: c.Wall, Leapt: c.Leapt})
 	m.flow, m.gate = flow.New(m.links, h), flow.NewGate(m.links)
 	m.tree = tree.New(m.links)

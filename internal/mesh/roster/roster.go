@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 )
 
@@ -24,8 +25,8 @@ type Roster struct {
 	same Order
 }
 
-// New returns the roster of a view, as the named node sees it.
-func New(view *identity.View, name string) *Roster {
+// New returns the roster of a view, as the holder of a node enrolment sees it.
+func New(view *identity.View, self claim.EnrolmentID) *Roster {
 	r := &Roster{View: view, Nodes: view.Roster()}
 	r.Keys, r.same = make([]uint64, len(r.Nodes)), make(Order, len(r.Nodes))
 	hash := fnv.New64a()
@@ -34,7 +35,7 @@ func New(view *identity.View, name string) *Roster {
 		hash.Write(r.Nodes[i].Rank[:])
 	}
 	r.Hash = hash.Sum64()
-	r.Self, _ = view.Node(name)
+	r.Self = view.NodeOf(self)
 	r.Rank = r.RankOf(r.Self)
 	return r
 }

@@ -229,7 +229,8 @@ func TestANodeThatCannotBeDialledIsPulledFromOnItsOwnLinks(t *testing.T) {
 // A peer's first trusted watermark has come by a long path, and its last untrusted one now comes by a short one.
 func TestAnOlderWatermarkThatLooksNewerTakesNoTrustAway(t *testing.T) {
 	t.Parallel()
-	r := roster.New(newWorld(t, setup{nodes: 2}).registry.View(), "n0000")
+	w := newWorld(t, setup{nodes: 2})
+	r := roster.New(w.registry.View(), w.byName["n0000"].key.Enrolment())
 	table, ages, now := coverage.New(time.Hour, r, true), make([]byte, 2), 2*time.Hour
 	for _, age := range []byte{4, 2 | 0x80} {
 		ages[1-r.Rank] = age

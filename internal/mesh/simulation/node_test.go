@@ -102,7 +102,7 @@ func (n *node) startAssuming(ready bool) {
 	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now - n.gained()
 	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
 	n.machine = protocol.New(n.clock(), protocol.Config{
-		Name: n.peer.Name, Store: n.store, Registry: n.w.registry, State: n.state, Save: n.save,
+		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: n.w.registry, State: n.state, Save: n.save,
 		Collector: &collector{node: n}, Context: context.Background(),
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,

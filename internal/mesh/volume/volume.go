@@ -106,8 +106,10 @@ func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
 // Writable reports whether the disk takes writes, as far as is known.
 func (d *Disk) Writable() bool { return d.failure == nil }
 
-// Returned reports whether this node is known to have been admitted before, on this disk or another.
-func (d *Disk) Returned() bool { return d.epochs.of(d.self) > 0 }
+// Returned reports whether this node is known to have run before, on any disk and under any key.
+func (d *Disk) Returned() bool {
+	return d.epochs.of(d.self) > 0 || d.links.Roster().View.Rekeyed(d.links.Name)
+}
 
 // Restart has the node get level with the lab again before it answers.
 func (d *Disk) Restart() {
