@@ -48,8 +48,9 @@ type WatchEvent struct {
 // GivenEvidence is one piece of evidence, and the observation or derivation that gave it.
 type GivenEvidence struct {
 	Evidence
-	Claim  string `json:"claim"`
-	Origin string `json:"origin"`
+	Claim    string `json:"claim"`
+	Origin   string `json:"origin"`
+	Withheld bool   `json:"withheld,omitzero" doc:"A withheld claim gave exactly the hash or URI in like. Neither is repeated."`
 }
 
 // EvidencePage is one page of a finding's evidence. Next is empty on the last.

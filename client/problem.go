@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -70,6 +71,12 @@ func Temporary(err error) bool {
 	}
 	_, ok := errors.AsType[unreachable](err)
 	return ok
+}
+
+// IsCatchingUp reports a refusal that Stale would get past.
+func IsCatchingUp(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && p.Status == http.StatusServiceUnavailable && strings.Contains(p.Detail, "stale=true")
 }
 
 // unreachable marks a failure of the connection, after which the outcome is unknown.

@@ -76,9 +76,3 @@ func isUnknownPath(err error) bool {
 	problem, ok := errors.AsType[*client.Problem](err)
 	return ok && problem.Status == http.StatusNotFound && problem.Field == ""
 }
-
-// isCatchingUp reports a refusal that --stale would get past.
-func isCatchingUp(err error) bool {
-	problem, ok := errors.AsType[*client.Problem](err)
-	return ok && problem.Status == http.StatusServiceUnavailable && strings.Contains(problem.Detail, "stale=true")
-}

@@ -60,7 +60,7 @@ func withReadSession(cmd *cobra.Command, run func(s *session, args []string) err
 			s.warnOfStale()
 		}
 		err := run(s, args)
-		if !*stale && isCatchingUp(err) {
+		if !*stale && client.IsCatchingUp(err) {
 			return codedError{errors.New(withFlagNames(err)), exitTemporary}
 		}
 		return err

@@ -61,7 +61,7 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 	}
 	given, next, err := s.Store.Evidence(c, id, store.EvidenceQuery{Like: params.Like, Limit: params.Limit, After: params.After})
 	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e store.GivenEvidence) client.GivenEvidence {
-		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin}
+		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin, Withheld: e.Withheld}
 	})}, err
 }
 

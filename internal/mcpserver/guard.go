@@ -68,17 +68,12 @@ func adviseOnMissingEvidence(next mcp.MethodHandler) mcp.MethodHandler {
 func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
 	// A node that is catching up still takes publishes, so it is asked for what it holds.
 	node := s.node.With(client.Stale())
-	traces := make([]trace, len(evidence))
-	for i := 0; i < len(traces) && err == nil; i++ {
+	traces := make(traces, len(evidence))
+	for i := range traces {
 		traces[i].piece = evidence[i]
-		err = traces[i].follow(ctx, node, finding)
 	}
-	if err == nil {
-		err = visitShown(ctx, node, finding, func(known client.GivenEvidence) {
-			for i := range traces {
-				traces[i].meet(known)
-			}
-		})
+	if err = traces.follow(ctx, node, finding); err == nil {
+		err = traces.meetShown(ctx, node, finding)
 	}
 	if client.StatusCode(err) == http.StatusNotFound {
 		return "", nil
@@ -93,31 +88,55 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	return traces[0].source().Claim, nil
 }
 
-// visitShown visits what else a reader of a finding might give as evidence: what explain
-// shows of its witnesses, and of those beneath its first derivations.
-func visitShown(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) error {
-	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
-	if err != nil {
-		return err
+// traces has one for each piece of an observation's evidence.
+type traces []trace
+
+func (ts traces) follow(ctx context.Context, node *client.Client, finding string) (err error) {
+	for i := 0; i < len(ts) && err == nil; i++ {
+		err = ts[i].follow(ctx, node, finding)
 	}
-	visitWitnesses(e, visit)
-	if e.Finding.Cited > e.Finding.Count {
-		visitBeneath(ctx, node, finding, visit)
-	}
-	return nil
+	return err
 }
 
-// beneathPatience bounds visitBeneath, whose cost grows with a lineage that other agents choose.
-const beneathPatience = time.Second
+func (ts traces) meet(known client.GivenEvidence) {
+	for i := range ts {
+		ts[i].meet(known)
+	}
+}
 
-// visitBeneath does what it can: a derivation too large to explain must not keep others from observing.
-func visitBeneath(ctx context.Context, node *client.Client, finding string, visit func(client.GivenEvidence)) {
+// meetShown meets what else a reader of a finding might give as evidence: what explain
+// shows of its witnesses, and of those beneath its derivations.
+func (ts traces) meetShown(ctx context.Context, node *client.Client, finding string) error {
+	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
+	visitWitnesses(e, ts.meet)
+	observations := len(slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.Kind != client.Observe }))
+	if e.Finding.Claims > e.Finding.Relays+observations { // or none can be a derivation
+		ts.meetBeneath(ctx, node, finding)
+	}
+	return err
+}
+
+// beneathPatience bounds meetBeneath, whose cost grows with a lineage that other agents choose.
+const beneathPatience = 3 * time.Second
+
+// meetBeneath does what it can: a derivation too large to explain must not keep others from observing.
+func (ts traces) meetBeneath(ctx context.Context, node *client.Client, finding string) {
 	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
 	defer cancel()
-	derivations, _ := citableClaims(ctx, node, finding, func(c client.Claim) bool { return c.Kind == client.Derive })
-	for _, derivation := range derivations {
-		if e, err := node.ExplainBriefly(ctx, derivation.ID, detailed.claims); err == nil {
-			visitWitnesses(e, visit)
+	for c := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding, Limit: client.MaxLimit}) {
+		if c.Kind != client.Derive || ctx.Err() != nil {
+			continue
+		}
+		e, _ := node.ExplainBriefly(ctx, c.ID, detailed.claims)
+		visitWitnesses(e, ts.meet)
+		for _, w := range e.Witnesses {
+			if !w.Withheld {
+				continue
+			}
+			// Only the node can compare with what is withheld.
+			if root, err := node.Claim(ctx, w.ID); err == nil {
+				_ = ts.follow(ctx, node, root.Finding)
+			}
 		}
 	}
 }
@@ -138,6 +157,9 @@ func visitWitnesses(e client.Explanation, visit func(client.GivenEvidence)) {
 	}
 }
 
+// cutMark ends a text that an answer has cut short.
+const cutMark = "…"
+
 // A trace looks for the first giver of one piece of evidence.
 //
 // Equal hashes are the same evidence wherever it lies, and different hashes never are. A piece without a
@@ -154,11 +176,20 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 		if like == "" || len(like) > claim.MaxURI { // nobody can have given that
 			continue
 		}
+		asked := client.Evidence{URI: like}
+		if like == t.piece.SHA256 {
+			asked = client.Evidence{SHA256: like}
+		} else if strings.HasSuffix(like, cutMark) { // its ending is lost, so any piece may be it
+			like = ""
+		}
 		for known, err := range node.AllEvidence(ctx, finding, like) {
 			if err != nil {
 				return err
 			}
-			if t.meet(known); t.same.Claim != "" || t.hashDiffers && like != t.piece.SHA256 {
+			if known.Withheld {
+				known.Evidence = asked
+			}
+			if t.meet(known); t.same.Claim != "" || t.hashDiffers && asked.URI != "" {
 				return nil
 			}
 		}
@@ -168,7 +199,8 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 
 func (t *trace) meet(known client.GivenEvidence) {
 	known.Evidence = comparableForm(known.Evidence)
-	atURI := known.URI != "" && known.URI == t.piece.URI
+	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
+	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
 	switch {
 	case t.same.Claim != "":
 	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":

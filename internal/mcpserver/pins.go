@@ -14,10 +14,17 @@ const remembered = 100_000
 
 type digest [sha256.Size]byte
 
+// A pin is the time of a request's first call.
+type pin struct {
+	at time.Time
+	// called says that the request has been sent before, and answered that the agent was told its claim's id.
+	called, answered bool
+}
+
 // pins gives equal requests the same time, and so the same id. It forgets the oldest.
 type pins struct {
 	mu         sync.Mutex
-	young, old map[digest]time.Time
+	young, old map[digest]pin
 }
 
 func digestOf(request client.Request) digest {
@@ -25,45 +32,35 @@ func digestOf(request client.Request) digest {
 	return sha256.Sum256(encoded)
 }
 
-func (p *pins) has(request client.Request) bool {
-	key := digestOf(request)
+// take returns a request's pin, which is new if it has none.
+func (p *pins) take(key digest) pin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !p.find(key).IsZero()
-}
-
-func (p *pins) find(key digest) time.Time {
-	if at, ok := p.young[key]; ok {
-		return at
+	taken, ok := p.young[key]
+	if !ok {
+		taken, ok = p.old[key]
 	}
-	return p.old[key]
-}
-
-// pin sets DefaultAt and not At, which the node could not move past the agent's own retraction.
-func (p *pins) pin(request client.Request) client.Request {
-	key := digestOf(request)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if request.DefaultAt = p.find(key); request.DefaultAt.IsZero() {
-		request.DefaultAt = time.Now().UTC()
+	if !ok {
+		taken.at = time.Now().UTC()
 	}
 	if p.young == nil || len(p.young) == remembered {
-		p.young, p.old = map[digest]time.Time{}, p.young
+		p.young, p.old = map[digest]pin{}, p.young
 	}
-	p.young[key] = request.DefaultAt
-	return request
+	p.young[key] = pin{taken.at, true, taken.answered}
+	return taken
 }
 
-func (p *pins) unpin(request client.Request) {
-	key := digestOf(request)
+// settle notes that the call with a pin was answered, or else forgets that pin. A later pin stays as it is.
+func (p *pins) settle(key digest, taken pin, answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.young, key)
-	delete(p.old, key)
-}
-
-func (p *pins) clear() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.young, p.old = nil, nil
+	for _, generation := range []map[digest]pin{p.young, p.old} {
+		switch {
+		case !generation[key].at.Equal(taken.at):
+		case answered:
+			generation[key] = pin{taken.at, true, true}
+		default:
+			delete(generation, key)
+		}
+	}
 }

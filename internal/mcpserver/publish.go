@@ -1,8 +1,10 @@
 package mcpserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -77,6 +79,8 @@ type publishAnswer struct {
 	Uncounted  client.Reason      `json:"uncounted,omitempty" jsonschema:"Why you do not count in this finding, if you said it and do not."`
 	Relayed    *shownClaim        `json:"relayed,omitempty"`
 	Lab        *lab               `json:"lab,omitempty"`
+
+	uncountable error // why Finding is absent
 }
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
@@ -111,65 +115,16 @@ func (s *server) publish(ctx context.Context, request client.Request) (_ publish
 	if request.Finding, err = s.findingID(ctx, request.Finding); err != nil {
 		return publishAnswer{}, err
 	}
-	var published client.Claim
-	switch request.Kind {
-	case client.Relay:
-		published, err = s.node.Publish(ctx, s.pins.pin(request))
-	case client.Retract:
-		published, err = s.node.Publish(ctx, s.retractions.pin(request))
-	case client.Resolve:
-		published, err = s.close(ctx, request)
-	default:
-		published, err = s.assert(ctx, request)
+	if request.Kind == client.Observe {
+		if err := s.guard(ctx, request); err != nil {
+			return publishAnswer{}, err
+		}
 	}
+	published, err := s.publishOnce(ctx, request)
 	if err != nil {
 		return publishAnswer{}, err
 	}
 	return s.report(ctx, published), nil
-}
-
-// assert publishes an observation or a derivation. A repeated call gives the
-// same claim, unless that is spent: then the agent is saying it anew.
-func (s *server) assert(ctx context.Context, request client.Request) (client.Claim, error) {
-	if s.pins.has(request) {
-		if published, err := s.node.Publish(ctx, s.pins.pin(request)); err != nil || !s.isSpent(ctx, published) {
-			return published, err
-		}
-		s.pins.unpin(request)
-	}
-	if request.Kind == client.Observe {
-		if err := s.guard(ctx, request); err != nil {
-			return client.Claim{}, err
-		}
-	}
-	s.retractions.clear()
-	return s.node.Publish(ctx, s.pins.pin(request))
-}
-
-// isSpent reports whether a claim has been retracted or voided, or its finding resolved since.
-func (s *server) isSpent(ctx context.Context, c client.Claim) bool {
-	if c.Retracted {
-		return c.WithdrawnBy != client.ByRoots // saying it again would not help
-	}
-	f, err := s.node.With(client.Stale(), client.RetryFor(0)).Finding(ctx, c.Finding)
-	return err == nil && c.Kind == client.Observe && !f.ResolvedAt.Before(c.At)
-}
-
-// close publishes a resolve. A repeated call gives the same claim, unless that no longer
-// closes the finding: then the agent is resolving it anew.
-func (s *server) close(ctx context.Context, request client.Request) (client.Claim, error) {
-	if s.pins.has(request) {
-		published, err := s.node.Publish(ctx, s.pins.pin(request))
-		if err != nil {
-			return published, err
-		}
-		f, err := s.node.With(client.Stale()).Finding(ctx, published.Finding)
-		if err != nil || !published.Retracted && f.OpenCount == 0 {
-			return published, err
-		}
-		s.pins.unpin(request)
-	}
-	return s.node.Publish(ctx, s.pins.pin(request))
 }
 
 // findingID returns the canonical form of a finding's id. A claim's id stands for that of its finding.
@@ -195,15 +150,35 @@ func (s *server) report(ctx context.Context, published client.Claim) publishAnsw
 	}
 	// The claim is published whether or not the node can count yet, so a failure here is no error.
 	e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit)
-	if err != nil {
+	if client.Temporary(err) && client.StatusCode(err) != http.StatusServiceUnavailable {
+		e, err = s.node.With(client.RetryFor(readPatience)).ExplainBriefly(ctx, published.Finding, briefLimit)
+	}
+	if out.uncountable = err; err != nil {
 		return out
 	}
 	out.Finding, out.Lab = new(tallyOf(e, brief)), new(labOf(e.View))
 	out.Lab.Warnings = s.warnings.of(ctx, s.node)
-	if i := slices.IndexFunc(e.Uncounted, func(u client.Uncounted) bool { return u.Origin == published.Agent }); i >= 0 {
-		out.Uncounted = e.Uncounted[i].Reason
-	}
+	out.Uncounted = s.whyUncounted(ctx, published, e)
 	return out
+}
+
+// whyUncounted says why a claim's agent is not in the count of its finding, if it has made that statement and is not.
+func (s *server) whyUncounted(ctx context.Context, published client.Claim, e client.Explanation) (reason client.Reason) {
+	if i := slices.IndexFunc(e.Uncounted, func(u client.Uncounted) bool { return u.Origin == published.Agent }); i >= 0 {
+		return e.Uncounted[i].Reason
+	}
+	if len(e.Uncounted) < briefLimit && !e.More || published.Stands != nil && *published.Stands {
+		return ""
+	}
+	for own, err := range s.ownClaims(ctx, published) {
+		if err != nil {
+			return published.Reason
+		} else if own.Stands != nil && *own.Stands {
+			return ""
+		}
+		reason = cmp.Or(own.Reason, reason)
+	}
+	return reason
 }
 
 func requestEvidence(given []evidence) []client.Evidence {
@@ -215,7 +190,9 @@ func (a publishAnswer) headline() string {
 	if a.Relayed != nil && a.Relayed.Retracted {
 		published += " What it passes on has been withdrawn."
 	}
-	if a.Finding == nil {
+	if a.Finding == nil && !client.IsCatchingUp(a.uncountable) {
+		return fmt.Sprintf("Count not known yet: %v. Use explain later.%s", a.uncountable, published)
+	} else if a.Finding == nil {
 		return "Count not known yet: the node is catching up, and may see only part of the lab. Use explain later." + published
 	}
 	if a.Why != "" {

@@ -123,14 +123,9 @@ func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation, x
 	if len(e.Witnesses) > 0 || e.Claim != nil {
 		return nil, nil
 	}
-	claims, err := citableClaims(ctx, r.Client, e.Finding.ID, func(c client.Claim) bool { return c.Kind != client.Retract && c.Kind != client.Resolve })
-	return showFirst(claims, len(claims), func(c client.Claim) shownClaim { return show(c, x) }), err
-}
-
-// citableClaims returns a few of a finding's first claims that are wanted.
-func citableClaims(ctx context.Context, node *client.Client, finding string, wanted func(client.Claim) bool) ([]client.Claim, error) {
-	page, err := node.Claims(ctx, client.ClaimQuery{Finding: finding, Limit: detailed.claims})
-	return first(slices.DeleteFunc(page.Claims, func(c client.Claim) bool { return !wanted(c) }), brief.claims), err
+	page, err := r.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: detailed.claims})
+	claims := slices.DeleteFunc(page.Claims, func(c client.Claim) bool { return c.Kind == client.Retract || c.Kind == client.Resolve })
+	return showFirst(claims, brief.claims, func(c client.Claim) shownClaim { return show(c, x) }), err
 }
 
 func (a searchAnswer) headline() string {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -56,24 +58,63 @@ func passJSON(to io.Writer, from *bufio.Reader, out *replies) error {
 		line, err := readLine(from)
 		switch value := bytes.TrimSpace(line); {
 		case len(line) > longestLine:
-			err = errors.Join(err, out.refuse(jsonrpc.CodeInvalidRequest, fmt.Sprintf("the line is over %d MiB", longestLine>>20)))
+			err = errors.Join(err, out.refuse(nil, jsonrpc.CodeInvalidRequest, fmt.Sprintf("the line is over %d MiB", longestLine>>20)))
 		case json.Valid(value):
 			if value[0] == '[' && revision != batchRevision {
-				err = errors.Join(err, out.refuse(jsonrpc.CodeInvalidRequest, "only revision "+batchRevision+" of the protocol has batches; send one message to a line"))
+				err = errors.Join(err, out.refuse(nil, jsonrpc.CodeInvalidRequest, "only revision "+batchRevision+" of the protocol has batches; send one message to a line"))
 				break
 			}
 			if revision == "" && bytes.Contains(value, []byte("initialize")) {
 				revision = revisionAsked(value)
 			}
-			_, failure := to.Write(append(value, '\n'))
-			err = errors.Join(err, failure)
+			err = errors.Join(err, passMessages(to, value, out))
 		case len(value) > 0:
-			err = errors.Join(err, out.refuse(jsonrpc.CodeParseError, "the line is not one JSON value"))
+			err = errors.Join(err, out.refuse(nil, jsonrpc.CodeParseError, "the line is not one JSON value"))
 		}
 		if err != nil {
 			return io.EOF // the client has gone, whichever pipe said so
 		}
 	}
+}
+
+// passMessages copies a message or a batch, less what the SDK would answer wrongly or never. It would wait
+// for an answer to a batch's notifications too, so those go ahead on lines of their own.
+func passMessages(to io.Writer, value []byte, out *replies) (err error) {
+	var messages []json.RawMessage
+	isBatch := json.Unmarshal(value, &messages) == nil && len(messages) > 0
+	if !isBatch {
+		messages = []json.RawMessage{value}
+	}
+	pass := func(line []byte) {
+		_, failure := fmt.Fprintf(to, "%s\n", line)
+		err = errors.Join(err, failure)
+	}
+	var calls [][]byte
+	for _, message := range messages {
+		var fields map[string]json.RawMessage
+		_ = json.Unmarshal(message, &fields) // what is no object has none of them
+		id, method := fields["id"], fields["method"]
+		switch {
+		case method == nil && fields["result"] == nil && fields["error"] == nil:
+			err = errors.Join(err, out.refuse(nil, jsonrpc.CodeInvalidRequest, "that is not a JSON-RPC 2.0 message: it has no method"))
+		case method != nil && !survivesDecoding(id):
+			err = errors.Join(err, out.refuse(id, jsonrpc.CodeInvalidRequest, "nothing was done: an id must be a string, or a whole number below 2^53"))
+		case isBatch && method != nil && id != nil && string(id) != "null":
+			calls = append(calls, message)
+		default:
+			pass(message)
+		}
+	}
+	if len(calls) > 0 {
+		pass(fmt.Appendf(nil, "[%s]", bytes.Join(calls, []byte(","))))
+	}
+	return err
+}
+
+// survivesDecoding reports whether the SDK, which reads a number as a float64 and keeps an int64, would answer under the same id.
+func survivesDecoding(id json.RawMessage) bool {
+	number, err := strconv.ParseFloat(string(id), 64)
+	return errors.Is(err, strconv.ErrSyntax) || number == math.Trunc(number) && math.Abs(number) < 1<<53
 }
 
 // readLine reads through the next line break, and stops keeping it once it is over longestLine.
@@ -99,7 +140,7 @@ func (c lenient) Read(ctx context.Context) (jsonrpc.Message, error) {
 		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrClosedPipe) || ctx.Err() != nil {
 			return message, err
 		}
-		if err := c.out.refuse(jsonrpc.CodeInvalidRequest, "the line is not a JSON-RPC 2.0 message: "+err.Error()); err != nil {
+		if err := c.out.refuse(nil, jsonrpc.CodeInvalidRequest, "the line is not a JSON-RPC 2.0 message: "+err.Error()); err != nil {
 			return nil, err
 		}
 	}
@@ -119,8 +160,8 @@ func (r *replies) Write(line []byte) (int, error) {
 
 func (*replies) Close() error { return nil }
 
-func (r *replies) refuse(code int64, message string) error {
-	return json.NewEncoder(r).Encode(map[string]any{"jsonrpc": "2.0", "id": nil, "error": jsonrpc.Error{Code: code, Message: message}})
+func (r *replies) refuse(id json.RawMessage, code int64, message string) error {
+	return json.NewEncoder(r).Encode(map[string]any{"jsonrpc": "2.0", "id": id, "error": jsonrpc.Error{Code: code, Message: message}})
 }
 
 // refuseAlteredText refuses arguments that decoding would change without a word: it turns

@@ -18,6 +18,8 @@ type GivenEvidence struct {
 	claim.Evidence
 	Claim  claim.ID
 	Origin string
+	// Withheld says that the claim gave exactly what was asked for. Evidence is then empty.
+	Withheld bool
 }
 
 type givenList []GivenEvidence
@@ -102,6 +104,10 @@ func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query Eviden
 	wanted := func(e claim.Evidence) bool {
 		return query.Like == "" || e.URI != "" && endingOf(e.URI) == like || hash != nil && bytes.Equal(e.SHA256, hash)
 	}
+	// Only one who knows all of a withheld piece learns that it was given, or it could be guessed bit by bit.
+	exact := func(e claim.Evidence) bool {
+		return strings.TrimSpace(e.URI) == query.Like || hash != nil && (bytes.Equal(e.SHA256, hash) || endingOf(e.URI) == like)
+	}
 	err = q.read(ctx, func(v *view) error {
 		s, err := v.find(&id)
 		statements := keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
@@ -118,8 +124,12 @@ func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query Eviden
 			r, err := v.resolve(seq)
 			for _, e := range r.Evidence {
 				if wanted(e) {
-					l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent})
+					l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent, false})
 				}
+			}
+			if err == nil && r.Withheld && l == nil && query.Like != "" {
+				h, err := v.load(seq)
+				return givenList{{Claim: r.ID, Origin: r.Agent, Withheld: true}}, slices.ContainsFunc(h.Evidence, exact), err
 			}
 			return l, l != nil, err
 		})

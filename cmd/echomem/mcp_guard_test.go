@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/cluster"
+)
+
+func TestMCPGuardKnowsAllOfAFindingsEvidence(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 1)
+	publish := func(t *testing.T, agent int, r client.Request) client.Claim {
+		c, err := nodes[0].Node.Client(agent).Publish(t.Context(), r)
+		must(t, err)
+		return c
+	}
+	seen := func(t *testing.T, verdict, uri string) client.Claim {
+		return publish(t, 0, client.Request{Kind: client.Observe, Subject: t.Name(), Verdict: verdict, Evidence: []client.Evidence{{URI: uri}}})
+	}
+	derived := func(t *testing.T, agent int, from client.Claim) string {
+		return publish(t, agent, client.Request{Kind: client.Derive, Subject: t.Name(), Verdict: "bad", Parents: []string{from.ID}}).Finding
+	}
+	withheld := func(t *testing.T, c client.Claim) client.Claim {
+		withhold := mcpProcess(nodes[0], 0)
+		withhold.Args = []string{"echomem", "withhold", c.ID, "--authority", filepath.Join(lab.Dir, cluster.AuthorityFile)}
+		must(t, withhold.Run())
+		return c
+	}
+	for name, arrange := range map[string]func(*testing.T, mcpAgent) (finding string, copied any){
+		"beneath an own derivation": func(t *testing.T, _ mcpAgent) (string, any) {
+			return derived(t, 0, seen(t, "crashes", "s3://log")), "s3://log"
+		},
+		"withheld beneath a derivation": func(t *testing.T, _ mcpAgent) (string, any) {
+			return derived(t, 0, withheld(t, seen(t, "crashes", "s3://log"))), "s3://log"
+		},
+		"beneath a late derivation": func(t *testing.T, _ mcpAgent) (string, any) {
+			first := seen(t, "bad", "s3://other")
+			for range 30 {
+				publish(t, 1, client.Request{Kind: client.Relay, Parents: []string{first.ID}})
+			}
+			return derived(t, 1, seen(t, "crashes", "s3://log")), "s3://log"
+		},
+		"cut short": func(t *testing.T, cat mcpAgent) (string, any) {
+			finding := seen(t, "bad", "s3://"+strings.Repeat("x", 600)).Finding
+			return finding, dig(cat.call("search", object{"subject": t.Name()}, "Count 1"), "findings", 0, "claims", 0, "untrusted", "evidence", 0, "uri")
+		},
+		"withheld": func(t *testing.T, _ mcpAgent) (string, any) {
+			uri := "s3://hunter2/" + strings.Repeat("x", 64)
+			leak := withheld(t, seen(t, "bad", uri))
+			for like, want := range map[string]int{uri: 1, uri[1:]: 0, "": 0} {
+				page, err := nodes[0].Node.Client(1).Evidence(t.Context(), leak.Finding, like, "")
+				if err != nil || len(page.Evidence) != want || strings.Contains(fmt.Sprint(page), "hunter2") {
+					t.Errorf("evidence like %q is %v: %v", like, page, err)
+				}
+			}
+			return leak.Finding, uri
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cat := connectAgent(t, nodes[0], 2)
+			finding, copied := arrange(t, cat)
+			cat.refused("observe", object{"finding": finding, "evidence": []object{{"uri": copied}}}, "use relay")
+			cat.call("observe", object{"finding": finding, "evidence": []object{{"uri": copied}, {"uri": "s3://own"}}}, "Count 2")
+		})
+	}
+}
