@@ -22,8 +22,10 @@ type countedLines struct {
 
 func (r *countedLines) Read(p []byte) (int, error) {
 	n, err := r.resp.Body.Read(p)
-	if r.lines += bytes.Count(p[:n], []byte("\n")); err != io.EOF {
-		return n, err
+	if r.lines += bytes.Count(p[:n], []byte("\n")); err == nil {
+		return n, nil
+	} else if err != io.EOF {
+		return n, unreachable{err}
 	}
 	switch whole := r.resp.Header.Get(LinesHeader); whole {
 	case strconv.Itoa(r.lines):
@@ -31,7 +33,7 @@ func (r *countedLines) Read(p []byte) (int, error) {
 	case "":
 		return n, fmt.Errorf("the reply has no %s header, so it may not be whole: the node is older than this client, or a proxy removes that header", LinesHeader)
 	default:
-		return n, fmt.Errorf("%w after %d of %s lines", io.ErrUnexpectedEOF, r.lines, whole)
+		return n, unreachable{fmt.Errorf("%w after %d of %s lines", io.ErrUnexpectedEOF, r.lines, whole)}
 	}
 }
 

@@ -118,6 +118,8 @@ type Result struct {
 type ClaimPage struct {
 	Claims []Claim `json:"claims"`
 	Next   string  `json:"next,omitempty"`
+	// Covered is set by FirstClaims, to the least View of any page.
+	Covered View `json:"-"`
 }
 
 // IDPage is one page of accepted ids, in order. Next is empty on the last.

@@ -83,6 +83,8 @@ var defaultHTTP = &http.Client{CheckRedirect: refuseRedirect, Transport: &http.T
 	DialContext:         (&net.Dialer{Timeout: connectLimit}).DialContext,
 	TLSHandshakeTimeout: connectLimit,
 	ForceAttemptHTTP2:   true,
+	// To give up a request leaves an HTTP/2 connection in the pool, however dead it is.
+	HTTP2: &http.HTTP2Config{SendPingTimeout: silenceLimit / 2, PingTimeout: silenceLimit / 2},
 }}
 
 // New returns a client of the node at api, such as "http://127.0.0.1:7400".

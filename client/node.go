@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -181,9 +183,13 @@ func (c *Client) AddAllRecords(ctx context.Context, records [][]byte) (all Recor
 
 // PurgePending deletes an agent's pending claims from this node, or everyone's
 // if agent is empty, and says how many there were. operatorToken is the content
-// of operator.token in the node's folder.
+// of operator.token in the node's folder. It is not retried, since a second
+// attempt would not count what the first deleted.
 func (c *Client) PurgePending(ctx context.Context, operatorToken, agent string) (int, error) {
 	var p Purged
-	err := c.With(Operator(operatorToken)).call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
+	err := c.With(Operator(operatorToken), RetryFor(0)).call(ctx, http.MethodDelete, "/v1/pending", params{}.text("agent", agent), nil, &p)
+	if refusal, ok := errors.AsType[*Problem](err); Temporary(err) && (!ok || refusal.View == nil) {
+		err = fmt.Errorf("the claims may or may not have been purged: %w", err)
+	}
 	return p.Purged, err
 }

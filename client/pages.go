@@ -61,12 +61,14 @@ func pages[T any](start string, fetch func(after string) ([]T, string, error)) i
 }
 
 // FirstFindings returns the first q.Limit findings, which may be more than
-// MaxLimit. Unlike one page, the result is short only if there are no more.
+// MaxLimit. Unlike one page, the result is short only if there are no more. Its View is the least of any page.
 func (c *Client) FirstFindings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	var last FindingPage
 	found, err := firstItems(q.Limit, q.After, func(limit int, after string) (_ []Finding, _ string, err error) {
 		q.Limit, q.After = limit, after
+		before := last.View
 		last, err = c.Findings(ctx, q)
+		last.View = before.Least(last.View)
 		return last.Findings, last.Next, err
 	})
 	last.Findings = found
@@ -76,9 +78,17 @@ func (c *Client) FirstFindings(ctx context.Context, q FindingQuery) (FindingPage
 // FirstClaims is FirstFindings for claims.
 func (c *Client) FirstClaims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
 	var last ClaimPage
+	var latest View // of the reply that was not retried
+	noting := c.With(OnView(func(v View) {
+		if latest = v; c.onView != nil {
+			c.onView(v)
+		}
+	}))
 	found, err := firstItems(q.Limit, q.After, func(limit int, after string) (_ []Claim, _ string, err error) {
 		q.Limit, q.After = limit, after
-		last, err = c.Claims(ctx, q)
+		before := last.Covered
+		last, err = noting.Claims(ctx, q)
+		last.Covered = before.Least(latest)
 		return last.Claims, last.Next, err
 	})
 	last.Claims = found

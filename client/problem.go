@@ -59,6 +59,8 @@ func problemOf(resp *http.Response) *Problem {
 	p.Status, p.Title, p.View = resp.StatusCode, http.StatusText(resp.StatusCode), viewOf(resp.Header)
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
 		p.RetryAfter = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(resp.Header.Get("Retry-After")); err == nil {
+		p.RetryAfter = max(0, time.Until(date))
 	}
 	return p
 }

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
+	"net/http"
 	"time"
 	"unicode/utf8"
 
@@ -15,9 +18,9 @@ import (
 // promised: Stored, Local or Pending. After an error the claim may or may not
 // exist; to try again later without making a second one, set DefaultAt yourself.
 func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
-	r, err := r.pinned(time.Now())
-	if err != nil {
-		return Claim{}, err
+	r, unfit := r.pinned(time.Now())
+	if unfit != nil {
+		return Claim{}, errors.New(unfit.Detail)
 	}
 	return post[Claim](ctx, c, "/v1/claims", c.publishParams(), r)
 }
@@ -41,14 +44,28 @@ func (c *Client) Resolve(ctx context.Context, id, how string) (Claim, error) {
 // A bad item is refused alone.
 func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result, error) {
 	now := time.Now()
-	pinned := make([]Request, len(requests))
+	results := make([]Result, len(requests))
+	sent := make([]Request, 0, len(requests))
 	for i, r := range requests {
-		var err error
-		if pinned[i], err = r.pinned(itemTime(now, i)); err != nil {
-			return nil, fmt.Errorf("claims[%d].%w", i, err)
+		if r, unfit := r.pinned(itemTime(now, i)); unfit != nil {
+			results[i] = Result{Claim{Status: Refused}, unfit}
+		} else {
+			sent = append(sent, r)
 		}
 	}
-	return publishBatch(ctx, c, pinned)
+	if len(sent) == 0 && len(requests) > 0 {
+		return results, nil
+	}
+	answers, err := publishBatch(ctx, c, sent)
+	if err != nil {
+		return nil, err
+	}
+	for i := range results {
+		if results[i].Error == nil {
+			results[i], answers = answers[0], answers[1:]
+		}
+	}
+	return results, nil
 }
 
 // PublishBatchJSON is PublishBatch for requests that are already JSON, such as
@@ -122,9 +139,9 @@ func (c *Client) publishParams() params {
 	return nil
 }
 
-// pinned fixes the request's time. It refuses text that is not UTF-8, which
-// encoding/json would alter without a word.
-func (r Request) pinned(now time.Time) (Request, error) {
+// pinned fixes the request's time. It refuses what JSON cannot carry: text that is not
+// UTF-8, which encoding/json would alter without a word, and a confidence that is no number.
+func (r Request) pinned(now time.Time) (Request, *Problem) {
 	if r.At.IsZero() && r.DefaultAt.IsZero() {
 		r.DefaultAt = now.UTC().Truncate(time.Microsecond)
 	}
@@ -134,8 +151,16 @@ func (r Request) pinned(now time.Time) (Request, error) {
 	}
 	for _, text := range texts {
 		if !utf8.ValidString(text[1]) {
-			return r, fmt.Errorf("%s: is not valid UTF-8", text[0])
+			return r, unfitField(text[0], "is not valid UTF-8")
 		}
 	}
+	if r.Confidence != nil && (math.IsNaN(*r.Confidence) || math.IsInf(*r.Confidence, 0)) {
+		return r, unfitField("confidence", "must be from 0 to 1")
+	}
 	return r, nil
+}
+
+func unfitField(field, cause string) *Problem {
+	const status = http.StatusUnprocessableEntity
+	return &Problem{Status: status, Title: http.StatusText(status), Field: field, Detail: field + ": " + cause}
 }

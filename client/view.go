@@ -22,6 +22,23 @@ type View struct {
 // Partial reports whether the node covers only part of the lab, so that counts may be wrong either way.
 func (v View) Partial() bool { return v.Connected < v.Roster }
 
+// Least returns what an answer covers that is made of two replies: the smaller part of the lab, as of the earlier time.
+// The zero View stands for no reply.
+func (v View) Least(other View) View {
+	if v.Roster == 0 {
+		return other
+	} else if other.Roster == 0 {
+		return v
+	}
+	if other.Roster-other.Connected > v.Roster-v.Connected {
+		v.Connected, v.Roster = other.Connected, other.Roster
+	}
+	if other.SyncedAt == nil || v.SyncedAt != nil && other.SyncedAt.Before(*v.SyncedAt) {
+		v.SyncedAt = other.SyncedAt
+	}
+	return v
+}
+
 // Caveat says in a phrase what a partial view does to an answer. It is empty for a whole one.
 func (v View) Caveat() string {
 	if !v.Partial() {

@@ -27,8 +27,7 @@ func newClaimsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		view := s.view()
-		return s.answer(claimList{page, view}, view, func() {
+		return s.answer(claimList{page, page.Covered}, page.Covered, func() {
 			if len(page.Claims) == 0 {
 				s.print("No claim matches.")
 				return

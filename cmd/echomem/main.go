@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/signal"
@@ -26,7 +27,9 @@ func run() int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	root, out := newRootCommand(), &checkedOutput{out: os.Stdout}
+	root.SetOut(out)
+	if err := cmp.Or(root.ExecuteContext(ctx), out.failure()); err != nil {
 		return reportError(err)
 	}
 	return 0

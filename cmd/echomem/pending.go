@@ -31,8 +31,7 @@ func newPendingListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		view := s.view()
-		return s.answer(claimList{page, view}, view, func() {
+		return s.answer(claimList{page, page.Covered}, page.Covered, func() {
 			if len(page.Claims) == 0 {
 				s.print("No claim is pending.")
 			}

@@ -128,6 +128,28 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 	}
 }
 
+func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var batch struct{ Claims []any }
+		if _ = json.NewDecoder(r.Body).Decode(&batch); len(batch.Claims) < client.MaxBatch {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		_, _ = io.WriteString(w, `{"results":[`+strings.Repeat(`{"status":"stored"},`, client.MaxBatch-1)+`{"status":"stored"}]}`)
+	}))
+	defer node.Close()
+	source, err := Open("-", strings.NewReader(strings.Repeat(request+"\n", 2*client.MaxBatch+1)), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	receipts := 0
+	im := Import{OnClaim: func(Receipt) { receipts++ }, OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
+	if err == nil || !strings.Contains(err.Error(), "line 2001") || im.Summary.Published != 2000 || receipts != 2000 {
+		t.Errorf("published %d, with %d receipts: %v", im.Summary.Published, receipts, err)
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	f.Add(request + "\r\n\n{")
 	f.Add(report)

@@ -75,7 +75,7 @@ type Import struct {
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
-// an error, Summary covers the items before the one that the error names.
+// an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
 	return im.each(source, func(round []Item) error {
 		var requests []json.RawMessage
@@ -85,13 +85,24 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 			}
 		}
 		results, err := im.publishRound(ctx, node, requests)
-		if err != nil {
-			return fmt.Errorf("%w at %s (importing again adds messages, but never raises a count): %w", ErrStopped, round[0].Where, err)
-		}
+		unanswered, beyond := -1, 0
 		for i := range round {
-			if round[i].Request != nil {
-				round[i].claim, round[i].Err, results = &results[0].Claim, im.Summary.count(results[0]), results[1:]
+			if round[i].Request == nil {
+				continue
 			}
+			if result := &results[0]; result.Status != "" || err == nil {
+				round[i].claim, round[i].Err = &result.Claim, im.Summary.count(*result)
+				if unanswered >= 0 && round[i].Err == nil {
+					beyond++
+				}
+			} else if unanswered < 0 {
+				unanswered = i
+			}
+			results = results[1:]
+		}
+		if err != nil {
+			return fmt.Errorf("%w at %s, with %d later items published (importing again adds messages, but never raises a count): %w",
+				ErrStopped, round[unanswered].Where, beyond, err)
 		}
 		return im.useFileRuns(ctx, node, round)
 	})
@@ -99,15 +110,20 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 
 // publishRound sends batches side by side, so that the node signs on several
 // cores. If any request may cite another they go in order, or a claim would be
-// reported as pending only for having overtaken its parent.
+// reported as pending only for having overtaken its parent. After an error, the
+// results of the batches that were not answered are empty.
 func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
-	calls, ctx := errgroup.WithContext(ctx)
-	if slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) }) {
+	calls, failed := errgroup.WithContext(ctx)
+	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) })
+	if inOrder {
 		calls.SetLimit(1)
 	}
 	results := make([]client.Result, len(requests))
 	for start := 0; start < len(requests); start += client.MaxBatch {
 		calls.Go(func() error {
+			if inOrder && failed.Err() != nil { // side by side, each goes on, since its answer is needed
+				return context.Cause(failed)
+			}
 			answers, err := im.publishBatch(ctx, node, requests[start:min(start+client.MaxBatch, len(requests))])
 			copy(results[start:], answers)
 			return err
@@ -170,14 +186,12 @@ func (im *Import) each(source *Source, handle func([]Item) error) error {
 	defer im.OnEnd()
 	done := 0
 	for round, readErr := range rounds(source.Items) {
-		if err := handle(round); err != nil {
-			return err
-		}
+		err := handle(round)
 		for _, item := range round {
 			im.account(source.Name, item)
 		}
-		if readErr != nil {
-			return readErr
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
 		}
 		done += len(round)
 		im.OnProgress(done)

@@ -47,7 +47,7 @@ func (l lab) warning() (text string) {
 type reading struct {
 	*client.Client
 	mu    sync.Mutex
-	least lab
+	least client.View
 	// catchingUp is why the node was not ready when a stale reading began.
 	catchingUp string
 	warnings   []string
@@ -67,9 +67,7 @@ func (s *server) read(ctx context.Context, in staleInput) (*reading, error) {
 func (r *reading) note(v client.View) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.least.Roster == 0 || v.Connected < r.least.Connected {
-		r.least = labOf(v)
-	}
+	r.least = r.least.Least(v)
 }
 
 func (r *reading) explain(ctx context.Context, id string, limit int) (client.Explanation, error) {
@@ -82,7 +80,7 @@ func (r *reading) explain(ctx context.Context, id string, limit int) (client.Exp
 
 // lab is for when the calls have ended.
 func (r *reading) lab() lab {
-	l := r.least
+	l := labOf(r.least)
 	l.CatchingUp, l.Warnings = r.catchingUp, r.warnings
 	return l
 }

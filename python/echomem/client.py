@@ -1,8 +1,10 @@
 """The calls that an agent makes."""
 
+import math
 import os
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
+from itertools import compress, count
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
@@ -156,11 +158,19 @@ class Client:
         now = datetime.now(UTC)
         # A microsecond apart, so that equal requests are distinct claims.
         sent = [request.to_json(now + timedelta(microseconds=i)) for i, request in enumerate(requests)]
-        reply = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})
-        return [
+        # JSON cannot carry these to the node, for it to refuse.
+        unfit = [isinstance(r.confidence, float) and not math.isfinite(r.confidence) for r in requests]
+        sent = [request for request, left_out in zip(sent, unfit, strict=True) if not left_out]
+        reply: dict[str, Any] = {"results": []}
+        if sent or not requests:
+            reply = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})
+        results: list[Claim | Problem] = [
             problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, reply | r)
             for r in reply["results"]
         ]
+        for i in compress(count(), unfit):
+            results.insert(i, Problem(422, "confidence: must be from 0 to 1", "confidence"))
+        return results
 
     def claim(self, claim_id: str) -> Claim:
         """Read a claim, ACCEPTED or PENDING. An unknown id is a Problem: 404, or 410 if expired."""

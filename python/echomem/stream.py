@@ -41,8 +41,7 @@ class Stream(Generic[T]):
 
     def __next__(self) -> T:
         if self._process != os.getpid():
-            self._process = os.getpid()
-            self.close()  # the connection is the parent's
+            self.close()
         while True:
             if self._response is None:
                 self._response = self._transport.retry(self._connect)
@@ -57,6 +56,10 @@ class Stream(Generic[T]):
 
     def close(self) -> None:
         """Drop the connection."""
+        if self._process != os.getpid():
+            # The parent's is only let go: to close it takes a lock that one of its threads may have held.
+            self._process, self._response = os.getpid(), None
+            self._connection = self._transport.connection()
         if self._response is not None:
             self._response.close()
             self._response = None

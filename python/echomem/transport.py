@@ -7,7 +7,8 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from email.utils import mktime_tz, parsedate_tz
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
@@ -89,7 +90,7 @@ class Transport:
     def _exchange(self, connection: HTTPConnection, path: str, query: Query, body: bytes | None) -> Any:
         try:
             response = self.send(connection, path, query, body)
-            reply = response.read()
+            reply = _body_of(response)
         except BaseException:
             connection.close()
             raise
@@ -141,12 +142,29 @@ def _problem_in(response: HTTPResponse) -> Problem:
     if response.status < 400 and (moved := response.getheader("Location")):
         document = {"detail": f"nothing was done: the address redirects to {moved}"}
     elif response.headers.get_content_type() == "application/problem+json":
-        document = json.load(response)
-    retry_after = response.getheader("Retry-After", "")
-    return problem_of(
-        {**_coverage(response), **document, "status": response.status},
-        int(retry_after) if retry_after.isdecimal() else 0,
-    )
+        document = json.loads(_body_of(response))
+    try:
+        return problem_of(
+            {**_coverage(response), **document, "status": response.status}, _retry_after(response)
+        )
+    except ValueError as error:  # a header was cut in its value
+        raise IncompleteRead(b"") from error
+
+
+def _body_of(response: HTTPResponse) -> bytes:
+    """Read a node's reply, which is never empty. http.client takes one cut in its headers for whole."""
+    if (body := response.read()) or response.getheader("Content-Length") == "0":
+        return body
+    raise IncompleteRead(body)
+
+
+def _retry_after(response: HTTPResponse) -> float:
+    """Return the seconds to wait, which the header gives as a number or a date."""
+    value = response.getheader("Retry-After", "")
+    if value.isdecimal():
+        return int(value)
+    date = parsedate_tz(value)
+    return max(0, mktime_tz(date) - time.time()) if date else 0
 
 
 def _coverage(response: HTTPResponse) -> dict[str, object]:

@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import subprocess
+import threading
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -198,6 +199,21 @@ class RealNode(unittest.TestCase):
         for child in children:
             child.join()
         self.assertEqual([child.exitcode for child in children], [0] * 4)
+
+    def test_a_child_reads_a_stream_on_which_a_thread_waited_at_the_fork(self):
+        with self.ann.feed() as feed, ThreadPoolExecutor(1) as pool:
+            socket_io, reading = feed._response.fp.raw, threading.Event()
+            read = socket_io.readinto  # it is called with the buffer's lock held
+            socket_io.readinto = lambda buffer: reading.set() or read(buffer)
+            waiting = pool.submit(next, feed)
+            reading.wait(60)
+            child = multiprocessing.get_context("fork").Process(target=next, args=[feed])
+            child.start()
+            self.addCleanup(child.kill)
+            self.ann.observe(self.subject, "v")
+            waiting.result()
+            child.join(60)
+        self.assertEqual(child.exitcode, 0)
 
     def test_threads_share_a_client(self):
         with ThreadPoolExecutor(8) as pool:

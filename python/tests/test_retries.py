@@ -5,6 +5,7 @@ import threading
 import time
 import unittest
 from datetime import UTC, datetime
+from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest.mock import patch
 
@@ -13,6 +14,7 @@ from echomem import Client, EchomemError, Evidence, Problem, Request, Status, Un
 LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
 "parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
 HANG_UP = (None, b"")
+RAW = "raw"
 
 
 class Scripted(unittest.TestCase):
@@ -25,7 +27,9 @@ class Scripted(unittest.TestCase):
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 seen.append((self.path, self.headers.get("Last-Event-ID"), body))
                 status, reply, *headers = script.pop(0)
-                if status:
+                if status == RAW:
+                    self.wfile.write(reply)
+                elif status:
                     self.send_response_only(status)
                     for header in headers:
                         self.send_header(*header)
@@ -57,6 +61,28 @@ class Scripted(unittest.TestCase):
         client.publish(request)
         self.assertEqual(self.seen[0], self.seen[1])
         self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_reply_that_is_cut_in_its_headers_is_retried(self):
+        for cut in (
+            b"HTTP/1.1 202 Accepted\r\nContent-Ty",
+            b"HTTP/1.1 503 Busy\r\nContent-Type: application/problem+json\r\n",
+            b"HTTP/1.1 503 Busy\r\nEchomem-Connected: 1/",
+        ):
+            self.assertEqual(self.client((RAW, cut), (202, LOCAL)).observe("s", "v").id, "i")
+
+    def test_retry_after_may_be_a_date(self):
+        client = self.client(
+            (503, b"", ("Retry-After", formatdate(time.time() + 3600, usegmt=True))), retry_for=0
+        )
+        with self.assertRaises(Problem) as refusal:
+            client.status()
+        self.assertAlmostEqual(refusal.exception.retry_after, 3600, delta=600)
+
+    def test_a_nan_is_refused_alone(self):
+        client = self.client((200, b'{"results":[%b,%b]}' % (LOCAL, LOCAL)))
+        requests = [Request(kind="observe", subject="s", confidence=c) for c in (1, float("nan"), None)]
+        statuses = [result.status for result in client.publish_batch(requests)]
+        self.assertEqual(statuses, [Status.LOCAL, 422, Status.LOCAL])
 
     def test_a_frozen_node_is_a_time_out(self):
         frozen = self.enterContext(socket.create_server(("127.0.0.1", 0)))

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestAnAnswerThatCannotBeWrittenIsAFailure(t *testing.T) {
+	t.Parallel()
+	readOnly, err := os.Open(os.DevNull)
+	must(t, err)
+	defer func() { must(t, readOnly.Close()) }()
+	var notes strings.Builder
+	cmd := mcpProcess(startMCPLab(t, 1)[0], 0)
+	cmd.Args, cmd.Stdout, cmd.Stderr = []string{"echomem", "findings"}, readOnly, &notes
+	if _ = cmd.Run(); cmd.ProcessState.ExitCode() != exitFailed || !strings.Contains(notes.String(), "could not be written") {
+		t.Errorf("%v: %s", cmd.ProcessState, &notes)
+	}
+}
