@@ -217,10 +217,7 @@ func (c *Client) retry(ctx context.Context, attempt func() error) error {
 		if !Temporary(err) {
 			return err
 		}
-		wait := backoff
-		if p, ok := errors.AsType[*Problem](err); ok {
-			wait = max(wait, p.RetryAfter)
-		}
+		wait := max(backoff, RetryAfter(err))
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.retryFor)
 		}

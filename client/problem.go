@@ -48,6 +48,14 @@ func StatusCode(err error) int {
 	return 0
 }
 
+// RetryAfter returns how long the Problem in err asks the caller to wait, or 0.
+func RetryAfter(err error) time.Duration {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.RetryAfter
+	}
+	return 0
+}
+
 // problemOf reads a refusal, which may have come from a proxy and be no problem document.
 func problemOf(resp *http.Response) *Problem {
 	p := new(Problem)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -147,6 +148,22 @@ func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
 	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
 	if err == nil || !strings.Contains(err.Error(), "line 2001") || im.Summary.Published != 2000 || receipts != 2000 {
 		t.Errorf("published %d, with %d receipts: %v", im.Summary.Published, receipts, err)
+	}
+}
+
+func TestAnImportIsNotBackBeforeRetryAfter(t *testing.T) {
+	var came []time.Time
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if came = append(came, time.Now()); len(came) == 1 {
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(w, `{"results":[{"status":"stored"}]}`)
+	}))
+	defer node.Close()
+	_, err := new(Import).publishBatch(t.Context(), client.New(node.URL, "token"), []json.RawMessage{json.RawMessage(request)})
+	if err != nil || came[1].Sub(came[0]) < time.Second {
+		t.Errorf("it came at %v: %v", came, err)
 	}
 }
 

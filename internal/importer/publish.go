@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/sarif"
 )
 
@@ -138,7 +139,8 @@ func (im *Import) publishBatch(ctx context.Context, node *client.Client, request
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
 	for {
 		results, err := node.With(client.RetryFor(0)).PublishBatchJSON(ctx, requests) // or a 429 would be waited out in silence
-		if client.Temporary(err) && throttled(err) == nil {
+		if wait := client.RetryAfter(err); client.Temporary(err) && throttled(err) == nil && wait < client.DefaultRetryFor {
+			_ = pause.For(ctx, wait) // the call fails if ctx has ended
 			results, err = node.PublishBatchJSON(ctx, requests)
 		}
 		problem := throttled(err)

@@ -101,7 +101,7 @@ func (r *run) patiently(ctx context.Context, step func(context.Context) error) e
 			return err
 		}
 		r.Waiting(err)
-		_ = pause.For(ctx, retryAfter)
+		_ = pause.For(ctx, max(retryAfter, client.RetryAfter(err)))
 	}
 }
 
