@@ -5,3 +5,5 @@ Found by a model that tested disk faults. After a crash, a node handed over its 
 The [audit](131-pending-claims-second-copy.md) has replaced that handover. It asks before it sends, and a claim that any one peer holds is done.
 
 Without it, `TestARestartSpreadsAFullPoolNoFurther` printed "pools that are half full is 8, over 2". In the reported case none of the seven now refuses.
+
+A drain had the same fault, since each of its two holders must take the whole pool. It now tries no new peer once four have had no room, and names those. `TestADrainThatNoPeerHasRoomForFillsFewPools` ended with all 15 other pools full without that. The cost is that a fifth peer with room is not found: the operator purges, or raises a budget.

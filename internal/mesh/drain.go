@@ -75,6 +75,9 @@ func (m *Mesh) handOver(ctx context.Context) (names []string, err error) {
 		if r != nil {
 			leaving = slices.Compact(slices.Sorted(slices.Values(append(leaving, r.Leaving...))))
 		}
+		if !complete && r != nil && len(r.Full) > 0 {
+			return nil, fmt.Errorf("the pools of %s have no room for its pending claims; purge some, or raise the budgets there", strings.Join(slices.Sorted(slices.Values(r.Full)), ", "))
+		}
 		nobodyLeft := r == nil && m.ctx.Err() == nil || complete && r.Holder.Name == ""
 		if nobodyLeft && len(holders) > 0 {
 			break

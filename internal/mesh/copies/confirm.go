@@ -176,7 +176,10 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 		case r.drain && (msg.Leaving || !c.suits(l.Peer(), r)):
 			c.passOver(r, l.Peer(), msg.Leaving)
 		case !r.handover || r.asking == p:
-			stuck = !c.noteAnswer(p, part, held, msg) && q.withBlocks || stuck
+			refused := !c.noteAnswer(p, part, held, msg) && q.withBlocks
+			if stuck = stuck || refused; r.drain && (r.lacking && q.withBlocks || r.over) {
+				p.full = refused
+			}
 		}
 		held = held[len(part.indexes):]
 	}

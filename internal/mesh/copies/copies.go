@@ -52,6 +52,8 @@ type Request struct {
 	Holder identity.Node
 	// Leaving names the nodes that a drain's handover has passed over, because they are drained themselves.
 	Leaving []string
+	// Full names those that have lately had no room for its pending claims.
+	Full []string
 
 	ids []claim.ID
 	// blocks has the claims of a publish if all were accepted at cut, and given the peers that have been sent those.

@@ -45,6 +45,18 @@ func (c *Copies) noteLog(p *peer, level bool) {
 	}
 }
 
+// noteFull lists in r the peers that have no room for the rest of its pool, and counts them. Each keeps what it has taken,
+// so after a few a drain tries no others, or it would fill every pool in the lab.
+func (c *Copies) noteFull(r *Request) int {
+	r.Full = nil
+	for _, p := range c.peers {
+		if p.full && len(r.open) > 0 && c.suits(p.link.Peer(), r) {
+			r.Full = append(r.Full, p.link.Peer().Name)
+		}
+	}
+	return len(r.Full)
+}
+
 // list finds the pending claims that a handover is to ask about.
 func (c *Copies) list(r *Request) {
 	var lasting, mere []claim.ID

@@ -52,6 +52,8 @@ type peer struct {
 	// long to pull the log for one.
 	taken    uint64
 	behindAt time.Duration
+	// full is set if it had no room for the last claims that a drain sent.
+	full bool
 }
 
 func (c *Copies) behind(p *peer) bool { return p.behindAt != 0 && c.links.Now() >= p.behindAt }
@@ -164,11 +166,12 @@ func (c *Copies) ask(r *Request) {
 	if r.drain && len(r.ids) > 0 {
 		allowed = drainPatience
 	}
+	spent := r.drain && c.noteFull(r) >= maxSpares
 	var best *peer
 	var quickest time.Duration // the least patience of a peer that suits, if any does
 	prompt := false
 	for _, p := range c.peers {
-		if !p.link.Open() || !c.suits(p.link.Peer(), r) {
+		if !p.link.Open() || !c.suits(p.link.Peer(), r) || spent && !p.full {
 			continue
 		}
 		if patience := p.patience(least); quickest == 0 || patience < quickest {
@@ -180,7 +183,7 @@ func (c *Copies) ask(r *Request) {
 	}
 	// A handover has its holder pull, which the keepers of a whole lab should be spared.
 	sparing := r.handover && prompt && best.keeper && now < r.began+least
-	if wait := c.links.Patience(2 * quickest); (sparing || !prompt && now >= r.began+wait) && now >= c.dialledAt+wait+least {
+	if wait := c.links.Patience(2 * quickest); !spent && (sparing || !prompt && now >= r.began+wait) && now >= c.dialledAt+wait+least {
 		c.dialSpare(r, failed)
 	}
 	if best == nil || sparing && slices.ContainsFunc(c.peers, func(p *peer) bool { return !p.link.Open() }) {

@@ -152,3 +152,29 @@ func TestOneHiccupDoesNotDelayTheNextHedge(t *testing.T) {
 	holder.pause()
 	publishFor(4 * time.Second)
 }
+
+func TestADrainThatNoPeerHasRoomForFillsFewPools(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 16, hosts: 16})
+	for _, o := range w.all {
+		o.poolRoom = 900
+	}
+	n := w.all[5]
+	n.poolRoom = 1000
+	w.orphans(n, n.poolRoom)
+	full := func() int {
+		return len(slices.DeleteFunc(w.awake(), func(o *node) bool { return o == n || len(o.store.pool) < o.poolRoom }))
+	}
+	w.run(10 * time.Second)
+	before := full()
+	var r *copies.Request
+	n.input(func(now time.Duration) { r = n.machine.Handover(now, nil, func() {}) })
+	w.run(2 * time.Minute)
+	atMost(t, "pools that the drain has filled", full()-before, 8) // four peers, and the nodes above them in the trees
+	atMost(t, "the fewest peers that it names as full", 1, len(r.Full))
+	n.machine.Cancel(r)
+	for _, o := range w.all {
+		o.poolRoom = 0
+	}
+	w.drain(n, 20*time.Second)
+}
