@@ -10,6 +10,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -24,17 +25,22 @@ func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Bl
 	return slices.Repeat([]bool{true}, len(ids))
 }
 
-func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
+func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
 	lab := identitytest.NewLab(t)
 	lab.AddNode("n", "127.0.0.1:1")
-	agent, peer := lab.AddAgent("a", "n"), fullPeer{make(chan struct{})}
+	agent := lab.AddAgent("a", "n")
 	registry := lab.Registry()
 	s, err := store.Open(store.Options{FS: disktest.New(), Dir: "/data", Signers: registry})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = s.Close() }()
-	p := New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: func() uint64 { return 0 }})
+	t.Cleanup(func() { _ = s.Close() })
+	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: func() uint64 { return 0 }}), agent
+}
+
+func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
+	peer := fullPeer{make(chan struct{})}
+	p, agent := newPublisher(t, peer)
 	publish := func(c claim.Claim) {
 		c.At = uint64(time.Now().UnixMicro())
 		outcomes, err := p.Publish(t.Context(), Request{

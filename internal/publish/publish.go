@@ -129,7 +129,7 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing})
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.Horizon})
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,9 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 
 // classify records what ingesting did. It runs before the flush, so the flush covers the state that the outcome reports.
 func (p *Publisher) classify(o *Outcome, result *store.Result) error {
-	if result.Status == store.Refused {
+	if errors.Is(result.Err, store.ErrParentExpired) {
+		return &ExpiredError{"parents", result.Missing[0].String() + " is not held, and", p.Horizon()}
+	} else if result.Status == store.Refused {
 		return &RefusedError{result.Err, result.Missing}
 	}
 	if result.Status != store.Pending && !o.single {

@@ -118,21 +118,10 @@ func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	return nil
 }
 
-// checkHorizon refuses a claim that is dated before the horizon, or cites an id from then that is not held.
+// checkHorizon refuses a claim that is dated before the horizon. Its parents can expire until it is stored, so the store checks those.
 func (s *sealer) checkHorizon(c *claim.Claim) error {
-	horizon := s.Horizon()
-	if c.At < horizon {
+	if horizon := s.Horizon(); c.At < horizon {
 		return &ExpiredError{"at", "the claim", horizon}
-	}
-	for _, parent := range c.Parents {
-		if parent.Clock() >= horizon || s.earlier[parent] != nil {
-			continue
-		}
-		if held, err := s.Store.Held([]claim.ID{parent}); err != nil {
-			return err
-		} else if held[0] == 0 {
-			return &ExpiredError{"parents", parent.String() + " is not held, and", horizon}
-		}
 	}
 	return nil
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"runtime"
+	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -106,7 +108,13 @@ func (w *writer) planPiece(p *plan, b *batch, piece *piece) error {
 // planLast plans a block that was put off, whose parents will not come in this batch if they have not by now.
 func (w *writer) planLast(p *plan, b *batch, c *candidate) error {
 	orphan, err := w.enter(p, c, b.options.Admit)
-	if len(c.result.Missing) > 0 && b.options.RefuseMissing {
+	expired := func(id claim.ID) bool {
+		return b.options.Horizon != nil && id.Clock() < b.options.Horizon() && !w.pool.Holds(&id)
+	}
+	if i := slices.IndexFunc(c.result.Missing, expired); i >= 0 {
+		c.result.Missing = c.result.Missing[i : i+1]
+		c.refuse(ErrParentExpired)
+	} else if len(c.result.Missing) > 0 && b.options.RefuseMissing {
 		c.refuse(ErrMissingParents)
 	} else if orphan {
 		p.orphans, p.bytes = append(p.orphans, c), p.bytes+c.Size

@@ -24,6 +24,7 @@ var (
 	ErrOtherLab         = errors.New("the block belongs to another lab")
 	ErrUnknownEnrolment = errors.New("the block names an enrolment that this node does not know")
 	ErrMissingParents   = errors.New("a parent is not accepted here")
+	ErrParentExpired    = errors.New("a parent from before the horizon is not held")
 	ErrNotAdmitted      = errors.New("the block is not admitted from this source")
 	ErrPoolFull         = pool.ErrFull
 )
@@ -49,6 +50,9 @@ type IngestOptions struct {
 	Admit func(clock uint64) bool
 	// RefuseMissing refuses a block that would have to wait.
 	RefuseMissing bool
+	// Horizon, if set, is asked as the writer. A block is refused with ErrParentExpired if it would wait for a parent from before
+	// that clock which is not in the pool. Its Missing is then that parent alone.
+	Horizon func() uint64
 	// SignedHere skips the check of signatures that this process has just made.
 	SignedHere bool
 	// IDs, with SignedHere, are those that sealing gave the blocks, which are then not hashed again.
