@@ -155,3 +155,24 @@ func TestARefilledNodeHasTheHorizonFromItsFirstAnswer(t *testing.T) {
 	wantProblem(t, reply, http.StatusGone)
 	wantProblem(t, a.try(http.MethodPost, "/v1/claims", httpapi.Request{Kind: httpapi.Retract, Parents: old[:1]}, nil), http.StatusGone)
 }
+
+func TestANodeThatComesBackKeepsTheParentThatAPeerWaitsFor(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 4})
+	l.Stop(0, 1, 2)
+	parent := agentOf(t, l, 3, 0).publishAs(httpapi.Local, dated(observation("away"), 72*time.Hour))
+	l.Stop(3)
+	l.Start(0, 1, 2)
+	l.AwaitReady(0, 1, 2)
+	a := agentOf(t, l, 0, 0)
+	child := a.publishAs(httpapi.Pending, derivation("waiting", parent.ID))
+	old := a.observeAgo(48*time.Hour, 100)
+	a.observeMany("young", 20)
+	retain(l, time.Second, "--claims", "10")
+	awaitExpired(t, l, old[0], 0, 1, 2)
+	l.Start(3)
+	awaitWhole(l)
+	for node := range l.Nodes {
+		wantHeld(agentOf(t, l, node, 0), a.name, []string{child.ID})
+	}
+}

@@ -42,9 +42,10 @@ type Collector struct {
 // NewCollector takes up the cut that a store was left at. Policy returns the latest.
 func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logger) *Collector {
 	c := &Collector{store: s, policy: policy, log: log}
-	if note := s.Note(); len(note) == 8 { // release 0.2.0 kept only the horizon
+	// Release 0.2.0 kept only the horizon. Any policy may have made that, so it stands only if each has been as tight as the last.
+	if note := s.Note(); len(note) == 8 {
 		var cut Cut
-		if policy, horizon := policy(), binary.BigEndian.Uint64(note); policy.Expires() && horizon != 0 {
+		if policy, horizon := policy(), binary.BigEndian.Uint64(note); policy.Expires() && policy.Loosened == 0 && horizon != 0 {
 			cut = Cut{Policy: policy.Issued, Horizon: horizon}
 		}
 		c.report(s.SetNote(noteOf(cut)))
@@ -114,6 +115,8 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		if p := c.pending.Swap(nil); p != nil && p.drop != nil {
 			p.drop.Abandon()
 		}
+	} else if p := c.pending.Load(); p != nil {
+		p.awaitLacked()
 	}
 	if ctx.Err() == nil && !errors.Is(err, ErrStale) {
 		c.report(err)

@@ -34,7 +34,7 @@ type Facts struct {
 	Policies []identity.Policy
 	// Healing is set while any node nearby pulls a backlog, and Pulling while this one does.
 	Ready, Full, Healing, Pulling bool
-	// AllMarked reports whether every node that was heard within so long has marked for the next cut.
+	// AllMarked reports whether every node has marked for the next cut, or has been silent for so long since that was due.
 	AllMarked func(within time.Duration) bool
 }
 

@@ -31,8 +31,8 @@ type Needed struct {
 	Lone, Awaited []store.Prefix
 }
 
-// Union returns a new list of the prefixes in some lists, rising.
-func Union(lists ...[]store.Prefix) []store.Prefix {
+// union returns a new list of the prefixes in some lists, rising.
+func union(lists ...[]store.Prefix) []store.Prefix {
 	all := slices.Concat(lists...)
 	slices.SortFunc(all, func(a, b store.Prefix) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(all)
@@ -53,7 +53,7 @@ type pending struct {
 	// cut already. The rest it has missed. It has spared some of the judged, whatever the policy says.
 	judged, missed, spared uint64
 	vouched                atomic.Uint64
-	// awaited is what it has spared for this node's pending claims, and needed what it has yet to spare for other reasons.
+	// awaited is the old claims that this node's pending ones need, held or not, and needed what it has yet to spare for others.
 	awaited []store.Prefix
 	needed  []uint64
 }
@@ -115,7 +115,24 @@ func (p *pending) spare(ctx context.Context, v survey, awaited []uint64) (err er
 	return p.marking.Follow(ctx, v)
 }
 
-// Awaited returns the claims that the present marking spares for this node's pool. Do must have returned.
+// awaitLacked adds the old parents that this node lacks. It can fetch one only after its holder has dropped, which must spare it.
+func (p *pending) awaitLacked() {
+	var old []store.Prefix
+	for _, id := range p.drop.TakeLacked() {
+		if id.Clock() < p.cut.Horizon {
+			old = append(old, store.Prefix(id[:]))
+		}
+	}
+	p.awaited = MergeAwaited(p.awaited, old)
+}
+
+// MergeAwaited returns a new list of as many of the prefixes in two as the nodes tell each other of.
+func MergeAwaited(a, b []store.Prefix) []store.Prefix {
+	all := union(a, b)
+	return slices.Clone(all[:min(len(all), MostAwaited)])
+}
+
+// Awaited returns the claims that all nodes are to spare at the present marking's cut, for this node's pool. Do must have returned.
 func (c *Collector) Awaited() []store.Prefix {
 	if p := c.pending.Load(); p != nil {
 		return p.awaited
@@ -125,7 +142,7 @@ func (c *Collector) Awaited() []store.Prefix {
 
 func (c *Collector) tend(ctx context.Context, needed Needed) (err error) {
 	p := c.pending.Load()
-	if p.needed, err = c.store.Locate(Union(needed.Lone, needed.Awaited), math.MaxInt); err != nil {
+	if p.needed, err = c.store.Locate(union(needed.Lone, needed.Awaited), math.MaxInt); err != nil {
 		return err
 	}
 	err = c.withCounter(func(count Counter) {

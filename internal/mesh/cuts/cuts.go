@@ -77,15 +77,15 @@ type Table struct {
 	awaited map[retention.Cut][]wire.Prefix
 	// highest is the latest horizon that has been in force anywhere.
 	highest uint64
-	// movedAt is when this node's cut last changed, and currentAt when that was last the lab's.
-	startedAt, movedAt, currentAt time.Duration
+	// dueAt is when this node heard of the next cut, movedAt when its own last changed, and currentAt when that was last the lab's.
+	dueAt, movedAt, currentAt time.Duration
 }
 
 // New returns a Table at the collector's cut.
 func New(ctx context.Context, t *links.Table, cov *coverage.Table, c Collector, host Host) *Table {
 	table := &Table{
 		links: t, coverage: cov, collector: c, host: host, machine: retention.NewMachine(t.Now(), c.Cut()),
-		ctx: ctx, neighbours: map[*links.Link]retention.Cut{}, awaited: map[retention.Cut][]wire.Prefix{}, startedAt: t.Now(),
+		ctx: ctx, neighbours: map[*links.Link]retention.Cut{}, awaited: map[retention.Cut][]wire.Prefix{}, dueAt: t.Now(),
 	}
 	table.told, table.highest, table.facts.AllMarked = table.machine.Told(), c.Cut().Horizon, table.allMarked
 	return table
@@ -191,13 +191,13 @@ func (t *Table) note(rank int, marked bool) {
 	}
 }
 
-// allMarked takes a node that this process has never heard to have been heard as it started. One in its trees is not absent,
-// however old its watermark, for in a heal none pass.
+// allMarked counts a node's silence only since the next cut has been due, so that the wait adds to the time for which claims are kept.
+// One in this node's trees is not absent, however old its watermark, for in a heal none pass.
 func (t *Table) allMarked(within time.Duration) bool {
 	now, members := t.links.Now(), t.host.Members()
 	for rank := range t.roster.Nodes {
 		at, self := t.coverage.At(rank), rank == t.roster.Rank
-		absent := !self && (now > max(at, t.startedAt)+within && !members.Has(rank) || at == 0 && t.roster.Nodes[rank].Joining)
+		absent := !self && (now > max(at, t.dueAt)+within && !members.Has(rank) || at == 0 && t.roster.Nodes[rank].Joining)
 		if !absent && (!t.marked.Has(rank) || !self && now >= at+coverage.Lifetime) {
 			return false
 		}
@@ -208,8 +208,7 @@ func (t *Table) allMarked(within time.Duration) bool {
 // await adds to what a cut is to spare. A node's own share travels with its mark, so whoever leads has all of it.
 func (t *Table) await(cut retention.Cut, more []wire.Prefix) {
 	if len(more) > 0 && !slices.Equal(more, t.awaited[cut]) {
-		all := retention.Union(t.awaited[cut], more)
-		t.awaited[cut] = all[:min(len(all), retention.MostAwaited)]
+		t.awaited[cut] = retention.MergeAwaited(t.awaited[cut], more)
 	}
 	maps.DeleteFunc(t.awaited, func(c retention.Cut, _ []wire.Prefix) bool { return c != t.told.Front && c != t.told.Next })
 }
@@ -217,6 +216,9 @@ func (t *Table) await(cut retention.Cut, more []wire.Prefix) {
 // follow takes up what the machine has come to.
 func (t *Table) follow() {
 	told, was := t.machine.Told(), t.told
+	if told.Next != was.Next {
+		t.dueAt = t.links.Now()
+	}
 	if was.FrontAt = told.FrontAt; told.Next != was.Next || told.Cut != was.Cut || t.roster != t.links.Roster() {
 		t.roster = t.links.Roster()
 		t.marked = t.roster.NewSet()

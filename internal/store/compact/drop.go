@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -25,6 +26,7 @@ type Drop struct {
 	old     func(clock uint64) bool
 	spare   Spare
 	awaited []uint64
+	lacked  []claim.ID
 
 	// Invariant: outside follow, these three have been told of the same spared claims.
 	ledger *ledger.Drop
@@ -92,7 +94,9 @@ func (d *Drop) ask(ctx context.Context, p tally.Pinned) error {
 	for i := range ids {
 		if seq, held, err := p.Ledger.SeqOf(&ids[i]); err != nil {
 			return err
-		} else if held && d.doomed.Contains(seq) {
+		} else if !held {
+			d.lacked = append(d.lacked, ids[i])
+		} else if d.doomed.Contains(seq) {
 			d.awaited = append(d.awaited, seq)
 		}
 	}
@@ -106,6 +110,12 @@ func (d *Drop) ask(ctx context.Context, p tally.Pinned) error {
 	}
 	d.awaited = nil
 	return nil
+}
+
+// TakeLacked returns the parents of blocks in the pool that it has found not to be held, since the last call.
+func (d *Drop) TakeLacked() (ids []claim.ID) {
+	ids, d.lacked = d.lacked, nil
+	return ids
 }
 
 // follow brings the plans up to a moment. It leaves repairs to be made.

@@ -1,0 +1,19 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// The split is longer than the grace, and than claims are kept, but shorter than the two together.
+func TestTheGraceForAnAbsentNodeBeginsWhenACutIsDue(t *testing.T) {
+	t.Parallel()
+	w := expiring(t, setup{nodes: 6})
+	w.retain(100, 2*grace)
+	w.run(3 * grace)
+	w.split(w.isolate(w.all[5:]))
+	w.all[5].second(w.all[0].publish())
+	w.run(3*grace - 5*time.Second)
+	w.heal()
+	w.settle(grace)
+}
