@@ -38,12 +38,17 @@ func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	t.Parallel()
 	w := expiring(t, setup{nodes: 8})
 	away, early := w.all[7], w.all[0]
-	for _, n := range w.all {
-		n.marking = 0
+	markIn := func(d time.Duration) {
+		for _, n := range w.all {
+			n.marking = d
+		}
 	}
+	markIn(0)
 	away.kill()
 	w.run(grace + 5*time.Second)
+	markIn(never) // the cut after the next also waits a grace for the node that is away, and is to be marked only at its end
 	w.awaitCut(grace)
+	w.run(grace - 2*time.Second)
 	first := w.newClaim(early, nil)
 	w.claims[first].id = claim.MakeID(w.horizon, sha256.Sum256(w.claims[first].block.Payload))
 	w.byID[w.claims[first].id] = first
@@ -52,6 +57,7 @@ func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	early.publish() // the workload sometimes cites the newest claim, which rightly keeps that
 	away.ingest(first)
 	w.within(time.Second, "spread", func() error { return unless(w.all[1].store.holds(first)) })
+	markIn(0)
 	w.within(5*time.Second, "dropped", func() error { return unless(!early.store.holds(first) && !w.all[1].store.holds(first)) })
 	early.second(first)
 	away.start()

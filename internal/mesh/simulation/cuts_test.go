@@ -243,10 +243,12 @@ func TestSidesThatBothCutHealWithoutRefusingReads(t *testing.T) {
 	}
 	w.split(w.isolate(odd))
 	w.run(10 * time.Second)
-	for _, n := range odd {
-		n.marking = 8 * time.Second
+	for _, marking := range []time.Duration{grace + 8*time.Second, 8 * time.Second} { // each cut waits a grace, so a shorter one would leave the sides in step
+		for _, n := range odd {
+			n.marking = marking
+		}
+		w.run(3 * grace / 2)
 	}
-	w.run(3 * grace)
 	w.must(errors.Join(w.allReady(), unless(w.oneCut() != nil)))
 	for _, n := range w.all {
 		n.lapses, n.marking = 0, 8*time.Second
