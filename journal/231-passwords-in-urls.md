@@ -25,4 +25,8 @@ https://quince@git.example/a`. `TestPlainURLsStay` guards the other side.
 **Cost.** A subject whose URL has an odd value changes, and URLs that differ only in such values are one finding. A message no longer shows a URL's
 user.
 
-**What is left.** A token that is a segment of the path, as in a webhook's URL, looks like a commit's hash, and is published.
+**Tokens in the path.** The first fix left these, as in a webhook's URL, since they look like a commit's hash. A segment that [looks random](241-registry-token-not-masked.md)
+now becomes `***` and 32 bits of its hash, unless it is an advisory's id or follows a word such as `commit`. Plain `***` would have joined `/doc/ID` for every id. A hash
+is safe here, as it is not for passwords, since the value is drawn at random. `TestATokenInAPathIsMaskedAndStillTellsAddressesApart` got each address back unchanged without it.
+
+**What is left.** A segment of under 12 bytes, or one that reads as words, is published.

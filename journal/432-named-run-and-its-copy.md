@@ -25,3 +25,6 @@ A second author with another name still counts, by the first.
 
 **What is left.** If the copy is imported before the author imports, the count is 2. Nothing tells that from an author who ran the tool again and got
 the same bytes.
+
+A second reader, also a model, found one more: two agents that give one `--run` to files that differ, on nodes that have not yet heard of each other's claim, both
+send the second, and count 2. A retraction withdraws both claims of a pair, which `import-runs.txtar` now checks.

@@ -16,7 +16,11 @@ import (
 
 func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {
 	calls := 0
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			_, _ = fmt.Fprint(w, `{"agent":"a"}`)
+			return
+		}
 		calls++
 		_, _ = fmt.Fprintf(w, `{"results":[{"id":"c%d","status":"stored"}]}`, calls)
 	}))

@@ -9,17 +9,26 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// useFileRuns observes again, under the file's own run, what was published under a run that the user
-// named. Whoever imports that file afterwards with no name then has a copy, and adds nothing.
+// useFileRuns observes each item again under those of the file's runs that its claim does not have: the
+// file's own where the user named one, and those of a fault's repeats. Whoever imports that file
+// afterwards with no name then has a copy, and adds nothing.
 //
-// A claim that does not stand gets no second, which would count in its place. The second has the time
-// of the first, so that no other agent's claim comes between them and takes one of the two runs.
+// A named run that does not stand gets no others, which would count in its place. They have the time
+// of the first claim, so that no other agent's comes between them and takes one of the runs.
 func (im *Import) useFileRuns(ctx context.Context, node *client.Client, round []Item) error {
 	var requests []json.RawMessage
 	for _, item := range round {
-		if c := item.claim; item.asFile != nil && item.Err == nil && (c.Stands == nil || *c.Stands) {
-			item.asFile.DefaultAt = c.At
-			request, err := json.Marshal(item.asFile)
+		c := item.claim
+		if item.observed == nil || c == nil || item.Err != nil || item.named && c.Stands != nil && !*c.Stands {
+			continue
+		}
+		for _, run := range item.fileRuns {
+			if run == item.observed.Run {
+				continue
+			}
+			again := *item.observed
+			again.Run, again.DefaultAt = run, c.At
+			request, err := json.Marshal(again)
 			if err != nil {
 				return err
 			}

@@ -90,7 +90,11 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 	}
 	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault sanitizer.Fault) Item {
 		hash := fmt.Sprintf("sha256:%x", fault.Run)
-		return Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}.observing(client.Request{
+		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}
+		for _, run := range fault.Repeats {
+			item.fileRuns = append(item.fileRuns, fmt.Sprintf("sha256:%x", run))
+		}
+		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
 			Run: hash, Evidence: []client.Evidence{{URI: "log:" + hash}},
 		}, options.Run)
@@ -126,8 +130,8 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 func (item Item) observing(request client.Request, namedRun string) Item {
 	if item.Skip == "" && item.Err == nil {
 		request.Kind, request.Verdict = client.Observe, "reported"
-		if namedRun != "" && namedRun != request.Run {
-			item.asFile = new(request)
+		item.observed, item.fileRuns = &request, slices.Insert(item.fileRuns, 0, request.Run)
+		if item.named = namedRun != "" && namedRun != request.Run; item.named {
 			request.Run = namedRun
 		}
 		item.Request, item.Err = json.Marshal(request)

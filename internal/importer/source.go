@@ -42,8 +42,11 @@ type Item struct {
 	Skip    sarif.Skip
 	Err     error
 
-	claim  *client.Claim   // once it is published
-	asFile *client.Request // where the user named the run: Request with the run that the file has
+	claim *client.Claim // once it is published
+	// observed is Request, for a result or fault. fileRuns are the runs that its file has for it, and named says that the user gave another.
+	observed *client.Request
+	fileRuns []string
+	named    bool
 }
 
 // A Source is an open file.

@@ -67,7 +67,7 @@ func (c frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
 			break
 		}
 		if m[2] == "" {
-			if !strings.HasSuffix(text, ")") || !strings.Contains(text, "+0x") || frameStart().MatchString(text) {
+			if !strings.HasSuffix(text, ")") || !strings.Contains(text, "+0x") || frameStart().MatchString(text) || startsLaterPart(text) {
 				continue // a prefix, such as the number of a build's step
 			}
 			text = "in " + text

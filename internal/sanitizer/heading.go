@@ -43,8 +43,8 @@ type heading struct {
 var (
 	toolError = pattern.Lazy(`(==[0-9]+== ?)?(?:ERROR|WARNING): ?(` + sanitizers + `|libFuzzer): (.+)`)
 	// The patterns of Go also match a program's own words, so its reports are tentative until a stack follows.
-	goSignal = pattern.Lazy(`(?:^| )SIG(SEGV|BUS|ABRT|ILL|FPE|TRAP): (?:segmentation violation|bus error|abort|illegal instruction|floating-point exception|trace trap)`)
-	goPanic  = pattern.Lazy(`(?:^| )panic(?: serving \S+)?: (.+)`)
+	goSignal = pattern.Lazy(`(\[signal )?SIG(SEGV|BUS|ABRT|ILL|FPE|TRAP): (?:segmentation violation|bus error|abort|illegal instruction|floating-point exception|trace trap)`)
+	goPanic  = pattern.Lazy(`panic(?: serving \S+)?:(?: (.+)|$)`)
 	// goRuntimeError and goThrow match the start of the runtime's own messages, as far as nothing of the program's can be in them.
 	goRuntimeError = pattern.Lazy(`^runtime error: (index out of range( \[-?[0-9]+\]( with length [0-9]+)?)?|slice bounds out of range( \[[-:0-9]+\]( with (length|capacity) [0-9]+)?)?` +
 		`|invalid memory address or nil pointer dereference|integer (divide by zero|overflow)|floating point error|negative shift amount|allocation size out of range` +
@@ -65,8 +65,8 @@ var (
 		{"RACE", pattern.Lazy(`WARNING: DATA RACE$`), startGoRace},
 		{"panic", pattern.Lazy(`thread '.*' (\([0-9]+\) )?panicked at (?:'.*', )?(?:([^'].*?\.rs:[0-9]+)(?::[0-9]+)?:?$)?`), startRustPanic},
 		{"panic", goPanic, startGoPanic},
-		{"fatal error:", pattern.Lazy(`(?:^| )fatal error: (.+)`), startGoFatal},
-		{"SIG", goSignal, func(m []string) *report { return startGo(m[1], m[0]) }},
+		{"fatal error:", pattern.Lazy(`fatal error: (.+)`), startGoFatal},
+		{"SIG", goSignal, startGoSignal},
 		{"xception", pattern.Lazy(`=== Uncaught Python exception|== (?:Java|Uncaught) Exception:`),
 			refuse("exceptions of Python, Java and JavaScript are not read")},
 	}
@@ -134,6 +134,14 @@ func startGoPanic(m []string) *report {
 	r := startGo(panicked, "panic")
 	r.values, _, _ = strings.Cut(m[1], " [recovered")
 	return r
+}
+
+// startGoSignal returns nil for the line that gives the signal behind a panic.
+func startGoSignal(m []string) *report {
+	if m[1] != "" {
+		return nil
+	}
+	return startGo(m[2], m[0])
 }
 
 func startGoFatal(m []string) *report {

@@ -60,7 +60,7 @@ func (r *report) name() (n name, err error) {
 			functions, n.addresses = append(functions, f.name()), n.addresses+" "+f.address
 		}
 		place := baseName(top[0].file)
-		if site := r.place(); site != "" && r.syntax == sanitizerSyntax {
+		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
 			place = site
 		}
 		side := place + " " + strings.Join(functions, " < ")

@@ -3,6 +3,7 @@ package sanitizer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -11,7 +12,7 @@ import (
 // A reader gathers reports from a log's lines.
 type reader struct {
 	log   Log
-	named map[string]bool
+	named map[string]int // places in log.Faults
 	cache frameCache
 
 	open *report // the report whose lines are being read
@@ -26,12 +27,15 @@ type reader struct {
 	unfinished string // the kind of the last report whose summary is due, but for UBSan's
 	above      []byte // the last line that was not blank
 	quoted     bool   // a line of JSON has quoted a report
+	headless   int    // the line of a goroutine that has no heading, until its first frame
 	output     recent
 }
 
 func newReader() *reader {
-	return &reader{named: map[string]bool{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
+	return &reader{named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
 }
+
+var errHeadless = errors.New("this belongs to a report whose first line is missing or not understood; keep the whole log")
 
 var summaryLine = pattern.Lazy(`SUMMARY: (?:` + sanitizers + `|libFuzzer): (.*)`)
 
@@ -39,6 +43,7 @@ func (r *reader) take(number int, raw []byte) {
 	if len(raw) > 0 {
 		defer func() { r.above = append(r.above[:0], raw[:min(len(raw), shownBytes)]...) }()
 	}
+	r.noteGoroutine(number, raw)
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)
@@ -49,6 +54,9 @@ func (r *reader) take(number int, raw []byte) {
 	if marked {
 		next = started(line)
 	}
+	if next != nil && next.tentative {
+		next.indent, next.recovered = panicIndent(raw), strings.HasSuffix(line, " [recovered]")
+	}
 	switch {
 	case line == "":
 	case isObject(line):
@@ -56,7 +64,7 @@ func (r *reader) take(number int, raw []byte) {
 			r.quoted = true
 			r.warn(number, "a report that is quoted in JSON is not read; import the text itself")
 		}
-	case next != nil && next.tentative && r.open != nil && r.open.outranks():
+	case next != nil && next.tentative && r.open != nil && r.open.outranks(next):
 	case next != nil:
 		next.line = number
 		r.start(next)
@@ -88,6 +96,8 @@ func (r *reader) start(next *report) {
 	switch {
 	case next.kind == leakList:
 		r.leaks, r.directLeak = next.values, false
+	case next.kind == leaked && r.leaks == "": // the heading has the process id, which tells a copy
+		next.err, next.ended = errHeadless, true
 	case next.kind == leaked:
 		next.values, next.interrupts = r.leaks+next.values, false
 		// An indirect leak follows from a direct one, and those are listed first. Only a cycle has none.
@@ -110,6 +120,9 @@ func (r *reader) takeSummary(number int, line string) bool {
 	if r.open != nil {
 		r.open.summarise(m[1], undefined)
 	}
+	if strings.Contains(m[1], " leaked in ") {
+		r.leaks = ""
+	}
 	if !undefined || r.open != nil && r.open.message == "" {
 		r.unfinished = ""
 	}
@@ -119,7 +132,7 @@ func (r *reader) takeSummary(number int, line string) bool {
 			r.open.err = errMixed
 		}
 		r.close()
-		r.open = &report{line: number, ended: true, err: errors.New("this ends a report whose first line is missing or not understood; keep the whole log")}
+		r.open = &report{line: number, ended: true, err: errHeadless}
 	}
 	r.summaryDue[undefined], r.summaries[m[0]] = false, true
 	return true
@@ -158,6 +171,7 @@ func (r *reader) close() {
 func (r *reader) finish() {
 	r.close()
 	r.emit(r.last)
+	slices.SortStableFunc(r.log.Faults, func(a, b Fault) int { return a.Line - b.Line })
 }
 
 func (r *reader) emit(report *report) {
@@ -169,10 +183,11 @@ func (r *reader) emit(report *report) {
 		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
 		return
 	}
-	if r.named[name.text] {
+	if at, ok := r.named[name.text]; ok {
+		r.log.Faults[at].repeat(report.run(name))
 		return
 	}
-	r.named[name.text] = true
+	r.named[name.text] = len(r.log.Faults)
 	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: report.run(name)})
 	if report.cutShort() {
 		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")

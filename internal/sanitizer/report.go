@@ -64,6 +64,9 @@ type report struct {
 	unwound    bool  // it is a panic that led to another, so the abort's stack is not its own
 	afterFrame bool  // the line before was a frame
 	function   frame // in Go, the frame that waits for its second line
+	lead       int   // the number of words before that frame's function
+	indent     int   // in Go, of the heading
+	recovered  bool  // Go's heading says that another panic follows
 }
 
 // A stack is a list of frames, innermost first.
@@ -75,10 +78,13 @@ type stack struct {
 // twoSided reports a fault of several threads, which either may be the first to meet.
 func (r *report) twoSided() bool { return r.kind == dataRace || r.kind == lockOrder }
 
-// outranks reports whether a tentative heading that comes now is a part of r, or output in the midst of it.
-func (r *report) outranks() bool {
-	if r.tentative || r.syntax == rustSyntax {
-		return r.taken == 0 && r.kind != goFatal // a panic during a panic, or its message
+// outranks reports whether next, a tentative heading that comes now, is a part of r, or output in the midst of it.
+func (r *report) outranks(next *report) bool {
+	switch {
+	case r.syntax == rustSyntax:
+		return r.taken == 0 // its message
+	case r.tentative: // a panic during a panic, or its message
+		return r.taken == 0 && r.kind != goFatal && (r.recovered || next.indent > r.indent || next.kind == goFatal)
 	}
 	return r.syntax == sanitizerSyntax && r.site == "" && !r.ended
 }

@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -28,7 +29,22 @@ type Fault struct {
 	Name string            // the kind of fault and its top frames
 	Text string            // what the tool said, and the start of the stack
 	Run  [sha256.Size]byte // equal for the copies of one report
-	Err  error
+	// Repeats has the runs of the later reports of that name: all of them, or else the first and the last.
+	Repeats [][sha256.Size]byte
+	Err     error
+}
+
+// maxRepeats bounds the claims that one fault becomes. A fuzzer's log may have it a million times.
+const maxRepeats = 32
+
+func (f *Fault) repeat(run [sha256.Size]byte) {
+	if run == f.Run || slices.Contains(f.Repeats, run) {
+		return
+	}
+	if len(f.Repeats) == maxRepeats {
+		f.Repeats = slices.Delete(f.Repeats, maxRepeats/2, maxRepeats/2+1)
+	}
+	f.Repeats = append(f.Repeats, run)
 }
 
 // A Log is what a log holds.

@@ -60,6 +60,10 @@ func isNote(line string) bool {
 		strings.Count(line, " ") >= 8 && memoryLine().MatchString(line)
 }
 
+func startsLaterPart(line string) bool {
+	return slices.ContainsFunc(laterParts, func(part string) bool { return strings.Contains(line, part) })
+}
+
 // takeTitle reads a line that starts a side or a later part of a report, if it is one.
 func (r *report) takeTitle(line string) bool {
 	if r.twoSided() && strings.HasSuffix(line, ":") {
@@ -69,8 +73,7 @@ func (r *report) takeTitle(line string) bool {
 			return true
 		}
 	}
-	if slices.ContainsFunc(laterParts, func(part string) bool { return strings.Contains(line, part) }) ||
-		r.kind != threadLeak && strings.Contains(line, "created by ") {
+	if startsLaterPart(line) || r.kind != threadLeak && strings.Contains(line, "created by ") {
 		// With second_deadlock_stack, other stacks lie between the sides.
 		r.inStack, r.ended = false, r.kind != lockOrder || strings.Contains(line, "created ")
 		return true
@@ -112,48 +115,6 @@ func (r *report) takeSanitizer(line string, cache frameCache) bool {
 		r.inStack, r.ended = false, !r.twoSided()
 	}
 	return true
-}
-
-// goPatience is how many lines may lie between Go's heading and its first goroutine.
-const goPatience = 200
-
-var (
-	goroutineLine = pattern.Lazy(`goroutine ([0-9]+) .*\[.*\]:$`)
-	goCall        = pattern.Lazy(`(\S+)\(([^()]*)\)$`)
-	goSource      = pattern.Lazy(`(\S+):[0-9]+( \+0x.*)?$`)
-)
-
-// takeGo reads the first goroutine's stack, in which each frame takes two lines.
-func (r *report) takeGo(line string, cache frameCache) bool {
-	call := r.function
-	r.function = frame{}
-	if m := find(goroutineLine(), "goroutine ", line); m != nil && r.kind != dataRace {
-		if r.ended = !r.tentative; r.tentative && m[1] != "0" { // which is the scheduler
-			r.tentative, r.values = false, r.values+" "+m[1]
-			r.startStack("")
-		}
-		return true
-	}
-	switch {
-	case r.tentative:
-		r.ended = r.taken > goPatience
-	case r.takeTitle(line):
-		return true
-	case !r.inStack:
-	case strings.HasSuffix(line, ")"):
-		if m := goCall().FindStringSubmatch(line); m != nil {
-			r.function = frame{text: m[1], address: m[2]}
-			return true
-		}
-	case call.text != "":
-		if m := goSource().FindStringSubmatch(line); m != nil {
-			f := cache.frame("in " + call.text + " " + strings.TrimSuffix(m[0], m[2]))
-			f.address = call.address + m[2]
-			r.add(f)
-			return true
-		}
-	}
-	return false
 }
 
 var (

@@ -14,7 +14,7 @@ var (
 	rustSign = pattern.Lazy(`^<|^_?\$LT\$|::h[0-9a-f]{16}$|::<|\{closure|^(core|alloc)::[a-z_]+::[^(]*$`)
 	// objectiveC is a method, such as -[Parser read:], or a block inside one.
 	objectiveC = pattern.Lazy(`^(__[0-9]+)?[-+]\[\S+ \S+\]`)
-	goSign     = pattern.Lazy(`^[\w./-]+\.(\(\*\w+\)\.)?[\w.-]+$`)
+	goSign     = pattern.Lazy(`^[\pL\pN_./%~+-]+\.(\(\*[\pL\pN_]+\)\.)?[\pL\pN_.-]+$`)
 )
 
 // functionName gives a function the one name that all builds share, and reports whether its language's own library has it.

@@ -20,19 +20,28 @@ var (
 	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd"}
 	wordStart   = pattern.Lazy(`([a-z0-9])([A-Z])`)
 	// noSecret matches the tokens and keys of programming that open nothing, and any that is written as a type.
-	noSecret = pattern.Lazy(`\b(?i:(cancel(l?ation)?|change|stop|syntax|lexer|lexical|parser|type|metadata|injection|continuation|foreign|composite|surrogate` +
-		`|dict|dictionary|map|cache|sort|partition|lookup|index|registry|context|property|attribute|translation|resource|row|hot|modifier|shortcut)[ _-]?(token|key)s?)\b` +
+	noSecret = pattern.Lazy(`\b(?i:(cancel(l?ation)?|change|stop|syntax|lexer|lexical|parser|type|injection)[ _-]?tokens?|(foreign|composite|surrogate` +
+		`|dict|dictionary|map|cache|sort|partition|lookup|index|registry|context|property|attribute|translation|row|hot|modifier|shortcut)[ _-]?keys?)\b` +
 		`|\b(type|class|struct|interface|enum) ['"` + "`" + `]?[A-Z]\w*(Token|Key)\b|['"` + "`" + `(][A-Z][a-z]\w*(Token|Key) [a-z]\w*['"` + "`" + `,)]`)
 	// opensSomething marks those among them that may hold a secret all the same, such as the type ApiKey.
 	opensSomething = pattern.Lazy(`(?i)api|auth|access|private|secret|session|refresh|bearer|sign|crypt|pass|credential`)
 )
 
+// jumble matches a turn that words and names seldom take: from a digit to a letter, or to a capital that starts no word.
+var jumble = pattern.Lazy(`[0-9][A-Za-z]|[a-z][A-Z][a-z]?([A-Z0-9_-]|$)`)
+
+// looksRandom reports a word that a machine may have drawn, as it does a token.
+func looksRandom(word string) bool {
+	return len(word) >= 12 && len(jumble().FindAllStringIndex(word, 2)) == 2
+}
+
+// namesSecret reports whether text speaks of a secret. A term of programming does so only beside a word that looks like one.
 func namesSecret(text string) bool {
 	lower := strings.ToLower(text) // the stems spare most messages the slower pattern
 	if !slices.ContainsFunc(secretStems, func(stem string) bool { return strings.Contains(lower, stem) }) || !secretWord().MatchString(text) {
 		return false
 	}
-	if !strings.Contains(lower, "token") && !strings.Contains(lower, "key") {
+	if !strings.Contains(lower, "token") && !strings.Contains(lower, "key") || slices.ContainsFunc(strings.Fields(text), looksRandom) {
 		return true
 	}
 	return secretWord().MatchString(noSecret().ReplaceAllStringFunc(text, func(match string) string {

@@ -26,6 +26,9 @@ func TestSecretsAreMasked(t *testing.T) {
 
 		`The ExchangeToken 'plum' is fixed.`:       `The ExchangeToken '***' is fixed.`,
 		`The 'ApiKey mine' is 'plum'.`:             `The '***'.`,
+		`Hard-coded npm registry token 'plum'.`:    `Hard-coded npm registry token '***'.`,
+		`The resource key 'plum' is committed.`:    `The resource key '***' is committed.`,
+		`Found a Map key 'Zq81xKfA93kdL02m'.`:      `Found a Map key '***'.`,
 		`The cache key holds the password 'plum'.`: `The cache key holds the password '***'.`,
 
 		`Pass the CancellationToken to 'Mill.Grind()'.`: "",

@@ -68,6 +68,24 @@ func maskParameters(word string, isURL bool) string {
 	return done.String()
 }
 
+var (
+	beforeCommit  = pattern.Lazy(`^(commits?|blob|tree|compare)$`)
+	percentEscape = pattern.Lazy(`%[0-9A-Fa-f]{2}`)
+)
+
+// maskPath masks each segment after the first that may be a token. A hash of it keeps two addresses apart.
+func maskPath(address string) string {
+	end := strings.IndexAny(address+"?", "?#;")
+	segments := strings.Split(address[:end], "/")
+	for i := 1; i < len(segments); i++ {
+		segment := segments[i]
+		if looksRandom(percentEscape().ReplaceAllString(segment, "-")) && !strings.HasPrefix(segment, masked) && !advisoryID().MatchString(segment) && !beforeCommit().MatchString(segments[i-1]) {
+			segments[i] = masked + shortHash(segment)[:8]
+		}
+	}
+	return strings.Join(segments, "/") + address[end:]
+}
+
 func plainValue(value string) bool {
 	for part := range strings.FieldsFuncSeq(value, func(r rune) bool { return strings.ContainsRune("/,+&?#!", r) }) {
 		if !isHarmless(part) && !smallNumber().MatchString(part) {
@@ -100,6 +118,7 @@ func maskAddresses(text string) string {
 			if rest := withoutCredentials(address); rest != address && address != "git@"+rest {
 				parts[i+1] = masked + "@" + rest
 			}
+			parts[i+1] = maskPath(parts[i+1])
 		}
 		return maskParameters(strings.Join(parts, "://"), len(parts) > 1) + word[len(bare):]
 	})
@@ -110,6 +129,8 @@ func maskAddresses(text string) string {
 func normalRemote(text string) string {
 	if start, address, ok := strings.Cut(text, "://"); ok && !strings.ContainsAny(start, "/?#") {
 		text = start + "://" + withoutCredentials(address)
+	} else {
+		text = maskPath(text)
 	}
 	text = maskAddresses(maskParameters(text, true))
 	parsed, err := url.Parse(text)

@@ -64,3 +64,26 @@ func TestPlainURLsStay(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
+	for _, token := range []string{"Zq81xKfA93kdL02mVbT7", "bot7712:AAHdqTcvCH1vGWJxfSeofSAs", "3f0c9a17-be52-4468-9d1e-07c2aa51b6f0", "qHxWkTzRmBvLpNcJ"} {
+		address := "https://hooks.example/services/" + token + "/send?page=2"
+		for _, mask := range []func(string) string{maskAddresses, normalRemote} {
+			got := mask(address)
+			if strings.Contains(got, token[len(token)-8:]) || !strings.HasSuffix(got, "/send?page=2") || got == mask(strings.Replace(address, "/send", "x/send", 1)) {
+				t.Errorf("%q became %q", address, got)
+			}
+		}
+		if got := normalRemote("/reset/" + token); strings.Contains(got, token) {
+			t.Errorf("a request's target became %q", got)
+		}
+	}
+	for _, address := range []string{
+		"https://git.example/o/png/commit/3f0c9a17be52d4689d1e07c2aa51b6f0", "https://git.example/advisories/GHSA-2c4v-9x7q-h3m8",
+		"https://docs.example/rules/AvoidUsingHardCodedIP/a%20b%20c%20d", "https://docs.example/v2/libpng-1.6.40/getElementById.html",
+	} {
+		if got := maskAddresses(address); got != address {
+			t.Errorf("%q became %q", address, got)
+		}
+	}
+}

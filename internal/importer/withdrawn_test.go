@@ -1,0 +1,51 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tallowreach.example/echomem/client"
+)
+
+func TestALargeReportBringsBackNothingThatWasWithdrawn(t *testing.T) {
+	var lists, sent atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var batch struct{ Claims []client.Request }
+		switch r.URL.Path {
+		case "/v1/status":
+			_, _ = fmt.Fprint(w, `{"agent":"ada"}`)
+		case "/v1/claims":
+			if lists.Add(1); r.URL.Query().Get("agent") != "ada" {
+				t.Errorf("asked for %s", r.URL)
+			}
+			const one = `{"kind":"observe","subject":"p t R%d","verdict":"reported","run":%q,"retracted":%t}`
+			_, _ = fmt.Fprintf(w, `{"claims":[`+one+","+one+","+one+`]}`, 1, "g", true, 2, "another", true, 3, "g", false)
+		default:
+			if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
+				t.Error(err)
+			}
+			sent.Add(int64(len(batch.Claims)))
+			_, _ = fmt.Fprintf(w, `{"results":[%s]}`, strings.Repeat(`,{"status":"stored"}`, len(batch.Claims))[1:])
+		}
+	}))
+	defer node.Close()
+	var results []string
+	for i := range fewItems + 1 {
+		results = append(results, fmt.Sprintf(`{"ruleId":"R%d","message":{"text":"m"}}`, i))
+	}
+	text := `{"version":"2.1.0","runs":[{"automationDetails":{"guid":"G"},"tool":{"driver":{"name":"T"}},"results":[` + strings.Join(results, ",") + `]}]}`
+	source, err := Open("-", strings.NewReader(text), Options{Project: "p"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	err = im.Publish(t.Context(), client.New(node.URL, "token"), source)
+	if err != nil || im.Summary.SkippedAs[Withdrawn] != 1 || sent.Load() != fewItems || lists.Load() != 1 {
+		t.Errorf("got %+v, %v, after %d claims and %d lists", im.Summary, err, sent.Load(), lists.Load())
+	}
+}
