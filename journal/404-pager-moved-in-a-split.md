@@ -30,6 +30,9 @@ Once the watch has agreed with the memory, its events are taken as they come. A 
 
 `TestAMovedPagerBelievesOnlyWhatIsLaterThanItsReports`. Without the fix, "a 404 in a split" reported `-f +f`, and not nothing. Its other rows show that a real retraction or witness in a split is still reported at once.
 
+One run on four real nodes had 600 findings rise and fall for 75 s, through random splits, while the pager was killed and moved every 6 to 10 s. Before the fix, 127 findings were reported out of order, in 1,358 reports.
+After it none was, in 1,046, and each ended as it stood.
+
 ## Cost
 
 About 100 bytes more for each finding in the file. The format keeps its version: the new fields are optional, and an older file's count stands in for its number of claims.
