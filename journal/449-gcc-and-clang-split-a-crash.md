@@ -15,7 +15,7 @@ and `decode(int)::$_0::operator()(int) const`. Their versions also word running 
 | Keep scopes, as before | Nothing | Every stack with such a function, by compiler |
 | Drop all scopes | `Row::at` with `Col::at`, and `png::decode` with `gif::decode` | Nothing |
 | Drop them, and add lines | Nothing | Every C++ crash, at each edit above it |
-| Drop a namespace only where the function could be static (kept) | Two functions of one name, in files of one name, with the same callers from inside those files | A static operator, or function in a namespace that is taken for a class, or one called through a pointer from another file |
+| Drop a namespace only where the function could be static (kept at first) | Two functions of one name, in files of one name, with the same callers from inside those files | A static operator, or function in a namespace that is taken for a class, or one called through a pointer from another file |
 
 A function that another file calls is not static, so it keeps its scope. A scope is a class if it has a capital or template arguments, or the function
 is `const`, a constructor or an operator.
@@ -30,6 +30,23 @@ of other nested namespaces, as they were split before.
 **Test.** `TestTwoBuildsOfEachLanguage`, on 16 bugs of `urn.cc`. Of that program's 27, 14 had different names under gcc `-O0` and clang `-O1` before,
 and none has now. The names that older tests expect lost their namespaces, and the exception for gcc in `kiln` is gone.
 
-**Cost.** Most subjects of C++ in a namespace change. The join in the table's last row is new for functions that are not static, and for methods that
+**Cost of that version.** Most subjects of C++ in a namespace change. The join in the table's last row is new for functions that are not static, and for methods that
 are not `const` in lower-case classes outside any namespace. A lambda that a library calls starts a new finding when its line moves. A copy that is cut just below
 the third frame can lose that frame's namespace.
+
+## The join was taken back
+
+A second reader, also a model, held the table's last row against the rule that two bugs are never one finding. `png::parse` and `gif::parse`, both called by one
+`load` in their file, had been two findings in the last release, and were now one.
+
+No naming gives all three of these: gcc's `peek` meets clang's `png::peek`; `png::peek` stays apart from `gif::peek`; a name outlasts a moved line. gcc's `peek`
+would have to equal both. Lines cannot be kept for doubtful frames alone, as clang prints a static function like any other, so every free function of C++ would
+need one. A split loses a witness, and a join invents one, so the first of the three gives way, as little as it can.
+
+A namespace is now said once, by the outermost named frame that has one, and frames above it in that same namespace go without. The usual static helper, called from its own
+namespace, meets as `peek < png::load`. The name no longer depends on any frame below those in it.
+
+**Test.** `TestNeighbours`, "one name in two namespaces", which gave the one name `parse < load`. One of `urn.cc`'s 16 bugs has two names again.
+
+**What is left.** A static function that no named frame of its namespace calls is split by compiler, as in the last release. Functions that gcc itself prints alike are one: those of
+one name in anonymous namespaces of one file, with the same callers. So are `::parse` and `png::parse` under the same callers in `png`.

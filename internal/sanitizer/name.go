@@ -55,15 +55,14 @@ func (r *report) name() (n name, err error) {
 		if len(top) == 0 {
 			continue
 		}
-		var functions []string
 		for _, f := range top {
-			functions, n.addresses = append(functions, f.name()), n.addresses+" "+f.address
+			n.addresses += " " + f.address
 		}
 		place := baseName(top[0].file)
 		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
 			place = site
 		}
-		side := place + " " + strings.Join(functions, " < ")
+		side := place + " " + strings.Join(functionsOf(top), " < ")
 		if top[0].function == "" && top[0].offset != "" {
 			n.byOffset = true
 			if len(own) > len(top) && kind != stackOverflow { // the top frames may be the sanitizer's, and alike for all bugs

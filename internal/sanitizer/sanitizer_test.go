@@ -37,18 +37,18 @@ func mustRead(t *testing.T, text string) (log *Log, names []string) {
 
 func TestTwoCompilersAndCheckoutsNameAFaultAlike(t *testing.T) {
 	for name, want := range map[string][]string{
-		"over":      {"heap-buffer-overflow READ crash.cc png::Row::at < over < main"},
-		"header":    {"heap-buffer-overflow WRITE crash.cc copy < header < main"},
-		"palette":   {"heap-buffer-overflow WRITE crash.cc copy < palette < main"},
-		"thread":    {"heap-use-after-free READ crash.cc stale"},
-		"twice":     {"double-free crash.cc twice < main"},
-		"null":      {"SEGV crash.cc null < main"},
-		"recursion": {"stack-overflow crash.cc even < odd"},
-		"leak":      {"memory-leak crash.cc leak < main"},
+		"over":      {"heap-buffer-overflow READ crash.cc png::Row::at < png::over < main"},
+		"header":    {"heap-buffer-overflow WRITE crash.cc copy < png::header < main"},
+		"palette":   {"heap-buffer-overflow WRITE crash.cc copy < png::palette < main"},
+		"thread":    {"heap-use-after-free READ crash.cc png::stale"},
+		"twice":     {"double-free crash.cc png::twice < main"},
+		"null":      {"SEGV crash.cc png::null < main"},
+		"recursion": {"stack-overflow crash.cc even < png::odd"},
+		"leak":      {"memory-leak crash.cc png::leak < main"},
 		"abort":     {"ABRT crash.cc main"},
 		"malloc":    {"allocation-size-too-big crash.cc main"},
 		"ub":        {"signed-integer-overflow crash.cc:20", "shift-exponent-is-too-large crash.cc:20"},
-		"ubstack":   {"signed-integer-overflow crash.cc:20 sum < main", "shift-exponent-is-too-large crash.cc:20 sum < main"},
+		"ubstack":   {"signed-integer-overflow crash.cc:20 png::sum < main", "shift-exponent-is-too-large crash.cc:20 png::sum < main"},
 	} {
 		gcc, gccNames := mustRead(t, saved(t, "gcc-"+name))
 		clang, clangNames := mustRead(t, saved(t, "clang-"+name))

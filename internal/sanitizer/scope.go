@@ -1,13 +1,15 @@
 package sanitizer
 
 import (
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
 
 // gcc names a C++ function that only its own file can call without any scope, and clang gives all
-// of it. The two meet only if clang's scope goes, so it goes wherever gcc may have left it out.
+// of it. The two meet only if clang's scope goes, so it goes wherever gcc may have left it out,
+// unless that could give two functions that gcc does tell apart one name.
 
 // A linkage says which files can call a C++ function, as far as its signature tells.
 type linkage int
@@ -25,7 +27,6 @@ var (
 	// inside that may as well be a class, as in boost::any, unless it has a name that classes do not.
 	inNamespace = pattern.Lazy(`^[a-z_][a-z0-9_]*::(([a-z_][a-z0-9_]*::)*(details?|internal|utils?|helpers|priv|v[0-9]+)::)?\w+$`)
 	methodSign  = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
-	headerFile  = pattern.Lazy(`(?i)\.(h|hh|hpp|hxx|inl|ipp)$`)
 )
 
 func linkageOf(signature, name string) linkage {
@@ -41,22 +42,47 @@ func linkageOf(signature, name string) linkage {
 	return anyFile
 }
 
+// splitScope parts a function's name from its scope.
+func splitScope(name string) (scope, bare string) {
+	scope, _, _ = strings.Cut(name, "::operator ") // whose type may have a scope too
+	if scope == name {
+		scope = name[:strings.LastIndex(name, "::")]
+	}
+	return scope, name[len(scope)+len("::"):]
+}
+
 // sharedName is the name that both compilers' logs can give to a frame. caller is the program's next
 // frame, if there is one, and direct says that no library lies between the two.
 func (f frame) sharedName(caller frame, direct bool) string {
 	name := f.function
-	// A function that another file calls is not static.
-	fromElsewhere := caller.file != "" && caller.file != f.file
-	if f.linkage == ownFile || f.linkage == maybeStatic && f.file != "" && (!fromElsewhere || headerFile().MatchString(f.file)) {
-		scope, _, _ := strings.Cut(name, "::operator ") // whose type may have a scope too
-		if scope == name {
-			scope = name[:strings.LastIndex(name, "::")]
-		}
-		name = name[len(scope)+len("::"):]
+	if f.linkage == ownFile {
+		_, name = splitScope(name)
 	}
 	// A lambda is known by the function that calls it. If that may call any, only its line is left.
-	if name == "operator()" && (!direct || fromElsewhere) {
+	if name == "operator()" && (!direct || caller.file != "" && caller.file != f.file) {
 		name += f.line
 	}
 	return name
+}
+
+// functionsOf names the frames that name a fault. A namespace is said once, by the outermost frame that
+// has one. So the static helpers above that frame are alike for both compilers, and png::parse is never gif::parse.
+func functionsOf(top []frame) []string {
+	names := make([]string, len(top))
+	outermost := ""
+	for i, f := range slices.Backward(top) {
+		names[i] = f.name()
+		if f.linkage == ownFile || !strings.Contains(f.function, "::") {
+			continue
+		}
+		switch scope, bare := splitScope(f.function); {
+		case outermost == "" && f.linkage == maybeStatic:
+			outermost = scope
+		case outermost == "": // a method, whose class may be in a namespace
+			outermost = scope[:max(strings.LastIndex(scope, "::"), 0)]
+		case f.linkage == maybeStatic && scope == outermost:
+			names[i] = bare
+		}
+	}
+	return names
 }
