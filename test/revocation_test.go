@@ -54,7 +54,7 @@ func TestRevocationLowersCountsOnEveryNode(t *testing.T) {
 			f, roots := a.finding(seen.Finding), get[httpapi.Roots](a, "/v1/claims/"+merge.ID+"/roots")
 			same(t, "counts of the lie and the merge", []int{a.count(lie.ID), a.count(merge.ID)}, []int{0, 1})
 			same(t, "the finding's count, cited and claims", []int{f.Count, f.Cited, f.Claims}, []int{1, 1, 2})
-			same(t, "the merge's cited", a.finding(merge.Finding).Cited, 1)
+			same(t, "the cited of a finding that only the liar made", a.finding(merge.Finding).Cited, 0)
 			same(t, "the merge's count and roots", []int{roots.Count, roots.Roots}, []int{1, 2})
 			same(t, "witnesses", origins(append(f.Witnesses, roots.Witnesses...)), []string{honest.name, honest.name})
 			same(t, "comparison", get[httpapi.Comparison](a, "/v1/compare?a="+seen.ID+"&b="+lie.ID), httpapi.Comparison{OnlyA: 1, OnlyB: 1, Relation: "same_origin"})

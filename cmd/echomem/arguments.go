@@ -58,13 +58,26 @@ func selectStatement(query *client.FindingQuery, args []string) {
 	}
 }
 
+// refuseEmptyFilters keeps a script whose variable is unset from selecting everything.
+func refuseEmptyFilters(cmd *cobra.Command, args []string) error {
+	for _, name := range []string{"search", "subject", "prefix", "verdict", "agent"} {
+		if flag := cmd.LocalFlags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty; leave it out to select everything", name)
+		}
+	}
+	if slices.Contains(args, "") {
+		return errors.New("an argument is empty; leave it out to select everything")
+	}
+	return nil
+}
+
 func pageFlags(cmd *cobra.Command, limit *int, after *string) {
 	cmd.Flags().IntVar(limit, "limit", 50, "list at most this many")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		if *limit < 1 {
 			return errors.New("--limit must be at least 1")
 		}
-		return nil
+		return refuseEmptyFilters(cmd, args)
 	}
 	cmd.Flags().StringVar(after, "after", "", "go on from where an earlier list stopped")
 }

@@ -62,6 +62,7 @@ func newWatchCommand() *cobra.Command {
 	flags.StringVar(&f.command, "exec", "", "with --state, run this shell `command` for each event, with its JSON on standard input, until it exits with 0")
 	flags.IntVar(&f.limit, "limit", 0, "stop after this many events (default never)")
 	cmd.MarkFlagsMutuallyExclusive("after", "state")
+	cmd.PreRunE = refuseEmptyFilters
 	return withReadSession(cmd, func(s *session, _ []string) error {
 		if t := &f.threshold; t.MinCount == 0 && t.MinCited == 0 && t.MinNodes == 0 {
 			t.MinCount = 2

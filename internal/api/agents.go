@@ -46,7 +46,7 @@ func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error
 			stats = append(stats, store.AgentStats{Origin: a.Name})
 		}
 	}
-	list := client.Agents{RecentSeconds: int(store.RecentWindow.Seconds())}
+	list := client.Agents{RecentSeconds: int(s.Store.RecentSpan().Seconds())}
 	if list.More = params.Limit > 0 && len(stats) > params.Limit; list.More {
 		stats = stats[:params.Limit]
 	}

@@ -41,8 +41,7 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 		return client.Explanation{}, goneSince(err)
 	}
 	e, err := s.explain(c, &found)
-	e.Claim = new(claimOf(&held))
-	e.Claim.Count = &e.Count // of one moment
+	e.Claim = new(claimOf(&found.Claim))
 	return e, goneSince(err)
 }
 

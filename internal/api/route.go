@@ -198,6 +198,8 @@ func checkQuery(raw string, parameters []*huma.Param) (stale bool, err error) {
 			}
 		case !slices.ContainsFunc(parameters, func(p *huma.Param) bool { return p.In == "query" && p.Name == name }):
 			return false, invalid(name, "is not a parameter of this call")
+		case values[0] == "" && name != "after": // an empty cursor asks for the first page
+			return false, invalid(name, "is empty")
 		}
 	}
 	return stale, nil

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -85,7 +86,7 @@ func (s *server) watch(c *call, params *watchParams) error {
 	if params.Open { // so that a resolve is a fall whatever the threshold
 		query.Open, query.MinCount = true, max(query.MinCount, 1)
 	}
-	if err := refuseBlank("verdict", params.Verdict); err != nil {
+	if err := cmp.Or(refuseBlank("verdict", params.Verdict), refuseBlank("prefix", params.Prefix)); err != nil {
 		return err
 	}
 	watch, err := s.Store.Watch(query, params.LastEventID)

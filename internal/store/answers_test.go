@@ -178,7 +178,7 @@ func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
 	must(w.t, err)
 	w.equal("an explanation", []any{e.Finding, e.Standing, e.OwnEvidence}, []any{f.Finding, f.Count, o.ownEvidence(f.statements, f.standing)})
 	w.checkWitnesses(e.Witnesses, f.standing)
-	w.checkUncounted(o, e.Uncounted, slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return !canStand(m) }), f.standing)
+	w.checkUncounted(o, e.Uncounted, f.statements, f.standing)
 
 	sharers, warned, sharing := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, shared := range e.Shared {
@@ -263,7 +263,7 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 		for range rng.IntN(4) {
 			pick(rng,
 				func() { q.Subject = pick(rng, "a", "ab", "none", "cve-1 x") },
-				func() { q.Prefix = pick(rng, "a", "s1", "é", "c", "cve-", "CVE-1 ", "cve\u20111", "CV") },
+				func() { q.Prefix = pick(rng, "a", "s1", "é", "c", "cve-", "CVE-1 ", "cve\u20111", "CV", "CVE-") },
 				func() { q.Verdict = pick(rng, "benign", "Exploitable") },
 				func() {
 					q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", findingOf(like).String()[:9], like.id.String()[17:27])

@@ -124,7 +124,7 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 	}
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
-	defer s.writer.tally.Meter.Restart()
+	defer s.writer.tally.Replayed()
 	if err := s.loadLeftOut(); err != nil {
 		return nil, false, err
 	}

@@ -265,14 +265,17 @@ func (w *world) oracle(accepted []*made) *oracle {
 		}
 	}
 	for _, f := range o.findings {
-		nodes, users := map[string]bool{}, map[string][]*made{}
+		nodes, placed, users := map[string]bool{}, map[string]bool{}, map[string][]*made{}
 		for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
 			if o.judged[m] = o.judge(m, users); o.judged[m].why == "" {
-				f.standing[m], nodes[m.by.Node] = true, true
+				if f.standing[m] = true; !placed[m.by.Origin] {
+					placed[m.by.Origin], nodes[m.by.Node] = true, true
+				}
 				f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
 			}
 		}
-		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(f.members...)))
+		unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
+		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
 		if o.countOpen(f); f.Verdict == "" && !f.Withheld {
 			f.Body = f.statements[0].Body
 		}
@@ -330,7 +333,7 @@ func (f *expectedFinding) matches(q FindingQuery) bool {
 		count, found = f.OpenCount, found && (f.ResolvedBy == "" || f.OpenCount > 0)
 	}
 	return found && spell(cmp.Or(q.Subject, f.Subject)) == spell(f.Subject) && lower(cmp.Or(q.Verdict, f.Verdict)) == lower(f.Verdict) &&
-		(strings.HasPrefix(f.Subject, q.Prefix) || strings.HasPrefix(spell(f.Subject), spell(q.Prefix))) &&
+		(strings.HasPrefix(f.Subject, q.Prefix) || f.Subject != "cve-list" && strings.HasPrefix(spell(f.Subject), spell(q.Prefix))) &&
 		count >= q.MinCount && f.Cited >= q.MinCited && f.Nodes >= q.MinNodes && f.LastAt >= q.Since
 }
 
@@ -347,7 +350,7 @@ func (o *oracle) ownEvidence(all []*made, counted claimSet) int {
 		return slices.ContainsFunc(m.Evidence, func(e claim.Evidence) bool {
 			first := m
 			for _, other := range all {
-				if byClaimID(other, first) < 0 && slices.ContainsFunc(other.Evidence, func(b claim.Evidence) bool { return sameEvidence(m, e, other, b) }) {
+				if other.by.RevokedAt == 0 && byClaimID(other, first) < 0 && slices.ContainsFunc(other.Evidence, func(b claim.Evidence) bool { return sameEvidence(m, e, other, b) }) {
 					first = other
 				}
 			}

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"tallowreach.example/echomem/test/history"
@@ -74,14 +76,14 @@ func (k *checker) judgeNumber(v view, f *finding, name string, got int, right fu
 
 // judgeSpread judges where and when a finding's standing claims were signed.
 func (k *checker) judgeSpread(v view, f *finding, shown httpapi.Finding, standing []*claim) {
-	var nodes []string
+	nodes := map[string]string{} // of each origin's first
 	first, last := parseTime(""), parseTime("")
 	for i, c := range standing {
-		if nodes, last = append(nodes, c.node), max(last, c.at); i == 0 || c.at < first {
+		if nodes[c.agent], last = cmp.Or(nodes[c.agent], c.node), max(last, c.at); i == 0 || c.at < first {
 			first = c.at
 		}
 	}
-	if want := len(distinct(nodes)); shown.Nodes != want || parseTime(shown.FirstAt) != first || parseTime(shown.LastAt) != last {
+	if want := len(distinct(slices.Collect(maps.Values(nodes)))); shown.Nodes != want || parseTime(shown.FirstAt) != first || parseTime(shown.LastAt) != last {
 		k.fail(Counts, v.Event, "finding %v is %s, and a walk gives %d nodes from %v to %v", f.statement, asJSON(shown), want, first, last)
 	}
 }

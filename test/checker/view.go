@@ -76,9 +76,12 @@ func (v view) count(c *claim) span {
 	return span{sure + countOf(c.revoked, v.mustCount), sure + countOf(c.revoked, v.mayCount)}
 }
 
-// cited is the number of counted origins at or beneath f's claims.
+// cited is the number of counted origins at or beneath f's counted observations and derivations.
 func (v view) cited(f *finding) span {
-	least, most := beneath(where(f.claims, v.mustHold)...), beneath(where(f.claims, v.mayHold)...)
+	citing := func(holds func(*claim) bool, counts func(string) bool) []*claim {
+		return where(f.claims, func(c *claim) bool { return c.states() && holds(c) && counts(c.agent) })
+	}
+	least, most := beneath(citing(v.mustHold, v.mustCount)...), beneath(citing(v.mayHold, v.mayCount)...)
 	return span{countOf(originsOf(least), v.mustCount), countOf(originsOf(most), v.mayCount)}
 }
 

@@ -16,6 +16,9 @@ type AgentStats struct {
 	RecentClaims, RecentBytes uint64
 }
 
+// RecentSpan returns how far back the recent figures of AgentStats go.
+func (q *Queries) RecentSpan() time.Duration { return q.meter.Window(time.Now()) }
+
 // Agents lists every origin that has signed an accepted claim, busiest first.
 func (q *Queries) Agents() (agents []AgentStats, err error) {
 	err = q.source.Read(func(p tally.Pinned) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -96,14 +97,21 @@ func (v *view) clockList(since, until uint64) list {
 	}
 }
 
-// waitingList lists the pool's slots that are worth reading.
+// waitingList lists the pool's slots that are worth reading. Each opening of a store numbers them afresh, so keys name theirs.
 func (v *view) waitingList(agent string) list {
-	return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
+	slots := keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
 		for slot := v.pool.Next(pool.Slot(from), agent); slot != 0 && fn(uint64(slot)); {
 			slot = v.pool.Next(slot+1, agent)
 		}
 		return nil
 	})
+	return func(from []byte, fn func([]byte, uint64) bool) error {
+		start, ours := bytes.CutPrefix(from, v.opening)
+		if !ours && len(from) > 0 {
+			return ErrBadCursor
+		}
+		return slots(start, func(key []byte, slot uint64) bool { return fn(slices.Concat(v.opening, key), slot) })
+	}
 }
 
 func (q *ClaimQuery) pick(v *view, seq uint64) (Resolved, bool, error) {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -22,33 +21,20 @@ type dossier struct {
 	mu     sync.Mutex
 	claims []standing.Claim
 	runs   runNames
-	// reckoning is nil, or of the first so many claims.
-	reckoning *reckoning
+	// reckoning is nil, or of the first so many claims. So is past, which is under fewer records, for a watch that is behind.
+	reckoning, past *reckoning
 
 	evidence evidence
+	citing   citing
 
-	// A thinned finding has no head or sum to tell these: its claims below next,
-	// and each cited enrolment with the index of the first claim that cites it.
+	// A thinned finding has no head to tell these: its claims below next.
 	members, relays int
 	next            uint64
-	cited           lineage.Set
-	citations       []citation
 
 	// dropped is 0, or for a thinned finding one more than the claims that the store had dropped.
 	dropped uint64
 	size    atomic.Int64 // its bytes, but for the evidence
 	weight  int          // with that, as dossiers last counted it
-}
-
-type citation struct{ enrolment, claim uint32 }
-
-func (d *dossier) citedBy(n int) (cited lineage.Set) {
-	for _, c := range d.citations {
-		if int(c.claim) < n {
-			cited.Add(c.enrolment)
-		}
-	}
-	return cited
 }
 
 // dossiers keeps the dossiers of findings with many steps.
@@ -67,9 +53,11 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citations)
-	if r := d.reckoning; r != nil {
-		bytes += r.Bytes() + 96*r.remembered
+	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations)
+	for _, r := range []*reckoning{d.reckoning, d.past} {
+		if r != nil {
+			bytes += r.Bytes() + 96*r.remembered
+		}
 	}
 	return bytes
 }
@@ -213,15 +201,8 @@ func (d *dossier) gather(v *view, finding uint64) (err error) {
 func (d *dossier) add(v *view, r *tally.Row) error {
 	s, stepErr := v.ix.StepOf(r)
 	run, runErr := d.runs.number(v, s.Text)
-	origins, err := v.ix.Graph.Members(r.Origins)
-	if err = cmp.Or(stepErr, runErr, err); err != nil {
+	if err := cmp.Or(stepErr, runErr); err != nil {
 		return err
-	}
-	for enrolment := range origins.All() {
-		if !d.cited.Has(enrolment) {
-			d.cited.Add(enrolment)
-			d.citations = append(d.citations, citation{enrolment, uint32(len(d.claims))})
-		}
 	}
 	s.Run = run
 	d.claims = append(d.claims, s.Claim)

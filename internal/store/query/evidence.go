@@ -55,6 +55,7 @@ const mostPieces = 1 << 20
 type weighing struct {
 	*evidence
 	v      *view
+	census *standing.Census
 	claims []standing.Claim
 	// fates names the fates of the claims: the reckoning's Settled, the edition of the census and the withdrawals that it heeds.
 	fates [3]uint64
@@ -62,7 +63,7 @@ type weighing struct {
 
 // weighing needs the dossier's lock, and what it returns does not.
 func (d *dossier) weighing(v *view, n int, settled uint64, census *standing.Census) *weighing {
-	return &weighing{&d.evidence, v, d.claims[:n], [3]uint64{settled, v.state.Edition, census.Heeded()}}
+	return &weighing{&d.evidence, v, census, d.claims[:n], [3]uint64{settled, v.state.Edition, census.Heeded()}}
 }
 
 // do calls fn with the evidence to itself, and then counts its memory against a finding's dossier.
@@ -76,6 +77,9 @@ func (d *weighing) do(finding uint64, fn func() error) error {
 }
 
 func (d *weighing) originOf(i int32) uint32 { return d.v.census.Origin(d.claims[i].Enrolment) }
+
+// gives reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
+func (d *weighing) gives(i int32) bool { return !d.census.Revoked(d.claims[i].Enrolment) }
 
 var pieceSeed = maphash.MakeSeed()
 

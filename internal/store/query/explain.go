@@ -14,6 +14,7 @@ import (
 // the roots beneath it, but for Finding, Changed, Rivals and Similar.
 type Explanation struct {
 	Finding   Finding
+	Claim     Resolved  // if one was asked about
 	Witnesses []Witness // one for each counted origin; those without Testimony have no ID
 	// Testimony is the claims of the first Witnesses, as far as the limit and MostQuoted go. In that of a
 	// finding each has only what it says itself.
@@ -46,9 +47,6 @@ type Changed struct {
 	Verdict string
 }
 
-// mostRivals bounds Rivals and Similar, and mostRoots the roots whose evidence is read.
-const mostRivals, mostRoots = 100, 20_000
-
 // ExplainFinding explains a finding, with at most limit in each list but Witnesses.
 func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit int) (Explanation, error) {
 	return answer(ctx, q, func(v *view) (e Explanation, err error) {
@@ -61,7 +59,7 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 		var fates []standing.Fate
 		err = v.withReckoning(&s, v.census, func(d *dossier, r *reckoning) error {
 			w, fates = d.weighing(v, r.Len(), r.Settled(), v.census), r.allFates()
-			witnesses = d.firstStanding(v, fates)
+			witnesses = r.Witnesses()
 			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
 				if fates[i] == standing.Retracted {
 					u.By, err = v.idOf(d.claims[r.Retraction(i)].Seq)
@@ -93,7 +91,10 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 			return e, err
 		}
 		roots, witnesses, sweep, err := v.roots(&row)
-		if e.Standing, e.More = roots.Standing, roots.Roots > mostRoots; err == nil {
+		if e.Standing = roots.Standing; err == nil {
+			e.Claim, err = v.resolve(row.Seq)
+		}
+		if err == nil {
 			err = e.hear(v, witnesses, limit, v.resolve)
 		}
 		if err != nil {
@@ -145,9 +146,6 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 	d, retractions = new(dossier), map[int]claim.ID{}
 	withdrawals := v.withdrawals()
 	for seq := range sweep.Roots() {
-		if len(fates) == mostRoots {
-			break
-		}
 		row, err := v.ix.Row(seq)
 		if err = cmp.Or(err, v.pace(len(fates))); err != nil {
 			return nil, nil, nil, err
@@ -174,7 +172,7 @@ func (e *Explanation) findUncounted(v *view, d *dossier, fates []standing.Fate, 
 		origin := v.census.Origin(d.claims[i].Enrolment)
 		if fate == standing.Stands {
 			stands.Add(origin)
-		} else if fate == standing.Inert {
+		} else if !d.claims[i].States() {
 			continue
 		} else if held, seen := latest[origin]; !seen || order(&d.claims[i], &d.claims[held]) > 0 {
 			latest[origin] = i

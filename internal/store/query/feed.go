@@ -43,10 +43,10 @@ func (f *Feed) Position() string { return token(f.at, nil) }
 
 func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	const most = 1024
-	if v.overtaken(f.at) {
+	if v.hasGapAfter(f.at) {
 		return nil, false, ErrGone
 	}
-	end := min(v.Head.Claims, v.Next(f.at.Claims)+most)
+	end := min(v.Head.Claims, f.at.Claims+most)
 	events = make([]FeedEvent, 0, min(most, end-f.at.Claims))
 	rowErr := v.ix.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
 		brief, briefErr := v.Brief(r.Seq)
@@ -57,8 +57,5 @@ func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 		events = append(events, FeedEvent{brief.ID, count, f.at})
 		return err == nil
 	})
-	if err = cmp.Or(err, rowErr); err == nil && f.at.Claims != end {
-		f.at, err = v.MarkAt(end) // past some that were dropped
-	}
-	return events, end == v.Head.Claims, err
+	return events, end == v.Head.Claims, cmp.Or(err, rowErr)
 }

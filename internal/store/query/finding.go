@@ -22,9 +22,9 @@ type Finding struct {
 	Subject, Verdict, Body string
 	Withheld               bool   // Body is left out
 	Count                  int    // origins with a standing claim in it
-	Nodes                  int    // on which those claims were signed
+	Nodes                  int    // on which the first such claim of each was signed
 	FirstAt, LastAt        uint64 // of those claims, or 0
-	Cited                  int    // origins at or beneath any of its claims
+	Cited                  int    // origins at or beneath any of its unrevoked observations and derivations
 	Claims, Relays         int    // messages, and how many of them are relays
 
 	// OpenCount is the origins with a standing claim that is later than the latest resolve, or Count if there is none.
@@ -148,16 +148,16 @@ func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, e
 			}
 		}
 	}
-	return !census.AnyVoided(members, s.First.At, s.Last.At), err
+	return !census.AnyVoided(members, s.First.At, s.Last.At) && !census.AnyMoved(members), err
 }
 
 // numbers returns a finding's numbers at a stage. Without span, it may leave FirstAt and LastAt out.
 func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding, err error) {
 	if !s.head.Thinned() {
 		f.Claims, f.Relays = int(s.head.Claims), int(s.head.Relays)
-		if f.Cited, err = v.count(s.Cited, census); err != nil {
-			return f, err
-		}
+	}
+	if f.Cited, err = v.cited(s, census); err != nil {
+		return f, err
 	}
 	summed, err := v.summed(&f, s, census)
 	if err != nil || summed && (f.Count == 0 || !span) {
@@ -169,23 +169,28 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 	}
 	err = v.withDossier(s, func(d *dossier, n int) error {
 		if s.head.Thinned() {
-			f.Claims, f.Relays, f.Cited = d.members, d.relays, census.Count(d.citedBy(n))
+			f.Claims, f.Relays = d.members, d.relays
 		}
 		r, err := d.reckon(v, s, n, census, span)
 		if err != nil {
 			return err
 		}
-		numbers := r.Before(s.end)
-		if f.Count, f.Nodes, f.OpenCount = int(numbers.Count), int(numbers.Nodes), int(numbers.Open); numbers.Resolve != standing.None {
-			resolve := &d.claims[numbers.Resolve]
-			f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
-		}
+		f.take(r.Before(s.end), d, census)
 		if span {
 			f.FirstAt, f.LastAt = r.span()
 		}
 		return nil
 	})
 	return f, err
+}
+
+// take fills in the numbers that a reckoning of a dossier gives.
+func (f *Finding) take(n standing.Numbers, d *dossier, census *standing.Census) {
+	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
+	if f.ResolvedAt, f.ResolvedBy = 0, ""; n.Resolve != standing.None {
+		resolve := &d.claims[n.Resolve]
+		f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
+	}
 }
 
 // describe fills in a finding's statement, with copies, which do not keep the rest of the claim in memory.
@@ -256,63 +261,13 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 	return f, witnesses, err
 }
 
-// witnessesOf returns each counted origin's standing claim that was accepted first.
+// witnessesOf returns each counted origin's standing claim of the lowest id.
 func (v *view) witnessesOf(s *stage) ([]Witness, error) {
-	first := map[uint32]uint64{} // by origin
-	summed, err := v.summed(new(Finding), s, v.census)
-	if summed && err == nil {
-		err = v.eachGrowth(s, func(c *standing.Claim) {
-			if c.Role == standing.Own && !v.census.Revoked(c.Enrolment) {
-				first[v.census.Origin(c.Enrolment)] = c.Seq
-			}
-		})
-	} else if err == nil {
-		err = v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
-			first = d.firstStanding(v, r.allFates())
-			return nil
-		})
-	}
-	if err != nil {
+	var seqs map[uint32]uint64
+	if err := v.withReckoning(s, v.census, func(_ *dossier, r *reckoning) error { seqs = r.Witnesses(); return nil }); err != nil {
 		return nil, err
 	}
-	return v.witnesses(first)
-}
-
-// firstStanding returns, by origin, the standing claim that was accepted first.
-func (d *dossier) firstStanding(v *view, fates []standing.Fate) map[uint32]uint64 {
-	var seen lineage.Set
-	first := map[uint32]uint64{}
-	for i, fate := range fates {
-		if origin := v.census.Origin(d.claims[i].Enrolment); fate == standing.Stands && !seen.Has(origin) {
-			seen.Add(origin)
-			first[origin] = d.claims[i].Seq
-		}
-	}
-	return first
-}
-
-// eachGrowth calls fn, newest first, for the first step and each that added to Own.
-func (v *view) eachGrowth(at *stage, fn func(*standing.Claim)) (err error) {
-	const cardsForALink = 8
-	if at.Steps <= cardsForALink*uint64(at.Own.Size) {
-		return v.ix.EachStep(at.finding, &at.head, at.Step, int(at.Steps), func(s *tally.Step) bool {
-			if s.Grown == s.Seq {
-				fn(&s.Claim)
-			}
-			return true
-		})
-	}
-	for s := at.Step; err == nil; {
-		next := s.Grown
-		if next == s.Seq {
-			if fn(&s.Claim); s.Steps == 1 {
-				break
-			}
-			next = s.Previous
-		}
-		s, err = v.ix.Step(next)
-	}
-	return err
+	return v.witnesses(seqs)
 }
 
 // witnesses lists some origins in order of name, each with the id of its claim.

@@ -39,17 +39,13 @@ type EvidenceQuery struct {
 	After string
 }
 
-// An ending is as much of the end of a text as a hash takes in hex, with ASCII letters in lower case.
+// An ending is as much of the end of a text as a hash takes in hex, in lower case.
 // So equal URIs have the same one, and so do a hash and a URI that ends in it.
 type ending [2 * sha256.Size]byte
 
 func endingOf(text string) (e ending) {
-	text = strings.TrimSpace(text)
-	for i := range copy(e[:], text[max(0, len(text)-len(e)):]) {
-		if 'A' <= e[i] && e[i] <= 'Z' {
-			e[i] += 'a' - 'A'
-		}
-	}
+	text = strings.ToLower(strings.TrimSpace(text))
+	copy(e[:], text[max(0, len(text)-len(e)):])
 	return e
 }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -18,25 +19,55 @@ type kin struct {
 	card tally.Card
 }
 
-// kinOf returns the kin of a finding, highest count first.
-func (e *Explanation) kinOf(v *view, finding uint64) (all []*kin, err error) {
-	const mostKin = 1000
-	add := v.holding(func(other uint64) bool {
+// eachKin calls fn for every kin of a finding, or ends with the context's error.
+func (e *Explanation) eachKin(v *view, finding uint64, fn func(*kin) error) (err error) {
+	const batch = 1000
+	read := 0
+	visit := v.holding(func(other uint64) bool {
 		k := &kin{card: *v.card}
 		if k.stage, err = v.latest(other); err == nil && !k.dead && other != finding {
-			k.Finding, err = v.numbers(&k.stage, v.census, true)
-			all = append(all, k)
+			if k.Finding, err = v.numbers(&k.stage, v.census, true); err == nil {
+				err = fn(k)
+			}
 		}
-		e.More = e.More || len(all) == mostKin
-		return err == nil && len(all) < mostKin
+		read++
+		err = cmp.Or(err, v.pace(read))
+		return err == nil
 	})
 	filed := tally.Filed(e.Finding.Subject)
-	listErr := v.ix.EachCard(filed, math.MaxUint64, mostKin+1, nil, add)
-	if listErr == nil && err == nil && len(all) < mostKin {
-		listErr = v.ix.EachCardInOtherCase(filed, mostKin, add)
+	listErr := v.ix.EachCard(filed, math.MaxUint64, batch, nil, visit)
+	if listErr == nil && err == nil {
+		listErr = v.ix.EachCardInOtherCase(filed, batch, visit)
 	}
-	slices.SortStableFunc(all, func(a, b *kin) int { return cmp.Compare(b.Count, a.Count) })
-	return all, cmp.Or(err, listErr)
+	return cmp.Or(err, listErr)
+}
+
+// strongest keeps the findings that come first by strength, as far as a limit and MostQuoted go.
+type strongest struct {
+	list         []Finding
+	limit, bytes int
+	cut          *Finding // the first that was left out
+}
+
+// byNumbers puts the highest count first, and among equals the one that was seen last.
+func byNumbers(a, b *Finding) int {
+	return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(b.LastAt, a.LastAt))
+}
+
+func byStrength(a, b Finding) int { return cmp.Or(byNumbers(&a, &b), bytes.Compare(a.ID[:], b.ID[:])) }
+
+// mayTake reports whether a finding's numbers leave it a chance.
+func (s *strongest) mayTake(f *Finding) bool { return s.cut == nil || byNumbers(f, s.cut) <= 0 }
+
+func (s *strongest) add(f Finding) {
+	if s.cut != nil && byStrength(f, *s.cut) > 0 {
+		return
+	}
+	i, _ := slices.BinarySearchFunc(s.list, f, byStrength)
+	s.list, s.bytes = slices.Insert(s.list, i, f), s.bytes+f.size()
+	for last := len(s.list) - 1; last >= s.limit || s.bytes > MostQuoted; last-- {
+		s.list, s.cut, s.bytes = s.list[:last], new(s.list[last]), s.bytes-s.list[last].size()
+	}
 }
 
 // compare fills in the finding, and what other findings say of its subject.
@@ -45,17 +76,12 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 	if e.Finding, err = v.whole(s); err != nil {
 		return err
 	}
-	all, err := e.kinOf(v, s.finding)
-	if err != nil {
-		return err
-	}
-	own, most := &e.Finding, min(limit, mostRivals)
+	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, lastWords{}
 	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
-	var dissent []*kin
-	for _, k := range all {
+	err = e.eachKin(v, s.finding, func(k *kin) error {
 		heard, err := e.mayHaveWitness(v, k)
-		if err == nil && !heard && k.card.Tag != tag && len(e.Rivals) > most {
-			continue
+		if err == nil && !heard && k.card.Tag != tag && !rivals.mayTake(&k.Finding) {
+			return nil
 		} else if err == nil && !k.describeBy(&k.card) {
 			err = v.describe(&k.Finding, k.finding)
 		}
@@ -64,16 +90,17 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 		}
 		sameVerdict := k.card.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
 		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
-			e.Similar = append(e.Similar, k.Finding)
+			similar.add(k.Finding)
 		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
-			if e.Rivals = append(e.Rivals, k.Finding); heard && !sameVerdict && k.Verdict != "" {
-				dissent = append(dissent, k)
+			if rivals.add(k.Finding); heard && !sameVerdict && k.Verdict != "" {
+				return latest.hear(v, &k.stage, k)
 			}
 		}
-	}
-	e.Rivals, e.Similar = cut(e, e.Rivals, most), cut(e, e.Similar, most)
-	if len(dissent) > 0 {
-		err = e.findChanged(v, s, cut(e, dissent, mostRivals), limit)
+		return nil
+	})
+	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
+	if err == nil && len(latest) > 0 {
+		err = e.findChanged(v, s, latest, limit)
 	}
 	return err
 }
@@ -99,37 +126,39 @@ func (e *Explanation) mayHaveWitness(v *view, k *kin) (bool, error) {
 	return false, err
 }
 
-// findChanged finds the witnesses whose latest standing claim, among this finding's and some others', is in another.
-func (e *Explanation) findChanged(v *view, s *stage, others []*kin, limit int) (err error) {
-	type word struct {
-		standing.Claim
-		in *kin // nil for this finding
-	}
-	latest, order := map[string]word{}, v.order(&err)
-	hear := func(s *stage, in *kin) error {
-		return v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
-			for i, c := range d.claims[:r.Len()] {
-				if r.Fate(i) != standing.Stands {
-					continue
-				}
-				name := v.census.Name(c.Enrolment)
-				if held, seen := latest[name]; !seen && in == nil || seen && order(&c, &held.Claim) > 0 {
-					latest[name] = word{c, in}
-				}
+// lastWords has each origin's latest standing claim in some findings.
+type lastWords map[string]word
+
+type word struct {
+	standing.Claim
+	in *kin // nil for the finding that is explained
+}
+
+func (l lastWords) hear(v *view, s *stage, in *kin) error {
+	return v.withReckoning(s, v.census, func(d *dossier, r *reckoning) (err error) {
+		order := v.order(&err)
+		for i, c := range d.claims[:r.Len()] {
+			if r.Fate(i) != standing.Stands {
+				continue
 			}
-			return nil
-		})
-	}
-	readErr := hear(s, nil)
-	for i := 0; i < len(others) && readErr == nil; i++ {
-		readErr = hear(&others[i].stage, others[i])
-	}
+			name := v.census.Name(c.Enrolment)
+			if held, seen := l[name]; !seen || order(&c, &held.Claim) > 0 {
+				l[name] = word{c, in}
+			}
+		}
+		return err
+	})
+}
+
+// findChanged finds the witnesses whose last word in other findings is later than that in this one.
+func (e *Explanation) findChanged(v *view, s *stage, latest lastWords, limit int) error {
+	err := latest.hear(v, s, nil)
 	for _, w := range e.Witnesses {
-		if last := latest[w.Origin]; last.in != nil && readErr == nil {
-			w.ID, readErr = v.idOf(last.Seq)
+		if last := latest[w.Origin]; last.in != nil && err == nil {
+			w.ID, err = v.idOf(last.Seq)
 			e.Changed = append(e.Changed, Changed{w, last.At, last.in.ID, last.in.Verdict})
 		}
 	}
 	e.Changed = cut(e, e.Changed, limit)
-	return cmp.Or(err, readErr)
+	return err
 }

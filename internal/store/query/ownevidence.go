@@ -5,11 +5,12 @@ import (
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// givers is, for each likeness among the first so many pieces, the claim of the lowest id that gave it.
+// givers is, for each likeness among the first so many pieces, the unrevoked claim of the lowest id that gave it.
 // It leaves out the pieces that are like no other.
 type givers struct {
-	first  map[likeness]int32
-	pieces int
+	first   map[likeness]int32
+	pieces  int
+	records [2]uint64 // the edition of the census, and the withdrawals that it heeds
 }
 
 func (g *givers) firstWith(l likeness) int32 {
@@ -42,12 +43,12 @@ func (d *weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 	order := d.v.order(&err)
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
 	g := d.givers
-	if g.first == nil || g.pieces > len(pieces) {
-		g = givers{first: map[likeness]int32{}}
+	if records := [2]uint64(d.fates[1:]); g.first == nil || g.pieces > len(pieces) || g.records != records {
+		g = givers{first: map[likeness]int32{}, records: records}
 	}
 	enter := func(p piece) {
 		p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
-			if held, ok := g.first[l]; !ok || earlier(p.claim, held) {
+			if held, ok := g.first[l]; d.gives(p.claim) && (!ok || earlier(p.claim, held)) {
 				g.first[l] = p.claim
 			}
 		})
@@ -66,7 +67,7 @@ func (d *weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 	}
 	if g.pieces = len(pieces); err != nil {
 		d.givers = givers{} // it may have been told a wrong order
-	} else if g.pieces >= d.givers.pieces {
+	} else if g.pieces >= d.givers.pieces || g.records != d.givers.records {
 		d.givers = g
 	}
 	var own lineage.Set

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 const (
@@ -33,7 +35,7 @@ func (e *effort) spent() bool {
 func page[T interface{ size() int }](
 	v *view, after string, limit int, l list, pick func(seq uint64) (item T, ok bool, err error),
 ) (items []T, cursor string, err error) {
-	from, err := v.parseCursor(after)
+	_, from, err := v.parseCursor(after)
 	if err != nil {
 		return nil, "", err
 	}
@@ -61,17 +63,17 @@ func page[T interface{ size() int }](
 
 func pageLimit(limit int) int { return cmp.Or(max(limit, 0), defaultLimit) }
 
-// parseCursor returns a cursor's key. Keys hold seqs, so a cursor is good only in the history that gave it.
-func (v *view) parseCursor(cursor string) (key []byte, err error) {
+// parseCursor returns a cursor's mark and key. Keys hold seqs, so a cursor is good only in the history that gave it.
+func (v *view) parseCursor(cursor string) (m ledger.Mark, key []byte, err error) {
 	if cursor == "" {
-		return nil, nil
+		return m, nil, nil
 	}
-	m, key, err := v.parseToken(cursor)
+	m, key, err = v.parseToken(cursor)
 	switch {
 	case !errors.Is(err, ErrGone):
-		return key, err
+		return m, key, err
 	case v.overtaken(m): // its claim has expired, so its history cannot be checked
-		return key, nil
+		return m, key, nil
 	}
-	return nil, ErrBadCursor
+	return m, nil, ErrBadCursor
 }

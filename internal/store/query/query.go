@@ -5,7 +5,9 @@ package query
 import (
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
@@ -50,6 +52,7 @@ type Queries struct {
 	pool    *pool.Pool
 	signers Signers
 	meter   *tally.Meter
+	opening []byte // differs each time that a store is opened
 
 	// What readers work out for each other. The writer knows nothing of these.
 	dossiers    dossiers
@@ -63,7 +66,7 @@ type Queries struct {
 
 // New returns the queries of a store. A block leaves the pool only after a moment that holds it is published.
 func New(source Source, waiting *pool.Pool, signers Signers, meter *tally.Meter) *Queries {
-	return &Queries{source: source, pool: waiting, signers: signers, meter: meter}
+	return &Queries{source: source, pool: waiting, signers: signers, meter: meter, opening: binary.BigEndian.AppendUint64(nil, rand.Uint64())}
 }
 
 // view reads one moment for one request.
@@ -73,7 +76,8 @@ type view struct {
 	ctx    context.Context
 	ix     tally.Index
 	state  *tally.State
-	census *standing.Census // the state's
+	census *standing.Census            // the state's
+	past   map[uint64]*standing.Census // the same, as it was after so many withdrawals
 	stale  <-chan struct{}
 
 	loaded    ledger.Held // the last that load read
@@ -155,10 +159,15 @@ func appendToken(b []byte, m ledger.Mark, rest []byte) []byte {
 // resume is parseToken for a stream. It is also ErrGone if claims that the stream would have gone on to have been dropped.
 func (v *view) resume(token string) (m ledger.Mark, rest []byte, err error) {
 	m, rest, err = v.parseToken(token)
-	if err == nil && m.Claims > 0 && v.Held()-v.HeldBefore(m.Claims) != v.Head.Claims-m.Claims {
+	if err == nil && m.Claims > 0 && v.hasGapAfter(m) {
 		err = ErrGone
 	}
 	return m, rest, err
+}
+
+// hasGapAfter reports whether any claim after a mark has been dropped.
+func (v *view) hasGapAfter(m ledger.Mark) bool {
+	return v.Held()-v.HeldBefore(m.Claims) != v.Head.Claims-m.Claims
 }
 
 // overtaken reports whether a stream is so far behind that the index has lost its place.

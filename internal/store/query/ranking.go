@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -22,10 +23,14 @@ func (a rank) compare(b rank) int {
 // ranking gathers the first so many matches from a rank on, and one more, which starts the next page.
 type ranking struct {
 	*selection
-	from  rank
-	limit int
-	best  []ranked // in order
-	work  effort
+	from rank
+	// Every page ranks by the counts at the first: among the claims below a mark, and under some records.
+	mark    ledger.Mark
+	records recordsMark
+	dropped uint64 // how many claims had been dropped by then
+	limit   int
+	best    []ranked // in order
+	work    effort
 }
 
 type ranked struct {
@@ -35,15 +40,11 @@ type ranked struct {
 
 // byCount returns a page of the matches, highest count first.
 func (s *selection) byCount(after string, limit int) (findings []Finding, next string, err error) {
-	r := ranking{selection: s, from: rank{s.census.Len(), math.MaxUint64}, limit: limit, work: newEffort()}
-	key, err := s.parseCursor(after)
-	switch {
-	case err != nil:
-		return nil, "", err
-	case len(key) == 4+8:
-		r.from = rank{min(int(binary.BigEndian.Uint32(key)), s.census.Len()), binary.BigEndian.Uint64(key[4:])}
-	case after != "":
-		return nil, "", ErrBadCursor
+	r := ranking{selection: s, from: rank{s.census.Len(), math.MaxUint64}, mark: s.Head, dropped: s.Dropped, limit: limit, work: newEffort()}
+	if r.records, _ = s.recordsMark(s.census.Heeded()); after != "" {
+		if err := r.resume(after); err != nil {
+			return nil, "", err
+		}
 	}
 	rest, err := r.gather()
 	bytes := 0
@@ -55,9 +56,28 @@ func (s *selection) byCount(after string, limit int) (findings []Finding, next s
 		findings, bytes = append(findings, r.best[i].Finding), bytes+r.best[i].size()
 	}
 	if rest != nil {
-		next = token(s.Head, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(rest.count)), rest.finding))
+		key, _ := binary.Append(nil, binary.BigEndian, rankKey{uint64(rest.count), rest.finding, r.records.withdrawals, r.records.stamp, r.dropped})
+		next = token(r.mark, key)
 	}
 	return findings, next, err
+}
+
+// rankKey is what a cursor holds beside the first page's mark.
+type rankKey struct{ Count, Finding, Withdrawals, Stamp, Dropped uint64 }
+
+func (r *ranking) resume(cursor string) error {
+	mark, b, err := r.parseCursor(cursor)
+	if err != nil {
+		return err
+	}
+	var key rankKey
+	size, keyErr := binary.Decode(b, binary.BigEndian, &key)
+	records, heeded := r.recordsMark(key.Withdrawals)
+	if keyErr != nil || size != len(b) || !heeded || records.stamp != key.Stamp {
+		return ErrBadCursor
+	}
+	r.mark, r.records, r.dropped, r.from = mark, records, key.Dropped, rank{int(min(key.Count, uint64(r.census.Len()))), key.Finding}
+	return nil
 }
 
 // gather goes over all that the text filters leave, if that is little, and otherwise
@@ -107,15 +127,42 @@ func (r *ranking) band(low, high int) (rest *rank, err error) {
 	return rest, cmp.Or(err, listErr)
 }
 
-func (r *ranking) consider(finding uint64, low, high int) error {
-	f, ok, err := r.pick(finding, func(count int) bool {
-		at := rank{count, finding}
-		return low <= count && count <= high && at.compare(r.from) >= 0 && (!r.full() || at.compare(r.best[r.limit].rank) < 0)
+func (r *ranking) consider(finding uint64, low, high int) (err error) {
+	if finding >= r.mark.Claims {
+		return nil
+	}
+	at := rank{finding: finding}
+	f, ok, pickErr := r.pick(finding, func(count int) bool {
+		if at.count = count; r.mark != r.Head || r.dropped != r.Dropped || r.records.withdrawals != r.census.Heeded() {
+			at.count, err = r.countAtFirstPage(finding)
+		}
+		return err == nil && low <= at.count && at.count <= high && at.compare(r.from) >= 0 && (!r.full() || at.compare(r.best[r.limit].rank) < 0)
 	})
 	if ok {
-		at := rank{r.countOf(&f), finding}
 		i, _ := slices.BinarySearchFunc(r.best, at, func(held ranked, at rank) int { return held.compare(at) })
 		r.best = slices.Insert(r.best[:min(len(r.best), r.limit)], i, ranked{at, f})
+	}
+	return cmp.Or(err, pickErr)
+}
+
+func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
+	s, err := r.stageBefore(finding, r.mark.Claims)
+	if err == nil && s.head.Thinned() && r.dropped != r.Dropped {
+		err = r.checkUnchanged(&s)
+	}
+	if err != nil {
+		return 0, err
+	}
+	then, err := r.numbers(&s, r.heeding(r.records), false)
+	return r.countOf(&then), err
+}
+
+// checkUnchanged returns ErrBadCursor if a finding may have changed since the first page. A drop keeps
+// a finding's count, but not the claims from which an earlier count could be worked out.
+func (r *ranking) checkUnchanged(s *stage) error {
+	retractions, _, err := r.retractionsBetween(r.mark.Claims, r.Head.Claims, 1)
+	if err == nil && (len(retractions) > 0 || s.head.LastStep >= r.mark.Claims || r.hasGapAfter(r.mark) || r.records.withdrawals != r.census.Heeded()) {
+		return ErrBadCursor
 	}
 	return err
 }

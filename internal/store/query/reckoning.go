@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -12,8 +13,8 @@ import (
 // reckoning is the fates of a dossier's claims under one edition of the census.
 type reckoning struct {
 	*standing.Reckoning
-	edition uint64
-	end     uint64 // it has heeded the claims below this seq, in its finding or not
+	edition, heeded uint64
+	end             uint64 // it has heeded the claims below this seq, in its finding or not
 	walks
 
 	first, last uint64 // its Span, as of a Settled
@@ -24,39 +25,55 @@ type reckoning struct {
 
 // reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.
 func (d *dossier) reckon(v *view, s *stage, n int, census *standing.Census, exact bool) (r *reckoning, err error) {
-	r = d.reckoning
-	keep := census == v.census && (r == nil || r.edition <= v.state.Edition)
-	if keep && r != nil && r.edition == v.state.Edition && r.Start() <= s.end {
+	kept, past := &d.reckoning, census == v.past[census.Heeded()]
+	if past {
+		kept = &d.past
+	}
+	r = *kept
+	keep := (past || census == v.census) && (r == nil || r.edition <= v.state.Edition)
+	if keep && r != nil && r.edition == v.state.Edition && r.heeded == census.Heeded() && r.Start() <= s.end {
 		if keep = !exact || r.Settled() <= s.end; keep {
-			if extended, err := d.extend(v, n, s.end); err != nil {
-				d.reckoning = nil // it may have been told wrong facts
+			if extended, err := d.extend(v, r, census, n, s.end, 16*n+256); err != nil {
 				return nil, err
 			} else if extended {
 				return r, nil
 			}
 		}
 	}
-	r = &reckoning{edition: v.state.Edition, end: s.end}
+	r = &reckoning{edition: v.state.Edition, heeded: census.Heeded(), end: s.end}
 	if n > 0 && !slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool { return c.Trace != 0 }) {
 		r.end = d.claims[n-1].Seq + 1 // so that it serves the readers of earlier moments too
 	}
 	if r.Reckoning = standing.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err)); keep && err == nil {
-		d.reckoning = r
+		*kept = r
 	}
 	return r, err
 }
 
-// extend brings the kept reckoning up to a seq, unless a new one would cost less.
-func (d *dossier) extend(v *view, n int, end uint64) (extended bool, err error) {
-	r := d.reckoning
+// reckonOnwards returns a reckoning that knows every change from a stage up to a seq, below which are the first n claims.
+func (d *dossier) reckonOnwards(v *view, s *stage, n int, end uint64, census *standing.Census) (*reckoning, error) {
+	r, err := d.reckon(v, s, d.below(s.end), census, false)
+	if err == nil {
+		_, err = d.extend(v, r, census, n, end, math.MaxInt32)
+	}
+	return r, err
+}
+
+// extend brings a reckoning up to a seq, unless that means heeding more than so many retractions.
+func (d *dossier) extend(v *view, r *reckoning, census *standing.Census, n int, end uint64, most int) (extended bool, err error) {
+	defer func() {
+		if err != nil {
+			d.reckoning, d.past = nil, nil // it may have been told wrong facts
+		}
+	}()
 	if end <= r.end {
 		return true, nil
 	}
-	facts, from := d.facts(v, r, v.census, &err), r.end
+	facts, from := d.facts(v, r, census, &err), r.end
 	if !r.concludes && !slices.ContainsFunc(d.claims[r.Len():n], func(c standing.Claim) bool { return c.Trace != 0 }) {
 		from = end
 	}
-	retractions, all, err := v.retractionsBetween(from, end, 16*n+256)
+	retractions, all, err := v.retractionsBetween(from, end, most)
 	if err != nil || !all {
 		return false, err
 	}

@@ -109,7 +109,7 @@ func (q *Queries) Roots(ctx context.Context, id claim.ID) (Roots, error) {
 	})
 }
 
-// roots reads roots until each origin has one that stands. It returns the witnesses as a seq for each origin.
+// roots also returns the seq of each origin's witness: its root of the lowest id that is not withdrawn, or else of all.
 func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep *lineage.Sweep, err error) {
 	if sweep, err = v.ix.Graph.Sweep(v.ctx, of.Anchor, of.Anchor); err != nil {
 		return r, nil, nil, err
@@ -118,32 +118,32 @@ func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep
 		return r, nil, nil, err
 	}
 	r.Roots = sweep.Compare().Shared
-	witnesses, read := make(map[uint32]uint64, r.Count), 0
+	first, read := make(map[uint32]standing.Claim, r.Count), 0
 	var stands lineage.Set
-	withdrawals := v.withdrawals()
+	withdrawals, order := v.withdrawals(), v.order(&err)
 	for seq := range sweep.Roots() {
-		if read++; r.Standing == r.Count {
-			break
-		}
-		root, err := v.ix.Row(seq)
-		if err = cmp.Or(err, v.pace(read)); err != nil {
+		read++
+		root, rowErr := v.ix.Row(seq)
+		if err = cmp.Or(err, rowErr, v.pace(read)); err != nil {
 			return r, nil, nil, err
 		}
-		origin := v.census.Origin(root.Signer)
-		if stands.Has(origin) || v.census.Revoked(root.Signer) {
+		origin, c := v.census.Origin(root.Signer), standing.Claim{Seq: seq, Clock: root.At}
+		held, seen := first[origin]
+		earlier := !seen || order(&c, &held) < 0
+		if stands.Has(origin) && !earlier || v.census.Revoked(root.Signer) {
 			continue
 		}
-		fate, _, err := withdrawals.of(&root)
-		if err != nil {
-			return r, nil, nil, err
-		}
-		if _, seen := witnesses[origin]; !seen || fate == standing.Stands {
-			witnesses[origin] = seq
-		}
-		if fate == standing.Stands {
+		fate, _, fateErr := withdrawals.of(&root)
+		if err = cmp.Or(err, fateErr); fate == standing.Stands {
 			stands.Add(origin)
-			r.Standing++
+			first[origin] = c
+		} else if earlier && !stands.Has(origin) {
+			first[origin] = c
 		}
 	}
-	return r, witnesses, sweep, nil
+	r.Standing, witnesses = stands.Len(), make(map[uint32]uint64, len(first))
+	for origin, c := range first {
+		witnesses[origin] = c.Seq
+	}
+	return r, witnesses, sweep, err
 }

@@ -102,6 +102,11 @@ func (d *weighing) findShared(hidden hidden, isWitness func(i int) bool) ([]*sha
 			repeated = append(repeated, p)
 		}
 	}
+	// The groups come in the order of their first pieces, which must be the same on every node.
+	order := d.v.order(&err)
+	slices.SortFunc(repeated, func(a, b piece) int {
+		return cmp.Or(order(&d.claims[a.claim], &d.claims[b.claim]), cmp.Compare(a.place, b.place))
+	})
 	isHidden := func(p piece) bool { return hidden.seqs[d.claims[p.claim].Seq] }
 	shared := d.sharings(repeated, isHidden)
 	if !slices.ContainsFunc(repeated, isHidden) {

@@ -53,7 +53,7 @@ type copiers struct {
 // knownCopiers returns what is known of the weighing's claims.
 func (d *weighing) knownCopiers() *copiers {
 	c, edition := &d.copiers, d.v.state.Edition
-	if c.among > len(d.claims) || c.edition > edition {
+	if c.among > len(d.claims) || c.edition > edition || d.census != d.v.census {
 		c = new(copiers)
 	}
 	if c.edition != edition || slices.ContainsFunc(d.claims[c.among:], func(later standing.Claim) bool {
@@ -143,7 +143,7 @@ func (d *weighing) searchOwnEvidence(counts func(i int) bool) (_ int, err error)
 		readErr = d.eachBatch(0, search, func(pieces []piece, _ int) bool {
 			for _, p := range pieces {
 				p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
-					if g := search.find(l); g != nil && (g.first == standing.None || order(&d.claims[p.claim], &d.claims[g.first]) < 0) {
+					if g := search.find(l); g != nil && d.gives(p.claim) && (g.first == standing.None || order(&d.claims[p.claim], &d.claims[g.first]) < 0) {
 						g.first = p.claim
 					}
 				})

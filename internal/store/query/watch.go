@@ -59,9 +59,10 @@ func (w *Watch) start(v *view, lastEventID string) (err error) {
 		return nil
 	}
 	w.at, err = v.parseWatchPosition(lastEventID)
-	if err != nil || w.at.dropped == v.Dropped {
+	if err != nil || w.at.dropped == v.Dropped && w.at.scan != scanOfDrop {
 		return err
 	}
+	// A crash can undo a drop of which a reader has been told. That drop is then not among the recent ones.
 	return w.queries.recentDrops.read(w.at.dropped, func(*recentDrop) error { return nil })
 }
 
@@ -98,23 +99,37 @@ func (w *Watch) step(v *view, b *batch) (idle bool, err error) {
 	if !v.means(&w.at) || v.overtaken(w.at.Mark) {
 		return false, ErrGone
 	}
-	if heeded := v.census.Heeded(); w.at.scan == noScan && w.at.records.withdrawals != heeded {
-		w.at.scan, w.at.before, w.at.below = scanOfRecords, w.at.records, w.at.Claims
-		w.at.records, _ = v.recordsMark(heeded)
+	// Records take effect at the place among the claims where they came.
+	end, heeded := v.Head.Claims, v.census.Heeded()
+	if w.at.scan == noScan && w.at.records.withdrawals != heeded {
+		switch next, exact := v.state.Arrivals.After(w.at.records.withdrawals); {
+		case next.Claims <= w.at.Claims:
+			w.at.scan, w.at.before, w.at.below = scanOfRecords, w.at.records, w.at.Claims
+			w.at.records, _ = v.recordsMark(next.Withdrawals)
+		case !exact:
+			return false, ErrGone
+		default:
+			end = min(end, next.Claims)
+		}
 	}
 	if w.at.scan != noScan {
 		return false, w.scanSome(v, b)
 	}
-	err = w.followSome(v, b)
-	return w.at.Claims == v.Head.Claims && w.at.scan == noScan, err
+	err = w.followSome(v, end, b)
+	return w.at.Claims == v.Head.Claims && w.at.scan == noScan && w.at.records.withdrawals == heeded, err
 }
 
 // heeding returns the census under the first so many withdrawals.
 func (v *view) heeding(m recordsMark) *standing.Census {
 	if m.withdrawals == v.census.Heeded() {
 		return v.census
+	} else if v.past == nil {
+		v.past = map[uint64]*standing.Census{}
 	}
-	return new(v.census.Heeding(m.withdrawals))
+	if v.past[m.withdrawals] == nil {
+		v.past[m.withdrawals] = new(v.census.Heeding(m.withdrawals))
+	}
+	return v.past[m.withdrawals]
 }
 
 // reaching lists the findings that could meet the threshold.
@@ -193,9 +208,9 @@ func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 	return w.report(v, &was, &s, b)
 }
 
-// followSome goes on through the claims, looking for those that make news.
-func (w *Watch) followSome(v *view, b *batch) (err error) {
-	end := min(v.Head.Claims, v.Next(w.at.Claims)+4*readStep)
+// followSome goes on through the claims below a seq, looking for those that make news.
+func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
+	end = min(end, v.Next(w.at.Claims)+4*readStep)
 	rowErr := v.ix.EachRow(w.at.Claims, end, func(r *tally.Row) bool {
 		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
 			return true
@@ -242,17 +257,23 @@ func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
 			}
 			if err != nil {
 				return err
-			} else if before.Own == s.Own && before.Cited == s.Cited && !s.Irregular && !s.Runs && !s.Conclusions && !v.census.HasVoids() {
+			} else if v.changesNothing(r, &before, &s) {
 				return nil
 			}
 		}
-		f, err := v.numbers(&before, v.census, false)
+		f, err := v.numbers(&before, v.heeding(w.at.records), false)
 		if was = &f; err != nil {
 			return err
 		}
 	}
 	w.at.Mark = ledger.Mark{Claims: r.Seq + 1} // report or followSome fills in the stamp
 	return w.report(v, was, &s, b)
+}
+
+// changesNothing is true only of a claim that leaves its finding's counts as they were.
+func (v *view) changesNothing(r *tally.Row, before, after *stage) bool {
+	return before.Own == after.Own && before.Cited == after.Cited && !after.Irregular && !after.Runs && !after.Conclusions &&
+		!v.census.HasVoids() && !v.census.HasMoves() && (r.Role == standing.Own || !v.census.HasRevocations())
 }
 
 // isNews reports whether a reader who knows one state of a finding, or none, is to be told of another.
@@ -278,40 +299,4 @@ func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
 	e.EventID = w.Position()
 	b.add(e)
 	return err
-}
-
-// mostReplayed is the most claims that are gone over again for one Outdated event.
-const mostReplayed = 256
-
-// event tells of a finding that is so at a stage. It has the newest numbers if those
-// make the same news. If not, on a finding with many claims, it still has the newest
-// times and own evidence, or a reader that is behind would fall ever further behind.
-func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
-	newest := *s
-	if newest.end = v.Head.Claims; s.head.LastStep >= s.end {
-		newest, err = v.latest(s.finding)
-	}
-	if err == nil {
-		e.Finding, err = v.numbers(&newest, v.census, true)
-	}
-	if err != nil {
-		return e, err
-	}
-	e.Fell, e.Outdated = !is.Meets(w.query.Threshold), w.isNews(is, &e.Finding)
-	if e.Outdated && s.head.Claims <= mostReplayed {
-		if e.Finding, err = v.numbers(s, census, true); err == nil {
-			e.OwnEvidence, err = v.ownEvidenceAt(s, census)
-		}
-	} else {
-		e.OwnEvidence, err = v.ownEvidenceAt(&newest, v.census)
-	}
-	f := &e.Finding
-	if f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld; e.Outdated {
-		f.Count, f.Nodes, f.Cited, e.OwnEvidence = is.Count, is.Nodes, is.Cited, min(e.OwnEvidence, is.Count)
-		f.OpenCount, f.ResolvedAt, f.ResolvedBy = is.OpenCount, is.ResolvedAt, is.ResolvedBy
-	}
-	if f.Count == 0 {
-		f.FirstAt, f.LastAt = 0, 0
-	}
-	return e, err
 }

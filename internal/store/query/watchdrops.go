@@ -108,6 +108,8 @@ func (w *Watch) crossDrop(ctx context.Context, b *batch) error {
 				w.at.scan, w.at.below = scanOfDrop, after.Whole
 			}
 			return err
+		} else if w.at.Mark != before.Head { // the position is within another drop, which a crash undid
+			return ErrGone
 		}
 		finished, err := w.scan(w.reaching(before), b, func(finding uint64) error { return w.examineDropped(before, after, finding, b) })
 		if finished && err == nil {

@@ -46,6 +46,14 @@ func (v *view) means(p *watchPosition) bool {
 	return ok && now == p.records && (p.scan != scanOfRecords || okBefore && before == p.before)
 }
 
+// canPlace reports whether it is known where among the claims the records after a mark came.
+func (v *view) canPlace(m recordsMark) (exact bool) {
+	if exact = m.withdrawals == v.census.Heeded(); !exact {
+		_, exact = v.state.Arrivals.After(m.withdrawals)
+	}
+	return exact
+}
+
 func (p *watchPosition) fields() []*uint64 {
 	return []*uint64{&p.records.withdrawals, &p.records.stamp, (*uint64)(&p.scan), &p.before.withdrawals, &p.before.stamp, &p.below, &p.dropped}
 }
@@ -76,7 +84,7 @@ func (v *view) parseWatchPosition(token string) (p watchPosition, err error) {
 	switch {
 	case p.scan > scanOfRoots || p.below > p.Claims:
 		return p, ErrBadCursor
-	case p.Claims == 0: // nothing was told, under whatever records
+	case p.Claims == 0 && (p.dropped != v.Dropped || !v.means(&p) || !v.canPlace(p.records)): // nothing was told, under whatever records
 		p = watchPosition{dropped: v.Dropped}
 		p.records, _ = v.recordsMark(v.census.Heeded())
 	case !v.means(&p):

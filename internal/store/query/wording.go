@@ -13,10 +13,10 @@ import (
 // wording is the filters on a finding's text. A filter is given as it was typed, and
 // matches a finding in today's spelling or in any that an earlier release signed.
 type wording struct {
-	subject, verdict string // in today's spelling
-	hasSubject       bool
-	hasVerdict       bool
-	typed, prefix    string // the prefix as typed, and as filed
+	subject, verdict     string // in today's spelling
+	hasSubject           bool
+	hasVerdict           bool
+	typed, spelt, prefix string // the prefix as typed, in today's spelling, and as filed
 }
 
 func newWording(subject, prefix, verdict string) wording {
@@ -26,6 +26,7 @@ func newWording(subject, prefix, verdict string) wording {
 		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace),
 	}
 	if w.typed != "" { // a letter after it keeps its trailing spaces
+		w.spelt = strings.TrimSuffix(claim.NormalSubject(prefix+"x"), "x")
 		w.prefix = strings.TrimSuffix(tally.Filed(prefix+"x"), "x")
 	}
 	return w
@@ -34,7 +35,12 @@ func newWording(subject, prefix, verdict string) wording {
 func (w *wording) matches(f *Finding) bool {
 	return (!w.hasSubject || f.Subject == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
 		(!w.hasVerdict || f.Verdict == w.verdict || claim.NormalVerdict(f.Verdict) == w.verdict) &&
-		(strings.HasPrefix(f.Subject, w.typed) || strings.HasPrefix(tally.Filed(f.Subject), w.prefix))
+		(strings.HasPrefix(f.Subject, w.typed) || w.starts(claim.NormalSubject(f.Subject)))
+}
+
+// starts reports whether a subject in today's spelling has the prefix, which may end within an id that is signed in upper case.
+func (w *wording) starts(subject string) bool {
+	return strings.HasPrefix(subject, w.spelt) || strings.HasPrefix(subject, w.prefix)
 }
 
 // prefixList lists by subject the findings that could have the prefix. One that

@@ -22,9 +22,11 @@ type Census struct {
 	digests []uint32 // and of its origin's name, which are far quicker to search than members
 	// special is the enrolments that cannot be counted as bits: those that are
 	// revoked, voided or unknown, or that share an origin.
-	special lineage.Set
-	heeded  uint64
-	voids   bool // some enrolment has one
+	special     lineage.Set
+	heeded      uint64
+	voids       bool // some enrolment has one
+	moves       bool // some origin has enrolments on two nodes
+	revocations bool // some enrolment is revoked or unknown
 	// mostKeys is the most enrolments of any origin, and unknown those that have none.
 	mostKeys, unknown int
 }
@@ -52,6 +54,8 @@ func (e *Enroller) Add(s identity.Signer) {
 	n := uint32(len(c.members))
 	m := member{s, firstWith(e.origins, s.Origin, n)}
 	c.nodes = append(c.nodes, firstWith(e.nodes, s.Node, n))
+	c.moves = c.moves || c.nodes[m.origin] != c.nodes[n]
+	c.revocations = c.revocations || s.RevokedAt != 0 || s.Origin == ""
 	c.digests = append(c.digests, digestOf(s.Origin))
 	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
 	if e.keys[s.Origin]++; s.Origin == "" {
@@ -144,6 +148,27 @@ func (c *Census) Plain() bool { return len(c.special) == 0 }
 
 // HasVoids reports whether any enrolment may be voided.
 func (c *Census) HasVoids() bool { return c.voids }
+
+// HasRevocations reports whether any enrolment may be revoked.
+func (c *Census) HasRevocations() bool { return c.revocations }
+
+// HasMoves reports whether any origin has enrolments on two nodes.
+func (c *Census) HasMoves() bool { return c.moves }
+
+// AnyMoved reports whether some origin has unrevoked members of a set on two nodes.
+func (c *Census) AnyMoved(set lineage.Set) (moved bool) {
+	if !c.moves {
+		return false
+	}
+	nodes := map[uint32]uint32{}
+	c.eachSpecial(set, func(enrolment uint32) {
+		if !c.Revoked(enrolment) {
+			node, seen := nodes[c.Origin(enrolment)]
+			moved, nodes[c.Origin(enrolment)] = moved || seen && node != c.nodes[enrolment], c.nodes[enrolment]
+		}
+	})
+	return moved
+}
 
 // Count returns the distinct origins of a set's unrevoked members.
 func (c *Census) Count(set lineage.Set) int {

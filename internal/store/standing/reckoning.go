@@ -1,13 +1,14 @@
 package standing
 
 import (
+	"iter"
 	"slices"
 	"sort"
 )
 
 // Numbers is what a finding's standing claims come to.
 type Numbers struct {
-	Count, Nodes int32 // their origins, and the nodes that they were signed on
+	Count, Nodes int32 // their origins, and the nodes that those origins' witnesses were signed on
 	Open         int32 // the origins of those that are later than the resolve
 	Resolve      int32 // the index of the latest resolve that is not withdrawn, or None
 }
@@ -32,9 +33,10 @@ type Facts struct {
 // Invariant: a claim that is not Live never becomes so. Only a record could do that, and
 // each edition of the records has a Reckoning of its own.
 type Reckoning struct {
-	states  []state
-	origins map[uint32]*origin
-	nodes   map[uint32]int // standing claims
+	states   []state
+	origins  map[uint32]*origin
+	nodes    map[uint32]int // witnesses
+	unseated []*origin      // have lost their witnesses since the last note
 	runs
 	resolves []int32 // those that are not withdrawn
 	numbers  Numbers
@@ -61,6 +63,7 @@ type state struct {
 type origin struct {
 	standing, open int
 	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
+	witness        int32 // its standing claim of the lowest id
 	retraction     int32 // that with the highest id
 	trace          Trace // of all its conclusions
 }
@@ -134,6 +137,7 @@ func (r *Reckoning) borrow(facts Facts) (giveBack func()) {
 // note finishes the work that is due, and records the numbers.
 func (r *Reckoning) note(end uint64) {
 	r.judgeDisturbed()
+	r.reseat()
 	if r.numbers.Resolve == None {
 		r.numbers.Open = r.numbers.Count
 	}
@@ -162,7 +166,7 @@ func (r *Reckoning) originOf(i int32) *origin {
 	n := r.census.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
-		o = &origin{claims: None, retraction: None}
+		o = &origin{claims: None, witness: None, retraction: None}
 		r.origins[n] = o
 	}
 	return o
@@ -235,9 +239,13 @@ func (r *Reckoning) settle(i int32, fate Fate) {
 	stood, stands := s.fate == Stands, fate == Stands
 	open := stands && r.numbers.Resolve != None && r.lateness(i) > r.claims[r.numbers.Resolve].At
 	if stood != stands {
-		node := r.census.nodes[r.claims[i].Enrolment]
 		o.standing = tick(o.standing, stands, &r.numbers.Count)
-		r.nodes[node] = tick(r.nodes[node], stands, &r.numbers.Nodes)
+		if stands {
+			r.propose(o, i)
+		} else if o.witness == i {
+			r.seat(o, None)
+			r.unseated = append(r.unseated, o)
+		}
 	}
 	if s.open != open {
 		o.open = tick(o.open, open, &r.numbers.Open)
@@ -274,7 +282,22 @@ func (r *Reckoning) Bytes() int {
 
 // Before returns the numbers as they were among the claims below a seq, which is at least Start.
 func (r *Reckoning) Before(end uint64) Numbers {
-	return r.history[sort.Search(len(r.history), func(i int) bool { return r.history[i].end > end })-1].Numbers
+	return r.history[r.changesBefore(end)-1].Numbers
+}
+
+// Between yields the numbers after each change that the claims of [from, to) made. from is at least Start.
+func (r *Reckoning) Between(from, to uint64) iter.Seq[Numbers] {
+	return func(yield func(Numbers) bool) {
+		for i := r.changesBefore(from); i < len(r.history) && r.history[i].end <= to; i++ {
+			if last := i+1 == len(r.history) || r.history[i+1].end > r.history[i].end; last && !yield(r.history[i].Numbers) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Reckoning) changesBefore(end uint64) int {
+	return sort.Search(len(r.history), func(i int) bool { return r.history[i].end > end })
 }
 
 // Fate returns the fate of the claim at an index.

@@ -32,6 +32,8 @@ type Signing struct {
 	Edition uint64
 	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
 	Unknown uint64
+	// Arrivals is shared with later states, which only add to it.
+	Arrivals *Arrivals
 
 	ids []claim.EnrolmentID
 	// retracted is the enrolments that have signed a retraction or a resolve, and retractors has them by

@@ -20,6 +20,8 @@ type Meter struct {
 	mu      sync.Mutex
 	totals  []Usage
 	samples []sample // oldest first
+	// blindBefore, unless it is zero, is when the Meter was given claims of unknown age.
+	blindBefore time.Time
 }
 
 // sample is the totals just before the claims that came at some time.
@@ -49,11 +51,20 @@ func (m *Meter) recent(now time.Time) []sample {
 	return m.samples
 }
 
-// Restart makes nothing so far recent. It is for the claims that a start replays.
-func (m *Meter) Restart() {
+// restart makes nothing so far recent.
+func (m *Meter) restart(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.samples = nil
+	if m.samples = nil; len(m.totals) > 0 {
+		m.blindBefore = now
+	}
+}
+
+// Window returns how far back the recent figures go. It is short after a restart.
+func (m *Meter) Window(now time.Time) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return min(now.Sub(m.blindBefore), RecentWindow)
 }
 
 // Read returns each enrolment's usage, in all and recently.

@@ -56,7 +56,7 @@ type Writer struct {
 // Open returns the Writer of an index whose last commit had this Meta, or none.
 func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, error) {
 	w := &Writer{
-		signers: signerTable{records: records, column: db.Column("signers")},
+		signers: signerTable{Signing: Signing{Arrivals: new(Arrivals)}, records: records, column: db.Column("signers")},
 		ledger:  l, tip: l.Tip(),
 	}
 	w.Index = indexOf(db, unposted{}, &w.tip)
@@ -83,6 +83,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		}
 	}
 	w.signers.refresh()
+	w.signers.Arrivals.restart(w.arrival())
 	w.retractedBelow = w.Claims()
 	return w, w.loadPage()
 }
@@ -113,8 +114,17 @@ func (w *Writer) SignersChanged() bool {
 	stale := w.signers.stale()
 	if stale {
 		w.signers.refresh()
+		w.signers.Arrivals.add(w.arrival())
 	}
 	return stale
+}
+
+func (w *Writer) arrival() Arrival { return Arrival{w.signers.Census.Heeded(), w.Claims()} }
+
+// Replayed says that all so far is from before the store was opened, so that it is not known when any of it came.
+func (w *Writer) Replayed() {
+	w.Meter.restart(time.Now())
+	w.signers.Arrivals.restart(w.arrival())
 }
 
 // Apply indexes claims in order of seq. After an error the index is half-written, and must not be used.

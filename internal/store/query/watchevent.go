@@ -1,0 +1,71 @@
+package query
+
+import "tallowreach.example/echomem/internal/store/standing"
+
+// event tells of a finding that is so at a stage. It has the newest numbers, unless a later event will overtake it.
+func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
+	newest := *s
+	if newest.end = v.Head.Claims; s.head.LastStep >= s.end {
+		newest, err = v.latest(s.finding)
+	}
+	if err == nil {
+		e.Outdated, err = w.overtaken(v, is, s, &newest)
+	}
+	if !e.Outdated {
+		s, census = &newest, v.census
+	}
+	if err == nil {
+		e.Finding, err = v.numbers(s, census, true)
+	}
+	if err == nil {
+		e.OwnEvidence, err = v.ownEvidenceAt(s, census)
+	}
+	f := &e.Finding
+	f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
+	e.Fell = !is.Meets(w.query.Threshold)
+	return e, err
+}
+
+// overtaken reports whether a finding that is so at a stage makes news again, through the claims and records that have come since.
+func (w *Watch) overtaken(v *view, is *Finding, s, newest *stage) (bool, error) {
+	for records := w.at.records; records.withdrawals != v.census.Heeded(); {
+		next, _ := v.state.Arrivals.After(records.withdrawals)
+		to, err := v.stageBefore(s.finding, max(s.end, next.Claims))
+		if err != nil {
+			return false, err
+		}
+		if news, err := w.newsBetween(v, is, s, &to, v.heeding(records)); news || err != nil {
+			return news, err
+		}
+		s, records = &to, recordsMark{withdrawals: next.Withdrawals}
+	}
+	return w.newsBetween(v, is, s, newest, v.census)
+}
+
+// newsBetween reports whether, under one census, a finding is at any time from one stage to another news to a reader who knows it as it is.
+func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *standing.Census) (news bool, err error) {
+	for _, at := range []*stage{from, to} {
+		if then, err := v.numbers(at, census, false); err != nil || w.isNews(is, &then) {
+			return true, err
+		}
+	}
+	// Numbers that the sum tells have only risen, so the ends say all.
+	if summed, err := v.summed(new(Finding), to, census); err != nil || summed || from.end == to.end {
+		return false, err
+	}
+	err = v.withDossier(to, func(d *dossier, n int) error {
+		r, err := d.reckonOnwards(v, from, n, to.end, census)
+		if err != nil {
+			return err
+		}
+		between := *is
+		for numbers := range r.Between(from.end, to.end) {
+			between.take(numbers, d, census)
+			if news = w.isNews(is, &between); news {
+				break
+			}
+		}
+		return nil
+	})
+	return news, err
+}

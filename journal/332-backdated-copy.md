@@ -1,0 +1,24 @@
+# 332. A backdated copy of one of two runs adds to the count (open)
+
+Found by a model that tested the counts. Ada reports `job-1` and `job-2`, for a count of 1. Bo copies `job-1`, dated a second before hers. He takes that run, she
+still stands on `job-2`, and the count is 2.
+
+No function of the claims can mend it. These three claims, in this order of ids, have two histories:
+
+| Claim | The bug | An honest lab |
+| --- | --- | --- |
+| Bo, `job-1` | a backdated copy | his own report |
+| Ada, `job-1` | her own report | her import of Bo's report |
+| Ada, `job-2` | her own second run | her own reproduction |
+
+The blocks are the same, byte for byte. The first should count 1, and the second must count 2: it is the ordinary way in which a finding
+gets confirmed. What we tried, on paper:
+
+| Rule | Why not |
+| --- | --- |
+| Origins that share any run count as one | The honest lab counts 1, and anyone can lower a count by citing the runs of others. |
+| A run goes to the origin with the most runs | The honest lab counts 1 again. |
+| A run goes to the claim that a node accepted first | Nodes with one digest give different counts. |
+| Sign the time of publishing beside `at` | It changes the block format, and makes each retry a new claim. An honest report that is published after its copy, as across a split, still loses. |
+
+The count never exceeds the distinct runs, and `explain` shows both claims' runs. The manual states the limit.
