@@ -16,6 +16,15 @@ The check has moved into the writer, in whose turn the horizon moves too (`Inges
 
 Looking again after the write would have had to take a claim back out of the pool, from which a peer may have had it. A lock from sealing to writing would let a slow upload hold up a drop.
 
+## A node that is behind
+
+The same model suspected, by reading, that a refilling node does the like, since it has no horizon until it has dropped. It did. Such a node cannot tell whether an old parent has expired or is yet to come, so 410 would be a guess too.
+It now gives 503 for a missing parent from before the horizon that is in force anywhere. Refusing whenever a node is not ready was simpler, but would have ended pending publishes on the small side of a split.
+
+`TestANodeThatIsBehindPromisesNothingThatRestsOnAnOldMissingParent` and `TestANodeThatIsBehindKnowsTheCutInForce` cover it.
+
+**Still open:** a node that has not heard of the cut, because it is cut off, answers 202. That claim waits until it is purged.
+
 ## Test and cost
 
 `TestAParentThatExpiresDuringAPublishRefusesIt` drops between the two. Without the fix it printed "citing a claim that has just gone gave pending true".

@@ -127,7 +127,7 @@ func (c *call) refusalOfDraft(err error) error {
 		return refusalOfResult(store.Result{Err: e.Cause, Missing: e.Missing})
 	}
 	switch {
-	case errors.Is(err, publish.ErrPurged):
+	case errors.Is(err, publish.ErrPurged), errors.Is(err, publish.ErrBehind):
 		return refuse(http.StatusServiceUnavailable, "%v", err)
 	case !errors.Is(err, publish.ErrNoSuchFinding):
 		return err

@@ -29,8 +29,8 @@ type Config struct {
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
-	// Horizon returns the clock before which claims may have expired.
-	Horizon func() uint64
+	// Horizon returns the clock before which claims may have expired here, and LabHorizon that for any node.
+	Horizon, LabHorizon func() uint64
 }
 
 // Publisher publishes the claims of one node's agents. It is safe for concurrent use.
@@ -129,7 +129,7 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.Horizon})
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.LabHorizon})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,10 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 // classify records what ingesting did. It runs before the flush, so the flush covers the state that the outcome reports.
 func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 	if errors.Is(result.Err, store.ErrParentExpired) {
-		return &ExpiredError{"parents", result.Missing[0].String() + " is not held, and", p.Horizon()}
+		if parent, horizon := result.Missing[0], p.Horizon(); parent.Clock() < horizon {
+			return &ExpiredError{"parents", parent.String() + " is not held, and", horizon}
+		}
+		return ErrBehind
 	} else if result.Status == store.Refused {
 		return &RefusedError{result.Err, result.Missing}
 	}

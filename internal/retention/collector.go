@@ -32,6 +32,8 @@ type Collector struct {
 	// unjudged counts the claims before the horizon that the cut had to spare, or that a restore has since brought.
 	unjudged atomic.Uint64
 	restores restores
+	// front is the horizon of the latest cut that is in force anywhere.
+	front atomic.Uint64
 
 	// head is the store's as of grewAt, and droppedAt when the last cut was made.
 	head              uint64
@@ -74,6 +76,12 @@ func (c *Collector) Horizon() uint64 {
 	}
 	return 0
 }
+
+// SetFront notes the latest cut that is in force anywhere.
+func (c *Collector) SetFront(cut Cut) { c.front.Store(cut.Horizon) }
+
+// LabHorizon is Horizon, or the lab's if this node is behind. It cannot tell whether a claim between the two, which it lacks, has expired.
+func (c *Collector) LabHorizon() uint64 { return max(c.Horizon(), c.front.Load()) }
 
 // Full reports whether the store's disk is.
 func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }

@@ -29,6 +29,7 @@ const (
 // Collector is that of package retention.
 type Collector interface {
 	Cut() retention.Cut
+	SetFront(retention.Cut)
 	Full() bool
 	Dropped(position uint64) bool
 	Admits(from retention.Cut, clock uint64) bool
@@ -224,6 +225,7 @@ func (t *Table) follow() {
 		t.marked = t.roster.NewSet()
 	}
 	if t.told, t.highest = told, max(t.highest, told.Front.Horizon); told != was {
+		t.collector.SetFront(told.Front)
 		t.host.Announce()
 	}
 	if told.Cut != was.Cut { // each neighbour may have kept, or be at a cut that keeps, what this node lacks

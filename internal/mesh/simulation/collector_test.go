@@ -26,6 +26,8 @@ type collector struct {
 
 func (c *collector) Cut() retention.Cut { return c.store.cut }
 
+func (c *collector) SetFront(cut retention.Cut) { c.front = cut }
+
 func (c *collector) Full() bool { return c.store.full }
 
 func (c *collector) Dropped(position uint64) bool { return c.store.log[position] == dropped }

@@ -48,7 +48,7 @@ func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	w.run(grace + 5*time.Second)
 	markIn(never) // the cut after the next also waits a grace for the node that is away, and is to be marked only at its end
 	w.awaitCut(grace)
-	w.run(grace - 2*time.Second)
+	w.run(grace - 3*time.Second)
 	first := w.newClaim(early, nil)
 	w.claims[first].id = claim.MakeID(w.horizon, sha256.Sum256(w.claims[first].block.Payload))
 	w.byID[w.claims[first].id] = first
@@ -58,7 +58,10 @@ func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	away.ingest(first)
 	w.within(time.Second, "spread", func() error { return unless(w.all[1].store.holds(first)) })
 	markIn(0)
-	w.within(5*time.Second, "dropped", func() error { return unless(!early.store.holds(first) && !w.all[1].store.holds(first)) })
+	w.run(2 * time.Second)
+	markIn(never) // after a further cut all would compare, and so find the claim anyway
+	away.marking = 0
+	w.within(3*time.Second, "dropped", func() error { return unless(!early.store.holds(first) && !w.all[1].store.holds(first)) })
 	early.second(first)
 	away.start()
 	w.within(time.Second, "covered", func() error { return errors.Join(w.oneCut(), w.oneTree()) })

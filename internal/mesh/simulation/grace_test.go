@@ -17,3 +17,16 @@ func TestTheGraceForAnAbsentNodeBeginsWhenACutIsDue(t *testing.T) {
 	w.heal()
 	w.settle(grace)
 }
+
+func TestANodeThatIsBehindKnowsTheCutInForce(t *testing.T) {
+	t.Parallel()
+	w := expiring(t, setup{nodes: 6})
+	behind := w.all[5]
+	behind.kill()
+	w.awaitCut(3 * grace)
+	behind.marking = never
+	behind.start()
+	w.within(time.Second, "told", func() error {
+		return unless(behind.store.cut.Before(behind.front) && behind.front.Horizon == w.horizon)
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 // node is one machine of the lab: the driver of a protocol.Machine, and a disk that outlives it.
@@ -61,6 +62,9 @@ type node struct {
 
 	// lapses counts the times that it has stopped being ready.
 	blocksReceived, blocksInWaves, lapses, refused int
+
+	// front is the cut in force, as its collector was last told.
+	front retention.Cut
 }
 
 func (n *node) clock() time.Duration { return n.w.now + n.zero + n.gained() }
