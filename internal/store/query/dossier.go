@@ -21,8 +21,9 @@ type dossier struct {
 	mu     sync.Mutex
 	claims []standing.Claim
 	runs   runNames
-	// reckoning is nil, or of the first so many claims. So is past, which is under fewer records, for a watch that is behind.
-	reckoning, past *reckoning
+	// Each of these is nil, or of the first so many claims. The others are for watches that are
+	// behind: past is under fewer records, and behind has the fates of an earlier moment.
+	reckoning, past, behind *reckoning
 
 	evidence evidence
 	citing   citing
@@ -54,7 +55,7 @@ const (
 
 func (d *dossier) bytes() int {
 	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations)
-	for _, r := range []*reckoning{d.reckoning, d.past} {
+	for _, r := range []*reckoning{d.reckoning, d.past, d.behind} {
 		if r != nil {
 			bytes += r.Bytes() + 96*r.remembered
 		}

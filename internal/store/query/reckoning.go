@@ -25,19 +25,18 @@ type reckoning struct {
 
 // reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.
 func (d *dossier) reckon(v *view, s *stage, n int, census *standing.Census, exact bool) (r *reckoning, err error) {
-	kept, past := &d.reckoning, census == v.past[census.Heeded()]
-	if past {
+	kept := &d.reckoning
+	if census != v.census {
 		kept = &d.past
 	}
+	if exact && *kept != nil && (*kept).Settled() > s.end {
+		kept = &d.behind
+	}
 	r = *kept
-	keep := (past || census == v.census) && (r == nil || r.edition <= v.state.Edition)
-	if keep && r != nil && r.edition == v.state.Edition && r.heeded == census.Heeded() && r.Start() <= s.end {
-		if keep = !exact || r.Settled() <= s.end; keep {
-			if extended, err := d.extend(v, r, census, n, s.end, 16*n+256); err != nil {
-				return nil, err
-			} else if extended {
-				return r, nil
-			}
+	keep := (census == v.census || census == v.past[census.Heeded()]) && (r == nil || r.edition <= v.state.Edition)
+	if keep && r != nil && r.edition == v.state.Edition && r.heeded == census.Heeded() && r.Start() <= s.end && (!exact || r.Settled() <= s.end) {
+		if extended, err := d.extend(v, r, census, n, s.end, 16*n+256); err != nil || extended {
+			return r, err
 		}
 	}
 	r = &reckoning{edition: v.state.Edition, heeded: census.Heeded(), end: s.end}
@@ -63,7 +62,7 @@ func (d *dossier) reckonOnwards(v *view, s *stage, n int, end uint64, census *st
 func (d *dossier) extend(v *view, r *reckoning, census *standing.Census, n int, end uint64, most int) (extended bool, err error) {
 	defer func() {
 		if err != nil {
-			d.reckoning, d.past = nil, nil // it may have been told wrong facts
+			d.reckoning, d.past, d.behind = nil, nil, nil // it may have been told wrong facts
 		}
 	}()
 	if end <= r.end {
