@@ -237,7 +237,13 @@ func (w *world) checkEvidence(s *Store, o *oracle, f *expectedFinding) {
 	}
 	for _, like := range likes {
 		got, want := map[string]int{}, map[string]int{}
+		isExactly := func(e claim.Evidence) bool {
+			return like != "" && (e.URI == like || hex.EncodeToString(e.SHA256) == like)
+		}
 		for _, m := range f.statements {
+			if o.withheld[m] && slices.ContainsFunc(m.Evidence, isExactly) {
+				want[fmt.Sprint(GivenEvidence{Claim: m.id, Origin: m.by.Origin, Withheld: true})]++
+			}
 			for _, e := range o.resolve(m).Evidence {
 				if like == "" || strings.EqualFold(e.URI, like) || hex.EncodeToString(e.SHA256) == like { // the URIs are short
 					want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin})]++
