@@ -18,9 +18,8 @@ import (
 
 const (
 	// A marking is made again once the old claims that it has missed are one in this many of those that it judged.
+	// A strict one may miss none. Nodes that are behind bring each other what the lab has dropped, and all would take that back.
 	missedShare = 16
-	// A strict marking may miss only so many. Nodes that are behind bring each other what the lab has dropped, and all would take that back.
-	mostMissedIfStrict = 64
 	// MostAwaited is how many parents of pending claims the nodes tell each other of. The rest go, and are fetched again.
 	MostAwaited = 1024
 )
@@ -151,7 +150,7 @@ func (c *Collector) tend(ctx context.Context, needed Needed) (err error) {
 	})
 	if err != nil {
 		return err
-	} else if p.missed*missedShare > p.judged || p.strict && p.missed > mostMissedIfStrict {
+	} else if p.missed*missedShare > p.judged || p.strict && p.missed > 0 {
 		return ErrStale
 	}
 	for _, lone := range needed.Lone {

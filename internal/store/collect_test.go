@@ -439,19 +439,17 @@ func TestAClaimThatExpiresWhileItIsSuppliedIsNotPassedOver(t *testing.T) {
 // A refilled node holds only what the lab keeps, and a peer that is as far behind then brings it the rest.
 func TestANodeThatIsBehindMarksAgainForWhatTheLabHasDropped(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	var kept, gone []*made
+	var kept []*made
 	for i := range 2000 {
 		kept = append(kept, w.observe(1+i%2, "seen twice"))
 	}
-	for i := range 100 {
-		gone = append(gone, w.observe(1, fmt.Sprint("seen once ", i)))
-	}
+	gone := w.observe(1, "seen once")
 	s, sweep := w.open(disktest.New()), sweepTo(w.now(), 2)
 	ingest(t, s, kept...)
-	sweep.Strict, sweep.Meanwhile = true, func() { ingest(t, s, gone...) }
+	sweep.Strict, sweep.Meanwhile = true, func() { ingest(t, s, gone) }
 	if err := Collect(t.Context(), s, sweep); !errors.Is(err, ErrStale) {
 		t.Fatalf("it dropped by the first marking, with the error %v", err)
 	}
 	sweep.Meanwhile = nil
-	w.equal("the second marking", collect(t, s, sweep), outcome{Dropped: 100, Kept: 2000})
+	w.equal("the second marking", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2000})
 }
