@@ -19,7 +19,7 @@ import (
 // movePace is the least time between two changes of one node's address that Add
 // takes. A change costs every node a rewrite of its records, and an address is
 // the one record that a node can sign for itself, as often as it likes. One
-// that comes too soon is passed over, and comes again with the next repair.
+// that comes too soon is passed over, and Receive keeps it until its turn.
 const movePace = 2 * time.Second
 
 // mostFaults is how many records of one call may fail their check before the rest are passed over. Anybody can make them, and each costs a signature's check.
@@ -40,7 +40,7 @@ type Registry struct {
 	save     func(*View) error
 	turn     map[claim.EnrolmentID]time.Time // when each node's address may next be replaced
 
-	// aside holds each node's latest release that Receive has set aside.
+	// aside holds each node's latest address that Receive has set aside.
 	asideMu sync.Mutex
 	aside   map[claim.EnrolmentID]*record
 }

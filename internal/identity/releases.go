@@ -7,10 +7,11 @@ import (
 
 // In an upgrade every node announces its release, and every change costs every node a rewrite of its records. No claim
 // and no roster depends on a release, so those that peers send are set aside, and added many at a time.
+// An address that comes before its turn waits among them, since a peer sends no record twice on one link.
 
 // Receive is Add for the records that a peer has sent, except that it sets aside each address that only announces a
-// release. It reports whether it has, and AddReleases must then follow. A call with nothing but those and addresses that
-// are held already waits for no change under way.
+// release or comes before its turn. It reports whether it has, and AddReleases must then follow. A call with nothing but
+// releases and addresses that are held already waits for no change under way.
 func (r *Registry) Receive(records ...[]byte) (setAside bool, err error) {
 	view := r.View()
 	var rest [][]byte
@@ -31,10 +32,31 @@ func (r *Registry) Receive(records ...[]byte) (setAside bool, err error) {
 			setAside = true
 		}
 	}
-	if len(rest) > 0 {
-		_, err = r.Add(rest...)
+	if len(rest) == 0 {
+		return setAside, nil
 	}
-	return setAside, err
+	waiting, err := r.addOrSetAside(rest)
+	return setAside || waiting, err
+}
+
+// addOrSetAside is Add, but sets aside the addresses that Add passes over, and reports whether there are any.
+func (r *Registry) addOrSetAside(records [][]byte) (waiting bool, err error) {
+	sound, bad := r.verified(records)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, err := r.add(sound); err != nil {
+		return false, err
+	}
+	r.asideMu.Lock()
+	defer r.asideMu.Unlock()
+	for _, next := range sound {
+		if next.Kind == address && next.supersedes(r.View().addresses[next.Enrolment]) {
+			if waiting = true; next.supersedes(r.aside[next.Enrolment]) {
+				r.aside[next.Enrolment] = next
+			}
+		}
+	}
+	return waiting, bad
 }
 
 // onlyReleases reports whether a record is an address that would leave the roster as it is, and hold no feature level back.
@@ -58,8 +80,9 @@ func (r *Registry) setAside(next, node *record) error {
 	return nil
 }
 
-// AddReleases adds all that Receive has set aside, in one change.
-func (r *Registry) AddReleases() error {
+// AddReleases adds all that Receive has set aside, in one change. It reports whether some still wait for their turn,
+// and must then be called again.
+func (r *Registry) AddReleases() (waiting bool, err error) {
 	var records [][]byte
 	r.asideMu.Lock()
 	for _, next := range r.aside {
@@ -67,6 +90,5 @@ func (r *Registry) AddReleases() error {
 	}
 	clear(r.aside)
 	r.asideMu.Unlock()
-	_, err := r.Add(records...)
-	return err
+	return r.addOrSetAside(records)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
@@ -35,9 +37,33 @@ func TestManyReleasesMakeOneChange(t *testing.T) {
 			t.Fatalf("set aside: %t, %v", setAside, err)
 		}
 	}
-	if err := registry.AddReleases(); err != nil || changes != 1 || registry.View().Digest() != want.View().Digest() {
+	if waiting, err := registry.AddReleases(); waiting || err != nil || changes != 1 || registry.View().Digest() != want.View().Digest() {
 		t.Errorf("%d changes, error %v, or other records than Add leaves", changes, err)
 	}
+}
+
+func TestAnAddressThatComesTooSoonIsTakenInItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lab := identitytest.NewLab(t)
+		key := lab.AddNode("a", "a:1")
+		registry := lab.Registry()
+		expect := func(want string, wantWaiting bool) func(bool, error) {
+			return func(waiting bool, err error) {
+				t.Helper()
+				if n, _ := registry.View().Node("a"); n.Address != want || waiting != wantWaiting || err != nil {
+					t.Errorf("at %s, waiting %t, error %v; want %s, waiting %t", n.Address, waiting, err, want, wantWaiting)
+				}
+			}
+		}
+		move := func(to string) []byte { time.Sleep(time.Millisecond); return address(t, key, to, "a") }
+		first, second, last := move("a:2"), move("a:3"), move("a:4")
+		expect("a:2", false)(registry.Receive(first))
+		expect("a:2", true)(registry.Receive(last))
+		expect("a:2", true)(registry.Receive(second))
+		expect("a:2", true)(registry.AddReleases())
+		time.Sleep(2 * time.Second)
+		expect("a:4", false)(registry.AddReleases())
+	})
 }
 
 func TestOnlyASoundReleaseIsSetAside(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// maxHandshakes bounds what callers can cost before they have shown an enrolment.
 	maxHandshakes = 256
 	acceptRetry   = 100 * time.Millisecond
+	// progressEvery is how often the machine hears of a frame that is slow to come.
+	progressEvery = 500 * time.Millisecond
 )
 
 // conn is one link's connection.
@@ -156,17 +159,34 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 	return err
 }
 
+// progress reports reads that bring less than was asked for, at most once in progressEvery.
+type progress struct {
+	io.Reader
+	report   func()
+	reported time.Time
+}
+
+func (p *progress) Read(b []byte) (int, error) {
+	n, err := p.Reader.Read(b)
+	if err == nil && n < len(b) && time.Since(p.reported) >= progressEvery {
+		p.reported = time.Now()
+		p.report()
+	}
+	return n, err
+}
+
 // read gives the machine a link's frames, one at a time, until the link ends.
 func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
 	var frame *shared
+	from := &progress{Reader: c.tls, report: func() { m.input(func(now time.Duration) { m.machine.Arriving(now, c.id) }) }}
 	room := func(size int) []byte {
 		frame = share(borrow(size))
 		return (*frame.buffer)[:size]
 	}
 	for {
-		message, err := wire.Read(c.tls, room)
+		message, err := wire.Read(from, room)
 		if err = cmp.Or(err, c.ctx.Err()); err != nil {
 			m.input(func(now time.Duration) { m.machine.Closed(now, c.id, err) })
 			return

@@ -15,6 +15,8 @@ const (
 	recordsPerFrame = 1024
 	// releasesGapPerNode is the least time between two changes that only bring releases. A larger lab has more of them.
 	releasesGapPerNode = time.Millisecond
+	// turnRetry is how often an address that waits for its turn is tried.
+	turnRetry = 500 * time.Millisecond
 )
 
 // records is the state of passing records on.
@@ -39,6 +41,9 @@ func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 	t.Host.Greet(l, hello)
 	t.send(l, hello, nil)
 }
+
+// Arriving notes that more of a message has come, so that a link which is slow to bring one is not silent.
+func (t *Table) Arriving(l *Link) { l.heard = t.now }
 
 // Receive notes that a message has come. It reports whether that was one for this package, and one that l's state allows.
 func (t *Table) Receive(l *Link, message wire.Message) bool {
@@ -140,11 +145,15 @@ func (t *Table) addReleases() {
 	if !r.setAside || r.adding || !t.Due(r.addAt) {
 		return
 	}
+	var waiting bool
 	var err error
 	began := t.now
 	r.setAside, r.adding = false, true
-	t.Work(func() { err = t.Registry.AddReleases() }, func() {
+	t.Work(func() { waiting, err = t.Registry.AddReleases() }, func() {
 		gap := max(releasesGapPerNode*time.Duration(t.roster.Len()), min(20*(t.now-began), MaxSilence))
+		if waiting {
+			r.setAside, gap = true, max(gap, turnRetry)
+		}
 		if r.adding, r.addAt = false, t.now+gap; err != nil {
 			t.Host.Failed(err)
 		}

@@ -30,7 +30,7 @@ const (
 type Registry interface {
 	View() *identity.View
 	Receive(records ...[]byte) (setAside bool, err error)
-	AddReleases() error
+	AddReleases() (waiting bool, err error)
 }
 
 // Store takes the blocks that links bring.

@@ -243,6 +243,14 @@ func (m *Machine) levelLinks() {
 	}
 }
 
+// Arriving says that more of a link's next message has come.
+func (m *Machine) Arriving(now time.Duration, id links.ID) {
+	m.observe(now)
+	if l := m.links.Find(id); l != nil {
+		m.links.Arriving(l)
+	}
+}
+
 // Receive takes the next message from a link. Its blocks must stay as they are until any job that holds the link has run.
 func (m *Machine) Receive(now time.Duration, id links.ID, message wire.Message) {
 	m.observe(now)
