@@ -37,7 +37,7 @@ func (e *Explanation) eachKin(v *view, finding uint64, fn func(*kin) error) (err
 	filed := tally.Filed(e.Finding.Subject)
 	listErr := v.ix.EachCard(filed, math.MaxUint64, batch, nil, visit)
 	if listErr == nil && err == nil {
-		listErr = v.ix.EachCardInOtherCase(filed, batch, visit)
+		listErr = v.ix.EachCardInOtherCase(v.ctx, filed, batch, visit)
 	}
 	return cmp.Or(err, listErr)
 }

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -254,8 +255,8 @@ func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step)
 }
 
 // EachCardInOtherCase is EachCard for the subjects that differ from this one only in letter case.
-func (ix *Index) EachCardInOtherCase(filed string, batch int, fn func(*Card) bool) error {
-	spellings, err := ix.otherCases(filed)
+func (ix *Index) EachCardInOtherCase(ctx context.Context, filed string, batch int, fn func(*Card) bool) error {
+	spellings, err := ix.otherCases(ctx, filed)
 	for i, more := 0, true; i < len(spellings) && more && err == nil; i++ {
 		err = ix.EachCard(spellings[i], math.MaxUint64, batch, nil, func(c *Card) bool { more = fn(c); return more })
 	}

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"slices"
 	"unicode"
@@ -138,11 +139,14 @@ func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, e
 
 // otherCases returns the spellings, among them all filed subjects, that differ from this one only in letter case.
 // It needs no index of its own: it tries each case of each letter in turn, and goes on only where such a subject may start so.
-func (ix *Index) otherCases(filed string) (starts []string, err error) {
+func (ix *Index) otherCases(ctx context.Context, filed string) (starts []string, err error) {
 	const mostSpellings = 256
 	topic := uint64(topicOf(filed))
 	starts = []string{""}
 	for _, letter := range filed {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		var longer []string
 		for _, start := range starts {
 			for r, first := letter, true; first || r != letter; r, first = unicode.SimpleFold(r), false {
