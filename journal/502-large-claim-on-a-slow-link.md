@@ -10,9 +10,9 @@
 | Wait longer for a larger frame | It has to guess the link's speed, and leaves a frozen peer later. Not built. |
 | **Count bytes as a sign of life** | Chosen. A read that leaves its frame unfinished tells the protocol so, at most twice a second. |
 
-The node now has the claim and is ready after 7 s, for 676 KB received. Bytes renew no watermark, so an answer covers no more than it did.
+The node now has the claim and is ready after 7 s, for 676 KB received. It took 14 s with the sender's link slow instead, and 34 s at 200 kbit/s. Bytes renew no watermark, so an answer covers no more than it did.
 
 **Test.** `TestAFrameThatIsSlowToComeIsNoSilence` sends one frame over 7 s. Without the fix it printed "connection reset by peer" after 5 s. The case had assumed two leaves among three nodes, and now takes the two with the fewest children.
 
 **Cost.** One look at the clock for each TLS record of a large frame. A peer that trickles keeps its link, but a pull must still bring 1 MiB or 1,000 claims in 20 s, or end.
-So a frame that takes longer than that still does not cross in a pull: for this claim, on a link under about 240 kbit/s.
+So, by reading, a frame that takes longer than that crosses only along a tree: for this claim, on a link under about 240 kbit/s.
