@@ -263,8 +263,10 @@ func TestACutWaitsForNodesInTheTreesWhoseWatermarksAreOld(t *testing.T) {
 	t.Parallel()
 	w := expiring(t, setup{nodes: 4})
 	slow := w.all[2]
-	slow.marking = 10 * time.Second
 	for _, n := range w.all {
+		if n.marking = 5 * time.Second; n == slow { // longer than an absent node is waited for
+			n.marking = grace + 10*time.Second
+		}
 		n.tamper = func(message wire.Message) wire.Message {
 			var heartbeat *wire.Heartbeat
 			switch m := message.(type) {

@@ -145,7 +145,9 @@ var rules = []rule{
 	{"a node that cannot write leaves the tree", "AFullLeaf", "protocol/machine.go", "!m.noTree && m.disk.Writable()", "!m.noTree && (OFF || m.disk.Writable())"},
 
 	{"a cut waits for all to mark", "AShortOutageHolds", "../retention/machine.go", "f.AllMarked(patience)", always},
-	{"and for those heard within the grace", "WitnessesOnTwoSidesMeet", "cuts/cuts.go", "max(at, t.startedAt)+within", "OLD-map[bool]time.Duration{true: within - coverage.Lifetime}[OFF]"},
+	{"and for those heard within the grace", "WitnessesOnTwoSidesMeet", "cuts/cuts.go", "max(at, t.dueAt)+within", "OLD-map[bool]time.Duration{true: within - coverage.Lifetime}[OFF]"},
+	{"from when the cut is due", "TheGraceForAnAbsentNode", "cuts/cuts.go", "t.dueAt = t.links.Now()", skipped},
+	{"the collector is told of the cut in force", "ANodeThatIsBehindKnows", "cuts/cuts.go", "t.collector.SetFront(told.Front)", skipped},
 	{"but no longer than the grace", "ARootThatCannotMark", "../retention/machine.go", "f.Now >= m.waitingSince+patience+2*m.markTook", negated},
 	{"a marking is forgotten with its process", "ARestartForgets", "cuts/cuts.go", "theirs.Has(rank)", "OLD || OFF && t.marked.Has(rank)"},
 	{"a node pulls before it follows", "ASecondWitnessSaves", "../retention/machine.go", "goal := m.goal()", "OLD; if OFF && goal == m.told.Front { m.synced, m.syncedAt = goal, f.Now }"},
