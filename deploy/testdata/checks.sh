@@ -32,6 +32,7 @@ roster() { as "$1" "$2" roster --json | jq -r '[.nodes[].name] | sort | join(" "
 alone() { echomem findings --prefix alone --limit 5000 --json | jq '.findings | length'; }
 leaked() { as "$1" "$2" explain staging-db --json | jq -r '.. | strings | select(contains("hunter2"))'; }
 posted() { jq -rs 'map("\(.subject) \(if .fell then "fell" else .count end)") | join(", ")' "$POSTS"; }
+report_under_way() { jq -s 'last | has("begin") or has("unsure")' pager.state; }
 pending() { echomem status --json | jq .pending; }
 peer_of_rack3() { echomem roster --json | jq -r '.nodes[] | select(.name == "rack3") | .peer'; }
 
@@ -103,6 +104,7 @@ after_send_escalations_to_a_webhook() {
 	as rack3 fuzz-3 observe double-free exploitable
 	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
 	becomes "$sent" posted
+	becomes false report_under_way # which the next pager would rightly post again
 	kill -KILL "$pager"
 	as rack3 fuzz-3 retract "$second"
 	as rack4 fuzz-4 watch --min-count 2 --verdict exploitable --open --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"

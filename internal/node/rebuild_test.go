@@ -31,10 +31,12 @@ func TestANodeSignsNothingWhileItRebuilds(t *testing.T) {
 	stop()
 	must(disk.RemoveAll(fsys, filepath.Join(dir, node.DataDir, "index")))
 
-	stalled := make(chan struct{})
+	replaying, stalled := make(chan struct{}), make(chan struct{})
+	began := sync.OnceFunc(func() { close(replaying) })
 	proceed := sync.OnceFunc(func() { close(stalled) })
 	fsys.SetHook(func(op disktest.Op) error {
 		if op.Kind == disktest.Read && strings.Contains(string(debug.Stack()), "(*Store).replay(") {
+			began()
 			<-stalled
 		}
 		return nil
@@ -43,12 +45,15 @@ func TestANodeSignsNothingWhileItRebuilds(t *testing.T) {
 	defer proceed()
 	echo := observation("old")
 	echo.Evidence = []client.Evidence{{URI: old.Finding}}
-	for began := time.Now(); time.Since(began) < 3*time.Second; { // however long the replay lasts
-		if reply, err := lab.Nodes[0].Client(0, client.RetryFor(0)).Publish(ctx, echo); err == nil {
-			t.Fatalf("during the replay an echo got %+v", reply)
-		} else if code := client.StatusCode(err); code != http.StatusServiceUnavailable && code != 0 {
-			t.Fatalf("during the replay an echo got %v", err)
+	<-replaying
+	hasty := lab.Nodes[0].Client(0, client.RetryFor(0), client.HTTPClient(&http.Client{Transport: new(http.Transport)})) // with no connection to the last run
+	for start := time.Now(); time.Since(start) < 3*time.Second; { // however long the replay lasts
+		if reply, err := hasty.Publish(ctx, echo); client.StatusCode(err) != http.StatusServiceUnavailable {
+			t.Fatalf("during the replay an echo got %+v, %v", reply, err)
 		}
+	}
+	if _, err := hasty.Claim(ctx, old.ID); client.StatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("during the replay a read got %v", err)
 	}
 	proceed()
 	if _, err := api.Publish(ctx, echo); client.StatusCode(err) != http.StatusUnprocessableEntity {

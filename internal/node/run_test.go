@@ -55,8 +55,12 @@ func observation(subject string) client.Request {
 
 func TestAFailedFsyncIsRefusedAndTheNodeRecoversInPlace(t *testing.T) {
 	lab, fsys, ctx := newLab(t, 1), disktest.New(), t.Context()
-	var broken atomic.Bool
+	// The disk breaks at the log's flush. If background work met it first, the store would refuse writes and rightly go on with reads.
+	var doomed, broken atomic.Bool
 	fsys.SetHook(func(op disktest.Op) error {
+		if op.Kind == disktest.Sync && strings.HasSuffix(op.Path, ".log") && doomed.Swap(false) {
+			broken.Store(true)
+		}
 		if broken.Load() && (op.Kind == disktest.Sync || op.Kind == disktest.Open) {
 			return syscall.EIO
 		}
@@ -69,7 +73,7 @@ func TestAFailedFsyncIsRefusedAndTheNodeRecoversInPlace(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	broken.Store(true)
+	doomed.Store(true)
 	during := observation("during")
 	for range 2 { // the call whose fsync fails, then one to a store that cannot reopen
 		if _, err := hasty.Publish(ctx, during); client.StatusCode(err) != http.StatusServiceUnavailable {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,10 +39,10 @@ func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
 	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: func() uint64 { return 0 }}), agent
 }
 
-func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
-	peer := fullPeer{make(chan struct{})}
+// publisher returns a way to publish one claim beside a peer. A relay must be pending.
+func publisher(t *testing.T, peer Mesh) func(claim.Claim) {
 	p, agent := newPublisher(t, peer)
-	publish := func(c claim.Claim) {
+	return func(c claim.Claim) {
 		c.At = uint64(time.Now().UnixMicro())
 		outcomes, err := p.Publish(t.Context(), Request{
 			Agent: agent, Charge: func(int) error { return nil },
@@ -51,6 +52,11 @@ func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
 			t.Errorf("a publish gave %+v, %v", outcomes, err)
 		}
 	}
+}
+
+func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
+	peer := fullPeer{make(chan struct{})}
+	publish := publisher(t, peer)
 	var sound, waiting sync.WaitGroup
 	for i := range 100 {
 		waiting.Go(func() {
@@ -65,4 +71,39 @@ func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
 	}
 	makeRoom()
 	waiting.Wait()
+}
+
+// latePeer answers nothing until it has been asked for every pending claim, or its patience has ended.
+type latePeer struct {
+	context.Context
+	unasked *atomic.Int32
+	answer  func()
+}
+
+func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
+	if meanwhile(); m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {
+		m.answer()
+	}
+	<-m.Done()
+	return slices.Repeat([]bool{true}, len(ids))
+}
+
+// On a node that is cut off, one wait after the other would take twice ConfirmDeadline.
+func TestAPendingClaimWaitsBesideItsGroup(t *testing.T) {
+	const claims = 100
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	peer := latePeer{ctx, new(atomic.Int32), cancel}
+	peer.unasked.Store(claims)
+	publish := publisher(t, peer)
+	var all sync.WaitGroup
+	for i := range claims {
+		all.Go(func() {
+			publish(claim.Claim{Kind: claim.Relay, Parents: []claim.ID{claim.MakeID(1, [32]byte{byte(i)})}})
+		})
+		all.Go(func() { publish(claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint("s", i), Verdict: "v"}) })
+	}
+	if all.Wait(); ctx.Err() != context.Canceled {
+		t.Error("pending claims were not sent until the accepted ones had their answer")
+	}
 }

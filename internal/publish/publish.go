@@ -2,6 +2,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -72,6 +73,7 @@ type Outcome struct {
 	finding claim.FindingID // in which it makes or withdraws a statement, if that is known
 	kind    claim.Kind
 	single  bool
+	flushed chan error // of a single pending claim
 }
 
 // Publish checks and signs an agent's claims, stores them in order, and returns an outcome for each.
@@ -110,12 +112,18 @@ func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 		if err != nil {
 			return err
 		}
+		for _, o := range taken {
+			if o.Pending { // beside the others' wait and not after it, or the two would add up
+				o.flushed = make(chan error, 1)
+				go func() { o.flushed <- p.flush(ctx, []*Outcome{o}) }()
+			}
+		}
 		return p.flush(ctx, slices.DeleteFunc(taken, func(o *Outcome) bool { return o.Pending }))
 	})
-	if err != nil || o.Err != nil || !o.Pending {
-		return err
+	if o.flushed != nil {
+		return cmp.Or(<-o.flushed, err)
 	}
-	return p.flush(ctx, []*Outcome{o})
+	return err
 }
 
 // ingest gives the store the sealed claims of a group, and returns those that it takes.

@@ -62,9 +62,10 @@ func TestAShortPauseOfItsOwnMakesNoNodeDial(t *testing.T) {
 	w := running(t, setup{nodes: 5, rate: 100})
 	dials := w.dials
 	w.rate = 0
-	w.all[4].pause()
+	leaf := w.all[2] // of both trees: a root's children would be right to look for another uplink
+	leaf.pause()
 	w.run(900 * time.Millisecond)
-	w.all[4].resume()
+	leaf.resume()
 	w.run(time.Second)
 	atMost(t, "dials", w.dials-dials, 0)
 }
