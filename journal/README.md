@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. It tells of the code as it was then, and a
+Each entry records [a bug](#bugs) or one design decision: the problem, the options with their numbers, and the wrong guesses. It tells of the code as it was then, and a
 later entry may reverse it. [docs/](../README.md#documentation) describes the product as it is.
 
 ## Claims and records
@@ -145,3 +145,253 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [The figures of the first release](figures-of-the-first-release.md)
 - [What the second round's speed work came to](second-round-figures.md)
 - [What the third round's speed work came to](third-round-figures.md)
+
+## Bugs
+
+The hundreds give the kind: lost data (1), security (2), wrong answers from a node (3) or a connector (4), hangs (5) and the rest. [The README](../README.md#known-issues) lists those that are open.
+
+- [001: A full store that had collected stayed full](001-full-store-never-shrinks-its-index.md)
+- [002. A peer that lacked nothing received 123,845 bytes](002-bytes-to-a-peer-that-lacked-nothing.md)
+- [003. A batch on one side of an even split got 429](003-429-on-one-side-of-a-split.md)
+- [004. Expired claims come back](004-expired-claims-come-back.md)
+- [005. A node stayed a cut behind](005-a-node-that-stayed-behind.md)
+- [006: A heal and an overload were worse than in the last release](006-heal-and-overload-got-worse.md)
+- [101. Rekeying every machine, with a drain before each, lost the lab](101-rekeying-every-node.md)
+- [102. `drain` succeeded with no other copy](102-drain-with-no-holder.md)
+- [103. Machines that were drained together held for each other](103-drains-vouch-for-each-other.md)
+- [104. After damage, `drain` passed over claims that were whole in the log](104-claims-left-out-by-damage.md)
+- [105: A node vouched for a log file that it no longer had](105-lost-log-file.md)
+- [106. A running node never heard that it was replaced](106-replaced-node-never-told.md)
+- [107. Enrolling under a retired name stranded the old disk](107-retired-name-reused.md)
+- [108. Under a policy, `drain` lost an old pending claim](108-old-pending-claim-lost-in-a-drain.md)
+- [109. A drain between a collection and the next pull missed an old witness](109-drain-just-after-a-collection.md)
+- [110. An export that was cut short behind a proxy passed for whole](110-export-cut-short-behind-a-proxy.md)
+- [111. The guide's `archive` emptied the backup, and exited with 0](111-archive-emptied-the-backup.md)
+- [112. A collection overtook an export, which exited with 0](112-export-overtaken-by-expiry.md)
+- [113. A restore that stalled lost first witnesses to expiry](113-stalled-restore-lost-witnesses.md)
+- [114. A restore evicted the founder that took it](114-restore-ended-the-new-labs-keys.md)
+- [115. After a restore, `enrol node --replace` was refused for good](115-replace-refused-after-a-restore.md)
+- [120: A power cut emptied the keys of a folder that had just been copied](120-copied-folder-not-flushed.md)
+- [121: A flush failed at a start, and the node carried on](121-failed-flush-at-start.md)
+- [122: With `lock` deleted, `verify` cut a live node's log](122-lost-lock.md)
+- [123: `verify` erased the evidence of what it found](123-verify-changed-the-store.md)
+- [124: Damage to the pool's last record dropped it without a word](124-pool-loses-its-last-record.md)
+- [130. A damaged pending claim never came back from its holder](130-damaged-pending-claim.md)
+- [131. A pending claim's second copy was lost, and never made again](131-pending-claims-second-copy.md)
+- [132. The gauge stayed 0 when a pending claim's holder was retired](132-retired-holder.md)
+- [133. A node that started on a full disk forgot a pending claim's one copy](133-start-on-a-full-disk.md)
+- [134. A handover that met one error was never tried again](134-handover-never-tried-again.md)
+- [140. A clock that was fast for seconds expired young claims](140-fast-clock-lone-node.md)
+- [141. One host's fast clock outvoted the lab](141-fast-clock-shared-host.md)
+- [142. A full node that was cut off dropped by its fast clock](142-fast-clock-full-disk.md)
+- [143. A second `retain` reset the first one's flags](143-second-retain-reset-the-first.md)
+- [144. A typo in `retain` deleted for good](144-a-typo-in-retain.md)
+- [145. A split lost both witnesses](145-split-lost-both-witnesses.md)
+- [146: An orphan that came just before a drop lost its parent](146-orphan-before-a-drop.md)
+- [147. A claim that got 202 was dropped, if the pool already had it as a copy](147-copy-published-again.md)
+- [150. The upgrade deleted what a loosened policy keeps](150-upgrade-pinned-a-loosened-horizon.md)
+- [151. A restore that was run again lost witnesses](151-restore-run-again.md)
+- [152. Two witnesses expired without the grace](152-grace-overlapped-at-least.md)
+- [153. A node that came back dropped the parent that a peer waited for](153-returning-node-dropped-an-awaited-parent.md)
+- [154. A publish that met a drop was pending for ever](154-publish-during-a-drop.md)
+- [156. The gauge of single copies stayed 0 for claims taken during a rebuild](156-gauge-after-a-rebuild.md)
+- [157. An orphan taken during a rebuild never got a second copy](157-pending-claim-of-a-rebuild.md)
+- [158. A node that had heard of no drop took a claim on an expired parent](158-cut-off-node-takes-a-claim-on-an-expired-parent.md)
+- [160. Rekeying by the guide resets a node's settings](160-rekeying-resets-the-settings.md)
+- [161. A revoked node that keeps running is not told](161-revoked-node-keeps-acknowledging.md)
+- [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
+- [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
+- [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
+- [210. A token that had ended went on through requests that it had opened](210-ended-token-in-open-requests.md)
+- [211: A full node heeded neither a rekeying nor a withholding](211-full-node-ignores-records.md)
+- [212. Rekeying a read-only agent let it publish](212-rekeying-let-a-reader-publish.md)
+- [213. Restoring by the guide gave a revoked agent a working token](213-restore-revived-a-revoked-agent.md)
+- [214. In a split, `revoke` and its kin reported plain success](214-authority-commands-hid-a-split.md)
+- [215. What escapes a revocation, a void or a retirement](215-what-escapes-a-revocation.md)
+- [216: Back showed a body that had been withheld](216-withheld-body-after-back.md)
+- [220. A caller with no token locked every agent out](220-strangers-locked-agents-out.md)
+- [221. Badly signed records took a node out of the lab](221-forged-records-held-the-registry.md)
+- [222. Anybody who connected to the peer port got the node's enrolment](222-certificate-showed-an-enrolment.md)
+- [230: A password in `--project` went into every subject](230-password-in-the-project.md)
+- [231: Passwords in ordinary URLs were published](231-passwords-in-urls.md)
+- [232: A secret was published although its rule said that it finds passwords](232-secret-rule-not-recognised.md)
+- [233: A secret in quotes, or in a snippet, was published](233-quoted-or-shown-secret.md)
+- [234: What a program printed before UBSan's line became part of the subject](234-output-runs-into-ubsans-line.md)
+- [235: A UBSan report took any later stack in the log](235-ubsan-takes-a-later-stack.md)
+- [236: A program's own log line was published as a fault](236-own-log-line-taken-for-a-fault.md)
+- [237: Respelling made a whole token of one that had passed the guard](237-respelling-completes-a-token.md)
+- [238: `pass=`, a token in a fragment, and a token as a URL's user were published](238-pass-fragment-and-user-token.md)
+- [240: A Go program's log line published its secret](240-go-log-line-publishes-its-secret.md)
+- [241: A registry's token was taken for a term of programming](241-registry-token-not-masked.md)
+- [243. Rekeying over about 150 nodes in one command stops part way](243-rekeying-a-large-lab.md)
+- [301: A node that had lost a claim still made a majority](301-a-store-knows-what-it-has-lost.md)
+- [302: A node on a recent snapshot made a majority](302-recent-snapshot.md)
+- [303: A founder that had lost `records/learned` was a lab of one](303-lost-learned-records.md)
+- [304. After every node was rekeyed, each answered as a whole lab](304-rekeyed-nodes-never-meet.md)
+- [305: A copy of a running node was taken for the node](305-cloned-node.md)
+- [306: A slewed clock hid a delayed link](306-slew-hides-a-delay.md)
+- [307. A publish's reply claimed coverage that was nearly 7 s old](307-lapsed-coverage-in-a-reply.md)
+- [308: 0.1.0 served a newer store wrongly](308-rollback-misreads.md)
+- [309: Old answers that were stated as limits](309-three-limits-of-a-fresh-answer.md)
+- [320. A retry of a claim whose time was moved was a new claim](320-retry-of-a-moved-claim.md)
+- [321. A delayed first attempt stood after its retry was retracted](321-late-attempt-undoes-a-retraction.md)
+- [322. A retry of a pending claim made a second one](322-retry-of-a-pending-claim.md)
+- [323. Repeating a retraction with the advised `--at` withdrew nothing](323-the-advised-at.md)
+- [330. Conclusions miscounted](330-conclusions.md)
+- [331. A copy with an equal `at` raises half of the findings (open)](331-copy-with-an-equal-time.md)
+- [332. A backdated copy of one of two runs adds to the count (open)](332-backdated-copy.md)
+- [333. One claim from a fast clock tainted a healthy agent's](333-a-claim-from-next-year.md)
+- [334. What a revoked key signed raised `cited` and lowered `own_evidence`](334-revoked-claims-moved-numbers.md)
+- [335. One moved agent made `nodes` 2](335-moved-agent-raised-nodes.md)
+- [336: `cve-` after a curly quote kept its lower case](336-cve-after-a-curly-quote.md)
+- [340. A slow clock hid a witness](340-slow-clock-hid-a-witness.md)
+- [341. A second witness split the count](341-second-witness-split-the-count.md)
+- [342. After a drop, a void let a copy of a run count](342-void-let-a-copy-count.md)
+- [343. A refilled node had no horizon](343-refilled-node-had-no-horizon.md)
+- [344. Expired claims were announced again](344-expired-claims-announced-again.md)
+- [350. A claim was explained from 20,000 of its roots](350-explain-stopped-at-20000-roots.md)
+- [351. `explain` left out the strongest rival](351-strongest-rival-left-out.md)
+- [352. An explanation mixed two moments](352-explanation-of-two-moments.md)
+- [353. Nodes with one digest named different witnesses](353-witnesses-differed.md)
+- [354. Withholding a witness removed the warning of shared evidence](354-withholding-hid-shared-evidence.md)
+- [360. Paging by count skipped and repeated findings](360-paging-by-count.md)
+- [361. "Newest first" is this node's order of acceptance (open)](361-newest-first.md)
+- [362. The pending list ended early after a restart](362-pending-cursor.md)
+- [363. An empty filter listed everything](363-empty-filter.md)
+- [370. A watch resumed across a void rewrote history](370-watch-across-a-void.md)
+- [371. A resumed watch gave times in 1970](371-event-dated-1970.md)
+- [372. An overtaken rise kept its `synced_at`](372-overtaken-rise.md)
+- [380. Publishes during a rebuild were checked against half an index](380-publishes-during-a-rebuild.md)
+- [381. A watch resumed after a crash in a drop announced everything again](381-watch-after-an-undone-drop.md)
+- [382. An open feed skipped expired claims in silence](382-open-feed-skipped-expired-claims.md)
+- [383. `uncounted` left out borrowed derivations](383-borrowed-left-out-of-uncounted.md)
+- [384. A node that acknowledged publishes was `silent`, and was retired](384-rebuilding-node-retired.md)
+- [389. The upgrade splits a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
+- [401. `--from now` swallowed what rose while the node was down](401-from-now-and-a-node-that-is-down.md)
+- [402. Under a policy, a quiet watch died at its node's restart](402-quiet-watch-dies-at-a-restart.md)
+- [403. After a move, one fall was reported as fell, rose and fell](403-pager-events-older-than-an-answer.md)
+- [404. A pager that was moved in a split reported falls that never happened](404-pager-moved-in-a-split.md)
+- [405. Two pagers gave different events one key](405-two-pagers-one-key.md)
+- [406. A finding expired and was found again, and neither was reported](406-pager-after-expiry.md)
+- [407. A pager that was moved in a split paged a retracted finding again](407-pager-pages-a-retracted-finding.md)
+- [408. The pager took a proxy's 404 for a fall](408-pager-and-a-proxys-404.md)
+- [409. With `--open`, a moved pager paged a finding that had never fallen](409-open-pager-pages-with-no-rise.md)
+- [410. MCP's guard missed evidence beneath an agent's own derivation](410-guard-and-evidence-beneath-derivations.md)
+- [411. MCP's guard passed a URI as `search` had cut it](411-guard-and-a-cut-uri.md)
+- [412. A refused `observe` skipped the guard when it was repeated](412-refused-observe-skips-the-guard.md)
+- [413. MCP's guard missed a derivation after 25 other claims](413-guard-and-a-late-derivation.md)
+- [414. MCP's guard forgot evidence that was withheld after it was read](414-guard-and-withheld-evidence.md)
+- [415. A second `retract` over MCP said "stored" and withdrew nothing](415-when-a-repeated-call-is-new.md)
+- [416. MCP's `retract` did nothing after a claim by another route](416-retract-after-another-route.md)
+- [417. MCP refused an observation for good, once an equal one had expired](417-observe-after-expiry.md)
+- [418. MCP did not tell later copiers that they do not count](418-later-copiers-not-told.md)
+- [419. One MCP `resolve` published two, and named only one](419-resolve-published-twice.md)
+- [420. A long list claimed the coverage of its last page](420-coverage-of-the-last-page.md)
+- [421. After a lost reply and a long 429, `import` published a batch twice](421-batch-published-twice.md)
+- [422. A failed import said `published: 0`, with 2,000 stored](422-failed-import-says-0.md)
+- [423. A purge said 0, with 50 deleted](423-purge-says-0.md)
+- [430: One SARIF file with a run for each build counted 2 or 3](430-one-report-with-several-runs.md)
+- [431: Importing a file again brought back what was withdrawn](431-importing-again-undoes-a-retraction.md)
+- [432: An author's `--run` and another's plain import counted 2](432-named-run-and-its-copy.md)
+- [433: A copy that differed in colour or a time's zone counted again](433-colour-or-zone-renames-a-run.md)
+- [434: A copy to which a CI step added a category or provenance counted again](434-a-ci-step-renames-a-run.md)
+- [440: Real logs and reports were joined, split or skipped](440-reports-that-were-misnamed.md)
+- [441: A relative `--root` joined two bugs, and split one](441-relative-root.md)
+- [442: Different bugs inside a library's header were one finding](442-ubsan-in-a-library-header.md)
+- [443: Two processes that crashed together gave one bug's kind with the other's stack](443-two-processes-crash-together.md)
+- [444: Two results with one fingerprint shared a count](444-twins-share-a-count.md)
+- [445: A space in a source path merged crashes](445-space-in-a-source-path.md)
+- [446: A project's own folder named `sysdeps` merged crashes](446-own-folder-taken-for-libc.md)
+- [447: A project's own `read` or `recv` merged crashes](447-own-function-taken-for-libc.md)
+- [448: Objective-C methods lost their names](448-objective-c-methods.md)
+- [449: One crash was two findings, for gcc and for clang](449-gcc-and-clang-split-a-crash.md)
+- [450: Listing a submodule renamed every finding](450-submodule-renames-findings.md)
+- [451: One repository or image got two names](451-two-names-for-one-project.md)
+- [452: A tool's name kept its version](452-tool-name-keeps-its-version.md)
+- [453: A repeated `results` member dropped results in silence](453-repeated-results.md)
+- [454: A crash that came back in a growing log was skipped](454-regression-in-a-grown-log.md)
+- [455: Two Go methods were one in a package with a dot](455-go-package-with-a-dot.md)
+- [456: The tail of a leak report counted again](456-tail-of-a-leak-report.md)
+- [457: A Go panic took the kind of the line before it](457-other-output-and-go-panics.md)
+- [458: A Go panic after an unended line was skipped](458-go-panic-after-an-unended-line.md)
+- [459: Two panics in optimised Rust were one finding](459-optimised-rust-panics.md)
+- [460: A line of other output inside a Go stack renamed the crash](460-a-line-inside-a-go-stack.md)
+- [461: A prefix on each line renamed or refused a report](461-line-prefixes.md)
+- [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
+- [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
+- [503. A backlog does not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)
+- [504. A node avoids a healthy peer for a stall of its own disk](504-shunning-for-its-own-stall.md)
+- [505: A second change of address was not learned](505-second-change-of-address.md)
+- [506. A machine installed after the founders retired never joined](506-late-bundle-never-joins.md)
+- [507: An overloaded lab took more than it could spread](507-overload-collapse.md)
+- [508. A long split outlasts the 60 s](508-long-split.md)
+- [509. With a policy, 160 nodes do not agree within 60 s of a heal](509-heal-while-collecting.md)
+- [510: Relays of one root are released slowly](510-relays-released-slowly.md)
+- [511. After a drop, a rebuilt index makes a sound disk pass for an old one](511-rebuild-under-a-policy.md)
+- [512. A restart during the upgrade's rebuild makes a sound disk pass for an old one](512-interrupted-upgrade.md)
+- [513. With one node of three dead, moving a second stops all reads](513-moving-a-node-with-one-dead.md)
+- [514. On a node that was cut off, a pending claim took 4 s](514-pending-claim-waits-twice.md)
+- [520. A pool's handover started over and over on a narrow link](520-pool-over-a-narrow-link.md)
+- [521. One bad link stopped `drain` for good](521-one-bad-link-stops-drain.md)
+- [522. `drain` waited for the one peer that was refilling](522-drain-waits-for-a-refilling-peer.md)
+- [523. After one slow answer, publishes waited 2 s beside healthy peers](523-one-hiccup-delays-the-hedge.md)
+- [524. One restarted node with a full pool filled every other pool](524-one-full-pool-fills-all.md)
+- [525. With full pools, an idle lab sent the same claims for ever](525-full-pools-resend.md)
+- [526. One agent's refused orphans made other agents' publishes wait 2 s](526-refused-orphans-delay-others.md)
+- [530: The pool's compaction ate the disk](530-pool-compaction-eats-the-disk.md)
+- [531: A full disk leaked a file each second](531-a-file-each-second.md)
+- [532: A purge on a full disk failed, hid its claims, and was undone by a restart](532-purge-on-a-full-disk.md)
+- [533: A node whose first refused write was a record never knew that it was full](533-full-disk-unseen.md)
+- [534: One ENOSPC kept the rest of a rebuilt index in memory](534-rebuild-in-memory.md)
+- [535: Frequent imports put off collection for ever](535-imports-put-off-expiry.md)
+- [536. With `compress`, a policy does not free a full disk](536-compressed-full-disk.md)
+- [540. Small relays of one large claim kill a node](540-relays-of-one-large-claim.md)
+- [541. Many drains at once killed a node](541-many-drains.md)
+- [542. Many lists of large bodies kill a node](542-large-pages.md)
+- [543. Many slow watches kill a node](543-slow-watches.md)
+- [544: `explain` of one finding killed a node](544-explain-of-a-vast-finding.md)
+- [545: What a request can hold](545-what-a-request-can-hold.md)
+- [550: One slow disk made 19 healthy nodes refuse reads](550-slow-disk-at-the-root.md)
+- [551. One legal batch makes other nodes refuse work](551-one-large-batch.md)
+- [552: A slew of one second refused most publishes](552-slew-refuses-publishes.md)
+- [553: Cuts of 0.4 s gave 429 in an idle lab](553-brief-cuts-give-429.md)
+- [554: Reads of a large store starved its intake](554-reads-starve-intake.md)
+- [560. A watch stops delivering on findings with many runs](560-watch-on-rerun-findings.md)
+- [561. `sort=count` gives 503 for good on an idle node](561-sort-by-count-refused.md)
+- [562. A batch of observations with hashes takes seconds](562-publish-walks-its-finding.md)
+- [563. One agent's claims make another's finding impossible to explain](563-explanation-refused-for-good.md)
+- [564: An explanation ignored its deadline](564-explain-ignored-its-deadline.md)
+- [570. The Go client hung for good on a stalled body](570-go-client-hangs-on-a-stall.md)
+- [571. A Go stream never resumed behind an HTTP/2 proxy](571-dead-http2-connection.md)
+- [572. A Python stream deadlocked in a forked child](572-python-stream-in-a-forked-child.md)
+- [573. A pager that knew 30,000 findings crawled after a move](573-pager-crawls-after-a-move.md)
+- [574. MCP never answered a batch that held a notification](574-batch-with-a-notification.md)
+- [601: One mistyped field refused a whole SARIF report](601-one-mistyped-field.md)
+- [602: One bad line refused a whole JSON Lines file](602-one-bad-line.md)
+- [603: A log that started with a JSON line was taken for SARIF](603-log-that-starts-with-json.md)
+- [604: A throttled import did not say so](604-throttled-import-is-silent.md)
+- [605: A report needed twice the stated memory](605-memory-of-a-report.md)
+- [606. `cluster init` took members whose lab could never start](606-founders-on-adjacent-ports.md)
+- [607. A setting in another letter case overrode the proper one](607-setting-in-another-case.md)
+- [608. An operator's token of two lines never worked](608-operator-token-of-two-lines.md)
+- [610. Python did not retry a reply that was cut in its headers](610-python-reply-cut-in-its-headers.md)
+- [611. A node that went away midway gave exit 1, not 3](611-node-goes-away-midway.md)
+- [612. One bad item failed a whole Go batch](612-one-bad-item-fails-a-go-batch.md)
+- [613. Commands exited with 0 when their output could not be written](613-exit-0-with-nothing-written.md)
+- [614. Both clients ignored `Retry-After` as a date](614-retry-after-as-a-date.md)
+- [615. One NaN failed a whole Python batch](615-one-nan-fails-a-python-batch.md)
+- [616. MCP answered some requests under another id](616-answer-under-another-id.md)
+- [617. MCP said "catching up" of a ready node](617-catching-up-of-a-ready-node.md)
+- [620. After a restart, `agents` said that nobody had published lately](620-recent-after-a-restart.md)
+- [621. `prefix=C` listed `cve-bin-tool`](621-prefix-lost-its-case.md)
+- [622. `q` ignores the start of an id under 8 digits (open)](622-short-ids-in-a-search.md)
+- [623. `like` folded only ASCII](623-like-folded-only-ascii.md)
+- [624. A stalled batch was kept for 60 s](624-stalled-batch-kept-for-a-minute.md)
+- [625. Slow readers were cut off, and stray paths got odd replies](625-slow-readers-and-stray-paths.md)
+- [630: Four things that misled an operator](630-alerts-and-signals-that-misled.md)
+- [631. Three slips in the MCP server](631-three-slips-in-mcp.md)
+- [632: Eight slips on the page](632-slips-on-the-page.md)
+- [633: Two tests of delay failed on some seeds](633-tests-of-delay-on-other-seeds.md)
+- [634. With both roots frozen, claims take over 1,050 ms on some seeds](634-two-frozen-roots.md)
+- [635. Five tests that passed by chance](635-tests-that-passed-by-chance.md)
+- [640: The documents disagreed](640-documents-that-disagreed.md)

@@ -55,3 +55,9 @@ check_released() {
 }
 
 counts_may_differ() { echo true; }
+
+# The released checks kill a pager once the webhook has its report. One that has yet to note that would rightly post it again.
+kill() {
+	[[ $1 != -KILL || ! -e pager.state ]] || becomes false jq -s 'last | has("begin") or has("unsure")' pager.state
+	builtin kill "$@"
+}

@@ -47,7 +47,7 @@ func TestANodeSignsNothingWhileItRebuilds(t *testing.T) {
 	echo.Evidence = []client.Evidence{{URI: old.Finding}}
 	<-replaying
 	hasty := lab.Nodes[0].Client(0, client.RetryFor(0), client.HTTPClient(&http.Client{Transport: new(http.Transport)})) // with no connection to the last run
-	for start := time.Now(); time.Since(start) < 3*time.Second; { // however long the replay lasts
+	for start := time.Now(); time.Since(start) < 3*time.Second; {                                                        // however long the replay lasts
 		if reply, err := hasty.Publish(ctx, echo); client.StatusCode(err) != http.StatusServiceUnavailable {
 			t.Fatalf("during the replay an echo got %+v, %v", reply, err)
 		}

@@ -1,0 +1,5 @@
+# 561. `sort=count` gives 503 for good on an idle node
+
+Found by a model that tested the counts. At 8ea00bc its case did not end in 300 s on a crowded machine, so we do not know whether it still shows.
+
+**It is open.** Its case is in `test/open/long`. No fix has been tried.

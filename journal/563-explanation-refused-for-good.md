@@ -1,0 +1,5 @@
+# 563. One agent's claims make another's finding impossible to explain
+
+Found by a model that tested the counts. At 8ea00bc, three tries on each of two idle nodes all got 429.
+
+**It is open.** Its case is in `test/open`. No fix has been tried.

@@ -1,0 +1,38 @@
+"""No secret of a URL is published.
+
+Steps: a result's location is a webhook whose token has 10 bytes.
+Got: the token is in the subject. Right: it is masked.
+Cause: only a segment of 12 bytes or more can look random (internal/sarif/secret.go, looksRandom).
+"""
+
+import os, sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from faults import *
+
+
+async def main(scratch):
+    where = {"physicalLocation": {"artifactLocation": {"uri": "https://hooks.example/in/Zq81xKfA93"}}}
+    report = json.dumps(
+        {
+            "version": "2.1.0",
+            "runs": [
+                {
+                    "tool": {"driver": {"name": "T"}},
+                    "results": [{"ruleId": "R", "message": {"text": "m"}, "locations": [where]}],
+                }
+            ],
+        }
+    )
+    with make(scratch, 1) as lab:
+        await lab.up()
+        for agent, (text, *flags) in enumerate([[report]]):
+            (scratch / "file").write_text(text)
+            await cli(lab.nodes[0], "import", scratch / "file", "--project", "p", *flags, agent=agent)
+        got = {f["subject"]: f["count"] for f in (await lab.nodes[0].get("/v1/findings"))["findings"]}
+    need(got and "Zq81xKfA93" not in str(got), f"{got}")
+    return got
+
+
+run(main)
