@@ -38,7 +38,11 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 		records = append(records, key.Record())
 		// A name that has run keeps its place on the roster. Otherwise the others would take themselves for the whole lab.
 		if before, _ := lab.Node(m.Name); before.Address != "" {
-			address, err := key.JoiningAddress(m.Peer, Node{Peer: m.Peer}.Host())
+			sign := key.JoiningAddress
+			if lab.Established(before) { // its disk may hold what no other does, so the lab must go on counting it
+				sign = key.Address
+			}
+			address, err := sign(m.Peer, Node{Peer: m.Peer}.Host())
 			if err != nil {
 				return nil, nil, err
 			}

@@ -122,14 +122,20 @@ func newView(records []*record) *View {
 			v.superseded[r.Name] = append(v.superseded[r.Name], r)
 		}
 	}
+	var retired []Node
 	for _, n := range v.Nodes() {
 		switch {
+		case n.Retired && !n.Revoked && n.Address != "":
+			retired = append(retired, n)
 		case n.Retired || n.Revoked:
 		case n.Address != "":
 			v.roster = append(v.roster, n)
 		case n.Expected != "":
 			v.awaited = append(v.awaited, n)
 		}
+	}
+	if len(v.roster) == 0 { // or each would take itself for the whole lab
+		v.roster = retired
 	}
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
@@ -224,8 +230,20 @@ func (v *View) agent(enrolment *record) Agent {
 func (v *View) Stale() <-chan struct{} { return v.stale }
 
 // Roster lists, by ascending rank, the nodes that have announced an address and
-// are neither retired nor revoked.
+// are neither retired nor revoked. If there are none, it lists the retired ones.
 func (v *View) Roster() []Node { return v.roster }
+
+// Established reports whether a node is one that the lab counts on: it has joined and has not been ended. A machine of
+// a lost lab is not, if it has announced nothing since the lab was founded again.
+func (v *View) Established(n Node) bool {
+	announced := v.addresses[n.Enrolment]
+	if announced == nil || n.Joining || n.Retired || n.Revoked {
+		return false
+	}
+	// A founding signs its addresses after all of its enrolments.
+	latest := max(v.byID[n.Enrolment].Issued, announced.Issued)
+	return !slices.ContainsFunc(v.records, func(r *record) bool { return r.Kind == nodeEnrolment && r.Founder && r.Issued > latest })
+}
 
 // Awaited lists the nodes that have yet to announce themselves, and are Expected somewhere.
 func (v *View) Awaited() []Node { return v.awaited }

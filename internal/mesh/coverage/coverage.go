@@ -82,6 +82,9 @@ func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 	for rank, old := range t.roster.OrderOf(r.Keys) {
 		if old >= 0 {
 			entries[rank] = t.entries[old]
+		} else if t.assumed != 0 { // a new key does not bring a node back
+			before := slices.IndexFunc(t.roster.Nodes, func(n identity.Node) bool { return n.Name == r.Nodes[rank].Name })
+			entries[rank].excused = before >= 0 && t.entries[before].excused
 		}
 		if old < 0 || t.roster.Nodes[old].Joining {
 			entries[rank].countsAt = now + Lifetime
