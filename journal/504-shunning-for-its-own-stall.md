@@ -2,4 +2,4 @@
 
 Found by a model that tested the mesh. At 8ea00bc the nodes still did not agree within 80 s, on a crowded machine.
 
-**It is open.** Its case is in `test/open`. No fix has been tried.
+**It is open.** Its case is in `test/open/long`. No fix has been tried.

@@ -194,9 +194,11 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [152. Two witnesses expired without the grace](152-grace-overlapped-at-least.md)
 - [153. A node that came back dropped the parent that a peer waited for](153-returning-node-dropped-an-awaited-parent.md)
 - [154. A publish that met a drop was pending for ever](154-publish-during-a-drop.md)
+- [155. With every node retired, each was a lab of one](155-every-node-retired.md)
 - [156. The gauge of single copies stayed 0 for claims taken during a rebuild](156-gauge-after-a-rebuild.md)
 - [157. An orphan taken during a rebuild never got a second copy](157-pending-claim-of-a-rebuild.md)
 - [158. A node that had heard of no drop took a claim on an expired parent](158-cut-off-node-takes-a-claim-on-an-expired-parent.md)
+- [159. A drop did not wait for a node that was being rekeyed](159-drop-ignored-a-rekeyed-node.md)
 - [160. Rekeying by the guide resets a node's settings](160-rekeying-resets-the-settings.md)
 - [161. A revoked node that keeps running is not told](161-revoked-node-keeps-acknowledging.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
@@ -266,6 +268,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [382. An open feed skipped expired claims in silence](382-open-feed-skipped-expired-claims.md)
 - [383. `uncounted` left out borrowed derivations](383-borrowed-left-out-of-uncounted.md)
 - [384. A node that acknowledged publishes was `silent`, and was retired](384-rebuilding-node-retired.md)
+- [385. A wiped node was ready and empty while its peers waited for new keys](385-wiped-node-ready-beside-rekeyed-peers.md)
+- [386. Rekeying the far side of a split made the small side ready](386-rekeying-made-the-small-side-ready.md)
 - [389. The upgrade splits a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
 - [401. `--from now` swallowed what rose while the node was down](401-from-now-and-a-node-that-is-down.md)
 - [402. Under a policy, a quiet watch died at its node's restart](402-quiet-watch-dies-at-a-restart.md)
