@@ -78,18 +78,20 @@ func Serve(listener net.Listener, c Config) (stop func()) {
 	})
 }
 
-// history is what is remembered of a connection while net/http has it.
+// history is what is remembered of a connection while net/http has it, and in the lane that follows.
 type history struct {
 	lastWasPlain bool
 	open         *connections
-	conn         net.Conn
-	release      func() // undoes Keep
+	conn         net.Conn // as open knows it
+	release      func()   // undoes Keep
 }
 
 type historyKey struct{}
 
 func (c *connections) withHistory(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, historyKey{}, &history{open: c, conn: conn, release: func() { c.track(conn, http.StateActive) }})
+	h := &history{open: c, conn: conn}
+	h.release = func() { c.track(h.conn, http.StateActive) }
+	return context.WithValue(ctx, historyKey{}, h)
 }
 
 // ServeHTTP moves a connection to a lane at its second plain request in a row. A caller that reads between
@@ -98,7 +100,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h, plain := r.Context().Value(historyKey{}).(*history), s.isPlain(r)
 	if plain && h.lastWasPlain {
 		if conn, buffers, err := http.NewResponseController(w).Hijack(); err == nil {
-			s.newLane(conn, buffers).run(r)
+			l := s.newLane(conn, buffers)
+			h.conn = l.conn.Conn
+			l.run(r)
 			return
 		}
 	}

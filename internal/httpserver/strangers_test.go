@@ -51,3 +51,50 @@ func TestStalledRequestsOfStrangersKeepNobodyOut(t *testing.T) {
 		_ = reply.Body.Close()
 	}
 }
+
+func TestAConnectionIsKeptInItsSecondLane(t *testing.T) {
+	const limit = 3
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entered := make(chan struct{}, 1)
+	t.Cleanup(Serve(listener, Config{Busiest: "/p", Connections: limit, Log: slog.New(slog.DiscardHandler), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer Keep(r.Context())()
+		entered <- struct{}{}
+		_, _ = r.Body.Read(make([]byte, 1))
+		w.Header().Set("Content-Length", "0")
+		w.WriteHeader(http.StatusCreated)
+	})}))
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second))
+		return conn
+	}
+	call := func(conn net.Conn, text string) {
+		t.Helper()
+		_, _ = fmt.Fprint(conn, text)
+		if len(replies(conn, 1)) == 0 {
+			t.Fatalf("no reply to %q", text)
+		}
+		<-entered
+	}
+	publish, read := post("", "x"), "GET /p HTTP/1.1\r\nHost: h\r\n\r\n"
+	known := dial()
+	for _, text := range []string{publish, publish, read, publish, publish} {
+		call(known, text)
+	}
+	_, _ = fmt.Fprint(known, publish[:len(publish)-1])
+	<-entered
+	for range 3 * limit {
+		call(dial(), read)
+	}
+	_, _ = fmt.Fprint(known, "x")
+	if len(replies(known, 1)) == 0 {
+		t.Error("the kept connection was closed to make room")
+	}
+}
