@@ -15,6 +15,8 @@ Without the fix, `TestARevocationCoversAnEnrolmentThatDidNotKnowOfIt` printed "a
 The cost is 2 bytes in a revocation, and 10 in an enrolment that follows one. A name that is enrolled again through a node that has not heard of its revocation, or by an older program, is revoked when the two meet,
 and must be enrolled once more. One number stands for all that the signer knew, so an enrolment that knew a later revocation still escapes an earlier one that it had not seen.
 
+This rule covered too much, and [388](388-a-repeated-revocation-ended-the-new-key.md) narrows it.
+
 ## A backdated claim escapes a `void`: open
 
 A void names a span of `at`, which the agent chooses. Nothing else dates a claim. The node could sign its own time into each, but a request that is sent again must get the same id, from any process and however late.

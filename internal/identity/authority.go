@@ -13,7 +13,11 @@ type Authority struct {
 	key        *sig.PrivateKey
 	lastIssued uint64
 	// revoked is the Issued of the last revocation of each name that it knows of.
-	revoked  map[endingKey]uint64
+	revoked map[endingKey]uint64
+	// followed is the greatest Follows among the enrolments that a revocation of each name would cover.
+	followed map[endingKey]uint64
+	// founded is the Issued of the last founder's enrolment that it knows of.
+	founded  uint64
 	founding bool
 }
 
@@ -39,14 +43,34 @@ func (a *Authority) Founding() *Authority {
 }
 
 func (a *Authority) note(s statement) {
-	if s.Kind != nodeRevocation && s.Kind != agentRevocation {
-		return
-	}
 	if a.revoked == nil {
-		a.revoked = map[endingKey]uint64{}
+		a.revoked, a.followed = map[endingKey]uint64{}, map[endingKey]uint64{}
 	}
-	key := endingKey{s.Kind, s.Name}
-	a.revoked[key] = max(a.revoked[key], s.Issued)
+	switch s.Kind {
+	case nodeRevocation, agentRevocation:
+		key := endingKey{s.Kind, s.Name}
+		a.revoked[key] = max(a.revoked[key], s.Issued)
+	case nodeEnrolment, agentEnrolment:
+		for _, key := range s.revokers() {
+			a.followed[key] = max(a.followed[key], s.Follows)
+		}
+		if s.Founder && !a.founding {
+			a.founded = max(a.founded, s.Issued)
+		}
+	}
+}
+
+// revokers lists the revocations that can cover an enrolment.
+func (s statement) revokers() []endingKey {
+	if s.Kind == nodeEnrolment {
+		return []endingKey{{nodeRevocation, s.Name}}
+	}
+	return []endingKey{{agentRevocation, s.Name}, {nodeRevocation, s.Node}}
+}
+
+func (a *Authority) revoke(k kind, name string) ([]byte, error) {
+	key := endingKey{k, name}
+	return a.issue(statement{Kind: k, Name: name, Unseen: true, Follows: max(a.founded, a.revoked[key], a.followed[key])})
 }
 
 func (a *Authority) issue(s statement) ([]byte, error) {
@@ -58,9 +82,9 @@ func (a *Authority) issue(s statement) ([]byte, error) {
 
 func (a *Authority) enrol(s statement) (enrolledKey, error) {
 	key := sig.GenerateKey()
-	s.Key, s.Founder = key.Public(), a.founding
-	if s.Follows = a.revoked[endingKey{nodeRevocation, s.Name}]; s.Kind == agentEnrolment {
-		s.Follows = max(a.revoked[endingKey{agentRevocation, s.Name}], a.revoked[endingKey{nodeRevocation, s.Node}])
+	s.Key, s.Founder, s.Follows = key.Public(), a.founding, a.founded
+	for _, revoker := range s.revokers() {
+		s.Follows = max(s.Follows, a.revoked[revoker])
 	}
 	encoded, err := a.issue(s)
 	if err != nil {
@@ -103,13 +127,13 @@ func (a *Authority) enrolAgent(s statement) (*AgentKey, error) {
 
 // RevokeAgent returns a record that revokes every enrolment of an agent so far.
 func (a *Authority) RevokeAgent(name string) ([]byte, error) {
-	return a.issue(statement{Kind: agentRevocation, Name: name, Unseen: true})
+	return a.revoke(agentRevocation, name)
 }
 
 // RevokeNode returns a record that revokes every enrolment so far of a node,
 // and every enrolment so far of an agent on it.
 func (a *Authority) RevokeNode(name string) ([]byte, error) {
-	return a.issue(statement{Kind: nodeRevocation, Name: name, Unseen: true})
+	return a.revoke(nodeRevocation, name)
 }
 
 // Retire returns a record that takes a node off the roster and changes no count.

@@ -93,9 +93,10 @@ type statement struct {
 	Release string `cbor:"16,keyasint,omitempty"`
 	// Level is the feature level that the lab is raised to or, in an address, the highest that the program knows.
 	Level uint16 `cbor:"19,keyasint,omitempty"`
-	// Unseen marks a revocation that also covers later enrolments, unless they follow it.
+	// Unseen marks a revocation that also covers later enrolments, unless they follow something later than it does.
 	Unseen bool `cbor:"22,keyasint,omitempty"`
-	// Follows is the Issued of the last revocation that an enrolment's signer knew of its name or its node.
+	// Follows is the Issued of the last founding, or revocation of the name or its node, that the signer knew of.
+	// A revocation's is also no less than that of any enrolment which it was known to cover.
 	Follows uint64 `cbor:"23,keyasint,omitempty"`
 	// Founder marks an enrolment that was signed with no knowledge of any other record.
 	Founder bool `cbor:"24,keyasint,omitempty"`
@@ -241,7 +242,9 @@ func (s statement) validate() error {
 		allowed.Follows, allowed.Founder = s.Follows, s.Founder
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
-		allowed.Name, allowed.Unseen = s.Name, s.Unseen && s.Kind != retirement
+		if allowed.Name = s.Name; s.Kind != retirement {
+			allowed.Unseen, allowed.Follows = s.Unseen, s.Follows
+		}
 		err = CheckName(s.Name)
 	case address:
 		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining

@@ -82,14 +82,14 @@ type View struct {
 }
 
 // An ending is a revocation or a retirement. It covers the enrolments of its
-// name that were issued at or before it and, if unseen is set, those that were signed without knowing of it.
+// name that were issued at or before it and, if unseen is set, those whose signers knew no more than its own.
 type ending struct {
-	issued, position uint64
-	unseen           bool
+	issued, follows, position uint64
+	unseen                    bool
 }
 
 func (e ending) covers(enrolment *record) bool {
-	return e.issued >= enrolment.Issued || e.unseen && !enrolment.Founder && e.issued > enrolment.Follows
+	return e.issued >= enrolment.Issued || e.unseen && !enrolment.Founder && e.follows >= enrolment.Follows
 }
 
 type endingKey struct {
@@ -162,7 +162,7 @@ func (v *View) apply(r *record) {
 			v.addWithdrawal(r)
 		}
 		key := endingKey{r.Kind, r.Name}
-		v.endings[key] = append(v.endings[key], ending{r.Issued, v.Withdrawals(), r.Unseen})
+		v.endings[key] = append(v.endings[key], ending{r.Issued, r.Follows, v.Withdrawals(), r.Unseen})
 	case void:
 		v.addWithdrawal(r)
 		v.voids[r.Name] = append(v.voids[r.Name], Void{r.Since, r.Until, v.Withdrawals()})
