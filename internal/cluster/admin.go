@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tallowreach.example/echomem/client"
@@ -48,16 +49,18 @@ func NewAdmin(authorityFile string, node *client.Client) (*Admin, error) {
 
 // EnrolNodes enrols members with their agents, and writes a bundle for each
 // under dir. A new name joins the roster when its node first runs. Names in use are
-// refused unless replace is set: their old keys then end.
+// refused unless replace is set: their old keys then end, and revoked agents are refused.
 func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool) (Change, error) {
 	registry, err := a.recordsToEnrol(ctx, replace)
 	if err != nil {
 		return Change{}, err
 	}
-	if !replace {
-		if err := checkUnused(registry.View(), members); err != nil {
-			return Change{}, err
-		}
+	check := checkUnused
+	if replace {
+		check = checkNoneRevoked
+	}
+	if err := check(registry.View(), members); err != nil {
+		return Change{}, err
 	}
 	bundles, records, err := newBundles(a.authority, members, registry.View())
 	if err != nil {
@@ -268,6 +271,24 @@ func checkUnused(view *identity.View, members []Member) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// checkNoneRevoked keeps an old list of members from undoing a revocation. A revoked node may come back with its agents.
+func checkNoneRevoked(view *identity.View, members []Member) error {
+	var revoked []string
+	for _, m := range members {
+		for _, name := range m.Agents {
+			agent, _ := view.Agent(name)
+			if holder, _ := view.Node(agent.Node); agent.Revoked && !holder.Revoked {
+				revoked = append(revoked, name)
+			}
+		}
+	}
+	if len(revoked) > 0 {
+		return fmt.Errorf("nothing was enrolled, since new keys would bring back these revoked agents: %s. "+
+			"Leave them out; `echomem enrol agent` brings one back on purpose", strings.Join(revoked, ", "))
 	}
 	return nil
 }

@@ -100,3 +100,24 @@ func TestANewKeyLeavesAnAgentReadOnly(t *testing.T) {
 		t.Error("moved with a node, it can publish")
 	}
 }
+
+func TestRekeyingANodeBringsBackNoRevokedAgent(t *testing.T) {
+	r := startLab(t, 1)
+	admin := r.admin(r.Nodes[0])
+	peer := r.enrol(r.Nodes[0], "rack2", false, "fuzz", "liar").Peer
+	must(admin.RevokeAgent(t.Context(), "liar"))
+	rekey := func(agents ...string) error {
+		_, err := admin.EnrolNodes(t.Context(), []cluster.Member{must(cluster.NewMember("rack2", peer, agents))}, t.TempDir(), true)
+		return err
+	}
+	if err := rekey("fuzz", "liar"); err == nil || !strings.Contains(err.Error(), "liar") {
+		t.Errorf("with the revoked agent, rekeying gave %v", err)
+	}
+	if err := rekey("fuzz"); err != nil {
+		t.Errorf("without it, rekeying gave %v", err)
+	}
+	must(admin.RevokeNode(t.Context(), "rack2"))
+	if err := rekey("fuzz"); err != nil {
+		t.Errorf("enrolling a revoked node again gave %v", err)
+	}
+}
