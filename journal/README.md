@@ -138,6 +138,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 
 ## Measuring speed
 
+- [What the fixes cost together](cost-of-the-fixes.md)
 - [How speed is measured](measuring.md)
 - [The baseline](baseline.md)
 - [Where a claim's CPU went](cpu-per-claim.md)
@@ -225,7 +226,9 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [238: `pass=`, a token in a fragment, and a token as a URL's user were published](238-pass-fragment-and-user-token.md)
 - [240: A Go program's log line published its secret](240-go-log-line-publishes-its-secret.md)
 - [241: A registry's token was taken for a term of programming](241-registry-token-not-masked.md)
+- [242. Rekeying a node gave its revoked agent a working token](242-rekeying-a-node-revived-its-revoked-agent.md)
 - [243. Rekeying over about 150 nodes in one command stops part way](243-rekeying-a-large-lab.md)
+- [244. A publish on a reused connection was closed to make room](244-a-kept-connection-was-closed-in-its-second-lane.md)
 - [301: A node that had lost a claim still made a majority](301-a-store-knows-what-it-has-lost.md)
 - [302: A node on a recent snapshot made a majority](302-recent-snapshot.md)
 - [303: A founder that had lost `records/learned` was a lab of one](303-lost-learned-records.md)
@@ -270,6 +273,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [384. A node that acknowledged publishes was `silent`, and was retired](384-rebuilding-node-retired.md)
 - [385. A wiped node was ready and empty while its peers waited for new keys](385-wiped-node-ready-beside-rekeyed-peers.md)
 - [386. Rekeying the far side of a split made the small side ready](386-rekeying-made-the-small-side-ready.md)
+- [387. A restore revoked an agent in good standing](387-a-restore-revoked-an-agent-in-good-standing.md)
+- [388. A revocation repeated across a split ended the name's new key](388-a-repeated-revocation-ended-the-new-key.md)
 - [389. The upgrade splits a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
 - [401. `--from now` swallowed what rose while the node was down](401-from-now-and-a-node-that-is-down.md)
 - [402. Under a policy, a quiet watch died at its node's restart](402-quiet-watch-dies-at-a-restart.md)
