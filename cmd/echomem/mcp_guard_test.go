@@ -2,12 +2,10 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/cluster"
 )
 
 func TestMCPGuardKnowsAllOfAFindingsEvidence(t *testing.T) {
@@ -25,9 +23,7 @@ func TestMCPGuardKnowsAllOfAFindingsEvidence(t *testing.T) {
 		return publish(t, agent, client.Request{Kind: client.Derive, Subject: t.Name(), Verdict: "bad", Parents: []string{from.ID}}).Finding
 	}
 	withheld := func(t *testing.T, c client.Claim) client.Claim {
-		withhold := mcpProcess(nodes[0], 0)
-		withhold.Args = []string{"echomem", "withhold", c.ID, "--authority", filepath.Join(lab.Dir, cluster.AuthorityFile)}
-		must(t, withhold.Run())
+		withholdInLab(t, lab.Dir, nodes[0], c.ID)
 		return c
 	}
 	for name, arrange := range map[string]func(*testing.T, mcpAgent) (finding string, copied any){

@@ -205,7 +205,7 @@ func (t *trace) meet(known client.GivenEvidence) {
 	case t.same.Claim != "":
 	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
 		t.same = known
-	case atURI && known.SHA256 != "":
+	case atURI && (known.SHA256 != "" || known.Withheld): // a withheld piece may have a hash, and it is not t's
 		t.hashDiffers = true
 	case atURI && t.sameURI.Claim == "" && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
 		t.sameURI = known
