@@ -64,3 +64,16 @@ func TestMCPGuardKnowsAllOfAFindingsEvidence(t *testing.T) {
 		})
 	}
 }
+
+func TestLikeConfirmsNoPartOfAWithheldURI(t *testing.T) {
+	t.Parallel()
+	secret, hash := strings.Repeat("3f", 32), strings.Repeat("a1", 32)
+	uri := "https://logs.example/a?sig=" + secret
+	node, finding := observeAndWithhold(t, client.Evidence{URI: uri, SHA256: hash})
+	for like, want := range map[string]int{uri: 1, hash: 1, secret: 0, "s3://wrong/" + secret: 0, strings.ToUpper(uri): 0} {
+		page, err := node.Node.Client(1).Evidence(t.Context(), finding, like, "")
+		if err != nil || len(page.Evidence) != want {
+			t.Errorf("evidence like %q is %v: %v", like, page, err)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query Eviden
 	}
 	// Only one who knows all of a withheld piece learns that it was given, or it could be guessed bit by bit.
 	exact := func(e claim.Evidence) bool {
-		return strings.TrimSpace(e.URI) == query.Like || hash != nil && (bytes.Equal(e.SHA256, hash) || endingOf(e.URI) == like)
+		return strings.TrimSpace(e.URI) == query.Like || hash != nil && bytes.Equal(e.SHA256, hash)
 	}
 	err = q.read(ctx, func(v *view) error {
 		s, err := v.find(&id)
