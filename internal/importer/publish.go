@@ -80,7 +80,7 @@ type Import struct {
 // Publish sends every good item to the node. A bad item is refused alone. After
 // an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
-	withdrawn := withdrawals{node: node, agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
+	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
 	return im.each(source, func(round []Item) error {
 		if err := withdrawn.skip(ctx, round); err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)

@@ -24,7 +24,7 @@ type findingRun struct {
 // withdrawals knows the runs under which the importing agent's observations were withdrawn. To the
 // node, a later observation is the agent's new word. A file that is imported again says nothing new.
 type withdrawals struct {
-	node  *client.Client
+	node  *client.Client // takes stale answers, since a node that is catching up takes publishes
 	agent *string
 	many  bool // the file has more than fewItems
 	whole bool // runs covers every finding

@@ -49,3 +49,31 @@ func TestALargeReportBringsBackNothingThatWasWithdrawn(t *testing.T) {
 		t.Errorf("got %+v, %v, after %d claims and %d lists", im.Summary, err, sent.Load(), lists.Load())
 	}
 }
+
+func TestANodeThatIsCatchingUpTakesAReport(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPost:
+			_, _ = fmt.Fprint(w, `{"results":[{"status":"local"}]}`)
+		case r.URL.Path == "/v1/status":
+			_, _ = fmt.Fprint(w, `{"agent":"ada"}`)
+		case r.URL.Query().Get("stale") != "true":
+			http.Error(w, "catching up", http.StatusServiceUnavailable)
+		default:
+			_, _ = fmt.Fprint(w, `{"claims":[{"kind":"observe","subject":"p t R1","verdict":"reported","run":"g","retracted":true}]}`)
+		}
+	}))
+	defer node.Close()
+	const text = `{"version":"2.1.0","runs":[{"automationDetails":{"guid":"G"},"tool":{"driver":{"name":"T"}},"results":[
+		{"ruleId":"R1","message":{"text":"m"}},{"ruleId":"R2","message":{"text":"m"}}]}]}`
+	source, err := Open("-", strings.NewReader(text), Options{Project: "p"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	published := 0
+	im := Import{OnClaim: func(Receipt) { published++ }, OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	err = im.Publish(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), source)
+	if err != nil || im.Summary.SkippedAs[Withdrawn] != 1 || published != 1 {
+		t.Errorf("got %+v, %v, after %d claims", im.Summary, err, published)
+	}
+}
