@@ -8,8 +8,8 @@
 
 **Fix.** A fault keeps the runs of its repeats, and is observed under each. They go the way of the file's own run under `--run` ([432](432-named-run-and-its-copy.md)): with the time of the first claim, so that two agents who import at once cannot each be first with one run.
 
-**What was weighed.** Keeping the last report in place of the first mends the regression, and makes the log's start count again. Keeping all lets a fuzzer's log of one crash become a million claims. So the first 17 and the last 16 are kept.
+**What was weighed.** Keeping the last report in place of the first mends the regression, and makes the log's start count again. Keeping all lets a fuzzer's log of one crash become a million claims. So the first 17 and the last 16 were kept, until [463](463-start-of-a-long-log.md).
 
-**Test.** `TestRepeatsKeepTheirRunsAndTheLatest`, and `import-runs.txtar`, where a part of a log made a count of 2.
+**Test.** `TestTheStartOfALogHasNoRunThatTheWholeLacks`, and `import-runs.txtar`, where a part of a log made a count of 2.
 
-**Cost.** Up to 33 claims for a fault. An excerpt from the middle of a log with more repeats than that still counts again.
+**Cost.** See [463](463-start-of-a-long-log.md).

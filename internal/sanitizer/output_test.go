@@ -58,15 +58,23 @@ func TestNoReportIsLostOrJoined(t *testing.T) {
 	}
 }
 
-func TestRepeatsKeepTheirRunsAndTheLatest(t *testing.T) {
-	var text, last string
+func TestTheStartOfALogHasNoRunThatTheWholeLacks(t *testing.T) {
+	var reports []string
 	for pid := range 3 * maxRepeats {
-		last = crash(pid, "SEGV", "in main a.c:1")
-		text += last + last
+		one := crash(pid, "SEGV", "in main a.c:1")
+		reports = append(reports, one+one)
 	}
-	log, _ := mustRead(t, text)
-	alone, _ := mustRead(t, last)
-	if repeats := log.Faults[0].Repeats; len(log.Faults) != 1 || len(repeats) != maxRepeats || repeats[maxRepeats-1] != alone.Faults[0].Run {
-		t.Errorf("got %d faults, the first with %d repeats", len(log.Faults), len(repeats))
+	whole, _ := mustRead(t, strings.Join(reports, ""))
+	if len(whole.Faults) != 1 || len(whole.Faults[0].Repeats) != maxRepeats || len(whole.Warnings) != 1 {
+		t.Fatalf("got %d faults, the first with %d repeats, and the warnings %q", len(whole.Faults), len(whole.Faults[0].Repeats), whole.Warnings)
+	}
+	for _, n := range []int{2, 30, maxRepeats + 1, maxRepeats + 2, 2 * maxRepeats} {
+		start, _ := mustRead(t, strings.Join(reports[:n], ""))
+		if !slices.Equal(start.Faults[0].Repeats, whole.Faults[0].Repeats[:min(n-1, maxRepeats)]) {
+			t.Errorf("the first %d reports have other runs than the whole log", n)
+		}
+		if warned := len(start.Warnings) > 0; warned != (n-1 > maxRepeats) {
+			t.Errorf("the first %d reports gave the warnings %q", n, start.Warnings)
+		}
 	}
 }

@@ -184,7 +184,9 @@ func (r *reader) emit(report *report) {
 		return
 	}
 	if at, ok := r.named[name.text]; ok {
-		r.log.Faults[at].repeat(report.run(name))
+		if r.log.Faults[at].repeat(report.run(name)) {
+			r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRepeats+1))
+		}
 		return
 	}
 	r.named[name.text] = len(r.log.Faults)

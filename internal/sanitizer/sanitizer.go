@@ -29,22 +29,25 @@ type Fault struct {
 	Name string            // the kind of fault and its top frames
 	Text string            // what the tool said, and the start of the stack
 	Run  [sha256.Size]byte // equal for the copies of one report
-	// Repeats has the runs of the later reports of that name: all of them, or else the first and the last.
+	// Repeats has the runs of the next reports of that name. The start of a log has none that the whole log lacks.
 	Repeats [][sha256.Size]byte
 	Err     error
+
+	overfull bool // a run found no room in Repeats
 }
 
 // maxRepeats bounds the claims that one fault becomes. A fuzzer's log may have it a million times.
-const maxRepeats = 32
+const maxRepeats = 255
 
-func (f *Fault) repeat(run [sha256.Size]byte) {
-	if run == f.Run || slices.Contains(f.Repeats, run) {
-		return
+// repeat adds a run, and reports whether it is the first that finds no room.
+func (f *Fault) repeat(run [sha256.Size]byte) bool {
+	if f.overfull || run == f.Run || slices.Contains(f.Repeats, run) {
+		return false
 	}
-	if len(f.Repeats) == maxRepeats {
-		f.Repeats = slices.Delete(f.Repeats, maxRepeats/2, maxRepeats/2+1)
+	if f.overfull = len(f.Repeats) == maxRepeats; !f.overfull {
+		f.Repeats = append(f.Repeats, run)
 	}
-	f.Repeats = append(f.Repeats, run)
+	return f.overfull
 }
 
 // A Log is what a log holds.
