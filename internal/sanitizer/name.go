@@ -244,5 +244,5 @@ func recurring(frames []frame) []frame {
 	if len(found) == 0 {
 		return frames
 	}
-	return slices.SortedFunc(slices.Values(found), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
+	return slices.SortedFunc(slices.Values(withNamespace(found)), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
 }

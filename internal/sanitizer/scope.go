@@ -76,13 +76,43 @@ func functionsOf(top []frame) []string {
 			continue
 		}
 		switch scope, bare := splitScope(f.function); {
-		case outermost == "" && f.linkage == maybeStatic:
-			outermost = scope
-		case outermost == "": // a method, whose class may be in a namespace
-			outermost = scope[:max(strings.LastIndex(scope, "::"), 0)]
+		case outermost == "":
+			outermost = f.namespace()
 		case f.linkage == maybeStatic && scope == outermost:
 			names[i] = bare
 		}
 	}
 	return names
+}
+
+// namespace is the one that a frame's name gives, or "".
+func (f frame) namespace() string {
+	if f.linkage == ownFile || !strings.Contains(f.function, "::") {
+		return ""
+	}
+	scope, _ := splitScope(f.function)
+	if f.linkage == maybeStatic {
+		return scope
+	}
+	return scope[:max(strings.LastIndex(scope, "::"), 0)] // a method, whose class may be in a namespace
+}
+
+// withNamespace puts a recursion's functions that have no scope in the namespace of the others, if that is only one.
+// A recursion has no outermost frame, so both compilers' names must be alike before they are put in order.
+func withNamespace(cycle []frame) []frame {
+	only := ""
+	for _, f := range cycle {
+		switch namespace := f.namespace(); {
+		case only == "":
+			only = namespace
+		case namespace != "" && namespace != only:
+			return cycle
+		}
+	}
+	for i, f := range cycle {
+		if only != "" && f.function != "" && !strings.Contains(f.function, "::") {
+			cycle[i].function, cycle[i].linkage = only+"::"+f.function, maybeStatic
+		}
+	}
+	return cycle
 }
