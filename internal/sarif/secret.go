@@ -30,8 +30,15 @@ var (
 // jumble matches a turn that words and names seldom take: from a digit to a letter, or to a capital that starts no word.
 var jumble = pattern.Lazy(`[0-9][A-Za-z]|[a-z][A-Z][a-z]?([A-Z0-9_-]|$)`)
 
+// oneCase matches more letters and digits than a name has without a capital or a sign between its words.
+var oneCase = pattern.Lazy(`^([a-z0-9]{20,}|[A-Z0-9]{20,})$`)
+
 // looksRandom reports a word that a machine may have drawn, as it does a token.
 func looksRandom(word string) bool {
+	const digits = "0123456789"
+	if strings.ContainsAny(word, digits) && strings.Trim(word, digits) != "" && oneCase().MatchString(word) {
+		return true
+	}
 	return len(word) >= 12 && len(jumble().FindAllStringIndex(word, 2)) == 2
 }
 
