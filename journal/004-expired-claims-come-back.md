@@ -18,3 +18,5 @@ A node's first marking for a cut in force could miss 64 claims, and may now miss
 
 Claims can come back until the next cut if they arrive during a second marking, during one that began before the cut was in force, or between the last count and the drop. Nothing is lost and no count is wrong, but a feed repeats them.
 Judging each arrival would end that, and needs a prepared drop that can grow. The long seeds have not been run again.
+
+A later tester's lists skipped items just after a split of 24 s under a policy, in 3 runs of 3, and its feed showed most of those claims accepted twice. That is probably this bug, and the likeliest way to a case that shows it.

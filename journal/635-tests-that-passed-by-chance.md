@@ -13,3 +13,6 @@ Found by CI, and one by a model that was fixing another bug. None showed a fault
 For the rules, we considered letting a scenario fail on any of CI's four seeds. That asks less, and would have left the second rule unguarded.
 
 `TestAvailability` also failed three ways at one instant, with about 200 threads waiting for 32 cores and stores taking 15 s to open. Other work had starved the lab, and its refusals were right.
+
+A model that had written none of these changes judged the pause's test and the guide's as strict as before, and the rebuild's stricter. It judged two narrower. Nothing now shows that the three rules matter in a whole lab,
+and the fsync's test no longer has background work meet the broken disk first.

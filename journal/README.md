@@ -202,6 +202,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [159. A drop did not wait for a node that was being rekeyed](159-drop-ignored-a-rekeyed-node.md)
 - [160. Rekeying by the guide resets a node's settings](160-rekeying-resets-the-settings.md)
 - [161. A revoked node that keeps running is not told](161-revoked-node-keeps-acknowledging.md)
+- [162. A restart forgets a parent that a pending claim waits for](162-restart-forgets-an-awaited-parent.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
 - [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
 - [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
@@ -229,6 +230,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [242. Rekeying a node gave its revoked agent a working token](242-rekeying-a-node-revived-its-revoked-agent.md)
 - [243. Rekeying over about 150 nodes in one command stops part way](243-rekeying-a-large-lab.md)
 - [244. A publish on a reused connection was closed to make room](244-a-kept-connection-was-closed-in-its-second-lane.md)
+- [245: Some random tokens in a URL's path were published](245-token-in-one-case.md)
+- [246. `like` confirmed a part of a withheld URI](246-like-confirms-part-of-a-withheld-uri.md)
 - [301: A node that had lost a claim still made a majority](301-a-store-knows-what-it-has-lost.md)
 - [302: A node on a recent snapshot made a majority](302-recent-snapshot.md)
 - [303: A founder that had lost `records/learned` was a lab of one](303-lost-learned-records.md)
@@ -276,6 +279,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [387. A restore revoked an agent in good standing](387-a-restore-revoked-an-agent-in-good-standing.md)
 - [388. A revocation repeated across a split ended the name's new key](388-a-repeated-revocation-ended-the-new-key.md)
 - [389. The upgrade splits a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
+- [390. A new node in a lab that is all retired is ready and empty](390-new-node-in-an-all-retired-lab.md)
 - [401. `--from now` swallowed what rose while the node was down](401-from-now-and-a-node-that-is-down.md)
 - [402. Under a policy, a quiet watch died at its node's restart](402-quiet-watch-dies-at-a-restart.md)
 - [403. After a move, one fall was reported as fell, rose and fell](403-pager-events-older-than-an-answer.md)
@@ -326,6 +330,12 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [459: Two panics in optimised Rust were one finding](459-optimised-rust-panics.md)
 - [460: A line of other output inside a Go stack renamed the crash](460-a-line-inside-a-go-stack.md)
 - [461: A prefix on each line renamed or refused a report](461-line-prefixes.md)
+- [462: A node that was catching up took no report](462-import-while-catching-up.md)
+- [463: The start of a long log counted again](463-start-of-a-long-log.md)
+- [464. MCP refused a true second observation once the first witness was withheld](464-withheld-hash-refuses-a-true-witness.md)
+- [465: gcc and clang split a recursion](465-gcc-and-clang-split-a-recursion.md)
+- [466. Agents that import one folder of logs at once count several times](466-one-folder-imported-at-once.md)
+- [467. MCP's guard misses evidence that was read before it was withheld](467-guard-misses-what-was-withheld.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
 - [503. A backlog does not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)
@@ -340,6 +350,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [512. A restart during the upgrade's rebuild makes a sound disk pass for an old one](512-interrupted-upgrade.md)
 - [513. With one node of three dead, moving a second stops all reads](513-moving-a-node-with-one-dead.md)
 - [514. On a node that was cut off, a pending claim took 4 s](514-pending-claim-waits-twice.md)
+- [515. A large pending claim never leaves a slow link](515-large-pending-claim-on-a-slow-link.md)
 - [520. A pool's handover started over and over on a narrow link](520-pool-over-a-narrow-link.md)
 - [521. One bad link stopped `drain` for good](521-one-bad-link-stops-drain.md)
 - [522. `drain` waited for the one peer that was refilling](522-drain-waits-for-a-refilling-peer.md)
@@ -370,6 +381,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [562. A batch of observations with hashes takes seconds](562-publish-walks-its-finding.md)
 - [563. One agent's claims make another's finding impossible to explain](563-explanation-refused-for-good.md)
 - [564: An explanation ignored its deadline](564-explain-ignored-its-deadline.md)
+- [565. `explain` goes over every finding on its subject](565-explain-walks-its-subject.md)
 - [570. The Go client hung for good on a stalled body](570-go-client-hangs-on-a-stall.md)
 - [571. A Go stream never resumed behind an HTTP/2 proxy](571-dead-http2-connection.md)
 - [572. A Python stream deadlocked in a forked child](572-python-stream-in-a-forked-child.md)
