@@ -14,15 +14,20 @@ import (
 const mostIdleAsks = 100
 
 // disputeAll begins a new watch, which has named nothing, and may be of a node that lacks what was reported.
-func (r *run) disputeAll() {
+func (r *run) disputeAll() error {
 	clear(r.disputed)
 	for id := range r.Standing {
 		r.disputed[id] = true
 	}
+	changed := false
 	for id, was := range r.Fallen {
-		was.watched = false
+		changed, was.Watched = changed || was.Watched, false
 		r.Fallen[id] = was
 	}
+	if !changed {
+		return nil
+	}
+	return r.rewrite() // before the new watch saves a cursor
 }
 
 // isNews reports whether an event differs from what was last reported of its finding.
@@ -38,7 +43,7 @@ func (r *run) isNews(e client.WatchEvent) bool {
 }
 
 // follows reports whether an event rests on enough claims to be later than what was reported. A record can
-// lower a count with no new claim, but to raise one takes a claim.
+// lower a count with no new claim. A rise with none, as by a void, cannot be told from a node that is behind.
 func (r *run) follows(e client.WatchEvent, was known) bool {
 	needed := max(was.Statements, was.Count)
 	if _, stood := r.Standing[e.ID]; !stood || r.Threshold.CountOf(e.Finding) > was.Count {
@@ -51,7 +56,7 @@ func (r *run) follows(e client.WatchEvent, was known) bool {
 func (r *run) take(event Report) error {
 	was, remembered := r.recall(event.ID)
 	_, stood := r.Standing[event.ID]
-	news, agreed := r.isNews(event.WatchEvent), !r.disputed[event.ID] && (stood || was.watched)
+	news, agreed := r.isNews(event.WatchEvent), !r.disputed[event.ID] && (stood || was.Watched)
 	if news && remembered && !agreed && !r.follows(event.WatchEvent, was) {
 		r.disputed[event.ID] = true
 		return nil
@@ -59,12 +64,7 @@ func (r *run) take(event Report) error {
 	if delete(r.disputed, event.ID); !news {
 		return nil
 	}
-	err := r.report(event, r.usable(event.EventID))
-	if fall, ok := r.Fallen[event.ID]; ok {
-		fall.watched = true
-		r.Fallen[event.ID] = fall
-	}
-	return err
+	return r.report(event, r.usable(event.EventID))
 }
 
 // askAfterDisputed reports how disputed findings stand now, where that is news and the node cannot be behind the memory.

@@ -201,3 +201,26 @@ func TestFromNowSkipsOnlyWhatStoodAtTheFirstStart(t *testing.T) {
 		t.Errorf("the first report was of %q: %v", got, err)
 	}
 }
+
+func TestAResumedWatchIsBelievedAboutTheFallsThatItToldOf(t *testing.T) {
+	t.Parallel()
+	named := func(e client.WatchEvent) client.WatchEvent { e.Subject = e.ID; return e }
+	// The second rise rests on no more claims than the fall, as after a void of the retraction.
+	rose, fell, again := named(at("f", 2, 2, half)), named(at("f", 1, 3, half)), named(at("f", 2, 3, half))
+	node := &fakeNode{name: "A", events: []client.WatchEvent{rose, fell, again, stands("end", 2)}}
+	t.Run("on its node", func(t *testing.T) {
+		t.Parallel()
+		path := filepath.Join(t.TempDir(), "state")
+		page(t, node, path, "1 +f", "2 -f!")
+		page(t, node, path, "2 -f")
+		page(t, node, path, "3 +f")
+	})
+	t.Run("and not about those of the watch before", func(t *testing.T) {
+		t.Parallel()
+		path := filepath.Join(t.TempDir(), "state")
+		page(t, node, path, "1 +f", "2 -f")
+		behind := &fakeNode{name: "B", events: []client.WatchEvent{stands("g", 2), rose, stands("end", 2)}}
+		page(t, behind, path, "3 +g")
+		page(t, behind, path, "4 +end")
+	})
+}

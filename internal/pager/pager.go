@@ -111,7 +111,9 @@ func (r *run) watch(ctx context.Context) error {
 		if r.Cursor == "" {
 			// A node that has yet to hear of the last report would seem to undo it.
 			_ = pause.For(ctx, min(spreadTime, time.Until(r.ReportedAt.Add(spreadTime))))
-			r.disputeAll()
+			if err := r.disputeAll(); err != nil {
+				return err
+			}
 		}
 		err := r.follow(ctx)
 		if client.StatusCode(err) != http.StatusGone && !isAboutCursor(err) {

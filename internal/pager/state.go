@@ -77,8 +77,8 @@ type known struct {
 	LastAt     time.Time `json:"last_at,omitzero"`
 	Statements int       `json:"statements,omitzero"`
 	ReportedAt time.Time `json:"reported_at,omitzero"`
-	// watched says that the present watch itself told of this, so that its next event is news.
-	watched bool
+	// Watched says that the present watch itself told of this fall, so that its next event is news, even after a resume.
+	Watched bool `json:"watched,omitzero"`
 }
 
 // An entry is a later line of the file: it begins a report, or else says that
@@ -99,6 +99,10 @@ func (s *snapshot) apply(e entry) {
 		s.WholeAt = e.At
 	}
 	s.remember(e.Begin.WatchEvent, e.At)
+	if fall, fell := s.Fallen[e.Begin.ID]; fell {
+		fall.Watched = e.Begin.EventID != "" // the answer to a question has none
+		s.Fallen[e.Begin.ID] = fall
+	}
 }
 
 func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
