@@ -77,7 +77,7 @@ func (r *run) askAfterDisputed(ctx context.Context) error {
 			return err
 		}
 		// Claims from before the horizon may be missing for having expired.
-		if r.isNews(now) && (!now.Partial() || r.follows(now, was) || horizon().After(was.ReportedAt)) {
+		if r.isNews(now) && (!now.Partial() || r.follows(now, was) || horizon().After(r.expiresWith(id))) {
 			delete(r.disputed, id)
 			if err := r.report(Report{WatchEvent: now}, ""); err != nil {
 				return err
@@ -87,6 +87,15 @@ func (r *run) askAfterDisputed(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// expiresWith is the time that the horizon must pass for expiry to explain a change in a remembered finding.
+func (r *run) expiresWith(id string) time.Time {
+	if was := r.Standing[id]; !was.LastAt.IsZero() && was.LastAt.Before(was.ReportedAt) {
+		return was.LastAt
+	}
+	was, _ := r.recall(id)
+	return was.ReportedAt
 }
 
 // ask returns how a finding stands now. A 404 that no node gave, such as a proxy's, is no answer.

@@ -1,0 +1,45 @@
+package pager
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+func TestAFindingExpiresByTheTimeOfItsClaimsAndNotOfItsReport(t *testing.T) {
+	t.Parallel()
+	horizon := time.Now().Add(-time.Hour)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			_ = json.NewEncoder(w).Encode(client.Status{Horizon: &horizon})
+			return
+		}
+		w.Header().Set(client.ConnectedHeader, "2/3")
+		http.NotFound(w, r)
+	}))
+	defer server.Close()
+	s, _, err := openState(filepath.Join(t.TempDir(), "state"), selection{MinCount: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = s.close() }()
+	for id, lastAt := range map[string]time.Time{"old": horizon.Add(-time.Minute), "new": horizon.Add(time.Minute), "undated": {}} {
+		e := at(id, 2, 2, half)
+		e.LastAt = lastAt
+		s.remember(e, time.Now())
+	}
+	if err := s.rewrite(); err != nil {
+		t.Fatal(err)
+	}
+	var fell []string
+	deliver := func(r Report) error { fell = append(fell, r.ID); return nil }
+	r := &run{Pager: Pager{Node: client.New(server.URL, ""), Deliver: deliver}, state: s, disputed: map[string]bool{"old": true, "new": true, "undated": true}}
+	if err := r.askAfterDisputed(t.Context()); err != nil || len(fell) != 1 || fell[0] != "old" {
+		t.Errorf("reported the fall of %q: %v", fell, err)
+	}
+}
