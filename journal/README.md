@@ -336,6 +336,10 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [465: gcc and clang split a recursion](465-gcc-and-clang-split-a-recursion.md)
 - [466. Agents that import one folder of logs at once count several times](466-one-folder-imported-at-once.md)
 - [467. MCP's guard misses evidence that was read before it was withheld](467-guard-misses-what-was-withheld.md)
+- [470. With a node down, a pager missed an expiry and the return after it](470-pager-misses-expiry-with-a-node-down.md)
+- [471. A pager that was restarted after a fall lost the next rise](471-pager-restarted-after-a-fall.md)
+- [472. A restarted pager missed a rise that a void made](472-pager-misses-a-rise-by-a-void.md)
+- [473. `--from now` misjudges `--min-cited` and `--open` after waiting for its node](473-from-now-misjudges-cited-and-open.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
 - [503. A backlog does not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)
