@@ -29,4 +29,22 @@ user.
 now becomes `***` and 32 bits of its hash, unless it is an advisory's id or follows a word such as `commit`. Plain `***` would have joined `/doc/ID` for every id. A hash
 is safe here, as it is not for passwords, since the value is drawn at random. `TestATokenInAPathIsMaskedAndStillTellsAddressesApart` got each address back unchanged without it.
 
-**What is left.** A segment of under 12 bytes, or one that reads as words, is published.
+**Short tokens.** That rule needed 12 bytes, so `/in/Zq81xKfA93` was published. It was shared with the search for secrets in prose, where a false alarm masks a whole message. In a path
+a false alarm costs little, as the hash keeps the address apart. So `mayBeToken` adds two signs. Six or more letters and digits break into three or more words and numbers, of under three bytes on average.
+Or eight or more have six consonants in a row.
+
+We measured each rule on 54,407 names of files from Go and Debian, and on 1,000 random tokens of each kind.
+
+| Rule | Names masked | 8, 10 and 16 letters and digits | The same in lower case | 10 lower-case letters |
+| --- | --- | --- | --- | --- |
+| Before | 0.13% | 0, 0, 98% | 0, 0, 91% | 0% |
+| Two pieces that are no word, or the consonants | 0.58% | 78, 88, 99% | 42, 51, 96% | 40% |
+| Four short pieces, or the consonants | 0.42% | 83, 95, 99% | 61, 79, 95% | 41% |
+| Three pieces of up to three bytes, or the consonants | 1.27% | 96, 96, 99% | 89, 77, 95% | 41% |
+| **The same, of under three bytes** | 1.07% | 96, 96, 99% | 89, 77, 95% | 41% |
+
+The fourth took `sha256sum`. A package URL's path is never masked, or `e2fsprogs` would be. Without the fix the same test got five short tokens back unchanged.
+More subjects change, and the hash of a token of six or seven bytes gives it away to whoever tries them all.
+
+**What is left.** A token that reads as words. `/in/sesame` is the same bytes whether it is a secret or a page, so only masking every path would hide it. That
+would make each web finding unreadable, and the hash of a word hides nothing.

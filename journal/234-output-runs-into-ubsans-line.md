@@ -20,4 +20,16 @@ the commonest log there is.
 
 **Cost.** A sound report can be refused, with advice to set `print_stacktrace=1`.
 
-**What is left.** One plain word at the start of a line, as in `loadingsum.c:3:30`, cannot be told from a file of that name.
+**A token of letters alone** was still published, as `qHxWkTzRmBvLpNcJa.c:1`, since only digits made a name look random. A case that keeps turning now does too. `TestNeighbours` has the row.
+
+## What is left, and why no reader can mend it
+
+One plain word at the start of a line joins the name. We built one program twice with gcc 12 and `-fsanitize=undefined`: as `sum.c`, printing `loading` with no line end, and as
+`loadingsum.c`, printing nothing. `cmp` found the two logs equal. The first must be named `sum.c:3`, and the second `loadingsum.c:3`.
+
+| Option | Why not |
+| --- | --- |
+| Refuse every bare name with no stack | It is what gcc prints by default, and the last release took it. |
+| Publish a hash of the name | The finding is split all the same, and a word is found from its hash. |
+| Join a known finding whose file's name is an ending of this one | `checksum.c:3` would join `sum.c:3`. |
+| Look for the file on disk | A log is often imported on another machine, and its subject would depend on where. |

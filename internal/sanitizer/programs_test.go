@@ -224,6 +224,7 @@ func TestNeighbours(t *testing.T) {
 		{"a method of a class in lower case", crash(7, "SEGV", "in row::at(int) const a.cc:1", "in main a.cc:2"), []string{"SEGV a.cc row::at < main"}},
 
 		{"output that runs into UBSan's line", "token=sesame" + undefined + "..." + undefined + "Using sesame" + undefined + "Zq81xKw7" + undefined, []string{refused, refused, refused, refused}},
+		{"a token of letters alone", "qHxWkTzRmBvLpNcJ" + undefined, []string{refused}},
 		{"the same before a folder", "token=sesamesrc/" + undefined, []string{"division-by-zero a.c:1"}},
 		{"the same with a stack", "sesame" + undefined + join(a[1:3]), []string{"division-by-zero a.c:1 a < main"}},
 		{"the same with a summary", "sesame" + undefined + "SUMMARY: UndefinedBehaviorSanitizer: undefined-behavior a.c:1:2 in\n", []string{"division-by-zero a.c:1"}},

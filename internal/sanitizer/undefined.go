@@ -80,8 +80,8 @@ func (r *report) atSite(f frame) bool { return r.confirmSite(f.file, f.line) }
 
 var (
 	fileName = pattern.Lazy(`^[\pL\pN_][-\pL\pN_+]*(\.[-\pL\pN_+]+)*$`)
-	// randomText has digits among its letters more than once, or a word that is longer than a file's would be.
-	randomText = pattern.Lazy(`\pN\pL+\pN+\pL|[\pL\pN]{48}`)
+	// randomText has digits among its letters more than once, a case that keeps turning, or a word that is longer than a file's would be.
+	randomText = pattern.Lazy(`\pN\pL+\pN+\pL|\p{Ll}\p{Lu}+(\p{Ll}{1,2}\p{Lu}+){3}|[\pL\pN]{48}`)
 	plainWord  = pattern.Lazy(`^\pL[-\pL_]*[.,:=]*$`)
 )
 

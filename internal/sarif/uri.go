@@ -2,6 +2,7 @@ package sarif
 
 import (
 	"net/url"
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -71,7 +72,21 @@ func maskParameters(word string, isURL bool) string {
 var (
 	beforeCommit  = pattern.Lazy(`^(commits?|blob|tree|compare)$`)
 	percentEscape = pattern.Lazy(`%[0-9A-Fa-f]{2}`)
+	// A stretch is letters and digits with no sign between them. A piece of one is a word, a row of capitals or a number.
+	stretch     = pattern.Lazy(`[A-Za-z0-9]{6,}`)
+	piece       = pattern.Lazy(`[A-Z]?[a-z]+|[0-9]+|[A-Z]+`)
+	unspeakable = pattern.Lazy(`[b-df-hj-np-tv-xz]{6}|[B-DF-HJ-NP-TV-XZ]{6}`)
+	apiVersion  = pattern.Lazy(`^v[0-9]+(alpha|beta)[0-9]*$`)
 )
+
+// mayBeToken reports a segment that does not read as words and numbers. It takes about one name
+// in a hundred for a token, since a masked segment still tells its address from others.
+func mayBeToken(segment string) bool {
+	return looksRandom(segment) || slices.ContainsFunc(stretch().FindAllString(segment, -1), func(s string) bool {
+		pieces := len(piece().FindAllStringIndex(s, -1))
+		return pieces >= 3 && len(s) < 3*pieces && !apiVersion().MatchString(s) || len(s) >= 8 && unspeakable().MatchString(s)
+	})
+}
 
 // maskPath masks each segment after the first that may be a token. A hash of it keeps two addresses apart.
 func maskPath(address string) string {
@@ -79,7 +94,7 @@ func maskPath(address string) string {
 	segments := strings.Split(address[:end], "/")
 	for i := 1; i < len(segments); i++ {
 		segment := segments[i]
-		if looksRandom(percentEscape().ReplaceAllString(segment, "-")) && !strings.HasPrefix(segment, masked) && !advisoryID().MatchString(segment) && !beforeCommit().MatchString(segments[i-1]) {
+		if mayBeToken(percentEscape().ReplaceAllString(segment, "-")) && !strings.HasPrefix(segment, masked) && !advisoryID().MatchString(segment) && !beforeCommit().MatchString(segments[i-1]) {
 			segments[i] = masked + shortHash(segment)[:8]
 		}
 	}
@@ -129,7 +144,7 @@ func maskAddresses(text string) string {
 func normalRemote(text string) string {
 	if start, address, ok := strings.Cut(text, "://"); ok && !strings.ContainsAny(start, "/?#") {
 		text = start + "://" + withoutCredentials(address)
-	} else {
+	} else if !strings.HasPrefix(text, "pkg:") { // whose path is a package's name
 		text = maskPath(text)
 	}
 	text = maskAddresses(maskParameters(text, true))

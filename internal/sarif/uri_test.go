@@ -57,7 +57,7 @@ func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
 func TestPlainURLsStay(t *testing.T) {
 	for _, address := range []string{
 		"https://a.example/index.php?page=admin&id=7#top", "https://cdn.example/pkg@1.2/a.js", "http://web:8080/@scope/pkg", "http://web:8080/a?to=a@b",
-		"https://a.example/a.c#L120", "pkg:npm/left@1.2.3",
+		"https://a.example/a.c#L120", "pkg:npm/left@1.2.3", "pkg:deb/debian/e2fsprogs@1.47",
 	} {
 		if inText, asPlace := maskAddresses(address), normalRemote(address); inText != address || asPlace != address {
 			t.Errorf("%s became %s and %s", address, inText, asPlace)
@@ -66,7 +66,8 @@ func TestPlainURLsStay(t *testing.T) {
 }
 
 func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
-	for _, token := range []string{"Zq81xKfA93kdL02mVbT7", "bot7712:AAHdqTcvCH1vGWJxfSeofSAs", "3f0c9a17-be52-4468-9d1e-07c2aa51b6f0", "qHxWkTzRmBvLpNcJ"} {
+	for _, token := range []string{"Zq81xKfA93kdL02mVbT7", "bot7712:AAHdqTcvCH1vGWJxfSeofSAs", "3f0c9a17-be52-4468-9d1e-07c2aa51b6f0", "qHxWkTzRmBvLpNcJ",
+		"Zq81xKfA93", "k7m2x9qp", "3f0c9a17", "qHxWkTzR", "qzkvhwrtmxbd"} {
 		address := "https://hooks.example/services/" + token + "/send?page=2"
 		for _, mask := range []func(string) string{maskAddresses, normalRemote} {
 			got := mask(address)
@@ -81,6 +82,7 @@ func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
 	for _, address := range []string{
 		"https://git.example/o/png/commit/3f0c9a17be52d4689d1e07c2aa51b6f0", "https://git.example/advisories/GHSA-2c4v-9x7q-h3m8",
 		"https://docs.example/rules/AvoidUsingHardCodedIP/a%20b%20c%20d", "https://docs.example/v2/libpng-1.6.40/getElementById.html",
+		"https://a.example/apis/v1beta1/oauth2callback/user1234/x86_64/sha256sum",
 	} {
 		if got := maskAddresses(address); got != address {
 			t.Errorf("%q became %q", address, got)

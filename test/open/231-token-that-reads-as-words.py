@@ -1,8 +1,8 @@
 """No secret of a URL is published.
 
-Steps: a result's location is a webhook whose token has 10 bytes.
+Steps: a result's location is a webhook whose token is 10 lower-case letters that can be spoken.
 Got: the token is in the subject. Right: it is masked.
-Cause: only a segment of 12 bytes or more can look random (internal/sarif/secret.go, looksRandom).
+Cause: nothing tells it from a page's name (internal/sarif/uri.go, mayBeToken).
 """
 
 import os, sys
@@ -13,7 +13,7 @@ from faults import *
 
 
 async def main(scratch):
-    where = {"physicalLocation": {"artifactLocation": {"uri": "https://hooks.example/in/Zq81xKfA93"}}}
+    where = {"physicalLocation": {"artifactLocation": {"uri": "https://hooks.example/in/kovatelumi"}}}
     report = json.dumps(
         {
             "version": "2.1.0",
@@ -31,7 +31,7 @@ async def main(scratch):
             (scratch / "file").write_text(text)
             await cli(lab.nodes[0], "import", scratch / "file", "--project", "p", *flags, agent=agent)
         got = {f["subject"]: f["count"] for f in (await lab.nodes[0].get("/v1/findings"))["findings"]}
-    need(got and "Zq81xKfA93" not in str(got), f"{got}")
+    need(got and "kovatelumi" not in str(got), f"{got}")
     return got
 
 
