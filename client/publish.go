@@ -79,14 +79,14 @@ func PinJSON(requests []json.RawMessage) []json.RawMessage {
 	now := time.Now().UTC()
 	pinned := make([]json.RawMessage, len(requests))
 	for i, r := range requests {
-		pinned[i] = pinnedJSON(r, itemTime(now, i))
+		pinned[i] = PinJSONAt(r, itemTime(now, i))
 	}
 	return pinned
 }
 
-// pinnedJSON gives a request that has no time a default_at. What is no object, or has a
+// PinJSONAt gives a request that has no time a default_at. What is no object, or has a
 // repeated name, stays as it is: the node will refuse it, and say why.
-func pinnedJSON(r json.RawMessage, now time.Time) json.RawMessage {
+func PinJSONAt(r json.RawMessage, now time.Time) json.RawMessage {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(r), jsontext.AllowInvalidUTF8(true))
 	if open, _ := decoder.ReadToken(); open.Kind() != '{' {
 		return r

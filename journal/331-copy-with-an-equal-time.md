@@ -1,11 +1,21 @@
-# 331. A copy with an equal `at` raises half of the findings (open)
+# 331. A copy with an equal `at` raised half of the findings
 
-Found by a model that tested the counts. It is [332](332-backdated-copy.md) with a tie: Bo imports Ada's file with her `at`, so the hashes decide whose id is lower. In 49 of 100
-findings Bo took `job-1`, while Ada stood on `job-2`.
+**Found by** a model that tested the counts.
 
-The claims held are again those of an honest history that must count 2, so no rule of counting mends it. Giving a tied run to the
-origin with other runs would count an honest reproduction 1, whenever its agent had also imported the first report.
+**How it showed.** Ada imported two JSON Lines files, with the runs `job-1` and `job-2`. Bo imported her first, with her `at`. In 49 of 100 findings the count rose to 2.
 
-One fix is left to try, at signing. A node that already holds another origin's claim with that run and clock could date the copy a microsecond later.
-We did not build it. It alters the `at` that the caller gave, it cannot help before the original has arrived, and a retry must still get the same id
-whether or not the original came in between.
+**Cause.** The clocks were equal, so the hashes decided whose id was lower. Where Bo took `job-1`, Ada still stood on `job-2`.
+
+**Fix.** Equal times say nothing of order, but the signing node knows that it already holds Ada's claim. It gives the copy an `after`, so that its id is a microsecond later (`publish/order.go`).
+We had put this off for fear of altering `at` and of giving a retry another id. The means that [320](320-retry-of-a-moved-claim.md) built has neither fault: `at` stays, and an attempt that is
+already held decides for the rest.
+
+**What did not work.** Giving a tied run to the origin with other runs counts an honest reproduction 1, whenever its agent also imported the first report. Breaking ties by the origins' names needs
+nothing to have arrived, but counts 1 for two agents that exchange their files, and ids would no longer give the order. Moving copies that are dated earlier too is weighed in [332](332-backdated-copy.md).
+
+**Test.** `import-dated-copy.txtar`, which without the fix lacked its 40 counts of 1. The first case now raises 0 of 100.
+
+**Cost.** An observation with both `at` and `run` looks up its finding before it is signed. If its time lies within that of other origins' claims there, it goes over the finding's steps in memory.
+Other publishes do no new work. A copy's block is of version 4.
+
+**What is left.** If the original has not reached the copier's node, the hashes still decide. Two files with one line of equal bytes, signed apart, do not say who wrote it. The case in `test/open` shows this.

@@ -21,4 +21,20 @@ gets confirmed. What we tried, on paper:
 | A run goes to the claim that a node accepted first | Nodes with one digest give different counts. |
 | Sign the time of publishing beside `at` | It changes the block format, and makes each retry a new claim. An honest report that is published after its copy, as across a split, still loses. |
 
-The count never exceeds the distinct runs, and `explain` shows both claims' runs. The manual states the limit.
+
+## Nor can the signing node
+
+[331](331-copy-with-an-equal-time.md) is mended at signing, and the same three lines would move any copy behind an original that the node holds. But the honest lab can send its requests in the bug's very order.
+Bo runs `job-1` and mails the report. Ada imports it, and reproduces the crash. Bo's own publish, with its true `at`, arrives last, after a retry or from a nightly upload. The node sees the same requests, in
+the same order, at the same times. Moving Bo's claim would dismiss a real second finding of an agent that told the truth, to stop one that gave a false time. With a tie, both times are true, which is why that case differs.
+
+## No rule can do without order
+
+| Who has which runs | As a copy | As an honest lab |
+| --- | --- | --- |
+| Ada 1 and 2, Bo 1 | Bo imports one of Ada's: 1 | Ada imports Bo's, and reproduces it: 2 |
+| Both have 1 and 2 | Both import one folder: 1 | Each runs it, and imports the other's: 2 |
+
+A rule that saw only these sets would chase a ghost or miss a witness in each row. Only the order tells the columns apart, so the fixes for 331 and [466](466-one-folder-imported-at-once.md) make the order true.
+
+The count never exceeds the distinct runs, and `explain` shows both claims' runs.

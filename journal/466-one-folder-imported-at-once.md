@@ -1,5 +1,23 @@
-# 466. Agents that import one folder of logs at once count several times
+# 466. Agents that imported one folder of logs at once counted several times
 
-Found by a model that read the fixes and tried to break them, at 66d836f. Five agents that ran `import crashes/*.log` together got a count of 2 or 3 in most rounds, and 1 when they took turns. Each file is a run of its own, and different agents come first with different files. The cause is that of 331.
+**Found by** a model that read the fixes and tried to break them.
 
-**It is open.** Its case is in `test/open`. No fix has been tried.
+**How it showed.** Five agents that ran `import crashes/*.log` together got a count of 2 or 3 in most rounds, and 1 when they took turns.
+
+**Cause.** Each file is a run, and a run goes to its earliest claim. Each batch was dated as it was sent, so different agents were first with different files.
+A JSON Lines file with two runs of one finding had the same fault between its batches.
+
+**Fix.** One command has one time, that of its first batch (`importer/clock.go`). Whoever began first is then first with every run, on any node and whatever has arrived, and in any
+order of the files. Lines of JSON Lines are a microsecond apart, since a resolve must stay between the lines around it. The rule of counting is unchanged.
+
+**What did not work.** We looked first for [a rule of counting that needs no order](332-backdated-copy.md#no-rule-can-do-without-order). There is none. Nor can a node mend it at
+signing, as it does [331](331-copy-with-an-equal-time.md): imports that race have no original yet. Spacing results a microsecond apart as well would let an agent with a longer list of files
+fall behind one that began after it.
+
+**Test.** `TestAnImportDatesEveryFileByItsOwnStart`. Without the fix its four files were dated over 8.5 ms. The first case now gives counts of 1, 1 and 1.
+
+**Cost.** A claim's `at` may be up to an hour before it was sent. Then the time is taken anew, or a throttled import could fall behind a short horizon and never finish. Lines from a pipe are
+dated as they come, since they may be news. Results of one finding have one clock, so their hashes say which is the witness.
+
+**What is left.** Agents can still share out the runs if each imports the files with a command apiece, pipes in over 4,000 lines, or takes over an hour, or if two begin in one microsecond. With a command
+apiece, the requests are those of agents that each publish their own run and then the other's, which must count 2.

@@ -75,6 +75,7 @@ type Import struct {
 	Summary Summary
 
 	agent string // who imports, once the node has said
+	clock clock
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
@@ -86,9 +87,10 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
 		}
 		var requests []json.RawMessage
+		im.clock.begin(time.Now(), source.live)
 		for _, item := range round {
 			if item.Request != nil {
-				requests = append(requests, item.Request)
+				requests = append(requests, im.clock.date(item))
 			}
 		}
 		results, err := im.publishRound(ctx, node, requests)

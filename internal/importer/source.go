@@ -56,6 +56,8 @@ type Source struct {
 	Warnings []string
 	// Total is the number of items, or 0 where only reading them all would tell.
 	Total int
+	// live is set for JSON Lines from a pipe, whose lines may be written while it is read.
+	live bool
 	// Items may be used once. An error means that the rest cannot be read.
 	Items iter.Seq2[Item, error]
 }
@@ -103,7 +105,7 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
-	return &Source{Format: JSONLines, Items: lines(text)}, nil
+	return &Source{Format: JSONLines, Items: lines(text), live: sizeOf(file) == 0}, nil
 }
 
 // kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.

@@ -8,7 +8,8 @@ import (
 )
 
 // To have its effect, a statement must follow its origin's retractions in the finding, and a retraction its origin's
-// statements. A claim that is too early for that is given an After, and nothing else in it changes.
+// statements. A copy of a run that has its original's very time must follow that, or their hashes would say which is
+// the copy. A claim that is too early for that is given an After, and nothing else in it changes.
 //
 // So the id that a claim has with no After names the request. Invariant: all attempts of a request get one After.
 
@@ -75,6 +76,13 @@ func (s *sealer) order(p *Outcome, r *Draft) error {
 // afterOf returns the After of a claim that was sealed with none, or 0.
 func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 	clocks, err := s.clocksToPass(p)
+	if err != nil {
+		return 0, err
+	}
+	tie, err := s.tie(p, r)
+	if tie != 0 {
+		clocks = append(clocks, tie)
+	}
 	if err != nil || len(clocks) == 0 {
 		return 0, err
 	}
@@ -85,7 +93,18 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 	if last := slices.Max(clocks); !r.Dated || last > uint64(r.Now.Add(MaxAhead).UnixMicro()) {
 		return last, nil
 	}
-	return 0, nil
+	return tie, nil
+}
+
+// tie returns the clock of an observation whose run another origin has reported with the same given time, or else 0.
+func (s *sealer) tie(p *Outcome, r *Draft) (uint64, error) {
+	if !r.Dated || r.Run == "" {
+		return 0, nil
+	}
+	if tied, err := s.Store.Ties(s.agent.Name(), p.finding, r.Run, p.ID.Clock()); !tied {
+		return 0, err
+	}
+	return p.ID.Clock(), nil
 }
 
 // clocksToPass returns the clocks, from p's own on, of its origin's claims on the other side of its finding.

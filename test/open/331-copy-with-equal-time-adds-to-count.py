@@ -1,10 +1,10 @@
-"""Importing a copy of another agent's JSON Lines file raises half of its findings from 1 to 2.
+"""Importing a copy of another agent's JSON Lines file, on a node that lacks the original, raises half of its findings from 1 to 2.
 
 Promise: C14, C5, B11.
 Steps: Ada imports two files that report the same things, with the runs job-1 and job-2: count 1. Bo, who ran nothing, imports her job-1 file,
-with her `at`. The clocks are then equal, and the hash decides which id is lower.
+with her `at`, on a node that was down meanwhile. The clocks are then equal, and the hash decides which id is lower.
 Got: count 2 for about half of the findings. Right: 1.
-Cause: internal/store/standing/reckoning.go, joinRun and award: each run goes to its own lowest id, so the copier takes job-1
+Cause: internal/publish/order.go puts a copy only after an original that it holds. So the copier takes job-1
 while Ada still stands on job-2.
 CONTROL=1 dates the copies a second after the originals.
 """
@@ -19,9 +19,10 @@ from faults import *
 async def main(scratch):
     t = datetime.now(timezone.utc) - timedelta(hours=1)
     at = lambda seconds: (t + timedelta(seconds=seconds)).isoformat()
-    with make(scratch, 1) as lab:
+    with make(scratch, 2) as lab:
         await lab.up()
-        n = lab.nodes[0]
+        n, other = lab.nodes
+        other.kill()
 
         def report(name, run, seconds):
             lines = [
@@ -33,9 +34,12 @@ async def main(scratch):
 
         await command(n, "import", report("monday.jsonl", "job-1", 0), agent=0)
         await command(n, "import", report("tuesday.jsonl", "job-2", 60), agent=0)
-        await command(
-            n, "import", report("later.jsonl", "job-1", 1) if CONTROL else scratch / "monday.jsonl", agent=1
-        )
+        n.kill()
+        other.start()
+        await until(other.status, 30, "an answer")
+        copy = report("later.jsonl", "job-1", 1) if CONTROL else scratch / "monday.jsonl"
+        await command(other, "import", copy, agent=1)
+        await lab.up(), await level(lab)
         raised = len((await n.get("/v1/findings?prefix=scan&min_count=2&limit=1000"))["findings"])
         figure = f"importing a copy of one file raised {raised} of 100 findings to 2"
         need(raised == 0, figure)

@@ -3,8 +3,10 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -48,6 +50,28 @@ func (q *Queries) StatementClocks(origin string, id claim.FindingID, from uint64
 		})
 	})
 	return clocks, err
+}
+
+// Ties reports whether another origin has a claim in a finding with both a run and a clock.
+func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint64) (tied bool, err error) {
+	err = q.read(context.Background(), func(v *view) error {
+		finding, found, err := v.ix.Find(&id)
+		if !found || err != nil {
+			return err
+		}
+		s, err := v.latest(finding)
+		if err != nil || clock < s.First.At || clock > s.Last.At || s.Own.Size == 1 && v.census.Name(s.First.By) == origin {
+			return err
+		}
+		return v.withDossier(&s, func(d *dossier, n int) error {
+			number, known := d.runs.numbers[run]
+			tied = known && slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {
+				return c.Clock == clock && c.Run == number && v.census.Name(c.Enrolment) != origin
+			})
+			return nil
+		})
+	})
+	return tied, err
 }
 
 // AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.

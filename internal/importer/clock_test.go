@@ -1,0 +1,81 @@
+package importer
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+func TestAnImportDatesEveryFileByItsOwnStart(t *testing.T) {
+	dated := make(chan time.Time, 16)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var batch struct{ Claims []client.Request }
+		if r.Method != http.MethodPost {
+			_, _ = fmt.Fprint(w, `{"agent":"ada"}`)
+			return
+		}
+		if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
+			t.Error(err)
+		}
+		for _, request := range batch.Claims {
+			dated <- request.DefaultAt
+		}
+		_, _ = fmt.Fprintf(w, `{"results":[%s]}`, strings.Repeat(`,{"status":"stored"}`, len(batch.Claims))[1:])
+	}))
+	defer node.Close()
+	const (
+		report = `{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"T"}},"results":[{"ruleId":"A","message":{"text":"m"}},{"ruleId":"B","message":{"text":"m"}}]}]}`
+		log    = "sum.c:3:30: runtime error: division by zero\n"
+		line   = `{"kind":"observe","subject":"s","verdict":"v","run":"r"}` + "\n"
+	)
+	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	for _, f := range []struct{ text, project string }{{log, "p"}, {report, "p"}, {line + line, ""}, {line, ""}} {
+		path := filepath.Join(t.TempDir(), "file")
+		if err := os.WriteFile(path, []byte(f.text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = file.Close() })
+		source, err := Open(path, file, Options{Project: f.project})
+		if err == nil {
+			err = im.Publish(t.Context(), client.New(node.URL, "token"), source)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	close(dated)
+	var offsets []time.Duration
+	start := <-dated
+	for at := range dated {
+		offsets = append(offsets, at.Sub(start))
+	}
+	if got := fmt.Sprint(offsets); got != "[0s 0s 0s 1µs 2µs]" {
+		t.Errorf("after the first, claims were dated %s", got)
+	}
+}
+
+func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
+	start := time.Date(2031, 3, 4, 10, 0, 0, 0, time.UTC)
+	for _, round := range []struct {
+		after, want time.Duration
+		live        bool
+	}{{time.Minute, 0, false}, {time.Minute, time.Minute, true}, {2 * time.Hour, 2 * time.Hour, false}} {
+		var c clock
+		c.begin(start, false)
+		if c.begin(start.Add(round.after), round.live); c.next.Sub(start) != round.want {
+			t.Errorf("%+v: got %v", round, c.next.Sub(start))
+		}
+	}
+}
