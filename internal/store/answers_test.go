@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 func (w *world) equal(what string, got, want any) {
@@ -281,12 +283,6 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 			)()
 		}
 		var got []Finding
-		want := map[claim.FindingID]Finding{}
-		for id, f := range o.findings {
-			if f.matches(q) {
-				want[id] = f.Finding
-			}
-		}
 		for more := true; more; more = q.After != "" {
 			began := time.Now()
 			page, next, err := s.Findings(w.t.Context(), q)
@@ -294,9 +290,38 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 			w.equal("a page before the last is full, or took its 2 s", len(page) == q.Limit || next == "" || time.Since(began) > 2*time.Second, true)
 			got, q.After = append(got, page...), next
 		}
-		w.equal(fmt.Sprintf("findings for %+v", q), byID(got), want)
-		w.equal("no finding is listed twice", len(got), len(want))
-		w.equal("they come by count", !q.ByCount || slices.IsSortedFunc(got, func(a, b Finding) int { return countIn(b, q.Open) - countIn(a, q.Open) }), true)
+		w.checkListed(o, q, got)
+	}
+}
+
+func (w *world) checkListed(o *oracle, q FindingQuery, got []Finding) {
+	want := map[claim.FindingID]Finding{}
+	for id, f := range o.findings {
+		if f.matches(q) {
+			want[id] = f.Finding
+		}
+	}
+	w.equal(fmt.Sprintf("findings for %+v", q), byID(got), want)
+	w.equal("no finding is listed twice", len(got), len(want))
+	w.checkOrder(o, q, got)
+}
+
+// checkOrder allows a prefix with another filter either of its orders.
+func (w *world) checkOrder(o *oracle, q FindingQuery, got []Finding) {
+	born := func(f Finding) uint64 { return slices.MinFunc(o.findings[f.ID].statements, byClaimID).id.Clock() }
+	newest := func(a, b Finding) int { return cmp.Or(cmp.Compare(born(b), born(a)), bytes.Compare(b.ID[:], a.ID[:])) }
+	byCount := func(a, b Finding) int { return cmp.Or(countIn(b, q.Open)-countIn(a, q.Open), newest(a, b)) }
+	bySubject := func(a, b Finding) int {
+		return cmp.Or(strings.Compare(tally.Filed(a.Subject), tally.Filed(b.Subject)), newest(a, b))
+	}
+	switch {
+	case q.ByCount:
+		w.equal(fmt.Sprintf("%+v comes by count, and then newest first", q), slices.IsSortedFunc(got, byCount), true)
+	case q.Prefix == "":
+		w.equal(fmt.Sprintf("%+v comes newest first", q), slices.IsSortedFunc(got, newest), true)
+	default:
+		alone := q == FindingQuery{Prefix: q.Prefix, Limit: q.Limit}
+		w.equal(fmt.Sprintf("%+v comes by subject", q), slices.IsSortedFunc(got, bySubject) || !alone && slices.IsSortedFunc(got, newest), true)
 	}
 }
 

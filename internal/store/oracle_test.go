@@ -324,9 +324,8 @@ func (o *oracle) resolve(m *made) Resolved {
 func (f *expectedFinding) matches(q FindingQuery) bool {
 	spell := strings.NewReplacer("cve\u2011", "CVE-", "cve-", "CVE-", "\u2011", "-", "\u00ad", "").Replace
 	lower := func(s string) string { return strings.ToLower(spell(s)) }
-	named := strings.HasPrefix(f.ID.String(), q.Search) ||
-		slices.ContainsFunc(f.members, func(m *made) bool { return strings.HasPrefix(m.id.String()[17:], q.Search) })
-	found := len(q.Search) >= 8 && named ||
+	found := len(q.Search) >= 4 && strings.HasPrefix(f.ID.String(), q.Search) ||
+		len(q.Search) >= 8 && slices.ContainsFunc(f.members, func(m *made) bool { return strings.HasPrefix(m.id.String()[17:], q.Search) }) ||
 		!slices.ContainsFunc(strings.Fields(lower(q.Search)), func(word string) bool { return !strings.Contains(lower(f.Subject), word) })
 	count := f.Count
 	if q.Open {

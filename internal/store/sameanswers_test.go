@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	"tallowreach.example/echomem/claim"
@@ -137,4 +138,26 @@ func TestWhatARevokedKeySignedMovesNoNumber(t *testing.T) {
 		w.revoke(w.enrolments[3])
 		s.SignersChanged()
 	}
+}
+
+func TestRivalsAndSimilarFindingsAreCutBySize(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	body := strings.Repeat("x", 64<<10)
+	note := func(subject, body string) *made {
+		return w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: subject, Body: body})
+	}
+	own := note("abcdefg", body)
+	for i := 1; i <= 100; i++ {
+		spelling := []byte(own.Subject)
+		for j := range spelling {
+			spelling[j] -= byte(i >> j & 1 * ('a' - 'A'))
+		}
+		note(string(spelling), body)
+		note(own.Subject, fmt.Sprintf("%4d", i)+body[4:])
+	}
+	ingest(t, s, w.claims...)
+	e, err := s.ExplainFinding(t.Context(), findingOf(own), 1000)
+	must(t, err)
+	w.equal("rivals, similar findings and more", []any{len(e.Rivals), len(e.Similar), e.More}, []any{63, 63, true})
 }

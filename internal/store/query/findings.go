@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -22,7 +23,7 @@ type FindingQuery struct {
 
 // Findings returns a page of findings and the cursor of the next, or "". Unless
 // they are ByCount, they come newest first or, for a prefix, by subject. A prefix
-// with another filter gives either order, whichever is cheaper.
+// with a filter that has a list of its own gives them newest first.
 func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []Finding, next string, err error) {
 	err = q.read(ctx, func(v *view) (err error) { findings, next, err = v.findings(query); return err })
 	return findings, next, err
@@ -34,11 +35,16 @@ func (v *view) findings(q FindingQuery) (findings []Finding, next string, err er
 		return nil, "", err
 	}
 	if q.ByCount {
-		return s.byCount(q.After, pageLimit(q.Limit))
+		return s.byCount(q.After)
 	}
-	return page(v, q.After, q.Limit, s.source(), func(finding uint64) (Finding, bool, error) {
-		return s.pick(finding, func(int) bool { return true })
-	})
+	if s.prefix != "" && !s.hasSubject && len(s.lists()) == 0 {
+		return page(v, q.After, q.Limit, s.bySubject, s.pick)
+	}
+	source, err := s.source()
+	if err != nil {
+		return nil, "", err
+	}
+	return page(v, q.After, q.Limit, v.newestFirst(source), s.pick)
 }
 
 // selection is a FindingQuery at one moment.
@@ -51,77 +57,106 @@ type selection struct {
 	limit  int
 }
 
+// mostNarrow is how many findings are gathered from a list that does not come by seq.
+const mostNarrow = 1 << 16
+
 // source returns the narrowest list that holds every match.
-func (s *selection) source() list {
+func (s *selection) source() (tally.Falling, error) {
 	if s.hasSubject {
-		tag := tally.TagOf(s.verdict)
-		wanted := func(other tally.VerdictTag) bool { return !s.hasVerdict || other == tag }
-		return newestFirst(func(from uint64, fn func(uint64) bool) error {
-			return s.ix.EachCard(tally.Filed(s.subject), from, s.limit+1, wanted, s.holding(fn))
-		})
+		return s.withSubject(tally.Filed(s.subject)), nil
 	}
-	var lists []list
-	dear := 0
+	lists, dear := s.lists(), 0
 	if s.search.wanted() {
-		lists, dear = append(lists, newestFirst(s.searched(&s.search))), 1
+		dear = 1
 	}
-	if s.prefix != "" {
-		lists = append(lists, s.prefixList(s.view))
-	}
-	if tally.Level(max(s.Threshold.witnesses(), s.MinCited)) > 0 {
-		lists = append(lists, newestFirst(s.ix.Reaching(s.Threshold.witnesses(), s.MinCited)))
-	}
-	if s.hasVerdict {
-		lists = append(lists, newestFirst(s.ix.WithVerdict(s.verdict)))
+	for _, gather := range []func() ([]uint64, bool, error){s.prefixed, s.touchedSince} {
+		if findings, all, err := gather(); err != nil {
+			return nil, err
+		} else if all {
+			lists = slices.Insert(lists, dear, fallingOf(findings))
+		}
 	}
 	if len(lists) == 0 {
-		lists = append(lists, newestFirst(s.ix.All()))
+		return s.ix.All(), nil
 	}
-	if s.since != 0 {
-		return s.orTouched(lists, dear)
+	keyed := make([]list, len(lists))
+	for i := range lists {
+		keyed[i] = bySeq(lists[i])
 	}
-	return shortest(lists, dear)
+	choice, err := findShortest(keyed, dear)
+	return lists[choice], err
 }
 
-// orTouched is shortest, but prefers to a long list the findings of the claims
-// since the time, if those are few. Both come newest first, so each page can choose afresh.
-func (s *selection) orTouched(lists []list, dear int) list {
+// lists returns those of the index's lists by seq that hold every match. That of a search comes first.
+func (s *selection) lists() (lists []tally.Falling) {
+	if s.search.wanted() {
+		lists = append(lists, s.searched(&s.search))
+	}
+	if tally.Level(max(s.Threshold.witnesses(), s.MinCited)) > 0 {
+		lists = append(lists, s.ix.Reaching(s.Threshold.witnesses(), s.MinCited))
+	}
+	if s.hasVerdict {
+		lists = append(lists, s.ix.WithVerdict(s.verdict))
+	}
+	return lists
+}
+
+// withSubject lists the findings that are filed under a subject and could have the verdict.
+func (s *selection) withSubject(filed string) tally.Falling {
+	tag := tally.TagOf(s.verdict)
+	wanted := func(other tally.VerdictTag) bool { return !s.hasVerdict || other == tag }
+	return func(from uint64, fn func(uint64) bool) error {
+		return s.ix.EachCard(filed, from, mostSorted+1, wanted, s.holding(fn))
+	}
+}
+
+// prefixed returns the findings that could have the prefix, if there is one and they are few.
+func (s *selection) prefixed() (findings []uint64, all bool, err error) {
+	if s.prefix == "" {
+		return nil, false, nil
+	}
+	err = s.eachWithPrefix(s.view, "", func(e tally.SubjectEntry) bool {
+		findings = append(findings, e.Finding())
+		return len(findings) < mostNarrow
+	})
+	return findings, len(findings) < mostNarrow, err
+}
+
+// touchedSince returns the findings of the claims since the time, if there is one and they are few.
+func (s *selection) touchedSince() (findings []uint64, all bool, err error) {
 	const mostTouched = 1 << 19
-	if s.prefix != "" || dear > 0 {
-		return shortest(lists, dear)
+	if s.since == 0 || s.prefix != "" || s.search.wanted() {
+		return nil, false, nil
 	}
-	return func(from []byte, fn func([]byte, uint64) bool) error {
-		seqs, all, err := s.clockList(s.since, 0).gather(mostTouched)
-		if err != nil {
-			return err
-		}
-		if !all {
-			choice, err := findShortest(lists, 0)
-			if err != nil {
-				return err
-			}
-			return lists[choice](from, fn)
-		}
-		for i, seq := range seqs {
-			r, err := s.ix.Row(seq)
-			if err != nil {
-				return err
-			}
-			seqs[i] = r.Finding
-		}
-		return newestFirst(fallingOf(seqs))(from, fn)
+	seqs, all, err := s.clockList(s.since, 0).gather(mostTouched)
+	for i := 0; all && err == nil && i < len(seqs); i++ {
+		var r tally.Row
+		r, err = s.ix.Row(seqs[i])
+		seqs[i] = r.Finding
 	}
+	return seqs, all, err
 }
 
-// pick returns a finding if it matches, and its count is wanted. The cheap tests come first.
-func (s *selection) pick(finding uint64, wanted func(count int) bool) (f Finding, ok bool, err error) {
+// pick returns a finding if it matches. The cheap tests come first.
+func (s *selection) pick(finding uint64) (f Finding, ok bool, err error) {
+	if f, ok, err = s.measure(finding); ok {
+		ok, err = s.worded(&f, finding)
+	}
+	return f, ok, err
+}
+
+// measure returns a finding's numbers, if those match.
+func (s *selection) measure(finding uint64) (f Finding, ok bool, err error) {
 	at, err := s.latest(finding)
 	if err != nil || at.dead || !s.within(&at.Sum) || at.Last.At < s.since {
 		return f, false, err
 	}
-	if f, err = s.numbers(&at, s.census, true); err != nil || !f.Meets(s.Threshold) || f.LastAt < s.since || !wanted(s.countOf(&f)) {
-		return f, false, err
-	}
-	err = s.describe(&f, finding)
-	return f, s.matches(&f) && s.search.matches(&f, finding), err
+	f, err = s.numbers(&at, s.census, true)
+	return f, err == nil && f.Meets(s.Threshold) && f.LastAt >= s.since, err
+}
+
+// worded fills in a finding's statement, and reports whether that matches.
+func (s *selection) worded(f *Finding, finding uint64) (bool, error) {
+	err := s.describe(f, finding)
+	return s.matches(f) && s.search.matches(f, finding), err
 }

@@ -29,7 +29,7 @@ func keyedBySeq(first uint64, each func(from uint64, fn func(seq uint64) bool) e
 	}
 }
 
-func newestFirst(f tally.Falling) list { return keyedBySeq(math.MaxUint64, f) }
+func bySeq(f tally.Falling) list { return keyedBySeq(math.MaxUint64, f) }
 
 // fallingOf lists some findings, which it sorts.
 func fallingOf(findings []uint64) tally.Falling {
@@ -79,24 +79,8 @@ func concat(lists []list) list {
 	}
 }
 
-// shortest lists whichever of some lists is clearly the shortest, or else the first.
-// The first so many are too dear to measure. Keys hold the choice, so later pages keep to it.
-func shortest(lists []list, dear int) list {
-	return func(from []byte, fn func([]byte, uint64) bool) (err error) {
-		var choice uint64
-		if len(from) > 0 {
-			choice, from, err = unnumbered(lists, from)
-		} else {
-			choice, err = findShortest(lists, dear)
-		}
-		if err != nil {
-			return err
-		}
-		return numbered(lists, choice, from, fn)
-	}
-}
-
-// findShortest reads ever more of each list until one ends. A key costs far less than the finding behind it.
+// findShortest returns whichever of some lists is clearly the shortest, or else the first. The first so many
+// are too dear to measure. It reads ever more of each of the others until one ends. A key costs far less than the finding behind it.
 func findShortest(lists []list, dear int) (choice uint64, err error) {
 	for most := 1 << 8; len(lists) > 1 && most <= 1<<14; most <<= 3 {
 		for i := dear; i < len(lists); i++ {

@@ -42,7 +42,10 @@ func page[T interface{ size() int }](
 	work, bytes := newEffort(), 0
 	listErr := l(from, func(key []byte, seq uint64) bool {
 		full := work.spent()
-		if !full {
+		if !full && seq == pause {
+			err = v.pace(work.examined)
+			return err == nil
+		} else if !full {
 			var item T
 			var ok bool
 			item, ok, err = pick(seq)

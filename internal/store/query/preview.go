@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"tallowreach.example/echomem/internal/store/tally"
@@ -13,7 +14,7 @@ type Preview struct {
 	Claims   int    // the observations and derivations that it covers, and no earlier record does
 	Total    int    // the findings whose count would fall
 	Raised   int    // those whose count or open count would rise
-	Findings []Fall // some of them, highest count first
+	Findings []Fall // some of them, highest count first and then newest first
 }
 
 // Fall is a finding as it is, and the count that it would have.
@@ -31,11 +32,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(after.Heeded()-min(after.Heeded(), 1))), &after); err != nil {
 			return p, err
 		}
-		type fall struct {
-			rank
-			after int
-		}
-		var falls []fall
+		falling, countsAfter := map[int][]member{}, map[uint64]int{}
 		for i, finding := range touched {
 			s, err := v.latest(finding)
 			if err = cmp.Or(err, v.pace(i)); err != nil {
@@ -46,25 +43,35 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 			if err = cmp.Or(errIs, errWould); err != nil {
 				return p, err
 			} else if would.Count < is.Count {
-				falls = append(falls, fall{rank{is.Count, finding}, would.Count})
+				falling[is.Count], countsAfter[finding] = append(falling[is.Count], memberOf(finding)), would.Count
 			}
 			if would.Count > is.Count || would.OpenCount > is.OpenCount {
 				p.Raised++
 			}
 		}
-		slices.SortFunc(falls, func(a, b fall) int { return a.compare(b.rank) })
-		p.Total = len(falls)
-		for i, bytes := 0, 0; i < min(len(falls), pageLimit(limit)) && bytes <= mostPageBytes; i++ {
-			s, err := v.latest(falls[i].finding)
-			if err != nil {
-				return p, err
-			}
-			f, err := v.whole(&s)
-			if err != nil {
-				return p, err
-			}
-			p.Findings, bytes = append(p.Findings, Fall{f, falls[i].after}), bytes+f.size()
-		}
-		return p, nil
+		p.Total = len(countsAfter)
+		p.Findings, err = v.firstFalls(falling, countsAfter, pageLimit(limit))
+		return p, err
 	})
+}
+
+// firstFalls lists the first of some findings, which are given by their counts.
+func (v *view) firstFalls(falling map[int][]member, countsAfter map[uint64]int, limit int) (falls []Fall, err error) {
+	inOrder, bytes, more := order{v, tally.Epoch(v.Head.Claims, v.Dropped)}, 0, true
+	for _, count := range slices.Backward(slices.Sorted(maps.Keys(falling))) {
+		listErr := inOrder.sorted(falling[count])(tally.Newest, func(_ tally.Birth, finding uint64) bool {
+			var f Finding
+			var s stage
+			if s, err = v.latest(finding); err == nil {
+				f, err = v.whole(&s)
+			}
+			falls, bytes = append(falls, Fall{f, countsAfter[finding]}), bytes+f.size()
+			more = err == nil && len(falls) < limit && bytes <= mostPageBytes
+			return more
+		})
+		if err = cmp.Or(err, listErr); err != nil || !more {
+			break
+		}
+	}
+	return falls, err
 }

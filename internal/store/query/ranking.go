@@ -3,151 +3,221 @@ package query
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
+	"maps"
 	"slices"
 
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// rank is a place in the order by count: highest first, and among equals newest first.
-type rank struct {
-	count   int
-	finding uint64
-}
-
-func (a rank) compare(b rank) int {
-	return cmp.Or(cmp.Compare(b.count, a.count), cmp.Compare(b.finding, a.finding))
-}
-
-// ranking gathers the first so many matches from a rank on, and one more, which starts the next page.
+// ranking lists the matches by count: highest first, and among equals newest first. It takes a band of
+// counts at a time. It first surveys which of them occur, and then lists each. A page can end anywhere in either.
 type ranking struct {
 	*selection
-	from rank
-	// Every page ranks by the counts at the first: among the claims below a mark, and under some records.
-	mark    ledger.Mark
+	at      rankKey
 	records recordsMark
-	dropped uint64 // how many claims had been dropped by then
-	limit   int
-	best    []ranked // in order
-	work    effort
+	counts  map[uint64]int // of the findings that have been looked at: their rank, or noMatch
+	give    func(key []byte, finding uint64) bool
+	key     []byte
+	ended   bool // the page wants no more
 }
 
-type ranked struct {
-	rank
-	Finding
+const noMatch = -1
+
+// rankKey is a place in a ranking.
+type rankKey struct {
+	// Every page ranks by the counts at the first: among so many claims, after so many had been dropped, and under some records.
+	Claims, Dropped, Withdrawals, Stamp uint64
+	// All is listed that has a higher count, or this one and an earlier place.
+	Count int64
+	From  tally.Birth
+	// A survey of the counts down to Low has come to the finding Surveyed, and Top is the highest that it has
+	// met. Once it is over, Surveyed is pause for as long as Count is listed from all of its band.
+	Surveyed uint64
+	Low, Top int64
 }
 
 // byCount returns a page of the matches, highest count first.
-func (s *selection) byCount(after string, limit int) (findings []Finding, next string, err error) {
-	r := ranking{selection: s, from: rank{s.census.Len(), math.MaxUint64}, mark: s.Head, dropped: s.Dropped, limit: limit, work: newEffort()}
-	if r.records, _ = s.recordsMark(s.census.Heeded()); after != "" {
-		if err := r.resume(after); err != nil {
-			return nil, "", err
-		}
-	}
-	rest, err := r.gather()
-	bytes := 0
-	for i := range r.best {
-		if i == limit || bytes > mostPageBytes {
-			rest = &r.best[i].rank
-			break
-		}
-		findings, bytes = append(findings, r.best[i].Finding), bytes+r.best[i].size()
-	}
-	if rest != nil {
-		key, _ := binary.Append(nil, binary.BigEndian, rankKey{uint64(rest.count), rest.finding, r.records.withdrawals, r.records.stamp, r.dropped})
-		next = token(r.mark, key)
-	}
-	return findings, next, err
+func (s *selection) byCount(after string) (findings []Finding, next string, err error) {
+	r := ranking{selection: s, counts: map[uint64]int{}}
+	return page(s.view, after, s.limit, r.list, r.pickRanked)
 }
 
-// rankKey is what a cursor holds beside the first page's mark.
-type rankKey struct{ Count, Finding, Withdrawals, Stamp, Dropped uint64 }
-
-func (r *ranking) resume(cursor string) error {
-	mark, b, err := r.parseCursor(cursor)
-	if err != nil {
-		return err
+func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
+	narrow, err := r.narrow()
+	if r.give = fn; err == nil {
+		err = r.start(from)
 	}
-	var key rankKey
-	size, keyErr := binary.Decode(b, binary.BigEndian, &key)
-	records, heeded := r.recordsMark(key.Withdrawals)
-	if keyErr != nil || size != len(b) || !heeded || records.stamp != key.Stamp {
+	for err == nil && !r.ended && int(r.at.Count) >= r.MinCount && r.at.Count >= 0 {
+		low, candidates := 0, narrow
+		if narrow == nil {
+			low, candidates = r.band(int(r.at.Count))
+		}
+		err = r.listBand(max(low, r.MinCount), candidates)
+	}
+	return err
+}
+
+func (r *ranking) start(from []byte) error {
+	if len(from) == 0 {
+		r.records, _ = r.recordsMark(r.census.Heeded())
+		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.withdrawals, Stamp: r.records.stamp}
+		r.goTo(r.census.Len())
+		return nil
+	}
+	size, err := binary.Decode(from, binary.BigEndian, &r.at)
+	records, heeded := r.recordsMark(r.at.Withdrawals)
+	if err != nil || size != len(from) || !heeded || records.stamp != r.at.Stamp || r.at.Claims > r.Head.Claims || r.at.Top > r.at.Count {
 		return ErrBadCursor
 	}
-	r.mark, r.records, r.dropped, r.from = mark, records, key.Dropped, rank{int(min(key.Count, uint64(r.census.Len()))), key.Finding}
+	r.records, r.at.Count = records, min(r.at.Count, int64(r.census.Len()))
 	return nil
 }
 
-// gather goes over all that the text filters leave, if that is little, and otherwise
-// down the levels. It returns where it gave up, if it did.
-func (r *ranking) gather() (rest *rank, err error) {
-	const mostNarrow = 1 << 16
-	if r.hasSubject || r.prefix != "" || r.hasVerdict || r.search.wanted() || r.since != 0 {
-		findings, all, err := r.source().gather(mostNarrow)
-		for i := 0; all && err == nil && i < len(findings); i++ {
-			err = cmp.Or(r.consider(findings[i], 0, r.from.count), r.pace(i))
-		}
-		if all || err != nil {
-			return nil, err
-		}
+// goTo passes over the counts above one.
+func (r *ranking) goTo(count int) {
+	if int64(count) != r.at.Count || r.at.From == (tally.Birth{}) {
+		r.at.From = tally.Newest
 	}
-	for high := r.from.count; high >= r.MinCount && !r.full() && rest == nil && err == nil; {
-		low := high
-		if level := tally.Level(high); level > 0 {
-			low = tally.LevelTop(level-1) + 1
-		}
-		rest, err = r.band(low, high)
-		high = low - 1
-	}
-	return rest, err
+	r.at.Count, r.at.Surveyed, r.at.Top = int64(count), unsurveyed, noMatch
 }
 
-func (r *ranking) full() bool { return len(r.best) > r.limit }
+const unsurveyed = pause - 1
 
-// band considers the findings whose count is from low to high, which are of one level.
-// Only a band of one count comes in order, so only that can be given up halfway.
-func (r *ranking) band(low, high int) (rest *rank, err error) {
-	candidates, from := r.ix.Reaching(max(low, r.Threshold.witnesses()), r.MinCited), uint64(math.MaxUint64)
+// narrow returns all that the text filters leave, if that is little.
+func (r *ranking) narrow() (tally.Falling, error) {
+	if !r.hasSubject && r.prefix == "" && !r.hasVerdict && !r.search.wanted() && r.since == 0 {
+		return nil, nil
+	}
+	source, err := r.source()
+	if err != nil {
+		return nil, err
+	}
+	findings, all, err := bySeq(source).gather(mostNarrow)
+	if !all {
+		return nil, err
+	}
+	return fallingOf(findings), err
+}
+
+// band returns the lowest count of the same level as another, and the findings that could have such a count.
+func (r *ranking) band(high int) (low int, candidates tally.Falling) {
+	low = high
+	if level := tally.Level(high); level > 0 {
+		low = tally.LevelTop(level-1) + 1
+	}
 	if low < 2 && r.search.wanted() {
-		candidates = r.searched(&r.search)
+		return low, r.searched(&r.search)
 	}
-	if low == r.from.count {
-		from = r.from.finding
-	}
-	listErr := candidates(from, func(finding uint64) bool {
-		if r.work.spent() && low == high {
-			rest = &rank{low, finding}
-			return false
-		}
-		err = cmp.Or(r.consider(finding, low, high), r.pace(r.work.examined))
-		return err == nil && (!r.full() || r.best[r.limit].count < high)
-	})
-	return rest, cmp.Or(err, listErr)
+	return low, r.ix.Reaching(max(low, r.Threshold.witnesses()), r.MinCited)
 }
 
-func (r *ranking) consider(finding uint64, low, high int) (err error) {
-	if finding >= r.mark.Claims {
+// listBand lists some of the counts from the present one down to another, and moves on past those.
+func (r *ranking) listBand(low int, candidates tally.Falling) error {
+	inOrder := order{r.view, tally.Epoch(r.at.Claims, r.at.Dropped)}
+	if int(r.at.Count) == low || r.at.Surveyed == pause {
+		return r.listCount(inOrder.of(candidates))
+	}
+	found, whole, err := r.survey(low, candidates)
+	if err != nil || r.ended {
+		return err
+	} else if top := int(r.at.Top); !whole && top >= low {
+		r.goTo(top)
+		r.at.Surveyed = pause
 		return nil
 	}
-	at := rank{finding: finding}
-	f, ok, pickErr := r.pick(finding, func(count int) bool {
-		if at.count = count; r.mark != r.Head || r.dropped != r.Dropped || r.records.withdrawals != r.census.Heeded() {
-			at.count, err = r.countAtFirstPage(finding)
+	for _, count := range slices.Backward(slices.Sorted(maps.Keys(found))) {
+		r.goTo(count)
+		if err := r.listCount(inOrder.sorted(found[count])); err != nil || r.ended {
+			return err
 		}
-		return err == nil && low <= at.count && at.count <= high && at.compare(r.from) >= 0 && (!r.full() || at.compare(r.best[r.limit].rank) < 0)
-	})
-	if ok {
-		i, _ := slices.BinarySearchFunc(r.best, at, func(held ranked, at rank) int { return held.compare(at) })
-		r.best = slices.Insert(r.best[:min(len(r.best), r.limit)], i, ranked{at, f})
 	}
-	return cmp.Or(err, pickErr)
+	r.goTo(low - 1)
+	return nil
+}
+
+// survey goes on with finding which counts of a band occur. It returns the findings of each, and whether those are all.
+func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]member, whole bool, err error) {
+	if r.at.Low != int64(low) {
+		r.at.Surveyed, r.at.Low, r.at.Top = unsurveyed, int64(low), noMatch
+	}
+	found, whole = map[int][]member{}, r.at.Surveyed == unsurveyed
+	high := int(r.at.Count)
+	listErr := candidates(r.at.Surveyed, func(finding uint64) bool {
+		count, known := r.counts[finding]
+		if r.at.Surveyed = finding; !known && !r.offer(pause) {
+			return false
+		} else if !known {
+			count, err = r.rank(finding)
+		}
+		if low <= count && count <= high {
+			found[count], r.at.Top = append(found[count], memberOf(finding)), max(r.at.Top, int64(count))
+		}
+		crowded := len(found[high]) > mostSorted
+		whole = whole && !crowded
+		return err == nil && !crowded
+	})
+	return found, whole, cmp.Or(err, listErr)
+}
+
+// listCount lists those of some findings that have the present count, and moves on past it.
+func (r *ranking) listCount(findings byBirth) error {
+	err := findings(r.at.From, func(b tally.Birth, finding uint64) bool {
+		r.at.From = b
+		return r.offer(finding)
+	})
+	if !r.ended {
+		r.goTo(int(r.at.Count) - 1)
+	}
+	return err
+}
+
+func (r *ranking) offer(finding uint64) bool {
+	r.key = appendKey(r.key[:0], &r.at)
+	r.ended = !r.give(r.key, finding)
+	return !r.ended
+}
+
+// rank returns the count that a finding is ranked by, or noMatch. It leaves the filters on text, which take longest, to pickRanked.
+func (r *ranking) rank(finding uint64) (count int, err error) {
+	count = noMatch
+	if finding < r.at.Claims {
+		var f Finding
+		var ok bool
+		if f, ok, err = r.measure(finding); ok {
+			count, err = r.rankOf(&f, finding)
+		}
+	}
+	r.counts[finding] = count
+	return count, err
+}
+
+func (r *ranking) rankOf(f *Finding, finding uint64) (int, error) {
+	if r.at.Claims == r.Head.Claims && r.at.Dropped == r.Dropped && r.records.withdrawals == r.census.Heeded() {
+		return r.countOf(f), nil
+	}
+	return r.countAtFirstPage(finding)
+}
+
+// pickRanked returns a finding if it matches, and has the present count.
+func (r *ranking) pickRanked(finding uint64) (f Finding, ok bool, err error) {
+	count, known := r.counts[finding]
+	if finding >= r.at.Claims || known && count != int(r.at.Count) {
+		return f, false, nil
+	}
+	if f, ok, err = r.measure(finding); ok && !known {
+		count, err = r.rankOf(&f, finding)
+	}
+	if err != nil || !ok || count != int(r.at.Count) {
+		return f, false, err
+	}
+	ok, err = r.worded(&f, finding)
+	return f, ok, err
 }
 
 func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
-	s, err := r.stageBefore(finding, r.mark.Claims)
-	if err == nil && s.head.Thinned() && r.dropped != r.Dropped {
+	s, err := r.stageBefore(finding, r.at.Claims)
+	if err == nil && s.head.Thinned() && r.at.Dropped != r.Dropped {
 		err = r.checkUnchanged(&s)
 	}
 	if err != nil {
@@ -160,8 +230,9 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 // checkUnchanged returns ErrBadCursor if a finding may have changed since the first page. A drop keeps
 // a finding's count, but not the claims from which an earlier count could be worked out.
 func (r *ranking) checkUnchanged(s *stage) error {
-	retractions, _, err := r.retractionsBetween(r.mark.Claims, r.Head.Claims, 1)
-	if err == nil && (len(retractions) > 0 || s.head.LastStep >= r.mark.Claims || r.hasGapAfter(r.mark) || r.records.withdrawals != r.census.Heeded()) {
+	retractions, _, err := r.retractionsBetween(r.at.Claims, r.Head.Claims, 1)
+	changed := len(retractions) > 0 || s.head.LastStep >= r.at.Claims || r.hasGapAfter(ledger.Mark{Claims: r.at.Claims})
+	if err == nil && (changed || r.records.withdrawals != r.census.Heeded()) {
 		return ErrBadCursor
 	}
 	return err

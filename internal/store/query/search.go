@@ -25,7 +25,8 @@ type search struct {
 	named []uint64
 }
 
-const leastIDDigits = 8
+// Fewer digits than these would name too many findings to tell any, and would crowd out words such as "db".
+const leastIDDigits, leastHashDigits = 4, 8
 
 func newSearch(text string) (s search) {
 	s.words = bytes.Fields(fold(text))
@@ -99,14 +100,18 @@ func (v *view) named(digits string) (findings []uint64, err error) {
 		if !strings.HasPrefix(hex.EncodeToString(id), kept) {
 			return false
 		}
+		if digits == kept {
+			findings = append(findings, finding)
+			return true
+		}
 		var speaker ledger.Held
 		if speaker, err = v.speakerOf(finding); err == nil && starts(new(speaker.Finding())[:]) {
 			findings = append(findings, finding)
 		}
 		return err == nil
 	})
-	if err != nil {
-		return nil, err
+	if slices.Sort(findings); err != nil || len(digits) < leastHashDigits {
+		return findings, cmp.Or(err, idsErr)
 	}
 	tagsErr := v.ix.EachTagged([tally.TagSize]byte(start), func(seq uint64) bool {
 		id, idErr := v.idOf(seq)

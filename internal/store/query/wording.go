@@ -1,7 +1,6 @@
 package query
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"unicode"
@@ -43,9 +42,9 @@ func (w *wording) starts(subject string) bool {
 	return strings.HasPrefix(subject, w.spelt) || strings.HasPrefix(subject, w.prefix)
 }
 
-// prefixList lists by subject the findings that could have the prefix. One that
+// eachWithPrefix calls fn, by filed subject and from one on, for the findings that could have the prefix. One that
 // ends partway through "cve-" or "cwe-" may be the start of either, which is filed in upper case.
-func (w *wording) prefixList(v *view) list {
+func (w *wording) eachWithPrefix(v *view, first string, fn func(tally.SubjectEntry) bool) (err error) {
 	prefixes := []string{w.prefix}
 	for _, id := range []string{"CVE-", "CWE-"} {
 		for n := 1; n < len(id) && n <= len(w.prefix); n++ {
@@ -56,15 +55,8 @@ func (w *wording) prefixList(v *view) list {
 		}
 	}
 	slices.Sort(prefixes)
-	return func(from []byte, fn func([]byte, uint64) bool) (err error) {
-		from, more := bytes.Clone(from), true
-		for i := 0; i < len(prefixes) && more && err == nil; i++ {
-			err = v.ix.EachWithPrefix(prefixes[i], from, func(key []byte, entry tally.SubjectEntry) bool {
-				v.entry = entry
-				more, v.entry = fn(key, entry.Finding()), tally.SubjectEntry{}
-				return more
-			})
-		}
-		return err
+	for i, more := 0, true; i < len(prefixes) && more && err == nil; i++ {
+		err = v.ix.EachWithPrefix(prefixes[i], first, func(e tally.SubjectEntry) bool { more = fn(e); return more })
 	}
+	return err
 }

@@ -188,6 +188,7 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace standing.Trace) (err 
 	}
 	r.link = uint64(e.read.filing.topic())
 	w.file(e.read.filing, &s, &e.Claim)
+	w.postBirth(Birth{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++
 	return nil
 }
@@ -207,6 +208,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if err := s.follow(before, r.Origins, w.union); err != nil {
 		return err
 	}
+	w.heedAge(r.Finding, &h, before, s)
 	r.note, h.LastStep = w.appendStep(s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)
 	if h.Claims == 1 {

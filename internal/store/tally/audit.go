@@ -3,12 +3,14 @@ package tally
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
@@ -75,7 +77,17 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if err != nil || head.Speaker != seq {
 		return err
 	}
-	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h))
+	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h), a.checkBirth(r.Finding, head, h))
+}
+
+// checkBirth holds a finding's birth against its claims and the table of births.
+func (a *Auditor) checkBirth(finding uint64, head Head, speaker *ledger.Held) error {
+	eldest, eldestErr := a.w.eldestOf(finding, new(seqset.Set))
+	clock, err := a.w.BornAt(finding, &head, math.MaxUint64)
+	want, listed := Birth{eldest.Clock, StartOf(new(speaker.Finding())), finding}, false
+	err = cmp.Or(eldestErr, err, a.w.EachBirth(want, func(b Birth) bool { listed = b == want; return false }))
+	a.expect(listed && clock == want.Clock && cmp.Or(head.Start, want.Start) == want.Start || err != nil, "its finding is not listed by its oldest claim")
+	return err
 }
 
 // checkCards holds a finding's cards against its head, its steps and a claim that states it.
@@ -90,7 +102,8 @@ func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) er
 		a.expect(!card.Whole, "its finding's cards hide that it has lost claims")
 		return nil
 	}
-	if head.Last = finding; head.Claims == 1 {
+	head.Last, head.Eldest, head.Start = finding, Eldest{}, 0
+	if head.Claims == 1 {
 		head.Topic = card.Head.Topic
 	}
 	a.expect(card.Head == head && card.Whole, "its finding's cards differ from its head")
@@ -211,7 +224,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 
 // checkFinding works a finding's head out again from its claims.
 func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
-	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic}
+	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start}
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq

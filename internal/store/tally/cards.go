@@ -34,7 +34,7 @@ type Card struct {
 	Tag     VerdictTag
 	// Subject and Verdict are as they were signed, or both empty.
 	Subject, Verdict string
-	// Head and Step, which is the last, hold only if Whole. The head's Last is left out.
+	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest and Start are left out.
 	Head  Head
 	Step  Step
 	Whole bool

@@ -17,12 +17,14 @@ import (
 // any more. Its sums no longer tell its numbers, so readers go over its claims.
 //
 // Thinning changes no answer. So it is done beforehand, a little at a time, and the
-// writer is held for the drop itself only as long as the latest claims take.
+// writer is held for the drop itself only as long as the latest claims take, and the findings that lose their eldest.
 
 // DropPlan is what dropping some claims needs of the tally.
 type DropPlan struct {
 	followed uint64      // the claims that it allows for
 	dead     *seqset.Set // findings
+	doomed   *seqset.Set // claims; its owner may take some out
+	reborn   []uint64    // the thinned findings whose Eldest was doomed
 	// The repairs that have been found and not yet made.
 	marks []mark
 	thin  []thinning
@@ -38,7 +40,7 @@ type thinning struct{ finding, speaker uint64 }
 // PlanDrop works out the repairs, and has them made a batch at a time. The doomed must include every
 // held claim that cites one of them, and no retraction that withdraws anything.
 func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*DropPlan) error) (_ *DropPlan, err error) {
-	p := &DropPlan{followed: ix.Claims(), dead: new(seqset.Set)}
+	p := &DropPlan{followed: ix.Claims(), dead: new(seqset.Set), doomed: doomed}
 	if doomed.Len() == 0 {
 		return p, nil
 	}
@@ -128,14 +130,14 @@ func (w *Writer) Repair(p *DropPlan, most int) (err error) {
 		w.post(listOfMarks, p.marks[0].finding, p.marks[0].seq, nil)
 	}
 	for ; most > 0 && len(p.thin) > 0 && err == nil; most, p.thin = most-1, p.thin[1:] {
-		err = w.thin(p.thin[0])
+		err = w.thin(p, p.thin[0])
 	}
 	return err
 }
 
 // thin cuts a finding loose from its steps so far. The sets of its sum may lie in the
 // records of dropped claims, so it keeps copies, from which the next step follows.
-func (w *Writer) thin(t thinning) error {
+func (w *Writer) thin(p *DropPlan, t thinning) error {
 	h, err := w.Head(t.finding)
 	if err != nil {
 		return err
@@ -159,6 +161,9 @@ func (w *Writer) thin(t thinning) error {
 		}
 		h.Topic = Topic(first.link)
 		w.voidCards(t.finding, &h)
+	}
+	if h.LastStep != t.finding && p.doomed.Contains(h.Eldest.Seq) {
+		p.reborn = append(p.reborn, t.finding)
 	}
 	h.Speaker, h.Floor = t.speaker, w.Claims()
 	w.putHead(t.finding, &h, &index.Hint{})
@@ -203,6 +208,9 @@ func (w *Writer) lastStep(finding uint64, h *Head) (s Step, err error) {
 // Drop makes the last repairs, in the turn in which the ledger drops the doomed. The plan must be up to date.
 func (w *Writer) Drop(p *DropPlan) error {
 	err := w.Repair(p, math.MaxInt)
+	for i := 0; i < len(p.reborn) && err == nil; i++ {
+		err = w.rebirth(p.reborn[i], p.doomed)
+	}
 	w.findingCount -= p.dead.Len()
 	return err
 }

@@ -72,6 +72,9 @@ type Head struct {
 	// Floor is 0, or the seq below which some of its claims may have been dropped.
 	Floor uint64
 	Topic Topic // left 0 while it has one claim
+	// Eldest is left 0 while it has one step, and Start, which is that of its Birth, while it has one observation or derivation.
+	Eldest Eldest
+	Start  uint64
 }
 
 // Thinned reports whether the finding may have lost some claims. The links between
@@ -81,7 +84,7 @@ func (h *Head) Thinned() bool { return h.Floor != 0 }
 // Head returns a finding's head.
 func (ix *Index) Head(finding uint64) (Head, error) { return ix.head(finding, &index.Hint{}) }
 
-const headNumbers = 7
+const headNumbers = 11
 
 func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
 	var buffer [8 + headNumbers*binary.MaxVarintLen64]byte
@@ -100,7 +103,7 @@ func parseHead(finding uint64, value []byte, found bool) (Head, error) {
 	}
 	var n [headNumbers]uint64
 	_, err := readNumbers(value, n[:])
-	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6])}, err
+	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6]), Eldest{n[7], n[8], n[9]}, n[10]}, err
 }
 
 func firstHead(finding uint64) Head {
@@ -108,7 +111,8 @@ func firstHead(finding uint64) Head {
 }
 
 func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
-	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor, uint64(h.Topic))
+	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor, uint64(h.Topic),
+		h.Eldest.Seq, h.Eldest.Clock, h.Eldest.Since, h.Start)
 	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
 

@@ -19,7 +19,8 @@
 //	speaker   a held claim from which a finding's subject and verdict can be read
 //	thinned   of a finding: some of its claims have been dropped, so its sums cannot be trusted
 //	level     a size class of origin sets, by which findings are listed
-//	Falling   a list of findings, newest first
+//	Falling   a list of findings, by falling seq
+//	birth     a finding's place in the order that callers see
 //	stage     a finding as it was at some seq
 //	dossier   a finding's steps in a reader's memory, for when the Sum does not give the count
 package tally
@@ -34,13 +35,14 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 14
+const Version = 15
 
 // Tables and Columns are what the index must be opened with.
 var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
 		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
+		{Name: "births"},
 	}
 	Columns = []index.ColumnSpec{
 		{Name: "rows", Row: rowSize, Fields: rowFields}, {Name: "notes"}, {Name: "lineage"},
@@ -72,6 +74,7 @@ type Index struct {
 	cards       *index.Table // cardKey → a later card
 	postings    *index.Table // postingKey
 	retractions *index.Table // retractionKey → the enrolment that signed its parent, its seq and its At
+	births      *index.Table // a Birth
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
@@ -98,7 +101,8 @@ func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
+		births: parts.Table("births"),
+		rows:   parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}
 }

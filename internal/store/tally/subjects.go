@@ -107,26 +107,46 @@ type SubjectEntry struct{ key, card []byte }
 // Finding returns the entry's finding.
 func (e SubjectEntry) Finding() uint64 { return findingOfSubjectKey(e.key) }
 
-// Statement returns a card that has a finding's subject and verdict, if this is its entry and tells them. It is not Whole.
-func (e SubjectEntry) Statement(finding uint64) (c Card) {
-	if e.key == nil || e.Finding() != finding {
-		return c
-	}
-	filed := slices.Clone(e.key[:len(e.key)-1-seqSize])
+// Clone returns an entry that stays valid.
+func (e SubjectEntry) Clone() SubjectEntry {
+	return SubjectEntry{slices.Clone(e.key), slices.Clone(e.card)}
+}
+
+func (e SubjectEntry) shifted() []byte { return e.key[:max(len(e.key)-1-seqSize, 0)] }
+
+// SameSubject reports whether two entries are filed alike.
+func (e SubjectEntry) SameSubject(other SubjectEntry) bool {
+	return other.key != nil && bytes.Equal(e.shifted(), other.shifted())
+}
+
+// Filed returns the entry's filed subject.
+func (e SubjectEntry) Filed() string {
+	filed := slices.Clone(e.shifted())
 	for i := range filed {
 		filed[i]--
 	}
-	if c.readFirst(string(filed), finding, e.card) != nil {
+	return string(filed)
+}
+
+// IsZero reports whether this is no entry.
+func (e SubjectEntry) IsZero() bool { return e.key == nil }
+
+// Statement returns a card that has a finding's subject and verdict, if this is its entry and tells them. It is not Whole.
+func (e SubjectEntry) Statement(finding uint64) (c Card) {
+	if e.IsZero() || e.Finding() != finding {
+		return c
+	}
+	if c.readFirst(e.Filed(), finding, e.card) != nil {
 		return Card{}
 	}
 	c.Whole = false
 	return c
 }
 
-// EachWithPrefix calls fn, in the order of their keys and from one on, for the
+// EachWithPrefix calls fn, by filed subject and from one on, for the
 // findings whose filed subject has a prefix, until it returns false.
-func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, entry SubjectEntry) bool) error {
-	prefix := shifted([]byte(filed))
+func (ix *Index) EachWithPrefix(filed, first string, fn func(SubjectEntry) bool) error {
+	prefix, from := shifted([]byte(filed)), shifted([]byte(first))
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
@@ -134,7 +154,7 @@ func (ix *Index) EachWithPrefix(filed string, from []byte, fn func(key []byte, e
 	if bytes.Compare(from, end) >= 0 {
 		return nil
 	}
-	return ix.subjects.Scan(from, end, func(key, value []byte) bool { return fn(key, SubjectEntry{key, value}) })
+	return ix.subjects.Scan(from, end, func(key, value []byte) bool { return fn(SubjectEntry{key, value}) })
 }
 
 // otherCases returns the spellings, among them all filed subjects, that differ from this one only in letter case.

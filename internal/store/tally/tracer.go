@@ -55,6 +55,8 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 		return index.Unless(func(key, _ []byte) bool { return dead(seqOfKey(key)) })
 	case "subjects":
 		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })
+	case "births":
+		return index.Unless(func(key, _ []byte) bool { return dead(lastFalling(key)) })
 	case "cards":
 		return index.Unless(func(key, _ []byte) bool {
 			finding, step := parseCardKey(key)
@@ -81,6 +83,8 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			switch kind {
 			case listOfMarks, listOfConclusions, listOfRetractions:
 				return value, !ix.held.WasDropped(seq)
+			case listOfRebirths:
+				return value, !dead(binary.BigEndian.Uint64(key[1:]))
 			case listOfSigners:
 				rest, lives = appendPlaces(rest[:0], seq, value, ix.held.WasDropped)
 				return rest, lives

@@ -1,0 +1,118 @@
+package tally
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/seqset"
+)
+
+// Seqs differ from node to node, so lists that callers see go by births. A finding is born at the lowest clock of its
+// held observations and derivations. That falls when an older one comes, and rises when the oldest is dropped. The births
+// table has an entry for each birth that a living finding has had, so a reader can keep to the order of one epoch.
+
+// Birth is a finding's place among all. Start is the first bytes of its id.
+type Birth struct{ Clock, Start, Finding uint64 }
+
+// Newest comes before every birth.
+var Newest = Birth{math.MaxUint64, math.MaxUint64, mostSeq}
+
+// Compare puts the newer first.
+func (a Birth) Compare(b Birth) int {
+	return cmp.Or(cmp.Compare(b.Clock, a.Clock), cmp.Compare(b.Start, a.Start), cmp.Compare(b.Finding, a.Finding))
+}
+
+// StartOf returns the Start of a finding's births.
+func StartOf(id *claim.FindingID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func (k *findingKey) start() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
+func (a Birth) appendKey(key []byte) []byte {
+	return appendFalling(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, ^a.Clock), ^a.Start), a.Finding)
+}
+
+// Epoch names a moment of a store by the claims that it has accepted and dropped. It only rises.
+func Epoch(claims, dropped uint64) uint64 { return claims + dropped }
+
+// Eldest is the claim that gives a finding its birth.
+type Eldest struct {
+	Seq, Clock uint64
+	Since      uint64 // the epoch at which the birth last moved, or 0
+}
+
+// EachBirth calls fn, newest first and from one on, for the births that findings have or have had, until it returns false.
+func (ix *Index) EachBirth(from Birth, fn func(Birth) bool) error {
+	return ix.births.Scan(from.appendKey(nil), nil, func(key, _ []byte) bool {
+		return fn(Birth{^binary.BigEndian.Uint64(key), ^binary.BigEndian.Uint64(key[8:]), lastFalling(key)})
+	})
+}
+
+// BornAt returns the clock of a living finding's birth at an epoch, or of its first if it is younger than that.
+func (ix *Index) BornAt(finding uint64, h *Head, epoch uint64) (clock uint64, err error) {
+	if h.LastStep == finding {
+		first, err := ix.Step(finding)
+		return first.Clock, err
+	}
+	if clock = h.Eldest.Clock; h.Eldest.Since > epoch {
+		err = ix.eachPosting(listOfRebirths, finding, epoch+1, func(_ uint64, was []byte) bool {
+			clock, _ = binary.Uvarint(was)
+			return false
+		})
+	}
+	return clock, err
+}
+
+func (w *Writer) postBirth(b Birth) {
+	w.scratch = b.appendKey(w.scratch[:0])
+	w.births.Put(w.scratch, nil)
+}
+
+// heedAge brings a head's Eldest up to date for the step that follows another.
+func (w *Writer) heedAge(finding uint64, h *Head, before, s *Step) {
+	if h.LastStep == finding {
+		h.Eldest = Eldest{Seq: finding, Clock: before.Clock}
+	}
+	if !s.States() {
+		return
+	}
+	if h.Start = w.entry.finding.start(); s.Clock < h.Eldest.Clock {
+		w.moveBirth(finding, h, Eldest{s.Seq, s.Clock, Epoch(s.Seq+1, w.tip.Dropped)})
+	}
+}
+
+func (w *Writer) moveBirth(finding uint64, h *Head, to Eldest) {
+	w.post(listOfRebirths, finding, to.Since, appendNumbers(nil, h.Eldest.Clock))
+	w.postBirth(Birth{to.Clock, h.Start, finding})
+	h.Eldest = to
+}
+
+// eldestOf works out the eldest of a finding's claims, leaving some out.
+func (ix *Index) eldestOf(finding uint64, without *seqset.Set) (eldest Eldest, err error) {
+	eldest.Clock = math.MaxUint64
+	listErr := ix.EachInFinding(finding, 0, func(r *Row) bool {
+		if r.States() && !without.Contains(r.Seq) {
+			var s Step
+			if s, err = ix.StepOf(r); s.Clock < eldest.Clock {
+				eldest = Eldest{Seq: r.Seq, Clock: s.Clock}
+			}
+		}
+		return err == nil
+	})
+	return eldest, cmp.Or(err, listErr)
+}
+
+// rebirth gives a finding the birth that it will have once some claims are dropped.
+func (w *Writer) rebirth(finding uint64, doomed *seqset.Set) error {
+	h, headErr := w.Head(finding)
+	eldest, err := w.eldestOf(finding, doomed)
+	if err = cmp.Or(headErr, err); err != nil {
+		return err
+	}
+	eldest.Since = Epoch(w.Claims(), w.tip.Dropped+doomed.Len())
+	w.moveBirth(finding, &h, eldest)
+	w.putHead(finding, &h, &index.Hint{})
+	return nil
+}
