@@ -1,14 +1,31 @@
-# 361. "Newest first" is this node's order of acceptance (open)
+# 361. "Newest first" was this node's order of acceptance
 
-Found by a model that tested the counts. After a split, one node's first page had the 5 newest findings and the other's had none of them. Every finding is still listed once, with the same numbers.
+**Found by** a model that tested the counts. After a split, one node's first page had the 5 newest findings, and the other's had none of them. Ties under `sort=count`, a subject's
+findings under `prefix`, and the findings in the dry run of a void had the same fault.
 
-A finding's name in the index is the place of its first claim in this node's log. The lists by verdict, by level of count and by words, and every cursor, are in that order.
+**Cause.** A finding's name in the index is the place of its first claim in this node's log. Every list of findings, and every cursor, was in that order.
 
-| Option | Why it was not done |
+**Fix.** A finding is *born* at the lowest clock of its held observations and derivations, and ties go by its id. The index has one new table, of all births. The old lists now only say
+which findings are wanted (`query/order.go`). One of up to 1,024 is sorted. A longer one is picked out of the table, and a page can end anywhere in that.
+
+A birth moves in two ways: down when an older claim arrives, and up when expiry drops the oldest, which it does only to one that is borrowed, voided or revoked.
+Either would make an open cursor repeat or skip a finding. So each move is noted with its *epoch*, the sum of the claims accepted and dropped, and later pages use the births of the first page's epoch.
+
+| Option | Why not |
 | --- | --- |
 | Sort each page | The pages still hold different findings. |
-| Go over all findings for each page | Right, but a first page then costs time in proportion to the store, where it now costs 100 reads. |
-| Walk the claims by id from the newest | It serves the list with no filter, but each filter's list has the wrong order, and a million relays of one finding lie between two entries. |
-| Key those lists by a finding's lowest id | The real fix. It changes the index's format, and a backdated claim must move a finding in every list, beneath open cursors. |
+| Go over all findings for each page | A first page then costs time in proportion to the store, and ends in a 503 for good. |
+| Key every list by birth | The catalogue and the cards are laid out by seq, watches keep their place by it, and a move would rewrite a finding in each. |
+| Go down a list by seq until nothing below can be newer | One backdated finding makes each later page start above it again. One claim from a fast clock, or one dropped first claim, breaks the bound. |
+| The least and greatest birth of each stretch of seqs | Imports with old times widen every stretch, and a million findings with one `at` must all be read for each page. |
+| Walk the table of ids | It needs no new table, but reads a row for every relay, and cannot see a birth whose claim has been dropped since the first page. |
+| Order by the latest claim | It never moves up at a drop, but a busy old finding would stay on top, which is not what the list has meant. |
+| Let a birth stay when its claim is dropped | Simplest, but a refilled node would then disagree with the others. |
+| Refuse a cursor once any birth has risen | Under a policy nearly every drop raises one, and the manual promises each kept item once. |
 
-The manual now says which order it is. Ties under `sort=count` have the same fault.
+**Tests.** Every comparison of a store with the plain model now checks the order too (`checkOrder`). `TestLongListsOfFindingsComeInOneOrder` does so for lists that are too long to sort, and
+`TestPagesListEachFindingOnceWhileItsOldestClaimChanges` moves births both ways between pages. Without the fix both printed "comes newest first: got false". `verify` checks each finding's birth.
+
+**Cost.** The index changes its format, and is rebuilt. Each new finding costs one more entry, and each finding with several claims about 20 bytes more.
+A drop holds the writer while it goes over the findings that lose their oldest claim. A filter that leaves over 1,024 findings, but only a small share of all, reads the table of births as far as its page goes, and
+so can give short pages in a very large store. [The measured cost](cost-of-the-fixes.md) has the figures.
