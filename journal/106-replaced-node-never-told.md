@@ -14,4 +14,6 @@ The first version told revoked nodes too, and `TestStrangersGetNothing` failed. 
 
 Without the fix, `TestAReplacedNodeIsToldAndKeepsItsClaimsForItsNewKey` never saw the token end. `TestWhoGetsThroughTheHandshake` now expects `Peer`, not the handshake, to refuse a superseded key.
 
-The cost is one kind of frame, and that the holder of a superseded key learns one record, with its successor's public key and address. What the node acknowledges before it can reach a peer stays on its disk for the new key to hand over.
+[161](161-revoked-node-keeps-acknowledging.md) has since moved the telling into the handshake, for both kinds of key, and removed the frame.
+
+The cost was one kind of frame, and that the holder of a superseded key learns one record, with its successor's public key and address. What the node acknowledges before it can reach a peer stays on its disk for the new key to hand over.

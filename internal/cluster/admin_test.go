@@ -96,7 +96,7 @@ func TestARevokedNodeIsShutOutAndItsAgentsUncounted(t *testing.T) {
 	outcast := r.Nodes[2]
 	r.observe(outcast.Client(0))
 	r.observe(r.Nodes[0].Client(0))
-	r.stop(outcast) // so that it does not learn of its revocation, and goes on as a hostile node would
+	r.stop(outcast) // so that it can learn of its revocation only as it dials
 	must(r.admin(r.Nodes[0]).RevokeNode(t.Context(), outcast.Name))
 	for _, n := range r.Nodes[:2] {
 		becomes(t, "n0000 n0001", func() string { return r.roster(n) })
@@ -105,10 +105,12 @@ func TestARevokedNodeIsShutOutAndItsAgentsUncounted(t *testing.T) {
 	r.observe(r.Nodes[1].Client(0))
 
 	r.start(outcast)
-	published := must(outcast.Client(1).Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "late", Verdict: "true"}))
-	status := must(outcast.Client(1).Status(t.Context()))
-	if published.Status != client.Local || status.State != client.CatchingUp || status.Connected != 1 {
-		t.Errorf("the revoked node answered %s, and is %s with %d connected", published.Status, status.State, status.Connected)
+	becomes(t, http.StatusForbidden, func() int { return r.statusCode(outcast.Client(1)) })
+	r.stop(r.Nodes...)
+	r.start(outcast)
+	_, err := outcast.Client(1).Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "late", Verdict: "true"})
+	if client.StatusCode(err) != http.StatusForbidden {
+		t.Errorf("restarted alone, the revoked node answered a publish with %v", err)
 	}
 }
 

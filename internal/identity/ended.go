@@ -2,7 +2,7 @@ package identity
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -10,18 +10,30 @@ import (
 // ErrNodeReplaced means that this node's own key is superseded, so no peer would take what its agents published.
 var ErrNodeReplaced = errors.New("this node's key has been replaced; copy its new bundle over its folder, keep data/, and restart it")
 
-// SupersededError is the ErrNotAdmitted of a node whose key has been replaced, and is not revoked.
-type SupersededError struct {
-	Name string
-	// Proof is its name's latest enrolment. That is all that it may be told.
-	Proof []byte
+// endOf returns the record that ends a node enrolment: its revocation, or else its name's latest enrolment. It is nil for one that is admitted.
+func (v *View) endOf(enrolment *record) *record {
+	for _, e := range v.endings[endingKey{nodeRevocation, enrolment.Name}] {
+		if e.covers(enrolment) {
+			return v.records[slices.IndexFunc(v.records, func(r *record) bool {
+				return r.Kind == nodeRevocation && r.Name == enrolment.Name && r.Issued == e.issued && r.Follows == e.follows && r.Unseen == e.unseen
+			})]
+		}
+	}
+	if latest := v.nodes[enrolment.Name]; latest != enrolment {
+		return latest
+	}
+	return nil
 }
 
-func (e *SupersededError) Error() string {
-	return fmt.Sprintf("%v: this key of %s is superseded", ErrNotAdmitted, e.Name)
+// Left reports whether a node is retired, and the lab goes on without it. One whose nodes are all retired does not.
+func (v *View) Left(name string) bool {
+	enrolment := v.nodes[name]
+	if enrolment == nil {
+		return false
+	}
+	_, retired := v.ended(enrolment, retirement, name)
+	return retired && !slices.ContainsFunc(v.roster, func(n Node) bool { return n.Name == name })
 }
-
-func (*SupersededError) Unwrap() error { return ErrNotAdmitted }
 
 // NodeOf describes the holder of a node enrolment, which need not be its name's latest.
 func (v *View) NodeOf(id claim.EnrolmentID) Node {

@@ -40,6 +40,9 @@ type TLS struct {
 	sealer   cipher.AEAD
 	// certificate is shown in dialling, and sealed in listening.
 	certificate, sealed tls.Certificate
+	self                *NodeKey
+	// card is what callingCard seals.
+	card []byte
 }
 
 // NewTLS returns the settings of the node whose key is self.
@@ -50,13 +53,14 @@ func NewTLS(registry *Registry, self *NodeKey) (*TLS, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &TLS{registry: registry}
+	t := &TLS{registry: registry, self: self}
 	if t.sealer, err = cipher.NewGCMWithRandomNonce(block); err != nil {
 		return nil, err
 	}
 	if t.certificate, err = envelope(self, enrolmentScheme, self.Record()); err != nil {
 		return nil, err
 	}
+	t.card = cardOf(self)
 	t.sealed, err = envelope(self, sealedScheme, t.sealer.Seal(nil, nil, self.Record(), nil))
 	return t, err
 }
@@ -76,39 +80,40 @@ func envelope(self *NodeKey, scheme string, content []byte) (tls.Certificate, er
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: key}, err
 }
 
-// Server returns settings that shake hands with any enrolled, unrevoked node. Only Peer says whether it is
-// admitted, so that one whose key is superseded can be told.
+// Server returns settings that admit any enrolled node whose key has not ended.
 func (t *TLS) Server() *tls.Config {
-	config := t.config(func(_ Node, err error) error {
-		if ended := new(SupersededError); errors.As(err, &ended) {
-			return nil
-		}
+	config := t.config(func(state tls.ConnectionState) error {
+		_, err := t.Peer(state)
 		return err
 	})
-	config.Certificates, config.ClientAuth = []tls.Certificate{t.sealed}, tls.RequireAnyClientCert
+	config.GetCertificate, config.ClientAuth = t.certificateFor, tls.RequireAnyClientCert
 	return config
 }
 
 // Client returns settings that admit the named node alone.
 func (t *TLS) Client(name string) *tls.Config {
-	config := t.config(func(peer Node, err error) error {
+	config := t.config(func(state tls.ConnectionState) error {
+		if t.takeNotice(state.PeerCertificates) {
+			return fmt.Errorf("%w: %s refuses this node's key", ErrNotAdmitted, name)
+		}
+		peer, err := t.Peer(state)
 		if err == nil && peer.Name != name {
 			return fmt.Errorf("%w: %s answered in place of %s", ErrNotAdmitted, peer.Name, name)
 		}
 		return err
 	})
+	config.Certificates, config.NextProtos = []tls.Certificate{t.certificate}, []string{t.callingCard()}
 	config.InsecureSkipVerify = true // VerifyConnection takes the place of a chain
 	return config
 }
 
-func (t *TLS) config(check func(Node, error) error) *tls.Config {
+func (t *TLS) config(check func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{t.certificate},
 		SessionTicketsDisabled: true,
 		// Whole batches are read before use, so small first records only cost time.
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection:            func(state tls.ConnectionState) error { return check(t.Peer(state)) },
+		VerifyConnection:            check,
 	}
 }
 
@@ -128,7 +133,7 @@ func (t *TLS) Peer(state tls.ConnectionState) (Node, error) {
 	case peer.Revoked:
 		return Node{}, fmt.Errorf("%w: this key of %s is revoked", ErrNotAdmitted, peer.Name)
 	case !view.Admits(enrolment.id):
-		return Node{}, &SupersededError{peer.Name, view.nodes[peer.Name].encoded}
+		return Node{}, fmt.Errorf("%w: this key of %s is superseded", ErrNotAdmitted, peer.Name)
 	}
 	return peer, nil
 }
@@ -143,7 +148,7 @@ func (t *TLS) enrolmentIn(chain []*x509.Certificate) (*record, error) {
 		return nil, err
 	}
 	if chain[0].URIs[0].Scheme == sealedScheme {
-		if encoded, err = t.sealer.Open(nil, nil, encoded, nil); err != nil {
+		if encoded = t.unseal(chain[0].URIs[0].Opaque); encoded == nil {
 			return nil, errors.New("it belongs to another lab")
 		}
 	}

@@ -66,13 +66,9 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 		"another's enrolment":       as(&NodeKey{enrolledKey{revoked.Key, member.enrolment}}),
 		"another's certificate":     borrowed,
 	} {
-		server, ended := as(host), new(SupersededError)
-		state, _, err := handshake(t, outsider.Client("host"), server.Server())
-		if name == "superseded" {
-			if _, err := server.Peer(state); !errors.As(err, &ended) || !errors.Is(err, ErrNotAdmitted) {
-				t.Errorf("%s: as a client it gave %v", name, err)
-			}
-		} else if err == nil {
+		heedless := outsider.Client("host")
+		heedless.VerifyConnection = nil
+		if _, _, err := handshake(t, heedless, as(host).Server()); err == nil {
 			t.Errorf("%s: admitted as a client", name)
 		}
 		lenient := outsider.Server()
@@ -105,5 +101,39 @@ func TestACallerWithNoKeyIsShownNoRecord(t *testing.T) {
 		if shown == nil || bytes.Contains(shown, []byte(secret)) {
 			t.Errorf("the certificate is missing, or holds %.20q", secret)
 		}
+	}
+}
+
+func TestANodeWhoseKeyHasEndedIsToldThatAndNothingElse(t *testing.T) {
+	authority := NewAuthority()
+	host, revoked, replaced := must(authority.EnrolNode("host")), must(authority.EnrolNode("revoked")), must(authority.EnrolNode("replaced"))
+	unseen, member := must(authority.EnrolNode("unseen")), must(authority.EnrolNode("member"))
+	ends := map[*NodeKey][]byte{
+		revoked: must(authority.RevokeNode("revoked")), unseen: must(authority.RevokeNode("unseen")), replaced: must(authority.EnrolNode("replaced")).Record(),
+	}
+	with := func(key *NodeKey, records ...[]byte) *TLS {
+		registry := NewRegistry(authority.Public())
+		must(registry.Add(append(records, key.Record())...))
+		return must(NewTLS(registry, key))
+	}
+	server := with(host, revoked.Record(), replaced.Record(), ends[revoked], ends[unseen], ends[replaced], must(authority.EnrolNode("revoked")).Record())
+	for key, end := range ends {
+		caller := with(key, host.Record())
+		for range 2 { // the first call may be the first that the listener hears of the key
+			if _, clientErr, serverErr := handshake(t, caller.Client("host"), server.Server()); clientErr == nil || serverErr == nil {
+				t.Errorf("%s got through: %v, %v", key.Name(), clientErr, serverErr)
+			}
+		}
+		if view := caller.registry.View(); view.Admits(key.Enrolment()) || view.byID[idOf(end)] == nil || len(view.Records()) != 3 {
+			t.Errorf("%s holds %d records, and takes itself for admitted: %v", key.Name(), len(view.Records()), view.Admits(key.Enrolment()))
+		}
+	}
+
+	curious := with(member, host.Record())
+	other := revoked.Enrolment()
+	copy(curious.card, other[:])
+	_, _, _ = handshake(t, curious.Client("host"), server.Server())
+	if curious.registry.View().byID[idOf(ends[revoked])] != nil {
+		t.Error("a caller was told of another's revocation")
 	}
 }

@@ -131,9 +131,6 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 	if errors.Is(err, identity.ErrNotAdmitted) {
 		m.log.Debug("refused a caller", "address", s.RemoteAddr(), "error", err)
 	}
-	if ended := new(identity.SupersededError); errors.As(err, &ended) && secure.ConnectionState().HandshakeComplete {
-		m.tellSuperseded(secure, ended.Proof)
-	}
 	if err == nil {
 		m.input(func(now time.Duration) {
 			if id := m.machine.Admit(now, peer); id != 0 {

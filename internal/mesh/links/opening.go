@@ -57,8 +57,6 @@ func (t *Table) Receive(l *Link, message wire.Message) bool {
 		return l.hello != nil && !l.summarised && !l.open && t.onSummary(l, msg)
 	case *wire.Records:
 		return (l.summarised || l.open) && len(msg.Records) <= recordsPerFrame && t.onRecords(l, msg)
-	case *wire.Superseded:
-		return l.dialled && l.hello == nil && t.onRecords(l, &wire.Records{Records: [][]byte{msg.Record}})
 	case *wire.Ranks:
 		l.keys, l.orderFor = msg.Keys, nil
 		return l.open

@@ -69,9 +69,6 @@ type Records struct {
 	Last    bool
 }
 
-// Superseded takes the place of a Hello for a dialler whose key has been replaced. It has the enrolment that says so.
-type Superseded struct{ Record []byte }
-
 // Ranks gives the order in which the sender's later heartbeats list nodes: the keys of its roster, rising.
 type Ranks struct{ Keys []uint64 }
 
@@ -230,45 +227,42 @@ const (
 	kindWant
 	kindReclaim
 	kindReclaimed
-	kindSuperseded
 )
 
 var blank = [...]func() Message{
-	kindHello:      func() Message { return new(Hello) },
-	kindSummary:    func() Message { return new(Summary) },
-	kindRecords:    func() Message { return new(Records) },
-	kindRanks:      func() Message { return new(Ranks) },
-	kindJoin:       func() Message { return new(Join) },
-	kindStream:     func() Message { return new(Stream) },
-	kindConfirm:    func() Message { return new(Confirm) },
-	kindConfirmed:  func() Message { return new(Confirmed) },
-	kindCompare:    func() Message { return new(Compare) },
-	kindCompared:   func() Message { return new(Compared) },
-	kindFetch:      func() Message { return new(Fetch) },
-	kindSupply:     func() Message { return new(Supply) },
-	kindTaken:      func() Message { return new(Taken) },
-	kindWant:       func() Message { return new(Want) },
-	kindReclaim:    func() Message { return new(Reclaim) },
-	kindReclaimed:  func() Message { return new(Reclaimed) },
-	kindSuperseded: func() Message { return new(Superseded) },
+	kindHello:     func() Message { return new(Hello) },
+	kindSummary:   func() Message { return new(Summary) },
+	kindRecords:   func() Message { return new(Records) },
+	kindRanks:     func() Message { return new(Ranks) },
+	kindJoin:      func() Message { return new(Join) },
+	kindStream:    func() Message { return new(Stream) },
+	kindConfirm:   func() Message { return new(Confirm) },
+	kindConfirmed: func() Message { return new(Confirmed) },
+	kindCompare:   func() Message { return new(Compare) },
+	kindCompared:  func() Message { return new(Compared) },
+	kindFetch:     func() Message { return new(Fetch) },
+	kindSupply:    func() Message { return new(Supply) },
+	kindTaken:     func() Message { return new(Taken) },
+	kindWant:      func() Message { return new(Want) },
+	kindReclaim:   func() Message { return new(Reclaim) },
+	kindReclaimed: func() Message { return new(Reclaimed) },
 }
 
-func (*Hello) kind() kind      { return kindHello }
-func (*Summary) kind() kind    { return kindSummary }
-func (*Records) kind() kind    { return kindRecords }
-func (*Ranks) kind() kind      { return kindRanks }
-func (*Join) kind() kind       { return kindJoin }
-func (*Confirm) kind() kind    { return kindConfirm }
-func (*Confirmed) kind() kind  { return kindConfirmed }
-func (*Compare) kind() kind    { return kindCompare }
-func (*Compared) kind() kind   { return kindCompared }
-func (*Fetch) kind() kind      { return kindFetch }
-func (*Supply) kind() kind     { return kindSupply }
-func (*Reclaim) kind() kind    { return kindReclaim }
-func (*Reclaimed) kind() kind  { return kindReclaimed }
-func (*Superseded) kind() kind { return kindSuperseded }
-func (*Unknown) kind() kind    { return 0 }
-func (*Taken) kind() kind      { return kindTaken }
+func (*Hello) kind() kind     { return kindHello }
+func (*Summary) kind() kind   { return kindSummary }
+func (*Records) kind() kind   { return kindRecords }
+func (*Ranks) kind() kind     { return kindRanks }
+func (*Join) kind() kind      { return kindJoin }
+func (*Confirm) kind() kind   { return kindConfirm }
+func (*Confirmed) kind() kind { return kindConfirmed }
+func (*Compare) kind() kind   { return kindCompare }
+func (*Compared) kind() kind  { return kindCompared }
+func (*Fetch) kind() kind     { return kindFetch }
+func (*Supply) kind() kind    { return kindSupply }
+func (*Reclaim) kind() kind   { return kindReclaim }
+func (*Reclaimed) kind() kind { return kindReclaimed }
+func (*Unknown) kind() kind   { return 0 }
+func (*Taken) kind() kind     { return kindTaken }
 
 // The first byte of a Hello, and its fields 1 to 3, are the same in every version, so that any two releases can name each other.
 func (m *Hello) fields(c *codec) {
@@ -371,10 +365,9 @@ func (m *Fetch) fields(c *codec) {
 	c.flag(2, &m.Compress)
 }
 
-func (m *Summary) fields(c *codec)    { c.bytes(1, &m.Buckets) }
-func (m *Ranks) fields(c *codec)      { c.keys(1, &m.Keys) }
-func (m *Join) fields(c *codec)       { number(c, 1, &m.Tree) }
-func (m *Reclaim) fields(c *codec)    { number(c, 1, &m.From) }
-func (m *Superseded) fields(c *codec) { c.bytes(1, &m.Record) }
-func (*Taken) fields(*codec)          {}
-func (*Unknown) fields(*codec)        {}
+func (m *Summary) fields(c *codec) { c.bytes(1, &m.Buckets) }
+func (m *Ranks) fields(c *codec)   { c.keys(1, &m.Keys) }
+func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
+func (m *Reclaim) fields(c *codec) { number(c, 1, &m.From) }
+func (*Taken) fields(*codec)       {}
+func (*Unknown) fields(*codec)     {}
