@@ -19,8 +19,8 @@ func newRetireCommand() *cobra.Command {
 		Use:   "retire NODE | --unreachable",
 		Short: "Take a node off the roster; its agents' observations still count",
 		Long: "Take a node off the roster. Its agents' observations still count.\n\n" +
-			"Peers stop dialling it, and it no longer counts in the size of the lab. Run\n" +
-			"`echomem drain` on it first: it may hold claims that no other node has.",
+			"Peers stop dialling it, and it no longer counts in the size of the lab. It takes no\n" +
+			"new claims. Run `echomem drain` on it first: it may hold claims that no other node has.",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if !unreachable {
 				return arguments(1, 1)(cmd, args)
@@ -57,7 +57,7 @@ func silentNodes(s *session) (silent []client.Member, most bool, err error) {
 	}
 	if most = 2*len(silent) > len(roster.Nodes); most {
 		s.note("These are most of the lab, %d of %d nodes. If this node is on the small side of a split, or has only just started, "+
-			"they are running, and retiring them cannot be undone.", len(silent), len(roster.Nodes))
+			"they are running. Once retired, they take no claims until each is rekeyed.", len(silent), len(roster.Nodes))
 	}
 	return silent, most, err
 }

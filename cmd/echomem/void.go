@@ -15,7 +15,7 @@ func newVoidCommand() *cobra.Command {
 	var since, until time.Time
 	cmd := &cobra.Command{
 		Use:   "agent NAME --since TIME --until TIME",
-		Short: "Withdraw what an agent signed in a span of time",
+		Short: "Withdraw what an agent dated in a span of time",
 		Long: "Withdraw what an agent observed, derived, retracted and resolved in a span of time, so\n" +
 			"counts may rise as well as fall. Its token and its other work are left alone. This cannot\n" +
 			"be undone, so try --dry-run first. The span goes by each claim's own time.",
@@ -34,7 +34,7 @@ func newVoidCommand() *cobra.Command {
 		},
 		change: func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
 			done, err := admin.Void(s.ctx, args[0], since, until)
-			return done, s.saying("Voided what %s signed from %s until %s.", args[0], timeText(since), timeText(until)), err
+			return done, s.saying("Voided what %s dated from %s until %s.", args[0], timeText(since), timeText(until)), err
 		},
 		preview: func(s *session, args []string) error {
 			return s.answerFalls(s.node.PreviewVoid(s.ctx, args[0], since, until))

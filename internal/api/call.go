@@ -37,6 +37,7 @@ type call struct {
 	control *http.ResponseController
 	agent   *identity.AgentKey // nil for a public call, or the operator's
 	keyring *identity.Keyring  // which knew the agent's token, if there is one
+	intake  *server            // set if the call brings claims
 	peers   mesh.Status        // as of before the store was read
 	replies *budget            // pays for a large reply until it is sent; nil if none may be refused
 	stale   bool               // it may be answered while the node catches up
@@ -91,6 +92,14 @@ func (c *call) checkToken() error {
 	return err
 }
 
+// checkInput is checkToken for what the caller sends. A retired node takes no claims: it may have been drained, and no peer's answer covers it.
+func (c *call) checkInput() error {
+	if c.intake != nil && c.intake.Registry.Heard().Left(c.intake.Node) {
+		return refuse(http.StatusForbidden, "this node is retired, and takes no new claims; move the agent to another with `echomem enrol agent --replace`, or rekey the node")
+	}
+	return c.checkToken()
+}
+
 // Write sends part of the reply to a caller that keeps reading. The deadline is for each chunk, and not for all of p.
 func (c *call) Write(p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
@@ -125,7 +134,7 @@ func (c *call) Read(p []byte) (int, error) {
 		c.failed = refuse(http.StatusBadRequest, "the request's body could not be read: %v", err)
 		return n, c.failed
 	}
-	if c.failed = c.checkToken(); c.failed != nil {
+	if c.failed = c.checkInput(); c.failed != nil {
 		return 0, c.failed
 	}
 	return n, err

@@ -156,7 +156,7 @@ func (in *blockImport) ingestWindow() error {
 			return err
 		}
 	}
-	if err := in.call.checkToken(); err != nil { // the wait may have been long
+	if err := in.call.checkInput(); err != nil { // the wait may have been long
 		leave()
 		return err
 	}

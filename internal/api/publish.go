@@ -68,7 +68,7 @@ func (s *server) publish(c *call, params *publishParams, batch bool, drafts func
 	return s.publisher.Publish(c, publish.Request{
 		Agent: c.agent, Drafts: drafts, Batch: batch, RefuseMissing: params.Missing == "refuse",
 		Charge: func(bytes int) error {
-			if err := c.checkToken(); err != nil { // signing may have waited for the disk
+			if err := c.checkInput(); err != nil { // signing may have waited for the disk
 				return err
 			}
 			return s.Allowances.spend(c.agent.Name(), bytes)

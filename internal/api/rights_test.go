@@ -103,3 +103,30 @@ func TestTheOperatorsTokenIsNotPublished(t *testing.T) {
 	newServer(config)
 	wantProblem(t, n.post("/v1/claims", `{"kind":"observe","subject":"s","body":"Operator-Token: any long random text"}`), 422, "body")
 }
+
+func TestARetiredNodeTakesNoClaims(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		retire := func(name string) { must(n.server.Registry.Add(must(n.lab.Authority.Retire(name)))) }
+		heir := must(n.lab.Authority.EnrolNode("heir"))
+		must(n.server.Registry.Add(heir.Record(), must(heir.Address("heir:7401", "heir"))))
+		ours, theirs := net.Pipe()
+		defer func() { _ = ours.Close() }()
+		n.conns <- theirs
+		must(fmt.Fprintf(ours, "POST /v1/claims HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n ", n.keys["ann"].Token, len(plainObservation)+1))
+		synctest.Wait()
+		retire("n0")
+		must(io.WriteString(ours, plainObservation))
+		wantProblem(t, replyOf(must(http.ReadResponse(bufio.NewReader(ours), nil))), http.StatusForbidden, "")
+		for _, request := range []string{"POST /v1/claims", "POST /v1/claims/batch", "POST /v1/blocks"} {
+			wantProblem(t, n.call(request, plainObservation), http.StatusForbidden, "")
+		}
+		equal(t, "claims", n.store.Stats().Claims, 0)
+		equal(t, "an export", n.call("GET /v1/blocks", "").status, http.StatusOK)
+
+		for _, member := range n.server.Registry.View().Roster() {
+			retire(member.Name)
+		}
+		n.call("POST /v1/claims", plainObservation)
+		equal(t, "claims in a lab whose nodes are all retired", n.store.Stats().Claims, 1)
+	})
+}

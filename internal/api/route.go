@@ -35,7 +35,7 @@ type route struct {
 	operator bool
 	// current routes are refused while the node catches up, unless the caller passes stale=true.
 	current bool
-	// publishes is set on the routes that a read-only token may not call.
+	// publishes is set on the routes that bring claims, which a read-only token may not call, and a retired node refuses.
 	publishes bool
 	// slots, if set, bounds how many such calls run at once.
 	slots *budget
@@ -134,6 +134,9 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	}
 	if r.publishes && c.agent.ReadOnly() {
 		return refuseField(http.StatusForbidden, "Authorization", "this token is read-only")
+	}
+	if r.publishes {
+		c.intake = s
 	}
 	c.stale = c.stale || !r.current
 	if err := c.mayRead(); err != nil {
