@@ -64,8 +64,12 @@ func (a *adminCommand) run(s *session, args []string) error {
 	if done.Status != client.Stored {
 		defer s.note("No peer has confirmed this yet. It is safe on the disk of %s, and spreads when that node reaches one.", s.node.API())
 	}
-	_, _ = s.node.With(client.RetryFor(0)).Status(s.ctx) // any reply says what the node covers now, which the change may have altered
-	if view := s.view(); view.Partial() {
+	view := done.Reach
+	if view == (client.View{}) {
+		_, _ = s.node.With(client.RetryFor(0)).Status(s.ctx) // any reply says what the node covers now, which the change may have altered
+		view = s.view()
+	}
+	if view.Partial() {
 		defer s.note("warning: this node reaches only part of the lab (%d of %d nodes). The others go on without this change until they reach it.", view.Connected, view.Roster)
 	}
 	return s.answer(done, client.View{}, describe)

@@ -45,7 +45,8 @@ func newEnrolNodeCommand() *cobra.Command {
 			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
 			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.\n\n" +
 			"--replace ends the old node at once: it takes no token, and cannot be drained. So drain\n" +
-			"it first, or copy the new bundle over its folder and keep data/.",
+			"it first, or copy the new bundle over its folder and keep data/. The folder keeps its\n" +
+			"settings.toml, with the address in it. One that has none takes the bundle's first-settings.toml.",
 		Args: arguments(0, 1),
 	}
 	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +29,8 @@ type Change struct {
 	Status client.ClaimStatus `json:"status"`
 	// Nodes are the bundles that EnrolNodes wrote.
 	Nodes []Node `json:"nodes,omitempty"`
+	// Reach is what the node covered before EnrolNodes. Afterwards it lacks each replaced node, until the new bundle runs.
+	Reach client.View `json:"-"`
 	// Agent and KeyFile are what EnrolAgent made.
 	Agent   *Agent `json:"agent,omitempty"`
 	KeyFile string `json:"key_file,omitempty"`
@@ -55,6 +59,10 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if err != nil {
 		return Change{}, err
 	}
+	caller, err := a.node.Status(ctx)
+	if err != nil {
+		return Change{}, err
+	}
 	check := checkUnused
 	if replace {
 		check = checkNoneRevoked
@@ -72,10 +80,11 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if err := writeBundles(dir, bundles, registry); err != nil {
 		return Change{}, err
 	}
-	change, err := a.send(ctx, records...)
+	change, err := a.sendEndingWith(ctx, records, endingToken(bundles, caller.Node, caller.Agent))
 	if err != nil {
-		return Change{}, fmt.Errorf("the bundles in %s will announce themselves when they run, but the node did not take their enrolments: %w", dir, err)
+		return Change{}, fmt.Errorf("the bundles in %s will announce themselves when they run, but the node did not take all of their enrolments: %w", dir, err)
 	}
+	change.Reach = caller.View
 	for _, b := range bundles {
 		change.Nodes = append(change.Nodes, b.describe(dir))
 	}
@@ -249,6 +258,18 @@ func (a *Admin) send(ctx context.Context, records ...[]byte) (Change, error) {
 		return Change{}, err
 	}
 	return Change{Status: added.Status}, nil
+}
+
+// sendEndingWith is send for records of which some, the last, end the caller's token, and perhaps its node's links.
+// Those go in a call of their own, once the node has had its chance to pass the others on.
+func (a *Admin) sendEndingWith(ctx context.Context, records, last [][]byte) (Change, error) {
+	change, err := a.send(ctx, slices.DeleteFunc(records, func(record []byte) bool {
+		return slices.ContainsFunc(last, func(other []byte) bool { return bytes.Equal(record, other) })
+	})...)
+	if err != nil || len(last) == 0 {
+		return change, err
+	}
+	return a.send(ctx, last...)
 }
 
 func checkUnused(view *identity.View, members []Member) error {

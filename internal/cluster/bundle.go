@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -20,6 +21,19 @@ type bundle struct {
 	Member
 	key    *identity.NodeKey
 	agents []*identity.AgentKey
+	// before is the node that had the name until now, if any.
+	before identity.Node
+	// address is the record that keeps that node's place on the roster, if it had one.
+	address []byte
+}
+
+// host is the `host` setting of the node before, if that had one and was at the same machine's address.
+func (b bundle) host() string {
+	was := identity.NormalHost(Node{Peer: b.before.Address}.Host())
+	if was != identity.NormalHost(Node{Peer: b.Peer}.Host()) || was == b.before.Host {
+		return ""
+	}
+	return b.before.Host
 }
 
 // newBundles enrols members and their agents, and returns the records too.
@@ -34,30 +48,48 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 		if err != nil {
 			return nil, nil, err
 		}
-		bundles[i] = bundle{Member: m, key: key}
+		before, _ := lab.Node(m.Name)
+		b := &bundles[i]
+		*b = bundle{Member: m, key: key, before: before}
 		records = append(records, key.Record())
 		// A name that has run keeps its place on the roster. Otherwise the others would take themselves for the whole lab.
-		if before, _ := lab.Node(m.Name); before.Address != "" {
+		if before.Address != "" {
 			sign := key.JoiningAddress
 			if lab.Established(before) { // its disk may hold what no other does, so the lab must go on counting it
 				sign = key.Address
 			}
-			address, err := sign(m.Peer, Node{Peer: m.Peer}.Host())
-			if err != nil {
+			if b.address, err = sign(m.Peer, cmp.Or(b.host(), Node{Peer: m.Peer}.Host())); err != nil {
 				return nil, nil, err
 			}
-			records = append(records, address)
+			records = append(records, b.address)
 		}
 		for _, name := range m.Agents {
 			agent, err := enrolAsBefore(authority, lab, name, m.Name)
 			if err != nil {
 				return nil, nil, err
 			}
-			bundles[i].agents = append(bundles[i].agents, agent)
+			b.agents = append(b.agents, agent)
 			records = append(records, agent.Record())
 		}
 	}
 	return bundles, records, nil
+}
+
+// endingToken returns those of the bundles' records that end the token of an agent on a node, with what must not be parted from them.
+func endingToken(bundles []bundle, nodeName, agentName string) (records [][]byte) {
+	for _, b := range bundles {
+		if b.Name == nodeName {
+			if records = append(records, b.key.Record()); b.address != nil {
+				records = append(records, b.address)
+			}
+		}
+		for _, agent := range b.agents {
+			if agent.Name() == agentName {
+				records = append(records, agent.Record())
+			}
+		}
+	}
+	return records
 }
 
 // enrolAsBefore enrols an agent, which stays read-only if it was.
@@ -112,7 +144,7 @@ func writeBundles(parent string, bundles []bundle, registry *identity.Registry) 
 }
 
 func (b bundle) write(dir string) error {
-	settings, err := node.Settings{API: b.API, Peer: b.Peer}.File()
+	settings, err := node.Settings{API: b.API, Peer: b.Peer, Host: b.host()}.File()
 	if err != nil {
 		return err
 	}
@@ -123,7 +155,11 @@ func (b bundle) write(dir string) error {
 	if err := writeFiles(filepath.Join(dir, node.AgentsDir), agents); err != nil {
 		return err
 	}
+	settingsFile := node.SettingsFile
+	if b.before.Name != "" {
+		settingsFile = node.FirstSettingsFile
+	}
 	return writeFiles(dir, map[string][]byte{
-		node.KeyFile: b.key.File(), node.SettingsFile: settings, node.OperatorTokenFile: []byte(rand.Text() + "\n"),
+		node.KeyFile: b.key.File(), settingsFile: settings, node.OperatorTokenFile: []byte(rand.Text() + "\n"),
 	})
 }

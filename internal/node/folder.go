@@ -28,6 +28,8 @@ const (
 	AgentsDir    = "agents"
 	RecordsDir   = "records"
 	DataDir      = "data"
+	// FirstSettingsFile is what a bundle has in place of SettingsFile if it may be copied over a folder that has its own.
+	FirstSettingsFile = "first-settings.toml"
 	// OperatorTokenFile holds the secret that an agent's token cannot stand in
 	// for: the one that allows a purge of the pending pool, or a read of a withheld block.
 	OperatorTokenFile = "operator.token"
@@ -51,7 +53,8 @@ type folder struct {
 func openFolder(dir string, fsys disk.FS) (*folder, error) {
 	f := &folder{dir: dir}
 	var err error
-	if f.settings, err = readSettings(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+	settingsFile := settingsIn(dir)
+	if f.settings, err = readSettings(filepath.Join(dir, settingsFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a node's folder: it has no %s (`echomem cluster init` and `echomem enrol node` make them)", dir, SettingsFile)
 	} else if err != nil {
 		return nil, err
@@ -69,6 +72,9 @@ func openFolder(dir string, fsys disk.FS) (*folder, error) {
 	if err := f.lock(fsys == disk.OS); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
+	if fsys == disk.OS {
+		f.settleSettings(settingsFile)
+	}
 	if f.registry, err = identity.Open(fsys, filepath.Join(dir, RecordsDir)); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w; copy the folder %s/ from any other node of the lab", err, RecordsDir)
@@ -79,6 +85,23 @@ func openFolder(dir string, fsys disk.FS) (*folder, error) {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
+}
+
+// settingsIn names the file of dir from which the settings are read.
+func settingsIn(dir string) string {
+	if _, err := os.Lstat(filepath.Join(dir, SettingsFile)); errors.Is(err, fs.ErrNotExist) {
+		return FirstSettingsFile
+	}
+	return SettingsFile
+}
+
+// settleSettings leaves the folder with one file of settings, the one that was read. If it fails, the next start reads the same one.
+func (f *folder) settleSettings(read string) {
+	if first := filepath.Join(f.dir, FirstSettingsFile); read == FirstSettingsFile {
+		_ = os.Rename(first, filepath.Join(f.dir, SettingsFile))
+	} else {
+		_ = os.Remove(first)
+	}
 }
 
 // ReadOperatorToken returns the operator's secret for the node in dir, less the line ends and other controls that no header can carry.
