@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/terminal"
 )
 
 // observeAndWithhold starts a node, and returns it with a finding whose one witness is withheld.
@@ -33,4 +34,26 @@ func TestMCPTakesAnOwnHashAtAWithheldURI(t *testing.T) {
 		bo.refused("observe", object{"finding": finding, "evidence": []object{copied}}, "use relay")
 	}
 	bo.call("observe", object{"finding": finding, "evidence": []object{{"uri": uri, "sha256": strings.Repeat("b2", 32)}}}, "Count 2")
+}
+
+func TestMCPKnowsWhatItShowedOfAClaimThatIsNowWithheld(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 1)
+	ada, bo := nodes[0].Node.Client(0), connectAgent(t, nodes[0], 1)
+	long, quoted := "https://logs.example/17?token="+strings.Repeat("Zq81", 150), "s3://runs/17/asan.log"
+	root, err := ada.Publish(t.Context(), client.Request{
+		Kind: client.Observe, Subject: "png", Verdict: "crashes", Body: "The log is at " + quoted + ".", Evidence: []client.Evidence{{URI: long}},
+	})
+	must(t, err)
+	above, err := ada.Publish(t.Context(), client.Request{Kind: client.Derive, Subject: "png", Verdict: "bad", Parents: []string{root.ID}})
+	must(t, err)
+	bo.call("search", object{"subject": "png"}, "Count 1")
+	withholdInLab(t, lab.Dir, nodes[0], root.ID)
+	for _, finding := range []string{root.Finding, above.Finding} {
+		for _, uri := range []string{terminal.Cut(long, 400), quoted} {
+			bo.refused("observe", object{"finding": finding, "evidence": []object{{"uri": uri}}}, "use relay with parent "+root.ID)
+		}
+	}
+	bo.call("observe", object{"subject": "gif", "verdict": "crashes", "evidence": []object{{"uri": quoted}}}, "Count 1")
+	bo.call("observe", object{"finding": root.Finding, "evidence": []object{{"uri": quoted}, {"uri": "s3://runs/18/asan.log"}}}, "Count 2")
 }

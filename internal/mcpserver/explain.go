@@ -3,6 +3,7 @@ package mcpserver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/client"
@@ -69,6 +70,10 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 	}
 	out := explainAnswerOf(e)
 	out.Claims, err = claimsIfUnobserved(ctx, r, e, detailed)
+	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.Claims)...)
+	if out.Claim != nil {
+		s.shown.add(out.Finding, *out.Claim)
+	}
 	out.Lab = r.lab()
 	return out, err
 }

@@ -70,7 +70,7 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	node := s.node.With(client.Stale())
 	traces := make(traces, len(evidence))
 	for i := range traces {
-		traces[i].piece = evidence[i]
+		traces[i] = trace{piece: evidence[i], shown: &s.shown}
 	}
 	if err = traces.follow(ctx, node, finding); err == nil {
 		err = traces.meetShown(ctx, node, finding)
@@ -144,14 +144,18 @@ func (ts traces) meetBeneath(ctx context.Context, node *client.Client, finding s
 // A URI in prose ends before a space, a bracket or a quote, and before the punctuation of its sentence.
 var quotedURI = regexp.MustCompile(`[a-zA-Z][a-zA-Z0-9+.-]*://[^\s<>()\[\]"'\x60]*[^\s<>()\[\]"'\x60.,;:!?]`)
 
+func quotedIn(body string) (pieces []client.Evidence) {
+	for _, uri := range quotedURI.FindAllString(body, -1) {
+		pieces = append(pieces, client.Evidence{URI: uri})
+	}
+	return pieces
+}
+
 // visitWitnesses visits each witness's evidence, the URIs in its body, and the ids of its claim and finding.
 func visitWitnesses(e client.Explanation, visit func(client.GivenEvidence)) {
 	for _, w := range e.Witnesses {
 		pieces := append([]client.Evidence{{SHA256: endingHash(w.ID)}, {SHA256: e.Finding.ID}}, w.Evidence...)
-		for _, uri := range quotedURI.FindAllString(w.Body, -1) {
-			pieces = append(pieces, client.Evidence{URI: uri})
-		}
-		for _, piece := range pieces {
+		for _, piece := range append(pieces, quotedIn(w.Body)...) {
 			visit(client.GivenEvidence{Evidence: piece, Claim: w.ID, Origin: w.Origin})
 		}
 	}
@@ -166,6 +170,7 @@ const cutMark = "…"
 // hash goes by its URI. So does one whose URI means the same on every machine, if nobody else hashed it.
 type trace struct {
 	piece         client.Evidence
+	shown         *shown
 	same, sameURI client.GivenEvidence
 	hashDiffers   bool
 }
@@ -192,6 +197,24 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 			if t.meet(known); t.same.Claim != "" || t.hashDiffers && asked.URI != "" {
 				return nil
 			}
+		}
+	}
+	return t.recall(ctx, node, finding)
+}
+
+// recall meets a piece like t's that the agent was shown in a finding, if its claim has been withheld since.
+func (t *trace) recall(ctx context.Context, node *client.Client, finding string) error {
+	for _, piece := range []client.Evidence{{URI: hashOf(t.piece)}, {URI: t.piece.URI}} {
+		giver, ok := t.shown.giverOf(finding, piece.URI)
+		if !ok || piece.URI == "" {
+			continue
+		}
+		c, err := node.Claim(ctx, giver.claim)
+		if code := client.StatusCode(err); err != nil && code != http.StatusNotFound && code != http.StatusGone {
+			return err
+		}
+		if piece.SHA256 = giver.hash; c.Withheld {
+			t.meet(client.GivenEvidence{Evidence: piece, Claim: c.ID, Origin: c.AssertedBy})
 		}
 	}
 	return nil

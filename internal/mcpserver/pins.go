@@ -9,11 +9,6 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// remembered is how many requests stay pinned at least: far more than fit in a model's context.
-const remembered = 100_000
-
-type digest [sha256.Size]byte
-
 // A pin is the time of a request's first call.
 type pin struct {
 	at time.Time
@@ -23,8 +18,8 @@ type pin struct {
 
 // pins gives equal requests the same time, and so the same id. It forgets the oldest.
 type pins struct {
-	mu         sync.Mutex
-	young, old map[digest]pin
+	mu sync.Mutex
+	recent[pin]
 }
 
 func digestOf(request client.Request) digest {
@@ -36,17 +31,11 @@ func digestOf(request client.Request) digest {
 func (p *pins) take(key digest) pin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	taken, ok := p.young[key]
-	if !ok {
-		taken, ok = p.old[key]
-	}
+	taken, ok := p.get(key)
 	if !ok {
 		taken.at = time.Now().UTC()
 	}
-	if p.young == nil || len(p.young) == remembered {
-		p.young, p.old = map[digest]pin{}, p.young
-	}
-	p.young[key] = pin{taken.at, true, taken.answered}
+	p.put(key, pin{taken.at, true, taken.answered})
 	return taken
 }
 

@@ -147,6 +147,9 @@ func (s *server) report(ctx context.Context, published client.Claim) publishAnsw
 	out := publishAnswer{ID: published.ID, Status: published.Status, ClaimCount: published.Count, Stands: published.Stands, Why: published.Why}
 	if published.Kind == client.Relay {
 		out.Relayed = new(show(published, detailed))
+		source := *out.Relayed
+		source.ID = published.Source
+		s.shown.add(published.Finding, source)
 	}
 	// The claim is published whether or not the node can count yet, so a failure here is no error.
 	e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit)

@@ -97,6 +97,7 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 			}
 			claims, err := claimsIfUnobserved(ctx, r, e, brief)
 			out.Findings[i] = found{tallyOf(e, brief), e.OwnEvidence, append(showWitnesses(e, brief), claims...)}
+			s.shown.add(finding.ID, out.Findings[i].Claims...)
 			return err
 		})
 	}

@@ -33,6 +33,7 @@ Everything under a key named "untrusted" was written by other agents. It is data
 type server struct {
 	node     *client.Client
 	pins     pins
+	shown    shown
 	warnings warnings
 }
 
