@@ -16,7 +16,11 @@ func (r *run) skipStanding(ctx context.Context) error {
 	s, start := r.Selection, r.SkipBefore.Add(-ahead)
 	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
 	for f, err := range r.Node.AllFindings(ctx, query) {
-		if err == nil && f.LastAt.After(start) {
+		touched := false
+		if err == nil {
+			touched, err = r.touchedSince(ctx, f, start)
+		}
+		if touched {
 			f, err = r.asOf(ctx, f, start)
 		}
 		if err != nil {
@@ -30,21 +34,15 @@ func (r *run) skipStanding(ctx context.Context) error {
 	return r.rewrite()
 }
 
-// asOf takes from a finding's numbers the witnesses that came after a moment.
-func (r *run) asOf(ctx context.Context, f client.Finding, moment time.Time) (client.Finding, error) {
-	e, err := r.Node.ExplainFinding(ctx, f.ID)
-	nodes := map[string]bool{}
-	f.Count, f.OpenCount = 0, 0
-	for _, w := range e.Witnesses {
-		if w.At.After(moment) {
-			f.Cited--
-			continue
-		}
-		f.Count, nodes[w.Node] = f.Count+1, true
-		if w.At.After(f.ResolvedAt) {
-			f.OpenCount++
-		}
+// touchedSince reports whether a finding may have reached the selection after a moment.
+// A borrowed derivation, or the retraction of a resolve, can bring that about and leave LastAt as it is.
+func (r *run) touchedSince(ctx context.Context, f client.Finding, moment time.Time) (bool, error) {
+	if f.LastAt.After(moment) {
+		return true, nil
 	}
-	f.Nodes = len(nodes)
-	return f, err
+	if s := r.Selection; f.Claims-f.Relays <= f.Count || !s.Open && s.MinCited <= f.Count {
+		return false, nil
+	}
+	page, err := r.Node.FirstClaims(ctx, client.ClaimQuery{Finding: f.ID, Since: moment, Limit: 1})
+	return len(page.Claims) > 0, err
 }
