@@ -48,5 +48,29 @@ namespace, meets as `peek < png::load`. The name no longer depends on any frame 
 
 **Test.** `TestNeighbours`, "one name in two namespaces", which gave the one name `parse < load`. One of `urn.cc`'s 16 bugs has two names again.
 
-**What is left.** A static function that no named frame of its namespace calls is split by compiler, as in the last release. Functions that gcc itself prints alike are one: those of
-one name in anonymous namespaces of one file, with the same callers. So are `::parse` and `png::parse` under the same callers in `png`.
+That left a static function split by compiler unless a named frame of its namespace called it. It also joined `Reader::get` and `Writer::get` of one anonymous namespace, which gcc prints alike.
+
+## Comparing reports
+
+The proof above is about names. Two reports can be compared with more than a name can hold, since each body has its frames' lines, and one file has one `peek` at line 18. So the importer lists the findings whose
+subjects differ from a C++ crash's only in scopes, and reads their bodies (`importer/twins.go`, `sanitizer/twin.go`).
+
+| The node has | The crash goes to |
+| --- | --- |
+| No finding of its name, and one whose function is at the same line, where one of the two reports has no scope | That finding |
+| The same, with a report that prints the function as this one does, at any line | That finding, so a moved line changes nothing |
+| A finding of its name, whose reports give another scope and never this one | Its name with the scope, as `Writer::get` |
+| Anything else, or two findings that are equally like it | Its own name, as before |
+
+We had refused to let a finding depend on what has arrived. But each row acts only where the name alone gives a wrong answer, so what has not arrived leaves things as they were. Counts are still a function of the claims.
+
+**What did not work.** Publishing under both names joins `png::parse` and `gif::parse` under the bare one. Lines alone lose the finding at the first edit, hence the second row. Comparing only the first frame of a name
+would join `x::get < png::get` with `x::get < gif::get`, so all are compared.
+
+**Test.** `import-twins.txtar`, which without the fix had four findings for two crashes, and one for two methods. `TestSightingsThatDifferInScopesAreComparedByTheirFrames` has the near misses. Of the real logs of two builds
+in `testdata`, imported in both orders, only `urn.cc`'s static function changed, from two findings to one.
+
+**Cost.** One list for each C++ crash, and up to 1,000 claims of each similar finding. `--dry-run` shows the crash's own name, which may not be the one published. Which of two names a finding has depends on who came first.
+
+**What is left.** The two compilers' first reports still split if they are imported before either has reached the other's node, or come from revisions in which the line differs. Functions that gcc prints alike are one in its logs, and
+in clang's if one log has both. Those are the cases in which only the name is known, and the proof holds.

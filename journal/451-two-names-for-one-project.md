@@ -16,3 +16,11 @@ provenance. With an hour between the scans, the case gives two findings of 2.
 **Test.** `TestProjectsHaveOneSpelling`. Without the fix: `localhost/billing:1.4`. Two rows that kept a registry's port were changed.
 
 **Cost.** Projects with a port are renamed. Two servers on one host that hold the same path are one project.
+
+## Why the original case cannot hold
+
+Its second pair is a report with `properties.imageName`, and the same report without. Those are the very bytes of a report and its copy to which a CI step added a property, which must count 1. Its first pair differ
+only in `repositoryUri`, as do two copies to which different CIs added their own clone's address. Each of the two is also a copy of the bare report, and a claim has one run, so all three have the same.
+
+We weighed treating provenance as `--run` is treated, with a second claim under the bare run. Then the commonest order counts 2: the author imports the bare report, and someone imports the CI's. An agent whose own scan
+says the very same as another's, to the second, is counted by giving `--run`.

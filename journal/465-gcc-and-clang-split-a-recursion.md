@@ -12,4 +12,7 @@
 
 **Cost.** A global function in such a recursion is named as if it were in the namespace.
 
-**What is left.** A static helper of `png` is still split when its caller is in `png::detail` or in a nested class such as `png::Row::It`, and in a recursion through two namespaces. Dropping the scope below any inner one would join `png::parse` and `png::detail::parse`, which gcc tells apart.
+**Nested classes and inner namespaces.** A static helper of `png` was still split when its caller was in `png::Row::It` or `png::detail`, and in a recursion through two namespaces. A method's namespace now
+leaves out every class with a capital. `TestAStaticHelperOfANestedClassIsAlikeForBothCompilers` got `png::peek < png::Row::It::next < main` without that.
+
+Dropping the scope below any inner namespace would have joined `png::parse` and `png::detail::parse`, which gcc tells apart. So the other two meet by their lines, as [449](449-gcc-and-clang-split-a-crash.md#comparing-reports) tells.

@@ -83,7 +83,14 @@ type Import struct {
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
 	return im.each(source, func(round []Item) error {
-		if err := withdrawn.skip(ctx, round); err != nil {
+		var err error
+		if source.Format == Sanitizer {
+			err = joinTwins(ctx, withdrawn.node, round)
+		}
+		if err == nil {
+			err = withdrawn.skip(ctx, round)
+		}
+		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
 		}
 		var requests []json.RawMessage

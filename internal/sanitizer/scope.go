@@ -26,7 +26,9 @@ var (
 	// inNamespace goes by custom. The outermost scope is a namespace if it is in lower case. One
 	// inside that may as well be a class, as in boost::any, unless it has a name that classes do not.
 	inNamespace = pattern.Lazy(`^[a-z_][a-z0-9_]*::(([a-z_][a-z0-9_]*::)*(details?|internal|utils?|helpers|priv|v[0-9]+)::)?\w+$`)
-	methodSign  = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
+	// classes matches the end of a method's scope: its class, and those with a capital in which that is nested.
+	classes    = pattern.Lazy(`(::[A-Z]\w*)*(^|::)[^:]*$`)
+	methodSign = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
 )
 
 func linkageOf(signature, name string) linkage {
@@ -94,7 +96,7 @@ func (f frame) namespace() string {
 	if f.linkage == maybeStatic {
 		return scope
 	}
-	return scope[:max(strings.LastIndex(scope, "::"), 0)] // a method, whose class may be in a namespace
+	return classes().ReplaceAllString(scope, "") // a method, whose class may be in a namespace
 }
 
 // withNamespace puts a recursion's functions that have no scope in the namespace of the others, if that is only one.

@@ -1,8 +1,8 @@
 """Two bugs are never one finding.
 
-Steps: clang's logs of crashes in Reader::get and Writer::get, both in one file's anonymous namespace and called by main.
+Steps: gcc's logs of crashes in Reader::get and Writer::get, both in one file's anonymous namespace and called by main.
 Got: one finding of 2, "get < main". Right: two of 1.
-Cause: gcc prints both as "get", and clang's names are cut to match (internal/sanitizer/scope.go).
+Cause: gcc prints both as "get", as it does one function whose line has moved.
 """
 
 import os, sys
@@ -23,8 +23,8 @@ async def main(scratch):
         await lab.up()
         for agent, (text, *flags) in enumerate(
             [
-                [crash(7, "(anonymous namespace)::Reader::get(int) /w/a.cc:3:9")],
-                [crash(8, "(anonymous namespace)::Writer::get(int) /w/a.cc:9:9")],
+                [crash(7, "get /w/a.cc:3")],
+                [crash(8, "get /w/a.cc:9")],
             ]
         ):
             (scratch / "file").write_text(text)

@@ -1,12 +1,12 @@
-"""One crash in ordinary C++ is two findings, one for gcc and one for clang.
+"""One crash in ordinary C++ is two findings, one for gcc and one for clang, if its line moves between their first reports.
 
 Promise: K35 (the subject is the same for gcc and clang), B11.
 Steps: one source, built with -g -O0 -fsanitize=address by gcc 12 and by clang 22; the frames and headings below are theirs. gcc names a
   function with internal linkage without its scope: a static function in a namespace, a method in an anonymous namespace, a lambda.
   The two also word an out-of-memory report differently.
-Got: two findings of 1 in each case, such as "peek < ..." and "png::peek < ...", or "operator() < ..." and "decode::lambda::operator() < ...".
+Got: two findings of 1 for the static function, "peek < ..." and "png::peek < ...".
 Right: one finding of 2.
-Cause: sanitizer/frame.go bareName keeps the qualified name, "which compilers spell alike"; report.go shortKinds lacks gcc's wording.
+Cause: at another line, nothing says that gcc's peek is not gif::peek (internal/sanitizer/twin.go).
 Control: a method with external linkage, which both name in full.
 """
 
@@ -62,7 +62,7 @@ async def main(scratch):
                     100 + agent,
                     "heap-buffer-overflow",
                     "READ",
-                    f"{name} /src/png/read.cc:18{column}",
+                    f"{name} /src/png/read.cc:{18 + agent}{column}",
                     f"decode(int) /src/png/read.cc:20{column}",
                     f"main /src/png/read.cc:58{column}",
                 )
