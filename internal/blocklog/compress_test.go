@@ -78,7 +78,10 @@ func TestACompressedLogIsSmallerAndCanBeReadAndThinnedThroughout(t *testing.T) {
 	l := open(t, fs)
 	records := writeText(t, l, 3)
 	for range 3 {
-		plain := l.Bytes()
+		var plain int64
+		for _, file := range l.Files() {
+			plain += file.Bytes
+		}
 		var reading sync.WaitGroup
 		reading.Go(func() {
 			for _, r := range records {
@@ -119,6 +122,40 @@ func TestACrashAnywhereInCompressingLosesNothing(t *testing.T) {
 		wantRecords(t, l, records)
 		if files := crashed.Files("log"); len(files) != len(l.segments())+1 {
 			t.Fatalf("%v are left", files)
+		}
+	}
+}
+
+// The disk has room for neither the survivors of one file, nor those of all once they are plain.
+func TestAFullDiskGetsRoomBackFromCompressedFilesWhereverItCrashes(t *testing.T) {
+	fs := disktest.New()
+	l := open(t, fs)
+	records := writeText(t, l, 2)
+	compressAll(t, l)
+	for _, room := range []int64{400 << 10, 300 << 10} { // the second time they are kept files
+		before, serial := fs.Used(), l.Serial()
+		fs.SetCapacity(before + room)
+		var crashes []*disktest.FS
+		rng := rand.New(rand.NewPCG(7, 8))
+		fs.SetHook(func(op disktest.Op) error {
+			if op.Mutates() && l.Serial() != serial {
+				crashes = append(crashes, fs.Crash(rng))
+			}
+			return nil
+		})
+		records = dropMost(t, l, records)
+		if fs.SetHook(nil); fs.Used() > before/2 {
+			t.Fatalf("%d bytes of %d are left", fs.Used(), before)
+		}
+		wantRecords(t, l, records)
+		for _, crashed := range crashes {
+			if again := open(t, crashed); again.Serial() != serial {
+				must(t, again.MendHeaders(func(string, Position) {}))
+				must(t, again.Reclaim(t.Context(), trusted))
+				if found := scan(t, open(t, crashed.Crash(nil))); !slices.EqualFunc(found, records, func(p Position, r Record) bool { return p == r.Position }) {
+					t.Fatalf("a crash leaves %d records of %d", len(found), len(records))
+				}
+			}
 		}
 	}
 }

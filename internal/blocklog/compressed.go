@@ -7,6 +7,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -19,7 +20,8 @@ import (
 //	table | frames | table
 //	table: its length u32 | header, as a segment's | plain size u64 | each frame's length u32 | CRC-32C of all that | its length u32
 //
-// Each frame is frameBytes of the plain file, as a zstd frame. The table is there twice, so that damage costs only the frames that it touches.
+// Each frame is frameBytes of the plain file, as a zstd frame. The last may have more than the plain size takes in, and
+// empty ones may follow it. The table is there twice, so that damage costs only the frames that it touches.
 const (
 	compressedSuffix = ".zst"
 	frameBytes       = 64 << 10
@@ -94,7 +96,7 @@ func (c *compressedFile) readTable(lengthAt int64, start func(length int64) int6
 	return table, nil
 }
 
-// writeTables puts both tables in place.
+// writeTables puts both tables in place. One is flushed before the other is touched, so a crash leaves one.
 func (c *compressedFile) writeTables() error {
 	length := uint32(tableOverhead + 4*max(len(c.starts)-1, 0))
 	table := append(binary.LittleEndian.AppendUint32(nil, length), segmentHeader()...)
@@ -104,11 +106,31 @@ func (c *compressedFile) writeTables() error {
 		table, end = binary.LittleEndian.AppendUint32(table, c.starts[i]-c.starts[i-1]), c.starts[i]
 	}
 	table = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(table, crc32.Checksum(table, castagnoli)), length)
-	_, firstErr := c.WriteAt(table, 0)
-	_, secondErr := c.WriteAt(table, int64(end))
-	c.storedSize = int64(end + length)
-	return errors.Join(firstErr, secondErr, c.Truncate(c.storedSize))
+	_, err := c.WriteAt(table, 0)
+	if err == nil {
+		err = c.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	_, err = c.WriteAt(table, int64(end))
+	return errors.Join(err, c.Truncate(int64(end+length)))
 }
+
+// shortened returns the file as it will be with only so many plain bytes, once writeTables has been called on that.
+func (c *compressedFile) shortened(plainSize int64) *compressedFile {
+	short := &compressedFile{File: c.File, plainSize: plainSize}
+	short.finish(slices.Clone(c.starts[:framesOf(plainSize)+1]), len(c.starts)-1)
+	return short
+}
+
+// finish takes the starts of the frames that hold anything, and their end. The table has room for so many.
+func (c *compressedFile) finish(starts []uint32, frames int) {
+	end := starts[len(starts)-1]
+	c.starts, c.storedSize = append(starts, slices.Repeat([]uint32{end}, frames+1-len(starts))...), int64(end+starts[0])
+}
+
+func framesOf(plainSize int64) int { return int((plainSize + frameBytes - 1) / frameBytes) }
 
 // Size returns that of the plain file.
 func (c *compressedFile) Size() (int64, error) { return c.plainSize, nil }
@@ -137,27 +159,72 @@ func (c *compressedFile) readFrame(room *frameRoom, i int64) error {
 	}
 	size := int(min(frameBytes, c.plainSize-i*frameBytes))
 	plain, err := decoder().DecodeAll(room.stored, room.plain[:0])
-	if room.plain = plain; err != nil || len(plain) != size {
+	if room.plain = plain; err != nil || len(plain) < size {
 		room.plain = append(plain[:0], make([]byte, size)...)
 	}
+	room.plain = room.plain[:size]
 	return nil
+}
+
+// compressor fills an empty file with what is written to it.
+type compressor struct {
+	file compressedFile
+	// frames is how many the table has room for.
+	frames int
+	frameRoom
+}
+
+// newCompressor takes a bound on the plain size.
+func newCompressor(empty disk.File, most int64) *compressor {
+	frames := framesOf(most)
+	return &compressor{file: compressedFile{File: empty, starts: []uint32{uint32(tableOverhead + 4*frames)}}, frames: frames}
+}
+
+func (w *compressor) Write(p []byte) (n int, err error) {
+	for n < len(p) && err == nil {
+		more := p[n:min(len(p), n+frameBytes-len(w.plain))]
+		if w.plain, n = append(w.plain, more...), n+len(more); len(w.plain) == frameBytes {
+			err = w.endFrame()
+		}
+	}
+	return n, err
+}
+
+func (w *compressor) endFrame() error {
+	c := &w.file
+	if len(c.starts) > w.frames {
+		return io.ErrShortBuffer
+	}
+	start := c.starts[len(c.starts)-1]
+	w.stored = encoder().EncodeAll(w.plain, w.stored[:0])
+	c.starts, c.plainSize, w.plain = append(c.starts, start+uint32(len(w.stored))), c.plainSize+int64(len(w.plain)), w.plain[:0]
+	_, err := c.WriteAt(w.stored, int64(start))
+	return err
+}
+
+// close returns the file, which has yet to be flushed.
+func (w *compressor) close() (*compressedFile, error) {
+	if len(w.plain) > 0 {
+		if err := w.endFrame(); err != nil {
+			return nil, err
+		}
+	}
+	c := w.file
+	c.finish(c.starts, w.frames)
+	return &c, c.writeTables()
 }
 
 // compress fills an empty file with the first bytes of a plain one, and flushes it.
 func compress(ctx context.Context, empty disk.File, plain io.ReaderAt, size int64) (*compressedFile, error) {
-	frames := (size + frameBytes - 1) / frameBytes
-	c := &compressedFile{File: empty, plainSize: size, starts: []uint32{uint32(int64(tableOverhead) + 4*frames)}}
-	room := frameRoom{plain: make([]byte, frameBytes)}
+	w, room := newCompressor(empty, size), make([]byte, frameBytes)
 	for offset := int64(0); offset < size; offset += frameBytes {
-		piece, start := room.plain[:min(frameBytes, size-offset)], c.starts[len(c.starts)-1]
+		piece := room[:min(frameBytes, size-offset)]
 		if _, err := plain.ReadAt(piece, offset); err != nil || ctx.Err() != nil {
 			return nil, errors.Join(err, ctx.Err())
-		}
-		room.stored = encoder().EncodeAll(piece, room.stored[:0])
-		if _, err := c.WriteAt(room.stored, int64(start)); err != nil {
+		} else if _, err := w.Write(piece); err != nil {
 			return nil, err
 		}
-		c.starts = append(c.starts, start+uint32(len(room.stored)))
 	}
-	return c, errors.Join(c.writeTables(), c.Sync())
+	c, err := w.close()
+	return c, errors.Join(err, empty.Sync())
 }

@@ -98,8 +98,24 @@ func (s *segment) cutAt(at Position) error {
 	if s.To = at; s.size.Load() <= at.offset() {
 		return nil
 	}
-	s.size.Store(at.offset())
-	return s.file.Truncate(at.offset())
+	s.endAt(at)
+	return s.truncate()
+}
+
+// endAt shortens a numbered segment that nobody reads yet. Its file follows with truncate.
+func (s *segment) endAt(at Position) {
+	s.To = at
+	if s.size.Store(at.offset()); s.compressed != nil {
+		s.compressed = s.compressed.shortened(at.offset())
+		s.file = s.compressed
+	}
+}
+
+func (s *segment) truncate() error {
+	if s.compressed != nil {
+		return s.compressed.writeTables()
+	}
+	return s.file.Truncate(s.size.Load())
 }
 
 func (s *segment) load() error {

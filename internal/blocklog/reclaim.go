@@ -96,7 +96,7 @@ func (l *Log) rewrite(s *segment, sound func(Record) bool) error {
 		return err
 	}
 	room, live := int64(free/4*3), l.live(s)
-	if live > room && live > int64(segmentHeaderSize) {
+	if live > room && live > int64(segmentHeaderSize) && !s.isCompressedKept() {
 		return l.rewriteInPieces(s, sound)
 	}
 	all := l.segments()
@@ -112,6 +112,9 @@ func (l *Log) rewrite(s *segment, sound func(Record) bool) error {
 	inputs := all[first : last+1]
 	return l.replace(inputs, Span{inputs[0].From, s.To}, sound)
 }
+
+// isCompressedKept is true of a file that cannot be cut short, and of whose survivors only a try tells the size.
+func (s *segment) isCompressedKept() bool { return s.kept && s.compressed != nil }
 
 // rewriteInPieces works down a segment from its end, cutting it short as it goes.
 // It stops once the rest would fit at once.
@@ -136,7 +139,7 @@ func (l *Log) rewriteInPieces(s *segment, sound func(Record) bool) error {
 			return l.replace([]*segment{s}, s.Span, sound)
 		}
 		cut := survivors[n-1].To
-		if s.kept || s.compressed != nil || cut.offset() >= s.size.Load() {
+		if s.kept || cut.offset() >= s.size.Load() {
 			return syscall.ENOSPC
 		}
 		err = l.replace([]*segment{s}, Span{cut, s.To}, sound)
@@ -146,8 +149,15 @@ func (l *Log) rewriteInPieces(s *segment, sound func(Record) bool) error {
 }
 
 // replace puts a kept file in the place of a range, which is some whole files or the end of one segment.
+// It is compressed if any of them is, or it could take more room than they did.
 func (l *Log) replace(inputs []*segment, r Span, sound func(Record) bool) error {
-	kept, err := l.writeKept(r, func(add func(Record) error) (err error) {
+	var compressUpTo int64
+	if slices.ContainsFunc(inputs, func(s *segment) bool { return s.compressed != nil }) {
+		for _, s := range inputs {
+			compressUpTo += 2 * s.size.Load() // a record is larger than its position and its fence
+		}
+	}
+	kept, err := l.writeKept(r, compressUpTo, func(add func(Record) error) (err error) {
 		for i := 0; i < len(inputs) && err == nil; i++ {
 			err = l.scanLive(inputs[i], r, func(r Record, afterDamage bool) error {
 				if afterDamage && !sound(r) {
@@ -174,8 +184,8 @@ func (l *Log) replace(inputs []*segment, r Span, sound func(Record) bool) error 
 func (l *Log) swap(inputs []*segment, r Span, kept *segment) (err error) {
 	var outputs []*segment
 	if s := inputs[0]; r.From > s.From {
-		rest := &segment{Span: Span{s.From, r.From}, name: s.name, file: s.file}
-		rest.size.Store(r.From.offset())
+		rest := &segment{Span: s.Span, name: s.name, file: s.file, compressed: s.compressed}
+		rest.endAt(r.From)
 		outputs = append(outputs, rest)
 	}
 	if kept != nil {
@@ -191,8 +201,8 @@ func (l *Log) swap(inputs []*segment, r Span, kept *segment) (err error) {
 	first := slices.Index(l.segments(), inputs[0])
 	l.setSegments(slices.Replace(slices.Clone(l.segments()), first, first+len(inputs), outputs...))
 	l.mu.Unlock()
-	if s := inputs[0]; r.From > s.From {
-		return errors.Join(s.file.Truncate(r.From.offset()), s.file.Sync())
+	if r.From > inputs[0].From {
+		return errors.Join(outputs[0].truncate(), outputs[0].file.Sync())
 	}
 	for _, s := range inputs {
 		if kept == nil || s.name != kept.name {
