@@ -41,7 +41,7 @@ A doubt that is false costs availability, so a build that logged every doubt ran
 ## What is left
 
 - After a power cut the receipt may be a second behind. Damage to what was flushed in that second passes for a torn write.
-- Under a policy, a rebuild of the index renumbers the claims, so a sound store is doubted once, and `verify` calls it unsound if the index is missing. That costs a catch-up, and no answer.
+- Under a policy, a rebuild of the index renumbers the claims, so a sound store was doubted once. [511](511-rebuild-under-a-policy.md) mends that.
 
 ## The background sweep
 

@@ -35,6 +35,9 @@ func (l *Log) Note() []byte { return l.dropped.Load().note }
 // Serial names the latest drop that took records, or is 0 if there has been none.
 func (l *Log) Serial() uint64 { return l.dropped.Load().serial }
 
+// EndAtDrop returns where the log ended when records were last dropped.
+func (l *Log) EndAtDrop() Position { return l.dropped.Load().end }
+
 // Propose is the first half of taking records out of the log, all or none, and returns the Serial that is to be. Fill names them. It changes
 // nothing until Adopt or, after a crash, Settle. So a caller can commit a state of its own in between, and have both or neither. Do not Reclaim meanwhile.
 //

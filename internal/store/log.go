@@ -40,12 +40,21 @@ func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
 	return stamp, err
 }
 
-// renumberedWithin is how far from the head Renumbered looks. A stamp has 32 bits, so another history passes once in 65,536 times.
+// renumberedWithin is how far from the head findAfterUpgrade looks. A stamp has 32 bits, so another history passes once in 65,536 times.
 const renumberedWithin = 1 << 16
 
-// Renumbered returns where a recent position with this Stamp is, if Open has replaced another release's index. A rebuild gives
-// no numbers to the claims that were dropped, which lowers it. So does damage, and so after any other rebuild nothing is found.
+// Renumbered returns where a position with this Stamp is after a rebuild, or a lower one. A rebuild gives no numbers to the claims
+// that were dropped, which lowers it. So does damage, and so it is found only if the receipt shows that nothing was lost, or if Open
+// has replaced another release's index and the position is recent.
 func (s *Store) Renumbered(position, stamp uint64) (now uint64, found bool) {
+	if r := s.receipts.atOpen; r != nil && r.Renumbered.Shift > 0 {
+		now = position - min(position, r.Renumbered.Shift)
+		return now, position <= r.Renumbered.Former || s.passes(now, stamp)
+	}
+	return s.findAfterUpgrade(position, stamp)
+}
+
+func (s *Store) findAfterUpgrade(position, stamp uint64) (now uint64, found bool) {
 	if !s.upgraded {
 		return 0, false
 	}

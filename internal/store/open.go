@@ -129,7 +129,10 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 		return nil, false, err
 	}
 	s.warm()
-	return s, poolHasGap, s.replay(report)
+	if err := s.replay(report); err != nil {
+		return nil, false, err
+	}
+	return s, poolHasGap, s.renumberReceipt()
 }
 
 var (

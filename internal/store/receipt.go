@@ -28,8 +28,10 @@ var (
 // Every Open says so again until DoubtRecorded is called.
 func (s *Store) Doubt() error { return s.doubt }
 
-// DoubtRecorded says that the caller has durably taken note of Doubt.
-func (s *Store) DoubtRecorded() { s.receipts.update(func(r *receipt) { r.Doubted = false }) }
+// DoubtRecorded says that the caller has durably taken note of Doubt, and of Renumbered.
+func (s *Store) DoubtRecorded() {
+	s.receipts.update(func(r *receipt) { r.Doubted, r.Renumbered = false, renumbering{} })
+}
 
 // receipt says what a store has flushed. It lies outside the store, and is written after each flush and before that is
 // acknowledged. So it outlives the process exactly, and a power cut to within receiptLag.
@@ -42,7 +44,14 @@ type receipt struct {
 	// Born is when the receipt's file was made, which differs in a copy of it. It is 0 if the system does not say.
 	Born    int64
 	Doubted bool
+	// Dropped is how many of the claims before Mark have been.
+	Dropped    uint64
+	Renumbered renumbering
 }
+
+// renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
+// It is kept until the caller has replaced the positions that it had saved.
+type renumbering struct{ Former, Shift uint64 }
 
 const receiptLag = time.Second
 
@@ -66,7 +75,10 @@ func readReceipts(o *Options) *receipts {
 	}
 	var r receipt
 	content, _ := disk.ReadFile(o.FS, o.Receipt)
-	if _, err := binary.Decode(content, binary.BigEndian, &r); err == nil && string(content) == string(r.encode()) {
+	if end := len(content) - crc32.Size; end > 0 && binary.BigEndian.Uint32(content[end:]) == crc32.ChecksumIEEE(content[:end]) {
+		fields := make([]byte, binary.Size(r)) // those that a shorter one lacks are zero
+		copy(fields, content[:end])
+		_, _ = binary.Decode(fields, binary.BigEndian, &r) // it is long enough
 		rs.atOpen = &r
 	}
 	rs.damaged = rs.atOpen == nil && len(content) > 0
@@ -123,8 +135,8 @@ func (rs *receipts) close() {
 // noteFlushed follows a flush that began once the log had an extent.
 func (s *Store) noteFlushed(log *ledger.Extent) {
 	s.receipts.update(func(r *receipt) {
-		if r.Pool = s.poolLog.Flushed(); log.Head.Claims > r.Mark.Claims {
-			r.Mark, r.LogEnd = log.Head, log.End
+		if r.Pool = s.poolLog.Flushed(); log.Head.Claims > r.Mark.Claims || log.Head == r.Mark && log.Dropped > r.Dropped {
+			r.Mark, r.LogEnd, r.Dropped = log.Head, log.End, log.Dropped
 		}
 	})
 }
@@ -146,7 +158,13 @@ func (s *Store) unlessTorn(log *blocklog.Log, report func(problem string)) func(
 
 // Holds reports whether the log still has all that it had at a position with this Stamp.
 func (s *Store) Holds(position, stamp uint64) bool {
-	if _, found := s.Renumbered(position, stamp); found {
+	_, found := s.Renumbered(position, stamp)
+	return found || s.passes(position, stamp)
+}
+
+// passes is Holds, but takes nothing from the receipt.
+func (s *Store) passes(position, stamp uint64) bool {
+	if _, found := s.findAfterUpgrade(position, stamp); found {
 		return true
 	}
 	now, err := s.Stamp(position)
@@ -154,9 +172,27 @@ func (s *Store) Holds(position, stamp uint64) bool {
 	return expired || err == nil && now == stamp
 }
 
+// renumberReceipt restates the receipt in the positions of a rebuilt index, which gives no numbers to dropped claims. It does so only
+// if the log has as many claims as it had, and ends with the same one or has dropped that.
+func (s *Store) renumberReceipt() error {
+	r := s.receipts.atOpen
+	return s.readLedger(func(l ledger.Reader) error {
+		if r == nil || l.Dropped >= r.Dropped {
+			return nil
+		}
+		mark, err := l.MarkBefore(r.LogEnd)
+		shift := r.Dropped - l.Dropped
+		if err == nil && mark.Claims+shift == r.Mark.Claims && (mark.Stamp == r.Mark.Stamp || r.LogEnd <= s.log.EndAtDrop()) {
+			r.Renumbered = renumbering{max(r.Renumbered.Former, r.Mark.Claims), r.Renumbered.Shift + shift}
+			r.Mark, r.Dropped = mark, l.Dropped
+		}
+		return err
+	})
+}
+
 // logLoss compares a log that has been replayed with its receipt.
 func (s *Store) logLoss() error {
-	if r := s.receipts.atOpen; r != nil && !s.Holds(r.Mark.Claims, uint64(r.Mark.Stamp)) {
+	if r := s.receipts.atOpen; r != nil && !s.passes(r.Mark.Claims, uint64(r.Mark.Stamp)) {
 		return errLogLost
 	} else if s.receipts.damaged {
 		return errReceiptDamaged
@@ -184,6 +220,8 @@ func (s *Store) openReceipt(flushed bool) {
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgraded {
 		rs.last = *rs.atOpen
+	} else if rs.atOpen != nil {
+		rs.last.Renumbered = rs.atOpen.Renumbered
 	}
 	rs.last.Doubted = s.doubt != nil
 	if rs.renew(o) == nil {

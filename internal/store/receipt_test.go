@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -88,6 +90,51 @@ func TestAStoreKnowsWhatItHasLost(t *testing.T) {
 			must(t, open(t, w.withReceipt(fs.Kill())).Doubt())
 		})
 	}
+}
+
+func TestARebuildAfterADropIsDoubtedOnlyIfClaimsAreLost(t *testing.T) {
+	for name, c := range map[string]struct{ lastDropped, loses bool }{
+		"sound": {}, "the last claim has gone": {true, false}, "a file is lost": {false, true}, "both": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, fs := newWorld(t, 1, 4), disktest.New()
+			s, old, sweep := open(t, w.withReceipt(fs)), w.loners(100, 200), sweepTo(w.now(), 2)
+			ingest(t, s, old[1:]...)
+			saved := []Mark{s.Mark()}
+			for range 300 {
+				ingest(t, s, w.loners(1, 200)[0])
+			}
+			if c.lastDropped {
+				ingest(t, s, old[0])
+			}
+			saved = append(saved, s.Mark())
+			w.equal("some are dropped", collect(t, s, sweep).Dropped >= 99, true)
+			must(t, s.Close())
+			if must(t, disk.RemoveAll(fs, "data/"+indexDir)); c.loses {
+				must(t, fs.Remove(fileOf(fs, logDir, 0.5)))
+			}
+			for range 2 { // the second start finds the new index
+				s = open(t, w.withReceipt(fs))
+				w.equal("in doubt", s.Doubt() != nil, c.loses)
+				for _, m := range saved {
+					w.equal("an earlier position is held", s.Holds(m.Claims, uint64(m.Stamp)), !c.loses)
+				}
+				w.equal("a later one is", s.Holds(saved[1].Claims+1, 0), false)
+				fs = fs.Crash(nil)
+			}
+		})
+	}
+}
+
+func TestAReceiptWithFewerFieldsIsRead(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := open(t, w.withReceipt(fs))
+	ingest(t, s, w.observe(0, "held"))
+	must(t, s.Close())
+	short := []byte(contents(t, fs)["receipt"][:53])
+	must(t, disk.WriteAtomic(fs, "receipt", binary.BigEndian.AppendUint32(short, crc32.ChecksumIEEE(short))))
+	s = open(t, w.withReceipt(fs))
+	w.equal("the doubt, and the claims", []any{s.Doubt(), s.receipts.atOpen.Mark}, []any{nil, s.Mark()})
 }
 
 // The power is cut before every operation in turn, and leaves any part of what was not flushed.

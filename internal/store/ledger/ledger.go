@@ -296,6 +296,21 @@ func (s State) MarkAt(claims uint64) (Mark, error) {
 	return Mark{claims, last.stamp}, err
 }
 
+// MarkBefore returns the mark after the last held claim that lies before a position in the log, or the first mark if none does.
+func (s State) MarkBefore(end blocklog.Position) (Mark, error) {
+	first := s.Next(0)
+	if first == s.Head.Claims {
+		return s.Head, nil
+	} else if p, err := s.place(first); err != nil || p.position >= end {
+		return Mark{Claims: first}, err
+	}
+	last, err := s.lastBefore(first, end)
+	if err != nil {
+		return Mark{}, err
+	}
+	return s.MarkAt(last + 1)
+}
+
 // Knows reports whether this history passes through a mark.
 func (s State) Knows(m Mark) (bool, error) {
 	ours, err := s.MarkAt(m.Claims)
