@@ -134,8 +134,8 @@ func newView(records []*record) *View {
 			v.awaited = append(v.awaited, n)
 		}
 	}
-	if len(v.roster) == 0 { // or each would take itself for the whole lab
-		v.roster = retired
+	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining }) { // only the retired hold the lab's claims
+		v.roster = append(v.roster, retired...)
 	}
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
@@ -230,7 +230,7 @@ func (v *View) agent(enrolment *record) Agent {
 func (v *View) Stale() <-chan struct{} { return v.stale }
 
 // Roster lists, by ascending rank, the nodes that have announced an address and
-// are neither retired nor revoked. If there are none, it lists the retired ones.
+// are neither retired nor revoked. Until one of those has joined, it lists the retired ones too.
 func (v *View) Roster() []Node { return v.roster }
 
 // Established reports whether a node is one that the lab counts on: it has joined and has not been ended. A machine of
