@@ -68,7 +68,7 @@ func afterALongSplit(t *testing.T, missing int) *world {
 	return w
 }
 
-func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
+func TestALongHealIsSharedOutAndRefusesNoPublish(t *testing.T) {
 	t.Parallel()
 	const missing = 30_000
 	w := afterALongSplit(t, missing)
@@ -84,12 +84,34 @@ func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
 		comparisons += s.comparisons
 	}
 	atMost(t, "comparisons for each node", float64(comparisons)/float64(w.nodes), 14)
-	w.noLapses()
+	w.allKeptTheirSeats()
 	atMost(t, "publishes refused", w.refused, 0)
 }
 
+func TestInAHealANodeAnswersJustWhileItCoversEnough(t *testing.T) {
+	t.Parallel()
+	w := afterALongSplit(t, 30_000)
+	w.heal()
+	const step = 10 * time.Millisecond
+	var refusing time.Duration
+	for range 20 * time.Second / step {
+		w.run(step)
+		for _, n := range w.all {
+			if !n.status().Ready {
+				refusing += step
+			}
+			if s := n.status(); s.Ready != (100*s.Connected >= 45*s.Roster) {
+				t.Fatalf("at %v rank %d covers %d of %d, and answers: %v", w.now, n.rank, s.Connected, s.Roster, s.Ready)
+			}
+		}
+	}
+	w.must(w.allReady())
+	t.Logf("the mean node refused reads for %v", refusing/time.Duration(w.nodes))
+	atMost(t, "a node's mean time without answers", refusing/time.Duration(w.nodes), 8*time.Second)
+}
+
 // The nodes are slow to compare with their neighbours again, long after the last claim has come.
-func TestNodesStayReadyUntilWatermarksAreBackAfterAHeal(t *testing.T) {
+func TestNodesStaySeatedUntilWatermarksAreBackAfterAHeal(t *testing.T) {
 	t.Parallel()
 	w := afterALongSplit(t, 30_000)
 	slow := false
@@ -107,7 +129,7 @@ func TestNodesStayReadyUntilWatermarksAreBackAfterAHeal(t *testing.T) {
 	w.run(18 * time.Second)
 	slow = false
 	w.converge(5 * time.Second)
-	w.noLapses()
+	w.allKeptTheirSeats()
 }
 
 func TestAnOverloadDuringASplitDoesNotLastThroughItsHeal(t *testing.T) {

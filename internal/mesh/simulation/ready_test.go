@@ -84,6 +84,22 @@ func TestANodeRestartsOnOneSideOfAnEvenSplit(t *testing.T) {
 	}
 }
 
+// Its one peer is still ready, on watermarks from before the split.
+func TestANodeThatStartsOnTheSmallSideOfANewSplitRefuses(t *testing.T) {
+	t.Parallel()
+	for rank := range 4 {
+		w := running(t, setup{nodes: 5, rate: 20})
+		n := w.all[rank+1]
+		n.kill()
+		w.split(w.isolate([]*node{w.all[0], n}))
+		w.run(100 * time.Millisecond)
+		n.start()
+		w.keepRefusing("started", n)
+		w.heal()
+		w.converge(10 * time.Second)
+	}
+}
+
 func TestALostDiskIsNotRefilledByAPeerThatWasCutOff(t *testing.T) {
 	t.Parallel()
 	forEachLoss(t, setup{nodes: 3, rate: 20}, 0, func(w *world, lose func()) {
