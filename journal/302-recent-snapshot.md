@@ -11,5 +11,41 @@ carry over. The first version missed a copy that was written over the existing f
 
 **Cost.** A folder that is moved to another volume needs a majority of the other nodes once. If all are moved together, all must come back.
 
-**What is left.** A snapshot of the whole folder's file system or machine keeps times of birth, as does a copy from the same run that is written over the existing files. If every peer that saw a later
-epoch is away too, the node and its peers hold exactly what they would after a power cut at the moment of the snapshot. No rule can refuse the one and let a majority come back from the other.
+## An image of the whole file system
+
+That keeps times of birth, and rolls the receipt back with the rest. Of three nodes C was down, A was imaged and gave 20 201s, and B went down. A, rolled back, and C were ready at 2 of 3, and gave 404 for all 20.
+
+We had called this impossible to fix, since A and C hold just what they would after a power cut at the moment of the image. That is true, but it shows only that the two must be treated alike. So a power cut now costs more.
+
+| Option | Catches | Costs |
+| --- | --- | --- |
+| Distrust every start after a crash | Images of a running node, and not those of a stopped one | With one node of three down, a `kill -9` of a second stops all reads. After a power cut all 800 machines must return. |
+| Distrust a disk that has been unmounted | Any number of images | A `kill -9` costs nothing. After a power cut all 800 must still return. |
+| Trust it if a peer has run ever since the node stopped | Most | Nothing in the usual reboot. But that peer may have been cut off meanwhile: see [513](513-moving-a-node-with-one-dead.md). |
+| **Count the disks that have been unmounted as one fewer** | One image at a time, as a 201 survives the loss of one disk | A start needs one node more than a majority. |
+
+Only the last was built. A disk that has been unmounted is *unproven* until its node has been level with the lab. Its watermark covers nothing, a ready peer is not enough to admit it, and all unproven disks together count as one fewer than they are.
+So any majority is still one after an old disk is taken out of it. Unlike a disk that is known to be old, it does not ask every node for its pending claims, which after a power cut would be 800 times 799 links.
+Nor does it raise its epoch as it stops, which would hide its age from the peers that know better.
+
+A file system cannot be swapped while it is mounted, so `mesh.state` notes the *mounting*: the kernel's boot id, the file system's id and device, and the inode of the folder that ext4 and XFS make in sysfs at each mount.
+The mount id of `statx` looked simpler, but it differs in each mount namespace, so every restart in a container or a sandboxed unit would have raised a doubt.
+
+**Tests.** Without the fix, `TestARolledBackFileSystemMakesNoMajority` printed "n0002 answers after 1.7ms, at {State:ready ... Claims:0 ... Connected:2 Roster:3}". It also holds that a crash alone raises no doubt.
+In the simulation, `TestAnImageThatNobodyCanTellMakesNoMajority` has the peer restart or run on, and `TestAPowerCutNeedsAMajorityAndOneMore` holds the figures below.
+
+**Cost.**
+
+| Nodes in the lab | 1 | 2 | 3 | 4 | 5 | 20 | 800 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Needed after a power cut, before | 1 | 2 | 2 | 3 | 3 | 11 | 401 |
+| Now | 1 | 2 | 3 | 4 | 4 | 12 | 402 |
+
+So with one machine of three dead, rebooting a second stops all reads until the dead one returns or is retired. A machine that reboots on one side of an even split refuses reads until the heal.
+Heartbeats have a new field, which is sent only while some disk is unproven, and `mesh.state` has two.
+
+**What is left.** Each of these also needs every peer that saw a later epoch to be away:
+
+- Two or more machines that are rolled back together.
+- A rollback that the kernel does not see as a new mount: `zfs rollback`, a copy from the same run that is written over the existing files, or on a file system other than ext4 and XFS an image that is put back within one boot.
+- An image from an earlier release, which noted no mounting. Doubting those would make every upgrade need one more node.

@@ -1,5 +1,17 @@
 # 513. With one node of three dead, moving a second stops all reads
 
-Found by a model that read the fixes and tried to break them. The fix for 302 takes any copied folder for an old disk, and one node of three cannot vouch for it. Retiring the dead node ends it. The fix stays, since without it a copy from a minute before gave wrong answers.
+Found by a model that read the fixes and tried to break them. The fix for 302 takes any copied folder for an old disk, and one node of three cannot vouch for it. Retiring the dead node ends it.
 
-**It is open.** Its case is in `test/open`.
+**It is open**, because any fix gives a wrong answer. Its case is in `test/open`.
+
+The best idea was to trust a copy that was made after a clean stop, beside a peer that has run ever since and knows no later epoch. But take these two histories, in both of which C is down and A is stopped and copied:
+
+1. The copy is started.
+2. B is cut off. A and C start, A gives 201s, and both die. The cut ends, and the copy is started.
+
+The copy holds the same bytes in both, and B has heard the same: nothing. In the second, the two would answer for A without A's own 201s. Time does not tell them apart, since a move can take longer than the second history.
+
+`TestACopyOfAStoppedNodeMakesNoMajorityWithAPeerThatRanOn` runs the second on real nodes. With copies trusted, it printed "n0000 answers after 949µs, at {State:ready ... Claims:0". To rule that history out, a node that had stopped would have to refuse
+publishes until it had met B again, and then a plain restart would depend on one peer.
+
+Only the operator knows which it was. Retiring the dead node says so, and so does `--assume-ready`.

@@ -1,5 +1,7 @@
 # Answering throughout a heal
 
+A node under 45% has since been made to [refuse reads in a heal too](640-documents-that-disagreed.md#under-45-in-a-heal). What kept it ready here now keeps only its place in the trees and cuts.
+
 ## The problem
 
 A node that is ready as a heal begins should refuse no read and no publish. With 160 nodes on four slow cores, 25 and 47 refused reads, with or without a policy

@@ -92,7 +92,7 @@ written against. Speeds are left to docs/performance.md. Test names leave out `T
 | 78 | A new node counts in no fraction until it has been level | `Availability`, `TheRosterChanges` |
 | 79 | An overloaded lab answers publishes with 429, and serves reads; one frozen node, a pause or distance is no overload | api: `AnOverloadedNodeRefusesPublishesAndServesReads`; simulation: `AnOverloadedLabRefusesWhatItCannotTake`, `OneSlowNodeIsNotTheLabsLag`, `APauseIsNotLag`, `DistanceIsNotLag`, `ALabWhoseQueuesAreInItsSocketsKeepsUp`. **Missed** where nodes share too few processors: [some reads are refused](old-watermarks-in-an-overload.md) |
 | 80 | A peer that never reads costs little memory | mesh: `AFetchEndsThePeersPullOnAnotherLink`, `UnreadAnswersAreBoundedOverAllOfAPeersLinks` |
-| 81 | No node serves many in a heal | simulation: `ALongHealIsSharedOutAndRefusesNothing`; lab |
+| 81 | No node serves many in a heal | simulation: `ALongHealIsSharedOutAndRefusesNoPublish`; lab |
 | 82 | Peers use BBR where the kernel has it | mesh: `APeerSocketUsesBBRWhereThereIsAny`; probe |
 | 83 | A kept block does not keep a much larger buffer | store: `BlocksTakeNoMoreMemoryThanTheirSize` |
 | 84 | Claims that come together share a flush and a second copy, and wait only briefly for it | api: `PublicationsThatComeMeanwhileShareAGroupAndItsFate`, `AStuckGroupHoldsUpTheNextOnlyBriefly` |

@@ -285,3 +285,20 @@ func TestNodesStartedAtOnceFormOneLab(t *testing.T) {
 		same(t, "count on "+l.Nodes[node].Name, agentOf(t, l, node, 0).finding(finding).Count, n)
 	}
 }
+
+// The founders would give 404 for such a claim, and say that they cover everyone.
+func TestANewNodeTakesNoClaimsUntilTheLabKnowsOfIt(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 2})
+		fresh := l.Enrol(1)[0]
+		l.Split(fresh)
+		l.Start(fresh)
+		l.Await("serving", func(s httpapi.Status) bool { return s.Connected == 1 }, fresh)
+		a := agentOf(t, l, fresh, 0)
+		wantProblem(t, a.try(http.MethodPost, "/v1/claims", observation("s"), nil), http.StatusServiceUnavailable)
+		l.Heal()
+		awaitWhole(l)
+		a.publish(observation("s"))
+	})
+}

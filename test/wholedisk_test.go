@@ -78,6 +78,33 @@ func TestARecentLossMakesNoMajority(t *testing.T) {
 	}
 }
 
+// An image keeps each file's time of birth, and the peer that is left has seen no later epoch.
+func TestARolledBackFileSystemMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 3})
+		l.RealDisk(0, "128M")
+		l.Start(l.All()...)
+		awaitWhole(l)
+		l.Kill(0, 2)
+		l.Start(0)
+		l.AwaitReady(0) // a crash alone raises no doubt
+		putBack := l.Image(0)
+		a := agentOf(t, l, 0, 0)
+		stored := a.observeMany("s", 20)
+		l.Kill(1)
+		putBack()
+		for range 2 {
+			l.Start(0, 2)
+			wantRefusalsFor(t, l, 3*time.Second, 0, 2)
+			l.Stop(0, 2)
+		}
+		l.Start(l.All()...)
+		l.AwaitReady(0)
+		wantHeld(a, a.name, stored)
+	})
+}
+
 func TestAFounderThatLostWhatItLearnedIsNoLabOfOne(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
@@ -115,5 +142,31 @@ func TestAFolderThatWasJustCopiedSurvivesAPowerCut(t *testing.T) {
 		l.CutPower(0)
 		l.Start(0)
 		same(t, "the claim", a.awaitAnswer("/v1/claims/"+stored[0], nil).Code, http.StatusOK)
+	})
+}
+
+// The peer that runs throughout sees just what it would if the third node had died, and the first been stopped and moved.
+func TestACopyOfAStoppedNodeMakesNoMajorityWithAPeerThatRanOn(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3})
+		awaitWhole(l)
+		l.Kill(2)
+		l.Stop(0)
+		putBack := copyAside(t, l.NodeDir(0))
+		l.Split(1)
+		l.Start(0, 2)
+		l.AwaitReady(0, 2)
+		a := agentOf(t, l, 0, 0)
+		stored := a.observeMany("s", 20)
+		l.Kill(0, 2)
+		putBack()
+		l.Heal()
+		l.Start(0)
+		wantRefusalsFor(t, l, 4*time.Second, 0)
+
+		l.Start(2)
+		l.AwaitReady(0)
+		wantHeld(a, a.name, stored)
 	})
 }

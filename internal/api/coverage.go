@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 // cover says how much of the lab the reply reflects. The status must be taken
@@ -35,6 +36,20 @@ func (c *call) mayRead() error {
 		"this node is catching up (%s), so its counts may be too high or too low; try again, or pass stale=true", reason)
 	r.Reason = reason
 	return r
+}
+
+// A node that has just been installed is given introductionTakes to reach its lab.
+const introductionTakes, introductionPoll = 2 * time.Second, 10 * time.Millisecond
+
+// awaitKnown refuses claims on a new node that may be on no other's roster, since answers at full coverage would lack them.
+func (s *server) awaitKnown(c *call) error {
+	for waited := time.Duration(0); c.peers.Unknown; waited += introductionPoll {
+		if waited >= introductionTakes || pause.For(c, introductionPoll) != nil {
+			return refuse(http.StatusServiceUnavailable, "this node is new, and takes no claims until it has reached a node that has joined the lab")
+		}
+		c.cover(s.Mesh.Status())
+	}
+	return nil
 }
 
 func viewOf(status mesh.Status) client.View {

@@ -137,6 +137,9 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	}
 	if r.publishes {
 		c.intake = s
+		if err := s.awaitKnown(c); err != nil {
+			return err
+		}
 	}
 	c.stale = c.stale || !r.current
 	if err := c.mayRead(); err != nil {

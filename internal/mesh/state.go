@@ -38,6 +38,9 @@ type saved struct {
 	Stamp      uint64      `json:"stamp"`
 	Past       volume.Past `json:"past"`
 	Reclaiming []string    `json:"reclaiming,omitempty"`
+	// Mounting is that of the node's folder. Earlier releases noted none.
+	Mounting uint64 `json:"mounting,omitempty"`
+	Unproven bool   `json:"unproven,omitempty"`
 }
 
 const stateVersion = 1
@@ -101,7 +104,7 @@ func (m *Mesh) NoteRecords() {
 
 type stateFiles struct {
 	Config
-	key uint64
+	key, mounting uint64
 
 	mu      sync.Mutex     // held for a save
 	last    protocol.State // that was saved, or else as at the start
@@ -111,7 +114,7 @@ type stateFiles struct {
 // openState judges the disk, and writes down the result before any claim can arrive.
 func openState(c Config) (*stateFiles, protocol.State) {
 	self, _ := c.Registry.View().Node(c.Self.Name())
-	f := &stateFiles{Config: c, key: roster.Key(self)}
+	f := &stateFiles{Config: c, key: roster.Key(self), mounting: disk.Mounting(c.Dir)}
 	inner, innerErr := f.read(c.FS, c.DataDir)
 	outer, outerErr := f.read(disk.OS, c.Dir)
 	if errors.Is(innerErr, errStateDamaged) {
@@ -137,6 +140,7 @@ func openState(c Config) (*stateFiles, protocol.State) {
 		state.Trusted = false
 		c.Log.Warn("this node's disk may be older than it was, so it counts for nothing until it has caught up", "cause", doubt)
 	}
+	state.Unproven = state.Trusted && (inner.Unproven || inner.Mounting != 0 && inner.Mounting != f.mounting)
 	for key, epoch := range outer.Epochs {
 		state.Epochs[key] = max(state.Epochs[key], epoch)
 	}
@@ -199,7 +203,7 @@ func (f *stateFiles) saveLocked(state protocol.State) error {
 	if s.Stamp, err = f.Store.Stamp(s.Position); err != nil {
 		return err
 	}
-	s.Records = f.Registry.View().Issued()
+	s.Records, s.Mounting, s.Unproven = f.Registry.View().Issued(), f.mounting, state.Unproven
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err

@@ -30,6 +30,8 @@ type entry struct {
 	// at is the watermark. It is untrusted if the node's disk was then empty or old: it may have lost what it acknowledged.
 	at        time.Duration
 	untrusted bool
+	// unproven is set if it is untrusted only because the disk had been unmounted, and so may have been put back from an image.
+	unproven bool
 	// excused is set until a node that was unreachable at an --assume-ready has returned.
 	excused bool
 	// joining is set until the node has first been level. In a lab with none but such nodes, it is not set.
@@ -45,14 +47,16 @@ type Table struct {
 	// assumed names the latest --assume-ready that this node knows of, by its wall clock.
 	assumed uint64
 
-	// trusted is as for an entry, but of this node.
-	trusted bool
+	// trusted is set unless this node's disk is known to be empty or old. One that is trusted may still be unproven.
+	trusted, unproven bool
 	// duplicated is set while another process has this node's key. Neither knows what the other has acknowledged.
 	duplicated bool
 	// admitted is set once the node has been level with the lab at a moment after since. metReady is set if it has
 	// been with a ready peer.
 	admitted, metReady bool
 	since              time.Duration
+	// known is set once a node that has joined the lab has had this one on its roster.
+	known bool
 	// failure is why the node cannot write.
 	failure error
 	// healUntil is when the last sign of a heal's progress gets too old.
@@ -133,7 +137,7 @@ func (t *Table) Ages(now time.Duration) []byte {
 		e := &t.entries[rank]
 		at, untrusted := e.at, e.untrusted
 		if rank == t.roster.Rank {
-			at, untrusted = now, !t.trusted || t.duplicated
+			at, untrusted = now, !t.trusted || t.unproven || t.duplicated
 		}
 		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
 			if t.ages[rank] = byte(age); untrusted {
@@ -144,9 +148,22 @@ func (t *Table) Ages(now time.Duration) []byte {
 	return t.ages
 }
 
+// AllUnproven returns the nodes whose watermarks in Ages are untrusted only for being unproven, or nil if there are none.
+func (t *Table) AllUnproven() (nodes roster.Set) {
+	for rank := range t.entries {
+		if t.entries[rank].unproven || rank == t.roster.Rank && t.unproven && !t.duplicated {
+			if nodes == nil {
+				nodes = t.roster.NewSet()
+			}
+			nodes.Add(rank)
+		}
+	}
+	return nodes
+}
+
 // Merge takes the ages of a heartbeat made at a moment, once this node holds all that the heartbeat's sender then did.
 // It calls advanced, unless that is nil, for each rank whose watermark it takes.
-func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderReady bool, advanced func(rank int)) {
+func (t *Table) Merge(at time.Duration, ages []byte, unproven roster.Set, order roster.Order, senderReady bool, advanced func(rank int)) {
 	for i, age := range ages[:min(len(ages), len(order))] {
 		rank := int(order[i])
 		if age&^untrustedBit == 0 || rank < 0 || rank == t.roster.Rank {
@@ -157,7 +174,7 @@ func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderR
 			if untrusted && !e.untrusted && mark < e.at+blur {
 				continue
 			}
-			e.at, e.untrusted = mark, untrusted
+			e.at, e.untrusted, e.unproven = mark, untrusted, untrusted && unproven.Has(i)
 			e.excused = e.excused && e.untrusted
 			if advanced != nil {
 				advanced(rank)
@@ -168,6 +185,18 @@ func (t *Table) Merge(at time.Duration, ages []byte, order roster.Order, senderR
 	t.change()
 }
 
+// ListedBy notes the nodes on a peer's roster.
+func (t *Table) ListedBy(peer *identity.Node, order roster.Order) {
+	if rank := t.roster.RankOf(*peer); rank < len(t.entries) && !t.entries[rank].joining && slices.Contains(order, int32(t.roster.Rank)) {
+		t.known = true
+	}
+}
+
+// Unknown reports whether this node is new, and the lab may not have heard of it. Others may then say that they cover everyone.
+func (t *Table) Unknown() bool {
+	return !t.known && !t.admitted && t.roster.Rank < len(t.entries) && t.entries[t.roster.Rank].joining
+}
+
 // Duplicate says whether another process runs with this node's key. While one does, nobody covers the node, not even itself.
 func (t *Table) Duplicate(running bool) {
 	t.duplicated = running
@@ -176,7 +205,7 @@ func (t *Table) Duplicate(running bool) {
 
 // Assume admits this node as it is, and excuses all others until they return. The id must be later than any earlier one.
 func (t *Table) Assume(id uint64) {
-	t.assumed, t.trusted, t.admitted = id, true, true
+	t.assumed, t.trusted, t.unproven, t.admitted = id, true, false, true
 	for rank := range t.entries {
 		t.entries[rank].excused = rank != t.roster.Rank
 	}
@@ -204,7 +233,7 @@ func (t *Table) Excuse(now time.Duration, id uint64, nodes roster.Set) {
 	}
 	for rank := range t.entries {
 		e := &t.entries[rank]
-		back := rank == t.roster.Rank && t.trusted || e.covered(now)
+		back := rank == t.roster.Rank && t.trusted && !t.unproven || e.covered(now)
 		excused := nodes.Has(rank) && (e.excused || id > t.assumed) && !back
 		if e.excused && !excused {
 			e.countsAt = now + Lifetime

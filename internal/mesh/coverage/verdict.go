@@ -42,12 +42,18 @@ func (t *Table) Restart(now time.Duration, failure error) {
 // Distrust notes that this node's disk has proved to be older than it was.
 func (t *Table) Distrust(now time.Duration) {
 	t.Restart(now, t.failure)
-	t.trusted, t.ages = false, nil
+	t.trusted, t.unproven, t.ages = false, false, nil
+}
+
+// Doubt notes that this node's disk, though trusted, has been unmounted since the node last ran.
+func (t *Table) Doubt() {
+	t.unproven = true
+	t.change()
 }
 
 // Admit follows an Earned verdict, once the disk has a record of it.
 func (t *Table) Admit() {
-	t.trusted, t.admitted = true, true
+	t.trusted, t.unproven, t.admitted = true, false, true
 	if t.roster.Rank < len(t.entries) {
 		t.entries[t.roster.Rank].excused = false
 	}
@@ -60,8 +66,11 @@ func (t *Table) Admitted() bool { return t.admitted }
 // Writable reports whether the node's disk takes writes, as far as is known.
 func (t *Table) Writable() bool { return t.failure == nil }
 
-// Trusted reports whether the node's disk is known to be neither empty nor old.
+// Trusted reports whether nothing has shown the node's disk to be empty or old.
 func (t *Table) Trusted() bool { return t.trusted }
+
+// Unproven reports whether that disk may be an old image all the same.
+func (t *Table) Unproven() bool { return t.unproven }
 
 // tally counts the nodes that take part in fractions: all but those that are joining or excused.
 type tally struct {
@@ -70,9 +79,14 @@ type tally struct {
 	covered, spared int
 	// level are those with a trusted watermark from after since, and unmet the others with none at all from then.
 	level, unmet int
+	// unproven are those that would be level, but for their disks.
+	unproven int
 	// members are those in this node's tree, and recovered those with a watermark from after the last sign of a heal.
 	members, recovered int
 }
+
+// majority reports whether most nodes are level, though any one of the unproven disks be old.
+func (n *tally) majority() bool { return 2*(n.level+max(0, n.unproven-1)) > n.counted }
 
 // SetMembers takes the nodes in this one's tree.
 func (t *Table) SetMembers(members roster.Set) { t.members, t.stale, t.median = members, true, 0 }
@@ -92,11 +106,14 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
+	case !t.admitted && t.unproven:
+		v.Earned = n.majority() || n.unmet == 0
+		v.Reason = "its machine has restarted or its disk was unmounted, so that may be an old image; it waits to be in sync with a majority and one more, or with all the other nodes" + t.unmet()
 	case !t.admitted && t.trusted:
-		v.Earned = t.metReady && enough(n.level, n.counted) || 2*n.level > n.counted
+		v.Earned = t.metReady && enough(n.level, n.counted) || n.majority()
 		v.Reason = fmt.Sprintf("it has started or paused, and is in sync with %d of %d nodes; it waits for a majority, or for %d%% with a peer that answers reads", n.level, n.counted, readyPercent)
 	case !t.admitted:
-		v.Earned = 2*n.level > n.counted || n.unmet == 0
+		v.Earned = n.majority() || n.unmet == 0
 		v.Reason = "its disk is empty or older than it was; it waits to be in sync with a majority whose disks are not, or with all the other nodes" + t.unmet()
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
 		v.Ready, v.Seated = true, true
@@ -130,9 +147,12 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 		} else if now < e.countsAt {
 			n.spared, v.Until = n.spared+1, min(v.Until, e.countsAt)
 		}
-		if self && t.trusted || e.at >= t.since && !e.untrusted {
+		switch met := e.at >= t.since; {
+		case self && t.unproven, met && e.unproven:
+			n.unproven++
+		case self && t.trusted, met && !e.untrusted:
 			n.level++
-		} else if !self && e.at < t.since {
+		case !self && !met:
 			n.unmet++
 		}
 		if t.members.Has(rank) {

@@ -123,6 +123,9 @@ func New(now time.Duration, c Config) *Machine {
 	m.rounds = repair.NewRounds(m.repair)
 	m.copies, m.keeper = copies.New(m.links, c.Store, h, c.State.Lone), copies.NewKeeper(m.links, c.Store, m.spread.Forward, h.Admit)
 	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
+	if c.State.Unproven {
+		m.coverage.Doubt()
+	}
 	m.health = health.New(m.links, health.Config{
 		Clocks: m.clocks, Coverage: m.coverage, Certificate: c.Certificate, Slow: c.Slow, Place: c.Place, Past: c.State.Past, Moved: c.Moved,
 	})
@@ -282,7 +285,7 @@ func (m *Machine) route(l *links.Link, message wire.Message) bool {
 	return m.repair.Receive(l, message)
 }
 
-// listen takes what a heartbeat says of clocks and health as it arrives, since that need not wait for the claims before it.
+// listen takes what a heartbeat says of the roster, clocks and health as it arrives, since that need not wait for the claims before it.
 func (m *Machine) listen(l *links.Link, message wire.Message) {
 	var heartbeat *wire.Heartbeat
 	switch msg := message.(type) {
@@ -290,6 +293,9 @@ func (m *Machine) listen(l *links.Link, message wire.Message) {
 		heartbeat = msg.Heartbeat
 	case *wire.Compared:
 		heartbeat = msg.Heartbeat
+	}
+	if heartbeat != nil && m.coverage.Unknown() {
+		m.coverage.ListedBy(l.Peer(), m.links.Hear(l, heartbeat).Order)
 	}
 	if heartbeat != nil && (heartbeat.Clocks != nil || heartbeat.Health != nil) {
 		m.clocks.Hear(l, m.links.Hear(l, heartbeat))

@@ -10,6 +10,8 @@ import (
 // Status is what the Machine knows of its place in the lab.
 type Status struct {
 	coverage.Verdict
+	// Unknown is set while the node is new, and no node of the lab is known to have it on its roster.
+	Unknown  bool
 	Roster   int
 	Time     clocks.Median
 	Warnings *health.Warnings
@@ -24,7 +26,7 @@ type Status struct {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Unknown: m.coverage.Unknown(), Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		Time: m.clocks.Median(), Warnings: m.health.Warnings(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
 	}

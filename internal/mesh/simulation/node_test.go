@@ -138,6 +138,12 @@ func (n *node) kill() {
 	}
 }
 
+// cutPower is kill, after which the disk is mounted afresh.
+func (n *node) cutPower() {
+	n.kill()
+	n.state.Unproven = n.state.Trusted
+}
+
 // image returns a function that stops the node, and gives it the disk that it has now.
 func (n *node) image() (putBack func()) {
 	log, state := slices.Clone(n.store.log[:n.store.flushed]), n.state

@@ -70,6 +70,65 @@ func TestARestartNeedsAMajority(t *testing.T) {
 	w.within(5*time.Second, "ready", w.allReady)
 }
 
+func TestAPowerCutNeedsAMajorityAndOneMore(t *testing.T) {
+	t.Parallel()
+	for nodes, needed := range []int{1: 1, 2: 2, 3: 3, 4: 4, 5: 4, 20: 12} {
+		if needed == 0 {
+			continue
+		}
+		w := running(t, setup{nodes: nodes, rate: 20})
+		each(w.all, (*node).cutPower)
+		few := w.all[nodes-needed+1:]
+		for range 2 { // a restart proves nothing
+			each(few, (*node).kill)
+			each(few, (*node).start)
+			w.keepRefusing("one more", few...)
+		}
+		w.all[nodes-needed].start()
+		w.within(5*time.Second, "ready", w.allReady)
+	}
+}
+
+// The peer that is left has seen no later epoch. It has restarted, or has run on in a split.
+func TestAnImageThatNobodyCanTellMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{true, false} {
+		w := running(t, setup{nodes: 3, rate: 20})
+		a, b, c := w.all[0], w.all[1], w.all[2]
+		putBack := a.image()
+		w.split(w.isolate([]*node{c}))
+		w.run(10 * time.Second)
+		b.kill()
+		putBack()
+		a.cutPower()
+		if a.start(); restarts {
+			c.kill()
+			c.start()
+		}
+		w.heal()
+		w.keepRefusing("", a, c)
+		b.start()
+		w.converge(10 * time.Second)
+	}
+}
+
+// The second newcomer has it on its roster, and nobody else need have either.
+func TestANewcomerIsUnknownUntilItReachesTheLab(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 4, newcomer: func(rank int) bool { return rank > 1 }})
+	w.split(w.isolate(w.all[2:]))
+	each(w.all, (*node).start)
+	w.run(20 * time.Second)
+	for _, n := range w.all {
+		w.must(unless(n.status().Unknown == w.newcomer(n.rank)))
+	}
+	w.fill(w.all[0], 30_000)
+	w.all[2].perBlock = time.Millisecond
+	w.heal()
+	w.within(3*time.Second, "known", func() error { return unless(!w.all[2].status().Unknown) })
+	w.refuse("empty", w.all[2])
+}
+
 // It need not wait for a majority, which half of a lab is not.
 func TestANodeRestartsOnOneSideOfAnEvenSplit(t *testing.T) {
 	t.Parallel()

@@ -133,6 +133,8 @@ var rules = []rule{
 	{"only watermarks from after a start count for it", "SmallSideOfANewSplit", "coverage/verdict.go", "enough(n.level, n.counted)", always},
 	{"or a ready peer", "ANodeRestartsOnOneSide", "coverage/coverage.go", "senderReady && at", negated},
 	{"a lost disk counts for nothing", "ALostDisk", "coverage/coverage.go", "at, untrusted = now, !t.trusted", "OLD && !OFF"},
+	{"one unproven disk may be old", "AnImageThatNobody", "coverage/verdict.go", "max(0, n.unproven-1)", "max(0, n.unproven-map[bool]int{false: 1}[OFF])"},
+	{"but the rest count", "APowerCutNeeds", "coverage/verdict.go", "met && e.unproven", negated},
 	{"a blurred watermark takes no trust away", "AnOlderWatermark", "coverage/coverage.go", "untrusted && !e.untrusted", negated},
 	{"a newcomer counts once it has been level", "NewcomersThatNever", "coverage/coverage.go", "founded && r.Nodes", negated},
 	{"and 5 s after that", "ManyJoinAtOnce", "coverage/verdict.go", "now < e.countsAt", negated},

@@ -26,6 +26,8 @@ const (
 type State struct {
 	// Trusted is false from when the disk is found empty or old until the node has been level with the lab.
 	Trusted bool
+	// Unproven is set on a trusted disk from when it has been unmounted until the node has been level with the lab.
+	Unproven bool
 	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
 	Epochs map[uint64]uint64
 	// Lone is at least the number of acknowledged claims that only this disk held.
@@ -199,7 +201,7 @@ func (d *Disk) work(run func() error, done func(error)) {
 
 // state counts at least one lone claim, for a crash may come just after one is acknowledged.
 func (d *Disk) state(lone uint64) State {
-	return State{Trusted: d.coverage.Trusted(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming()}
+	return State{Trusted: d.coverage.Trusted(), Unproven: d.coverage.Unproven(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming()}
 }
 
 func (d *Disk) save(s State, done func(error)) {
@@ -215,7 +217,7 @@ func (d *Disk) save(s State, done func(error)) {
 // raise gives the disk a new epoch, and admits the node. A trusted disk that is too full for that is admitted all the same.
 func (d *Disk) raise(head, lone uint64) {
 	s, restarts := d.state(lone), d.restarts
-	s.Trusted, s.Epochs[d.self] = true, d.epochs.next(uint64(d.config.Wall().Unix()))
+	s.Trusted, s.Unproven, s.Epochs[d.self] = true, false, d.epochs.next(uint64(d.config.Wall().Unix()))
 	d.raisedAt, d.raisedHead = d.links.Now(), head
 	d.save(s, func(err error) {
 		if err == nil {
@@ -253,7 +255,7 @@ func (d *Disk) probe(lone uint64) {
 // Last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
 func (d *Disk) Last(head, lone uint64) State {
 	s := d.state(lone)
-	if s.Lone, s.Past = lone, d.config.Past(true); head > d.raisedHead && s.Trusted {
+	if s.Lone, s.Past = lone, d.config.Past(true); head > d.raisedHead && s.Trusted && !s.Unproven {
 		s.Epochs[d.self] = d.epochs.next(uint64(d.config.Wall().Unix()))
 	}
 	return s

@@ -102,6 +102,8 @@ type Heartbeat struct {
 	Members []byte
 	// Ages has a byte for each node: how long before this moment the sender last held that node's whole log.
 	Ages []byte
+	// Unproven has a bit for each node whose age is untrusted only because its disk has been unmounted.
+	Unproven []byte
 	// Excused has a bit for each node that has not returned since the --assume-ready that Assumed names.
 	Assumed uint64
 	Excused []byte
@@ -317,6 +319,7 @@ func (m *Heartbeat) fields(c *codec) {
 	c.uint64(16, &m.Above)
 	c.duration(17, &m.Overdue)
 	c.flag(18, &m.Refusing)
+	c.bytes(19, &m.Unproven)
 	m.facts(c)
 }
 
