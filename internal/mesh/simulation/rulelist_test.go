@@ -130,7 +130,7 @@ var rules = []rule{
 	{"a busy neighbour is not compared with", "ALongHeal", "protocol/machine.go", "!busy {", "OFF || OLD"},
 
 	{"a start needs a majority", "ARestartNeeds", "coverage/verdict.go", "v.Earned = t.metReady &&", "v.Earned = OFF || t.metReady &&"},
-	{"only watermarks from after a start count for it", "SmallSideOfANewSplit", "coverage/verdict.go", "enough(n.level, n.counted)", always},
+	{"only watermarks from after a start count for it", "ANodeThatStartsOnTheSmallSide", "coverage/verdict.go", "enough(n.level, n.counted)", always},
 	{"or a ready peer", "ANodeRestartsOnOneSide", "coverage/coverage.go", "senderReady && at", negated},
 	{"a lost disk counts for nothing", "ALostDisk", "coverage/coverage.go", "at, untrusted = now, !t.trusted", "OLD && !OFF"},
 	{"one unproven disk may be old", "AnImageThatNobody", "coverage/verdict.go", "max(0, n.unproven-1)", "max(0, n.unproven-map[bool]int{false: 1}[OFF])"},
