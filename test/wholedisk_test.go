@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -78,6 +79,17 @@ func TestARecentLossMakesNoMajority(t *testing.T) {
 	}
 }
 
+// imageDisk copies the RealDisk of a node as it runs, and returns what rolls it back to that once the node has ended.
+func imageDisk(t *testing.T, dir string) (putBack func()) {
+	must(t, exec.Command("fsfreeze", "--freeze", dir).Run())
+	must(t, errors.Join(exec.Command("cp", dir+".img", dir+".old").Run(), exec.Command("fsfreeze", "--unfreeze", dir).Run()))
+	return func() {
+		eventually(t, "the disk to be free", func() bool { return syscall.Unmount(dir, 0) == nil })
+		must(t, os.Rename(dir+".old", dir+".img"))
+		must(t, exec.Command("mount", "-o", "loop", dir+".img", dir).Run())
+	}
+}
+
 // An image keeps each file's time of birth, and the peer that is left has seen no later epoch.
 func TestARolledBackFileSystemMakesNoMajority(t *testing.T) {
 	t.Parallel()
@@ -89,10 +101,10 @@ func TestARolledBackFileSystemMakesNoMajority(t *testing.T) {
 		l.Kill(0, 2)
 		l.Start(0)
 		l.AwaitReady(0) // a crash alone raises no doubt
-		putBack := l.Image(0)
+		putBack := imageDisk(t, l.NodeDir(0))
 		a := agentOf(t, l, 0, 0)
 		stored := a.observeMany("s", 20)
-		l.Kill(1)
+		l.Kill(0, 1)
 		putBack()
 		for range 2 {
 			l.Start(0, 2)

@@ -65,21 +65,6 @@ func (l *Lab) CutPower(nodes ...int) {
 	}
 }
 
-// Image copies a node's RealDisk as it runs, and returns what kills the node and rolls the disk back to that.
-func (l *Lab) Image(node int) (putBack func()) {
-	dir := l.NodeDir(node)
-	run(l.t, "", "fsfreeze", "--freeze", dir)
-	err := exec.Command("cp", dir+".img", dir+".old").Run()
-	run(l.t, "", "fsfreeze", "--unfreeze", dir)
-	l.must(err)
-	return func() {
-		l.Kill(node)
-		l.must(unmount(dir))
-		l.must(os.Rename(dir+".old", dir+".img"))
-		run(l.t, "", "mount", "-o", "loop", dir+".img", dir)
-	}
-}
-
 // unmount waits for a dead node's mapped files, which stay open while any process reads its entry in /proc.
 func unmount(dir string) error {
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
