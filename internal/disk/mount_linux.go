@@ -19,7 +19,7 @@ func Mounting(dir string) uint64 {
 	var folder unix.Stat_t
 	_ = unix.Stat(dir, &folder)
 	hash := fnv.New64a()
-	_, _ = fmt.Fprintln(hash, boot, system.Fsid, folder.Dev) // a hash takes any write
+	_, _ = fmt.Fprintln(hash, string(boot), system.Fsid, folder.Dev) // a hash takes any write
 	// ext4 and XFS make a folder in sysfs as they mount a device, and sysfs numbers each new folder afresh.
 	device, _ := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(folder.Dev), unix.Minor(folder.Dev)))
 	for _, kind := range []string{"ext4", "xfs"} {
