@@ -22,6 +22,25 @@ func NormalSubject(subject string) string {
 	})
 }
 
+// FormerSpelling returns the other spelling that stored claims may have for a subject, or "" if there is
+// none. Release 0.2.0 signed an id in lower case as it was, if the character before it was not ASCII.
+func FormerSpelling(subject string) string {
+	if !strings.ContainsFunc(subject, func(r rune) bool { return r >= utf8.RuneSelf }) || !utf8.ValidString(subject) {
+		return ""
+	}
+	subject = NormalSubject(subject)
+	former := catalogueID.ReplaceAllStringFunc(subject, func(match string) string {
+		if id := len(match) - len("cve-1"); match[0] >= utf8.RuneSelf {
+			return match[:id] + strings.ToLower(match[id:])
+		}
+		return match
+	})
+	if former == subject {
+		return ""
+	}
+	return former
+}
+
 // NormalVerdict returns a verdict as it is signed: spelt as a subject is, but all in lower case.
 func NormalVerdict(verdict string) string {
 	// Composing first makes the two spellings of a capital such as İ lower alike.

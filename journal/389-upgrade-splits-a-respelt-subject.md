@@ -1,5 +1,19 @@
-# 389. The upgrade splits a finding whose subject has `cve-` after a wide mark
+# 389. The upgrade split a finding whose subject has `cve-` after a wide mark
 
-Found by a model that read the fixes and tried to break them. The fix for 336 respells such a subject, so the same bytes sent before and after the upgrade make two findings of 1. The changelog names the break. Joining the old spelling where the node holds it would make a claim's finding depend on what had arrived.
+**Found by** a model that read the fixes and tried to break them.
 
-**It is open.** Its case is in `test/open`.
+**How it showed.** One agent observed `libpng：cve-2031-0042` on 0.2.0, and another sent the same bytes after the upgrade. They made two findings of 1.
+
+**Cause.** The fix for [336](336-cve-after-a-curly-quote.md) signs such an id in upper case, and stored claims keep their spelling.
+
+**Fix.** A node that holds the finding in its former spelling signs that spelling, as if the request had named it by `finding`. We had feared to let a finding depend on what has arrived. But a lab stops to upgrade, so
+its nodes hold the old finding before any new claim is made. MCP's guard and the importer's search for withdrawn claims work out a finding's id for themselves, so they look under both spellings.
+
+**What did not work.** Hashing the respelt subject into the finding's id needs nothing to have arrived, but changes released ids, and a pager would report a fall. Joining only when the request has the old bytes would part
+MCP's agents, whose subjects are respelt before they are sent, from the rest.
+
+**Test.** `TestAFindingWithALowerCaseIDAfterAWideMarkIsJoined`, which without the fix found both claims under `png：CVE-2031-0042 CWE-1`, and `TestTheGuardLooksInTheFindingOfAFormerSpelling`.
+
+**Cost.** Each subject is scanned once more for a byte that is not ASCII. One with such an id takes a lookup.
+
+**What is left.** A node that is still filling from empty signs the new spelling, and so does any for an old finding in mixed case, such as `Cve-`. `explain` lists the other as similar.

@@ -43,6 +43,11 @@ func (w *withdrawals) skip(ctx context.Context, round []Item) error {
 		if err := w.learn(ctx, finding); err != nil {
 			return err
 		}
+		if former := claim.FormerSpelling(request.Subject); former != "" { // whose finding the node would join
+			if err := w.learn(ctx, claim.FindingOf(former, request.Verdict, request.Body)); err != nil {
+				return err
+			}
+		}
 		withdrawn := func(run string) bool { return w.runs[findingRun{finding, run}] }
 		if !item.named {
 			item.fileRuns = slices.DeleteFunc(item.fileRuns, withdrawn)

@@ -79,6 +79,11 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
 	if err := cmp.Or(s.CheckLevel(c.Kind), s.checkSecrets(&c)); err != nil {
 		return err
 	}
+	if r.Finding == nil && c.Kind.States() {
+		if r.Finding, err = s.formerFinding(&c); err != nil {
+			return err
+		}
+	}
 	seal := claim.Seal
 	if r.Finding != nil && c.Kind == claim.Resolve {
 		if c.Parents, err = s.parentIn(*r.Finding); err != nil {
@@ -100,6 +105,19 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
 		return err
 	}
 	return s.order(p, r)
+}
+
+// formerFinding returns the finding that the store holds for a statement under its subject's former spelling, or nil.
+func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
+	former := claim.FormerSpelling(c.Subject)
+	if former == "" {
+		return nil, nil
+	}
+	id := claim.FindingOf(former, claim.NormalVerdict(c.Verdict), c.Body)
+	if held, err := s.Store.HasFinding(id); !held {
+		return nil, err
+	}
+	return &id, nil
 }
 
 // join makes c state a finding, in that finding's own spelling.
