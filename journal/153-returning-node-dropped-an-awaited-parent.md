@@ -24,4 +24,4 @@ Each old parent that never comes takes one of the list's 1,024 places, and about
 
 ## What is left
 
-Both are by reading. Past 1,024, the youngest parents are not told of. And the list is in memory: if every node that has it restarts, it is empty until the next marking.
+The list was only in memory, and left out the youngest parents past 1,024. [162](162-restart-forgets-an-awaited-parent.md) mends both.

@@ -23,7 +23,7 @@ It now gives 503 for a missing parent from before the horizon that is in force a
 
 `TestANodeThatIsBehindPromisesNothingThatRestsOnAnOldMissingParent` and `TestANodeThatIsBehindKnowsTheCutInForce` cover it.
 
-**Still open:** a node that has not heard of the cut, because it is cut off, answers 202. That claim waits until it is purged.
+A node that is cut off has not heard of the cut: see [158](158-cut-off-node-takes-a-claim-on-an-expired-parent.md).
 
 ## Test and cost
 

@@ -1,5 +1,26 @@
 # 158. A node that had heard of no drop took a claim on an expired parent
 
-Found by the model that fixed [154](154-publish-during-a-drop.md). A wiped node that is cut off knows no horizon, so it answers 202 for a claim whose parent has expired everywhere. The claim waits until it is purged. A node that has heard a peer gives 503.
+Found by the model that fixed [154](154-publish-during-a-drop.md).
 
-**It is open.** Its case is in `test/open`.
+## How it showed
+
+A wiped node that was cut off answered 202 for a claim whose parent had expired everywhere. The claim then waited until it was purged.
+
+## Cause
+
+A node judged a missing parent by the latest horizon that it had heard of. One that hears nobody took "no news" for "no drop". That holds for the small side of a split too.
+
+## Fix
+
+A node that is not ready goes by the furthest that the horizon can have come, which is its time less the policy's `--at-least`. A missing parent from before that gets 503. Younger ones still make a pending claim, and held ones are cited as ever.
+The policy outlasts a wipe, since the records lie outside `data/`.
+
+Refusing every missing parent while a node is not ready, or while its disk is new, needs no policy. But it would end pending publishes in splits and new labs that have none.
+
+## Test and cost
+
+Without the fix, `TestANodeThatIsCutOffFromItsStartPromisesNothingOnAParentThatMayHaveExpired` printed "got 202". A node that is not ready now refuses some claims whose old parents would have come.
+
+## What it cannot know
+
+A node that was cut off before the policy was signed does not know of it. And one that is ready trusts its horizon, though the other half of an even split may have gone further.

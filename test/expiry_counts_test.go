@@ -3,6 +3,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -158,6 +159,34 @@ func TestARefilledNodeHasTheHorizonFromItsFirstAnswer(t *testing.T) {
 
 func TestANodeThatComesBackKeepsTheParentThatAPeerWaitsFor(t *testing.T) {
 	t.Parallel()
+	awaitAnAbsentParent(t, func(agent) {}, func(*lab.Lab) {})
+}
+
+func TestAnAwaitedParentOutlastsARestartOfTheLab(t *testing.T) {
+	t.Parallel()
+	awaitAnAbsentParent(t, func(agent) {}, func(l *lab.Lab) {
+		l.Stop(0, 1, 2)
+		l.Start(0, 1, 2)
+	})
+}
+
+func TestAnAwaitedParentIsNotCrowdedOutByOlderOnes(t *testing.T) {
+	t.Parallel()
+	awaitAnAbsentParent(t, func(a agent) {
+		for batch := range 2 {
+			var crowd []httpapi.Request
+			for i := range 600 {
+				at := time.Now().Add(-100*time.Hour + time.Duration(600*batch+i)*time.Second)
+				crowd = append(crowd, derivation("crowd", fmt.Sprintf("%016x-%064x", at.UnixMicro(), i)))
+			}
+			a.batchAs(httpapi.Pending, crowd...)
+		}
+	}, func(*lab.Lab) {})
+}
+
+// awaitAnAbsentParent has node 0 wait for a parent that only node 3 holds, which is down while the horizon passes it.
+func awaitAnAbsentParent(t *testing.T, before func(agent), afterDrop func(*lab.Lab)) {
+	t.Helper()
 	l := lab.Up(t, lab.Plan{Nodes: 4})
 	l.Stop(0, 1, 2)
 	parent := agentOf(t, l, 3, 0).publishAs(httpapi.Local, dated(observation("away"), 72*time.Hour))
@@ -166,13 +195,31 @@ func TestANodeThatComesBackKeepsTheParentThatAPeerWaitsFor(t *testing.T) {
 	l.AwaitReady(0, 1, 2)
 	a := agentOf(t, l, 0, 0)
 	child := a.publishAs(httpapi.Pending, derivation("waiting", parent.ID))
+	before(a)
 	old := a.observeAgo(48*time.Hour, 100)
 	a.observeMany("young", 20)
 	retain(l, time.Second, "--claims", "10")
 	awaitExpired(t, l, old[0], 0, 1, 2)
+	afterDrop(l)
 	l.Start(3)
 	awaitWhole(l)
 	for node := range l.Nodes {
 		wantHeld(agentOf(t, l, node, 0), a.name, []string{child.ID})
 	}
+}
+
+func TestANodeThatIsCutOffFromItsStartPromisesNothingOnAParentThatMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	a := agentOf(t, l, 0, 0)
+	old, young := a.observeAgo(48*time.Hour, 100), a.observeMany("young", 20)
+	retain(l, time.Second, "--claims", "10")
+	awaitExpired(t, l, old[0], 0, 1, 2)
+	l.Stop(0, 1, 2)
+	l.Wipe(2)
+	l.Start(2)
+	l.Await("to serve", func(s httpapi.Status) bool { return s.State == "catching_up" }, 2)
+	c := agentOf(t, l, 2, 0)
+	wantProblem(t, c.try("POST", "/v1/claims", derivation("on an old one", old[0]), nil), http.StatusServiceUnavailable, "expired")
+	c.publishAs(httpapi.Pending, derivation("on a young one", young[0]))
 }

@@ -99,7 +99,8 @@ func newServer(config Config) *server {
 	config.Keyring.Guard(config.OperatorToken)
 	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt), cmp.Or(config.Cores, runtime.GOMAXPROCS(0))), metrics: newMetrics(config)}
 	s.publisher = publish.New(publish.Config{
-		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh, Horizon: s.Collector.Horizon, LabHorizon: s.Collector.LabHorizon,
+		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh,
+		Horizon: s.Collector.Horizon, LabHorizon: s.Collector.LabHorizon, Reach: s.Collector.Reach,
 	})
 	s.latency = newLatency(s.metrics.registry)
 	s.huma = humago.New(s.mux, humaConfig(config.Version))

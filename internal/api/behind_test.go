@@ -18,6 +18,7 @@ func TestANodeThatIsBehindPromisesNothingThatRestsOnAnOldMissingParent(t *testin
 	n.server.Collector.SetFront(retention.Cut{Policy: 1, Horizon: uint64(horizon.UnixMicro())})
 	wantProblem(t, cite(lastWeek), http.StatusServiceUnavailable, "")
 	equal(t, "citing a young claim that is missing", cite(horizon).status, http.StatusAccepted)
+	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("late", "v"), lastWeek))), http.StatusGone, "at")
 	n.publish(n.bob, relay(held.ID))
 	n.collectTo(horizon)
 	wantProblem(t, cite(lastWeek), http.StatusGone, "parents")

@@ -10,7 +10,7 @@ import (
 // Reasons to refuse a draft, beside a *claim.FieldError and the two types below.
 var (
 	ErrNoSuchFinding = errors.New("this node holds no finding with that id")
-	ErrBehind        = errors.New("a parent is from before the lab's horizon, and this node has yet to catch up and learn whether it has expired")
+	ErrBehind        = errors.New("a missing parent is old enough to have expired, and this node has yet to catch up and learn whether it has")
 	ErrPurged        = errors.New("the pending pool was purged while this claim was entering it")
 )
 

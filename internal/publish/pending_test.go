@@ -36,7 +36,8 @@ func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
-	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: func() uint64 { return 0 }}), agent
+	none := func() uint64 { return 0 }
+	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: none, LabHorizon: none, Reach: none}), agent
 }
 
 // publisher returns a way to publish one claim beside a peer. A relay must be pending.

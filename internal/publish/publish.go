@@ -30,8 +30,9 @@ type Config struct {
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
-	// Horizon returns the clock before which claims may have expired here, and LabHorizon that for any node.
-	Horizon, LabHorizon func() uint64
+	// Horizon returns the clock before which claims may have expired here, LabHorizon that for any node that this one
+	// has heard of, and Reach that for any at all.
+	Horizon, LabHorizon, Reach func() uint64
 }
 
 // Publisher publishes the claims of one node's agents. It is safe for concurrent use.
@@ -137,7 +138,7 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.LabHorizon})
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.Reach})
 	if err != nil {
 		return nil, err
 	}

@@ -136,9 +136,9 @@ func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	return nil
 }
 
-// checkHorizon refuses a claim that is dated before the horizon. Its parents can expire until it is stored, so the store checks those.
+// checkHorizon refuses a claim that is dated before the lab's horizon. Its parents can expire until it is stored, so the store checks those.
 func (s *sealer) checkHorizon(c *claim.Claim) error {
-	if horizon := s.Horizon(); c.At < horizon {
+	if horizon := s.LabHorizon(); c.At < horizon {
 		return &ExpiredError{"at", "the claim", horizon}
 	}
 	return nil

@@ -34,6 +34,7 @@ type Collector struct {
 	restores restores
 	// front is the horizon of the latest cut that is in force anywhere.
 	front atomic.Uint64
+	reach atomic.Uint64 // the Machine's
 
 	// head is the store's as of grewAt, and droppedAt when the last cut was made.
 	head              uint64
@@ -50,20 +51,32 @@ func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logge
 		if policy, horizon := policy(), binary.BigEndian.Uint64(note); policy.Expires() && policy.Loosened == 0 && horizon != 0 {
 			cut = Cut{Policy: policy.Issued, Horizon: horizon}
 		}
-		c.report(s.SetNote(noteOf(cut)))
+		c.report(s.SetNote(noteOf(cut, nil)))
 	}
 	return c
 }
 
-func noteOf(cut Cut) []byte {
-	note, _ := binary.Append(nil, binary.BigEndian, cut) // its size is fixed
+// cutBytes is the size of a Cut in a note.
+const cutBytes = 24
+
+// noteOf keeps what a cut has spared with it, so that a node which comes back hears of that from any peer, whoever has restarted.
+func noteOf(cut Cut, awaited Awaited) []byte {
+	note, _ := binary.Append(nil, binary.BigEndian, cut) // the sizes are fixed
+	note, _ = binary.Append(note, binary.BigEndian, []Span(awaited))
 	return note
+}
+
+func awaitedIn(note []byte) Awaited {
+	note = note[min(cutBytes, len(note)):]
+	spans := make([]Span, len(note)/binary.Size(Span{}))
+	_, _ = binary.Decode(note, binary.BigEndian, spans) // it is long enough
+	return spans
 }
 
 // Cut returns the store's. It changes in the same turn of the writer as the claims go.
 func (c *Collector) Cut() Cut {
 	note := c.store.Note()
-	if len(note) < 24 { // it has never dropped
+	if len(note) < cutBytes { // it has never dropped
 		return Cut{}
 	}
 	return Cut{binary.BigEndian.Uint64(note), binary.BigEndian.Uint64(note[8:]), binary.BigEndian.Uint64(note[16:])}
@@ -83,6 +96,12 @@ func (c *Collector) SetFront(cut Cut) { c.front.Store(cut.Horizon) }
 // LabHorizon is Horizon, or the lab's if this node is behind. It cannot tell whether a claim between the two, which it lacks, has expired.
 func (c *Collector) LabHorizon() uint64 { return max(c.Horizon(), c.front.Load()) }
 
+// SetReach notes the Machine's.
+func (c *Collector) SetReach(clock uint64) { c.reach.Store(clock) }
+
+// Reach is LabHorizon, or as far as that may have come if this node is out of touch with the lab.
+func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) }
+
 // Full reports whether the store's disk is.
 func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }
 
@@ -91,10 +110,15 @@ func (c *Collector) Dropped(seq uint64) bool { return c.store.Dropped(seq) }
 
 // Admits is the function of that name for this store. It is asked once about each new claim from a peer.
 func (c *Collector) Admits(from Cut, clock uint64) bool {
-	if p := c.pending.Load(); p != nil && clock < p.cut.Horizon && !from.Before(p.cut) {
+	admitted := Admits(c.Cut(), from, clock)
+	switch p := c.pending.Load(); {
+	case !admitted || p == nil || clock >= p.cut.Horizon:
+	case from.Before(p.cut):
+		p.tainted.Store(true)
+	default:
 		p.vouched.Add(1)
 	}
-	return Admits(c.Cut(), from, clock)
+	return admitted
 }
 
 // Do carries out a task.
@@ -105,26 +129,26 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 	case Mark:
 		err = c.mark(ctx, task)
 	case Tend:
-		err = c.tend(ctx, Needed{Awaited: needed.Awaited})
+		err = c.tend(ctx, task, Needed{Awaited: needed.Awaited})
 	case Drop:
 		if !task.Leads {
 			needed.Lone = nil
 		}
-		if err = c.tend(ctx, needed); err == nil {
+		if err = c.tend(ctx, task, needed); err == nil {
 			err = c.drop(ctx)
 		}
 	case Settle:
 		err = c.settle()
 	case Retreat:
 		c.log.Info("the horizon has gone back to none", "from", timeOf(task.Cut.Horizon))
-		err = c.store.SetNote(noteOf(Cut{}))
+		err = c.store.SetNote(noteOf(Cut{}, nil))
 	}
 	if err != nil || task.Verb == Forget || task.Verb == Settle || task.Verb == Retreat {
 		if p := c.pending.Swap(nil); p != nil && p.drop != nil {
 			p.drop.Abandon()
 		}
 	} else if p := c.pending.Load(); p != nil {
-		p.awaitLacked()
+		p.await()
 	}
 	if ctx.Err() == nil && !errors.Is(err, ErrStale) {
 		c.report(err)

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -11,6 +12,45 @@ import (
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/store"
 )
+
+// The claim comes too late for the count that precedes a drop.
+func TestAStrictMarkingEndsWithAnOldClaimFromAPeerThatIsBehind(t *testing.T) {
+	cut := Cut{Policy: 1, Horizon: 1000 * second}
+	for name, c := range map[string]struct {
+		from   Cut
+		clock  uint64
+		strict bool
+		want   error
+	}{
+		"old, from behind":       {Cut{}, second, true, ErrStale},
+		"young":                  {Cut{}, cut.Horizon, true, nil},
+		"from a peer at the cut": {cut, second, true, nil},
+		"not strict":             {Cut{}, second, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry := identitytest.NewLab(t).Registry()
+			collector := NewCollector(openStore(t, registry), registry.Policy, slog.New(slog.DiscardHandler))
+			for _, verb := range []Verb{Mark, Tend} {
+				if _, err := collector.Do(t.Context(), Task{Verb: verb, Cut: cut, Strict: c.strict}, Needed{}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			collector.Admits(c.from, c.clock)
+			if err := collector.drop(t.Context()); !errors.Is(err, c.want) {
+				t.Errorf("the drop gave %v, and should give %v", err, c.want)
+			}
+		})
+	}
+}
+
+func openStore(t *testing.T, registry *identity.Registry) *store.Store {
+	s, err := store.Open(store.Options{FS: disktest.New(), Dir: "/data", Signers: registry})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
 
 func TestABareHorizonStandsOnlyIfNoPolicyWasEverLoosened(t *testing.T) {
 	const horizon = 1000 * second
@@ -31,11 +71,7 @@ func TestABareHorizonStandsOnlyIfNoPolicyWasEverLoosened(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			s, err := store.Open(store.Options{FS: disktest.New(), Dir: "/data", Signers: registry})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer func() { _ = s.Close() }()
+			s := openStore(t, registry)
 			if err := s.SetNote(binary.BigEndian.AppendUint64(nil, horizon)); err != nil {
 				t.Fatal(err)
 			}

@@ -76,7 +76,7 @@ type Task struct {
 	Clock uint64
 	// Leads is set in a Drop that follows no peer. Its own claims that no peer has seen then stay.
 	Leads bool
-	// Strict is set in the first Mark for a cut that is in force already. Only the first, so that an import cannot keep a node behind.
+	// Strict is set once the lab has made the cut without this node: it is in force, and the node has yet to mark or is not ready.
 	Strict bool
 }
 
@@ -101,8 +101,6 @@ type Machine struct {
 	// waitingSince, though it may have made that again.
 	marked, waitingFor Cut
 	waitingSince       time.Duration
-	// strictFor is the last cut that has had a strict Mark.
-	strictFor Cut
 	// synced is the cut of a later peer, all of whose claims this node held at syncedAt.
 	synced   Cut
 	syncedAt time.Duration
@@ -129,6 +127,14 @@ func (m *Machine) Failing() bool { return m.failing }
 // longer than the policy lets a cut wait for anybody.
 func (m *Machine) Urgent(f *Facts) bool {
 	return m.told.Cut != m.told.Front || f.Full || m.task.Verb == Mark && f.Now > m.taskAt+max(m.policy.Grace, Fresh)
+}
+
+// Reach returns the furthest that the lab's horizon may have come without this node's hearing of it.
+func (m *Machine) Reach(f *Facts) uint64 {
+	if f.Ready || !m.policy.Expires() {
+		return 0
+	}
+	return f.Clock - min(f.Clock, uint64(m.policy.AtLeast.Microseconds()))
 }
 
 // Synced notes that this node holds all that a peer at a cut did.
@@ -231,7 +237,7 @@ func (m *Machine) Advance(f *Facts) (start Task, cancel bool) {
 
 func (m *Machine) choose(f *Facts) Task {
 	goal := m.goal()
-	task := Task{Cut: goal, Policy: policyOf(f, goal)}
+	task := Task{Cut: goal, Policy: policyOf(f, goal), Strict: goal == m.told.Front && (m.marked != goal || !f.Ready)}
 	switch {
 	case m.unsettled:
 		task = Task{Verb: Settle, Cut: m.told.Cut}
@@ -250,9 +256,7 @@ func (m *Machine) choose(f *Facts) Task {
 	case m.marked != goal:
 		// A node that is still filling would judge only a part. The rest would stay, and the others would take it back.
 		if (!f.Pulling || goal == m.told.Front) && (f.Ready || f.Full || !m.synced.Before(goal)) {
-			if task.Verb, task.Strict = Mark, goal == m.told.Front && goal != m.strictFor; task.Strict {
-				m.strictFor = goal
-			}
+			task.Verb = Mark
 		}
 	case !m.synced.Before(goal) && f.Now <= m.syncedAt+Fresh:
 		task.Verb = Drop

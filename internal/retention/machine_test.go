@@ -130,15 +130,29 @@ func TestAMarkingIsSlowOnlyForAGrace(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstMarkingForACutInForceIsStrict(t *testing.T) {
+func TestEveryMarkingForACutInForceIsStrict(t *testing.T) {
 	n := newLoneNode(3, Cut{})
 	n.facts.Clock = uint64(n.facts.Now.Microseconds())
 	cut := Cut{Policy: n.facts.Policies[0].Issued, Horizon: 95_000 * second}
 	n.Hear(&n.facts, Told{Cut: cut, Front: cut, Next: cut})
-	for _, strict := range []bool{true, false} {
-		if task, _ := n.Advance(&n.facts); task.Verb != Mark || task.Strict != strict {
-			t.Fatalf("got %+v, want a Mark with Strict %t", task, strict)
+	for range 3 {
+		if task, _ := n.Advance(&n.facts); task.Verb != Mark || !task.Strict {
+			t.Fatalf("got %+v, want a strict Mark", task)
 		}
 		n.Done(n.facts.Now, Cut{}, ErrStale)
+	}
+}
+
+func TestAnEarlierMarkingBecomesStrictOnANodeThatIsNotReady(t *testing.T) {
+	for _, ready := range []bool{true, false} {
+		n := newLoneNode(3, Cut{})
+		n.run(time.Second)
+		cut := n.Told().Next
+		n.facts.Ready = ready
+		n.Hear(&n.facts, Told{Cut: cut, Front: cut, Next: cut})
+		n.Synced(n.facts.Now, cut)
+		if task, _ := n.Advance(&n.facts); task.Verb != Drop || task.Strict == ready {
+			t.Errorf("with Ready %t the task is %+v", ready, task)
+		}
 	}
 }

@@ -1,9 +1,8 @@
 package retention
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -16,25 +15,14 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-const (
-	// A marking is made again once the old claims that it has missed are one in this many of those that it judged.
-	// A strict one may miss none. Nodes that are behind bring each other what the lab has dropped, and all would take that back.
-	missedShare = 16
-	// MostAwaited is how many parents of pending claims the nodes tell each other of. The rest go, and are fetched again.
-	MostAwaited = 1024
-)
+// A marking is made again once the old claims that it has missed are one in this many of those that it judged.
+const missedShare = 16
 
 // Needed is claims that a cut spares, whatever the policy says.
 type Needed struct {
-	// Lone is this node's own that have one copy, and Awaited the parents of claims that are pending anywhere.
-	Lone, Awaited []store.Prefix
-}
-
-// union returns a new list of the prefixes in some lists, rising.
-func union(lists ...[]store.Prefix) []store.Prefix {
-	all := slices.Concat(lists...)
-	slices.SortFunc(all, func(a, b store.Prefix) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(all)
+	// Lone is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
+	Lone    []store.Prefix
+	Awaited Awaited
 }
 
 var errRecordsMissing = errors.New("some claims' enrolments are not known, so neither are their counts")
@@ -42,19 +30,25 @@ var errRecordsMissing = errors.New("some claims' enrolments are not known, so ne
 // pending is a marking, and the drop that has been prepared for it.
 type pending struct {
 	cut     Cut
-	strict  bool
 	marking *marking.Marking
 	drop    *store.Drop
 	took    time.Duration
+	// A strict marking may miss no old claim, since the lab may have dropped that, and would take it back. It is tainted from
+	// the writer's turn in which a peer that is behind brings one.
+	strict  bool
+	tainted atomic.Bool
 	// edition is that of the records which it counts by.
 	edition uint64
 	// Of the claims before the horizon, judged were there as it began, and the vouched have since come from peers that are at the
 	// cut already. The rest it has missed. It has spared some of the judged, whatever the policy says.
 	judged, missed, spared uint64
 	vouched                atomic.Uint64
-	// awaited is the old claims that this node's pending ones need, held or not, and needed what it has yet to spare for others.
-	awaited []store.Prefix
-	needed  []uint64
+	// awaited is for this node's pending claims, and found is the held parents that are yet to be added to it.
+	awaited Awaited
+	found   []store.Prefix
+	// heeded is the lab's Awaited as it was last looked up, and needed the claims that are yet to be spared for that or as lone.
+	heeded Awaited
+	needed []uint64
 }
 
 func (c *Collector) mark(ctx context.Context, task Task) error {
@@ -77,7 +71,7 @@ func (c *Collector) mark(ctx context.Context, task Task) error {
 		return err
 	}
 	p.drop, err = c.store.PrepareDrop(ctx, p.marking.Doomed, c.lapsesAt(p.cut), func(ctx context.Context, now tally.Pinned, awaited []uint64) error {
-		if p.cut.Policy < c.policy().Loosened { // a drop asks this last, as the writer
+		if p.cut.Policy < c.policy().Loosened || p.strict && p.tainted.Load() { // a drop asks this last, as the writer
 			return ErrStale
 		}
 		return p.spare(ctx, c.surveyOf(now), awaited)
@@ -98,63 +92,75 @@ func (p *pending) spare(ctx context.Context, v survey, awaited []uint64) (err er
 		p.marking.Reconsider()
 	}
 	for _, seq := range awaited {
-		if len(p.awaited) < MostAwaited && p.marking.Doomed.Contains(seq) && err == nil {
+		if p.marking.Doomed.Contains(seq) && err == nil {
 			var brief ledger.Brief
 			brief, err = v.Ledger.Reader().Brief(seq)
-			p.awaited = append(p.awaited, store.Prefix(brief.ID[:]))
+			p.found, err = append(p.found, store.Prefix(brief.ID[:])), cmp.Or(err, p.marking.Keep(v, seq))
 		}
 	}
-	awaited, p.needed = append(awaited, p.needed...), nil
-	for i := 0; i < len(awaited) && err == nil; i++ {
-		err = p.marking.Keep(v, awaited[i])
+	for i := 0; i < len(p.needed) && err == nil; i++ {
+		err = p.marking.Keep(v, p.needed[i])
 	}
-	if err != nil {
+	if p.needed = nil; err != nil {
 		return err
 	}
 	return p.marking.Follow(ctx, v)
 }
 
-// awaitLacked adds the old parents that this node lacks. It can fetch one only after its holder has dropped, which must spare it.
-func (p *pending) awaitLacked() {
-	var old []store.Prefix
+// await brings awaited up to date. That has the old parents which this node lacks too, since it can fetch one only after its
+// holder has dropped, which must spare it.
+func (p *pending) await() {
 	for _, id := range p.drop.TakeLacked() {
 		if id.Clock() < p.cut.Horizon {
-			old = append(old, store.Prefix(id[:]))
+			p.found = append(p.found, store.Prefix(id[:]))
 		}
 	}
-	p.awaited = MergeAwaited(p.awaited, old)
+	p.awaited, p.found = p.awaited.With(p.found...), nil
 }
 
-// MergeAwaited returns a new list of as many of the prefixes in two as the nodes tell each other of.
-func MergeAwaited(a, b []store.Prefix) []store.Prefix {
-	all := union(a, b)
-	return slices.Clone(all[:min(len(all), MostAwaited)])
-}
-
-// Awaited returns the claims that all nodes are to spare at the present marking's cut, for this node's pool. Do must have returned.
-func (c *Collector) Awaited() []store.Prefix {
-	if p := c.pending.Load(); p != nil {
+// Awaited returns what all nodes are to spare at a cut, as far as this one's marking for it or its drop has shown. Do must have returned.
+func (c *Collector) Awaited(cut Cut) Awaited {
+	if p := c.pending.Load(); p != nil && p.cut == cut {
 		return p.awaited
+	} else if c.Cut() == cut {
+		return awaitedIn(c.store.Note())
 	}
 	return nil
 }
 
-func (c *Collector) tend(ctx context.Context, needed Needed) (err error) {
-	p := c.pending.Load()
-	if p.needed, err = c.store.Locate(union(needed.Lone, needed.Awaited), math.MaxInt); err != nil {
+// heed finds the doomed claims that are needed.
+func (c *Collector) heed(ctx context.Context, p *pending, needed Needed) (err error) {
+	lone := slices.SortedFunc(slices.Values(needed.Lone), comparePrefixes)
+	if p.needed, err = c.store.Locate(slices.Compact(lone), math.MaxInt); err != nil || slices.Equal(needed.Awaited, p.heeded) {
 		return err
 	}
-	err = c.withCounter(func(count Counter) {
+	p.heeded = needed.Awaited
+	return c.survey(func(v survey) error {
+		return v.within(ctx, p.heeded, func(seq uint64) {
+			if p.marking.Doomed.Contains(seq) {
+				p.needed = append(p.needed, seq)
+			}
+		})
+	})
+}
+
+func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
+	p := c.pending.Load()
+	p.strict = p.strict || task.Strict
+	if err := c.heed(ctx, p, needed); err != nil {
+		return err
+	}
+	err := c.withCounter(func(count Counter) {
 		old := count(p.cut.Horizon)
 		p.missed = old - min(old, p.judged+p.vouched.Load())
 	})
 	if err != nil {
 		return err
-	} else if p.missed*missedShare > p.judged || p.strict && p.missed > 0 {
+	} else if p.missed*missedShare > p.judged || p.strict && p.missed > 0 && !c.restores.running(task.Policy) {
 		return ErrStale
 	}
 	for _, lone := range needed.Lone {
-		if binary.BigEndian.Uint64(lone[:]) < p.cut.Horizon {
+		if clockOf(lone) < p.cut.Horizon {
 			p.spared++
 		}
 	}
@@ -164,7 +170,8 @@ func (c *Collector) tend(ctx context.Context, needed Needed) (err error) {
 // drop returns as soon as the claims have gone, which peers should hear of. Making that durable takes longer, and is left to settle.
 func (c *Collector) drop(ctx context.Context) error {
 	p := c.pending.Load()
-	if err := p.drop.Commit(ctx, noteOf(p.cut)); err != nil {
+	p.await()
+	if err := p.drop.Commit(ctx, noteOf(p.cut, p.heeded.Merge(p.awaited))); err != nil {
 		return err
 	}
 	c.unjudged.Store(p.missed + p.spared)

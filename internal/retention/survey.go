@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/retention/marking"
+	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -32,6 +33,20 @@ func (v survey) scan(ctx context.Context, from, to uint64, fn func(id []byte, se
 		return seq%1024 != 0 || ctx.Err() == nil
 	})
 	return cmp.Or(err, ctx.Err())
+}
+
+// within calls fn for the claims that some spans cover.
+func (v survey) within(ctx context.Context, spans Awaited, fn func(seq uint64)) (err error) {
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = cmp.Or(ctx.Err(), v.Ledger.Scan(spans[i].From[:], nil, func(id []byte, seq uint64) bool {
+			if comparePrefixes(store.Prefix(id), spans[i].To) > 0 {
+				return false
+			}
+			fn(seq)
+			return true
+		}))
+	}
+	return err
 }
 
 // before returns the seqs of the claims whose clocks are below one.

@@ -7,7 +7,6 @@ package cuts
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,11 +29,12 @@ const (
 type Collector interface {
 	Cut() retention.Cut
 	SetFront(retention.Cut)
+	SetReach(clock uint64)
 	Full() bool
 	Dropped(position uint64) bool
 	Admits(from retention.Cut, clock uint64) bool
 	Do(ctx context.Context, task retention.Task, needed retention.Needed) (retention.Cut, error)
-	Awaited() []wire.Prefix
+	Awaited(retention.Cut) retention.Awaited
 }
 
 // Host is what cuts need of the rest of the protocol.
@@ -74,8 +74,8 @@ type Table struct {
 	told   retention.Told
 	marked roster.Set
 	roster *roster.Roster
-	// awaited is what pending claims anywhere need at its Front and at its Next. The lists never change.
-	awaited map[retention.Cut][]wire.Prefix
+	// awaited is what pending claims anywhere need at its Front and at its Next.
+	awaited map[retention.Cut]retention.Awaited
 	// highest is the latest horizon that has been in force anywhere.
 	highest uint64
 	// dueAt is when this node heard of the next cut, movedAt when its own last changed, and currentAt when that was last the lab's.
@@ -86,7 +86,8 @@ type Table struct {
 func New(ctx context.Context, t *links.Table, cov *coverage.Table, c Collector, host Host) *Table {
 	table := &Table{
 		links: t, coverage: cov, collector: c, host: host, machine: retention.NewMachine(t.Now(), c.Cut()),
-		ctx: ctx, neighbours: map[*links.Link]retention.Cut{}, awaited: map[retention.Cut][]wire.Prefix{}, dueAt: t.Now(),
+		ctx: ctx, neighbours: map[*links.Link]retention.Cut{}, dueAt: t.Now(),
+		awaited: map[retention.Cut]retention.Awaited{c.Cut(): c.Awaited(c.Cut())},
 	}
 	table.told, table.highest, table.facts.AllMarked = table.machine.Told(), c.Cut().Horizon, table.allMarked
 	return table
@@ -207,11 +208,9 @@ func (t *Table) allMarked(within time.Duration) bool {
 }
 
 // await adds to what a cut is to spare. A node's own share travels with its mark, so whoever leads has all of it.
-func (t *Table) await(cut retention.Cut, more []wire.Prefix) {
-	if len(more) > 0 && !slices.Equal(more, t.awaited[cut]) {
-		t.awaited[cut] = retention.MergeAwaited(t.awaited[cut], more)
-	}
-	maps.DeleteFunc(t.awaited, func(c retention.Cut, _ []wire.Prefix) bool { return c != t.told.Front && c != t.told.Next })
+func (t *Table) await(cut retention.Cut, more retention.Awaited) {
+	t.awaited[cut] = t.awaited[cut].Merge(more)
+	maps.DeleteFunc(t.awaited, func(c retention.Cut, _ retention.Awaited) bool { return c != t.told.Front && c != t.told.Next })
 }
 
 // follow takes up what the machine has come to.
@@ -242,10 +241,12 @@ func (t *Table) Advance() {
 	now := t.links.Now()
 	if t.idle() {
 		t.currentAt = now
+		t.collector.SetReach(0)
 		return
 	}
 	task, cancel := t.machine.Advance(t.observe())
 	t.follow()
+	t.collector.SetReach(t.machine.Reach(&t.facts))
 	if t.urgent.Store(t.machine.Urgent(&t.facts)); cancel {
 		t.cancel()
 	} else if task.Verb != 0 {
@@ -288,6 +289,6 @@ func (t *Table) start(task retention.Task) {
 		t.cancel = nil
 		t.machine.Done(t.observe().Now, proposed, err)
 		t.follow()
-		t.await(task.Cut, t.collector.Awaited())
+		t.await(task.Cut, t.collector.Awaited(task.Cut))
 	})
 }

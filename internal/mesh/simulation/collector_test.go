@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -27,6 +28,8 @@ type collector struct {
 func (c *collector) Cut() retention.Cut { return c.store.cut }
 
 func (c *collector) SetFront(cut retention.Cut) { c.front = cut }
+
+func (c *collector) SetReach(uint64) {}
 
 func (c *collector) Full() bool { return c.store.full }
 
@@ -58,14 +61,15 @@ func (c *collector) Do(ctx context.Context, task retention.Task, needed retentio
 		if !task.Leads {
 			needed.Lone = nil
 		}
-		c.drop(task.Cut, slices.Concat(needed.Lone, needed.Awaited))
+		c.drop(task.Cut, needed)
 	case retention.Retreat:
 		c.store.cut = retention.Cut{}
 	}
 	return retention.Cut{}, nil
 }
 
-func (c *collector) Awaited() (parents []wire.Prefix) {
+func (c *collector) Awaited(retention.Cut) retention.Awaited {
+	var parents []wire.Prefix
 	for waiting := range c.store.pool {
 		for _, parent := range c.store.claim(waiting).parents {
 			if c.store.holds(parent) && !c.store.mere(waiting) {
@@ -73,12 +77,18 @@ func (c *collector) Awaited() (parents []wire.Prefix) {
 			}
 		}
 	}
-	return parents
+	return retention.Awaited{}.With(parents...)
+}
+
+func spares(needed retention.Needed, p wire.Prefix) bool {
+	return slices.Contains(needed.Lone, p) || slices.ContainsFunc(needed.Awaited, func(s retention.Span) bool {
+		return bytes.Compare(s.From[:], p[:]) <= 0 && bytes.Compare(p[:], s.To[:]) <= 0
+	})
 }
 
 const never = time.Duration(-1)
 
-func (c *collector) drop(cut retention.Cut, spared []wire.Prefix) {
+func (c *collector) drop(cut retention.Cut, spared retention.Needed) {
 	s, needed := c.store, map[int32]bool{}
 	maps.DeleteFunc(s.pool, func(index int32, _ uint64) bool { return s.claim(index).id.Clock() < cut.Horizon && s.mere(index) })
 	for waiting := range s.pool {
@@ -93,7 +103,7 @@ func (c *collector) drop(cut retention.Cut, spared []wire.Prefix) {
 		}
 		sc := s.claim(index)
 		twin, paired := c.w.twins[index]
-		if sc.id.Clock() < cut.Horizon && at < c.judged && !needed[index] && (!paired || !s.holds(twin)) && !slices.Contains(spared, wire.PrefixOf(sc.id)) {
+		if sc.id.Clock() < cut.Horizon && at < c.judged && !needed[index] && (!paired || !s.holds(twin)) && !spares(spared, wire.PrefixOf(sc.id)) {
 			s.log[at], s.place[index] = dropped, 0
 			continue
 		}

@@ -237,18 +237,24 @@ func (c *codec) ids(t tag, ids *[]claim.ID) {
 	list(c, t, ids, len(claim.ID{}), func(id *claim.ID) { c.fixed(bare, id[:]) })
 }
 
-// prefixes moves each clock as its difference from the one before.
 func (c *codec) prefixes(t tag, prefixes *[]Prefix) {
-	const clockBytes = 8
 	var clock uint64
-	list(c, t, prefixes, 1+len(Prefix{})-clockBytes, func(p *Prefix) {
-		step := ClockOf(*p) - clock
-		number(c, bare, &step)
-		if clock += step; c.decoding {
-			binary.BigEndian.PutUint64(p[:], clock)
-		}
-		c.fixed(bare, p[clockBytes:])
-	})
+	list(c, t, prefixes, leastPrefixBytes, func(p *Prefix) { c.prefix(&clock, p) })
+}
+
+const (
+	clockBytes       = 8
+	leastPrefixBytes = 1 + len(Prefix{}) - clockBytes
+)
+
+// prefix moves its clock as the difference from the one before.
+func (c *codec) prefix(clock *uint64, p *Prefix) {
+	step := ClockOf(*p) - *clock
+	number(c, bare, &step)
+	if *clock += step; c.decoding {
+		binary.BigEndian.PutUint64(p[:], *clock)
+	}
+	c.fixed(bare, p[clockBytes:])
 }
 
 // blocks moves a message's last field. Append writes its length, which takes in what a Fill adds.

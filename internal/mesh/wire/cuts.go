@@ -7,8 +7,8 @@ type Cuts struct {
 	retention.Told
 	// Marked has a bit for each node that had marked for Next, as of its watermark in the same Heartbeat.
 	Marked []byte
-	// Awaited has the parents of pending claims that Front spares, and those that Next is to. Each list rises.
-	Awaited [2][]Prefix
+	// Awaited has the parents of pending claims that Front spares, and those that Next is to.
+	Awaited [2]retention.Awaited
 }
 
 func (m *Cuts) fields(c *codec) {
@@ -17,8 +17,25 @@ func (m *Cuts) fields(c *codec) {
 	c.cut(3, &m.Next)
 	c.bytes(4, &m.Marked)
 	number(c, 5, &m.FrontAt)
-	c.prefixes(6, &m.Awaited[0])
-	c.prefixes(7, &m.Awaited[1])
+	c.awaited(6, &m.Awaited[0])
+	c.awaited(7, &m.Awaited[1])
+}
+
+// awaited moves each span's start, and then its end if that differs.
+func (c *codec) awaited(t tag, spans *retention.Awaited) {
+	var clock uint64
+	list(c, t, (*[]retention.Span)(spans), leastPrefixBytes+1, func(s *retention.Span) {
+		c.prefix(&clock, &s.From)
+		var ends uint64
+		if s.To != s.From {
+			ends = 1
+		}
+		if number(c, bare, &ends); ends != 0 {
+			c.prefix(&clock, &s.To)
+		} else if c.decoding {
+			s.To = s.From
+		}
+	})
 }
 
 func (c *codec) cut(t tag, cut *retention.Cut) {
