@@ -58,7 +58,6 @@ type Queries struct {
 	dossiers    dossiers
 	chains      chains
 	filters     filters
-	tagLists    tagLists
 	withholding withholding
 	touched     touched
 	recentDrops recentDrops

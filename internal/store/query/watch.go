@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
 
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -34,13 +35,14 @@ type Watch struct {
 	query   WatchQuery
 	wording wording
 	at      watchPosition
+	quiet   quiet
 }
 
 // Watch starts a watch after an event or, for "", with the findings that meet
 // the threshold now. An event of a history that the store does not have is ErrGone, and so is
 // one from before a drop that open watches have passed. The caller must Close it.
 func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
-	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict)}
+	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict), quiet: quiet{}}
 	w.stream = stream[WatchEvent]{queries: q, advance: w.advance}
 	w.note()
 	err := q.read(context.Background(), func(v *view) error { return w.start(v, lastEventID) })
@@ -210,12 +212,13 @@ func (w *Watch) examine(v *view, finding uint64, b *batch) error {
 
 // followSome goes on through the claims below a seq, looking for those that make news.
 func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
-	end = min(end, v.Next(w.at.Claims)+4*readStep)
+	maps.DeleteFunc(w.quiet, func(_, until uint64) bool { return until <= w.at.Claims })
+	last, end := end, min(end, v.Next(w.at.Claims)+4*readStep)
 	rowErr := v.ix.EachRow(w.at.Claims, end, func(r *tally.Row) bool {
 		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
 			return true
 		}
-		err = w.follow(v, r, b)
+		err = w.follow(v, r, last, b)
 		more := err == nil && !b.full() && w.at.scan == noScan
 		if !more {
 			end = r.Seq + 1
@@ -229,12 +232,15 @@ func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
 }
 
 // follow adds the event, if any, that a claim makes. If it may change other findings too, it starts a scan instead.
-func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
+func (w *Watch) follow(v *view, r *tally.Row, end uint64, b *batch) (err error) {
 	if r.Role == standing.Retraction {
 		if shaken, err := v.shakenBy(r); err != nil || len(shaken) > 0 {
 			w.at.scan, w.at.below = scanOfRoots, r.Seq
 			return err
 		}
+	}
+	if r.Seq < w.quiet[r.Finding] {
+		return nil
 	}
 	s := stage{finding: r.Finding, end: r.Seq + 1}
 	if s.Step, err = v.ix.StepOf(r); err != nil || !w.query.within(&s.Sum) {
@@ -267,7 +273,10 @@ func (w *Watch) follow(v *view, r *tally.Row, b *batch) (err error) {
 		}
 	}
 	w.at.Mark = ledger.Mark{Claims: r.Seq + 1} // report or followSome fills in the stamp
-	return w.report(v, was, &s, b)
+	if err := w.report(v, was, &s, b); err != nil {
+		return err
+	}
+	return w.lookAhead(v, &s, end)
 }
 
 // changesNothing is true only of a claim that leaves its finding's counts as they were.

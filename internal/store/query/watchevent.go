@@ -1,6 +1,10 @@
 package query
 
-import "tallowreach.example/echomem/internal/store/standing"
+import (
+	"cmp"
+
+	"tallowreach.example/echomem/internal/store/standing"
+)
 
 // event tells of a finding that is so at a stage. It has the newest numbers, unless a later event will overtake it.
 func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
@@ -49,9 +53,15 @@ func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *stand
 			return true, err
 		}
 	}
-	// Numbers that the sum tells have only risen, so the ends say all.
+	_, news, err = w.newsWithin(v, is, from, to, census)
+	return news, err
+}
+
+// newsWithin returns the seq of the first claim between two stages by which a finding's counts become news, if any does.
+// It finds none where the sum tells the numbers, which have then only risen, so that the ends say all.
+func (w *Watch) newsWithin(v *view, is *Finding, from, to *stage, census *standing.Census) (seq uint64, news bool, err error) {
 	if summed, err := v.summed(new(Finding), to, census); err != nil || summed || from.end == to.end {
-		return false, err
+		return 0, false, err
 	}
 	err = v.withDossier(to, func(d *dossier, n int) error {
 		r, err := d.reckonOnwards(v, from, n, to.end, census)
@@ -59,13 +69,43 @@ func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *stand
 			return err
 		}
 		between := *is
-		for numbers := range r.Between(from.end, to.end) {
+		for end, numbers := range r.Between(from.end, to.end) {
 			between.take(numbers, d, census)
-			if news = w.isNews(is, &between); news {
+			if seq, news = end-1, w.isNews(is, &between); news {
 				break
 			}
 		}
 		return nil
 	})
-	return news, err
+	return seq, news, err
+}
+
+// quiet has, for some large findings, a seq below which their claims make no news. Such findings may not all fit in
+// memory, so a watch that is behind reads each once for all the claims that it has yet to come to, and not once for each.
+type quiet map[uint64]uint64
+
+// lookAhead notes how far a finding makes no news after a stage, up to a seq below which the records and the drops stay as they are.
+func (w *Watch) lookAhead(v *view, s *stage, end uint64) error {
+	const leastClaims, mostFindings = 128, 4096
+	if s.head.Claims < leastClaims || s.head.LastStep < s.end || len(w.quiet) == mostFindings {
+		return nil
+	}
+	census := v.heeding(w.at.records)
+	if summed, err := v.summed(new(Finding), s, census); err != nil || summed {
+		return err
+	}
+	to, err := v.stageBefore(s.finding, end)
+	if err != nil {
+		return err
+	}
+	is, isErr := v.numbers(s, census, false)
+	cited, citedErr := v.cited(&to, census)
+	seq, news, err := w.newsWithin(v, &is, s, &to, census)
+	if err = cmp.Or(isErr, citedErr, err); err != nil || is.Cited < w.query.MinCited && cited >= w.query.MinCited {
+		return err
+	}
+	if w.quiet[s.finding] = end; news {
+		w.quiet[s.finding] = seq
+	}
+	return nil
 }

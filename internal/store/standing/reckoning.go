@@ -285,11 +285,11 @@ func (r *Reckoning) Before(end uint64) Numbers {
 	return r.history[r.changesBefore(end)-1].Numbers
 }
 
-// Between yields the numbers after each change that the claims of [from, to) made. from is at least Start.
-func (r *Reckoning) Between(from, to uint64) iter.Seq[Numbers] {
-	return func(yield func(Numbers) bool) {
+// Between yields each change that the claims of [from, to) made: the seq from which it holds, and the numbers. from is at least Start.
+func (r *Reckoning) Between(from, to uint64) iter.Seq2[uint64, Numbers] {
+	return func(yield func(uint64, Numbers) bool) {
 		for i := r.changesBefore(from); i < len(r.history) && r.history[i].end <= to; i++ {
-			if last := i+1 == len(r.history) || r.history[i+1].end > r.history[i].end; last && !yield(r.history[i].Numbers) {
+			if last := i+1 == len(r.history) || r.history[i+1].end > r.history[i].end; last && !yield(r.history[i].end, r.history[i].Numbers) {
 				return
 			}
 		}

@@ -141,6 +141,7 @@ func (w *Writer) join(r *Row, h *Head, s *Step) {
 	}
 	w.putHead(r.Finding, h, w.entry.read.headHint(r.Finding))
 	w.putCard(r, h, s)
+	w.postTag(r, h)
 }
 
 // EachInFinding calls fn for a finding's claims from a seq on, in order, until it returns false.

@@ -35,7 +35,7 @@ import (
 )
 
 // Version changes with the layout of any table or column.
-const Version = 15
+const Version = 16
 
 // Tables and Columns are what the index must be opened with.
 var (

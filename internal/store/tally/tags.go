@@ -2,6 +2,7 @@ package tally
 
 import (
 	"bytes"
+	"cmp"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -20,8 +21,8 @@ func (w *Writer) appendTags(entries []*Entry) {
 	w.tags.Append(w.scratch)
 }
 
-// Tag returns the start of a held claim's hash.
-func (ix *Index) Tag(seq uint64) (tag [TagSize]byte, err error) {
+// tag returns the start of a held claim's hash.
+func (ix *Index) tag(seq uint64) (tag [TagSize]byte, err error) {
 	err = ix.tags.ReadAt(tag[:], seq*TagSize)
 	return tag, err
 }
@@ -39,5 +40,39 @@ func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
 				return false
 			}
 		}
+	})
+}
+
+// Past so many of a finding's claims, each is posted under its tag, whose two bytes fill up the list's number and the seq.
+const mostUntagged = 63
+
+func tagPosting(finding uint64, tag [TagSize]byte) (number, first uint64) {
+	return finding<<8 | uint64(tag[0]), uint64(tag[1]) << (8 * seqSize)
+}
+
+// postTag is for the claim in hand, which has joined the finding whose head is h.
+func (w *Writer) postTag(r *Row, h *Head) {
+	if hash := w.entry.ID.Hash(); h.Claims > mostUntagged {
+		number, first := tagPosting(r.Finding, [TagSize]byte(hash[:]))
+		w.post(listOfTags, number, first|r.Seq, nil)
+	}
+}
+
+// EachTaggedIn is EachTagged for one finding. It may give a claim twice.
+func (ix *Index) EachTaggedIn(finding uint64, tag [TagSize]byte, fn func(seq uint64) bool) (err error) {
+	read, more := 0, true
+	walkErr := ix.EachInFinding(finding, 0, func(r *Row) bool {
+		var own [TagSize]byte
+		own, err = ix.tag(r.Seq)
+		read, more = read+1, err == nil && (own != tag || fn(r.Seq))
+		return more && read < mostUntagged
+	})
+	if err = cmp.Or(err, walkErr); err != nil || !more || read < mostUntagged {
+		return err
+	}
+	number, first := tagPosting(finding, tag)
+	return ix.eachPosting(listOfTags, number, first, func(key uint64, _ []byte) bool {
+		seq := key & mostSeq
+		return key-seq == first && (ix.held.WasDropped(seq) || fn(seq))
 	})
 }

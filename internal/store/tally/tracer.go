@@ -83,6 +83,8 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			switch kind {
 			case listOfMarks, listOfConclusions, listOfRetractions:
 				return value, !ix.held.WasDropped(seq)
+			case listOfTags:
+				return value, !ix.held.WasDropped(seq & mostSeq)
 			case listOfRebirths:
 				return value, !dead(binary.BigEndian.Uint64(key[1:]))
 			case listOfSigners:

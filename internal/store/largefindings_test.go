@@ -1,0 +1,115 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// allocated counts the bytes that a function takes, which tells its work without a clock.
+func allocated(fn func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	fn()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// told returns the events that a watch has now.
+func (w *world) told(watch *Watch) (events []string) {
+	for idle := false; !idle; idle = watch.Idle() {
+		step, err := watch.Step()
+		must(w.t, err)
+		for _, e := range step {
+			events = append(events, fmt.Sprint(e.Finding.Subject, " ", e.Fell, " ", e.EventID))
+		}
+	}
+	return events
+}
+
+func TestAWatchThatIsBehindOnLargeFindingsTellsAllThatALiveOneDid(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 4)
+		s := w.open(disktest.New())
+		q := WatchQuery{Threshold: Threshold{MinCount: 3, MinCited: int(seed % 2 * 4)}, Changes: seed%3 == 0}
+		live, err := s.Watch(q, "")
+		must(t, err)
+		defer live.Close()
+		w.told(live)
+		behind, err := s.Watch(q, live.Position())
+		must(t, err)
+		defer behind.Close()
+		var want []string
+		for i := range 600 {
+			by := w.rng.IntN(min(4, 2+i/200))
+			m := w.saw(by, pick(w.rng, "x", "y"), fmt.Sprint(w.rng.IntN(100)))
+			if ingest(t, s, m); i%7 == 0 {
+				ingest(t, s, w.infer(by, m))
+			} else if i%31 == 0 {
+				ingest(t, s, w.retract(by, m))
+			}
+			if want = append(want, w.told(live)...); i == 500 {
+				w.voidOnly(m)
+				s.SignersChanged()
+			}
+		}
+		w.equal("there are events", len(want) > 0, true)
+		w.equal("the events", w.told(behind), want)
+	})
+}
+
+func TestAWatchReadsEachLargeFindingOnceThoughTheyDoNotAllFitInMemory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 320,000 claims")
+	}
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	rerun := func(n int) {
+		from := len(w.claims)
+		for i := from; i < from+n; i++ {
+			w.saw(i/40%4, fmt.Sprint("crash ", i%40), fmt.Sprint("job ", i))
+		}
+		ingest(t, s, w.claims[from:]...)
+	}
+	rerun(320_000)
+	watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 2}, FromNow: true}, "")
+	must(t, err)
+	defer watch.Close()
+	rerun(4000)
+	ingest(t, s, w.observe(0, "new"), w.observe(1, "new"))
+	if bytes := allocated(func() { w.equal("the events", len(w.told(watch)), 1) }); bytes > 1<<30 {
+		t.Errorf("the watch took %d MiB to come to its event", bytes>>20)
+	}
+}
+
+func TestAHashIsFoundWithoutGoingOverItsFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs := disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w}
+	s := open(t, o)
+	root, stranger := w.observe(0, "x"), w.observe(0, "y")
+	for range 20_000 {
+		w.relay(1, root)
+	}
+	ingest(t, s, w.claims...)
+	must(t, s.Close())
+	s, reads := countReads(t, fs, o)
+	has := func(m *made) bool {
+		found, err := s.HasHash(claim.FindingOf("x", "exploitable", ""), m.id.Hash())
+		must(t, err)
+		return found
+	}
+	if has(stranger) || reads.Load() > 30 {
+		t.Errorf("a hash of another finding was found, or the search took %d reads", reads.Load())
+	}
+	for _, m := range w.claims[:2000] {
+		w.equal("a hash is found", has(m), m != stranger)
+	}
+	must(t, drop(s, w.claims[30:100]))
+	for i, m := range w.claims[2:200] {
+		w.equal("a hash is found after a drop", has(m), i+2 < 30 || i+2 >= 100)
+	}
+}
