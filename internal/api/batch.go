@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -72,6 +73,11 @@ func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) 
 
 // writeResults resolves one claim at a time: a batch of small relays can inherit a great deal of text.
 func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
+	ids := make([]claim.ID, len(batch))
+	for i, p := range batch {
+		ids[i] = p.ID
+	}
+	read := s.Store.ReaderOf(ids)
 	c.start(http.StatusOK, jsonType)
 	out := bufio.NewWriterSize(c, min(chunkBytes, (len(batch)+1)<<10))
 	_, _ = out.WriteString(`{"results":[`) // a failed write fails every later one too
@@ -79,7 +85,7 @@ func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
 		if i > 0 {
 			_ = out.WriteByte(',')
 		}
-		reply, err := s.replyTo(c, p)
+		reply, err := s.replyTo(c, p, read)
 		if err == nil {
 			_, err = out.Write(appendClaim(out.AvailableBuffer(), &reply))
 		} else {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/publish"
@@ -108,7 +109,7 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	s.coverAgain(c, outcomes)
-	reply, err := s.replyTo(c, outcomes[0])
+	reply, err := s.replyTo(c, outcomes[0], s.Store.Claim)
 	if err != nil {
 		return err
 	}
@@ -138,13 +139,13 @@ func (c *call) refusalOfDraft(err error) error {
 }
 
 // replyTo gives the reply for an outcome. A node that is not ready leaves out the count, and whether it stands.
-func (s *server) replyTo(c *call, p *publish.Outcome) (client.Claim, error) {
+func (s *server) replyTo(c *call, p *publish.Outcome, read func(claim.ID) (store.Resolved, error)) (client.Claim, error) {
 	if p.Err != nil {
 		return client.Claim{}, c.refusalOfDraft(p.Err)
 	}
 	held, peers := p.Claim, &c.peers
 	if held == nil {
-		accepted, err := s.Store.Claim(p.ID)
+		accepted, err := read(p.ID)
 		if errors.Is(err, store.ErrNotFound) { // a retry of one that was about to expire
 			err = s.notHeld("at", p.ID)
 		}

@@ -61,7 +61,7 @@ func TestAWatchThatIsBehindOnLargeFindingsTellsAllThatALiveOneDid(t *testing.T) 
 	})
 }
 
-func TestAWatchReadsEachLargeFindingOnceThoughTheyDoNotAllFitInMemory(t *testing.T) {
+func TestEachLargeFindingIsReadOnceThoughTheyDoNotAllFitInMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes 320,000 claims")
 	}
@@ -74,6 +74,10 @@ func TestAWatchReadsEachLargeFindingOnceThoughTheyDoNotAllFitInMemory(t *testing
 		}
 		ingest(t, s, w.claims[from:]...)
 	}
+	for i := range 40 { // one copy in each
+		w.saw(1, fmt.Sprint("crash ", i), fmt.Sprint("job ", 160+i))
+	}
+	ingest(t, s, w.claims...)
 	rerun(320_000)
 	watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 2}, FromNow: true}, "")
 	must(t, err)
@@ -82,6 +86,21 @@ func TestAWatchReadsEachLargeFindingOnceThoughTheyDoNotAllFitInMemory(t *testing
 	ingest(t, s, w.observe(0, "new"), w.observe(1, "new"))
 	if bytes := allocated(func() { w.equal("the events", len(w.told(watch)), 1) }); bytes > 1<<30 {
 		t.Errorf("the watch took %d MiB to come to its event", bytes>>20)
+	}
+	var ids []claim.ID
+	for _, m := range w.claims[320_000:] {
+		ids = append(ids, m.id)
+	}
+	bytes := allocated(func() {
+		read := s.ReaderOf(ids)
+		for _, id := range ids {
+			r, err := read(id)
+			must(t, err)
+			w.equal("it stands", r.Stands, true)
+		}
+	})
+	if bytes > 1<<30 {
+		t.Errorf("the replies to a batch took %d MiB", bytes>>20)
 	}
 }
 
@@ -112,4 +131,29 @@ func TestAHashIsFoundWithoutGoingOverItsFinding(t *testing.T) {
 	for i, m := range w.claims[2:200] {
 		w.equal("a hash is found after a drop", has(m), i+2 < 30 || i+2 >= 100)
 	}
+}
+
+func TestRunsThatNobodySharesTakeNoWalk(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	for i := range 10_000 {
+		w.report(i%4, fmt.Sprint("job ", i), 0)
+	}
+	ingest(t, s, w.claims...)
+	last := w.claims[len(w.claims)-1]
+	bytes := allocated(func() {
+		r, err := s.Claim(last.id)
+		must(t, err)
+		found, _, err := s.Findings(t.Context(), FindingQuery{})
+		must(t, err)
+		w.equal("whether it stands, and the count", []any{r.Stands, found[0].Count}, []any{true, 4})
+	})
+	if bytes > 512<<10 {
+		t.Errorf("it took %d KiB", bytes>>10)
+	}
+	copied := w.report(1, "job 0", 0)
+	ingest(t, s, copied)
+	r, err := s.Claim(copied.id)
+	must(t, err)
+	w.equal("what a copy of the first run is a copy of", r.CopyOf.ID, w.claims[0].id)
 }

@@ -56,11 +56,20 @@ type Resolved struct {
 //
 // A pending claim has a missing parent, unless the store cannot write: one that
 // only waits for its turn to be released is waited for.
-func (q *Queries) Claim(id claim.ID) (r Resolved, err error) {
+func (q *Queries) Claim(id claim.ID) (Resolved, error) { return q.claim(id, nil) }
+
+// ReaderOf returns Claim for some ids that are about to be read in any order. Their findings may not all fit
+// in memory, so it first works out which of them are copies, a finding at a time.
+func (q *Queries) ReaderOf(ids []claim.ID) func(claim.ID) (Resolved, error) {
+	judged, _ := answer(context.Background(), q, func(v *view) (map[claim.ID]judgement, error) { return v.judgeRuns(ids) })
+	return func(id claim.ID) (Resolved, error) { return q.claim(id, judged) } // which meets any error again
+}
+
+func (q *Queries) claim(id claim.ID, judged map[claim.ID]judgement) (r Resolved, err error) {
 	for {
 		var stale <-chan struct{}
 		err = q.read(context.Background(), func(v *view) (err error) {
-			stale = v.stale
+			stale, v.judged = v.stale, judged
 			r, err = v.lookUp(&id)
 			return err
 		})

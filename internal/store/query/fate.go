@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -25,7 +26,9 @@ func (v *view) judge(r *Resolved, source *tally.Row) error {
 	if err != nil {
 		return err
 	}
-	if r.Hops == 0 && fate == standing.Stands && source.HasRun() {
+	if j, known := v.judged[r.ID]; known && fate == standing.Stands {
+		fate, r.CopyOf = j.fate, j.original
+	} else if r.Hops == 0 && fate == standing.Stands && source.HasRun() {
 		fate, r.CopyOf, err = v.fateAmongOthers(source)
 	}
 	if r.WithdrawnBy = cmp.Or(withdrawers[withdrawal], withdrawers[fate]); r.WithdrawnBy != "" {
@@ -62,7 +65,7 @@ func (v *view) fateAlone(r *tally.Row, withdrawal standing.Fate) (fate standing.
 // Both may be of a later moment, by which it has been withdrawn.
 func (v *view) fateAmongOthers(r *tally.Row) (fate standing.Fate, o Original, err error) {
 	s, err := v.latest(r.Finding)
-	if err != nil || s.Own.Size <= 1 {
+	if err != nil || s.Own.Size <= 1 || !s.Shared && !s.head.Thinned() {
 		return standing.Stands, o, err
 	}
 	err = v.withFateOf(&s, r.Seq, func(v *view, d *dossier, reckoned *reckoning, i int) (err error) {
@@ -72,6 +75,43 @@ func (v *view) fateAmongOthers(r *tally.Row) (fate standing.Fate, o Original, er
 		return err
 	})
 	return fate, o, err
+}
+
+// judgement is what fateAmongOthers gives.
+type judgement struct {
+	fate     standing.Fate
+	original Original
+}
+
+// judgeRuns judges those of some claims that can stand and have a run.
+func (v *view) judgeRuns(ids []claim.ID) (map[claim.ID]judgement, error) {
+	type withRun struct {
+		tally.Row
+		id claim.ID
+	}
+	var rows []withRun
+	for _, id := range ids {
+		seq, held, err := v.SeqOf(&id)
+		var r tally.Row
+		if held && err == nil {
+			r, err = v.ix.Row(seq)
+		}
+		if err != nil {
+			return nil, err
+		} else if r.Role == standing.Own && r.HasRun() {
+			rows = append(rows, withRun{r, id})
+		}
+	}
+	slices.SortFunc(rows, func(a, b withRun) int { return cmp.Compare(a.Finding, b.Finding) })
+	judged := make(map[claim.ID]judgement, len(rows))
+	for _, r := range rows {
+		fate, original, err := v.fateAmongOthers(&r.Row)
+		if err != nil {
+			return nil, err
+		}
+		judged[r.id] = judgement{fate, original}
+	}
+	return judged, nil
 }
 
 func (d *dossier) original(v *view, r *reckoning, copied int) (o Original, err error) {

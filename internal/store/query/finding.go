@@ -128,7 +128,7 @@ func (v *view) find(id *claim.FindingID) (stage, error) {
 // summed fills in Count and Nodes if the stage's sum tells them. It does where every
 // claim that can stand does, unless it is revoked.
 func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, err error) {
-	if s.head.Thinned() || s.Irregular || s.Runs && s.Own.Size > 1 {
+	if s.head.Thinned() || s.Irregular || s.Shared && s.Own.Size > 1 {
 		return false, nil
 	}
 	if enrolment, one := s.Own.Only(); one {

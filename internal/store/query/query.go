@@ -81,8 +81,9 @@ type view struct {
 
 	loaded    ledger.Held // the last that load read
 	loadedSeq uint64
-	card      *tally.Card        // of the finding in hand, if its list came with cards
-	entry     tally.SubjectEntry // likewise
+	card      *tally.Card            // of the finding in hand, if its list came with cards
+	entry     tally.SubjectEntry     // likewise
+	judged    map[claim.ID]judgement // beforehand
 	ahead     retractionsAhead
 	followed  stage // the last that a watch came to
 	// private is the last dossier that was not worth keeping for others.

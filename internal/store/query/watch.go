@@ -281,7 +281,7 @@ func (w *Watch) follow(v *view, r *tally.Row, end uint64, b *batch) (err error) 
 
 // changesNothing is true only of a claim that leaves its finding's counts as they were.
 func (v *view) changesNothing(r *tally.Row, before, after *stage) bool {
-	return before.Own == after.Own && before.Cited == after.Cited && !after.Irregular && !after.Runs && !after.Conclusions &&
+	return before.Own == after.Own && before.Cited == after.Cited && !after.Irregular && !after.Shared && !after.Conclusions &&
 		!v.census.HasVoids() && !v.census.HasMoves() && (r.Role == standing.Own || !v.census.HasRevocations())
 }
 

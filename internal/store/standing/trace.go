@@ -34,6 +34,9 @@ func (t Trace) Join(other Trace) Trace {
 // NeedsWalk reports whether the conclusion may fail to stand even where nothing is withdrawn or copied.
 func (t Trace) NeedsWalk() bool { return t&Unsure > MostRuns }
 
+// SeveralRuns reports whether the conclusion may have other runs beneath it than its least.
+func (t Trace) SeveralRuns() bool { return t&Unsure > 1 }
+
 // MayRestOn is true of every finding that has one of the roots, and of a few others.
 func (t Trace) MayRestOn(finding uint64) bool { return TraceOf(finding, false)&^t == 0 }
 

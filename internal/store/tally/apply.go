@@ -208,6 +208,9 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if err := s.follow(before, r.Origins, w.union); err != nil {
 		return err
 	}
+	if err := w.heedRun(r.Finding, &h, before, s); err != nil {
+		return err
+	}
 	w.heedAge(r.Finding, &h, before, s)
 	r.note, h.LastStep = w.appendStep(s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)

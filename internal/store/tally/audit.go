@@ -77,7 +77,30 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if err != nil || head.Speaker != seq {
 		return err
 	}
-	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h), a.checkBirth(r.Finding, head, h))
+	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h), a.checkBirth(r.Finding, head, h), a.checkRuns(r.Finding, head))
+}
+
+// checkRuns checks that no two enrolments share a run in a finding whose sum says so.
+func (a *Auditor) checkRuns(finding uint64, head Head) (err error) {
+	if head.Thinned() || head.LastStep == finding {
+		return nil
+	}
+	last, err := a.w.Step(head.LastStep)
+	if err != nil || last.Shared {
+		return err
+	}
+	users, room := map[string]uint32{}, new(RunText)
+	listErr := a.w.EachStep(finding, &head, last, int(last.Steps), func(s *Step) bool {
+		if s.Role == standing.Own && s.Text != 0 {
+			var text []byte
+			text, err = a.w.Run(s.Text, room)
+			user, used := users[string(text)]
+			a.expect(!used || user == s.Enrolment || err != nil, "its finding's sum hides a shared run")
+			users[string(text)] = s.Enrolment
+		}
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
 }
 
 // checkBirth holds a finding's birth against its claims and the table of births.
@@ -218,6 +241,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 		}
 		return set, err
 	})
+	want.Shared = want.Shared || kept.Shared // checkRuns judges that
 	a.expect(want == kept || err != nil, "its finding's sum does not follow from the claim before")
 	return err
 }

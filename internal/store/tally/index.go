@@ -42,7 +42,7 @@ var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
 		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
-		{Name: "births"},
+		{Name: "births"}, {Name: "runs", Lookups: true},
 	}
 	Columns = []index.ColumnSpec{
 		{Name: "rows", Row: rowSize, Fields: rowFields}, {Name: "notes"}, {Name: "lineage"},
@@ -75,6 +75,7 @@ type Index struct {
 	postings    *index.Table // postingKey
 	retractions *index.Table // retractionKey → the enrolment that signed its parent, its seq and its At
 	births      *index.Table // a Birth
+	runs        *index.Table // a finding and a run's hash → the enrolment that first had it
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
@@ -101,8 +102,8 @@ func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		births: parts.Table("births"),
-		rows:   parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
+		births: parts.Table("births"), runs: parts.Table("runs"),
+		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}
 }

@@ -27,8 +27,8 @@ type Sum struct {
 	First, Last Moment
 	// Grown is the seq of the latest step that added to Own, or else of the first step.
 	Grown uint64
-	// Whether any claim that can stand has a run at or beneath it, and whether any is a conclusion.
-	Runs, Conclusions bool
+	// Whether claims that can stand may share a run with those of another enrolment, and whether any is a conclusion.
+	Shared, Conclusions bool
 	// Irregular says that some step is a retraction, a resolve, or a conclusion that needs a walk.
 	Irregular bool
 }
@@ -51,7 +51,7 @@ func (s *Step) start(origins lineage.Origins) {
 
 // flag enters in the sum what kind of claim the step is, which can stand.
 func (s *Step) flag() {
-	s.Runs, s.Conclusions, s.Irregular = s.Runs || s.Text != 0, s.Conclusions || s.Trace != 0, s.Irregular || s.Trace.NeedsWalk()
+	s.Shared, s.Conclusions, s.Irregular = s.Shared || s.Trace.SeveralRuns(), s.Conclusions || s.Trace != 0, s.Irregular || s.Trace.NeedsWalk()
 }
 
 // aimAt notes what the step needs of the parent of a retraction or a resolve.
@@ -132,7 +132,7 @@ func (s *Step) appendNumbers(b []byte) []byte {
 		first, last = first^s.At, last^s.At
 	}
 	return appendNumbers(b,
-		uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, s.detail(), s.Steps<<3|bit(s.Conclusions)<<2|bit(s.Runs)<<1|bit(s.Irregular),
+		uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, s.detail(), s.Steps<<3|bit(s.Conclusions)<<2|bit(s.Shared)<<1|bit(s.Irregular),
 		s.Own.Ref, uint64(s.Own.Size), s.Cited.Ref^s.Own.Ref, uint64(s.Cited.Size), s.Seq-s.Grown,
 		first, uint64(s.First.By), last, uint64(s.Last.By^s.Enrolment),
 	)
@@ -143,7 +143,7 @@ func (s *Step) setNumbers(n *[stepNumbers]uint64) {
 	s.Text, s.Clock, s.Previous = RunRef(n[0]), s.At+n[1], s.Seq-n[2]
 	setDetail(&s.Claim, n[3])
 	s.Sum = Sum{
-		Steps: n[4] >> 3, Conclusions: n[4]&4 != 0, Runs: n[4]&2 != 0, Irregular: n[4]&1 != 0, Grown: s.Seq - n[9],
+		Steps: n[4] >> 3, Conclusions: n[4]&4 != 0, Shared: n[4]&2 != 0, Irregular: n[4]&1 != 0, Grown: s.Seq - n[9],
 		Own: lineage.Origins{Ref: n[5], Size: uint32(n[6])}, Cited: lineage.Origins{Ref: n[7] ^ n[5], Size: uint32(n[8])},
 		First: Moment{n[10], uint32(n[11])}, Last: Moment{n[12], uint32(n[13]) ^ s.Enrolment},
 	}

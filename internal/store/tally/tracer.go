@@ -51,7 +51,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 	switch table {
 	case "findings":
 		return index.Unless(func(_, value []byte) bool { return dead(findingIn(value)) })
-	case "heads":
+	case "heads", "runs":
 		return index.Unless(func(key, _ []byte) bool { return dead(seqOfKey(key)) })
 	case "subjects":
 		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })

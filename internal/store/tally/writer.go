@@ -48,6 +48,7 @@ type Writer struct {
 	// Scratch space.
 	entry     *Entry
 	scratch   []byte
+	runText   RunText
 	summaries []lineage.Summary
 	blank     reading // for an entry that no Ahead has looked at
 	filing    filing
