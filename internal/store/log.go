@@ -44,8 +44,8 @@ func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
 const renumberedWithin = 1 << 16
 
 // Renumbered returns where a position with this Stamp is after a rebuild, or a lower one. A rebuild gives no numbers to the claims
-// that were dropped, which lowers it. So does damage, and so it is found only if the receipt shows that nothing was lost, or if Open
-// has replaced another release's index and the position is recent.
+// that were dropped, which lowers it. So does damage, and so it is found only if the receipt shows that nothing was lost, or during
+// a sound upgrade if the position is recent.
 func (s *Store) Renumbered(position, stamp uint64) (now uint64, found bool) {
 	if r := s.receipts.atOpen; r != nil && r.Renumbered.Shift > 0 {
 		now = position - min(position, r.Renumbered.Shift)
@@ -55,7 +55,7 @@ func (s *Store) Renumbered(position, stamp uint64) (now uint64, found bool) {
 }
 
 func (s *Store) findAfterUpgrade(position, stamp uint64) (now uint64, found bool) {
-	if !s.upgraded {
+	if !s.upgrade.sound.Load() {
 		return 0, false
 	}
 	_ = s.readLedger(func(r ledger.Reader) error { // what cannot be read is not found

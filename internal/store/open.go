@@ -80,9 +80,11 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
-	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
-		upgraded := errors.Is(err, index.ErrOtherFormat)
-		if upgraded {
+	u := resumeUpgrade(&o)
+	reportDamage := func(problem string) { u.end(); report(problem) }
+	if s, poolHasGap, err = load(o, u, reportDamage); needsRebuild(err) {
+		if errors.Is(err, index.ErrOtherFormat) {
+			u.begin()
 			o.Log.Info("the index has another release's format, and is being rebuilt from the log")
 		} else {
 			report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
@@ -90,17 +92,15 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 		if err := removeIndex(o); err != nil {
 			return nil, false, err
 		}
-		if s, poolHasGap, err = load(o, func(problem string) { upgraded = false; report(problem) }); err == nil {
-			s.upgraded = upgraded
-		}
+		s, poolHasGap, err = load(o, u, reportDamage)
 	}
 	return s, poolHasGap, err
 }
 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
-func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
-	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
+	s := &Store{options: o, upgrade: u, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	s.pulled, s.receipts = s.Stream(), readReceipts(&o)
 	defer func() {
 		if err != nil {

@@ -31,6 +31,7 @@ func (s *Store) Doubt() error { return s.doubt }
 // DoubtRecorded says that the caller has durably taken note of Doubt, and of Renumbered.
 func (s *Store) DoubtRecorded() {
 	s.receipts.update(func(r *receipt) { r.Doubted, r.Renumbered = false, renumbering{} })
+	s.upgrade.end()
 }
 
 // receipt says what a store has flushed. It lies outside the store, and is written after each flush and before that is
@@ -218,7 +219,7 @@ func (s *Store) openReceipt(flushed bool) {
 	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgraded {
+	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
 		rs.last = *rs.atOpen
 	} else if rs.atOpen != nil {
 		rs.last.Renumbered = rs.atOpen.Renumbered

@@ -82,8 +82,7 @@ type Store struct {
 	// poolLoss is set if the pool falls short of its receipt. It is a part of doubt.
 	poolLoss, doubt error
 
-	// upgraded is set if Open replaced another release's index, and met no damage.
-	upgraded bool
+	upgrade *upgrade
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
 
