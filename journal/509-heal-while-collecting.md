@@ -2,4 +2,7 @@
 
 Known from an earlier check. At 8ea00bc there were 150 digests after 61 s, and every node refused reads. The machine was crowded, and the case wants a quiet one, so the figure is in doubt.
 
+At a67b6fd we ran the case once with its policy and once without, on a machine that others were using. 62 s after the heal there were 103 digests with the policy, and **107 with none**. All 160 nodes refused reads in both.
+So the policy is probably not the cause: two shared cores do not heal 160 nodes in time, with or without one. A quiet machine is needed to say more.
+
 **It is open.** Its case is in `test/open/long`. No fix has been tried.
