@@ -46,6 +46,6 @@ Heartbeats have a new field, which is sent only while some disk is unproven, and
 
 **What is left.** Each of these also needs every peer that saw a later epoch to be away:
 
-- Two or more machines that are rolled back together.
+- Two or more machines that are rolled back together. **That is open**, and its case is in `test/open`.
 - A rollback that the kernel does not see as a new mount: `zfs rollback`, a copy from the same run that is written over the existing files, or on a file system other than ext4 and XFS an image that is put back within one boot.
 - An image from an earlier release, which noted no mounting. Doubting those would make every upgrade need one more node.
