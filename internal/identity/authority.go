@@ -52,7 +52,7 @@ func (a *Authority) note(s statement) {
 		a.revoked[key] = max(a.revoked[key], s.Issued)
 	case nodeEnrolment, agentEnrolment:
 		for _, key := range s.revokers() {
-			a.followed[key] = max(a.followed[key], s.Follows)
+			a.followed[key] = max(a.followed[key], s.follows(key.kind))
 		}
 		if s.Founder && !a.founding {
 			a.founded = max(a.founded, s.Issued)
@@ -60,7 +60,7 @@ func (a *Authority) note(s statement) {
 	}
 }
 
-// revokers lists the revocations that can cover an enrolment.
+// revokers lists the revocations that can cover an enrolment, its own name's first.
 func (s statement) revokers() []endingKey {
 	if s.Kind == nodeEnrolment {
 		return []endingKey{{nodeRevocation, s.Name}}
@@ -82,9 +82,11 @@ func (a *Authority) issue(s statement) ([]byte, error) {
 
 func (a *Authority) enrol(s statement) (enrolledKey, error) {
 	key := sig.GenerateKey()
-	s.Key, s.Founder, s.Follows = key.Public(), a.founding, a.founded
-	for _, revoker := range s.revokers() {
-		s.Follows = max(s.Follows, a.revoked[revoker])
+	s.Key, s.Founder = key.Public(), a.founding
+	revokers := s.revokers()
+	s.Follows = max(a.founded, a.revoked[revokers[0]])
+	if s.Kind == agentEnrolment {
+		s.NodeFollows = int64(max(a.founded, a.revoked[revokers[1]]) - s.Follows)
 	}
 	encoded, err := a.issue(s)
 	if err != nil {

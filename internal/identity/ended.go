@@ -13,7 +13,7 @@ var ErrNodeReplaced = errors.New("this node's key has been replaced; copy its ne
 // endOf returns the record that ends a node enrolment: its revocation, or else its name's latest enrolment. It is nil for one that is admitted.
 func (v *View) endOf(enrolment *record) *record {
 	for _, e := range v.endings[endingKey{nodeRevocation, enrolment.Name}] {
-		if e.covers(enrolment) {
+		if e.covers(enrolment, nodeRevocation) {
 			return v.records[slices.IndexFunc(v.records, func(r *record) bool {
 				return r.Kind == nodeRevocation && r.Name == enrolment.Name && r.Issued == e.issued && r.Follows == e.follows && r.Unseen == e.unseen
 			})]

@@ -95,11 +95,21 @@ type statement struct {
 	Level uint16 `cbor:"19,keyasint,omitempty"`
 	// Unseen marks a revocation that also covers later enrolments, unless they follow something later than it does.
 	Unseen bool `cbor:"22,keyasint,omitempty"`
-	// Follows is the Issued of the last founding, or revocation of the name or its node, that the signer knew of.
+	// Follows is the Issued of the last founding, or revocation of the name, that the signer knew of.
 	// A revocation's is also no less than that of any enrolment which it was known to cover.
 	Follows uint64 `cbor:"23,keyasint,omitempty"`
+	// NodeFollows, added to Follows, gives the same for the revocations of an agent's node.
+	NodeFollows int64 `cbor:"25,keyasint,omitempty"`
 	// Founder marks an enrolment that was signed with no knowledge of any other record.
 	Founder bool `cbor:"24,keyasint,omitempty"`
+}
+
+// follows returns how much an enrolment's signer knew of the revocations of one kind.
+func (s *statement) follows(revocation kind) uint64 {
+	if revocation == nodeRevocation {
+		return s.Follows + uint64(s.NodeFollows)
+	}
+	return s.Follows
 }
 
 // record is a decoded record. It never changes once made.
@@ -239,7 +249,7 @@ func (s statement) validate() error {
 		}
 	case agentEnrolment:
 		allowed.Name, allowed.Key, allowed.Node, allowed.ReadOnly = s.Name, s.Key, s.Node, s.ReadOnly
-		allowed.Follows, allowed.Founder = s.Follows, s.Founder
+		allowed.Follows, allowed.NodeFollows, allowed.Founder = s.Follows, s.NodeFollows, s.Founder
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
 		if allowed.Name = s.Name; s.Kind != retirement {

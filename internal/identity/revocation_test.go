@@ -95,3 +95,29 @@ func TestAnOldLabsRevocationsSpareAnEnrolmentInTheNewLab(t *testing.T) {
 		t.Error("the agent's claims in the new lab are withdrawn")
 	}
 }
+
+// What a signer knew of one revocation says nothing of another.
+func TestKnowingOfOneRevocationEscapesNoOther(t *testing.T) {
+	agent := func(a *Authority) []byte { return must(a.RevokeAgent("a")) }
+	node := func(a *Authority) []byte { return must(a.RevokeNode("m")) }
+	for unseen, c := range map[string]struct{ known, unseen func(*Authority) []byte }{"agent": {node, agent}, "node": {agent, node}} {
+		for _, founded := range []bool{true, false} {
+			lab := NewAuthority()
+			lab.founding = founded
+			known := [][]byte{must(lab.EnrolAgent("a", "n")).Record()}
+			known = append(known, c.known(knowing(lab, 1, known...)))
+			revocation, moved := c.unseen(knowing(lab, 2, known...)), must(knowing(lab, 3, known...).EnrolAgent("a", "m"))
+			if viewWith(lab, append(known, moved.Record())...).revokedAt(moved.enrolment) != 0 {
+				t.Error("the agent is covered by the revocation that its signer knew")
+			}
+			known = append(known, revocation, moved.Record())
+			if viewWith(lab, known...).revokedAt(moved.enrolment) == 0 {
+				t.Errorf("the moved agent escaped the %s's revocation", unseen)
+			}
+			again := must(knowing(lab, 4, known...).EnrolAgent("a", "m"))
+			if viewWith(lab, append(known, again.Record())...).revokedAt(again.enrolment) != 0 {
+				t.Error("the agent cannot be enrolled again")
+			}
+		}
+	}
+}

@@ -88,8 +88,8 @@ type ending struct {
 	unseen                    bool
 }
 
-func (e ending) covers(enrolment *record) bool {
-	return e.issued >= enrolment.Issued || e.unseen && !enrolment.Founder && e.follows >= enrolment.Follows
+func (e ending) covers(enrolment *record, k kind) bool {
+	return e.issued >= enrolment.Issued || e.unseen && !enrolment.Founder && e.follows >= enrolment.follows(k)
 }
 
 type endingKey struct {
@@ -190,7 +190,7 @@ func keepLatest[K comparable](latest map[K]*record, key K, r *record) {
 // ended finds the first ending of a kind and name that covers an enrolment.
 func (v *View) ended(enrolment *record, k kind, name string) (position uint64, found bool) {
 	for _, e := range v.endings[endingKey{k, name}] {
-		if e.covers(enrolment) {
+		if e.covers(enrolment, k) {
 			return e.position, true
 		}
 	}
