@@ -41,6 +41,4 @@ that overtakes its first attempt each got a new claim. The first form of the bat
 - Every observation, derivation and retraction enters a table and leaves it, and a single observation now has its finding's id worked out.
 - A request that must follow *n* claims costs *n* hashes and look-ups. That is 0 unless its agent's clock is behind, or it has dated claims ahead.
 
-## What is left
-
-A `default_at` from a machine whose clock is over 5 s wrong is corrected by whole seconds. By reading, if that clock is put right between two attempts, they get different times.
+A `default_at` from a machine whose clock is wrong is corrected, which is [324](324-retry-on-a-wrong-clock.md).

@@ -57,3 +57,19 @@ func TestMCPKnowsWhatItShowedOfAClaimThatIsNowWithheld(t *testing.T) {
 	bo.call("observe", object{"subject": "gif", "verdict": "crashes", "evidence": []object{{"uri": quoted}}}, "Count 1")
 	bo.call("observe", object{"finding": root.Finding, "evidence": []object{{"uri": quoted}, {"uri": "s3://runs/18/asan.log"}}}, "Count 2")
 }
+
+func TestWithholdingAResolveHidesOnlyItsNote(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 1)
+	agent := nodes[0].Node.Client(0)
+	seen, err := agent.Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "png", Body: "it crashes"})
+	must(t, err)
+	resolve, err := agent.Publish(t.Context(), client.Request{Kind: client.Resolve, Finding: seen.Finding, Body: "password"})
+	must(t, err)
+	withholdInLab(t, lab.Dir, nodes[0], resolve.ID)
+	for id, want := range map[string]string{seen.ID: "it crashes", resolve.ID: ""} {
+		if c, err := agent.Claim(t.Context(), id); err != nil || c.Body != want {
+			t.Errorf("a claim of the kind %s has the body %q, not %q: %v", c.Kind, c.Body, want, err)
+		}
+	}
+}

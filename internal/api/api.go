@@ -57,7 +57,7 @@ type Config struct {
 	Node, Version string
 	// Reopens is how often this process has reopened a store that failed.
 	Reopens uint64
-	// Scratch is the folder in which an import keeps its answers until its request ends.
+	// Scratch is the node's folder. An import keeps its answers there until its request ends.
 	Scratch string
 	// Allowances outlives a reopening of the store. Nil means the default limits.
 	Allowances *Allowances
@@ -99,7 +99,7 @@ func newServer(config Config) *server {
 	config.Keyring.Guard(config.OperatorToken)
 	s := &server{Config: config, mux: http.NewServeMux(), limits: newLimits(cmp.Or(config.Connections, math.MaxInt), cmp.Or(config.Cores, runtime.GOMAXPROCS(0))), metrics: newMetrics(config)}
 	s.publisher = publish.New(publish.Config{
-		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh,
+		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh, Dir: s.Scratch,
 		Horizon: s.Collector.Horizon, LabHorizon: s.Collector.LabHorizon, Reach: s.Collector.Reach,
 	})
 	s.latency = newLatency(s.metrics.registry)

@@ -27,6 +27,8 @@ type request struct {
 	Drop       []string          `json:"drop"`
 	At         *string           `json:"at"`
 	DefaultAt  *string           `json:"default_at"`
+
+	timing *publish.Timing // of DefaultAt, if that was used
 }
 
 // draftOf reads a claim that an agent asks for.
@@ -37,7 +39,7 @@ func draftOf(data []byte, now time.Time) publish.Draft {
 		d.Finding = new(claim.FindingID)
 		*d.Finding, d.Err = parseFindingID("finding", *r.Finding)
 	}
-	d.Dated = r.At != nil
+	d.Dated, d.Timing = r.At != nil, r.timing
 	return d
 }
 
@@ -154,7 +156,7 @@ func (r *request) at(now time.Time) (uint64, error) {
 	}
 	at, err := parseTime(field, *text)
 	if r.At == nil {
-		at = putRight(at, now)
+		at, r.timing = putRight(at, now)
 	}
 	switch {
 	case err != nil:
@@ -167,12 +169,14 @@ func (r *request) at(now time.Time) (uint64, error) {
 	return uint64(at.UnixMicro()), nil
 }
 
-// putRight corrects a default_at that a client has read from this machine's clock while that is wrong.
-// The error is taken in whole seconds, so that a retry gets the same time.
-func putRight(at, now time.Time) time.Time {
-	own := time.Now().Round(0)
-	if wrong := own.Sub(now); wrong.Abs() > clocks.Tolerance && at.Sub(own).Abs() < at.Sub(now).Abs() {
-		return at.Add(-wrong.Round(time.Second))
+// putRight corrects a default_at that a client seems to have read from this machine's clock while that is wrong.
+func putRight(at, now time.Time) (time.Time, *publish.Timing) {
+	own, timing := time.Now().Round(0), &publish.Timing{Given: uint64(at.UnixMicro())}
+	if wrong := own.Sub(now); wrong.Abs() > clocks.Tolerance {
+		timing.Error = wrong.Round(time.Second)
 	}
-	return at
+	if at.Sub(own).Abs() < at.Sub(now).Abs() || at.After(now.Add(publish.MaxAhead)) {
+		at = at.Add(-timing.Error)
+	}
+	return at, timing
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -119,4 +122,81 @@ func TestAPublishClaimsNoCoverageThatLapsedWhileItWaited(t *testing.T) {
 		equal(t, "the coverage of "+path, reply.header.Get(client.ConnectedHeader), "1/3")
 		equal(t, "it has a count", strings.Contains(reply.text, `"count"`), false)
 	}
+}
+
+func TestARetryIsTheSameClaimWhateverTheClockHasDoneSince(t *testing.T) {
+	// A request that seems to be from the machine's clock at one attempt does not at another, as when it has aged.
+	for _, ahead := range [][2]time.Duration{{10, 0}, {10, 25}, {10, 11}, {-10, 0}, {0, -10}, {-10, -30}} {
+		n := newTestNode(t)
+		n.publish(n.ann, retract(n.publish(n.ann, observe("s", "v")).ID))
+		request := observe("s", "v")
+		request.DefaultAt = time.Now()
+		n.mesh.clockAhead.Store(int64(ahead[0] * time.Second))
+		first := n.publish(n.ann, request)
+		n.publish(n.ann, retract(first.ID))
+		n.mesh.clockAhead.Store(int64(ahead[1] * time.Second))
+		n.server.publisher = publish.New(n.server.publisher.Config) // as after a restart
+		equal(t, fmt.Sprint("the id, with a clock ahead by ", int(ahead[0]), " s and then ", int(ahead[1])), n.publish(n.ann, request).ID, first.ID)
+		equal(t, "the count", n.count(first.Finding), 0)
+	}
+}
+
+func TestARetryOfAResolveIsTheSameClaimOnAStoreOfAnotherOrder(t *testing.T) {
+	n := newTestNode(t).finalized()
+	finding := n.publish(n.ann, observe("s", "v")).Finding
+	n.publish(n.bob, late(observe("s", "v")))
+	request := client.Request{Kind: client.Resolve, Finding: finding, DefaultAt: time.Now()}
+	first := n.publish(n.ann, request)
+	lines := n.exportLines()
+	lines[0], lines[1] = max(lines[0], lines[1]), min(lines[0], lines[1])
+	for range 2 {
+		refilled := n.restartOn(disktest.New()).finalized()
+		refilled.importText(strings.Join(lines, "\n"))
+		equal(t, "the id", refilled.publish(refilled.ann, request).ID, first.ID)
+		lines[0], lines[1] = lines[1], lines[0]
+	}
+}
+
+func TestClaimsFollowTheirOriginsPendingOnes(t *testing.T) {
+	ahead := func(r client.Request) client.Request { r.At = time.Now().Add(5 * time.Minute); return r }
+	for want, story := range []func(n *testNode, parent string) (finding string){
+		func(n *testNode, parent string) string {
+			observed := n.publish(n.ann, ahead(observe("s", "v")))
+			n.publish(n.ann, retract(n.publish(n.ann, derive("s", "v", parent)).ID))
+			return observed.Finding
+		},
+		func(n *testNode, parent string) string {
+			n.publish(n.ann, retract(n.publish(n.ann, derive("s", "v", parent)).ID))
+			return n.publish(n.ann, observe("s", "v")).Finding
+		},
+	} {
+		far := newTestNode(t)
+		bug := observe("far", "v")
+		bug.At = time.Now().Add(time.Minute)
+		parent := far.publish(far.bob, bug).ID
+		n := far.restartOn(disktest.New())
+		finding := story(n, parent)
+		n.importText(strings.Join(far.exportLines(), "\n"))
+		for must(n.ann.Status(t.Context())).Pending > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		equal(t, "the count once the parent has come", n.count(finding), want)
+	}
+}
+
+func TestAnOldRequestIsNotMovedPastARetractionOnceAPolicyIsLoosened(t *testing.T) {
+	n := newTestNode(t)
+	held, gone := late(observe("s", "v")), late(observe("s", "v"))
+	gone.DefaultAt = held.DefaultAt.Add(time.Second)
+	first := n.publish(n.ann, held)
+	n.publish(n.ann, retract(first.ID))
+	for _, claims := range []uint64{10, 100} {
+		must(n.server.Registry.Add(n.lab.Retain(identity.Retention{Claims: claims, Step: time.Hour})))
+	}
+	_, err := n.ann.Publish(t.Context(), gone)
+	equal(t, "the status of one that may have expired", client.StatusCode(err), http.StatusGone)
+	equal(t, "the id of one that is held", n.publish(n.ann, held).ID, first.ID)
+	equal(t, "the count", n.count(first.Finding), 0)
+	n.publish(n.ann, observe("s", "v"))
+	equal(t, "the count after a new one", n.count(first.Finding), 1)
 }

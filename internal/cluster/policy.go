@@ -62,7 +62,7 @@ func (a *Admin) Withhold(ctx context.Context, id string) (Change, error) {
 		return Change{}, err
 	}
 	var finding claim.FindingID
-	if c.Verdict == "" && c.Kind != client.Retract && c.Finding != "" {
+	if c.Verdict == "" && c.Kind != client.Retract && c.Kind != client.Resolve && c.Finding != "" {
 		if finding, err = claim.ParseFindingID(c.Finding); err != nil {
 			return Change{}, err
 		}

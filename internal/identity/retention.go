@@ -122,6 +122,15 @@ func (v *View) Policy() Policy {
 	return v.policies[len(v.policies)-1]
 }
 
+// Loosened returns the time before which claims may have expired under policies whose horizon no longer holds, or 0.
+func (v *View) Loosened() uint64 {
+	loosened := v.Policy().Loosened
+	if !slices.ContainsFunc(v.policies, func(p Policy) bool { return p.Expires() && p.Issued < loosened }) {
+		return 0
+	}
+	return loosened
+}
+
 // Check says why a policy cannot be followed.
 func (r Retention) Check() error {
 	switch {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type Config struct {
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
+	// Dir is where it remembers how it has corrected times.
+	Dir string
 	// Horizon returns the clock before which claims may have expired here, LabHorizon that for any node that this one
 	// has heard of, and Reach that for any at all.
 	Horizon, LabHorizon, Reach func() uint64
@@ -38,13 +41,14 @@ type Config struct {
 // Publisher publishes the claims of one node's agents. It is safe for concurrent use.
 type Publisher struct {
 	Config
-	singles  gatherer
-	underway underway
+	singles     gatherer
+	underway    underway
+	corrections corrections
 }
 
 // New returns a Publisher. It starts no goroutine.
 func New(c Config) *Publisher {
-	return &Publisher{Config: c, underway: underway{requests: map[claim.ID]*attempts{}}}
+	return &Publisher{Config: c, underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)}}
 }
 
 // Request is the claims that one agent publishes at once.

@@ -22,17 +22,13 @@ func (p *Publisher) CheckLevel(kind claim.Kind) error {
 	return nil
 }
 
-// parentIn returns the parent for a resolve that names only a finding. It is the first
-// claim that this node accepted there, so that a retry gives the same id whatever has come since.
-func (s *sealer) parentIn(id claim.FindingID) ([]claim.ID, error) {
-	first, _, err := s.Store.Claims(s.ctx, store.ClaimQuery{Finding: &id, Limit: 1})
-	switch {
-	case len(first) > 0:
-		return []claim.ID{first[0].Source}, err
-	case err == nil || errors.Is(err, store.ErrNotFound):
+// parentIn returns the parent for a resolve that names only a finding. A retry gets the same, whatever has come since.
+func (s *sealer) parentIn(id claim.FindingID, at uint64) ([]claim.ID, error) {
+	parent, err := s.Store.ResolveParent(s.agent.Name(), id, at)
+	if errors.Is(err, store.ErrNotFound) {
 		return nil, ErrNoSuchFinding
 	}
-	return nil, err
+	return []claim.ID{parent}, err
 }
 
 // checkResolved refuses a resolve whose parent is known to state nothing.

@@ -24,6 +24,8 @@ type Draft struct {
 	// Now is the time by which this node dates claims, and Dated is set if the agent chose At itself.
 	Now   time.Time
 	Dated bool
+	// Timing is set if At comes from a default time that the agent gave.
+	Timing *Timing
 	// Err refuses a draft that could not be read.
 	Err error
 }
@@ -73,7 +75,18 @@ func (s *sealer) seal(r Draft) error {
 }
 
 // sealInto checks and signs a draft, and fills in p.
-func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
+func (s *sealer) sealInto(p *Outcome, r *Draft) error {
+	if err := s.retime(r); err != nil {
+		return err
+	}
+	if err := s.sign(p, r); err != nil || p.finding == (claim.FindingID{}) {
+		return err
+	}
+	return s.order(p, r)
+}
+
+// sign is sealInto for a claim with no After.
+func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 	c := r.Claim
 	c.Lab, c.Enrolment, p.kind = s.Registry.Lab(), s.agent.Enrolment(), c.Kind
 	if err := cmp.Or(s.CheckLevel(c.Kind), s.checkSecrets(&c)); err != nil {
@@ -86,7 +99,7 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
 	}
 	seal := claim.Seal
 	if r.Finding != nil && c.Kind == claim.Resolve {
-		if c.Parents, err = s.parentIn(*r.Finding); err != nil {
+		if c.Parents, err = s.parentIn(*r.Finding, c.At); err != nil {
 			return err
 		}
 	} else if r.Finding != nil {
@@ -101,10 +114,8 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) (err error) {
 	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(&c), s.checkHorizon(&c)); err != nil {
 		return err
 	}
-	if p.finding, err = s.findingOf(&c, r.Finding != nil); err != nil || p.finding == (claim.FindingID{}) {
-		return err
-	}
-	return s.order(p, r)
+	p.finding, err = s.findingOf(&c, r.Finding != nil)
+	return err
 }
 
 // formerFinding returns the finding that the store holds for a statement under its subject's former spelling, or nil.
@@ -189,6 +200,8 @@ func (s *sealer) retractedFinding(parent claim.ID) (none claim.FindingID, err er
 		return none, invalid("parents", "is a claim of %s; an agent can retract only its own", held.Agent)
 	case held.Kind == claim.Resolve:
 		return none, nil
+	case held.Pending:
+		return s.Store.FindingStatedBy(parent)
 	}
 	return held.Finding, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -20,7 +21,9 @@ type reclaim struct {
 	owed, queue []string
 	links       []*links.Link
 	rounds      backoff
-	begun       bool
+	// known has the nodes that have been entered in owed, as of a roster, if this process has found a loss.
+	known  map[string]bool
+	roster uint64
 }
 
 // Resume goes on with a reclaim from the named nodes.
@@ -28,8 +31,19 @@ func (c *Copies) Resume(names []string) { c.reclaim.owed = names }
 
 // Lost starts a reclaim from all, unless this process has started one.
 func (c *Copies) Lost() {
-	if r := &c.reclaim; !r.begun {
-		r.begun, r.owed = true, c.links.Roster().Names()
+	if r := &c.reclaim; r.known == nil {
+		r.known, r.owed = map[string]bool{}, nil
+		r.extend(c.links.Roster())
+	}
+}
+
+// extend adds the nodes that are new on a roster. The lost disk may have had records that the node has yet to get back.
+func (r *reclaim) extend(to *roster.Roster) {
+	r.roster, r.owed = to.Hash, slices.Clip(r.owed)
+	for _, name := range to.Names() {
+		if !r.known[name] {
+			r.known[name], r.owed = true, append(r.owed, name)
+		}
 	}
 }
 
@@ -39,6 +53,9 @@ func (c *Copies) Reclaiming() []string { return c.reclaim.owed }
 // AdvanceReclaim dials the next nodes.
 func (c *Copies) AdvanceReclaim() {
 	r, roster := &c.reclaim, c.links.Roster()
+	if r.known != nil && r.roster != roster.Hash {
+		r.extend(roster)
+	}
 	r.links = slices.DeleteFunc(r.links, func(l *links.Link) bool {
 		if l.Open() && c.links.Silent(l, links.MaxSilence) {
 			c.links.Drop(l, "it does not answer")

@@ -184,3 +184,22 @@ func TestFullPoolsAreLeftAlone(t *testing.T) {
 	}
 	w.within(40*time.Second, "copied, once there is room", func() error { return unless(n.status().OneCopy == 0) })
 }
+
+func TestAWipedNodeAlsoAsksTheNodesThatItLearnsOfLater(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4})
+	n := w.all[2]
+	n.wipe()
+	n.start()
+	w.within(20*time.Second, "ready", func() error { return unless(n.status().Ready) })
+	later := w.lab.AddNode("later", "")
+	w.byName["later"] = &node{w: w} // it is down
+	address, err := later.Address("later.invalid:1", "later.invalid")
+	w.must(err)
+	_, err = w.registry.Add(later.Record(), address)
+	w.must(err)
+	w.within(2*time.Minute, "owed by the later node", func() error {
+		n.publish()
+		return unless(slices.Contains(n.state.Reclaiming, "later"))
+	})
+}
