@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +53,14 @@ func TestLongListsOfFindingsComeInOneOrder(t *testing.T) {
 	}
 }
 
+func withDeadline(t *testing.T) func() context.Context {
+	return func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		t.Cleanup(cancel)
+		return ctx
+	}
+}
+
 // slowContext lets a tenth of a second pass at each look, as a cold disk would.
 type slowContext struct{ context.Context }
 
@@ -73,11 +83,7 @@ func TestARankingThatTakesLongerThanADeadlineComesInPages(t *testing.T) {
 		}
 		s := w.open(disktest.New())
 		ingest(t, s, slices.Concat(w.claims[len(w.claims)-10:], w.claims)...)
-		slow := func() context.Context {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			t.Cleanup(cancel)
-			return slowContext{ctx}
-		}
+		slow := func() context.Context { return slowContext{withDeadline(t)()} }
 		var got []string
 		for _, f := range w.pages(slow, s, FindingQuery{ByCount: true, MinCount: 4}, func(int) {}) {
 			got = append(got, f.Subject)
@@ -128,4 +134,62 @@ func TestAFindingIsFoundByAShortStartOfItsID(t *testing.T) {
 		must(t, err)
 		w.equal(fmt.Sprintf("it is found by %d digits", digits), len(found) == 1 && found[0].ID == exploitableX, true)
 	}
+}
+
+func TestASearchThatTakesLongerThanADeadlineComesInPages(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that one block is read at a time
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		for i := range 80_000 {
+			w.observe(0, fmt.Sprint(strings.Repeat("path/", 20), i))
+		}
+		fs := disktest.New()
+		o := Options{FS: fs, Dir: "data", Signers: w}
+		s := open(t, o)
+		ingest(t, s, w.claims...)
+		must(t, s.Close())
+		s, _ = countReads(t, fs, o)
+		fs.SetHook(func(op disktest.Op) error {
+			if op.Kind == disktest.Read {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		})
+		found := w.pages(withDeadline(t), s, FindingQuery{Search: "/3999"}, func(int) {})
+		w.equal("the matches", len(found), 11)
+	})
+}
+
+func TestAnOldSubjectsFindingsAreNotSoughtAmongAllNewerOnes(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	for i := range 1200 {
+		w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: "notes", Body: fmt.Sprint(i), At: w.now() - uint64(i%600*700)})
+	}
+	notes := w.oracle(w.claims)
+	for i := range 150_000 {
+		w.observe(0, fmt.Sprint(i))
+	}
+	fs := disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w}
+	s := open(t, o)
+	ingest(t, s, w.claims...)
+	must(t, s.Close())
+	s, reads := countReads(t, fs, o)
+	q := FindingQuery{Subject: "notes", Limit: 1}
+	_, _, err := s.Findings(t.Context(), q)
+	if must(t, err); reads.Load() > 80 {
+		t.Errorf("its first page took %d reads", reads.Load())
+	}
+	q.Limit = 500
+	w.checkListed(notes, q, w.pages(t.Context, s, q, func(int) {}))
+}
+
+func TestTheCursorOfAnotherKindOfListIsRefused(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	ingest(t, s, w.observe(0, "x"), w.observe(0, "xy"))
+	_, next, err := s.Claims(t.Context(), ClaimQuery{Limit: 1})
+	must(t, err)
+	_, _, err = s.Findings(t.Context(), FindingQuery{Prefix: "x", After: next})
+	w.equal("the error", err, ErrBadCursor)
 }

@@ -244,3 +244,19 @@ func TestTheBusiestAgentComesFirst(t *testing.T) {
 	b.await(".agents tbody tr:first-child", "symex-02 n0042 30 ")
 	b.screenshot("agents")
 }
+
+func TestAnEmptyPageThatIsNotTheLastIsNotCalledAnEmptyNode(t *testing.T) {
+	b := signedIn(t, startNode(t))
+	b.await(".empty", "holds no findings yet")
+	evaluate[bool](b, `(() => {
+		const real = window.fetch;
+		window.fetch = async (address, options) => {
+			const reply = await real(String(address).replace("after=more", "after="), options);
+			const body = String(reply.url).includes("/v1/findings?") && { ...(await reply.json()), next: "more" };
+			return body ? new Response(JSON.stringify(body), reply) : reply;
+		};
+		return true;
+	})()`)
+	b.visit("#/?order=newest")
+	b.await(".empty", "Nothing matches so far")
+}

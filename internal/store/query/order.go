@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
+	"time"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -22,26 +24,60 @@ type byBirth func(from tally.Birth, fn func(b tally.Birth, finding uint64) bool)
 // pause is no finding, but a place in a list at which a page may end.
 const pause = math.MaxUint64
 
-// mostSorted is the longest list that is cheaper to sort than to pick out of all births.
-const mostSorted = 1024
+const (
+	// A list of mostSorted findings is sorted at once. A longer one is picked out of all births, unless
+	// it proves so sparse that a page passes mostSifted of those, and has at most mostNarrow findings.
+	mostSorted, mostSifted = 1024, 16 << 10
+	// Nothing is listed until a sort has ended, so one that takes longer than this is given up.
+	mostSortTime = mostPageTime / 4
+)
 
 // of returns a list's findings in order.
 func (o order) of(l tally.Falling) byBirth {
 	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) error {
-		var few []member
-		err := l(math.MaxUint64, func(finding uint64) bool {
-			if few = append(few, memberOf(finding)); o.card != nil {
-				few[len(few)-1].card = new(*o.card)
-			}
-			return len(few) <= mostSorted
-		})
-		if err != nil {
-			return err
-		} else if len(few) <= mostSorted {
-			return o.sorted(few)(from, fn)
+		members, all, err := o.membersOf(l, mostSorted)
+		if !all && err == nil {
+			passed := 0
+			siftErr := o.sifted(l)(from, func(b tally.Birth, finding uint64) bool {
+				if finding != pause {
+					return fn(b, finding)
+				} else if passed++; passed == mostSifted/betweenPauses {
+					from = b
+					members, all, err = o.membersOf(l, mostNarrow)
+				}
+				return !all && err == nil && fn(b, pause)
+			})
+			err = cmp.Or(err, siftErr)
 		}
-		return o.sifted(l)(from, fn)
+		if !all || err != nil {
+			return err
+		}
+		return o.sorted(members, from, fn)
 	}
+}
+
+// membersOf returns a list's living findings, if it has no more than so many and they are soon read.
+func (o order) membersOf(l tally.Falling, most int) (members []member, all bool, err error) {
+	began, listed := time.Now(), []member(nil)
+	err = l(math.MaxUint64, func(finding uint64) bool {
+		if listed = append(listed, member{Birth: tally.Birth{Finding: finding}}); o.card != nil && len(listed) <= mostSorted {
+			listed[len(listed)-1].card = new(*o.card)
+		}
+		return len(listed) <= most && time.Since(began) < mostSortTime
+	})
+	defer func() { o.card = nil }()
+	for i := 0; err == nil && len(listed) <= most && time.Since(began) < mostSortTime; i++ {
+		if i == len(listed) {
+			return members, true, nil
+		}
+		m, lives := listed[i], false
+		o.card = m.card
+		if m.Birth, lives, err = o.birthOf(m.Finding); lives {
+			members = append(members, m)
+		}
+		err = cmp.Or(err, o.pace(i))
+	}
+	return nil, false, err
 }
 
 // member is a finding of a short list, with its card if the list gave one.
@@ -50,41 +86,48 @@ type member struct {
 	card *tally.Card
 }
 
-func memberOf(finding uint64) member { return member{Birth: tally.Birth{Finding: finding}} }
+func (a member) compare(b member) int { return a.Compare(b.Birth) }
 
-// sorted returns some findings in order. It reads ids, which take the longest, only as far as they are wanted.
-func (o order) sorted(members []member) byBirth {
-	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) error {
-		defer func() { o.card = nil }()
-		var rest []member
-		for i, m := range members {
-			o.card = m.card
-			b, lives, err := o.birthOf(m.Finding)
-			if err = cmp.Or(err, o.pace(i)); err != nil {
-				return err
-			} else if lives && b.Clock <= from.Clock {
-				rest = append(rest, member{b, m.card})
-			}
+// sorted is a byBirth of some members. It reads ids, which take the longest, only as far as they are wanted.
+func (o order) sorted(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+	members = slices.DeleteFunc(members, func(m member) bool { return m.Clock > from.Clock })
+	slices.SortFunc(members, member.compare)
+	more := true
+	give := func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more }
+	for len(members) > 0 && more && err == nil {
+		n := sort.Search(len(members), func(i int) bool { return members[i].Clock < members[0].Clock })
+		if members[0].Clock < from.Clock {
+			from = tally.Newest
+			from.Clock = members[0].Clock
 		}
-		inOrder := func(a, b member) int { return a.Compare(b.Birth) }
-		slices.SortFunc(rest, inOrder)
-		for len(rest) > 0 {
-			n := 0
-			for ; n < len(rest) && rest[n].Clock == rest[0].Clock; n++ {
-				if err := cmp.Or(o.identify(&rest[n]), o.pace(n)); err != nil {
-					return err
-				}
-			}
-			slices.SortFunc(rest[:n], inOrder)
-			for _, m := range rest[:n] {
-				if o.card = m.card; m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
-					return nil
-				}
-			}
-			rest = rest[n:]
-		}
-		return nil
+		members, err = members[n:], o.tied(members[:n], from, give)
 	}
+	return err
+}
+
+// tied is sorted for members that were all born at the clock of from. Many are picked out of the births of that clock.
+func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) error {
+	const mostTied = 128
+	if len(members) > mostTied {
+		findings := make([]uint64, len(members))
+		for i := range members {
+			findings[i] = members[i].Finding
+		}
+		return o.sifted(fallingOf(findings))(from, func(b tally.Birth, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
+	}
+	defer func() { o.card = nil }()
+	for i := range members {
+		if err := o.identify(&members[i]); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(members, member.compare)
+	for _, m := range members {
+		if o.card = m.card; m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
+			break
+		}
+	}
+	return nil
 }
 
 // birthOf returns a finding's birth, whose Start may be left 0.
@@ -110,9 +153,11 @@ func (o order) identify(m *member) (err error) {
 	return err
 }
 
+// betweenPauses is how many births a sifting passes between pauses, if it need read no more of its list.
+const betweenPauses = 1024
+
 // sifted returns a list's findings in order, by going over all births.
 func (o order) sifted(l tally.Falling) byBirth {
-	const betweenPauses = 1024
 	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
 		in, passed := membership{list: l, zones: map[uint64]*zone{}}, 0
 		scanErr := o.ix.EachBirth(from, func(b tally.Birth) bool {
@@ -163,17 +208,20 @@ func (m *membership) has(finding uint64) (listed, read bool, err error) {
 
 // orderKey is a place in an order. Later pages keep to the epoch of the first.
 type orderKey struct {
+	Kind byte // ofOrder, with which no other list's key starts
 	Epoch uint64
 	tally.Birth
 }
 
+const ofOrder = 0xff
+
 // parseOrderKey returns the start of the present order for an empty key. It also returns what follows the key.
 func (v *view) parseOrderKey(b []byte) (key orderKey, rest []byte, err error) {
 	if len(b) == 0 {
-		return orderKey{tally.Epoch(v.Head.Claims, v.Dropped), tally.Newest}, nil, nil
+		return orderKey{ofOrder, tally.Epoch(v.Head.Claims, v.Dropped), tally.Newest}, nil, nil
 	}
 	size, err := binary.Decode(b, binary.BigEndian, &key)
-	if err != nil {
+	if err != nil || key.Kind != ofOrder {
 		return key, nil, ErrBadCursor
 	}
 	return key, b[size:], nil
@@ -193,7 +241,7 @@ func (v *view) newestFirst(l tally.Falling) list {
 		}
 		var key []byte
 		return order{v, at.Epoch}.of(l)(at.Birth, func(b tally.Birth, finding uint64) bool {
-			key = appendKey(key[:0], orderKey{at.Epoch, b})
+			key = appendKey(key[:0], orderKey{ofOrder, at.Epoch, b})
 			return fn(key, finding)
 		})
 	}
@@ -209,7 +257,7 @@ func (s *selection) bySubject(from []byte, fn func([]byte, uint64) bool) error {
 	var last tally.SubjectEntry // the first of the subject in hand
 	several, more := false, true
 	give := func(b tally.Birth, finding uint64) bool {
-		key = append(appendKey(key[:0], orderKey{at.Epoch, b}), last.Filed()...)
+		key = append(appendKey(key[:0], orderKey{ofOrder, at.Epoch, b}), last.Filed()...)
 		more = fn(key, finding)
 		return more
 	}

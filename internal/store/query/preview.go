@@ -32,7 +32,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(after.Heeded()-min(after.Heeded(), 1))), &after); err != nil {
 			return p, err
 		}
-		falling, countsAfter := map[int][]member{}, map[uint64]int{}
+		falling, countsAfter := map[int][]uint64{}, map[uint64]int{}
 		for i, finding := range touched {
 			s, err := v.latest(finding)
 			if err = cmp.Or(err, v.pace(i)); err != nil {
@@ -43,7 +43,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 			if err = cmp.Or(errIs, errWould); err != nil {
 				return p, err
 			} else if would.Count < is.Count {
-				falling[is.Count], countsAfter[finding] = append(falling[is.Count], memberOf(finding)), would.Count
+				falling[is.Count], countsAfter[finding] = append(falling[is.Count], finding), would.Count
 			}
 			if would.Count > is.Count || would.OpenCount > is.OpenCount {
 				p.Raised++
@@ -56,10 +56,14 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 }
 
 // firstFalls lists the first of some findings, which are given by their counts.
-func (v *view) firstFalls(falling map[int][]member, countsAfter map[uint64]int, limit int) (falls []Fall, err error) {
+func (v *view) firstFalls(falling map[int][]uint64, countsAfter map[uint64]int, limit int) (falls []Fall, err error) {
 	inOrder, bytes, more := order{v, tally.Epoch(v.Head.Claims, v.Dropped)}, 0, true
 	for _, count := range slices.Backward(slices.Sorted(maps.Keys(falling))) {
-		listErr := inOrder.sorted(falling[count])(tally.Newest, func(_ tally.Birth, finding uint64) bool {
+		listErr := inOrder.of(fallingOf(falling[count]))(tally.Newest, func(_ tally.Birth, finding uint64) bool {
+			if finding == pause {
+				err = v.ctx.Err()
+				return err == nil
+			}
 			var f Finding
 			var s stage
 			if s, err = v.latest(finding); err == nil {

@@ -128,7 +128,7 @@ func (r *ranking) listBand(low int, candidates tally.Falling) error {
 	}
 	for _, count := range slices.Backward(slices.Sorted(maps.Keys(found))) {
 		r.goTo(count)
-		if err := r.listCount(inOrder.sorted(found[count])); err != nil || r.ended {
+		if err := r.listCount(inOrder.of(fallingOf(found[count]))); err != nil || r.ended {
 			return err
 		}
 	}
@@ -137,11 +137,11 @@ func (r *ranking) listBand(low int, candidates tally.Falling) error {
 }
 
 // survey goes on with finding which counts of a band occur. It returns the findings of each, and whether those are all.
-func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]member, whole bool, err error) {
+func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uint64, whole bool, err error) {
 	if r.at.Low != int64(low) {
 		r.at.Surveyed, r.at.Low, r.at.Top = unsurveyed, int64(low), noMatch
 	}
-	found, whole = map[int][]member{}, r.at.Surveyed == unsurveyed
+	found, whole = map[int][]uint64{}, r.at.Surveyed == unsurveyed
 	high := int(r.at.Count)
 	listErr := candidates(r.at.Surveyed, func(finding uint64) bool {
 		count, known := r.counts[finding]
@@ -151,7 +151,7 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]mem
 			count, err = r.rank(finding)
 		}
 		if low <= count && count <= high {
-			found[count], r.at.Top = append(found[count], memberOf(finding)), max(r.at.Top, int64(count))
+			found[count], r.at.Top = append(found[count], finding), max(r.at.Top, int64(count))
 		}
 		crowded := len(found[high]) > mostSorted
 		whole = whole && !crowded

@@ -172,7 +172,7 @@ export async function findingsView(api, query) {
     glossary(),
     page.findings.length > 0
       ? findingTable(page.findings)
-      : html("p", { class: "card empty" }, q || filtered ? nothing : "This node holds no findings yet."),
+      : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
     pager("", query, page.next),
   ];
 }
