@@ -16,7 +16,7 @@ loaded their whole finding again, at 3 µs for each claim in it.
 
 The third is the cause's fix. The first two stay, since one copied import brings a finding back to the slow way. A larger cache would only have moved the limit.
 
-**Tests.** `TestRunsThatNobodySharesTakeNoWalk` printed "it took 6431 KiB" without the third step. `TestEachLargeFindingIsReadOnceThoughTheyDoNotAllFitInMemory` printed 8445 and 8174 MiB without the first and the second.
+**Tests.** `TestRunsThatNobodySharesTakeNoWalk` printed "it took 6431 KiB" without the third step, on a third of its present size. `TestEachLargeFindingIsReadOnceThoughTheyDoNotAllFitInMemory` printed 8445 and 8174 MiB without the first and the second.
 They count bytes allocated, so they need no clock. `TestAWatchThatIsBehindOnLargeFindingsTellsAllThatALiveOneDid` guards the looking ahead. `verify` checks that no unmarked finding has a shared run.
 
 **Cost.** The index changes its format. A claim with a run that joins a finding costs a look-up and an entry. Where over 260,000 claims lie in busy findings that each hold a copy, a retraction or a resolve,

@@ -135,22 +135,31 @@ func TestAHashIsFoundWithoutGoingOverItsFinding(t *testing.T) {
 
 func TestRunsThatNobodySharesTakeNoWalk(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	s := w.open(disktest.New())
-	for i := range 10_000 {
+	fs := disktest.New()
+	s := w.open(fs)
+	for i := range 30_000 {
 		w.report(i%4, fmt.Sprint("job ", i), 0)
 	}
 	ingest(t, s, w.claims...)
+	must(t, s.Close()) // so that no commit is counted
+	s = w.open(fs)
 	last := w.claims[len(w.claims)-1]
 	bytes := allocated(func() {
 		r, err := s.Claim(last.id)
 		must(t, err)
 		found, _, err := s.Findings(t.Context(), FindingQuery{})
 		must(t, err)
+		tied, err := s.Ties("another", exploitableX, "a new job", last.At)
+		must(t, err)
+		w.equal("a new run ties", tied, false)
 		w.equal("whether it stands, and the count", []any{r.Stands, found[0].Count}, []any{true, 4})
 	})
-	if bytes > 512<<10 {
+	if bytes > 2<<20 {
 		t.Errorf("it took %d KiB", bytes>>10)
 	}
+	tied, err := s.Ties("another", exploitableX, last.Run, last.At)
+	must(t, err)
+	w.equal("a copy ties", tied, true)
 	copied := w.report(1, "job 0", 0)
 	ingest(t, s, copied)
 	r, err := s.Claim(copied.id)

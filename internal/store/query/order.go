@@ -208,7 +208,7 @@ func (m *membership) has(finding uint64) (listed, read bool, err error) {
 
 // orderKey is a place in an order. Later pages keep to the epoch of the first.
 type orderKey struct {
-	Kind byte // ofOrder, with which no other list's key starts
+	Kind  byte // ofOrder, with which no other list's key starts
 	Epoch uint64
 	tally.Birth
 }

@@ -124,6 +124,9 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 		if err != nil || clock < s.First.At || clock > s.Last.At || s.Own.Size == 1 && v.census.Name(s.First.By) == origin {
 			return err
 		}
+		if used, err := v.ix.MayHaveRun(finding, &s.head, &s.Step, run); !used || err != nil {
+			return err
+		}
 		return v.withDossier(&s, func(d *dossier, n int) error {
 			number, known := d.runs.numbers[run]
 			tied = known && slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {

@@ -33,7 +33,7 @@ func (w *Writer) enterRun(finding uint64, s *Step) (shared bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	w.scratch = binary.BigEndian.AppendUint64(seqKey(w.scratch[:0], finding), xxhash.Sum64(text))
+	w.scratch = runKey(w.scratch[:0], finding, text)
 	key := w.scratch
 	first, found, err := w.runs.Get(key, w.runText[:0])
 	if enrolment, _ := binary.Uvarint(first); found || err != nil {
@@ -41,4 +41,17 @@ func (w *Writer) enterRun(finding uint64, s *Step) (shared bool, err error) {
 	}
 	w.runs.Put(key, appendNumbers(w.runText[:0], uint64(s.Enrolment)))
 	return false, nil
+}
+
+func runKey(key []byte, finding uint64, run []byte) []byte {
+	return binary.BigEndian.AppendUint64(seqKey(key, finding), xxhash.Sum64(run))
+}
+
+// MayHaveRun is false only if none of a finding's claims that can stand has a run, given its head and its last step.
+func (ix *Index) MayHaveRun(finding uint64, h *Head, last *Step, run string) (bool, error) {
+	if h.Thinned() || last.Shared || h.LastStep == finding {
+		return true, nil
+	}
+	_, found, err := ix.runs.Get(runKey(nil, finding, []byte(run)), nil)
+	return found, err
 }
