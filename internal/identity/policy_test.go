@@ -159,3 +159,21 @@ func TestAPolicyTakesNothingFromOneOlderThanItsSignerKnew(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+func TestAPolicyThatMissedTheEndOfAnotherKeepsItsValues(t *testing.T) {
+	month := identity.Retention{Claims: 100, AtLeast: 720 * time.Hour, Step: 2 * time.Hour, KeepCount: 1, Grace: 3 * time.Hour}
+	raised := month
+	raised.Claims = 200
+	for unset, want := range map[identity.Unset]identity.Retention{0b11110: raised, 0b11011: {}} {
+		lab := identitytest.NewLab(t)
+		behind, whole := lab.Registry(), lab.Registry()
+		first, end := lab.Retain(month), lab.Retain(identity.Retention{})
+		last, err := lab.Authority.Amend(addEach(t, behind, first).Policy(), identity.Retention{Claims: 200, Step: time.Hour}, unset)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := addEach(t, whole, first, end, last).Policy().Retention; got != want {
+			t.Errorf("the policy is %+v, want %+v", got, want)
+		}
+	}
+}

@@ -46,6 +46,13 @@ func (r Retention) Over(present Retention, unset Unset) Retention {
 	return r
 }
 
+// ended returns the values that a policy which keeps everything hands on, if it follows r, to one whose signer had missed
+// it. That signer meant r's, and would else have got the defaults, so each is whichever of the two keeps more.
+func (r Retention) ended() Retention {
+	d := DefaultRetention
+	return Retention{0, max(r.AtLeast, d.AtLeast), max(r.Step, d.Step), min(cmp.Or(r.KeepCount, d.KeepCount), d.KeepCount), max(r.Grace, d.Grace)}
+}
+
 func pick[T any](unset Unset, present, given T) T {
 	if unset != 0 {
 		return present
@@ -95,16 +102,20 @@ func policiesOf(records []*record) (policies []Policy) {
 		return cmp.Or(cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.id[:], b.id[:]))
 	})
 	var last Policy
+	var values Retention // those that the last policy hands on
 	for i, r := range records {
 		next := Policy{r.policy(), max(r.Issued, last.Issued+1), last.Loosened}
 		if last.Issued > r.Replaces { // its signer had not seen the last, so it took what it was not given from an older one
-			next.Retention = next.Over(last.Retention, r.Unset)
+			next.Retention = next.Over(values, r.Unset)
 		}
 		if next.Retention != r.policy() { // a cut that was made by the signed values must not pass for one of these
 			next.Issued += uint64(i)
 		}
 		if next.Retention != r.policy() || next.KeepsMoreThan(last.Retention) {
 			next.Loosened = next.Issued
+		}
+		if values = values.ended(); next.Expires() {
+			values = next.Retention
 		}
 		last, policies = next, append(policies, next)
 	}
