@@ -27,14 +27,23 @@ func (l *Log) scanLive(s *segment, r Span, fn func(r Record, afterDamage bool) e
 	if r.From >= r.To {
 		return nil
 	}
-	dead := slices.Collect(l.dropped.Load().within(r))
+	return s.scanExcept(slices.Collect(l.dropped.Load().within(r)), r, fn)
+}
+
+// passTo leaves out the spans that end by a position, and reports whether the next one has it.
+func passTo(spans *[]Span, at Position) bool {
+	for len(*spans) > 0 && (*spans)[0].To <= at {
+		*spans = (*spans)[1:]
+	}
+	return len(*spans) > 0 && (*spans)[0].From <= at
+}
+
+// scanExcept goes over a range of the file, but for some spans within that.
+func (s *segment) scanExcept(dead []Span, r Span, fn func(r Record, afterDamage bool) error) error {
 	if s.kept {
 		from, _ := s.block(r.From)
 		return s.scanFile(from, s.entriesEnd, func(record Record, _ int64, afterDamage bool) error {
-			for len(dead) > 0 && dead[0].To <= record.Position {
-				dead = dead[1:]
-			}
-			if record.Position < r.From || record.Position >= r.To || len(dead) > 0 && dead[0].From <= record.Position {
+			if passTo(&dead, record.Position) || record.Position < r.From || record.Position >= r.To {
 				return nil
 			}
 			return fn(record, afterDamage)

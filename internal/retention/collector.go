@@ -134,14 +134,19 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		if !task.Leads {
 			needed.Lone = nil
 		}
-		if err = c.tend(ctx, task, needed); err == nil {
+		if task.Undoable > 0 {
+			err = c.store.AllowUndo(task.Undoable)
+		}
+		if err == nil {
+			err = c.tend(ctx, task, needed)
+		}
+		if err == nil {
 			err = c.drop(ctx)
 		}
 	case Settle:
 		err = c.settle()
 	case Retreat:
-		c.log.Info("the horizon has gone back to none", "from", timeOf(task.Cut.Horizon))
-		err = c.store.SetNote(noteOf(Cut{}, nil))
+		err = c.retreat(ctx, task.Cut)
 	}
 	if err != nil || task.Verb == Forget || task.Verb == Settle || task.Verb == Retreat {
 		if p := c.pending.Swap(nil); p != nil && p.drop != nil {
@@ -154,6 +159,16 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		c.report(err)
 	}
 	return proposed, err
+}
+
+// retreat leaves the cut last, so that a node which stops meanwhile does it all again.
+func (c *Collector) retreat(ctx context.Context, from Cut) error {
+	err := c.store.Undo(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	c.log.Info("the horizon has gone back to none", "from", timeOf(from.Horizon))
+	return errors.Join(err, c.store.SetNote(noteOf(Cut{}, nil)))
 }
 
 func (c *Collector) report(err error) {

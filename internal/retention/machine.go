@@ -63,7 +63,7 @@ const (
 	// Drop makes it this node's cut. Settle makes that durable, and clears up.
 	Drop
 	Settle
-	// Retreat leaves it for none.
+	// Retreat leaves it for none, and takes back what an Undoable drop took.
 	Retreat
 )
 
@@ -78,6 +78,8 @@ type Task struct {
 	Leads bool
 	// Strict is set once the lab has made the cut without this node: it is in force, and the node has yet to mark or is not ready.
 	Strict bool
+	// Undoable is what is left of the grace, in a policy's first Drop. Only a full disk leads one so soon, and the others keep the means to undo it.
+	Undoable time.Duration
 }
 
 // ErrStale ends a Tend or a Drop whose marking must be made again.
@@ -264,6 +266,10 @@ func (m *Machine) choose(f *Facts) Task {
 		task.Verb, task.Leads = Drop, true
 	case f.Now >= m.tendAt && !f.Pulling:
 		task.Verb = Tend
+	}
+	// A leader that has waited may have heard of the policy a little sooner than this node.
+	if left := m.policyAt + m.policy.Grace - f.Now; task.Verb == Drop && goal.Policy != m.told.Cut.Policy && !f.Full && left > Fresh {
+		task.Undoable = left + Fresh
 	}
 	return task
 }

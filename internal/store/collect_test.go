@@ -37,6 +37,7 @@ type Sweep struct {
 // These are set in retention_test.go.
 var (
 	Collect   func(context.Context, *Store, Sweep) error
+	DropOnly  func(context.Context, *Store, Sweep) error
 	HorizonOf func(*Store) uint64
 	Holders   func(s *Store, policy identity.Retention, now uint64) (map[string]uint64, error)
 	ErrStale  error

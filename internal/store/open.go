@@ -125,7 +125,7 @@ func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHas
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
 	defer s.writer.tally.Replayed()
-	if err := s.loadLeftOut(); err != nil {
+	if err := errors.Join(s.loadLeftOut(), s.loadUndo()); err != nil {
 		return nil, false, err
 	}
 	s.warm()

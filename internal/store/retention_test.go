@@ -14,7 +14,7 @@ func init() {
 	collector := func(s *store.Store, policy identity.Policy) *retention.Collector {
 		return retention.NewCollector(s, func() identity.Policy { return policy }, slog.New(slog.DiscardHandler))
 	}
-	store.Collect = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
+	store.DropOnly = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
 		policy := identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}
 		c := collector(s, policy)
 		for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
@@ -24,6 +24,12 @@ func init() {
 			} else if verb == retention.Mark && sweep.Meanwhile != nil {
 				sweep.Meanwhile()
 			}
+		}
+		return nil
+	}
+	store.Collect = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
+		if err := store.DropOnly(ctx, s, sweep); err != nil {
+			return err
 		}
 		return s.Reclaim(ctx)
 	}

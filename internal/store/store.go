@@ -83,6 +83,7 @@ type Store struct {
 	poolLoss, doubt error
 
 	upgrade *upgrade
+	undo    undo
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
 

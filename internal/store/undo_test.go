@@ -1,0 +1,78 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func TestAnUndoBringsEveryClaimBackThroughAPowerCut(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, fs := newWorld(t, seed, 12), disktest.New()
+		s := w.open(fs)
+		for range 12 {
+			ingest(t, s, w.episode(25)...)
+		}
+		must(t, s.AllowUndo(time.Hour))
+		w.dropOld(s)
+		fs = fs.Crash(nil)
+		s = w.open(fs)
+		cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 5, 20, 60)), seed)
+		must(t, s.Undo(t.Context()))
+		w.check(s, w.claims)
+		s = w.open(cut.happened())
+		must(t, s.Undo(t.Context()))
+		w.check(s, w.claims)
+		w.verify(s)
+	})
+}
+
+// dropOld drops all that a policy allows, and finds that the room is not taken back.
+func (w *world) dropOld(s *Store) {
+	before := s.Stats()
+	must(w.t, DropOnly(w.t.Context(), s, sweepTo(w.now(), 3)))
+	w.equal("some went", s.Stats().Claims < before.Claims, true)
+	w.equal("a reclaim waits", errors.Is(compactHost{s}.ReclaimLog(w.t.Context()), errUndoable), true)
+}
+
+func TestAnUndoNeedsNoRoomForASecondCopy(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := open(t, Options{FS: fs, Dir: "data", Signers: w, segmentSize: 256 << 10}), w.loners(1500, 8000)
+	ingest(t, s, claims...)
+	must(t, s.AllowUndo(time.Hour))
+	w.dropOld(s)
+	fs.SetCapacity(fs.Used() + s.Stats().LogBytes/3)
+	must(t, s.Undo(t.Context()))
+	w.holdsExactly(w.open(fs.Crash(nil)), claims)
+}
+
+func TestTheRoomComesBackOnceNoUndoIsAllowed(t *testing.T) {
+	for name, end := range map[string]func(*Store, *disktest.FS){
+		"the time is up": func(s *Store, _ *disktest.FS) {
+			s.undo.mu.Lock()
+			defer s.undo.mu.Unlock()
+			s.undo.until = time.Now()
+		},
+		"the disk is full": func(s *Store, fs *disktest.FS) {
+			fs.SetCapacity(fs.Used() - reserveBytes/2) // so that the store cannot take its reserve again
+			s.DiskFilled(syscall.ENOSPC)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, fs := newWorld(t, 1, 5), disktest.New()
+			s := open(t, Options{FS: fs, Dir: "data", Signers: w})
+			ingest(t, s, w.loners(500, 8000)...)
+			must(t, s.resumeWrites())
+			before := s.Stats().LogBytes
+			must(t, s.AllowUndo(time.Hour))
+			w.dropOld(s)
+			end(s, fs)
+			must(t, s.Reclaim(t.Context()))
+			w.equal("the log has shrunk", s.Stats().LogBytes < before/10, true)
+			w.equal("the next start waits", w.open(fs.Kill()).mayReclaim(), nil)
+		})
+	}
+}
