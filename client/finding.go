@@ -30,18 +30,30 @@ type FindingPage struct {
 	View
 }
 
+// Version sums up what a finding's numbers rest on, so that two answers can be put in order, whichever nodes gave them.
+// Whatever a node learns can only raise Steps, Latest and Records. Only expiry lowers the first two.
+type Version struct {
+	Steps    int       `json:"steps" doc:"Its observations, derivations, retractions and resolves. A conclusion that is withdrawn counts twice."`
+	Earliest time.Time `json:"earliest,omitzero" doc:"The earliest clock in their ids. Absent if it has expired whole."`
+	Latest   time.Time `json:"latest,omitzero" doc:"The latest clock in their ids. Absent if it has expired whole."`
+	Records  int       `json:"records,omitzero" doc:"The lab's revocations and voids that the numbers heed."`
+	Horizon  time.Time `json:"horizon,omitzero" doc:"That of the node's last drop. Claims from before it may have expired."`
+}
+
 // FindingDetail is a finding with one witness for each origin in its count.
 type FindingDetail struct {
 	Finding
 	Witnesses []Witness `json:"witnesses"`
+	Version   Version   `json:"version,omitzero"`
 	View
 }
 
 // WatchEvent is a finding that stands at or has reached a threshold, or has fallen below it.
 type WatchEvent struct {
 	Finding
-	Fell        bool `json:"fell,omitzero" doc:"A retraction, void, run, revocation, expiry or, with open, a resolve took the finding below the threshold."`
-	OwnEvidence int  `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
+	Fell        bool    `json:"fell,omitzero" doc:"A retraction, void, run, revocation, expiry or, with open, a resolve took the finding below the threshold."`
+	OwnEvidence int     `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
+	Version     Version `json:"version,omitzero"`
 	View
 }
 

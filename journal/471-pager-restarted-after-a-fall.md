@@ -11,3 +11,5 @@ The simpler rule, to believe every event of a resumed watch, was rejected on rea
 `TestAResumedWatchIsBelievedAboutTheFallsThatItToldOf` printed `reported ["3 +end"], and not ["3 +f"]` without the fix. Its second half checks that a mark does not survive a move.
 
 The cost is one optional field in the file, and one rewrite when a new watch begins after a fall.
+
+The rule described here has since been replaced: see [480](480-one-order-for-a-findings-states.md).

@@ -62,6 +62,18 @@ func findingOf(f store.Finding) client.Finding {
 	return shown
 }
 
+// versionOf must be called after the read, so that its horizon accounts for all that the read missed.
+func (s *server) versionOf(v store.Version) client.Version {
+	shown := client.Version{Steps: v.Steps, Records: int(v.Records)}
+	if v.Steps > 0 {
+		shown.Earliest, shown.Latest = timeOf(v.Earliest), timeOf(v.Latest)
+	}
+	if horizon := s.Collector.Cut().Horizon; horizon != 0 {
+		shown.Horizon = timeOf(horizon)
+	}
+	return shown
+}
+
 func witnessOf(w store.Witness) client.Witness {
 	return client.Witness{Origin: w.Origin, ID: w.ID.String()}
 }

@@ -88,6 +88,6 @@ func (s *server) getFinding(c *call, params *idParams) (client.FindingDetail, er
 	if err != nil {
 		return client.FindingDetail{}, err
 	}
-	finding, witnesses, err := s.Store.Finding(id)
-	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), View: c.view()}, err
+	finding, witnesses, version, err := s.Store.VersionedFinding(id)
+	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), Version: s.versionOf(version), View: c.view()}, err
 }

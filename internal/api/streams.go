@@ -94,11 +94,11 @@ func (s *server) watch(c *call, params *watchParams) error {
 		return refusalOfPosition(err)
 	}
 	defer watch.Close()
-	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: encodeWatchEvent}).run()
+	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: s.encodeWatchEvent}).run()
 }
 
-func encodeWatchEvent(out *bytes.Buffer, e *store.WatchEvent, peers *mesh.Status) error {
-	event := client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell, OwnEvidence: e.OwnEvidence, View: viewOf(*peers)}
+func (s *server) encodeWatchEvent(out *bytes.Buffer, e *store.WatchEvent, peers *mesh.Status) error {
+	event := client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version), View: viewOf(*peers)}
 	if e.Outdated {
 		event.SyncedAt = nil // its numbers are history, of a moment that is not known
 	}

@@ -2,10 +2,14 @@ package pager
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"tallowreach.example/echomem/client"
 )
+
+var errUnanswered = errors.New("the node did not answer")
 
 // skipStanding takes the findings that stood at SkipBefore as reported, however much later the node first answers.
 func (r *run) skipStanding(ctx context.Context) error {
@@ -16,14 +20,19 @@ func (r *run) skipStanding(ctx context.Context) error {
 	s, start := r.Selection, r.SkipBefore.Add(-ahead)
 	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
 	for f, err := range r.Node.AllFindings(ctx, query) {
-		touched := false
-		if err == nil {
-			touched, err = r.touchedSince(ctx, f, start)
+		if err != nil {
+			return err
 		}
+		touched, err := r.touchedSince(ctx, f, start)
 		if touched {
 			f, err = r.asOf(ctx, f, start)
 		}
-		if err != nil {
+		switch view, notFound := missing(err); {
+		case view != nil: // it has expired since it was listed
+			continue
+		case notFound:
+			return fmt.Errorf("%w: %w", errUnanswered, err)
+		case err != nil:
 			return err
 		}
 		if s.reachedBy(f) {

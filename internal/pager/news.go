@@ -13,107 +13,110 @@ import (
 // mostIdleAsks is how many findings one upkeep asks after in vain, so that events do not wait long for it.
 const mostIdleAsks = 100
 
-// disputeAll begins a new watch, which has named nothing, and may be of a node that lacks what was reported.
-func (r *run) disputeAll() error {
+// disputeAll begins a new watch, which has named nothing.
+func (r *run) disputeAll() {
 	clear(r.disputed)
 	for id := range r.Standing {
 		r.disputed[id] = true
 	}
-	changed := false
-	for id, was := range r.Fallen {
-		changed, was.Watched = changed || was.Watched, false
-		r.Fallen[id] = was
-	}
-	if !changed {
-		return nil
-	}
-	return r.rewrite() // before the new watch saves a cursor
 }
 
-// isNews reports whether an event differs from what was last reported of its finding.
-func (r *run) isNews(e client.WatchEvent) bool {
-	was, stood := r.Standing[e.ID]
-	if !stood || e.Fell {
-		return stood == e.Fell
+// nextNews returns the first report on the way from what was last reported of a finding to a state, if they differ.
+func (r *run) nextNews(state Report) (next Report, news bool) {
+	was, stood := r.Standing[state.ID]
+	switch {
+	case !stood || state.Fell:
+		return state, stood == state.Fell
+	case beganAgain(state.Version, was.Version):
+		return Report{WatchEvent: expired(state.ID, was, state.Version, state.View)}, true
 	}
-	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(e.Finding)
-	// All that was reported has been resolved, and the finding has come back, while this pager was away.
-	returned := r.Threshold.Open && r.disputed[e.ID] && e.ResolvedAt.After(was.ResolvedAt) && !e.ResolvedAt.Before(was.LastAt)
-	return changed || returned
+	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(state.Finding)
+	// All that was reported has been resolved, and the finding has come back.
+	returned := r.Threshold.Open && state.ResolvedAt.After(was.ResolvedAt) && !state.ResolvedAt.Before(was.LastAt)
+	return state, changed || returned
 }
 
-// follows reports whether an event rests on enough claims to be later than what was reported. A record can
-// lower a count with no new claim. A rise with none, as by a void, cannot be told from a node that is behind.
-func (r *run) follows(e client.WatchEvent, was known) bool {
-	needed := max(was.Statements, was.Count)
-	if _, stood := r.Standing[e.ID]; !stood || r.Threshold.CountOf(e.Finding) > was.Count {
-		needed++
-	}
-	return e.Claims-e.Relays >= max(needed, 1)
+// expired is the state of a finding that has no claims, on a node with the records and the horizon of a version.
+func expired(id string, was known, node client.Version, view client.View) client.WatchEvent {
+	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: was.Subject, Verdict: was.Verdict}, Fell: true,
+		Version: client.Version{Records: node.Records, Horizon: node.Horizon}, View: view}
 }
 
-// take reports an event of the watch if it is news, and disputes it if it may be older than the memory.
+// tell makes the reports that bring the memory to a state, unless the state does not follow the memory.
+// One that is sure to be the whole lab's latest follows anything, as it must if claims were lost with their node.
+func (r *run) tell(state Report, latest bool) (told bool, err error) {
+	for {
+		next, news := r.nextNews(state)
+		if !news {
+			return told, nil
+		}
+		was, remembered := r.recall(state.ID)
+		_, stood := r.Standing[state.ID]
+		rise := !next.Fell && (!stood || r.Threshold.CountOf(next.Finding) >= was.Count)
+		if r.disputed[state.ID] = true; remembered && !latest && !follows(versionOf(next.WatchEvent, was.Version), was.Version, rise) {
+			return told, nil
+		}
+		if told = true; next.Fell == state.Fell {
+			delete(r.disputed, state.ID)
+			return told, r.report(next, r.usable(next.EventID))
+		}
+		if err := r.report(next, ""); err != nil {
+			return told, err
+		}
+	}
+}
+
+// take reports an event of the watch, or disputes it.
 func (r *run) take(event Report) error {
-	was, remembered := r.recall(event.ID)
-	_, stood := r.Standing[event.ID]
-	news, agreed := r.isNews(event.WatchEvent), !r.disputed[event.ID] && (stood || was.Watched)
-	if news && remembered && !agreed && !r.follows(event.WatchEvent, was) {
-		r.disputed[event.ID] = true
-		return nil
-	}
-	if delete(r.disputed, event.ID); !news {
-		return nil
-	}
-	return r.report(event, r.usable(event.EventID))
+	delete(r.disputed, event.ID)
+	_, err := r.tell(event, false)
+	return err
 }
 
-// askAfterDisputed reports how disputed findings stand now, where that is news and the node cannot be behind the memory.
+// askAfterDisputed reports how disputed findings stand now.
 func (r *run) askAfterDisputed(ctx context.Context) error {
 	idle, horizon := 0, sync.OnceValue(func() time.Time { return r.horizon(ctx) })
 	for id := range r.disputed {
-		was, _ := r.recall(id)
-		now, answered, err := r.ask(ctx, id, was)
-		if err != nil || !answered {
+		now, err := r.ask(ctx, id, horizon)
+		if _, notFound := missing(err); notFound { // a proxy's, or the finding went between two calls
+			return nil
+		} else if err != nil {
 			return err
 		}
-		// Claims from before the horizon may be missing for having expired.
-		if r.isNews(now) && (!now.Partial() || r.follows(now, was) || horizon().After(r.expiresWith(id))) {
-			delete(r.disputed, id)
-			if err := r.report(Report{WatchEvent: now}, ""); err != nil {
-				return err
-			}
-		} else if idle++; idle == mostIdleAsks {
+		if told, err := r.tell(Report{WatchEvent: now}, !now.Partial()); err != nil {
+			return err
+		} else if !told {
+			idle++
+		}
+		if idle == mostIdleAsks {
 			break
 		}
 	}
 	return nil
 }
 
-// expiresWith is the time that the horizon must pass for expiry to explain a change in a remembered finding.
-func (r *run) expiresWith(id string) time.Time {
-	if was := r.Standing[id]; !was.LastAt.IsZero() && was.LastAt.Before(was.ReportedAt) {
-		return was.LastAt
-	}
-	was, _ := r.recall(id)
-	return was.ReportedAt
-}
-
-// ask returns how a finding stands now. A 404 that no node gave, such as a proxy's, is no answer.
-func (r *run) ask(ctx context.Context, id string, was known) (now client.WatchEvent, answered bool, err error) {
+// ask returns how a finding stands now.
+func (r *run) ask(ctx context.Context, id string, horizon func() time.Time) (client.WatchEvent, error) {
 	f, err := r.Node.Finding(ctx, id)
-	if problem, ok := errors.AsType[*client.Problem](err); ok && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone) {
-		if problem.View == nil {
-			return now, false, nil
-		}
-		f, err = client.FindingDetail{Finding: client.Finding{ID: id, Subject: was.Subject, Verdict: was.Verdict}, View: *problem.View}, nil
+	if view, _ := missing(err); view != nil {
+		was, _ := r.recall(id)
+		return expired(id, was, client.Version{Records: was.Version.Records, Horizon: horizon()}, *view), nil
 	}
-	now = client.WatchEvent{Finding: f.Finding, Fell: !r.Selection.reachedBy(f.Finding), View: f.View}
-	if err == nil && !now.Fell && r.isNews(now) {
+	now := client.WatchEvent{Finding: f.Finding, Fell: !r.Selection.reachedBy(f.Finding), Version: f.Version, View: f.View}
+	if _, news := r.nextNews(Report{WatchEvent: now}); err == nil && news && !now.Fell {
 		var e client.Explanation
 		e, err = r.Node.ExplainBriefly(ctx, id, 1)
 		now.OwnEvidence = e.OwnEvidence
 	}
-	return now, err == nil, err
+	return now, err
+}
+
+// missing reports whether an error is a 404 or a 410. The view is nil if no node gave it, as when a proxy did.
+func missing(err error) (view *client.View, notFound bool) {
+	if problem, ok := errors.AsType[*client.Problem](err); ok && (problem.Status == http.StatusNotFound || problem.Status == http.StatusGone) {
+		return problem.View, true
+	}
+	return nil, false
 }
 
 // horizon is zero if the lab keeps everything, or the node does not say.

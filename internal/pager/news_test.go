@@ -224,3 +224,54 @@ func TestAResumedWatchIsBelievedAboutTheFallsThatItToldOf(t *testing.T) {
 		page(t, behind, path, "4 +end")
 	})
 }
+
+func TestWhereEachSideHasMoreOnlyARiseIsTold(t *testing.T) {
+	t.Parallel()
+	first := time.Unix(1_800_000_000, 0)
+	more, later := client.Version{Steps: 5, Earliest: first, Latest: first}, client.Version{Steps: 3, Earliest: first, Latest: first.Add(time.Second)}
+	voided := client.Version{Steps: 2, Earliest: first, Latest: first, Records: 1}
+	for _, pair := range [][2]client.Version{{more, later}, {later, more}, {more, voided}, {voided, more}} {
+		if rise, fall := follows(pair[0], pair[1], true), follows(pair[0], pair[1], false); !rise || fall {
+			t.Errorf("%+v: a rise follows: %v; a fall follows: %v", pair, rise, fall)
+		}
+	}
+}
+
+func TestAFindingThatGoesBetweenTwoCallsDoesNotEndThePager(t *testing.T) {
+	t.Parallel()
+	rose, fell := at("f", 2, 2, half), at("f", 1, 3, half)
+	m := move{reported: []client.WatchEvent{rose, fell}, first: []client.WatchEvent{rose}, answer: func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/explain") {
+			http.NotFound(w, r)
+			return
+		}
+		answerWith(at("f", 2, 4, half))(w, r)
+	}}
+	if got := m.reports(t); len(got) > 0 {
+		t.Errorf("reported %q", got)
+	}
+}
+
+func TestFromNowOutlastsA404ForAListedFinding(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	mux := http.NewServeMux()
+	mux.Handle("/v1/watch", &fakeNode{name: "A", events: []client.WatchEvent{stands("end", 2)}})
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "{}") })
+	mux.HandleFunc("/v1/findings", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.FindingPage{Findings: []client.Finding{{ID: "f", Count: 2, LastAt: time.Now().Add(time.Hour)}}})
+	})
+	mux.HandleFunc("/v1/findings/f/explain", func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) > 1 { // the first is a proxy's
+			w.Header().Set(client.ConnectedHeader, "1/1")
+		}
+		http.NotFound(w, r)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	err := Pager{Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2, FromNow: true}, Limit: 1,
+		Waiting: func(error) {}, Deliver: func(Report) error { return nil }}.Run(t.Context(), filepath.Join(t.TempDir(), "state"))
+	if err != nil || calls.Load() != 2 {
+		t.Errorf("after %d calls: %v", calls.Load(), err)
+	}
+}

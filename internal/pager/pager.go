@@ -3,6 +3,7 @@
 //
 // It resumes the node's watch where it can. Otherwise it starts a new one, which
 // names all that stands, and asks after each finding on which that and its memory differ.
+// Event or answer, a state is reported only if it follows the one last reported: see order.go.
 package pager
 
 import (
@@ -97,7 +98,7 @@ func (p Pager) Run(ctx context.Context, path string) (err error) {
 func (r *run) patiently(ctx context.Context, step func(context.Context) error) error {
 	for {
 		err := step(ctx)
-		if ctx.Err() != nil || !client.Temporary(err) {
+		if ctx.Err() != nil || !client.Temporary(err) && !errors.Is(err, errUnanswered) {
 			return err
 		}
 		r.Waiting(err)
@@ -111,9 +112,7 @@ func (r *run) watch(ctx context.Context) error {
 		if r.Cursor == "" {
 			// A node that has yet to hear of the last report would seem to undo it.
 			_ = pause.For(ctx, min(spreadTime, time.Until(r.ReportedAt.Add(spreadTime))))
-			if err := r.disputeAll(); err != nil {
-				return err
-			}
+			r.disputeAll()
 		}
 		err := r.follow(ctx)
 		if client.StatusCode(err) != http.StatusGone && !isAboutCursor(err) {

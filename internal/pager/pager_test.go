@@ -38,6 +38,10 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(stands(id, n.counts[id]).Finding)
 		return
 	}
+	if r.URL.Path == "/v1/status" {
+		_, _ = fmt.Fprint(w, "{}")
+		return
+	}
 	next := 0
 	if cursor := r.Header.Get("Last-Event-ID"); cursor != "" {
 		if _, err := fmt.Sscanf(cursor, n.name+"%d", &next); err != nil {
@@ -151,4 +155,32 @@ func TestAPagerThatWasAwayReportsARegressionOnce(t *testing.T) {
 	back := open("back", time.Unix(1_800_000_000, 0))
 	page(t, &fakeNode{name: "A", open: true, events: []client.WatchEvent{open("kept", time.Time{}), back, back}, counts: map[string]int{"fixed": 2}},
 		path, "4 +back", "5 -fixed")
+}
+
+func TestTheFilesOfEarlierReleasesKeepTheirMemory(t *testing.T) {
+	t.Parallel()
+	const start = `{"format":"echomem-watch","version":1,"selection":{"min_count":2},"reports":7,`
+	versioned := func(id string, steps int) client.WatchEvent {
+		e, clock := stands(id, 2), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+		e.Version = client.Version{Steps: steps, Earliest: clock, Latest: clock}
+		return e
+	}
+	for name, content := range map[string]string{
+		"with counts": `"standing":{"kept":{"subject":"kept","count":2},"lost":{"subject":"lost","count":2}}}`,
+		"with statements": `"standing":{"kept":{"subject":"kept","count":2,"statements":2,"last_at":"2026-01-01T00:00:00Z"},"lost":{"subject":"lost","count":2,"statements":2}},` +
+			`"fallen":{"back":{"subject":"back","count":1,"statements":3,"watched":true},"retracted":{"subject":"retracted","count":1,"statements":3,"last_at":"2026-01-01T00:00:00Z"}}}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "state")
+			if err := os.WriteFile(path, []byte(start+content+"\n"), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			node := &fakeNode{name: "A", events: []client.WatchEvent{versioned("kept", 2), versioned("back", 4)}, counts: map[string]int{"kept": 2}}
+			if strings.Contains(content, "retracted") {
+				node.events = slices.Insert(node.events, 0, versioned("retracted", 2))
+			}
+			page(t, node, path, "8 +back", "9 -lost")
+		})
+	}
 }

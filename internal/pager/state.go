@@ -73,12 +73,12 @@ type known struct {
 	Count   int    `json:"count"` // the open count, in a watch of that
 	// ResolvedAt is that of the finding's latest resolve, when it was reported.
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
-	// LastAt is that of its latest standing claim then, and Statements the number of its claims that were no relays.
-	LastAt     time.Time `json:"last_at,omitzero"`
-	Statements int       `json:"statements,omitzero"`
-	ReportedAt time.Time `json:"reported_at,omitzero"`
-	// Watched says that the present watch itself told of this fall, so that its next event is news, even after a resume.
-	Watched bool `json:"watched,omitzero"`
+	// LastAt is that of its latest standing claim then.
+	LastAt     time.Time      `json:"last_at,omitzero"`
+	ReportedAt time.Time      `json:"reported_at,omitzero"`
+	Version    client.Version `json:"version,omitzero"`
+	// Statements, the number of its claims that were no relays, is what an older file has for a version.
+	Statements int `json:"statements,omitzero"`
 }
 
 // An entry is a later line of the file: it begins a report, or else says that
@@ -99,10 +99,6 @@ func (s *snapshot) apply(e entry) {
 		s.WholeAt = e.At
 	}
 	s.remember(e.Begin.WatchEvent, e.At)
-	if fall, fell := s.Fallen[e.Begin.ID]; fell {
-		fall.Watched = e.Begin.EventID != "" // the answer to a question has none
-		s.Fallen[e.Begin.ID] = fall
-	}
 }
 
 func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
@@ -112,13 +108,16 @@ func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
 	}
 	delete(from, e.ID)
 	into[e.ID] = known{Subject: e.Subject, Verdict: e.Verdict, Count: client.Threshold{Open: s.Selection.Open}.CountOf(e.Finding),
-		ResolvedAt: e.ResolvedAt, LastAt: e.LastAt, Statements: e.Claims - e.Relays, ReportedAt: at}
+		ResolvedAt: e.ResolvedAt, LastAt: e.LastAt, ReportedAt: at, Version: versionOf(e, client.Version{Latest: e.LastAt})}
 }
 
 // recall returns what was last reported of a finding, if that is remembered.
 func (s *snapshot) recall(id string) (was known, remembered bool) {
 	if was, remembered = s.Standing[id]; !remembered {
 		was, remembered = s.Fallen[id]
+	}
+	if was.Version == (client.Version{}) {
+		was.Version = client.Version{Steps: max(was.Statements, was.Count), Latest: was.LastAt}
 	}
 	return was, remembered
 }

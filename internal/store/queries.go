@@ -29,6 +29,7 @@ type (
 	FeedEvent      = query.FeedEvent
 	Watch          = query.Watch
 	WatchQuery     = query.WatchQuery
+	Version        = query.Version
 	WatchEvent     = query.WatchEvent
 )
 

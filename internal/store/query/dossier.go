@@ -21,6 +21,7 @@ type dossier struct {
 	mu     sync.Mutex
 	claims []standing.Claim
 	runs   runNames
+	clocks clockSpan
 	// Each of these is nil, or of the first so many claims. The others are for watches that are
 	// behind: past is under fewer records, and behind has the fates of an earlier moment.
 	reckoning, past, behind *reckoning

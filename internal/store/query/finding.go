@@ -247,7 +247,13 @@ type Witness struct {
 }
 
 // Finding returns a finding and a standing claim of each origin in its count, or ErrNotFound.
-func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, err error) {
+func (q *Queries) Finding(id claim.FindingID) (Finding, []Witness, error) {
+	f, witnesses, _, err := q.VersionedFinding(id)
+	return f, witnesses, err
+}
+
+// VersionedFinding is Finding, with the version of the same moment.
+func (q *Queries) VersionedFinding(id claim.FindingID) (f Finding, witnesses []Witness, version Version, err error) {
 	err = q.read(context.Background(), func(v *view) error {
 		s, err := v.find(&id)
 		if err == nil {
@@ -256,9 +262,12 @@ func (q *Queries) Finding(id claim.FindingID) (f Finding, witnesses []Witness, e
 		if err == nil {
 			witnesses, err = v.witnessesOf(&s)
 		}
+		if err == nil {
+			version, err = v.versionAt(&s, v.census)
+		}
 		return err
 	})
-	return f, witnesses, err
+	return f, witnesses, version, err
 }
 
 // witnessesOf returns each counted origin's standing claim of the lowest id.

@@ -22,6 +22,7 @@ type WatchQuery struct {
 type WatchEvent struct {
 	EventID     string
 	Finding     Finding
+	Version     Version
 	OwnEvidence int
 	Fell        bool
 	// Outdated says that the numbers are those of an earlier moment than the Step's.

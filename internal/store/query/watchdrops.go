@@ -142,6 +142,6 @@ func (w *Watch) examineDropped(before, after *view, finding uint64, b *batch) er
 	if err := before.describe(&gone, finding); err != nil || !w.wording.matches(&gone) {
 		return err
 	}
-	b.add(WatchEvent{EventID: w.Position(), Finding: gone, Fell: true})
+	b.add(WatchEvent{EventID: w.Position(), Finding: gone, Version: Version{Records: after.census.Heeded()}, Fell: true})
 	return nil
 }

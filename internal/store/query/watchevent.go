@@ -24,6 +24,9 @@ func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (
 	if err == nil {
 		e.OwnEvidence, err = v.ownEvidenceAt(s, census)
 	}
+	if err == nil {
+		e.Version, err = v.versionAt(s, census)
+	}
 	f := &e.Finding
 	f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
 	e.Fell = !is.Meets(w.query.Threshold)

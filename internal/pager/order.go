@@ -1,0 +1,41 @@
+package pager
+
+import "tallowreach.example/echomem/client"
+
+// A finding's state is a function of the claims and records that a node holds, and those only grow, but by expiry.
+// So one state is earlier than another exactly if it rests on less, whichever node tells it and however it is asked.
+
+// follows reports whether a state may be told after the one that was reported. It may if it lacks nothing
+// that the report rested on. The sides of a split can each have something that the other lacks: a rise is
+// then told, since a missed page is the worse error, and a fall waits.
+func follows(state, reported client.Version, rise bool) bool {
+	return !exceeds(reported, state) || rise && exceeds(state, reported)
+}
+
+// exceeds reports whether a is sure to rest on something that b has not heard of: a record, a claim or a drop.
+// A claim from before the horizon shows nothing, since b may lack it for having dropped it.
+func exceeds(a, b client.Version) bool {
+	horizon := a.Horizon
+	if b.Horizon.After(horizon) {
+		horizon = b.Horizon
+	}
+	return a.Records > b.Records ||
+		a.Latest.After(b.Latest) && !a.Latest.Before(horizon) ||
+		a.Steps > b.Steps && !a.Earliest.Before(horizon) ||
+		a.Steps == 0 && b.Steps > 0 && b.Latest.Before(a.Horizon) && b.Horizon.Before(a.Horizon)
+}
+
+// beganAgain reports whether a state has none of the claims that a report rested on.
+func beganAgain(state, reported client.Version) bool {
+	return !reported.Latest.IsZero() && state.Earliest.After(reported.Latest)
+}
+
+// versionOf returns a state's version. A listed finding has none, nor has an older node's or file's event:
+// its number of claims stands in, beside what is known otherwise.
+func versionOf(e client.WatchEvent, otherwise client.Version) client.Version {
+	if e.Version != (client.Version{}) {
+		return e.Version
+	}
+	otherwise.Steps = e.Claims - e.Relays
+	return otherwise
+}
