@@ -37,8 +37,8 @@ The clocks were first called `oldest` and `newest`. The case of 403 delays each 
 Each report must be of a later state than the last, and differ from it. A pager that has caught up with its node must report every rise and fall. Without the fix 14 of 24 histories failed, as with `state 2 (fell: true) was reported after state 4`. With it 3,000 pass (`-runs`).
 The model gives each finding one history, and has no records. `TestWhereEachSideHasMoreOnlyARiseIsTold` covers both sides writing, `TestAReplayedEventHasTheVersionThatItsFindingHadThen` the node's part, and `TestTheFilesOfEarlierReleasesKeepTheirMemory` the upgrade.
 
-The tester's load ran six pagers on four real nodes for 90 s, with kills, pauses, splits and moves: four runs, one under a policy, of about 446 findings and 6,000 reports each. No report was false, repeated or out of order, and each finding ended as it stood.
-In one run, seven histories at the two pagers that never moved lacked a brief fall and rise, as six had before the fix. Two more runs, one with that seed, had a plain watch beside each to compare, and did not show it.
+The tester's load ran six pagers on four real nodes for 90 s, with kills, pauses, splits and moves: eight runs, two under a policy, of about 446 findings and 6,000 reports each. No report was false, repeated or out of order, and each finding ended as it stood.
+In one run, seven histories at the two pagers that never moved lacked a brief fall and rise, as six had before the fix. Five runs, one with that seed, had a plain watch beside each to compare, and did not show it.
 The cause is not known. A node that takes a resolve after the later observations has no such fall to tell, and a pager whose cursor is refused is told only the net change.
 
 ## Cost
