@@ -47,7 +47,10 @@ async def main(scratch):
         finally:
             pager.kill(), pager.wait()
         paged = [json.loads(line)["subject"] for line in pages.read_text().splitlines()]
-        need(sorted(paged) == ["after", "meanwhile"], f"two findings rose while the pager ran; it paged {paged}")
+        need(
+            sorted(paged) == ["after", "meanwhile"],
+            f"two findings rose while the pager ran; it paged {paged}",
+        )
     return "both paged"
 
 
