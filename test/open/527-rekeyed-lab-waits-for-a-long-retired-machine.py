@@ -43,9 +43,15 @@ async def main(scratch):
         await level(lab)
         peers = {e["name"]: e["peer"] for e in json.loads((lab.root / "cluster.json").read_text())["nodes"]}
         members = scratch / "members"
-        members.write_text("".join(f"{n.name} {peers[n.name]} {' '.join(x['name'] for x in n.agents)}\n" for n in lab.nodes))
-        out = await command(a, "enrol", "node", "--members", members, "--replace", "--out", scratch / "new", "--json", *key)
-        entries = {e["name"]: e for e in next(json.loads(l) for l in out.splitlines() if l.startswith("{"))["nodes"]}
+        members.write_text(
+            "".join(f"{n.name} {peers[n.name]} {' '.join(x['name'] for x in n.agents)}\n" for n in lab.nodes)
+        )
+        out = await command(
+            a, "enrol", "node", "--members", members, "--replace", "--out", scratch / "new", "--json", *key
+        )
+        entries = {
+            e["name"]: e for e in next(json.loads(l) for l in out.splitlines() if l.startswith("{"))["nodes"]
+        }
         for n in lab.nodes:
             n.kill(signal.SIGTERM)
         for n in lab.nodes:

@@ -33,7 +33,9 @@ async def main(scratch):
             lab.nodes.append(twin)
         await lab.up()
         await asyncio.sleep(8)
-        results = await asyncio.gather(*(cli(x, "drain", "--dir", x.dir, "--timeout", "40s") for x in lab.nodes if x.name == a.name))
+        results = await asyncio.gather(
+            *(cli(x, "drain", "--dir", x.dir, "--timeout", "40s") for x in lab.nodes if x.name == a.name)
+        )
         figure = "; ".join(f"exit {code}: {out.strip().splitlines()[-1]}" for code, out in results)
         need(all(code == 0 for code, _ in results), figure)
     return figure
