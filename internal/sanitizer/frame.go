@@ -32,17 +32,26 @@ func (f frame) name() string {
 }
 
 // A frameCache holds parsed frames by their text, since a long log repeats few of them many times.
-type frameCache map[string]frame
+type frameCache map[frameText]frame
+
+// A frameText is a frame as it was printed. Rust's short backtraces have names that could as well be C++.
+type frameText struct {
+	text string
+	rust bool
+}
 
 const maxCached = 1 << 14
 
-func (c frameCache) frame(text string) frame {
+func (c frameCache) frame(text string) frame     { return c.parsed(frameText{text, false}) }
+func (c frameCache) rustFrame(text string) frame { return c.parsed(frameText{text, true}) }
+
+func (c frameCache) parsed(text frameText) frame {
 	f, ok := c[text]
 	if !ok {
 		if len(c) == maxCached {
 			clear(c)
 		}
-		f = parseFrame(text)
+		f = parseFrame(text.text, text.rust)
 		c[text] = f
 	}
 	return f
@@ -90,7 +99,7 @@ var (
 )
 
 // parseFrame reads "in FUNCTION SOURCE (MODULE+OFFSET)", of which any part may be missing.
-func parseFrame(text string) frame {
+func parseFrame(text string, rust bool) frame {
 	f := frame{text: text}
 	var modulePath, signature string
 	if m := find(inModule(), "+0x", text); m != nil {
@@ -108,10 +117,11 @@ func parseFrame(text string) frame {
 		signature = rest
 	}
 	var library bool
+	rust = rust || strings.HasSuffix(f.file, ".rs")
 	if signature != "<unknown>" {
-		f.function, library = functionName(signature, f.file)
+		f.function, library = functionName(signature, f.file, rust)
 	}
-	if !strings.HasSuffix(f.file, ".rs") && !rustSign().MatchString(signature) {
+	if !rust && !rustSign().MatchString(signature) {
 		f.linkage = linkageOf(signature, f.function)
 	}
 	f.foreign = library || f.saysNothing(signature)

@@ -64,7 +64,7 @@ type report struct {
 	unwound    bool  // it is a panic that led to another, so the abort's stack is not its own
 	afterFrame bool  // the line before was a frame
 	function   frame // in Go, the frame that waits for its second line
-	lead       int   // the number of words before that frame's function
+	lead       int   // the number of words before that frame's function, or before Rust's backtrace
 	indent     int   // in Go, of the heading
 	recovered  bool  // Go's heading says that another panic follows
 }
@@ -148,7 +148,11 @@ func (r *report) text() string {
 		// A panic's own frames may lie deep, below those of the runtime.
 		from := max(slices.IndexFunc(s.frames, func(f frame) bool { return !f.foreign })-shownFrames/2, 0)
 		for i := from; i < min(len(s.frames), from+shownFrames); i++ {
-			lines = append(lines, fmt.Sprintf("#%d %s", i, s.frames[i].text))
+			text := s.frames[i].text
+			if s.frames[i].name() == "" { // nothing in it was understood, so it may be the program's output
+				text = "<unknown>"
+			}
+			lines = append(lines, fmt.Sprintf("#%d %s", i, text))
 		}
 	}
 	for i, line := range lines {

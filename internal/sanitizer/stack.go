@@ -3,7 +3,6 @@ package sanitizer
 import (
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -84,6 +83,10 @@ func (r *report) takeTitle(line string) bool {
 func (r *report) takeSanitizer(line string, cache frameCache) bool {
 	number, f, isFrame := cache.sanitizerFrame(line)
 	afterFrame := r.afterFrame
+	// UBSan may print no stack, and no end to one. A frame that the tool wrote gives its place.
+	if isFrame && r.site != "" && !afterFrame && f.file == "" && f.module == "" {
+		isFrame = false
+	}
 	if r.afterFrame = isFrame; !isFrame {
 		if len(r.stacks) == 0 && r.access == "" && r.site == "" && !r.twoSided() {
 			if m := find(accessLine(), " of size ", line); m != nil {
@@ -113,39 +116,6 @@ func (r *report) takeSanitizer(line string, cache frameCache) bool {
 		r.err, r.ended = errMixed, true
 	default: // a stack under a title that is not known here
 		r.inStack, r.ended = false, !r.twoSided()
-	}
-	return true
-}
-
-var (
-	rustCall   = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
-	rustSource = pattern.Lazy(`(?:^| )at (.+:[0-9]+)$`)
-)
-
-// takeRust reads a backtrace, in which a frame's source, if it is known, has a line of its own.
-func (r *report) takeRust(line string, cache frameCache) bool {
-	if !r.inStack {
-		if strings.HasSuffix(line, "stack backtrace:") {
-			r.startStack("")
-		}
-		return r.inStack
-	}
-	frames, call := r.frames(), r.function
-	r.function = frame{}
-	label := " " + strconv.Itoa(len(frames)) + ": "
-	if m := find(rustSource(), "at ", line); m != nil {
-		if call.text != "" {
-			frames[len(frames)-1] = cache.frame(call.text + " " + m[1])
-			frames[len(frames)-1].address = call.address
-		}
-	} else if at := strings.LastIndex(" "+line, label); at >= 0 {
-		m := rustCall().FindStringSubmatch(line[at+len(label)-1:])
-		r.function = cache.frame("in " + m[2])
-		r.function.address = m[1]
-		r.add(r.function)
-	} else {
-		r.ended = strings.Contains(line, "note: Some details are omitted")
-		return r.ended
 	}
 	return true
 }

@@ -18,12 +18,12 @@ var (
 )
 
 // functionName gives a function the one name that all builds share, and reports whether its language's own library has it.
-func functionName(signature, file string) (name string, library bool) {
+func functionName(signature, file string, rust bool) (name string, library bool) {
 	signature = noise().ReplaceAllString(signature, "")
 	switch {
 	case objectiveC().MatchString(signature):
 		return signature, false
-	case strings.HasSuffix(file, ".rs") || (file == "" || !strings.Contains(baseName(file), ".c")) && rustSign().MatchString(signature):
+	case rust || (file == "" || !strings.Contains(baseName(file), ".c")) && rustSign().MatchString(signature):
 		return rustName(signature)
 	case strings.Contains(signature, ".") && goSign().MatchString(signature):
 		name = goReceiver.Replace(signature)
@@ -39,6 +39,8 @@ var (
 	rustEscapes = strings.NewReplacer("_$LT$", "<", "$LT$", "<", "$GT$", ">", "$RF$", "&", "$BP$", "*", "$LP$", "(", "$RP$", ")", "$C$", ",", "_$u7b$", "{", "..", "::")
 	rustHash    = pattern.Lazy(`::h[0-9a-f]{16}$`)
 	rustClosure = pattern.Lazy(`\{\{closure\}\}|\{(closure|async_fn|async_block)[^}]*\}`)
+	// rustLength is an array's, which has a type only in a full backtrace.
+	rustLength = pattern.Lazy(`\b([0-9]+)usize\]`)
 	// rustGenerics matches an innermost list of type arguments.
 	rustGenerics = pattern.Lazy(`(\w)(?:::)?<[^<>]*>`)
 	// A method is <Type>::f or <Type as Trait>::f, and in the older mangling also module::<impl Trait for Type>::f.
@@ -56,7 +58,7 @@ func rustName(signature string) (name string, library bool) {
 	for before := ""; name != before; {
 		before, name = name, rustGenerics().ReplaceAllString(name, "$1")
 	}
-	name = strings.ReplaceAll(name, "\x00", "<")
+	name = rustLength().ReplaceAllString(strings.ReplaceAll(name, "\x00", "<"), "$1]")
 	var owner, trait, rest string
 	if m := rustImpl().FindStringSubmatch(name); m != nil {
 		owner, trait, rest = m[2], m[1], m[3]

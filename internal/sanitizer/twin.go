@@ -34,7 +34,7 @@ var (
 
 func (s Sighting) frames() (own []frame) {
 	for _, m := range textLine().FindAllStringSubmatch(s.Text, -1) {
-		if f := parseFrame(m[1]); !f.foreign {
+		if f := parseFrame(m[1], false); !f.foreign {
 			own = append(own, f)
 		}
 	}
