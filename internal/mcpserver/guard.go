@@ -197,8 +197,11 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 			if known.Withheld {
 				known.Evidence = asked
 			}
-			if t.meet(known); t.same.Claim != "" || t.hashDiffers && asked.URI != "" {
-				return nil
+			t.meet(known)
+			// Past the first giver, only another hash at the URI could matter.
+			past := t.same.Claim != "" && known.Claim >= t.same.Claim
+			if past && (asked.URI == "" || t.source() == t.same) || t.hashDiffers && asked.URI != "" {
+				break
 			}
 		}
 	}
@@ -228,21 +231,28 @@ func (t *trace) meet(known client.GivenEvidence) {
 	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
 	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
 	switch {
-	case t.same.Claim != "":
 	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
-		t.same = known
+		t.same = earlier(t.same, known)
 	case atURI && (known.SHA256 != "" || known.Withheld): // a withheld piece may have a hash, and it is not t's
 		t.hashDiffers = true
-	case atURI && t.sameURI.Claim == "" && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
-		t.sameURI = known
+	case atURI && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
+		t.sameURI = earlier(t.sameURI, known)
 	}
 }
 
 func (t trace) source() client.GivenEvidence {
-	if t.same.Claim != "" || t.hashDiffers {
+	if t.hashDiffers {
 		return t.same
 	}
-	return t.sameURI
+	return earlier(t.same, t.sameURI)
+}
+
+// earlier goes by the claims' ids, which start with their times. A trace meets a derivation before the roots beneath it.
+func earlier(a, b client.GivenEvidence) client.GivenEvidence {
+	if a.Claim == "" || b.Claim != "" && b.Claim < a.Claim {
+		return b
+	}
+	return a
 }
 
 var hexHash = regexp.MustCompile(`^[0-9a-f]{64}$`)

@@ -30,3 +30,32 @@ func TestTheGuardLooksInTheFindingOfAFormerSpelling(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestTheGuardTakesTheEarliestGiverForTheAuthor(t *testing.T) {
+	const uri = "s3://runs/ada/asan.log"
+	finding := "/v1/findings/" + claim.FindingOf("png", "exploitable", "").String()
+	// Bo's derivation cites Ada's log, from the observation beneath it, and may add the log's hash.
+	for _, hash := range []string{"", strings.Repeat("ab", 32)} {
+		for agent, refused := range map[string]bool{"ada": false, "bo": true} {
+			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch r.URL.Path {
+				case finding + "/evidence":
+					_, _ = fmt.Fprintf(w, `{"evidence":[{"uri":%q,"sha256":%q,"claim":"02-b","origin":"bo"}]}`, uri, hash)
+				case finding + "/explain":
+					_, _ = fmt.Fprint(w, `{"finding":{"claims":1}}`)
+				case "/v1/claims":
+					_, _ = fmt.Fprint(w, `{"claims":[{"id":"02-b","kind":"derive"}]}`)
+				case "/v1/claims/02-b/explain":
+					_, _ = fmt.Fprintf(w, `{"witnesses":[{"id":"01-a","origin":"ada","evidence":[{"uri":%q}]}]}`, uri)
+				default:
+					_, _ = fmt.Fprintf(w, `{"agent":%q}`, agent)
+				}
+			}))
+			s := server{node: client.New(node.URL, "token")}
+			err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "exploitable", Evidence: []client.Evidence{{URI: uri, SHA256: hash}}})
+			if node.Close(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "parent 01-a") {
+				t.Errorf("%s, with the hash %q: got %v", agent, hash, err)
+			}
+		}
+	}
+}
