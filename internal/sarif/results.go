@@ -28,6 +28,8 @@ type Result struct {
 	Places  []Place
 	Skip    Skip
 	Err     error
+
+	suppressed bool // and readable, whether or not it is taken
 }
 
 // A Place is a location of a result that lies in a file.
@@ -87,15 +89,22 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 
 // shareRuns gives a finding that several runs report the first of their names, in order of
 // name. With a name for each, importers of one file could each be the first with another.
+// Runs that suppress it come last, so that taking those changes no name.
 func shareRuns(results []Result) {
-	first := map[string]string{}
-	for _, result := range results {
-		if name, seen := first[result.Subject]; result.Skip == "" && result.Err == nil && (!seen || result.Run < name) {
-			first[result.Subject] = result.Run
+	first := map[string]*Result{}
+	for i := range results {
+		result := &results[i]
+		if result.Skip != "" || result.Err != nil {
+			continue
+		}
+		if best := first[result.Subject]; best == nil || best.suppressed && !result.suppressed || best.suppressed == result.suppressed && result.Run < best.Run {
+			first[result.Subject] = result
 		}
 	}
 	for i := range results {
-		results[i].Run = first[results[i].Subject]
+		if best := first[results[i].Subject]; best != nil {
+			results[i].Run = best.Run
+		}
 	}
 }
 
@@ -125,7 +134,7 @@ func (r *runReader) results(where string, results []Result, ids []identity) (pre
 		first, err := r.read(res, out, &ids[i])
 		// Suppressed results take part in ties, so that taking them renames no other.
 		if err == nil && (skip == "" || skip == Suppressed) {
-			present = append(present, &ids[i])
+			present, out.suppressed = append(present, &ids[i]), skip == Suppressed
 		}
 		if skip != "" && (skip != Suppressed || !r.options.Suppressed) {
 			out.Skip = skip

@@ -2,6 +2,7 @@ package sarif
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -141,6 +142,20 @@ func TestAValueInAnyQuotesOrSnippetIsMasked(t *testing.T) {
 		got := resolveOne(t, strings.Replace(at(`"`+cmp.Or(c.region, "region")+`": {"snippet": {"text": "`+c.snippet+`"}}`), `"m"`, `"`+message+`"`, 1))
 		if !strings.HasPrefix(got.Body, "Hard-coded credential ") || strings.Contains(got.Body, "quince") {
 			t.Errorf("%+v: got %q", c, got.Body)
+		}
+	}
+}
+
+func TestTakingSuppressedResultsRenamesNoRun(t *testing.T) {
+	const run = `{"tool": {"driver": {"name": "T"}}, "automationDetails": {"guid": %q}, "results": [{"ruleId": "R", "message": {"text": "m"}%s}]}`
+	report, err := Parse(fmt.Appendf(nil, `{"version": "2.1.0", "runs": [`+run+","+run+"]}", "a", `, "suppressions": [{"kind": "inSource"}]`, "b", ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, suppressed := range []bool{false, true} {
+		results, _, err := report.Results(Options{Project: "p", Suppressed: suppressed})
+		if err != nil || results[1].Run != "b" || suppressed && results[0].Run != "b" {
+			t.Errorf("suppressed is %t: got %+v, %v", suppressed, results, err)
 		}
 	}
 }
