@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,11 +17,28 @@ import (
 // A named run that does not stand gets no others, which would count in its place. They have the time
 // of the first claim, so that no other agent's comes between them and takes one of the runs.
 func (im *Import) useFileRuns(ctx context.Context, node *client.Client, round []Item) error {
+	if err := im.observeAgain(ctx, node, round); err != nil {
+		return fmt.Errorf("%w at %s, so copies of the file could count again; import it again: %w", ErrStopped, round[0].Where, err)
+	}
+	return nil
+}
+
+func (im *Import) observeAgain(ctx context.Context, node *client.Client, round []Item) error {
 	var requests []json.RawMessage
+	var firsts []*client.Claim // of each request's item
 	for _, item := range round {
 		c := item.claim
-		if item.observed == nil || c == nil || item.Err != nil || item.named && c.Stands != nil && !*c.Stands {
+		if item.observed == nil || c == nil || item.Err != nil {
 			continue
+		}
+		if item.named {
+			stands, err := im.stands(ctx, node, c)
+			if err != nil {
+				return err
+			}
+			if !stands {
+				continue
+			}
 		}
 		for _, run := range item.fileRuns {
 			if run == item.observed.Run {
@@ -32,17 +50,47 @@ func (im *Import) useFileRuns(ctx context.Context, node *client.Client, round []
 			if err != nil {
 				return err
 			}
-			requests = append(requests, request)
+			requests, firsts = append(requests, request), append(firsts, c)
 		}
 	}
 	results, err := im.publishRound(ctx, node, requests)
-	for _, result := range results {
-		if err == nil && result.Error != nil {
-			err = errors.New(result.Error.Detail)
+	for i, result := range results {
+		if result.Error != nil {
+			err = cmp.Or(err, errors.New(result.Error.Detail))
+		} else if result.Status != "" {
+			im.Summary.merge(firsts[i], result.Claim)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("%w at %s, so copies of the file could count again; import it again: %w", ErrStopped, round[0].Where, err)
+	return err
+}
+
+// stands asks again where a node that is catching up did not say. A copy stays one whatever the node has yet
+// to fetch. For any other answer the import waits for the node, once, and then goes by what that holds.
+func (im *Import) stands(ctx context.Context, node *client.Client, c *client.Claim) (bool, error) {
+	if c.Stands != nil {
+		return *c.Stands, nil
 	}
-	return nil
+	held, err := node.With(client.Stale()).Claim(ctx, c.ID)
+	if err == nil && !fails(held) && !im.waited {
+		if held, err = node.Claim(ctx, c.ID); client.IsCatchingUp(err) {
+			im.waited = true
+			return im.stands(ctx, node, c)
+		}
+	}
+	return !fails(held), err
+}
+
+func fails(c client.Claim) bool { return c.Stands != nil && !*c.Stands }
+
+// merge lets an item's claim speak for a later one of that item too: it becomes the first that
+// stands, and is stored only if all are.
+func (s *Summary) merge(c *client.Claim, later client.Claim) {
+	status := c.Status
+	if status == client.Stored && later.Status == client.Local {
+		s.Stored, s.Local, status = s.Stored-1, s.Local+1, client.Local
+	}
+	if fails(*c) && !fails(later) {
+		*c = later
+	}
+	c.Status = status
 }

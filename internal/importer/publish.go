@@ -49,7 +49,7 @@ type Refusal struct {
 	Cause string `json:"cause"`
 }
 
-// A Receipt names the claim that an item became.
+// A Receipt names the claim that an item became. Of several, it names the first that stands.
 type Receipt struct {
 	File    string             `json:"file"`
 	Where   string             `json:"where"`
@@ -76,6 +76,8 @@ type Import struct {
 
 	agent string // who imports, once the node has said
 	clock clock
+	// waited says that the node has stayed behind for as long as a read waits.
+	waited bool
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
