@@ -4,7 +4,7 @@
 
 | About | What the system does |
 | --- | --- |
-| A node under 45% in a heal | It refuses reads, as api.md and promises.md say. See below. |
+| A node under 45% in a heal | **Open.** It stays ready, as protocol.md says. See below. |
 | `stored` in a lab of one | 201 with one copy, as api.md and promises.md say. The README's first promise lacked that exception, which was a slip. |
 | What the digest covers | All records but addresses and retirements. api.md named only enrolments and revocations. |
 | A stream's 410 | A store that was wiped, restored or upgraded, or claims that expired unread. api.md lacked the upgrade. |
@@ -21,14 +21,13 @@ To answer 202 in a lab of one would be a small change, but a program that waits 
 Four nodes that healed 600,000 claims on one core gave 200 at "1 of 4". The header was true, and protocol.md allowed it: no watermarks pass while a backlog is pulled, so a node stayed ready on [signs of progress](answering-in-a-heal.md) instead.
 But such a node can lack any claim, its own side's included, for as long as the heal lasts.
 
-Two promises met here, that no read is answered under 45% and that a heal refuses none. A fault may cost time and never a right answer, so the first is kept. To keep both needs watermarks that pass a backlog, and
+Two promises meet here, that no read is answered under 45% and that a heal refuses none. To keep both needs watermarks that pass a backlog, and
 [the reasons against those](answering-in-a-heal.md#connected-still-falls) still stand.
 
-**Fix.** One flag had two jobs. *Ready* now means only that a node answers reads, and needs 45% at all times. The signs of progress keep a node *seated*, which is what the trees, pulls and cuts go by, so a heal runs as it did.
-To delete the rule outright would have had nodes that lapse stop announcing the heal's progress, refuse to be uplinks, and pull again before they mark. That was not tried.
+**A fix that we took out again.** In cf82675 a node refused reads whenever it was under 45%, and the signs of progress kept only its place in the trees and cuts. The case held.
+With 16 simulated nodes and a backlog of 8 s, the mean node refused for 6.7 s, and six scenarios that forbid refusals in a heal had to assert less.
 
-Without the fix, `TestInAHealANodeAnswersJustWhileItCoversEnough` found that "rank 3 answers at 6 of 16". It also fails if a node refuses while it covers enough.
-Six scenarios of the simulation had asserted that no node refuses reads in a heal. They now assert that none loses its seat, with their limits and loads unchanged.
+A model that read that fix then brought one node back from a cut with 48,000 claims, over a link of 2 Mbit/s. In a lab of twelve, 5 idle and fully connected nodes refused reads at once, one for 38 s. That is bug 550 again: the slowest
+link stopped the rest. The old bug is the lesser, since each such answer says how little it covers. So we undid the fix, and gave the six scenarios their assertions back.
 
-**Cost.** It is large. Once a backlog has taken over about 4 s, nodes refuse reads until it is in and their links have been compared. With 16 simulated nodes and a backlog of 8 s, the mean node refused for 6.7 s. The same goes for a
-backlog that one returning node brings to all, and for the nodes that have dropped to a new cut while over 55% still mark for it. Publishes go on, and `stale=true` gives the answers that were given before, with the same header.
+**It is open.** Its case is in `test/open`.

@@ -117,8 +117,9 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 		v.Reason = "its disk is empty or older than it was; it waits to be in sync with a majority whose disks are not, or with all the other nodes" + t.unmet()
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
 		v.Ready, v.Seated = true, true
+	case wasSeated && afterHeal && enough(n.members, n.counted):
+		v.Ready, v.Seated = true, true
 	default:
-		v.Seated = wasSeated && afterHeal && enough(n.members, n.counted)
 		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
 	}
 	t.verdict, t.stale = v, false

@@ -88,28 +88,6 @@ func TestALongHealIsSharedOutAndRefusesNoPublish(t *testing.T) {
 	atMost(t, "publishes refused", w.refused, 0)
 }
 
-func TestInAHealANodeAnswersJustWhileItCoversEnough(t *testing.T) {
-	t.Parallel()
-	w := afterALongSplit(t, 30_000)
-	w.heal()
-	const step = 10 * time.Millisecond
-	var refusing time.Duration
-	for range 20 * time.Second / step {
-		w.run(step)
-		for _, n := range w.all {
-			if !n.status().Ready {
-				refusing += step
-			}
-			if s := n.status(); s.Ready != (100*s.Connected >= 45*s.Roster) {
-				t.Fatalf("at %v rank %d covers %d of %d, and answers: %v", w.now, n.rank, s.Connected, s.Roster, s.Ready)
-			}
-		}
-	}
-	w.must(w.allReady())
-	t.Logf("the mean node refused reads for %v", refusing/time.Duration(w.nodes))
-	atMost(t, "a node's mean time without answers", refusing/time.Duration(w.nodes), 8*time.Second)
-}
-
 // The nodes are slow to compare with their neighbours again, long after the last claim has come.
 func TestNodesStaySeatedUntilWatermarksAreBackAfterAHeal(t *testing.T) {
 	t.Parallel()
