@@ -187,7 +187,7 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 		asked := client.Evidence{URI: like}
 		if like == t.piece.SHA256 {
 			asked = client.Evidence{SHA256: like}
-		} else if strings.HasSuffix(like, cutMark) { // its ending is lost, so any piece may be it
+		} else if strings.HasSuffix(like, cutMark) || spelling.MatchString(like) { // an answer may have altered it, so any piece may be it
 			like = ""
 		}
 		for known, err := range node.AllEvidence(ctx, finding, like) {
@@ -228,6 +228,9 @@ func (t *trace) recall(ctx context.Context, node *client.Client, finding string)
 
 func (t *trace) meet(known client.GivenEvidence) {
 	known.Evidence = comparableForm(known.Evidence)
+	if known.URI != t.piece.URI && spelling.MatchString(t.piece.URI) {
+		known.URI = speltOut(known.URI)
+	}
 	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
 	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
 	switch {
