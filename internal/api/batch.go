@@ -39,7 +39,7 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	if length := c.request.ContentLength; length < 0 || length > chunkBytes {
 		s.Widen()
 	}
-	batch, err := s.publish(c, params, true, func(seal func(publish.Draft) error) error {
+	batch, err := s.publish(c, body, params, true, func(seal func(publish.Draft) error) error {
 		err := sealItems(c, body, s.Mesh.Now(), seal)
 		c.cover(s.Mesh.Status()) // the upload may have been long
 		return err
@@ -63,7 +63,7 @@ func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) 
 			switch r := refusalOf(c.refusalOfDraft(err)); {
 			case r.Status == http.StatusBadRequest:
 				return refuseField(r.Status, "claims", "item %d: %s", item, r.Detail)
-			case r.Status >= http.StatusInternalServerError: // no fault of the item's
+			case r.Status >= http.StatusInternalServerError, r.Status == http.StatusTooManyRequests: // no fault of the item's
 				return r
 			}
 		}
@@ -85,12 +85,18 @@ func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
 		if i > 0 {
 			_ = out.WriteByte(',')
 		}
+		if err := c.awaitRoomFor(p); err != nil {
+			return err
+		}
 		reply, err := s.replyTo(c, p, read)
 		if err == nil {
-			_, err = out.Write(appendClaim(out.AvailableBuffer(), &reply))
+			if _, err = c.out.Write(appendClaim(c.out.spare(), &reply)); err == nil {
+				err = c.out.sendTo(out)
+			}
 		} else {
 			r := refusalOf(err)
 			s.metrics.refused(r)
+			c.out.empty()
 			err = writeJSON(out, refusedItem{client.Refused, r.problem()})
 		}
 		if err != nil {

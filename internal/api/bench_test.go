@@ -54,9 +54,10 @@ func BenchmarkFeedEvent(b *testing.B) {
 	event := store.FeedEvent{Count: 3}
 	var out bytes.Buffer
 	b.Run("by-hand", func(b *testing.B) {
+		var box outbox
 		for b.Loop() {
-			out.Reset()
-			must(0, encodeFeedEvent(&out, &event, nil))
+			box.empty()
+			must(0, encodeFeedEvent(&box, &event, nil))
 		}
 	})
 	b.Run("by-reflection", func(b *testing.B) {

@@ -1,12 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,7 +37,8 @@ type call struct {
 	keyring *identity.Keyring  // which knew the agent's token, if there is one
 	intake  *server            // set if the call brings claims
 	peers   mesh.Status        // as of before the store was read
-	replies *budget            // pays for a large reply until it is sent; nil if none may be refused
+	out     outbox             // what has been encoded and not sent
+	turn    func()             // ends the turn that it has, if any
 	stale   bool               // it may be answered while the node catches up
 	drained bool               // the request's body has been read to its end
 	failed  error              // why the rest of the body cannot be read
@@ -140,15 +139,6 @@ func (c *call) Read(p []byte) (int, error) {
 	return n, err
 }
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func recycle(b *bytes.Buffer) {
-	if b.Cap() <= chunkBytes {
-		b.Reset()
-		buffers.Put(b)
-	}
-}
-
 // lenient lets a refusal quote bytes that are not UTF-8. Claims never hold any.
 var lenient = jsontext.AllowInvalidUTF8(true)
 
@@ -167,11 +157,8 @@ func writeLine(w io.Writer, value any) error {
 func (c *call) reply(status int, value any) error { return c.send(status, jsonType, value) }
 
 func (c *call) send(status int, mediaType string, value any) error {
-	body := buffers.Get().(*bytes.Buffer)
-	defer recycle(body)
-	if held, ok := value.(*client.Claim); ok {
-		body.Write(append(appendClaim(body.AvailableBuffer(), held), '\n'))
-	} else if err := writeLine(body, value); err != nil {
+	defer c.out.empty()
+	if err := c.encode(value); err != nil {
 		return err
 	}
 	if c.request.Method == http.MethodGet && status < http.StatusBadRequest {
@@ -179,22 +166,27 @@ func (c *call) send(status int, mediaType string, value any) error {
 			return err
 		}
 	}
-	if size := int64(body.Len()); c.replies != nil && body.Len() > chunkBytes && status < http.StatusBadRequest {
-		if err := c.replies.take(c.caller(), size); err != nil {
-			return err
-		}
-		defer c.replies.release(c.caller(), size)
-	}
-	c.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
+	c.writer.Header().Set("Content-Length", strconv.Itoa(c.out.bytes))
 	c.start(status, mediaType)
-	_, err := c.Write(body.Bytes())
-	return err
+	return c.out.sendTo(c)
+}
+
+// encode puts a line in the outbox, and ends the turn in which its value was made.
+func (c *call) encode(value any) error {
+	defer c.endTurn()
+	if held, ok := value.(*client.Claim); ok {
+		_, err := c.out.Write(append(appendClaim(c.out.spare(), held), '\n'))
+		return err
+	}
+	return writeLine(&c.out, value)
 }
 
 // refuse sends a problem document at once. It then discards what is left of the
 // request, so that a client that sends everything before it reads gets the
 // refusal and not a broken pipe.
 func (c *call) refuse(r *refusal) {
+	c.out.empty()
+	c.out.budget = nil // a refusal cannot be refused
 	header := c.writer.Header()
 	if r.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")

@@ -45,11 +45,11 @@ func (s *server) routeClaims() {
 		current: true, slots: s.limits.reads,
 		gives: map[int]content{http.StatusOK: jsonOf[client.Claim](s), http.StatusAccepted: jsonOf[client.Claim](s)},
 	}, s.getClaim)
-	read(s, "get-block", "/v1/claims/{id}/block", "Read a claim as it was signed", onDisk(s, s.getBlock))
+	read(s, "get-block", "/v1/claims/{id}/block", "Read a claim as it was signed", lookupOnDisk(s, s.getBlock))
 	read(s, "get-roots", "/v1/claims/{id}/roots", "Count the observations at or beneath a claim", inTurn(s, s.getRoots))
 	read(s, "compare", "/v1/compare", "Say what claim b adds to claim a", inTurn(s, s.compare))
 	read(s, "list-claims", "/v1/claims", "List claims", inTurn(s, s.listClaims))
-	read(s, "list-ids", "/v1/ids", "List the ids of accepted claims, in order", onDisk(s, s.listIDs))
+	read(s, "list-ids", "/v1/ids", "List the ids of accepted claims, in order", lookupOnDisk(s, s.listIDs))
 }
 
 // lookUp returns the claim, accepted or pending, that a parameter names.
@@ -77,7 +77,7 @@ func (s *server) lookUpAccepted(field, text string) (store.Resolved, error) {
 }
 
 func (s *server) getClaim(c *call, params *idParams) error {
-	held, err := onDisk(s, func(*call, *idParams) (store.Resolved, error) { return s.lookUp("id", params.ID) })(c, params)
+	held, err := lookupOnDisk(s, func(*call, *idParams) (store.Resolved, error) { return s.lookUp("id", params.ID) })(c, params)
 	if err != nil {
 		return err
 	}

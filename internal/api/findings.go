@@ -33,7 +33,7 @@ type evidenceParams struct {
 
 func (s *server) routeFindings() {
 	read(s, "list-findings", "/v1/findings", "List or search findings", s.listFindingsInTurn)
-	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", onDisk(s, s.getFinding))
+	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", lookupOnDisk(s, s.getFinding))
 	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
 }
 
@@ -69,7 +69,7 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 func (s *server) listFindingsInTurn(c *call, params *findingsParams) (client.FindingPage, error) {
 	const shortPage = 100
 	if *params == (findingsParams{Subject: params.Subject, Limit: params.Limit}) && params.Subject != "" && params.Limit <= shortPage {
-		return onDisk(s, s.listFindings)(c, params)
+		return lookupOnDisk(s, s.listFindings)(c, params)
 	}
 	return inTurn(s, s.listFindings)(c, params)
 }

@@ -28,10 +28,10 @@ import (
 
 // fakeMesh is a ready node whose peer confirms everything, until a test says otherwise.
 type fakeMesh struct {
-	catchingUp, alone, overloaded atomic.Bool
-	clockAhead                    atomic.Int64
-	drainTakes                    time.Duration
-	onConfirm                     atomic.Pointer[func(context.Context)]
+	catchingUp, alone, overloaded, strained atomic.Bool
+	clockAhead                              atomic.Int64
+	drainTakes                              time.Duration
+	onConfirm                               atomic.Pointer[func(context.Context)]
 }
 
 func (m *fakeMesh) Confirm(ctx context.Context, ids []claim.ID, _ []claim.Block, meanwhile func()) []bool {
@@ -48,6 +48,8 @@ func (m *fakeMesh) Admit(context.Context, int) func() {
 	}
 	return func() {}
 }
+
+func (m *fakeMesh) Strained() bool { return m.strained.Load() }
 
 func (m *fakeMesh) Now() time.Time { return time.Now().Add(-time.Duration(m.clockAhead.Load())) }
 

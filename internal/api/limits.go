@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -18,71 +17,46 @@ const (
 	maxRecordsBytes = 16 << 20
 )
 
+// maxStepBytes holds the events of one step of a stream, even with each of their bytes escaped.
+const maxStepBytes = 1 << 20
+
 // limits bound what is in flight, and so the API's memory. Each kind of work has
 // its own budget and each agent its own share of it, so that a flood starves
 // neither another kind nor another agent.
+//
+// Invariant: a call holds more than a chunk only in a turn, or as far as a share has paid for it.
 type limits struct {
 	bodies    *budget // in the bytes of bodyCost
+	announced *budget // the same, by their declared lengths
 	reads     *budget
-	replies   *budget // in bytes, of the reads' large replies
 	streams   *budget
 	transfers *budget // exports and imports
-	turns     *turns  // of dear reads
-	steps     *turns  // of streams, which are short and must not wait behind those
-	disk      *diskTurns
+	// These pay for outboxes, in bytes. A read that finds no room is refused. The others wait.
+	replies, results, events *budget
+
+	turns   *turns // of dear reads
+	lookups *turns // of the other reads
+	steps   *turns // of streams, which are short and must not wait behind those
+	disk    *diskTurns
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
 func newLimits(connections, cores int) limits {
-	calls := int64(min(1024, connections/8))
+	calls, largest := int64(min(1024, connections/8)), bodyCost(maxBatchBytes)
 	return limits{
-		bodies:    &budget{of: "publishes", assured: bodyCost(maxClaimBytes), most: bodyCost(maxBatchBytes)},
-		reads:     &budget{of: "reads", assured: calls / 16, most: calls},
-		replies:   &budget{of: "large replies", assured: 8 << 20, most: 64 << 20},
-		streams:   &budget{of: "streams", assured: calls / 16, most: calls},
-		transfers: &budget{of: "exports and imports", assured: 1, most: 16},
+		// The collector lets a heap that grows this fast nearly double, so there is room for only one of the largest batches.
+		bodies:    newBudget("publishes", bodyCost(maxClaimBytes), largest, largest+24<<20),
+		announced: newBudget("publishes", largest, largest, 0),
+		reads:     newBudget("reads", calls/16, calls, 2*calls),
+		streams:   newBudget("streams", calls/16, calls, 2*calls),
+		transfers: newBudget("exports and imports", 1, 16, 32),
+		replies:   newBudget("large replies", 8<<20, 64<<20, 128<<20),
+		results:   newBudget("large results", maxClaimBytes, 16<<20, 32<<20),
+		events:    newBudget("large events", 4*maxStepBytes, 32<<20, 64<<20),
 		turns:     newTurns(cores),
+		lookups:   turnsOf(8),
 		steps:     newTurns(cores),
 		disk:      newDiskTurns(),
-	}
-}
-
-// bodyCost estimates the memory behind a request with a body of n bytes: its
-// connection, its bytes, and the bookkeeping for as many claims as it may hold.
-func bodyCost(n int64) int64 { return 32<<10 + n + min(16*n, 4<<20) }
-
-// A budget refuses instead of queueing. An agent can always have what is assured.
-// It can have up to most while all agents together hold no more than twice that.
-type budget struct {
-	of            string
-	assured, most int64
-
-	mu    sync.Mutex
-	total int64
-	held  map[string]int64 // by agent
-}
-
-func (b *budget) take(agent string, n int64) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	held := b.held[agent] + n
-	switch {
-	case held > b.most:
-		return refuse(http.StatusTooManyRequests, "this agent has too many %s in flight", b.of)
-	case held > b.assured && b.total+n > 2*b.most:
-		return refuse(http.StatusTooManyRequests, "this node has too many %s in flight, and this agent has its share", b.of)
-	case b.held == nil:
-		b.held = map[string]int64{}
-	}
-	b.held[agent], b.total = held, b.total+n
-	return nil
-}
-
-func (b *budget) release(agent string, n int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if n > 0 {
-		b.held[agent], b.total = b.held[agent]-n, b.total-n
 	}
 }
 
@@ -128,61 +102,45 @@ func (t *turns) run(ctx context.Context, agent string, work func() error) error 
 	return work()
 }
 
+// takeTurn waits for a turn that lasts until the call's reply has been encoded, and so paid for.
+func (c *call) takeTurn(t *turns) (err error) {
+	c.turn, err = t.take(c, c.caller())
+	return err
+}
+
+func (c *call) endTurn() {
+	if c.turn != nil {
+		c.turn()
+		c.turn = nil
+	}
+}
+
 // inTurn makes a dear read wait for its agent's turn, at the disk and then at the cores.
 func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
-	return onDisk(s, func(c *call, in *I) (out O, err error) {
-		err = s.limits.turns.run(c, c.agent.Name(), func() (err error) {
-			s.Widen()
-			c.cover(s.Mesh.Status()) // the wait may have been long
-			if err = c.mayRead(); err == nil {
-				out, err = handler(c, in)
-			}
-			return err
-		})
-		return out, err
+	return onDisk(s, func(c *call, in *I) (none O, err error) {
+		if err := c.takeTurn(s.limits.turns); err != nil {
+			return none, err
+		}
+		s.Widen()
+		c.cover(s.Mesh.Status()) // the wait may have been long
+		if err := c.mayRead(); err != nil {
+			return none, err
+		}
+		return handler(c, in)
 	})
 }
 
-// meteredBody reads a request's body within a limit, and pays for it from its agent's budget.
-type meteredBody struct {
-	call              *call
-	budget            *budget
-	limit, read, paid int64
-	// leave, if set, gives up its place in the lab's window.
-	leave func()
-}
-
-// openBody pays for a declared length before reading any of it; a chunked body
-// pays as it comes. The caller releases it once the reply is sent.
-func (s *server) openBody(c *call, limit int64) (*meteredBody, error) {
-	body := &meteredBody{call: c, budget: s.limits.bodies, limit: limit}
-	return body, body.payFor(max(c.request.ContentLength, 0))
-}
-
-func (b *meteredBody) payFor(n int64) error {
-	if n > b.limit {
-		return tooLarge(b.limit)
-	}
-	if owed := bodyCost(n) - b.paid; owed > 0 {
-		if err := b.budget.take(b.call.agent.Name(), owed); err != nil {
-			return err
+// asLookup is for a read that is quick, but whose reply may be large. It waits behind no dear one.
+func asLookup[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
+	return func(c *call, in *I) (none O, err error) {
+		if err := c.takeTurn(s.limits.lookups); err != nil {
+			return none, err
 		}
-		b.paid += owed
+		return handler(c, in)
 	}
-	return nil
 }
 
-func (b *meteredBody) Read(p []byte) (int, error) {
-	n, err := b.call.Read(p)
-	b.read += int64(n)
-	if refused := b.payFor(b.read); refused != nil {
-		return 0, refused
-	}
-	return n, err
-}
-
-func (b *meteredBody) release() {
-	if b.budget.release(b.call.agent.Name(), b.paid); b.leave != nil {
-		b.leave()
-	}
+// lookupOnDisk is asLookup for one that reads the store.
+func lookupOnDisk[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
+	return onDisk(s, asLookup(s, handler))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -153,10 +154,11 @@ func only[K comparable, V any](m map[K]V) (key K, value V) {
 	return key, value
 }
 
+// lineageNodeOf copies the text, which would otherwise keep the claim's whole block alive.
 func lineageNodeOf(c *store.Resolved) client.LineageNode {
 	return client.LineageNode{
 		ID: c.ID.String(), Kind: client.Kind(c.Kind.String()), Agent: c.Agent, At: timeOf(c.At),
-		Subject: c.Subject, Summary: cmp.Or(c.Verdict, fmt.Sprintf("%.200s", c.Body)), Count: c.Count,
-		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: client.Withdrawal(c.WithdrawnBy), Run: c.Run, Withheld: c.Withheld,
+		Subject: strings.Clone(c.Subject), Summary: cmp.Or(strings.Clone(c.Verdict), fmt.Sprintf("%.200s", c.Body)), Count: c.Count,
+		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: client.Withdrawal(c.WithdrawnBy), Run: strings.Clone(c.Run), Withheld: c.Withheld,
 	}
 }

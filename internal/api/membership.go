@@ -69,7 +69,7 @@ func (s *server) getRecords(*call, *struct{}) (client.Records, error) {
 
 // addRecords needs no privilege of the caller: a record proves itself by its signature.
 func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, err error) {
-	body, err := s.openBody(c, maxRecordsBytes)
+	body, err := s.openBody(c, maxRecordsBytes, 3) // in pieces, joined, and decoded
 	if err != nil {
 		return reply, err
 	}

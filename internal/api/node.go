@@ -26,8 +26,8 @@ type OperatorParams struct {
 
 func (s *server) routeNode() {
 	answer(s, route{id: "get-status", method: http.MethodGet, path: "/v1/status", summary: "Describe this node"}, s.getStatus)
-	answer(s, route{id: "get-roster", method: http.MethodGet, path: "/v1/roster", summary: "List the nodes of the lab"}, s.getRoster)
-	answer(s, route{id: "get-records", method: http.MethodGet, path: "/v1/records", summary: "Read every signed record of membership"}, s.getRecords)
+	answer(s, route{id: "get-roster", method: http.MethodGet, path: "/v1/roster", summary: "List the nodes of the lab"}, asLookup(s, s.getRoster))
+	answer(s, route{id: "get-records", method: http.MethodGet, path: "/v1/records", summary: "Read every signed record of membership"}, asLookup(s, s.getRecords))
 	answer(s, route{
 		id: "add-records", method: http.MethodPost, path: "/v1/records",
 		summary: "Add signed enrolments, revocations or retirements", takes: jsonOf[client.Records](s),

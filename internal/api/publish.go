@@ -49,10 +49,11 @@ func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 	if err := s.Allowances.spend(c.agent.Name(), 0); err != nil {
 		return nil, err
 	}
-	body, err := s.openBody(c, limit)
+	body, err := s.openBody(c, limit, 1)
 	if err != nil {
 		return nil, err
 	}
+	c.out.share = s.limits.results.shareOf(c)
 	claims := 1
 	if limit == maxBatchBytes {
 		claims += int(c.request.ContentLength / usualClaimBytes)
@@ -65,9 +66,15 @@ func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 }
 
 // publish publishes a call's drafts, and takes their size from its agent's allowance.
-func (s *server) publish(c *call, params *publishParams, batch bool, drafts func(seal func(publish.Draft) error) error) ([]*publish.Outcome, error) {
+func (s *server) publish(c *call, body *meteredBody, params *publishParams, batch bool, drafts func(seal func(publish.Draft) error) error) ([]*publish.Outcome, error) {
+	var recheck func() error
+	if c.peers.Roster > 1 { // a lab of one has nobody to wait for
+		recheck = c.checkInput
+	}
 	return s.publisher.Publish(c, publish.Request{
 		Agent: c.agent, Drafts: drafts, Batch: batch, RefuseMissing: params.Missing == "refuse",
+		Recheck: recheck,
+		Hold:    func(bytes int) error { return body.payFor(int64(bytes)) },
 		Charge: func(bytes int) error {
 			if err := c.checkInput(); err != nil { // signing may have waited for the disk
 				return err
@@ -96,12 +103,12 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	defer body.release()
-	request := buffers.Get().(*bytes.Buffer)
-	defer recycle(request)
-	if _, err := request.ReadFrom(body); err != nil {
-		return err
-	}
-	outcomes, err := s.publish(c, params, false, func(seal func(publish.Draft) error) error {
+	outcomes, err := s.publish(c, body, params, false, func(seal func(publish.Draft) error) error {
+		request := buffers.Get().(*bytes.Buffer)
+		defer recycle(request)
+		if _, err := request.ReadFrom(body); err != nil {
+			return err
+		}
 		_ = seal(draftOf(request.Bytes(), s.Mesh.Now())) // the outcome has it
 		return nil
 	})
@@ -109,6 +116,9 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return err
 	}
 	s.coverAgain(c, outcomes)
+	if err := c.awaitRoomFor(outcomes[0]); err != nil {
+		return err
+	}
 	reply, err := s.replyTo(c, outcomes[0], s.Store.Claim)
 	if err != nil {
 		return err
@@ -117,6 +127,14 @@ func (s *server) publishOne(c *call, params *publishParams) error {
 		return c.reply(http.StatusCreated, &reply)
 	}
 	return c.reply(http.StatusAccepted, &reply)
+}
+
+// awaitRoomFor pays for the result of a publish before it is read, unless it is known to be short. It may inherit far more text than was sent.
+func (c *call) awaitRoomFor(p *publish.Outcome) error {
+	if p.Err != nil || p.Claim != nil && p.Claim.Memory() <= publish.MostKept {
+		return nil
+	}
+	return c.out.await(c, maxClaimBytes)
 }
 
 // refusalOfDraft says what the refusal of one claim means to its agent.

@@ -307,7 +307,8 @@ func TestACallerThatLeavesDoesNotEndItsGroupsConfirmation(t *testing.T) {
 	n := newTestNode(t)
 	ctx, leave := context.WithCancel(t.Context())
 	n.mesh.onConfirm.Store(new(func(context.Context) { leave() }))
-	outcomes := must(n.server.publish(&call{Context: ctx, agent: n.keys["ann"]}, new(publishParams), false, func(seal func(publish.Draft) error) error {
+	c := &call{Context: ctx, agent: n.keys["ann"], request: new(http.Request)}
+	outcomes := must(n.server.publish(c, must(n.server.openBody(c, maxClaimBytes, 1)), new(publishParams), false, func(seal func(publish.Draft) error) error {
 		return seal(draftOf([]byte(plainObservation), time.Now()))
 	}))
 	equal(t, "it has a second copy", outcomes[0].Copied, true)

@@ -62,9 +62,16 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 			return
 		}
 		if r.slots != nil {
-			defer r.slots.release(c.caller(), 1)
-			c.replies = s.limits.replies
+			slot := r.slots.shareOf(c)
+			if err := slot.grow(1); err != nil {
+				s.fail(c, err)
+				return
+			}
+			defer slot.release()
+			c.out.share = s.limits.replies.shareOf(c)
 		}
+		defer c.out.empty()
+		defer c.endTurn()
 		next(huma.WithValue(ctx, callKey{}, c))
 	}}
 	// A public call, a refusal and a body that nobody wants are in no agent's share, so their connections may be closed to make room.
@@ -118,7 +125,7 @@ func dryRun[I, O any](s *server, record, summary string, handler func(*call, *I)
 	}, inTurn(s, handler))
 }
 
-// admit decides whether a call may run, and if so takes its slot.
+// admit decides whether a call may run.
 func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 	if r.public {
 		return nil
@@ -142,13 +149,7 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		}
 	}
 	c.stale = c.stale || !r.current
-	if err := c.mayRead(); err != nil {
-		return err
-	}
-	if r.slots != nil {
-		return r.slots.take(c.caller(), 1)
-	}
-	return nil
+	return c.mayRead()
 }
 
 // operatorHeader carries the secret that an agent's token cannot stand in for.

@@ -1,10 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -67,12 +67,12 @@ func (s *server) feed(c *call, params *feedParams) error {
 }
 
 // encodeFeedEvent spells client.FeedEvent by hand, because it runs for every claim on every open feed.
-func encodeFeedEvent(out *bytes.Buffer, e *store.FeedEvent, _ *mesh.Status) error {
-	b := e.AppendEventID(append(out.AvailableBuffer(), "id: "...))
+func encodeFeedEvent(out *outbox, e *store.FeedEvent, _ *mesh.Status) error {
+	b := e.AppendEventID(append(out.spare(), "id: "...))
 	b, _ = e.ID.AppendText(append(b, "\ndata: {\"id\":\""...))
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
-	out.Write(append(b, "}\n\n"...))
-	return nil
+	_, err := out.Write(append(b, "}\n\n"...))
+	return err
 }
 
 func (s *server) watch(c *call, params *watchParams) error {
@@ -97,14 +97,18 @@ func (s *server) watch(c *call, params *watchParams) error {
 	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: s.encodeWatchEvent}).run()
 }
 
-func (s *server) encodeWatchEvent(out *bytes.Buffer, e *store.WatchEvent, peers *mesh.Status) error {
+func (s *server) encodeWatchEvent(out *outbox, e *store.WatchEvent, peers *mesh.Status) error {
 	event := client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version), View: viewOf(*peers)}
 	if e.Outdated {
 		event.SyncedAt = nil // its numbers are history, of a moment that is not known
 	}
-	out.WriteString("id: " + e.EventID + "\ndata: ")
-	err := writeJSON(out, &event)
-	out.WriteString("\n\n")
+	if _, err := io.WriteString(out, "id: "+e.EventID+"\ndata: "); err != nil {
+		return err
+	}
+	if err := writeLine(out, &event); err != nil {
+		return err
+	}
+	_, err := io.WriteString(out, "\n")
 	return err
 }
 
@@ -129,8 +133,7 @@ type stream[E any] struct {
 	call   *call
 	cursor cursor[E]
 	// encode is given the mesh's status from just before the event was read.
-	encode func(*bytes.Buffer, *E, *mesh.Status) error
-	out    bytes.Buffer
+	encode func(*outbox, *E, *mesh.Status) error
 	// head is the length of the log at the last step, and usual the most that it has lately gained from one to the next.
 	head, usual uint64
 	steppedAt   time.Time
@@ -142,27 +145,24 @@ type stream[E any] struct {
 func (s *stream[E]) run() (err error) {
 	s.head, s.hold = s.server.Store.Head(), time.NewTimer(heartbeat)
 	defer s.hold.Stop()
+	s.call.out.share = s.server.limits.events.shareOf(s.call)
 	s.call.writer.Header().Set("Cache-Control", "no-store")
 	s.call.writer.Header().Set("X-Accel-Buffering", "no")       // or nginx holds events back until it has a buffer full
 	s.call.writer.Header().Set("Transfer-Encoding", "identity") // a chunk takes three writes; a blank line shows that an event is whole
 	s.call.start(http.StatusOK, eventsType)
-	for told := ""; err == nil; {
+	for told, text := "", ""; err == nil; text = ":\n\n" {
 		// The position follows heartbeats too, since a quiet reader's last event may be too old to resume from.
 		if position := s.cursor.Position(); position != told {
-			told = position
-			s.out.WriteString("id: " + position + "\n\n")
+			told, text = position, text+"id: "+position+"\n\n"
 		}
-		if err = s.flush(); err == nil {
+		if err = s.say(text); err == nil {
 			err = s.runUntilHeartbeat()
 		}
-		s.out.WriteString(":\n\n")
 	}
 	// A stream has no natural end, so a caller resumes after any, and learns the cause then.
 	// Its own id may look sound until the stream has got as far again, so it is given one that does not.
 	if errors.Is(err, store.ErrGone) {
-		s.out.Reset()
-		s.out.WriteString("id: " + store.GoneEventID + "\n\n")
-		err = errors.Join(err, s.flush())
+		err = errors.Join(err, s.say("id: "+store.GoneEventID+"\n\n"))
 	}
 	s.server.Log.Debug("stream ended", "route", s.call.request.Pattern, "cause", err)
 	return nil
@@ -189,7 +189,11 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 	if err := s.awaitWorthwhile(ctx); err != nil {
 		return err
 	}
-	heldBack := false
+	out, heldBack := &s.call.out, false
+	if err := out.await(ctx, maxStepBytes); err != nil { // first, since a step cannot be taken back
+		return err
+	}
+	defer out.empty()
 	err := s.server.limits.steps.run(ctx, s.call.caller(), func() error {
 		peers := s.server.Mesh.Status()
 		if heldBack = !peers.Ready && !s.call.stale; heldBack {
@@ -200,17 +204,21 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		s.steppedAt = time.Now()
 		events, err := s.cursor.Step()
 		for i := 0; i < len(events) && err == nil; i++ {
-			err = s.encode(&s.out, &events[i], &peers)
+			err = s.encode(out, &events[i], &peers)
 		}
 		return err
 	})
 	switch {
 	case heldBack:
+		out.empty()
 		return pause.For(ctx, readyPoll)
-	case err != nil || s.out.Len() == 0:
+	case err != nil || out.bytes == 0:
 		return err
 	}
-	return s.flush()
+	if err := out.sendTo(s.call); err != nil {
+		return err
+	}
+	return s.call.control.Flush()
 }
 
 // awaitWorthwhile lets the few claims that a busy node takes between two waves go with the next, since
@@ -245,9 +253,9 @@ func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
 	}
 }
 
-// flush sends what has been encoded.
-func (s *stream[E]) flush() error {
-	if _, err := s.out.WriteTo(s.call); err != nil {
+// say sends what is no event.
+func (s *stream[E]) say(text string) error {
+	if _, err := io.WriteString(s.call, text); err != nil {
 		return err
 	}
 	return s.call.control.Flush()

@@ -38,3 +38,10 @@ func (m *Mesh) leave(ticket *flow.Ticket) {
 		m.input(nil)
 	}
 }
+
+// Strained reports whether the lab is falling behind, well before Admit refuses anything.
+func (m *Mesh) Strained() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.machine.Strained()
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -106,4 +107,23 @@ func TestNodesThatAreDrainedTogetherLoseNothing(t *testing.T) {
 	for _, n := range rest {
 		n.mustHold("the rack's last claim", ids[len(ids)-1])
 	}
+}
+
+// Each handover lists the whole pool, so drains that ran side by side would take memory without bound.
+func TestDrainsOfOneNodeRunOneAtATime(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	n := l.nodes[0]
+	l.nodes[1].stop()
+	n.add(10, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	var first sync.WaitGroup
+	defer first.Wait()
+	defer cancel()
+	first.Go(func() { _, _ = n.mesh.Drain(ctx) })
+	l.eventually("a second drain is told of the first", func() bool {
+		_, err := n.drainWithin(10 * time.Millisecond)
+		return err != nil && strings.Contains(err.Error(), "another drain")
+	})
 }

@@ -26,8 +26,12 @@ var paceOnce = sync.OnceFunc(func() {
 })
 
 // A node that allocates faster than hurriedRate, as in catching up, would be collecting
-// all the time. It may hold half a second's worth of the excess as well, up to mostInAHurry.
-const hurriedRate, mostInAHurry = 64 << 20, 96 << 20
+// all the time. It may hold half a second's worth of the excess in place of its share, up to mostInAHurry.
+const hurriedRate, mostInAHurry = 64 << 20, 64 << 20
+
+// A goal is a share of what is live, and under a flood the next is set late. One that was meant for
+// a small heap would then multiply a large one, so the runtime also has a soft limit, of at least leastLimit.
+const leastLimit = 512 << 20
 
 // pacing is how a process has been allocating.
 type pacing struct {
@@ -37,11 +41,15 @@ type pacing struct {
 
 // pace sets the next collection's goal, and runs again after that collection.
 func pace(last pacing) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), total: float64(samples[1].Value.Uint64())}
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
-	garbage := min(mostGarbage*live, leastGarbage+live/garbageShare) + min(max(now.rate-hurriedRate, 0)/2, mostInAHurry)
+	usual := min(mostGarbage*live, leastGarbage+live/garbageShare)
+	garbage := max(usual, min(usual, leastGarbage)+min(max(now.rate-hurriedRate, 0)/2, mostInAHurry))
 	debug.SetGCPercent(int(100 * garbage / live))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64())))
+	}
 	runtime.AddCleanup(new([64]byte), pace, now)
 }

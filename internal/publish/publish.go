@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/store"
@@ -17,12 +19,17 @@ import (
 // ConfirmDeadline is how long a publish waits for a second copy.
 const ConfirmDeadline = 2 * time.Second
 
+// MostKept is the most memory that an accepted claim which inherits its text may take and still be kept in its Outcome.
+const MostKept = 8 << 10
+
 // Mesh gets second copies. *mesh.Mesh is one.
 type Mesh interface {
 	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
 	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool
+	// Strained reports whether the lab is falling behind, well before it refuses anything.
+	Strained() bool
 }
 
 // Config is what a Publisher is made from.
@@ -44,11 +51,16 @@ type Publisher struct {
 	singles     gatherer
 	underway    underway
 	corrections corrections
+	// reading bounds the claims that inherit their text and are being read for their Outcomes. The rest are left to the caller.
+	reading *semaphore.Weighted
 }
 
 // New returns a Publisher. It starts no goroutine.
 func New(c Config) *Publisher {
-	return &Publisher{Config: c, underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)}}
+	return &Publisher{
+		Config: c, reading: semaphore.NewWeighted(2),
+		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)},
+	}
 }
 
 // Request is the claims that one agent publishes at once.
@@ -60,8 +72,13 @@ type Request struct {
 	Batch  bool
 	// RefuseMissing refuses a claim that would have to wait for a parent.
 	RefuseMissing bool
+	// Hold, if set, is given the size of what has been sealed so far, since a draft that names a finding takes on its text.
+	// Its error refuses that draft.
+	Hold func(bytes int) error
 	// Charge is given the size of all that was sealed, before any is stored. Its error refuses them all.
 	Charge func(bytes int) error
+	// Recheck, if set, has a large batch stored in pieces, and is called between them. Its error ends the request.
+	Recheck func() error
 }
 
 // Outcome is what became of one draft.
@@ -71,7 +88,7 @@ type Outcome struct {
 	ID  claim.ID
 	// Pending is set if it waits for a parent, and Copied if a second node has flushed it or the lab has none.
 	Pending, Copied bool
-	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, which may inherit much text.
+	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, and may be for any that inherits text.
 	Claim *store.Resolved
 
 	block   claim.Block
@@ -99,7 +116,7 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 		return nil, err
 	}
 	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
-		taken, err := p.ingest(s.all, r.RefuseMissing)
+		taken, err := p.ingest(ctx, &r, s.all)
 		if err != nil {
 			return s.all, err
 		}
@@ -113,7 +130,7 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 	ctx = context.WithoutCancel(ctx) // one caller's leaving must not cost the others their second copy
 	err := p.singles.join(o, func(group []*Outcome) error {
-		taken, err := p.ingest(group, false)
+		taken, err := p.ingest(ctx, new(Request), group)
 		if err != nil {
 			return err
 		}
@@ -132,7 +149,7 @@ func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 }
 
 // ingest gives the store the sealed claims of a group, and returns those that it takes.
-func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, error) {
+func (p *Publisher) ingest(ctx context.Context, r *Request, group []*Outcome) ([]*Outcome, error) {
 	sealed, blocks, ids := make([]*Outcome, 0, len(group)), make([]claim.Block, 0, len(group)), make([]claim.ID, 0, len(group))
 	for _, o := range group {
 		if o.Err == nil {
@@ -142,7 +159,7 @@ func (p *Publisher) ingest(group []*Outcome, refuseMissing bool) ([]*Outcome, er
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: refuseMissing, Horizon: p.Reach})
+	results, err := p.storePaced(ctx, r, blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: r.RefuseMissing, Horizon: p.Reach})
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +185,13 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 	if result.Status != store.Pending && !o.single {
 		return nil
 	}
+	inherits := !o.kind.States()
+	if result.Status != store.Pending && inherits {
+		if !p.reading.TryAcquire(1) {
+			return nil
+		}
+		defer p.reading.Release(1)
+	}
 	var held store.Resolved
 	var err error
 	if result.Status == store.Accepted {
@@ -178,7 +202,7 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 	if errors.Is(err, store.ErrNotFound) {
 		return ErrPurged
 	}
-	if o.Pending = held.Pending; o.Pending || o.single {
+	if o.Pending = held.Pending; o.Pending || o.single && (!inherits || held.Memory() <= MostKept) {
 		o.Claim = &held
 	}
 	return err

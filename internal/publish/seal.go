@@ -35,6 +35,7 @@ type sealer struct {
 	*Publisher
 	ctx   context.Context
 	agent *identity.AgentKey
+	hold  func(bytes int) error
 	// all has an outcome for each draft so far, and bytes is the size of their blocks.
 	all   []*Outcome
 	bytes int
@@ -49,7 +50,7 @@ type sealer struct {
 var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
 
 func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
-	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent}
+	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold}
 	if r.Batch {
 		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
 	}
@@ -62,7 +63,11 @@ func (s *sealer) seal(r Draft) error {
 	if s.all = append(s.all, p); p.Err == nil {
 		p.Err = s.sealInto(p, &r)
 	}
+	if p.Err == nil && s.hold != nil {
+		p.Err = s.hold(s.bytes + p.block.Size())
+	}
 	if p.Err != nil {
+		p.block = claim.Block{} // nothing pays for it
 		return p.Err
 	}
 	if s.bytes += p.block.Size(); s.earlier != nil {

@@ -28,6 +28,7 @@ type peers struct{ status atomic.Pointer[mesh.Status] }
 
 func (p *peers) Status() mesh.Status               { return *p.status.Load() }
 func (*peers) Admit(context.Context, int) func()   { return func() {} }
+func (*peers) Strained() bool                      { return false }
 func (*peers) ConfirmRecords(context.Context) bool { return true }
 
 func (*peers) Now() time.Time { return time.Now() }

@@ -371,6 +371,9 @@ func (m *Machine) Offer(now time.Duration, claims int, luck float64, answer func
 	return m.gate.Offer(claims, luck, answer)
 }
 
+// Strained is flow.Behind.
+func (m *Machine) Strained() bool { return m.flow.Behind() }
+
 // Leave is flow.Leave.
 func (m *Machine) Leave(t *flow.Ticket) bool { return m.gate.Leave(t) }
 

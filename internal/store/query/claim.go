@@ -49,7 +49,13 @@ type Resolved struct {
 
 	Count   int
 	Finding claim.FindingID
+
+	// borrowed is the size of another claim's block, into which its text points.
+	borrowed int
 }
+
+// Memory is about how many bytes the claim keeps alive. That is all of its source's, however little of that it shows.
+func (r *Resolved) Memory() int { return len(r.Block.Payload) + r.borrowed }
 
 // Claim returns a claim that is accepted or pending, or ErrNotFound. It reads at
 // most three records, however deep the claim is.
@@ -146,6 +152,9 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	}
 	if r.Finding = h.Finding(); err != nil {
 		return Resolved{}, err
+	}
+	if h.ID != r.ID {
+		r.borrowed = len(h.Record.Payload)
 	}
 	if r.Count, err = v.count(row.Origins, v.census); err != nil {
 		return Resolved{}, err

@@ -29,7 +29,7 @@ func (r Resolved) size() int {
 	for _, e := range r.Evidence {
 		size += evidenceSize(e)
 	}
-	return max(size, len(r.Block.Payload))
+	return max(size, r.Memory())
 }
 
 func evidenceSize(e claim.Evidence) int { return len(e.URI) + 2*len(e.SHA256) }

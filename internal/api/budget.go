@@ -1,0 +1,132 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A budget shares something among agents. An agent can always have what is assured.
+// It can have up to most while all agents together hold no more than all.
+type budget struct {
+	of                 string
+	assured, most, all int64
+
+	mu      sync.Mutex
+	total   int64
+	held    map[string]int64     // by agent
+	waiting map[string][]*waiter // by agent, oldest first
+	shortAt time.Time            // when an agent was last refused because of what others hold
+}
+
+// A share is what one call holds of a budget. It is enlarged before the memory that it pays for is taken.
+type share struct {
+	budget *budget
+	agent  string
+	size   int64
+}
+
+type waiter struct {
+	size    int64
+	granted chan struct{}
+}
+
+func newBudget(of string, assured, most, all int64) *budget {
+	return &budget{of: of, assured: assured, most: most, all: all, held: map[string]int64{}, waiting: map[string][]*waiter{}}
+}
+
+// shareOf returns an empty share for a call.
+func (b *budget) shareOf(c *call) share { return share{budget: b, agent: c.caller()} }
+
+func (b *budget) fits(agent string, n int64) bool {
+	held := b.held[agent] + n
+	return held <= b.most && (held <= b.assured || b.total+n <= b.all)
+}
+
+func (b *budget) add(agent string, n int64) { b.held[agent], b.total = b.held[agent]+n, b.total+n }
+
+// giveBack passes what an agent no longer holds to those that wait.
+func (b *budget) giveBack(agent string, n int64) {
+	b.add(agent, -n)
+	for agent, queue := range b.waiting {
+		for ; len(queue) > 0 && b.fits(agent, queue[0].size); queue = queue[1:] {
+			b.add(agent, queue[0].size)
+			close(queue[0].granted)
+		}
+		if b.waiting[agent] = queue; len(queue) == 0 {
+			delete(b.waiting, agent)
+		}
+	}
+}
+
+// shortSince reports whether an agent has been refused, since a moment, because of what others hold.
+func (b *budget) shortSince(moment time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.shortAt.After(moment)
+}
+
+// grow makes the share at least so large, or refuses. A refusal empties it in the same step,
+// so of several calls that outgrow the budget together, the last has room to finish.
+func (s *share) grow(size int64) error {
+	if size <= s.size {
+		return nil
+	}
+	b, more := s.budget, size-s.size
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.fits(s.agent, more) {
+		b.add(s.agent, more)
+		s.size = size
+		return nil
+	}
+	cause := "this agent has too many %s in flight"
+	if b.held[s.agent]+more <= b.most {
+		cause, b.shortAt = "this node has too many %s in flight, and this agent has its share", time.Now()
+	}
+	b.giveBack(s.agent, s.size)
+	s.size = 0
+	return refuse(http.StatusTooManyRequests, cause, b.of)
+}
+
+// await gives an empty share a size, once there is room. It is for a call that it is too late to refuse.
+// The size is no more than is assured, so a call waits only for others of its own agent.
+func (s *share) await(ctx context.Context, size int64) error {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.waiting[s.agent]) == 0 && b.fits(s.agent, size) {
+		b.add(s.agent, size)
+		s.size = size
+		return nil
+	}
+	w := &waiter{size, make(chan struct{})}
+	b.waiting[s.agent] = append(b.waiting[s.agent], w)
+	b.mu.Unlock()
+	select {
+	case <-w.granted:
+	case <-ctx.Done():
+	}
+	b.mu.Lock()
+	if i := slices.Index(b.waiting[s.agent], w); ctx.Err() != nil && i >= 0 {
+		b.waiting[s.agent] = slices.Delete(b.waiting[s.agent], i, i+1)
+		b.giveBack(s.agent, 0) // the next may be smaller
+		return ctx.Err()
+	}
+	s.size = size
+	return nil
+}
+
+// shrink makes the share at most so large.
+func (s *share) shrink(size int64) {
+	if size < s.size {
+		s.budget.mu.Lock()
+		defer s.budget.mu.Unlock()
+		s.budget.giveBack(s.agent, s.size-size)
+		s.size = size
+	}
+}
+
+func (s *share) release() { s.shrink(0) }

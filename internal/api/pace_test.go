@@ -1,0 +1,73 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/publish"
+)
+
+const largeItems = 200
+
+var largeItem = client.Request{Kind: client.Observe, Subject: "s", Verdict: "v", Body: strings.Repeat("b", claim.MaxBody)}
+
+// beginLargeBatch sends a batch to a lab that is behind, and waits for some seconds.
+func (n *pipedNode) beginLargeBatch() (reply func() rawReply) {
+	n.mesh.strained.Store(true)
+	conn := n.send("ann", "POST /v1/claims/batch", batchOf(largeItems, largeItem))
+	time.Sleep(10 * time.Second)
+	return func() rawReply { return replyOn(conn) }
+}
+
+func TestALargeBatchIsStoredOnlyAsFastAsTheLabKeepsUp(t *testing.T) {
+	for _, catchesUp := range []bool{true, false} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			began, reply := time.Now(), n.beginLargeBatch()
+			if stored := n.store.Stats().Claims; stored > 8 {
+				t.Errorf("%d claims were stored while the lab was behind", stored)
+			}
+			equal(t, "a neighbour's publish", replyOn(n.send("bob", "POST /v1/claims", plainObservation)).status, 201)
+			n.mesh.strained.Store(!catchesUp)
+			equal(t, "stored", strings.Count(reply().text, `"status":"stored"`), largeItems)
+			if took := time.Since(began); took > 40*time.Second || catchesUp && took > 20*time.Second {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}
+
+func TestALargeBatchStopsWhenItsTokenEnds(t *testing.T) {
+	for status, end := range endings {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			reply := n.beginLargeBatch()
+			stored := n.store.Stats().Claims
+			end(n.testNode)
+			n.mesh.strained.Store(false)
+			wantProblem(t, reply(), status, "Authorization")
+			equal(t, "claims stored", n.store.Stats().Claims, stored)
+		})
+	}
+}
+
+func TestALargeBatchMayEndWithTheParentOfItsFirstClaim(t *testing.T) {
+	withPipedNode(t, func(t *testing.T, n *pipedNode) {
+		parent := observe("parent", "v")
+		parent.At = time.Now().Add(-time.Minute)
+		elsewhere := n.openOn(disktest.New())
+		id := must(elsewhere.server.publisher.Publish(t.Context(), publish.Request{
+			Agent: n.keys["ann"], Charge: func(int) error { return nil },
+			Drafts: func(seal func(publish.Draft) error) error { return seal(draftOf([]byte(toJSON(parent)), time.Now())) },
+		}))[0].ID.String()
+		items := slices.Concat([]client.Request{relay(id)}, slices.Repeat([]client.Request{largeItem}, largeItems), []client.Request{parent})
+		reply := n.call("POST /v1/claims/batch?missing=refuse", toJSON(batchRequest{items}))
+		equal(t, "stored", strings.Count(reply.text, `"status":"stored"`), len(items))
+		results := reply.json["results"].([]any)
+		equal[any](t, "the first result", results[0].(map[string]any)["kind"], "relay")
+		equal[any](t, "the last", results[len(results)-1].(map[string]any)["id"], id)
+	})
+}
