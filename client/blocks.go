@@ -14,7 +14,10 @@ import (
 // LinesHeader says how many lines the reply to an export or an import has when it is whole.
 const LinesHeader = "Echomem-Lines"
 
-// countedLines reads such a reply, and fails at its end unless it was whole.
+// LostHeader, in the reply to an export, says how many claims the node has lost with no peer to get them from.
+const LostHeader = "Echomem-Lost"
+
+// countedLines reads a reply that has LinesHeader, and fails at its end unless it was whole.
 type countedLines struct {
 	resp  *http.Response
 	lines int
@@ -38,7 +41,8 @@ func (r *countedLines) Read(p []byte) (int, error) {
 }
 
 // Export copies every accepted block to w as JSON Lines, parents first. If it
-// returns an error, what was written is incomplete.
+// returns an error, what was written is incomplete. Unless the client takes
+// stale answers, it writes nothing from a node whose reply has LostHeader.
 func (c *Client) Export(ctx context.Context, w io.Writer) error {
 	var resp *http.Response
 	err := c.retry(ctx, func() error {
@@ -52,6 +56,10 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer discard(resp)
+	if lost := resp.Header.Get(LostHeader); lost != "" && !c.stale {
+		return fmt.Errorf("the node has lost %s of its claims, and has no peer to get them from. Keep your last export, and restore it. "+
+			"If that does not bring them back, start the node once with --assume-ready. Until then, --stale exports what is left", lost)
+	}
 	if _, err := io.Copy(w, &countedLines{resp: resp}); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}

@@ -45,6 +45,10 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
+	// A node with peers has caught up from them.
+	if lost := s.Store.Lost(); lost > 0 && len(s.Registry.View().Roster()) <= 1 {
+		c.writer.Header().Set(client.LostHeader, strconv.FormatUint(lost, 10))
+	}
 	s.Widen()
 	out := bufio.NewWriterSize(c, chunkBytes)
 	err := s.Store.ExportCounted(c, c.startLines, func(id claim.ID, b claim.Block) error {

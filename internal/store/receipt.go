@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
@@ -48,6 +49,8 @@ type receipt struct {
 	// Dropped is how many of the claims before Mark have been.
 	Dropped    uint64
 	Renumbered renumbering
+	// Lost is the store's.
+	Lost uint64
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -63,6 +66,7 @@ type receipts struct {
 	atOpen  *receipt
 	damaged bool
 	dirty   chan struct{}
+	lost    atomic.Uint64 // that of last
 
 	mu   sync.Mutex
 	file disk.File // nil until Open has judged the store
@@ -217,6 +221,7 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if r != nil && s.doubt == nil && r.Doubted {
 		s.doubt = errDoubted
 	}
+	lost := s.lostAtOpen()
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
@@ -224,7 +229,8 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if rs.atOpen != nil {
 		rs.last.Renumbered = rs.atOpen.Renumbered
 	}
-	rs.last.Doubted = s.doubt != nil
+	rs.last.Doubted, rs.last.Lost = s.doubt != nil, lost
+	rs.lost.Store(lost)
 	if rs.renew(o) == nil {
 		_ = file.Close()
 	} else {

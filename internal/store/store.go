@@ -41,8 +41,10 @@ type Options struct {
 	Dir string
 	// Receipt, if set, names a file outside Dir in which the store notes how far it has flushed. See Doubt.
 	Receipt string
-	Signers Signers
-	Log     *slog.Logger // silent if nil
+	// AcceptLoss starts Lost again from 0.
+	AcceptLoss bool
+	Signers    Signers
+	Log        *slog.Logger // silent if nil
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}

@@ -22,6 +22,7 @@ type writer struct {
 	mu         sync.Mutex // held for a turn; guards the rest, but for the atomics
 	log        *blocklog.Log
 	pool       *pool.Pool
+	receipts   *receipts
 	db         *index.DB
 	ledger     *ledger.Writer
 	tally      *tally.Writer
@@ -162,6 +163,9 @@ func (w *writer) show(p *plan, tallied error) error {
 		return w.health.fail(tallied)
 	} else if err := w.health.err(); err != nil {
 		return err
+	}
+	if p.batch == nil || p.batch.from != signedHere {
+		w.receipts.regain(uint64(len(p.entries)))
 	}
 	w.uncovered.Add(int64(p.bytes))
 	w.runs.add(p, w.publish)
