@@ -109,7 +109,7 @@ func TestTwoFrozenRootsAreSoonLeft(t *testing.T) {
 		w.run(phase)
 		each(w.roots(), (*node).pause)
 		spread, _ := w.measureBeside(2*time.Second, w.roots()...)
-		atMostBut(t, 634, "p99 to spread", spread, 1050*time.Millisecond, 1080*time.Millisecond)
+		atMost(t, "p99 to spread", spread, 700*time.Millisecond)
 	}
 }
 

@@ -17,16 +17,6 @@ func atMost[T time.Duration | float64 | int](t *testing.T, what string, got, lim
 	}
 }
 
-// atMostBut is atMost for a figure that an open bug takes past its limit on some seeds. It excuses no more than that bug can add.
-func atMostBut(t *testing.T, bug int, what string, got, limit, excused time.Duration) {
-	t.Helper()
-	if got > limit && got <= excused {
-		fmt.Printf("expected failure, bug %d: in %s %s is %v, over %v\n", bug, t.Name(), what, got, limit)
-		return
-	}
-	atMost(t, what, got, limit)
-}
-
 func (w *world) linkChanges() (changes int) {
 	for _, n := range w.awake() {
 		changes += int(n.status().LinkChanges)

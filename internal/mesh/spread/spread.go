@@ -77,11 +77,18 @@ func New(t *links.Table, s Store, host Host) *Spread {
 func (s *Spread) Head() uint64 { return s.log.head }
 
 // Start begins a stream at the head of the log. The peer pulls whatever it lacks from before that.
+// A new uplink is sent this node's own claims that have yet to come back, since the last may have passed none on.
 func (s *Spread) Start(l *links.Link, tree int, up bool) {
 	head := s.log.head
 	st := &stream{link: l, tree: tree, up: up, outflow: outflow{cursor: cursor{head, head, head}, due: true}}
 	if s.streams = append(s.streams, st); !up {
 		st.wave = s.waves[tree]
+		return
+	}
+	for _, r := range s.abroad.runs {
+		for _, e := range r.entries {
+			s.raise(e, only(tree))
+		}
 	}
 }
 
