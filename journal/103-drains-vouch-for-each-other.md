@@ -15,12 +15,12 @@ How long is a node leaving?
 | While its call runs | Wrong for `for n in rack; do drain $n; done`, followed by one `retire`: the first node would hold for the second. |
 | For some minutes | The same, once the second drain has waited that long. A drain has no time limit. |
 | On disk, until it is wiped | Safe, but an operator who keeps the node needs a new command to say so. |
-| Until the process ends (taken) | A restart says "it stays". The guide says that this ends the drain. |
+| Until the process ends (taken, and since given up: see [171](171-a-drain-was-forgotten.md)) | A restart says "it stays". |
 
 After a failure the node is leaving for 2 s more. The command asks again and again, and without that a peer's drain could slip in between two calls. That would lose nothing, but the holder that it named would not be staying.
 
 Drains of one node now take turns, since they share that state. The pause between the command's calls rose from 0.1 s to 0.5 s, because a call can now fail at once.
 
-Without the fix, `TestNodesThatAreDrainedTogetherLoseNothing` printed "3 of 3 drained, with no other node running", and `TestADrainedNodeHoldsForNoOtherUntilItRestarts` named drained nodes as holders.
+Without the fix, `TestNodesThatAreDrainedTogetherLoseNothing` printed "3 of 3 drained, with no other node running", and `TestADrainedNodeHoldsForNoOtherUntilItIsKept` named drained nodes as holders.
 
 The cost is one flag in a frame, and that a script which drains every node in turn, wiping none, now waits at the last. `TestExpiryThroughDamagedLogs` was such a script. It now restarts the nodes that it keeps.

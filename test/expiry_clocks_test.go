@@ -66,6 +66,7 @@ func TestAClockThatIsAYearFastForSecondsLosesNothing(t *testing.T) {
 		for _, node := range []int{4, 5} { // which leaves three nodes on the first host, and one on each of the others
 			l.Drain(node)
 			l.Stop(node)
+			l.Undrain(node)
 		}
 		a := agentOf(t, l, 1, 0)
 		young := a.observeMany("young", 500)

@@ -151,6 +151,7 @@ func TestExpiryThroughDamagedLogs(t *testing.T) {
 		l.Drain(node)
 		l.Drain(3)
 		l.Stop(node, 3) // both are staying, and must take the next round's drains
+		l.Undrain(node, 3)
 		l.Start(node, 3)
 		l.AwaitReady(node, 3)
 	}

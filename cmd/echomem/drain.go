@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/terminal"
 )
@@ -25,8 +26,9 @@ func newDrainCommand() *cobra.Command {
 			"on the only one. Run it before you stop a node for good, wipe it or retire it, and\n" +
 			"go on only if its exit code is 0. Stop the node's agents first: it does not cover\n" +
 			"what they publish afterwards.\n\n" +
-			"Until it restarts, a drained node does not count as a host in another's drain. So\n" +
-			"several may be drained at once, but never all. For a lab's last node, use export.",
+			"A drained node is no other's second copy, nor a host in another's drain. So several\n" +
+			"may be drained at once, but never all. For a lab's last node, use export.\n\n" +
+			"That lasts until its data/ is wiped or it is rekeyed. To keep it as it is,\n" + mesh.HowToStay + ".",
 		Example: "  ECHOMEM_API=http://127.0.0.1:7400 echomem drain --dir /var/lib/echomem && systemctl stop echomem",
 		Args:    arguments(0, 0),
 	}
@@ -68,7 +70,8 @@ func drain(s *session) error {
 		answer, err := s.node.Drain(s.ctx)
 		switch {
 		case err == nil && answer.Drained:
-			return s.answer(answer, client.View{}, s.saying("Drained: all that the node holds is flushed on %s.", terminal.Line(strings.Join(answer.Holders, " and "))))
+			return s.answer(answer, client.View{}, s.saying("Drained: all that the node holds is flushed on %s.\nIf it is to stay after all, %s.",
+				terminal.Line(strings.Join(answer.Holders, " and ")), mesh.HowToStay))
 		case err == nil && answer.NoHolder:
 			reason = answer.Reason
 			fallthrough

@@ -1,14 +1,18 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
 )
@@ -20,6 +24,13 @@ const (
 	betweenDrains = 2 * time.Second
 )
 
+const (
+	// DrainedFile is in the folder of a store that has been drained, and so goes with a wipe.
+	DrainedFile = "drained"
+	// HowToStay tells an operator how to undo a drain.
+	HowToStay = "remove data/" + DrainedFile + " from its folder and restart it"
+)
+
 // ErrNoHolder marks a drain that cannot succeed until the lab's records change.
 var ErrNoHolder = errors.New("no other node can take this one's claims")
 
@@ -27,7 +38,7 @@ var ErrNoHolder = errors.New("no other node can take this one's claims")
 // one, and names the nodes that have them.
 //
 // Invariant: the node tells peers that it is leaving from before it looks at what it holds, and after a success for as
-// long as it runs. So whatever it has taken in another's drain is in its own.
+// long as it has its store. So whatever it has vouched for is in its drain.
 func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 	if err := m.draining.Acquire(ctx, 1); err != nil {
 		return nil, errors.New("another drain of this node is under way")
@@ -41,11 +52,50 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
 	}
 	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })
-	names, err = m.handOver(ctx)
-	if m.drained = m.drained || err == nil; !m.drained {
+	if names, err = m.handOver(ctx); err == nil {
+		err = m.noteDrained()
+	}
+	if !m.state.Drained.Load() {
 		m.input(func(now time.Duration) { m.machine.LeaveUntil(now + betweenDrains) })
 	}
 	return names, err
+}
+
+// noteDrained makes a drain last. A disk that refuses the mark is drained all the same, and gets it with the next save.
+func (m *Mesh) noteDrained() error {
+	f := m.state
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.ctx.Err() != nil { // another Mesh may have vouched for more
+		return errors.New("the node is stopping, or reopening its store")
+	}
+	f.Drained.Store(true)
+	if err := f.markDrained(); err != nil {
+		m.log.Warn("cannot write down that this node is drained, so do not restart it", "cause", err)
+	}
+	return nil
+}
+
+// readDrained looks for the DrainedFile. A node that has been given a new key and its old store is meant to stay.
+func (f *stateFiles) readDrained(rekeyed bool) {
+	f.Drained = cmp.Or(f.Drained, new(atomic.Bool))
+	path := filepath.Join(f.DataDir, DrainedFile)
+	if rekeyed && f.FS.Remove(path) == nil {
+		return
+	}
+	if _, err := disk.ReadFile(f.FS, path); err == nil {
+		f.marked = true
+		f.Drained.Store(true)
+	}
+}
+
+// markDrained writes the DrainedFile, if that is due. It is empty, so that a full disk takes it.
+func (f *stateFiles) markDrained() (err error) {
+	if f.Drained.Load() && !f.marked {
+		err = disk.WriteAtomic(f.FS, filepath.Join(f.DataDir, DrainedFile), nil)
+		f.marked = err == nil
+	}
+	return err
 }
 
 // checkHolders says why no node could be asked, if so.
@@ -95,7 +145,7 @@ func notDrained(holders, leaving []string) error {
 		reason = "only " + strings.Join(holders, ", ") + " has taken all that this node holds"
 	}
 	if len(leaving) > 0 {
-		reason += "; a node that is drained itself does not count until it restarts: " + strings.Join(leaving, ", ")
+		reason += "; a node that is drained itself does not count (to keep one, " + HowToStay + "): " + strings.Join(leaving, ", ")
 	}
 	return errors.New(reason)
 }

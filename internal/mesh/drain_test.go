@@ -51,7 +51,7 @@ func TestAReplacedNodeDoesNotDrain(t *testing.T) {
 	}
 }
 
-func TestADrainedNodeHoldsForNoOtherUntilItRestarts(t *testing.T) {
+func TestADrainedNodeHoldsForNoOtherUntilItIsKept(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 3)
 	l.start(l.nodes...)
@@ -71,8 +71,7 @@ func TestADrainedNodeHoldsForNoOtherUntilItRestarts(t *testing.T) {
 	want(a, b, c)
 	want(b, c)
 	want(c)
-	a.stop()
-	a.restart(false)
+	a.undrain()
 	want(c, a)
 }
 

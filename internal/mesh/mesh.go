@@ -58,6 +58,8 @@ type Config struct {
 	AssumeReady bool
 	// Moved is the operator's word that no earlier process with this node's key still runs.
 	Moved bool
+	// Drained is set once a drain has succeeded. A process gives the same one to each Mesh, since its disk may take no DrainedFile.
+	Drained *atomic.Bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
 	// Compress has backlogs come compressed.
@@ -85,9 +87,8 @@ type Mesh struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	// draining lets one Drain run at a time, and guards drained, which is set once any has succeeded.
+	// draining lets one Drain run at a time.
 	draining *semaphore.Weighted
-	drained  bool
 
 	// jobs leads to the workers that are idle.
 	jobs chan *links.Job
@@ -130,6 +131,10 @@ func Start(c Config) (*Mesh, error) {
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
 		Place: place(c), Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})
+	if files.Drained.Load() {
+		m.log.Warn("this node is drained, so it is no other's second copy; if it is to stay, " + HowToStay)
+		m.machine.LeaveUntil(math.MaxInt64)
+	}
 	m.timer = time.AfterFunc(time.Hour, m.timerFired)
 	m.input(nil)
 	m.running.Go(m.acceptPeers)

@@ -109,6 +109,7 @@ type stateFiles struct {
 	mu      sync.Mutex     // held for a save
 	last    protocol.State // that was saved, or else as at the start
 	records int            // as last saved
+	marked  bool           // the DrainedFile has been written
 }
 
 // openState judges the disk, and writes down the result before any claim can arrive.
@@ -120,6 +121,7 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	if errors.Is(innerErr, errStateDamaged) {
 		inner, innerErr = outer, outerErr
 	}
+	f.readDrained(errors.Is(innerErr, fs.ErrInvalid))
 	if now, found := c.Store.Renumbered(inner.Position, inner.Stamp); found {
 		if outer.Position == inner.Position && outer.Stamp == inner.Stamp {
 			outer.Position = now
@@ -195,7 +197,7 @@ func (f *stateFiles) save(state protocol.State) error {
 }
 
 func (f *stateFiles) saveLocked(state protocol.State) error {
-	if err := f.Store.Sync(); err != nil {
+	if err := errors.Join(f.markDrained(), f.Store.Sync()); err != nil {
 		return err
 	}
 	s := saved{Version: stateVersion, Node: f.key, Trusted: state.Trusted, Epochs: state.Epochs, Lone: state.Lone, Past: state.Past, Reclaiming: state.Reclaiming, Position: f.Store.Flushed()}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/claim/sig"
@@ -63,6 +64,7 @@ type node struct {
 
 	marking sync.Mutex // held by markStore
 
+	drained     atomic.Bool // as in mesh.Config
 	reopens     uint64
 	reopenDelay time.Duration
 }
@@ -176,7 +178,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	m, err := mesh.Start(mesh.Config{
 		Store: s, Collector: collector, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
 		AssumeReady: n.AssumeReady && n.reopens == 0, Moved: n.Moved && n.reopens == 0, NoTree: n.NoTree, Certificate: n.tls.warning, Log: n.Log,
-		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress,
+		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress, Drained: &n.drained,
 	})
 	if err != nil {
 		n.registry.OnChange(nil)

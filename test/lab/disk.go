@@ -27,6 +27,13 @@ func (l *Lab) Drain(node int) {
 	l.record(history.Event{Op: history.Drained, Node: l.Nodes[node].Name}, start)
 }
 
+// Undrain has drained nodes stay after all, from their next start.
+func (l *Lab) Undrain(nodes ...int) {
+	for _, node := range nodes {
+		l.must(os.Remove(filepath.Join(l.DataDir(node), "drained")))
+	}
+}
+
 // Copy copies a stopped node's data, and returns how to put the copy back
 // while the node is stopped.
 func (l *Lab) Copy(node int) (putBack func()) {

@@ -37,14 +37,20 @@ func (b *backoff) fail(now time.Duration) {
 // dies, restarts, loses its disk or is cut off closes that, and a node that starts has none. So nothing is remembered.
 type audit struct {
 	// open has the claims of each origin for which no peer has vouched. If doubted is set, they count as lone.
-	open    [][]claim.ID
+	open    []lot
 	doubted bool
-	// The last audit began at beganAt, under the roster with this hash. listing is set while a job reads the pool.
-	beganAt time.Duration
-	roster  uint64
-	listing bool
-	pass    *pass
-	dials   backoff
+	// The last audit began at beganAt, under the roster with this hash, and at this horizon. listing is set while a job reads the pool.
+	beganAt         time.Duration
+	roster, horizon uint64
+	listing         bool
+	pass            *pass
+	dials           backoff
+}
+
+// A lot is claims of one origin. If adopt is set, a mere copy of them would go with the next cut, so their holder must keep them for good.
+type lot struct {
+	ids   []claim.ID
+	adopt bool
 }
 
 // A pass goes once over the open claims with one peer, a page at a time.
@@ -65,7 +71,7 @@ type pass struct {
 // lone counts the open claims, if there is cause to think that they have one copy.
 func (a *audit) lone() (n uint64) {
 	for i := 0; a.doubted && i < len(a.open); i++ {
-		n += uint64(len(a.open[i]))
+		n += uint64(len(a.open[i].ids))
 	}
 	return n
 }
@@ -81,22 +87,26 @@ func (c *Copies) auditDue(cause bool) bool {
 
 // beginAudit lists the pending claims that were published here or adopted, and the copies of those whose node has left the
 // roster. If listed is not nil, those claims count as lone until they are vouched for, and it is then told how many the last audit left.
+//
+// An adopted claim has two lasting copies however old it is. The second copy of any other goes with the horizon.
 func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	a, r, horizon := &c.audit, c.links.Roster(), c.host.Own().Horizon
-	a.listing, a.beganAt, a.roster = true, c.links.Now(), r.Hash
+	a.listing, a.beganAt, a.roster, a.horizon = true, c.links.Now(), r.Hash, horizon
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
 		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
 		return ours && (listed != nil || p.ID.Clock() >= horizon) // a peer would soon drop an older one again
 	}
-	byOrigin, before := map[string][]claim.ID{}, map[*peer]uint64{}
+	byOrigin, adopted, before := map[string][]claim.ID{}, map[string][]claim.ID{}, map[*peer]uint64{}
 	for _, p := range c.peers {
 		before[p] = p.vouched
 	}
 	var err error
 	c.links.Work(func() {
 		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
-			if answersFor(p) {
+			if !p.Copy && p.Node != r.Self.Name && p.ID.Clock() < horizon {
+				adopted[p.Origin] = append(adopted[p.Origin], p.ID)
+			} else if answersFor(p) {
 				byOrigin[p.Origin] = append(byOrigin[p.Origin], p.ID)
 			}
 			return true
@@ -106,10 +116,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 			return
 		}
 		stillOpen := a.lone()
-		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, nil, nil
-		for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
-			a.open = append(a.open, byOrigin[origin])
-		}
+		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(adopted, true)...), nil
 		for _, p := range c.peers {
 			p.vouched, p.polled = p.vouched-min(p.vouched, before[p]), false
 		}
@@ -117,6 +124,13 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 			listed(stillOpen)
 		}
 	})
+}
+
+func lots(byOrigin map[string][]claim.ID, adopt bool) (all []lot) {
+	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
+		all = append(all, lot{byOrigin[origin], adopt})
+	}
+	return all
 }
 
 // advanceAudit takes the next step that is due.
@@ -149,7 +163,7 @@ func (c *Copies) nextPass() *pass {
 	var taker *peer
 	for _, p := range c.peers {
 		switch {
-		case !p.link.Open() || !c.suits(p.link.Peer(), nil):
+		case !c.serves(p, nil):
 		case !p.polled:
 			return &pass{peer: p}
 		case c.links.Due(p.sends.until) && (taker == nil || p.keeper && !taker.keeper):
@@ -170,11 +184,11 @@ func (c *Copies) nextPass() *pass {
 }
 
 func (c *Copies) makePage(s *pass) {
-	ids, most := c.audit.open[s.origin][s.at:], maxIDs
+	ids, most := c.audit.open[s.origin].ids[s.at:], maxIDs
 	if s.sending && s.at == 0 {
 		most = firstPage
 	}
-	page := &wire.Confirm{Cut: c.host.Own(), IDs: slices.Clone(ids[:min(len(ids), most)])}
+	page := &wire.Confirm{Cut: c.host.Own(), Adopt: c.audit.open[s.origin].adopt, IDs: slices.Clone(ids[:min(len(ids), most)])}
 	if s.busy = true; !s.sending {
 		s.page = page
 		return
@@ -215,7 +229,7 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 		}
 	}
 	s.at, s.busy, s.took = s.at+len(ids), false, s.took || took
-	if s.at < len(a.open[s.origin]) && (took || !s.sending) {
+	if s.at < len(a.open[s.origin].ids) && (took || !s.sending) {
 		return true
 	}
 	if a.endOrigin(); s.origin < len(a.open) {
@@ -233,10 +247,10 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 // endOrigin keeps the claims that the pass has not reached, and behind them those that the peer lacked.
 func (a *audit) endOrigin() {
 	s := a.pass
-	a.open[s.origin] = append(a.open[s.origin][s.at:], s.lacked...)
+	a.open[s.origin].ids = append(a.open[s.origin].ids[s.at:], s.lacked...)
 	s.origin, s.at, s.lacked = s.origin+1, 0, nil
 }
 
 func (a *audit) endPass() {
-	a.open, a.pass = slices.DeleteFunc(a.open, func(ids []claim.ID) bool { return len(ids) == 0 }), nil
+	a.open, a.pass = slices.DeleteFunc(a.open, func(l lot) bool { return len(l.ids) == 0 }), nil
 }

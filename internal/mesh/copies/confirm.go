@@ -157,6 +157,9 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	}
 	p := c.peers[i]
 	q, held := p.asked[0], msg.Held
+	if c.noteLeaving(p, msg.Leaving); p.leaving {
+		clear(held)
+	}
 	if p.asked = slices.Delete(p.asked, 0, 1); q.answer != nil {
 		return q.answer(held)
 	}
@@ -173,8 +176,8 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 		}
 		switch r := part.request; {
 		case r.over:
-		case r.drain && (msg.Leaving || !c.suits(l.Peer(), r)):
-			c.passOver(r, l.Peer(), msg.Leaving)
+		case p.leaving || !c.suits(l.Peer(), r):
+			c.passOver(r, p)
 		case !r.handover || r.asking == p:
 			refused := !c.noteAnswer(p, part, held, msg) && q.withBlocks
 			if stuck = stuck || refused; r.drain && (r.lacking && q.withBlocks || r.over) {

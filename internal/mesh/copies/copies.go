@@ -112,6 +112,8 @@ type Copies struct {
 	lone     uint64
 	makingUp *Request
 	holders  map[string]uint64
+	// followed is the roster whose departures lone allows for.
+	followed *roster.Roster
 	// unspread is those of them that this process knows.
 	unspread []wire.Prefix
 
@@ -121,7 +123,7 @@ type Copies struct {
 
 // New returns the Copies of a node that starts with so many claims that may have one copy, beside its pool.
 func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
-	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}, failedAt: map[string]time.Duration{}}
+	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}, followed: t.Roster(), failedAt: map[string]time.Duration{}}
 }
 
 // Unspread returns the claims for which this process has found no second copy. Do not write to it.
@@ -233,7 +235,7 @@ func (c *Copies) Opened(l *links.Link) {
 	name, hello := l.Peer().Name, l.Hello()
 	if process, holds := c.holders[name]; holds && process != hello.Process && !hello.Trusted {
 		delete(c.holders, name)
-		c.lone += c.host.Head()
+		c.doubtLog()
 	}
 	if slices.Contains(c.reclaim.links, l) {
 		c.links.Send(l, new(wire.Reclaim), nil)
@@ -242,8 +244,23 @@ func (c *Copies) Opened(l *links.Link) {
 	}
 }
 
+// doubtLog counts the whole log as lone, until a handover has made up for it.
+func (c *Copies) doubtLog() {
+	c.lone += c.host.Head()
+}
+
+// noteDepartures doubts the whole log when any node leaves the roster, since no node remembers who has which second copy.
+func (c *Copies) noteDepartures() {
+	r := c.links.Roster()
+	if r.Hash != c.followed.Hash && slices.Contains(r.OrderOf(c.followed.Keys), -1) {
+		c.doubtLog()
+	}
+	c.followed = r
+}
+
 // Advance asks about all that is due.
 func (c *Copies) Advance() {
+	c.noteDepartures()
 	if c.forgetClosed(); !c.links.Roster().Alone() {
 		c.makeUp()
 		c.advanceAudit()
@@ -279,7 +296,7 @@ func (c *Copies) makeUp() {
 			c.lone += stillOpen
 			c.handOverLog(lone+stillOpen, known)
 		})
-	case !needed && c.store.Waiting() > 0 && c.auditDue(c.audit.roster != c.links.Roster().Hash):
+	case !needed && c.store.Waiting() > 0 && c.auditDue(c.audit.roster != c.links.Roster().Hash || c.audit.horizon != c.host.Own().Horizon):
 		c.beginAudit(nil)
 	}
 }

@@ -24,12 +24,15 @@ func (c *Copies) handOver(r *Request) *Request {
 	return r
 }
 
-// passOver takes an answer to a drain from a node that is leaving, or has been retired since it was asked.
-func (c *Copies) passOver(r *Request, n *identity.Node, leaving bool) {
-	if leaving && !slices.Contains(r.Leaving, n.Name) {
-		r.Leaving = append(r.Leaving, n.Name)
+// passOver takes an answer from a node that is leaving, or has been retired since it was asked. A drain ends if no other is left.
+func (c *Copies) passOver(r *Request, p *peer) {
+	if r.dueAt = 0; !r.drain {
+		return
 	}
-	if r.dueAt = 0; !c.possible(r) {
+	if name := p.link.Peer().Name; p.leaving && !slices.Contains(r.Leaving, name) {
+		r.Leaving = append(r.Leaving, name)
+	}
+	if !c.possible(r) {
 		c.complete(r)
 	}
 }

@@ -102,6 +102,13 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 	return true
 }
 
+// Arriving tells a peer that waits for nothing else that its frame is on its way, so that it keeps a slow link.
+func (k *Keeper) Arriving(l *links.Link) {
+	if l.Open() && l.Purpose() == wire.Copy && !l.Dialled() && k.unanswered[l] == 0 && k.links.Now() >= l.Spoke()+links.MaxSilence/5 {
+		k.links.Send(l, new(wire.Receiving), nil)
+	}
+}
+
 // NextGroup returns when the deposits that are being gathered go to the store, or 0 if they need not wait.
 func (k *Keeper) NextGroup() time.Duration {
 	switch {

@@ -23,6 +23,8 @@ const (
 	tendEvery = 10 * hedge
 	// A link on which nothing has been asked for probeEvery is timed again, or closed if it is not needed.
 	probeEvery = 20 * time.Second
+	// A peer that is leaving is probed every recheckEvery, since its drain may be given up.
+	recheckEvery = time.Second
 	// A node keeps links to so many candidates for a second copy, and to no more than maxSpares beside its keepers.
 	candidates, maxSpares = 2, 4
 )
@@ -54,6 +56,19 @@ type peer struct {
 	behindAt time.Duration
 	// full is set if it had no room for the last claims that a drain sent.
 	full bool
+	// leaving is what its last answer said. Such a peer's word counts for nothing: its drain may not cover what it takes now.
+	leaving bool
+}
+
+func (c *Copies) noteLeaving(p *peer, leaving bool) {
+	if p.leaving = leaving; leaving {
+		c.failedAt[p.link.Peer().Name] = c.links.Now()
+	}
+}
+
+// serves reports whether a peer is worth asking, about a request if one is given. A drain hears afresh who is leaving.
+func (c *Copies) serves(p *peer, r *Request) bool {
+	return p.link.Open() && c.suits(p.link.Peer(), r) && (!p.leaving || r != nil && r.drain)
 }
 
 func (c *Copies) behind(p *peer) bool { return p.behindAt != 0 && c.links.Now() >= p.behindAt }
@@ -75,10 +90,10 @@ func (p *peer) has(r *Request) bool {
 	return slices.Contains(p.waiting, r) || slices.ContainsFunc(p.asked, func(q *question) bool { return q.about(r) })
 }
 
-// forgetClosed also closes each link that has stopped answering.
+// forgetClosed also closes each link that has stopped answering. A peer speaks while a question is slow to reach it.
 func (c *Copies) forgetClosed() {
 	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool {
-		if len(p.asked) > 0 && c.links.Due(p.asked[0].at+links.MaxSilence) {
+		if len(p.asked) > 0 && c.links.Due(p.asked[0].at+links.MaxSilence) && c.links.Silent(p.link, links.MaxSilence) {
 			c.links.Drop(p.link, "it does not answer")
 		}
 		if p.link.Closed() && len(p.waiting)+len(p.asked) > 0 {
@@ -109,7 +124,7 @@ func (c *Copies) tend() {
 	for _, p := range c.peers {
 		p.keeper = slices.ContainsFunc(keepers, func(n *identity.Node) bool { return n.Name == p.link.Peer().Name })
 		p.first = gathering && p.keeper && keepers[0].Name == p.link.Peer().Name
-		if p.keeper && p.link.RoundTrip() < hedge/3 && c.suits(p.link.Peer(), nil) {
+		if p.keeper && !p.leaving && p.link.RoundTrip() < hedge/3 && c.suits(p.link.Peer(), nil) {
 			wanted--
 		}
 	}
@@ -117,14 +132,14 @@ func (c *Copies) tend() {
 		if c.store.Waiting() == 0 {
 			p.vouched = 0
 		}
-		if !p.keeper {
+		if !p.keeper && !p.leaving {
 			wanted--
 		}
 		switch {
 		case !p.link.Open() || len(p.asked) > 0:
 		case !p.keeper && wanted < 0 && now > p.usedAt+probeEvery && p.vouched == 0 && len(c.audit.open) == 0:
 			c.links.Drop(p.link, "idle")
-		case now > p.askedAt+probeEvery:
+		case now > p.askedAt+probeEvery || p.leaving && now > p.askedAt+recheckEvery:
 			c.send(p, new(question), &wire.Confirm{Cut: p.cut})
 		}
 	}
@@ -171,7 +186,7 @@ func (c *Copies) ask(r *Request) {
 	var quickest time.Duration // the least patience of a peer that suits, if any does
 	prompt := false
 	for _, p := range c.peers {
-		if !p.link.Open() || !c.suits(p.link.Peer(), r) || spent && !p.full {
+		if !c.serves(p, r) || spent && !p.full {
 			continue
 		}
 		if patience := p.patience(least); quickest == 0 || patience < quickest {

@@ -86,6 +86,9 @@ func (l *Link) Writing() bool {
 	return l.writing
 }
 
+// Spoke returns when the last message was sent.
+func (l *Link) Spoke() time.Duration { return l.spoke }
+
 // Await asks for an input once the link has been written.
 func (l *Link) Await() { l.awaited = true }
 

@@ -43,13 +43,16 @@ func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 }
 
 // Arriving notes that more of a message has come, so that a link which is slow to bring one is not silent.
-func (t *Table) Arriving(l *Link) { l.heard = t.now }
+func (t *Table) Arriving(l *Link) {
+	l.heard = t.now
+	t.Host.Arriving(l)
+}
 
 // Receive notes that a message has come. It reports whether that was one for this package, and one that l's state allows.
 func (t *Table) Receive(l *Link, message wire.Message) bool {
 	l.heard = t.now
 	switch msg := message.(type) {
-	case *wire.Unknown:
+	case *wire.Unknown, *wire.Receiving:
 		return l.hello != nil
 	case *wire.Hello:
 		return l.hello == nil && t.onHello(l, msg)

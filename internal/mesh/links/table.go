@@ -43,6 +43,8 @@ type Host interface {
 	// Greet fills in what a Hello says of this node's state.
 	Greet(*Link, *wire.Hello)
 	Opened(*Link)
+	// Arriving reports that more of a message has come.
+	Arriving(*Link)
 	// Failed reports a write that the disk has refused.
 	Failed(error)
 }

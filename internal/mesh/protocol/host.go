@@ -59,6 +59,8 @@ func (h host) Opened(l *links.Link) {
 	}
 }
 
+func (h host) Arriving(l *links.Link) { h.keeper.Arriving(l) }
+
 // takes reports whether this node can play its part on a link. One that cannot write still serves pulls, and hands over.
 func (h host) takes(l *links.Link) bool {
 	if l.Purpose() == wire.Tree {

@@ -102,6 +102,8 @@ type Machine struct {
 	health   *health.Table
 	flow     *flow.Window
 	gate     *flow.Gate
+	// assumed is set if the disk is trusted only on the operator's word, whatever it has lost.
+	assumed bool
 	// verdict is the last that the neighbours were told of.
 	verdict coverage.Verdict
 	// wake is that of the last Output. gathered is set if the present input has only joined a keeper's waiting group.
@@ -112,7 +114,7 @@ type Machine struct {
 // New returns a Machine that is catching up, unless told to assume otherwise. Every moment that it is given is on a
 // monotonic clock that starts an hour or more after zero.
 func New(now time.Duration, c Config) *Machine {
-	m := &Machine{noTree: c.NoTree}
+	m := &Machine{assumed: c.AssumeReady && !c.State.Trusted, noTree: c.NoTree}
 	h := host{m}
 	m.links = links.New(now, links.Config{Name: c.Name, Enrolment: c.Enrolment, Registry: c.Registry, Store: c.Store, Host: h, Rand: c.Rand, Log: c.Log})
 	m.clocks = clocks.New(m.links, clocks.Config{Wall: c.Wall, Leapt: c.Leapt})
@@ -174,7 +176,7 @@ func (m *Machine) advanceParts(now time.Duration) {
 		m.spread.Announce()
 	}
 	m.judge()
-	if !m.coverage.Trusted() && m.disk.Returned() {
+	if m.assumed || !m.coverage.Trusted() && m.disk.Returned() {
 		m.copies.Lost()
 	}
 	m.cuts.Advance()

@@ -159,6 +159,9 @@ type Confirmed struct {
 	Leaving bool
 }
 
+// Receiving says that the next frame on a copy link has begun to come, and is still coming.
+type Receiving struct{}
+
 // Reclaim asks for the receiver's pending claims that were signed on the sender, from a place in its pool on.
 type Reclaim struct{ From uint32 }
 
@@ -229,6 +232,7 @@ const (
 	kindWant
 	kindReclaim
 	kindReclaimed
+	kindReceiving
 )
 
 var blank = [...]func() Message{
@@ -248,6 +252,7 @@ var blank = [...]func() Message{
 	kindWant:      func() Message { return new(Want) },
 	kindReclaim:   func() Message { return new(Reclaim) },
 	kindReclaimed: func() Message { return new(Reclaimed) },
+	kindReceiving: func() Message { return new(Receiving) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -263,6 +268,7 @@ func (*Fetch) kind() kind     { return kindFetch }
 func (*Supply) kind() kind    { return kindSupply }
 func (*Reclaim) kind() kind   { return kindReclaim }
 func (*Reclaimed) kind() kind { return kindReclaimed }
+func (*Receiving) kind() kind { return kindReceiving }
 func (*Unknown) kind() kind   { return 0 }
 func (*Taken) kind() kind     { return kindTaken }
 
@@ -373,4 +379,5 @@ func (m *Ranks) fields(c *codec)   { c.keys(1, &m.Keys) }
 func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
 func (m *Reclaim) fields(c *codec) { number(c, 1, &m.From) }
 func (*Taken) fields(*codec)       {}
+func (*Receiving) fields(*codec)   {}
 func (*Unknown) fields(*codec)     {}

@@ -1,0 +1,9 @@
+# 175. A wiped node that was assumed ready never got its pending claims back
+
+A model that tested the core suspected this by reading, at d75eae1, and the simulation showed it. Nobody has shown it on real processes.
+
+A node reclaims when its disk is not trusted and it is known to have run before. `--assume-ready` trusts the disk before that is first looked at. So the node's pending claims stayed as mere copies on one peer, with nobody to answer for them.
+
+A node that is assumed ready on a disk that it did not trust now begins a reclaim at once. Without that, `TestAWipedNodeThatIsAssumedReadyGetsItsPendingClaimsBack` printed "not given back within 20s".
+
+It cannot yet know whether it has run before, so a new node that is started so also asks each peer once, for nothing.
