@@ -298,6 +298,9 @@ func (o *oracle) resolve(m *made) Resolved {
 		Body: source.Body, Run: source.Run, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
 	}
+	if source != m {
+		r.SourceBytes = len(source.block.Payload)
+	}
 	if r.WithdrawnBy = o.withdrawnBy(source); states(m) {
 		r.Stands, r.Why, r.CopyOf = f.standing[m], o.judged[m].why, o.judged[m].original
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -50,12 +51,12 @@ type Resolved struct {
 	Count   int
 	Finding claim.FindingID
 
-	// borrowed is the size of another claim's block, into which its text points.
-	borrowed int
+	// SourceBytes is the size of a relay's source, into which its text points.
+	SourceBytes int
 }
 
 // Memory is about how many bytes the claim keeps alive. That is all of its source's, however little of that it shows.
-func (r *Resolved) Memory() int { return len(r.Block.Payload) + r.borrowed }
+func (r *Resolved) Memory() int { return len(r.Block.Payload) + r.SourceBytes }
 
 // Claim returns a claim that is accepted or pending, or ErrNotFound. It reads at
 // most three records, however deep the claim is.
@@ -143,18 +144,18 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	}
 	r.Source, r.AssertedBy = h.ID, v.census.Name(row.Signer)
 	r.inherit(inherited, &h.Claim)
+	if h.ID != r.ID {
+		r.SourceBytes = len(h.Record.Payload)
+	}
 	if err := v.judge(&r, &row); err != nil {
 		return Resolved{}, err
 	}
 	if !row.States() {
 		h, err = v.speakerOf(row.Finding)
-		r.Subject, r.Verdict = h.Subject, h.Verdict
+		r.Subject, r.Verdict = strings.Clone(h.Subject), strings.Clone(h.Verdict) // or they would keep that block alive
 	}
 	if r.Finding = h.Finding(); err != nil {
 		return Resolved{}, err
-	}
-	if h.ID != r.ID {
-		r.borrowed = len(h.Record.Payload)
 	}
 	if r.Count, err = v.count(row.Origins, v.census); err != nil {
 		return Resolved{}, err
