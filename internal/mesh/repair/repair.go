@@ -142,24 +142,39 @@ func (r *Repair) pulling(peer *identity.Node) *session {
 	return r.find(func(s *session) bool { return s.pull != nil && s.link.Peer().Name == peer.Name })
 }
 
-// Pull asks for a pull from a peer, unless one is under way. If the peer cannot be reached, the request lapses.
+// Pull asks for a pull from a peer, unless one is under way. If the peer cannot be dialled, the request lapses, though the peer
+// may be asked to call back.
 func (r *Repair) Pull(peer *identity.Node, kind Kind) {
 	if s := r.pulling(peer); s != nil {
 		s.pull.kind = max(s.pull.kind, kind)
 		return
 	}
+	if s := r.reach(peer, !r.crowded()); s != nil {
+		s.due = max(s.due, kind)
+	}
+}
+
+// reach returns a session with a peer, an open one if there is any. It returns nil if there is none, and none is to be dialled now.
+func (r *Repair) reach(peer *identity.Node, dial bool) *session {
 	toPeer := func(s *session) bool { return s.link.Peer().Name == peer.Name }
 	s := r.find(func(s *session) bool { return s.link.Open() && toPeer(s) })
 	if s == nil {
 		s = r.find(toPeer)
 	}
-	if s == nil && !r.crowded() && !r.links.Shuns(peer) && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
+	if s == nil && dial && !r.links.Shuns(peer) && r.dials() < maxDials && r.links.Due(r.redialAt[peer.Name]) {
 		delete(r.redialAt, peer.Name)
 		s = &session{link: r.links.Dial(*peer, wire.Repair)}
 		r.sessions = append(r.sessions, s)
 	}
-	if s != nil {
-		s.due = max(s.due, kind)
+	return s
+}
+
+// askToCallBack follows a failed dial, on each link that waits for the pull. Its peer may be behind a firewall.
+func (r *Repair) askToCallBack(peer *identity.Node) {
+	for _, l := range r.links.All() {
+		if l.Open() && !l.Level() && l.Peer().Name == peer.Name {
+			r.links.Send(l, &wire.CallBack{}, nil)
+		}
 	}
 }
 
@@ -193,6 +208,10 @@ func (r *Repair) crowded() bool {
 
 // Receive takes a message, and reports whether l's state allows it.
 func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
+	if _, is := message.(*wire.CallBack); is {
+		r.reach(l.Peer(), true)
+		return true
+	}
 	s := r.find(func(s *session) bool { return s.link == l })
 	if s == nil {
 		return false
@@ -219,8 +238,12 @@ func (r *Repair) Advance(writable, ready bool) {
 		r.search.until = r.links.Now() + seekFor
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool {
-		if s.link.Closed() && (s.due != 0 || s.pull != nil) {
+		unanswered := s.link.Closed() && !s.link.Connected()
+		if unanswered || s.link.Closed() && (s.due != 0 || s.pull != nil) {
 			r.redialAt[s.link.Peer().Name] = r.links.After(redialAfter)
+		}
+		if unanswered && s.due != 0 {
+			r.askToCallBack(s.link.Peer())
 		}
 		if s.link.Closed() && s.pull != nil && s.pull.role == backlog {
 			r.rest(s)

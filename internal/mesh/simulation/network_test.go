@@ -54,7 +54,7 @@ func (w *world) dial(from *node, d links.Dial) {
 	}
 	roundTrip := w.delay(from.rank, to.rank) + w.delay(to.rank, from.rank)
 	switch {
-	case w.unlisted[to.rank] || w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
+	case w.unlisted[to.rank] || w.firewalled != nil && w.firewalled(from.rank, to.rank) || w.blocked(from.rank, to.rank) || w.blocked(to.rank, from.rank):
 		fail(connectTimeout, errTimeout)
 	case to.machine == nil || d.Purpose == wire.Tree && (from.apart || to.apart || from.camp != to.camp):
 		fail(roundTrip, errRefused)

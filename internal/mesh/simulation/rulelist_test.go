@@ -113,6 +113,7 @@ var rules = []rule{
 	{"a peer fetches no more than it reads", "APeerThatFetchesWithout", "repair/serve.go", "s.requested > maxRequested", negated},
 	{"few pulls run at once", "ANodeThatReturns", "repair/repair.go", "pulls == maxPulls", negated},
 	{"the end that was dialled pulls too, if it can at once", "ANodeThatCannotBeDialledIsPulled", "repair/repair.go", "r.crowded() {\n\t\tkind", "OFF || OLD"},
+	{"a peer that cannot be dialled calls back", "ABacklogCrosses", "repair/repair.go", "r.askToCallBack(s.link.Peer())", skipped},
 	{"a failed dial is not repeated at once", "APeerThatRefuses", "repair/repair.go", "r.links.Due(r.redialAt[peer.Name])", always},
 	{"dials are bounded", "ANodeAmongFrozen", "repair/repair.go", "r.dials() < maxDials", always},
 	{"an idle repair link is dropped", "AnIdleRepairLink", "repair/repair.go", "r.links.Idle(s.link", negated},

@@ -54,6 +54,8 @@ type world struct {
 	blocked func(from, to int) bool
 	delay   func(from, to int) time.Duration
 	stalled []*end
+	// firewalled, if set, reports whether one rank is kept from dialling another.
+	firewalled func(from, to int) bool
 	// unlisted holds the ranks that can dial, but cannot be dialled.
 	unlisted                   map[int]bool
 	dials, dialsToJoin, inputs int

@@ -207,6 +207,9 @@ type Supply struct {
 // Taken says that the oldest Supply has been ingested, which makes room for another.
 type Taken struct{}
 
+// CallBack asks the receiver to open a repair link, which the sender has failed to do. Any link may carry it.
+type CallBack struct{}
+
 // Unknown stands for a frame of a kind that a later release has added. It is skipped.
 type Unknown struct{}
 
@@ -233,6 +236,7 @@ const (
 	kindReclaim
 	kindReclaimed
 	kindReceiving
+	kindCallBack
 )
 
 var blank = [...]func() Message{
@@ -253,6 +257,7 @@ var blank = [...]func() Message{
 	kindReclaim:   func() Message { return new(Reclaim) },
 	kindReclaimed: func() Message { return new(Reclaimed) },
 	kindReceiving: func() Message { return new(Receiving) },
+	kindCallBack:  func() Message { return new(CallBack) },
 }
 
 func (*Hello) kind() kind     { return kindHello }
@@ -269,6 +274,7 @@ func (*Supply) kind() kind    { return kindSupply }
 func (*Reclaim) kind() kind   { return kindReclaim }
 func (*Reclaimed) kind() kind { return kindReclaimed }
 func (*Receiving) kind() kind { return kindReceiving }
+func (*CallBack) kind() kind  { return kindCallBack }
 func (*Unknown) kind() kind   { return 0 }
 func (*Taken) kind() kind     { return kindTaken }
 
@@ -380,4 +386,5 @@ func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
 func (m *Reclaim) fields(c *codec) { number(c, 1, &m.From) }
 func (*Taken) fields(*codec)       {}
 func (*Receiving) fields(*codec)   {}
+func (*CallBack) fields(*codec)    {}
 func (*Unknown) fields(*codec)     {}

@@ -41,6 +41,7 @@ func examples() []Message {
 		&Fetch{Prefixes: []Prefix{{7: 1, 13: 1}, {7: 1, 13: 2}, {1: 9}}, Compress: true},
 		&Supply{Last: true, Compressed: true, Blocks: blocks},
 		&Taken{},
+		&CallBack{},
 		&Receiving{},
 		&Reclaim{From: 7},
 		&Reclaimed{Next: 9, Blocks: blocks},

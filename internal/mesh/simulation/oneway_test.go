@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// onlyDials lets each node of a chain dial the next and no other, as firewalls may. A link then works both ways.
+func (w *world) onlyDials(chain ...*node) {
+	w.firewalled = func(from, to int) bool {
+		at := slices.Index(chain, w.all[from])
+		return at < 0 || at == len(chain)-1 || chain[at+1].rank != to
+	}
+}
+
+// backlogAlong gives a node a backlog while it is cut off, and then joins it to a chain. All other nodes are dead.
+func (w *world) backlogAlong(chain []*node, holder *node) {
+	for _, n := range w.all {
+		n.kill()
+	}
+	w.onlyDials(chain...)
+	w.split(w.isolate([]*node{holder}))
+	each(chain, (*node).start)
+	w.run(20 * time.Second)
+	w.batch(holder, 200)
+	w.run(10 * time.Second)
+	w.heal()
+}
+
+func TestABacklogCrossesLinksThatOnlyOneEndCanOpen(t *testing.T) {
+	t.Parallel()
+	for _, ranks := range [][]int{{2, 1, 0}, {0, 1, 2}, {6, 5, 4, 3, 2, 1, 0}, {0, 1, 2, 3, 4, 5, 6}, {3, 6, 0, 4, 1, 5, 2}} {
+		for _, holder := range []int{ranks[0], ranks[len(ranks)-1]} {
+			t.Run(fmt.Sprint(ranks, " from ", holder), func(t *testing.T) {
+				t.Parallel()
+				w := running(t, setup{nodes: 7})
+				var chain []*node
+				for _, rank := range ranks {
+					chain = append(chain, w.all[rank])
+				}
+				w.backlogAlong(chain, w.all[holder])
+				w.within(60*time.Second, "agreed", w.agreeOn(len(w.claims)))
+			})
+		}
+	}
+}
