@@ -17,11 +17,8 @@ const recovery = 20 * time.Second
 
 // Verdict is what the watermarks amount to.
 type Verdict struct {
-	// Ready is set while the node may answer reads.
 	Ready  bool
 	Reason string // why not
-	// Seated is set while it is ready, and through a heal that began then. It keeps its place in the trees and its part in cuts.
-	Seated bool
 	// Connected counts the roster's nodes that are covered, this one included. Oldest is the oldest watermark among
 	// the others, or 0.
 	Connected int
@@ -102,7 +99,7 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	if afterHeal {
 		v.Recovering, v.Until = !enough(n.recovered, n.counted), min(v.Until, t.healUntil+recovery)
 	}
-	wasReady, wasSeated := t.verdict.Ready, t.verdict.Seated
+	wasReady := t.verdict.Ready
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
@@ -116,9 +113,9 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 		v.Earned = n.majority() || n.unmet == 0
 		v.Reason = "its disk is empty or older than it was; it waits to be in sync with a majority whose disks are not, or with all the other nodes" + t.unmet()
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
-		v.Ready, v.Seated = true, true
-	case wasSeated && afterHeal && enough(n.members, n.counted):
-		v.Ready, v.Seated = true, true
+		v.Ready = true
+	case wasReady && afterHeal && enough(n.members, n.counted):
+		v.Ready = true
 	default:
 		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
 	}

@@ -28,12 +28,11 @@ func (h host) Watermark(peer *identity.Node) time.Duration {
 	return h.coverage.At(h.links.Roster().RankOf(*peer))
 }
 
-// seated and ready are what peers are told. An input may have undone the last verdict.
-func (h host) seated() bool { return h.verdict.Seated && h.coverage.Admitted() }
-func (h host) ready() bool  { return h.verdict.Ready && h.seated() }
+// ready is what peers are told. An input may have undone the last verdict.
+func (h host) ready() bool { return h.verdict.Ready && h.coverage.Admitted() }
 
 func (h host) Greet(l *links.Link, hello *wire.Hello) {
-	hello.Ready, hello.Trusted = h.seated(), h.coverage.Trusted()
+	hello.Ready, hello.Trusted = h.ready(), h.coverage.Trusted()
 	hello.Clocks, hello.Health = h.clocks.Tell(l, !h.ready()), h.health.Greet(l, h.tree.Members().Len() <= 1)
 	hello.Cuts = h.cuts.Tell()
 	h.disk.Greet(l, hello)
@@ -49,7 +48,7 @@ func (h host) Opened(l *links.Link) {
 	case !h.takes(l):
 		h.links.Drop(l, "this node cannot take part")
 	case l.Purpose() == wire.Tree && l.Dialled():
-		h.tree.Of(l).Ask(l, h.seated())
+		h.tree.Of(l).Ask(l, h.ready())
 	case l.Purpose() == wire.Repair && !l.Dialled():
 		kind := repair.Mend
 		if h.Members().Has(h.links.Roster().RankOf(*l.Peer())) && h.links.Now() < h.Watermark(l.Peer())+coverage.Lifetime {
@@ -80,7 +79,7 @@ func (h host) Failed(err error) {
 
 func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 	now, heartbeat := h.links.Now(), h.links.NewHeartbeat(l)
-	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.seated(), h.repair.Busy(), h.coverage.Ages(now)
+	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
 	heartbeat.Assumed, heartbeat.Excused = h.coverage.Excused()
 	heartbeat.Unproven = h.coverage.AllUnproven()
 	heartbeat.Clocks, heartbeat.Health = h.clocks.Tell(l, !h.ready()), h.health.Tell(l)
@@ -98,7 +97,7 @@ func (h host) Urgent() bool        { return h.flow.Urgent() }
 func (h host) Leads(tree int) bool { return h.tree.Tree(tree).Leads() }
 func (h host) FirstSpans() bool    { return h.tree.FirstSpans() }
 func (h host) Strained() bool      { return h.flow.Strained() }
-func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Seated }
+func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Ready }
 
 func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
 	h.tree.Of(l).Hear(l, heartbeat)
@@ -142,7 +141,7 @@ func (h host) Announce()                                  { h.spread.Announce() 
 func (h host) Standing(f *retention.Facts) {
 	now, hosts := h.clocks.Earliest()
 	f.Now, f.Clock, f.Hosts = h.clocks.Steady(), uint64(max(0, now.UnixMicro())), hosts
-	f.Ready, f.Healing, f.Pulling = h.seated(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
+	f.Ready, f.Healing, f.Pulling = h.ready(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
 }
 
 func (h host) merge(heartbeat links.Heard) {
@@ -156,7 +155,7 @@ func (h host) merge(heartbeat links.Heard) {
 }
 
 func (h host) Progressed() {
-	if h.seated() {
+	if h.ready() {
 		h.heal(h.links.Now() + coverage.Lifetime)
 	}
 }

@@ -200,11 +200,11 @@ func (m *Machine) advanceParts(now time.Duration) {
 		m.tree.Search(tree.Standing{Settled: settled, Overloaded: overloaded})
 	}
 	if m.disk.Writable() {
-		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: uplinks[0], Ready: m.verdict.Seated, Late: late, Healing: healing, Settled: settled})
+		m.rounds.Advance(repair.Standing{Members: m.tree.Members(), Uplink: uplinks[0], Ready: m.verdict.Ready, Late: late, Healing: healing, Settled: settled})
 		m.levelLinks()
 		m.copies.AdvanceReclaim()
 	}
-	m.repair.Advance(m.disk.Writable(), m.verdict.Seated)
+	m.repair.Advance(m.disk.Writable(), m.verdict.Ready)
 	m.keeper.Advance()
 	m.copies.Advance()
 	m.spread.Advance()
@@ -226,7 +226,7 @@ func (m *Machine) judge() {
 	} else if !v.Ready && was.Ready {
 		m.links.Log.Warn("catching up", "reason", v.Reason)
 	}
-	if v.Seated != was.Seated || v.Connected > was.Connected {
+	if v.Ready != was.Ready || v.Connected > was.Connected {
 		m.spread.Announce()
 	}
 	m.verdict = *v

@@ -256,7 +256,7 @@ func TestTheQueuesOfAHealRefuseNothing(t *testing.T) {
 	atMost(t, "publishes refused", w.refused, 0)
 }
 
-func TestNodesThatHaveCutStaySeatedWhileMostStillMark(t *testing.T) {
+func TestNodesThatHaveCutStayReadyWhileMostStillMark(t *testing.T) {
 	t.Parallel()
 	w := expiring(t, setup{nodes: 9})
 	slow := w.all[2:8]
@@ -264,5 +264,5 @@ func TestNodesThatHaveCutStaySeatedWhileMostStillMark(t *testing.T) {
 		n.marking = grace + 10*time.Second
 	}
 	w.run(3 * grace)
-	w.allKeptTheirSeats(slow...)
+	w.noLapses(slow...)
 }

@@ -416,7 +416,7 @@ func timeHeal(t *testing.T, keep float64) time.Duration {
 	}
 	w.run(grace + 15*time.Second)
 	for _, n := range w.all {
-		n.unseatings, n.perBlock, n.marking = 0, 8*time.Second/missing, 2*time.Second
+		n.lapses, n.perBlock, n.marking = 0, 8*time.Second/missing, 2*time.Second
 	}
 	w.must(unless(keep == 0 || keep > 1 || w.oneCut() != nil))
 	w.heal()
@@ -424,7 +424,7 @@ func timeHeal(t *testing.T, keep float64) time.Duration {
 	if keep > 0 {
 		w.within(grace, "at a cut", func() error { return errors.Join(unless(w.horizon != 0), w.oneCut(), w.agreeOn(len(w.claims))()) })
 	}
-	w.allKeptTheirSeats()
+	w.noLapses()
 	return took
 }
 

@@ -68,7 +68,7 @@ func afterALongSplit(t *testing.T, missing int) *world {
 	return w
 }
 
-func TestALongHealIsSharedOutAndRefusesNoPublish(t *testing.T) {
+func TestALongHealIsSharedOutAndRefusesNothing(t *testing.T) {
 	t.Parallel()
 	const missing = 30_000
 	w := afterALongSplit(t, missing)
@@ -84,12 +84,12 @@ func TestALongHealIsSharedOutAndRefusesNoPublish(t *testing.T) {
 		comparisons += s.comparisons
 	}
 	atMost(t, "comparisons for each node", float64(comparisons)/float64(w.nodes), 14)
-	w.allKeptTheirSeats()
+	w.noLapses()
 	atMost(t, "publishes refused", w.refused, 0)
 }
 
 // The nodes are slow to compare with their neighbours again, long after the last claim has come.
-func TestNodesStaySeatedUntilWatermarksAreBackAfterAHeal(t *testing.T) {
+func TestNodesStayReadyUntilWatermarksAreBackAfterAHeal(t *testing.T) {
 	t.Parallel()
 	w := afterALongSplit(t, 30_000)
 	slow := false
@@ -107,7 +107,7 @@ func TestNodesStaySeatedUntilWatermarksAreBackAfterAHeal(t *testing.T) {
 	w.run(18 * time.Second)
 	slow = false
 	w.converge(5 * time.Second)
-	w.allKeptTheirSeats()
+	w.noLapses()
 }
 
 func TestAnOverloadDuringASplitDoesNotLastThroughItsHeal(t *testing.T) {

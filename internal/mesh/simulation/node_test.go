@@ -49,19 +49,19 @@ type node struct {
 	lies   bool
 
 	// machine is nil while the node is stopped.
-	machine             *protocol.Machine
-	ends                map[links.ID]*end
-	wake                time.Duration
-	paused              bool
-	deferred            []func()
-	wasReady, wasSeated bool
+	machine  *protocol.Machine
+	ends     map[links.ID]*end
+	wake     time.Duration
+	paused   bool
+	deferred []func()
+	wasReady bool
 	// owed counts the first claims that the node must hold before it is next ready, and checked the first
 	// acknowledgements that it has been seen to hold.
 	owed    int32
 	checked int
 
-	// lapses counts the times that it has stopped being ready, and unseatings those that it has lost its seat too.
-	blocksReceived, blocksInWaves, lapses, unseatings, refused int
+	// lapses counts the times that it has stopped being ready.
+	blocksReceived, blocksInWaves, lapses, refused int
 
 	// front is the cut in force, as its collector was last told.
 	front retention.Cut
@@ -112,7 +112,7 @@ func (n *node) startAssuming(ready bool) {
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
 	n.ends, n.state.Lone = map[links.ID]*end{}, max(1, n.state.Lone)
-	n.wake, n.wasReady, n.wasSeated, n.owed, n.checked = 0, false, false, n.w.settled, 0
+	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
 	n.input(func(time.Duration) {})
 }
 
@@ -214,10 +214,7 @@ func (n *node) input(give func(now time.Duration)) {
 	} else if n.wasReady && !s.Ready {
 		n.lapses++
 	}
-	if n.wasSeated && !s.Seated {
-		n.unseatings++
-	}
-	n.wasReady, n.wasSeated = s.Ready, s.Seated
+	n.wasReady = s.Ready
 }
 
 // carryOut reports whether it has told the machine anything in turn.

@@ -221,16 +221,6 @@ func (w *world) noLapses(except ...*node) {
 	}
 }
 
-// allKeptTheirSeats is noLapses for a heal, in which a node refuses reads for just as long as it covers too few.
-func (w *world) allKeptTheirSeats(except ...*node) {
-	w.t.Helper()
-	for _, n := range w.all {
-		if n.unseatings > 0 && !slices.Contains(except, n) {
-			w.t.Fatalf("rank %d has lost its seat", n.rank)
-		}
-	}
-}
-
 func TestALabThatStuttersDoesNotFlap(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{rate: 100})

@@ -44,7 +44,7 @@ func TestNoNodeServesManyInALargeHeal(t *testing.T) {
 	w.converge(15 * time.Second)
 	atMost(t, "blocks sent for each missing", float64(mostBlocks(sent))/missing, 3)
 	atMost(t, "blocks received for each gained", received(), 1.1)
-	w.allKeptTheirSeats()
+	w.noLapses()
 }
 
 // In a small lab the trees join before the sweeps have brought every node a peer.
@@ -133,7 +133,7 @@ func TestOneNodesBacklogReachesAllSoon(t *testing.T) {
 	w.slowTo(8*time.Second, claims)
 	w.heal()
 	w.converge(50 * time.Second)
-	w.allKeptTheirSeats(n)
+	w.noLapses(n)
 }
 
 func TestEmptyNodesFillFromEachOtherAndSpareTheFounders(t *testing.T) {
