@@ -1,14 +1,18 @@
-# 325. An agent's claims did not follow its own pending ones
+# 325. An agent's claims do not follow its own pending ones
 
 **Found by** a model that checked recorded histories, at d75eae1. In a split, an agent derived from a claim of the other side that was dated a minute ahead, and retracted that. Both were pending.
-It then reproduced the bug, and was told that its observation stood. At the heal the retraction withdrew it. In the mirror, a retraction missed an earlier observation.
+It then reproduced the bug, and was told that its observation stood. At the heal the retraction withdrew it. In the mirror, the retraction of a pending claim missed an earlier observation that was dated ahead.
 
-**Cause.** A statement must follow its origin's retractions in the finding, and a retraction its statements. The node looked only among accepted claims, since a pending one is in no finding yet.
-But a pending derivation has its own text, so its finding is known, and so is that of its retraction.
+**Cause.** A statement must follow its origin's retractions in the finding, and a retraction its statements. The node looks only among accepted claims.
 
-**Fix.** The clocks to pass come from the pool too. The pool keeps each origin's highest clock for each kind of claim, so it is read only when one could matter.
-A table by finding would have spared that reading, but costs memory for each of 800,000 orphans.
+**The mirror is fixed.** A pending derivation has its own text, so its retraction's finding is known. `TestTheRetractionOfAPendingClaimFollowsAcceptedOnes` got a count of 1 for 0 without that. It costs one more read of the parent.
 
-**Test.** `TestClaimsFollowTheirOriginsPendingOnes` got counts of 1 for 0 and 0 for 1 without the fix.
+**The first half is open, after a fix that we took out again.** In 24652d7 the clocks to pass came from the pool too, which kept each origin's highest clock of each kind so that it was seldom read. The case held. A model that read it then found three faults:
 
-**Cost.** A claim that is no later than a pending retraction of its agent reads all of that agent's pending claims. A retraction whose parent the node has never seen is in no known finding, and nothing can follow it.
+| Fault | Why | What would mend it |
+| --- | --- | --- |
+| One mistyped parent id dated an agent's accepted claims in 2169, and a copy then passed for the original. No fault was needed. | A pending claim's clock comes from an id that nobody has checked. | Pass only clocks that are under 10 minutes ahead. |
+| After a purge or a lost disk, a retry was a second claim, and undid a retraction. | A first attempt is found by trying the clocks that it may have passed, and a pending claim can go. | Try the clocks of the agent's own claims too, which means reading the finding for every publish. |
+| With 20,000 pending claims and one pending retraction, a batch of backdated claims took 12 s, not 0.1. | Each item read the agent's whole pool. | A table of the pool by finding. |
+
+The first is worse than the bug, which needs a split and a claim that is dated ahead. `TestAMistypedParentDatesNoAcceptedClaim` now guards against it. The three mends together are untried. The case is in `test/open`.

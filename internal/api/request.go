@@ -163,10 +163,10 @@ func (r *request) at(now time.Time) (uint64, error) {
 		return 0, err
 	case at.Unix() < 0:
 		return 0, invalid(field, "must not lie before 1970")
-	case at.After(now.Add(publish.MaxAhead)):
-		return 0, invalid(field, "is over 10 minutes ahead of the time on this node, which is %s", now.UTC().Format(time.RFC3339))
+	case r.At != nil: // a default time is judged once it is known what an earlier attempt was given
+		err = publish.CheckAhead(field, at, now)
 	}
-	return uint64(at.UnixMicro()), nil
+	return uint64(at.UnixMicro()), err
 }
 
 // putRight corrects a default_at that a client seems to have read from this machine's clock while that is wrong.

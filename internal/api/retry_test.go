@@ -157,31 +157,53 @@ func TestARetryOfAResolveIsTheSameClaimOnAStoreOfAnotherOrder(t *testing.T) {
 	}
 }
 
-func TestClaimsFollowTheirOriginsPendingOnes(t *testing.T) {
-	ahead := func(r client.Request) client.Request { r.At = time.Now().Add(5 * time.Minute); return r }
-	for want, story := range []func(n *testNode, parent string) (finding string){
-		func(n *testNode, parent string) string {
-			observed := n.publish(n.ann, ahead(observe("s", "v")))
-			n.publish(n.ann, retract(n.publish(n.ann, derive("s", "v", parent)).ID))
-			return observed.Finding
-		},
-		func(n *testNode, parent string) string {
-			n.publish(n.ann, retract(n.publish(n.ann, derive("s", "v", parent)).ID))
-			return n.publish(n.ann, observe("s", "v")).Finding
-		},
-	} {
-		far := newTestNode(t)
-		bug := observe("far", "v")
-		bug.At = time.Now().Add(time.Minute)
-		parent := far.publish(far.bob, bug).ID
-		n := far.restartOn(disktest.New())
-		finding := story(n, parent)
-		n.importText(strings.Join(far.exportLines(), "\n"))
-		for must(n.ann.Status(t.Context())).Pending > 0 {
-			time.Sleep(time.Millisecond)
-		}
-		equal(t, "the count once the parent has come", n.count(finding), want)
+func TestTheRetractionOfAPendingClaimFollowsAcceptedOnes(t *testing.T) {
+	far := newTestNode(t)
+	parent := far.publish(far.bob, observe("far", "v")).ID
+	n := far.restartOn(disktest.New())
+	ahead := observe("s", "v")
+	ahead.At = time.Now().Add(5 * time.Minute)
+	finding := n.publish(n.ann, ahead).Finding
+	n.publish(n.ann, retract(n.publish(n.ann, derive("s", "v", parent)).ID))
+	n.importText(strings.Join(far.exportLines(), "\n"))
+	for must(n.ann.Status(t.Context())).Pending > 0 {
+		time.Sleep(time.Millisecond)
 	}
+	equal(t, "the count once the parent has come", n.count(finding), 0)
+}
+
+func TestAMistypedParentDatesNoAcceptedClaim(t *testing.T) {
+	n := newTestNode(t)
+	own := n.publish(n.ann, observe("s", "v"))
+	n.publish(n.ann, derive("s", "v", claim.MakeID(uint64(time.Now().Add(100*year).UnixMicro()), [32]byte{1}).String()))
+	wantAbout(t, "the retraction's clock", time.UnixMicro(int64(must(claim.ParseID(n.publish(n.ann, retract(own.ID)).ID)).Clock())), time.Now())
+}
+
+func TestARetryOfTwoResolvesWithOneTimeIsThoseTwo(t *testing.T) {
+	n := newTestNode(t).finalized()
+	finding := n.publish(n.ann, observe("s", "v")).Finding
+	batch := []client.Request{resolve(n.publish(n.bob, observe("s", "v")).ID), {Kind: client.Resolve, Finding: finding, Body: "fixed"}}
+	batch[0].DefaultAt = time.Now()
+	batch[1].DefaultAt = batch[0].DefaultAt
+	for range 2 {
+		must(n.ann.PublishBatch(t.Context(), batch))
+		equal(t, "the claims", must(n.ann.Finding(t.Context(), finding)).Claims, 4)
+	}
+}
+
+func TestARetryIsTakenOnceAClockThatWasFarAheadIsPutRight(t *testing.T) {
+	n := newTestNode(t)
+	request := observe("s", "v")
+	request.DefaultAt = time.Now().Add(2 * time.Hour)
+	first := must(n.server.publisher.Publish(t.Context(), publish.Request{
+		Agent: n.keys["ann"], Charge: func(int) error { return nil },
+		Drafts: func(seal func(publish.Draft) error) error { // as it was read while the clock was wrong
+			d := draftOf([]byte(toJSON(observe("s", "v"))), request.DefaultAt.Add(-2*time.Hour))
+			d.Timing = &publish.Timing{Given: uint64(request.DefaultAt.UnixMicro()), Error: 2 * time.Hour}
+			return seal(d)
+		},
+	}))
+	equal(t, "the id", n.publish(n.ann, request).ID, first[0].ID.String())
 }
 
 func TestAnOldRequestIsNotMovedPastARetractionOnceAPolicyIsLoosened(t *testing.T) {

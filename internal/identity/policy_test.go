@@ -177,3 +177,14 @@ func TestAPolicyThatMissedTheEndOfAnotherKeepsItsValues(t *testing.T) {
 		}
 	}
 }
+
+func TestALooseningFromTheFutureMakesNoNewClaimOld(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	policy := identity.Retention{Claims: 10, Step: time.Hour}
+	first := lab.Retain(policy)
+	policy.Claims++
+	view, now := addEach(t, lab.Registry(), first, lab.Retain(policy)), time.Now().Add(-time.Hour)
+	if got, want := view.Loosened(now), uint64(now.Add(-time.Minute).UnixMicro()); got != want {
+		t.Errorf("claims before %d may have expired, want %d", got, want)
+	}
+}

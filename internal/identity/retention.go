@@ -134,12 +134,19 @@ func (v *View) Policy() Policy {
 }
 
 // Loosened returns the time before which claims may have expired under policies whose horizon no longer holds, or 0.
-func (v *View) Loosened() uint64 {
+func (v *View) Loosened(now time.Time) (before uint64) {
 	loosened := v.Policy().Loosened
-	if !slices.ContainsFunc(v.policies, func(p Policy) bool { return p.Expires() && p.Issued < loosened }) {
-		return 0
+	for _, p := range v.policies {
+		if !p.Expires() || p.Issued >= loosened {
+			continue
+		}
+		kept := p.AtLeast
+		if loosened > uint64(now.UnixMicro()) { // its signer's clock was wrong, and must not make new claims pass for old
+			kept = max(kept, time.Minute)
+		}
+		before = max(before, min(loosened, uint64(max(0, now.Add(-kept).UnixMicro()))))
 	}
-	return loosened
+	return before
 }
 
 // Check says why a policy cannot be followed.

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -91,7 +90,7 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 		return after, err
 	}
 	// A looser policy takes the horizon back, but not the claims that had gone. So an earlier attempt may be among those.
-	if loosened := s.Registry.View().Loosened(); !r.Dated && r.At < loosened {
+	if loosened := s.Registry.View().Loosened(r.Now); !r.Dated && r.At < loosened {
 		return 0, &ExpiredError{"default_at", "an earlier attempt of the claim may have expired, since it", loosened}
 	}
 	// A time that the agent chose says where the claim belongs. But a clock in the future was wrong, and says nothing of order.
@@ -112,17 +111,15 @@ func (s *sealer) tie(p *Outcome, r *Draft) (uint64, error) {
 	return p.ID.Clock(), nil
 }
 
-// clocksToPass returns the clocks, from p's own on, of its origin's accepted and pending claims on the other side of its finding.
+// clocksToPass returns the clocks, from p's own on, of its origin's accepted claims on the other side of its finding.
+// That of a pending one may come from a parent that does not exist, and may be gone by the next attempt.
 func (s *sealer) clocksToPass(p *Outcome) (clocks []uint64, err error) {
 	other, from := side{p.finding, p.kind != claim.Retract}, p.ID.Clock()
-	kind, accepted := claim.Derive, s.Store.StatementClocks
 	if other.retractions {
-		kind, accepted = claim.Retract, s.Store.RetractionClocks
+		clocks, err = s.Store.RetractionClocks(s.agent.Name(), p.finding, from)
+	} else {
+		clocks, err = s.Store.StatementClocks(s.agent.Name(), p.finding, from)
 	}
-	// The pool comes first, since a claim leaves it only once it is accepted.
-	clocks, pendingErr := s.Store.PendingClocks(s.agent.Name(), p.finding, kind, from)
-	more, err := accepted(s.agent.Name(), p.finding, from)
-	clocks, err = append(clocks, more...), cmp.Or(pendingErr, err)
 	for _, clock := range s.clocks[other] {
 		if clock >= from {
 			clocks = append(clocks, clock)

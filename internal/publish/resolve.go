@@ -23,8 +23,8 @@ func (p *Publisher) CheckLevel(kind claim.Kind) error {
 }
 
 // parentIn returns the parent for a resolve that names only a finding. A retry gets the same, whatever has come since.
-func (s *sealer) parentIn(id claim.FindingID, at uint64) ([]claim.ID, error) {
-	parent, err := s.Store.ResolveParent(s.agent.Name(), id, at)
+func (s *sealer) parentIn(id claim.FindingID, c *claim.Claim) ([]claim.ID, error) {
+	parent, err := s.Store.ResolveParent(s.agent.Name(), id, c.At, c.Body)
 	if errors.Is(err, store.ErrNotFound) {
 		return nil, ErrNoSuchFinding
 	}

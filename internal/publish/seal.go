@@ -16,6 +16,14 @@ import (
 // MaxAhead is how far a claim's time may lie beyond the time by which this node dates claims.
 const MaxAhead = 10 * time.Minute
 
+// CheckAhead refuses a time that lies too far beyond the time by which this node dates claims.
+func CheckAhead(field string, at, now time.Time) error {
+	if at.After(now.Add(MaxAhead)) {
+		return invalid(field, "is over 10 minutes ahead of the time on this node, which is %s", now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
 // Draft is a claim as its agent asked for it, with no lab or enrolment.
 type Draft struct {
 	claim.Claim
@@ -84,6 +92,11 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 	if err := s.retime(r); err != nil {
 		return err
 	}
+	if r.Timing != nil {
+		if err := CheckAhead("default_at", time.UnixMicro(int64(r.At)), r.Now); err != nil {
+			return err
+		}
+	}
 	if err := s.sign(p, r); err != nil || p.finding == (claim.FindingID{}) {
 		return err
 	}
@@ -104,7 +117,7 @@ func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 	}
 	seal := claim.Seal
 	if r.Finding != nil && c.Kind == claim.Resolve {
-		if c.Parents, err = s.parentIn(*r.Finding, c.At); err != nil {
+		if c.Parents, err = s.parentIn(*r.Finding, &c); err != nil {
 			return err
 		}
 	} else if r.Finding != nil {

@@ -48,8 +48,6 @@ type entry struct {
 type account struct {
 	origin  string
 	charged int64
-	// latest is at least the highest clock of its claims of each kind.
-	latest map[claim.Kind]uint64
 }
 
 // shrink gives back the memory of an empty pool.
@@ -92,13 +90,8 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	n, ok := p.byOrigin[o.Origin]
 	if !ok {
 		n = uint32(len(p.accounts))
-		p.byOrigin[o.Origin], p.accounts = n, append(p.accounts, account{origin: o.Origin, latest: map[claim.Kind]uint64{}})
+		p.byOrigin[o.Origin], p.accounts = n, append(p.accounts, account{origin: o.Origin})
 	}
-	latest := p.accounts[n].latest
-	if p.accounts[n].charged == 0 {
-		clear(latest)
-	}
-	latest[o.Kind] = max(latest[o.Kind], o.ID.Clock())
 	slot := p.free
 	if slot == 0 {
 		slot, p.slots = p.slots, p.slots+1

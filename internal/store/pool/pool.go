@@ -56,7 +56,6 @@ func New(log *blocklog.Log, budget Budget) *Pool {
 type Orphan struct {
 	ID      claim.ID
 	Block   claim.Block
-	Kind    claim.Kind
 	Origin  string
 	Source  uint64     // the caller's, kept in memory alone
 	Missing []claim.ID // ascending

@@ -93,25 +93,6 @@ func (p *Pool) Next(slot Slot, origin string) Slot {
 	return 0
 }
 
-// EachSince calls fn for an origin's blocks of one kind, from a clock on. It reads none unless there may be some.
-func (p *Pool) EachSince(origin string, kind claim.Kind, clock uint64, fn func(*Waiting) error) (err error) {
-	p.mu.Lock()
-	n, known := p.byOrigin[origin]
-	some := known && p.accounts[n].charged > 0 && p.accounts[n].latest[kind] >= clock
-	p.mu.Unlock()
-	if !some {
-		return nil
-	}
-	reader := p.Reader()
-	for slot := p.Next(0, origin); slot != 0 && err == nil; slot = p.Next(slot+1, origin) {
-		var w *Waiting
-		if w, err = p.Read(reader, slot); w != nil && w.Claim.Kind == kind && w.ID.Clock() >= clock {
-			err = fn(w)
-		}
-	}
-	return err
-}
-
 // Holds reports whether the pool very probably holds an id.
 func (p *Pool) Holds(id *claim.ID) bool {
 	p.mu.Lock()

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -53,21 +52,6 @@ func (q *Queries) StatementClocks(origin string, id claim.FindingID, from uint64
 	return clocks, err
 }
 
-// PendingClocks returns the clocks, from one on, of an origin's pending derivations or retractions that will be in a finding.
-func (q *Queries) PendingClocks(origin string, id claim.FindingID, kind claim.Kind, from uint64) (clocks []uint64, err error) {
-	err = q.pool.EachSince(origin, kind, from, func(w *pool.Waiting) (err error) {
-		finding := w.Claim.Finding()
-		if kind == claim.Retract {
-			finding, err = q.FindingStatedBy(w.Claim.Parents[0])
-		}
-		if finding == id {
-			clocks = append(clocks, w.ID.Clock())
-		}
-		return err
-	})
-	return clocks, err
-}
-
 // FindingStatedBy returns the finding of an observation or a derivation, pending or not, or else zero.
 func (q *Queries) FindingStatedBy(id claim.ID) (none claim.FindingID, err error) {
 	stated := func(c *claim.Claim) claim.FindingID {
@@ -92,21 +76,26 @@ func (q *Queries) FindingStatedBy(id claim.ID) (none claim.FindingID, err error)
 }
 
 // ResolveParent returns the parent for a resolve that names only a finding, or ErrNotFound. That is the parent of the
-// origin's resolve with the same time, if there is one, and else the first claim that this store accepted there.
-func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64) (claim.ID, error) {
+// origin's resolve with the same time and body, if there is one, and else the first claim that this store accepted there.
+func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64, body string) (claim.ID, error) {
 	return answer(context.Background(), q, func(v *view) (parent claim.ID, err error) {
 		s, err := v.find(&id)
 		if err != nil {
 			return parent, err
 		}
-		err = v.withDossier(&s, func(d *dossier, n int) error {
-			i := slices.IndexFunc(d.claims[:n], func(c standing.Claim) bool {
-				return c.Role == standing.Resolution && c.At == at && v.census.Name(c.Enrolment) == origin
-			})
-			h, err := v.Load(d.claims[max(i, 0)].Seq)
-			if parent = h.ID; i >= 0 && err == nil {
-				parent = h.Parents[0]
+		err = v.withDossier(&s, func(d *dossier, n int) (err error) {
+			for _, c := range d.claims[:n] {
+				if c.Role != standing.Resolution || c.At != at || v.census.Name(c.Enrolment) != origin {
+					continue
+				}
+				if h, err := v.Load(c.Seq); err != nil {
+					return err
+				} else if h.Body == body {
+					parent = h.Parents[0]
+					return nil
+				}
 			}
+			parent, err = v.idOf(d.claims[0].Seq)
 			return err
 		})
 		return parent, err
