@@ -7,3 +7,5 @@ A node reclaims when its disk is not trusted and it is known to have run before.
 A node that is assumed ready on a disk that it did not trust now begins a reclaim at once. Without that, `TestAWipedNodeThatIsAssumedReadyGetsItsPendingClaimsBack` printed "not given back within 20s".
 
 It cannot yet know whether it has run before, so a new node that is started so also asks each peer once, for nothing.
+
+Two more leads of that reading are unchecked. An imported pending claim that was signed on another node may not be copied again if its second copy is lost. A rekeying that keeps `data/` may bring back purged pending claims that peers still have.

@@ -43,6 +43,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [What the mesh costs a claim, and what is left](second-copy-cost.md)
 - [Publishing under load, and when to refuse](publishing-under-load.md)
 - [Refusing on the lab's lag](overload.md)
+- [Paying for memory before it is taken](paying-for-memory.md)
 - [Keeping one agent from stopping the rest](fair-shares.md)
 - [Slow readers, frozen nodes and an import's answers](slow-and-frozen-callers.md)
 - [A cheaper way in for publishes](a-lane-for-publishes.md)
@@ -72,6 +73,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Catching up faster](catching-up.md)
 - [Healing a long split](healing.md)
 - [Sharing out a heal by turns](healing-by-turns.md)
+- [A repair link that is pulled from one end](a-link-that-is-pulled-from-one-end.md)
 - [What a backlog costs](cost-of-a-backlog.md)
 - [The slowest node in a heal](slowest-node-in-a-heal.md)
 - [Named states for a pull, and one pass over the roster](named-states-for-pulls.md)
@@ -154,7 +156,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [001: A full store that had collected stayed full](001-full-store-never-shrinks-its-index.md)
 - [002. A peer that lacked nothing received 123,845 bytes](002-bytes-to-a-peer-that-lacked-nothing.md)
 - [003. A batch on one side of an even split got 429](003-429-on-one-side-of-a-split.md)
-- [004. Expired claims come back](004-expired-claims-come-back.md)
+- [004. Expired claims came back through nodes that were behind](004-expired-claims-come-back.md)
 - [005. A node stayed a cut behind](005-a-node-that-stayed-behind.md)
 - [006: A heal and an overload were worse than in the last release](006-heal-and-overload-got-worse.md)
 - [101. Rekeying every machine, with a drain before each, lost the lab](101-rekeying-every-node.md)
@@ -200,9 +202,19 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [157. An orphan taken during a rebuild never got a second copy](157-pending-claim-of-a-rebuild.md)
 - [158. A node that had heard of no drop took a claim on an expired parent](158-cut-off-node-takes-a-claim-on-an-expired-parent.md)
 - [159. A drop did not wait for a node that was being rekeyed](159-drop-ignored-a-rekeyed-node.md)
-- [160. Rekeying by the guide resets a node's settings](160-rekeying-resets-the-settings.md)
-- [161. A revoked node that keeps running is not told](161-revoked-node-keeps-acknowledging.md)
-- [162. A restart forgets a parent that a pending claim waits for](162-restart-forgets-an-awaited-parent.md)
+- [160. Rekeying by the guide reset a node's settings](160-rekeying-resets-the-settings.md)
+- [161. A revoked node that kept running was not told](161-revoked-node-keeps-acknowledging.md)
+- [162. A restart forgot a parent that a pending claim waits for](162-restart-forgets-an-awaited-parent.md)
+- [166. An old claim that comes while the lab marks can go, and return](166-a-late-old-claim-goes-and-returns.md)
+- [170. A reinstalled node did not ask newer nodes for its pending claims](170-reclaim-misses-newer-nodes.md)
+- [171. A drained node forgot its drain](171-a-drain-was-forgotten.md)
+- [172. A drained node was the second copy of new claims](172-a-drained-node-vouched.md)
+- [173. The gauge stayed 0 when the holder of stored claims was retired](173-gauge-after-a-retirement.md)
+- [174. An old pending claim from a drain got no second copy again](174-a-drained-claims-second-copy.md)
+- [175. A wiped node that was assumed ready never got its pending claims back](175-assume-ready-skipped-the-reclaim.md)
+- [178. One full node ended the whole lab's grace](178-one-full-node-ended-the-labs-grace.md)
+- [179. An export after damage replaced the good backup](179-an-export-after-damage-replaced-the-good-one.md)
+- [186. A `retain` that had missed a `retain --all` reset `--at-least`](186-missed-end-of-a-policy.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
 - [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
 - [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
@@ -228,10 +240,14 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [240: A Go program's log line published its secret](240-go-log-line-publishes-its-secret.md)
 - [241: A registry's token was taken for a term of programming](241-registry-token-not-masked.md)
 - [242. Rekeying a node gave its revoked agent a working token](242-rekeying-a-node-revived-its-revoked-agent.md)
-- [243. Rekeying over about 150 nodes in one command stops part way](243-rekeying-a-large-lab.md)
+- [243. Rekeying over about 150 nodes in one command stopped part way](243-rekeying-a-large-lab.md)
 - [244. A publish on a reused connection was closed to make room](244-a-kept-connection-was-closed-in-its-second-lane.md)
 - [245: Some random tokens in a URL's path were published](245-token-in-one-case.md)
 - [246. `like` confirmed a part of a withheld URI](246-like-confirms-part-of-a-withheld-uri.md)
+- [247. An ordinary rekeying warned that it reached only part of the lab](247-rekeying-warned-of-a-split.md)
+- [250: Output after Rust's full backtrace was published as frames](250-output-after-a-stack.md)
+- [251: Invisible characters reached a model through MCP's structured content](251-invisible-characters-in-structured-content.md)
+- [253. A moved agent escaped its revocation](253-a-moved-agent-escaped-its-revocation.md)
 - [301: A node that had lost a claim still made a majority](301-a-store-knows-what-it-has-lost.md)
 - [302: A node on a recent snapshot made a majority](302-recent-snapshot.md)
 - [303: A founder that had lost `records/learned` was a lab of one](303-lost-learned-records.md)
@@ -241,12 +257,19 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [307. A publish's reply claimed coverage that was nearly 7 s old](307-lapsed-coverage-in-a-reply.md)
 - [308: 0.1.0 served a newer store wrongly](308-rollback-misreads.md)
 - [309: Old answers that were stated as limits](309-three-limits-of-a-fresh-answer.md)
+- [310. Reinstalled founders answer as the whole lab](310-reinstalled-founders-answer-as-the-whole-lab.md)
 - [320. A retry of a claim whose time was moved was a new claim](320-retry-of-a-moved-claim.md)
 - [321. A delayed first attempt stood after its retry was retracted](321-late-attempt-undoes-a-retraction.md)
 - [322. A retry of a pending claim made a second one](322-retry-of-a-pending-claim.md)
 - [323. Repeating a retraction with the advised `--at` withdrew nothing](323-the-advised-at.md)
+- [324. On a machine with a wrong clock, a late retry was a second claim](324-retry-on-a-wrong-clock.md)
+- [325. An agent's claims do not follow its own pending ones](325-own-pending-claims-were-not-followed.md)
+- [326. After a refill, a retry of a resolve was a second resolve](326-retry-of-a-resolve-after-a-refill.md)
+- [327. Withholding a resolve hid its finding's statement](327-withholding-a-resolve.md)
+- [328. After a policy was loosened, a retry undid a retraction](328-retry-after-a-looser-policy.md)
+- [329. Three faults in the fixes for retries](329-faults-in-the-fixes-for-retries.md)
 - [330. Conclusions miscounted](330-conclusions.md)
-- [331. A copy with an equal `at` raises half of the findings (open)](331-copy-with-an-equal-time.md)
+- [331. A copy with an equal `at` raised half of the findings](331-copy-with-an-equal-time.md)
 - [332. A backdated copy of one of two runs adds to the count (open)](332-backdated-copy.md)
 - [333. One claim from a fast clock tainted a healthy agent's](333-a-claim-from-next-year.md)
 - [334. What a revoked key signed raised `cited` and lowered `own_evidence`](334-revoked-claims-moved-numbers.md)
@@ -263,9 +286,12 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [353. Nodes with one digest named different witnesses](353-witnesses-differed.md)
 - [354. Withholding a witness removed the warning of shared evidence](354-withholding-hid-shared-evidence.md)
 - [360. Paging by count skipped and repeated findings](360-paging-by-count.md)
-- [361. "Newest first" is this node's order of acceptance (open)](361-newest-first.md)
+- [361. "Newest first" was this node's order of acceptance](361-newest-first.md)
 - [362. The pending list ended early after a restart](362-pending-cursor.md)
 - [363. An empty filter listed everything](363-empty-filter.md)
+- [364. A slow search with few matches gave 503 for good](364-search-could-not-end-its-page.md)
+- [365. The page said that a full node held no findings](365-empty-page-called-an-empty-node.md)
+- [366. A `prefix` cursor from before the upgrade was misread](366-old-prefix-cursor.md)
 - [370. A watch resumed across a void rewrote history](370-watch-across-a-void.md)
 - [371. A resumed watch gave times in 1970](371-event-dated-1970.md)
 - [372. An overtaken rise kept its `synced_at`](372-overtaken-rise.md)
@@ -278,7 +304,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [386. Rekeying the far side of a split made the small side ready](386-rekeying-made-the-small-side-ready.md)
 - [387. A restore revoked an agent in good standing](387-a-restore-revoked-an-agent-in-good-standing.md)
 - [388. A revocation repeated across a split ended the name's new key](388-a-repeated-revocation-ended-the-new-key.md)
-- [389. The upgrade splits a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
+- [389. The upgrade split a finding whose subject has `cve-` after a wide mark](389-upgrade-splits-a-respelt-subject.md)
 - [390. A new node in a lab that is all retired is ready and empty](390-new-node-in-an-all-retired-lab.md)
 - [401. `--from now` swallowed what rose while the node was down](401-from-now-and-a-node-that-is-down.md)
 - [402. Under a policy, a quiet watch died at its node's restart](402-quiet-watch-dies-at-a-restart.md)
@@ -334,27 +360,43 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [463: The start of a long log counted again](463-start-of-a-long-log.md)
 - [464. MCP refused a true second observation once the first witness was withheld](464-withheld-hash-refuses-a-true-witness.md)
 - [465: gcc and clang split a recursion](465-gcc-and-clang-split-a-recursion.md)
-- [466. Agents that import one folder of logs at once count several times](466-one-folder-imported-at-once.md)
-- [467. MCP's guard misses evidence that was read before it was withheld](467-guard-misses-what-was-withheld.md)
+- [466. Agents that imported one folder of logs at once counted several times](466-one-folder-imported-at-once.md)
+- [467. MCP's guard missed evidence that was read before it was withheld](467-guard-misses-what-was-withheld.md)
 - [470. With a node down, a pager missed an expiry and the return after it](470-pager-misses-expiry-with-a-node-down.md)
 - [471. A pager that was restarted after a fall lost the next rise](471-pager-restarted-after-a-fall.md)
 - [472. A restarted pager missed a rise that a void made](472-pager-misses-a-rise-by-a-void.md)
-- [473. `--from now` misjudges `--min-cited` and `--open` after waiting for its node](473-from-now-misjudges-cited-and-open.md)
+- [473. `--from now` misjudged `--min-cited` and `--open` after waiting for its node](473-from-now-misjudges-cited-and-open.md)
+- [474: Two files with one `--run` counted twice](474-one-named-run-counted-twice.md)
+- [475: The guard took a deriver for the author of a log](475-guard-took-a-deriver-for-the-author.md)
+- [476: `--suppressed` made one report count twice](476-suppressed-flag-renamed-a-run.md)
+- [477: A receipt named the copy, and not the agent's own report](477-receipt-named-the-copy.md)
+- [478: Rust's short and full backtraces split a panic](478-short-and-full-backtraces.md)
+- [479: A voided result comes back once its claim has expired (open)](479-voided-claim-returns-after-expiry.md)
+- [480. The pager had no one way to tell which of two states was later](480-one-order-for-a-findings-states.md)
+- [481. A stopped pager missed an expiry and the return after it](481-pager-misses-an-expiry-and-return.md)
+- [482. A moved pager reported one fall twice](482-pager-reports-one-fall-twice.md)
+- [483. A pager that was moved in a split paged again at the heal](483-pager-pages-again-at-a-heal.md)
+- [484. Under a policy, a pager believed a side that lacked a fresh claim](484-pager-believes-a-side-that-lacks-a-claim.md)
+- [485. A 404 from `explain` ended the pager](485-a-404-ended-the-pager.md)
+- [486. `--from now` skips a backdated finding that comes while its node is down (open)](486-from-now-skips-a-backdated-finding.md)
+- [488: The summary said `stored` whatever became of a fault's later reports](488-summary-ignored-later-reports.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
-- [503. A backlog does not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)
-- [504. A node avoids a healthy peer for a stall of its own disk](504-shunning-for-its-own-stall.md)
+- [503. A backlog did not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)
+- [504. A node avoided a healthy peer for a stall of its own disk](504-shunning-for-its-own-stall.md)
 - [505: A second change of address was not learned](505-second-change-of-address.md)
 - [506. A machine installed after the founders retired never joined](506-late-bundle-never-joins.md)
 - [507: An overloaded lab took more than it could spread](507-overload-collapse.md)
 - [508. A long split outlasts the 60 s](508-long-split.md)
 - [509. With a policy, 160 nodes do not agree within 60 s of a heal](509-heal-while-collecting.md)
 - [510: Relays of one root are released slowly](510-relays-released-slowly.md)
-- [511. After a drop, a rebuilt index makes a sound disk pass for an old one](511-rebuild-under-a-policy.md)
-- [512. A restart during the upgrade's rebuild makes a sound disk pass for an old one](512-interrupted-upgrade.md)
+- [511. After a drop, a rebuilt index made a sound disk pass for an old one](511-rebuild-under-a-policy.md)
+- [512. A restart during the upgrade's rebuild made a sound disk pass for an old one](512-interrupted-upgrade.md)
 - [513. With one node of three dead, moving a second stops all reads](513-moving-a-node-with-one-dead.md)
 - [514. On a node that was cut off, a pending claim took 4 s](514-pending-claim-waits-twice.md)
-- [515. A large pending claim never leaves a slow link](515-large-pending-claim-on-a-slow-link.md)
+- [515. A large pending claim never left a slow link](515-large-pending-claim-on-a-slow-link.md)
+- [516. In a lab of two, one stalled disk makes the other node refuse every publish](516-one-stalled-disk-of-two-refuses-all-publishes.md)
+- [517. After a heal, the healed nodes can crowd a slow one with comparisons](517-healed-nodes-crowd-a-slow-one.md)
 - [520. A pool's handover started over and over on a narrow link](520-pool-over-a-narrow-link.md)
 - [521. One bad link stopped `drain` for good](521-one-bad-link-stops-drain.md)
 - [522. `drain` waited for the one peer that was refilling](522-drain-waits-for-a-refilling-peer.md)
@@ -362,30 +404,37 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [524. One restarted node with a full pool filled every other pool](524-one-full-pool-fills-all.md)
 - [525. With full pools, an idle lab sent the same claims for ever](525-full-pools-resend.md)
 - [526. One agent's refused orphans made other agents' publishes wait 2 s](526-refused-orphans-delay-others.md)
+- [527. A lab that was all retired, and is rekeyed, waits for a machine that left long ago](527-rekeyed-lab-waits-for-a-retired-machine.md)
+- [528. The drain of a duplicate node may never end](528-drain-of-a-duplicate.md)
 - [530: The pool's compaction ate the disk](530-pool-compaction-eats-the-disk.md)
 - [531: A full disk leaked a file each second](531-a-file-each-second.md)
 - [532: A purge on a full disk failed, hid its claims, and was undone by a restart](532-purge-on-a-full-disk.md)
 - [533: A node whose first refused write was a record never knew that it was full](533-full-disk-unseen.md)
 - [534: One ENOSPC kept the rest of a rebuilt index in memory](534-rebuild-in-memory.md)
 - [535: Frequent imports put off collection for ever](535-imports-put-off-expiry.md)
-- [536. With `compress`, a policy does not free a full disk](536-compressed-full-disk.md)
-- [540. Small relays of one large claim kill a node](540-relays-of-one-large-claim.md)
+- [536. With `compress`, a policy did not free a full disk](536-compressed-full-disk.md)
+- [540. Small relays of one large claim killed a node](540-relays-of-one-large-claim.md)
 - [541. Many drains at once killed a node](541-many-drains.md)
-- [542. Many lists of large bodies kill a node](542-large-pages.md)
-- [543. Many slow watches kill a node](543-slow-watches.md)
+- [542. Many lists of large bodies killed a node](542-large-pages.md)
+- [543. Many slow watches killed a node](543-slow-watches.md)
 - [544: `explain` of one finding killed a node](544-explain-of-a-vast-finding.md)
 - [545: What a request can hold](545-what-a-request-can-hold.md)
+- [546. A small batch could take 64 MiB](546-a-batch-takes-on-a-findings-text.md)
+- [547. A reply over 64 MiB was refused for good](547-a-reply-over-its-share-was-refused-for-good.md)
+- [548. A page kept text that it did not show](548-a-page-keeps-text-that-it-does-not-show.md)
+- [549. One agent's flood of batches has its neighbours' publishes refused](549-a-flood-of-batches-has-neighbours-refused.md)
 - [550: One slow disk made 19 healthy nodes refuse reads](550-slow-disk-at-the-root.md)
-- [551. One legal batch makes other nodes refuse work](551-one-large-batch.md)
+- [551. One legal batch made other nodes refuse work](551-one-large-batch.md)
 - [552: A slew of one second refused most publishes](552-slew-refuses-publishes.md)
 - [553: Cuts of 0.4 s gave 429 in an idle lab](553-brief-cuts-give-429.md)
 - [554: Reads of a large store starved its intake](554-reads-starve-intake.md)
-- [560. A watch stops delivering on findings with many runs](560-watch-on-rerun-findings.md)
-- [561. `sort=count` gives 503 for good on an idle node](561-sort-by-count-refused.md)
-- [562. A batch of observations with hashes takes seconds](562-publish-walks-its-finding.md)
-- [563. One agent's claims make another's finding impossible to explain](563-explanation-refused-for-good.md)
+- [560. A watch stopped delivering on findings with many runs](560-watch-on-rerun-findings.md)
+- [561. `sort=count` gave 503 for good on an idle node](561-sort-by-count-refused.md)
+- [562. A batch of observations with hashes took seconds](562-publish-walks-its-finding.md)
+- [563. One agent's claims made another's finding impossible to explain](563-explanation-refused-for-good.md)
 - [564: An explanation ignored its deadline](564-explain-ignored-its-deadline.md)
 - [565. `explain` goes over every finding on its subject](565-explain-walks-its-subject.md)
+- [566. An old subject's findings were sought among all newer ones](566-old-subject-sought-among-all-births.md)
 - [570. The Go client hung for good on a stalled body](570-go-client-hangs-on-a-stall.md)
 - [571. A Go stream never resumed behind an HTTP/2 proxy](571-dead-http2-connection.md)
 - [572. A Python stream deadlocked in a forked child](572-python-stream-in-a-forked-child.md)
@@ -409,7 +458,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [617. MCP said "catching up" of a ready node](617-catching-up-of-a-ready-node.md)
 - [620. After a restart, `agents` said that nobody had published lately](620-recent-after-a-restart.md)
 - [621. `prefix=C` listed `cve-bin-tool`](621-prefix-lost-its-case.md)
-- [622. `q` ignores the start of an id under 8 digits (open)](622-short-ids-in-a-search.md)
+- [622. `q` ignored the start of an id under 8 digits](622-short-ids-in-a-search.md)
 - [623. `like` folded only ASCII](623-like-folded-only-ascii.md)
 - [624. A stalled batch was kept for 60 s](624-stalled-batch-kept-for-a-minute.md)
 - [625. Slow readers were cut off, and stray paths got odd replies](625-slow-readers-and-stray-paths.md)
@@ -417,6 +466,6 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [631. Three slips in the MCP server](631-three-slips-in-mcp.md)
 - [632: Eight slips on the page](632-slips-on-the-page.md)
 - [633: Two tests of delay failed on some seeds](633-tests-of-delay-on-other-seeds.md)
-- [634. With both roots frozen, claims take over 1,050 ms on some seeds](634-two-frozen-roots.md)
+- [634. With both roots frozen, claims took over 1,050 ms on some seeds](634-two-frozen-roots.md)
 - [635. Five tests that passed by chance](635-tests-that-passed-by-chance.md)
 - [640: The documents disagreed](640-documents-that-disagreed.md)

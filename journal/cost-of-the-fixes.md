@@ -12,4 +12,35 @@ We ran each build's own `echomem load --nodes 60 --duration 20s --seed 8820 --re
 
 No difference shows. The machine's own drift, a quarter from the first run to the last, is larger than anything between the builds. With 60 nodes a publish is a small part of a node's work, so this would hide a cost of some microseconds for each.
 
-Not timed: 6bb436f beside these, and reads of large findings, where the fixes for explanations and watches do add work. Each of those entries says what.
+## Beside 0.2.0
+
+The same command, four times each and by turns, for 6bb436f and d0c310c. That span has the two trees and the other work of 8ea00bc as well as the fixes. The host was shared, and the last row says how long the runs waited for it.
+
+| | 6bb436f | d0c310c |
+| --- | --- | --- |
+| CPU a claim a node, µs | 63.7, 39.8, 44.1, 52.9 | 37.3, 41.1, 38.3, 52.6 |
+| Worst node's p99 to counted, ms | 2,359, 203, 221, 2,359 | 184, 186, 186, 877 |
+| Median to a 201, ms | 16.1, 3.3, 4.4, 18.2 | 6.8, 7.4, 7.2, 8.6 |
+| Bytes received for a block's byte | 0.99 in each | 1.17, 1.17, 1.17, 1.29 |
+| Private memory, MiB | 34, 31, 31, 35 | 37, 37, 37, 41 |
+| Seconds that the cores waited for the host | 78, 2, 19, 117 | 14, 8, 4, 33 |
+
+The three runs that waited most are the slow ones, and say nothing of the builds. In the others the CPU is alike, a typical 201 takes 3 ms longer, and a node takes 17% more bytes and 6 MiB more memory.
+
+## The index
+
+The fixes for [361](361-newest-first.md), [560](560-watch-on-rerun-findings.md) and [562](562-publish-walks-its-finding.md) each add entries. We ran `bench/store -millions 5 -samples 200 -differences 0` three times each, by turns, on the same kind of machine.
+
+| | d75eae1 | fffc03e |
+| --- | --- | --- |
+| CPU a claim, µs | 16.9, 14.4, 15.0 | 16.2, 15.6, 17.4 |
+| Time a claim in `Ingest`, µs | 2.80, 2.39, 2.47 | 2.93, 2.82, 3.18 |
+| Index a claim, bytes | 158, 156, 158 | 170, 171, 169 |
+| First page of `min_count=5`, cold, ms | 140, 124, 157 | 493, 496, 576 |
+| The same, warm | 7.9, 6.6, 8.5 | 45, 50, 52 |
+| First page of `min_count=2`, warm | 0.7, 0.9, 1.4 | 1.0, 1.0, 1.0 |
+| First page of `sort=count`, warm | 8.0, 8.3, 8.0 | 5.0, 7.1, 5.9 |
+
+So the index is 8% larger, and the writer about a sixth slower. A sparse list of some thousands is the worst hit, since it is sorted whole for each page. The other reads did not move.
+
+Not timed: stores of over 5 million claims, the soft limit on a node's memory, and the watch's new `version`.
