@@ -428,6 +428,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [552: A slew of one second refused most publishes](552-slew-refuses-publishes.md)
 - [553: Cuts of 0.4 s gave 429 in an idle lab](553-brief-cuts-give-429.md)
 - [554: Reads of a large store starved its intake](554-reads-starve-intake.md)
+- [558. Long headers take a node past 1 GiB](558-long-headers.md)
 - [560. A watch stopped delivering on findings with many runs](560-watch-on-rerun-findings.md)
 - [561. `sort=count` gave 503 for good on an idle node](561-sort-by-count-refused.md)
 - [562. A batch of observations with hashes took seconds](562-publish-walks-its-finding.md)
@@ -469,3 +470,4 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [634. With both roots frozen, claims took over 1,050 ms on some seeds](634-two-frozen-roots.md)
 - [635. Five tests that passed by chance](635-tests-that-passed-by-chance.md)
 - [640: The documents disagreed](640-documents-that-disagreed.md)
+- [645. A clean Rust backtrace was refused as torn](645-rare-rust-symbols.md)

@@ -15,8 +15,9 @@ var (
 	rustCall   = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
 	rustSource = pattern.Lazy(`^(.*? )??at (.+\.(?i:rs|s|c|cc|cpp|cxx|h|hpp|m|mm|inc)(?::[0-9]+){1,2})$`)
 	// rustSymbol is what a symbol has outside its angle brackets.
-	rustSymbol = pattern.Lazy(`^(?:[\pL\pN_:.$@]|\[[0-9a-f]+\]|\{[{\w.:#]+\}+)*$`)
-	rustArrows = strings.NewReplacer("->", "", ".>", "")
+	rustSymbol = pattern.Lazy(`^(?:[\pL\pM\pN_:.$@]|\[[0-9a-f]+\]|\{[{\w.:#]+\}+)*$`)
+	// notBrackets takes out the arrows and the characters in quotes that would pass for angle brackets.
+	notBrackets = strings.NewReplacer("->", "", ".>", "", "'<'", "", "'>'", "")
 
 	errWrittenInto = errors.New("other output has run into a frame of this backtrace; keep the program's standard error in a log of its own")
 )
@@ -71,7 +72,7 @@ func (r *report) rustCallIn(line string, number int) (address, symbol string, ok
 func isRustSymbol(text string) bool {
 	var outside []rune
 	depth := 0
-	for _, c := range rustArrows.Replace(text) {
+	for _, c := range notBrackets.Replace(text) {
 		switch {
 		case c == '<':
 			depth++
