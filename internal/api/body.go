@@ -73,6 +73,9 @@ func (b *meteredBody) inTheWay() bool {
 	return b.paid.size > b.paid.budget.assured && time.Since(b.began) > patience && b.paid.budget.shortSince(time.Now().Add(-patience))
 }
 
+// keepOnly stops paying for the body's bytes, once no more than so many of them are in memory.
+func (b *meteredBody) keepOnly(bytes int64) { b.paid.shrink(bodyCost(b.read) - b.read + bytes) }
+
 func (b *meteredBody) release() {
 	b.announced.release()
 	if b.paid.release(); b.leave != nil {

@@ -210,3 +210,27 @@ func TestOfBodiesThatOutgrowTheBudgetTogetherOneIsTaken(t *testing.T) {
 		equal(t, "the answers", fmt.Sprint(slices.Sorted(slices.Values([]int{<-statuses, <-statuses, <-statuses}))), "[200 429 429]")
 	})
 }
+
+func TestUnreadResultsPayOnlyForTheTextThatTheyKeep(t *testing.T) {
+	for _, c := range []struct {
+		name, query   string
+		orphans, kept bool
+	}{{"stored", "", false, false}, {"refused", "?missing=refuse", true, false}, {"pending", "", true, true}} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			n.server.limits.bodies.all = 24 << 20
+			item := largeItem
+			if c.orphans {
+				item.Kind, item.Parents = client.Derive, []string{n.idElsewhere(earlierObservation())}
+			}
+			body, before := batchOf(largeItems, item), liveBytes()
+			must(n.send("bob", "POST /v1/claims/batch"+c.query, body).Read(make([]byte, 1)))
+			synctest.Wait()
+			if held := liveBytes() - before; c.name == "refused" && held > n.server.limits.bodies.inUse() {
+				t.Errorf("refused claims hold %d MiB, which is more than is paid for", held>>20)
+			}
+			runtime.KeepAlive(body)
+			status := replyOn(n.send("ann", "POST /v1/claims/batch", padded(10<<20))).status
+			equal(t, "another's batch is refused beside "+c.name+" results", status == 429, c.kept)
+		})
+	}
+}

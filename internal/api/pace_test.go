@@ -1,9 +1,12 @@
 package api
 
 import (
+	"bufio"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -54,15 +57,24 @@ func TestALargeBatchStopsWhenItsTokenEnds(t *testing.T) {
 	}
 }
 
+func earlierObservation() client.Request {
+	r := observe("parent", "v")
+	r.At = time.Now().Add(-time.Minute)
+	return r
+}
+
+// idElsewhere publishes a claim on another node, and returns its id.
+func (n *pipedNode) idElsewhere(r client.Request) string {
+	return must(n.openOn(disktest.New()).server.publisher.Publish(n.t.Context(), publish.Request{
+		Agent: n.keys["ann"], Charge: func(int) error { return nil },
+		Drafts: func(seal func(publish.Draft) error) error { return seal(draftOf([]byte(toJSON(r)), time.Now())) },
+	}))[0].ID.String()
+}
+
 func TestALargeBatchMayEndWithTheParentOfItsFirstClaim(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
-		parent := observe("parent", "v")
-		parent.At = time.Now().Add(-time.Minute)
-		elsewhere := n.openOn(disktest.New())
-		id := must(elsewhere.server.publisher.Publish(t.Context(), publish.Request{
-			Agent: n.keys["ann"], Charge: func(int) error { return nil },
-			Drafts: func(seal func(publish.Draft) error) error { return seal(draftOf([]byte(toJSON(parent)), time.Now())) },
-		}))[0].ID.String()
+		parent := earlierObservation()
+		id := n.idElsewhere(parent)
 		items := slices.Concat([]client.Request{relay(id)}, slices.Repeat([]client.Request{largeItem}, largeItems), []client.Request{parent})
 		reply := n.call("POST /v1/claims/batch?missing=refuse", toJSON(batchRequest{items}))
 		equal(t, "stored", strings.Count(reply.text, `"status":"stored"`), len(items))
@@ -70,4 +82,31 @@ func TestALargeBatchMayEndWithTheParentOfItsFirstClaim(t *testing.T) {
 		equal[any](t, "the first result", results[0].(map[string]any)["kind"], "relay")
 		equal[any](t, "the last", results[len(results)-1].(map[string]any)["id"], id)
 	})
+}
+
+func TestARetryOfALargeBatchGoesOnFromWhatIsHeld(t *testing.T) {
+	for _, status := range []string{"stored", "pending"} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			item, items := largeItem, make([]client.Request, largeItems)
+			if status == "pending" {
+				item.Kind, item.Parents = client.Derive, []string{n.idElsewhere(earlierObservation())}
+			}
+			for i := range items {
+				item.At = time.Now().Add(time.Duration(i) * time.Microsecond)
+				items[i] = item
+			}
+			body := toJSON(batchRequest{items})
+			for range 5 {
+				conn := n.send("ann", "POST /v1/claims/batch", body)
+				must(0, conn.SetReadDeadline(time.Now().Add(time.Second)))
+				if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+					equal(t, status, strings.Count(replyOf(reply).text, `"status":"`+status+`"`), largeItems)
+					return
+				}
+				_ = conn.Close()
+				synctest.Wait()
+			}
+			t.Errorf("five tries at a batch of %s claims had no answer", status)
+		})
+	}
 }

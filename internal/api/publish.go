@@ -66,12 +66,13 @@ func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 }
 
 // publish publishes a call's drafts, and takes their size from its agent's allowance.
+// The reply may take hours to be read, so the body then pays only for the text that the outcomes keep.
 func (s *server) publish(c *call, body *meteredBody, params *publishParams, batch bool, drafts func(seal func(publish.Draft) error) error) ([]*publish.Outcome, error) {
 	var recheck func() error
 	if c.peers.Roster > 1 { // a lab of one has nobody to wait for
 		recheck = c.checkInput
 	}
-	return s.publisher.Publish(c, publish.Request{
+	outcomes, err := s.publisher.Publish(c, publish.Request{
 		Agent: c.agent, Drafts: drafts, Batch: batch, RefuseMissing: params.Missing == "refuse",
 		Recheck: recheck,
 		Hold:    func(bytes int) error { return body.payFor(int64(bytes)) },
@@ -82,6 +83,14 @@ func (s *server) publish(c *call, body *meteredBody, params *publishParams, batc
 			return s.Allowances.spend(c.agent.Name(), bytes)
 		},
 	})
+	kept := 0
+	for _, o := range outcomes {
+		if o.Claim != nil {
+			kept += o.Claim.Memory()
+		}
+	}
+	body.keepOnly(int64(kept))
+	return outcomes, err
 }
 
 // coverAgain replaces coverage that has lapsed during an upload, a flush or the wait for a second copy.

@@ -33,8 +33,13 @@ type pacer struct {
 	last, end time.Time
 }
 
-// wait returns once the lab has room for more, after a piece of so many bytes.
-func (p *pacer) wait(ctx context.Context, bytes int) error {
+// wait returns once the lab has room for more, after a piece of so many bytes. One that was all held already
+// gives the lab nothing to spread, so a retry passes at once over what an earlier try has stored.
+func (p *pacer) wait(ctx context.Context, bytes int, fresh bool) error {
+	if !fresh {
+		p.last = time.Now()
+		return cmp.Or(ctx.Err(), p.recheck())
+	}
 	due := p.last.Add(time.Duration(float64(bytes) / p.rate * float64(time.Second)))
 	if err := pause.For(ctx, min(time.Until(due), time.Until(p.end))); err != nil {
 		return err
@@ -73,6 +78,10 @@ func (p *Publisher) storePaced(ctx context.Context, r *Request, blocks []claim.B
 			i := order[len(piece)]
 			piece, options.IDs, bytes = append(piece, blocks[i]), append(options.IDs, ids[i]), bytes+blocks[i].Size()
 		}
+		held, _, err := p.Store.AnyBlocks(options.IDs, bytes)
+		if err != nil {
+			return nil, err
+		}
 		stored, err := p.Store.Ingest(piece, options)
 		if err != nil {
 			return nil, err
@@ -83,7 +92,7 @@ func (p *Publisher) storePaced(ctx context.Context, r *Request, blocks []claim.B
 		if order = order[len(piece):]; len(order) == 0 {
 			return results, nil
 		}
-		if err := pace.wait(ctx, bytes); err != nil {
+		if err := pace.wait(ctx, bytes, len(held) < len(piece)); err != nil {
 			return nil, err
 		}
 	}

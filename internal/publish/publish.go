@@ -167,6 +167,8 @@ func (p *Publisher) ingest(ctx context.Context, r *Request, group []*Outcome) ([
 	for i, o := range sealed {
 		if o.Err = p.classify(o, &results[i]); o.Err == nil {
 			taken = append(taken, o)
+		} else {
+			o.block = claim.Block{} // a batch's reply may take long
 		}
 	}
 	return taken, nil
