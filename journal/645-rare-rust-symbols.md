@@ -4,6 +4,6 @@
 
 **Cause.** A symbol must have balanced angle brackets, and only letters and digits outside them. A bracket in quotes was counted, and marks are no letters.
 
-**Fix.** Both are allowed. `TestRareRustSymbolsAreNotTakenForOtherOutput` was refused without it. It costs nothing.
+**Fix.** Both are allowed. `TestRareRustSymbolsAreNotTakenForOtherOutput` gets "refused" without it; its first form only counted the faults, and passed either way. It costs nothing.
 
 That model also saw, once each, a frame from an included `gen.in` lose its file, and a method of `impl P for fn(usize) -> u8` get two names in short and full backtraces. Neither has a case or a fix.

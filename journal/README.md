@@ -428,6 +428,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [552: A slew of one second refused most publishes](552-slew-refuses-publishes.md)
 - [553: Cuts of 0.4 s gave 429 in an idle lab](553-brief-cuts-give-429.md)
 - [554: Reads of a large store starved its intake](554-reads-starve-intake.md)
+- [555. A slow reader of a batch's results kept the node's budget for publishes](555-slow-reader-keeps-the-body-budget.md)
+- [556. A retry of a paced batch never got further](556-retry-of-a-paced-batch.md)
 - [558. Long headers take a node past 1 GiB](558-long-headers.md)
 - [560. A watch stopped delivering on findings with many runs](560-watch-on-rerun-findings.md)
 - [561. `sort=count` gave 503 for good on an idle node](561-sort-by-count-refused.md)

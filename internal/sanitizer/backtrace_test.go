@@ -82,8 +82,8 @@ func TestShortAndFullBacktracesGiveOneName(t *testing.T) {
 
 func TestRareRustSymbolsAreNotTakenForOtherOutput(t *testing.T) {
 	for _, symbol := range []string{"m::delim::<'<'>", "m::delim::<'>'>", "m::\u0939\u093f\u0928\u094d"} {
-		if log, _ := mustRead(t, backtrace(false, "core::panicking::panic", symbol, "m::main")); len(log.Faults) != 1 {
-			t.Errorf("a panic in %s gave %d faults", symbol, len(log.Faults))
+		if log, names := mustRead(t, backtrace(false, "core::panicking::panic", symbol, "m::main")); len(names) != 1 || log.Faults[0].Err != nil {
+			t.Errorf("a panic in %s gave %q", symbol, names)
 		}
 	}
 }
