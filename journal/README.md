@@ -380,6 +380,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [485. A 404 from `explain` ended the pager](485-a-404-ended-the-pager.md)
 - [486. `--from now` skips a backdated finding that comes while its node is down (open)](486-from-now-skips-a-backdated-finding.md)
 - [488: The summary said `stored` whatever became of a fault's later reports](488-summary-ignored-later-reports.md)
+- [492. `--from now` paged a false fall and rise](492-from-now-paged-a-standing-conclusion.md)
+- [496. After a policy is loosened, a pager misses a fall while a node is down](496-looser-policy-hides-a-fall.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
 - [503. A backlog did not cross a link that only one end can open](503-backlog-on-a-one-way-link.md)

@@ -27,7 +27,7 @@ func (r *run) nextNews(state Report) (next Report, news bool) {
 	switch {
 	case !stood || state.Fell:
 		return state, stood == state.Fell
-	case beganAgain(state.Version, was.Version):
+	case beganAgain(state.Version, was):
 		return Report{WatchEvent: expired(state.ID, was, state.Version, state.View)}, true
 	}
 	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(state.Finding)

@@ -275,3 +275,17 @@ func TestFromNowOutlastsA404ForAListedFinding(t *testing.T) {
 		t.Errorf("after %d calls: %v", calls.Load(), err)
 	}
 }
+
+func TestAListedFindingWhoseClocksAreLaterThanItsTimesHasNotBegunAgain(t *testing.T) {
+	listed := time.Now()
+	f := client.Finding{ID: "x", Count: 2, Claims: 2, LastAt: listed.Add(-time.Minute)}
+	for earliest, want := range map[time.Time]bool{listed.Add(-time.Second): false, listed.Add(time.Hour): true} {
+		r := &run{state: &state{snapshot: snapshot{Standing: map[string]known{}, Fallen: map[string]known{}}}}
+		r.remember(client.WatchEvent{Finding: f}, listed)
+		now := client.WatchEvent{Finding: f}
+		now.Version = client.Version{Steps: 2, Earliest: earliest, Latest: earliest}
+		if next, news := r.nextNews(Report{WatchEvent: now}); news != want || next.Fell != want {
+			t.Errorf("with its first claim %v after it was listed, news is %v and fell %v", earliest.Sub(listed), news, next.Fell)
+		}
+	}
+}

@@ -26,8 +26,12 @@ func exceeds(a, b client.Version) bool {
 }
 
 // beganAgain reports whether a state has none of the claims that a report rested on.
-func beganAgain(state, reported client.Version) bool {
-	return !reported.Latest.IsZero() && state.Earliest.After(reported.Latest)
+func beganAgain(state client.Version, reported known) bool {
+	latest := reported.Version.Latest
+	if reported.Version.Earliest.IsZero() && reported.ReportedAt.After(latest) { // a stand-in's is an `at`, and a clock may be later
+		latest = reported.ReportedAt
+	}
+	return !reported.Version.Latest.IsZero() && state.Earliest.After(latest)
 }
 
 // versionOf returns a state's version. A listed finding has none, nor has an older node's or file's event:
