@@ -380,7 +380,10 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [485. A 404 from `explain` ended the pager](485-a-404-ended-the-pager.md)
 - [486. `--from now` skips a backdated finding that comes while its node is down (open)](486-from-now-skips-a-backdated-finding.md)
 - [488: The summary said `stored` whatever became of a fault's later reports](488-summary-ignored-later-reports.md)
+- [490. Two bugs that clang names apart can become one finding](490-two-static-functions-under-one-name.md)
+- [491. A crash from a pipe was dated before its fix](491-piped-crash-dated-before-its-fix.md)
 - [492. `--from now` paged a false fall and rise](492-from-now-paged-a-standing-conclusion.md)
+- [493. A copy of a C++ log can count again](493-a-logs-subject-changes.md)
 - [496. After a policy is loosened, a pager misses a fall while a node is down](496-looser-policy-hides-a-fall.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
@@ -445,6 +448,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [572. A Python stream deadlocked in a forked child](572-python-stream-in-a-forked-child.md)
 - [573. A pager that knew 30,000 findings crawled after a move](573-pager-crawls-after-a-move.md)
 - [574. MCP never answered a batch that held a notification](574-batch-with-a-notification.md)
+- [575. `import` waited three minutes for a frozen node](575-import-waited-longer-for-a-frozen-node.md)
 - [601: One mistyped field refused a whole SARIF report](601-one-mistyped-field.md)
 - [602: One bad line refused a whole JSON Lines file](602-one-bad-line.md)
 - [603: A log that started with a JSON line was taken for SARIF](603-log-that-starts-with-json.md)

@@ -79,3 +79,10 @@ func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
 		}
 	}
 }
+
+func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
+	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+	if err != nil || !source.live {
+		t.Errorf("it is dated by the start of the import: %v", err)
+	}
+}

@@ -155,10 +155,14 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
 	for {
-		results, err := node.With(client.RetryFor(0)).PublishBatchJSON(ctx, requests) // or a 429 would be waited out in silence
+		once, again, began := node.With(client.RetryFor(0)), node, time.Now()
+		results, err := once.PublishBatchJSON(ctx, requests) // or a 429 would be waited out in silence
+		if time.Since(began) > client.DefaultRetryFor {      // it timed out, and has one more attempt, as any call has
+			again = once
+		}
 		if wait := client.RetryAfter(err); client.Temporary(err) && throttled(err) == nil && wait < client.DefaultRetryFor {
 			_ = pause.For(ctx, wait) // the call fails if ctx has ended
-			results, err = node.PublishBatchJSON(ctx, requests)
+			results, err = again.PublishBatchJSON(ctx, requests)
 		}
 		problem := throttled(err)
 		if problem == nil {

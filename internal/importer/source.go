@@ -56,7 +56,7 @@ type Source struct {
 	Warnings []string
 	// Total is the number of items, or 0 where only reading them all would tell.
 	Total int
-	// live is set for JSON Lines from a pipe, whose lines may be written while it is read.
+	// live is set for a pipe, which may be written while it is read.
 	live bool
 	// Items may be used once. An error means that the rest cannot be read.
 	Items iter.Seq2[Item, error]
@@ -71,7 +71,7 @@ type Options = sarif.Options
 func Open(name string, file io.Reader, options Options) (*Source, error) {
 	source, err := open(name, file, options)
 	if err == nil {
-		source.Name = name
+		source.Name, source.live = name, sizeOf(file) == 0
 	}
 	return source, err
 }
@@ -105,7 +105,7 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
-	return &Source{Format: JSONLines, Items: lines(text), live: sizeOf(file) == 0}, nil
+	return &Source{Format: JSONLines, Items: lines(text)}, nil
 }
 
 // kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.
