@@ -479,3 +479,4 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [635. Five tests that passed by chance](635-tests-that-passed-by-chance.md)
 - [640: The documents disagreed](640-documents-that-disagreed.md)
 - [645. A clean Rust backtrace was refused as torn](645-rare-rust-symbols.md)
+- [646. Two tests failed by chance in one run of CI](646-two-failures-by-chance.md)

@@ -65,10 +65,10 @@ func (l *lane) serve(r *http.Request) bool {
 // awaitRequest reports whether the start of one has come.
 func (l *lane) awaitRequest() bool {
 	conn := l.conn.Conn
+	l.open.track(conn, http.StateIdle)
 	if !l.lanes.setIdle(conn, true) {
 		return false
 	}
-	l.open.track(conn, http.StateIdle)
 	l.conn.readBy = time.Now().Add(idleTime)
 	next, err := l.in.Peek(4)
 	_, _ = l.in.Discard(len(next) - len(bytes.TrimLeft(next, "\r\n"))) // which net/http too allows after a body

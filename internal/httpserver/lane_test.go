@@ -148,7 +148,7 @@ func enterLane(t *testing.T, e *echo, conn *net.TCPConn) *net.TCPConn {
 		t.Fatalf("%d of three requests came by a lane", n)
 	}
 	// The server counts a connection as idle only after it has sent the reply.
-	for began := time.Now(); !isIdle(e.server.Load().open, conn); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !isIdle(&e.server.Load().lanes, conn); time.Sleep(time.Millisecond) {
 		if time.Since(began) > 20*time.Second {
 			t.Fatal("the lane never counted as idle")
 		}
@@ -156,12 +156,12 @@ func enterLane(t *testing.T, e *echo, conn *net.TCPConn) *net.TCPConn {
 	return conn
 }
 
-func isIdle(c *connections, caller net.Conn) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for conn, place := range c.open {
+func isIdle(all *lanes, caller net.Conn) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for conn, idle := range all.idle {
 		if conn.RemoteAddr().String() == caller.LocalAddr().String() {
-			return place != nil
+			return idle
 		}
 	}
 	return false

@@ -141,3 +141,15 @@ func TestTheNodesWarningsAreShown(t *testing.T) {
 	b.expect("#notices .notice", "Warning: This node's clock is <b>2 days</b> slow.")
 	b.screenshot("warning")
 }
+
+func TestAViewThatKeepsItsHeightsCanBeShownOverAnother(t *testing.T) {
+	b := signedIn(t, startNode(t))
+	evaluate[bool](b, `!!import("/page/dom.js").then(({ html, show }) => {
+		const [holder, kept] = [html("div", { id: "holder" }, html("p", {})), html("p", {})];
+		kept.style.minHeight = "16px";
+		document.body.append(holder);
+		show(holder, kept);
+		holder.firstChild.append("height " + holder.firstChild.style.minHeight);
+	})`)
+	b.await("#holder", "height 16px")
+}

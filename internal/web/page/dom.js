@@ -70,6 +70,11 @@ function patch(old, fresh) {
   if (old.hasAttribute("open")) fresh.setAttribute("open", ""); // the reader unfolded it
   if (old.isEqualNode(fresh)) return;
   for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
-  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  for (const { name, value } of fresh.attributes) {
+    if (old.getAttribute(name) === value) continue;
+    // The page's policy forbids a style that is set as an attribute.
+    if (name === "style" && old instanceof HTMLElement) old.style.cssText = value;
+    else old.setAttribute(name, value);
+  }
   patchChildren(old, fresh);
 }
