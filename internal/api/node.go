@@ -80,6 +80,7 @@ func (s *server) purgePending(c *call, params *purgeParams) (client.Purged, erro
 	}
 	purged, err := s.Store.PurgePending(params.Agent)
 	if purged > 0 {
+		s.publisher.NotePurge()
 		s.Log.Warn("pending claims purged", "claims", purged, "agent", params.Agent, "by", c.agent.Name())
 	}
 	return client.Purged{Purged: purged}, err

@@ -3,8 +3,10 @@ package publish
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // To have its effect, a statement must follow its origin's retractions in the finding, and a retraction its origin's
@@ -12,6 +14,8 @@ import (
 // the copy. A claim that is too early for that is given an After, and nothing else in it changes.
 //
 // So the id that a claim has with no After names the request. Invariant: all attempts of a request get one After.
+//
+// Pending claims are followed too, but none that is too far ahead: its clock may come from an id that was mistyped.
 
 // A side is a finding's retractions, or else its observations and derivations.
 type side struct {
@@ -75,7 +79,7 @@ func (s *sealer) order(p *Outcome, r *Draft) error {
 
 // afterOf returns the After of a claim that was sealed with none, or 0.
 func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
-	clocks, err := s.clocksToPass(p)
+	clocks, err := s.clocksToPass(p, r)
 	if err != nil {
 		return 0, err
 	}
@@ -83,10 +87,10 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 	if tie != 0 {
 		clocks = append(clocks, tie)
 	}
-	if err != nil || len(clocks) == 0 {
+	if err != nil || len(clocks) == 0 && !s.mayHaveFollowedLost(r) {
 		return 0, err
 	}
-	if after, found, err := s.earlierAttempt(p, clocks); found || err != nil {
+	if after, found, err := s.earlierAttempt(p, r, clocks); found || err != nil || len(clocks) == 0 {
 		return after, err
 	}
 	// A looser policy takes the horizon back, but not the claims that had gone. So an earlier attempt may be among those.
@@ -94,7 +98,7 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 		return 0, &ExpiredError{"default_at", "an earlier attempt of the claim may have expired, since it", loosened}
 	}
 	// A time that the agent chose says where the claim belongs. But a clock in the future was wrong, and says nothing of order.
-	if last := slices.Max(clocks); !r.Dated || last > uint64(r.Now.Add(MaxAhead).UnixMicro()) {
+	if last := slices.Max(clocks); !r.Dated || r.tooFarAhead(last) {
 		return last, nil
 	}
 	return tie, nil
@@ -111,30 +115,90 @@ func (s *sealer) tie(p *Outcome, r *Draft) (uint64, error) {
 	return p.ID.Clock(), nil
 }
 
-// clocksToPass returns the clocks, from p's own on, of its origin's accepted claims on the other side of its finding.
-// That of a pending one may come from a parent that does not exist, and may be gone by the next attempt.
-func (s *sealer) clocksToPass(p *Outcome) (clocks []uint64, err error) {
+// clocksToPass returns the clocks, from p's own on, of its origin's claims on the other side of its finding.
+func (s *sealer) clocksToPass(p *Outcome, r *Draft) ([]uint64, error) {
 	other, from := side{p.finding, p.kind != claim.Retract}, p.ID.Clock()
-	if other.retractions {
-		clocks, err = s.Store.RetractionClocks(s.agent.Name(), p.finding, from)
-	} else {
-		clocks, err = s.Store.StatementClocks(s.agent.Name(), p.finding, from)
+	var clocks []uint64
+	if !r.Dated { // first, since a claim leaves the pool only once it is accepted
+		clocks = slices.DeleteFunc(s.Store.PendingClocks(s.agent.Name(), other.finding, other.retractions, from), r.tooFarAhead)
 	}
+	accepted, err := s.acceptedClocks(other, from)
 	for _, clock := range s.clocks[other] {
 		if clock >= from {
 			clocks = append(clocks, clock)
 		}
 	}
-	return clocks, err
+	return append(clocks, accepted...), err
 }
 
-// earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks.
-func (s *sealer) earlierAttempt(p *Outcome, clocks []uint64) (after uint64, found bool, err error) {
+func (s *sealer) acceptedClocks(of side, from uint64) ([]uint64, error) {
+	if of.retractions {
+		return s.Store.RetractionClocks(s.agent.Name(), of.finding, from)
+	}
+	return s.Store.StatementClocks(s.agent.Name(), of.finding, from)
+}
+
+// tooFarAhead reports whether no node with a right clock can have given a claim this one.
+func (r *Draft) tooFarAhead(clock uint64) bool {
+	return clock > uint64(r.Now.Add(MaxAhead).UnixMicro())
+}
+
+// isUnfounded reports whether a claim has a clock that is too far ahead from a parent that may not exist.
+func (s *sealer) isUnfounded(r *Draft) (bool, error) {
+	for _, parent := range r.Parents {
+		if !r.tooFarAhead(parent.Clock()) {
+			continue
+		}
+		if earlier := s.earlier[parent]; earlier != nil && earlier.unfounded {
+			return true, nil
+		} else if earlier != nil {
+			continue
+		}
+		if held, err := s.Store.Held([]claim.ID{parent}); err != nil || held[0] != store.Accepted {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// NotePurge must be called once pending claims have been deleted.
+func (p *Publisher) NotePurge() { p.poolSince.Store(time.Now().UnixMicro()) }
+
+// mayHaveFollowedLost reports whether a request is older than the last time that the pool may have lost claims.
+func (p *Publisher) mayHaveFollowedLost(r *Draft) bool {
+	return r.Timing != nil && int64(r.Timing.Given) <= p.poolSince.Load()
+}
+
+// earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks,
+// unless it followed a pending claim that has gone. It then shows in the clock of one of its origin's claims on its own side.
+func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after uint64, found bool, err error) {
+	if after, found, err = s.heldWith(p, append([]uint64{0}, clocks...)); found || err != nil {
+		return after, found, err
+	}
+	if r.Dated || len(clocks) == 0 && !s.mayHaveFollowedLost(r) {
+		return 0, false, nil
+	}
+	own, from := side{p.finding, p.kind == claim.Retract}, p.ID.Clock()+1
+	pending := s.Store.PendingClocks(s.agent.Name(), own.finding, own.retractions, from)
+	afters, err := s.acceptedClocks(own, from)
+	if err != nil {
+		return 0, false, err
+	}
+	afters = append(afters, pending...)
+	for i := range afters {
+		afters[i]--
+	}
+	return s.heldWith(p, afters)
+}
+
+// heldWith returns the least of some Afters with which a claim is accepted or pending.
+func (s *sealer) heldWith(p *Outcome, afters []uint64) (after uint64, found bool, err error) {
 	c, _, err := claim.Decode(p.block.Payload)
 	if err != nil {
 		return 0, false, err
 	}
-	for _, c.After = range append([]uint64{0}, clocks...) {
+	slices.Sort(afters)
+	for _, c.After = range slices.Compact(afters) {
 		if held, err := s.Store.Held([]claim.ID{c.ID()}); err != nil || held[0] != 0 {
 			return c.After, err == nil, err
 		}

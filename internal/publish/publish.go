@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -51,16 +52,20 @@ type Publisher struct {
 	singles     gatherer
 	underway    underway
 	corrections corrections
+	// poolSince is the machine's time at the last start or purge, in microseconds. No pending claim has been lost since.
+	poolSince atomic.Int64
 	// reading bounds the claims that inherit their text and are being read for their Outcomes. The rest are left to the caller.
 	reading *semaphore.Weighted
 }
 
 // New returns a Publisher. It starts no goroutine.
 func New(c Config) *Publisher {
-	return &Publisher{
+	p := &Publisher{
 		Config: c, reading: semaphore.NewWeighted(2),
 		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)},
 	}
+	p.poolSince.Store(time.Now().UnixMicro())
+	return p
 }
 
 // Request is the claims that one agent publishes at once.
@@ -91,11 +96,12 @@ type Outcome struct {
 	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, and may be for any that inherits text.
 	Claim *store.Resolved
 
-	block   claim.Block
-	finding claim.FindingID // in which it makes or withdraws a statement, if that is known
-	kind    claim.Kind
-	single  bool
-	flushed chan error // of a single pending claim
+	block     claim.Block
+	finding   claim.FindingID // in which it makes or withdraws a statement, if that is known
+	kind      claim.Kind
+	single    bool
+	unfounded bool       // in a batch, its clock is too far ahead and may come from a mistyped id
+	flushed   chan error // of a single pending claim
 }
 
 // Publish checks and signs an agent's claims, stores them in order, and returns an outcome for each.

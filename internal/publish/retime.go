@@ -95,7 +95,7 @@ func (s *sealer) retime(r *Draft) error {
 		if attempt.At = at; s.sign(&p, &attempt) != nil {
 			continue
 		}
-		if made, err := s.wasMade(&p); made || err != nil {
+		if made, err := s.wasMade(&p, &attempt); made || err != nil {
 			r.At = at
 			return err
 		}
@@ -104,16 +104,16 @@ func (s *sealer) retime(r *Draft) error {
 }
 
 // wasMade reports whether a request that is signed with no After is under way, pending or accepted.
-func (s *sealer) wasMade(p *Outcome) (made bool, err error) {
+func (s *sealer) wasMade(p *Outcome, r *Draft) (made bool, err error) {
 	s.underway.mu.Lock()
 	made = s.underway.requests[p.ID] != nil
 	s.underway.mu.Unlock()
 	var clocks []uint64
 	if !made && p.finding != (claim.FindingID{}) {
-		clocks, err = s.clocksToPass(p)
+		clocks, err = s.clocksToPass(p, r)
 	}
 	if !made && err == nil {
-		_, made, err = s.earlierAttempt(p, clocks)
+		_, made, err = s.earlierAttempt(p, r, clocks)
 	}
 	return made, err
 }

@@ -49,7 +49,7 @@ type sealer struct {
 	bytes int
 	// earlier is what a batch has sealed so far, which the store has yet to see. It is nil for a single claim.
 	earlier map[claim.ID]*Outcome
-	// clocks has the clocks of those, on each side of each finding.
+	// clocks has the clocks of those, on each side of each finding, but for the unfounded.
 	clocks map[side][]uint64
 	// entered names the requests that it has entered as underway.
 	entered []claim.ID
@@ -71,6 +71,9 @@ func (s *sealer) seal(r Draft) error {
 	if s.all = append(s.all, p); p.Err == nil {
 		p.Err = s.sealInto(p, &r)
 	}
+	if p.Err == nil && s.earlier != nil {
+		p.unfounded, p.Err = s.isUnfounded(&r)
+	}
 	if p.Err == nil && s.hold != nil {
 		p.Err = s.hold(s.bytes + p.block.Size())
 	}
@@ -80,7 +83,7 @@ func (s *sealer) seal(r Draft) error {
 	}
 	if s.bytes += p.block.Size(); s.earlier != nil {
 		s.earlier[p.ID] = p
-		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) {
+		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) && !p.unfounded {
 			s.clocks[own] = append(s.clocks[own], p.ID.Clock())
 		}
 	}

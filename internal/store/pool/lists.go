@@ -20,6 +20,7 @@ type lists struct {
 	waiting hashtable.Table      // the first slot of each list, by the tag of its missing parent
 	ready   []Slot               // lists whose parent has come
 	free    Slot
+	topics  []topic // by slot, and apart from the entries so that a search is quick
 
 	charged  int64
 	stored   int64 // bytes of live blocks
@@ -39,6 +40,7 @@ type entry struct {
 	position blocklog.Position // 0 in a free slot
 	key      poolKey
 	source   uint64
+	clock    uint64
 	parent   uint32 // the missing parent's tag. Parents that share it share a list, and wake it early.
 	next     Slot
 	size     uint32
@@ -48,6 +50,8 @@ type entry struct {
 type account struct {
 	origin  string
 	charged int64
+	// latest is at least the highest clock of its derivations, and of its retractions.
+	latest [2]uint64
 }
 
 // shrink gives back the memory of an empty pool.
@@ -58,7 +62,7 @@ func (p *lists) shrink() {
 }
 
 func (p *lists) reset() {
-	p.chunks, p.slots, p.free = nil, 1, 0
+	p.chunks, p.topics, p.slots, p.free = nil, []topic{noTopic}, 1, 0
 	p.byID, p.waiting = hashtable.Table{}, hashtable.Table{}
 }
 
@@ -94,16 +98,17 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	}
 	slot := p.free
 	if slot == 0 {
-		slot, p.slots = p.slots, p.slots+1
+		slot, p.slots, p.topics = p.slots, p.slots+1, append(p.topics, noTopic)
 	}
 	if int(slot/chunkSlots) == len(p.chunks) {
 		p.chunks = append(p.chunks, new([chunkSlots]entry))
 	}
 	e := p.entry(slot)
 	p.free = e.next
-	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, size: uint32(o.Block.Size()), account: n}
+	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, clock: o.ID.Clock(), size: uint32(o.Block.Size()), account: n}
 	p.byID.Set(p.byID.Seek(e.key.tag(), p.has(e.key)), uint32(slot))
 	p.book(e, 1)
+	p.file(slot, o)
 	return slot
 }
 
@@ -112,7 +117,10 @@ func (p *lists) remove(slot Slot) {
 	e := p.entry(slot)
 	p.byID.Take(e.key.tag(), p.has(e.key))
 	p.book(e, -1)
-	*e, p.free = entry{next: p.free}, slot
+	if a := &p.accounts[e.account]; a.charged == 0 {
+		a.latest = [2]uint64{}
+	}
+	*e, p.topics[slot], p.free = entry{next: p.free}, noTopic, slot
 }
 
 func (p *lists) book(e *entry, sign int64) {

@@ -20,7 +20,7 @@ const (
 	// LeastCharge is what the smallest block costs, which bounds the pool's memory too.
 	LeastCharge = 400
 	// slotBytes is about the memory that a slot takes, with its share of the tables.
-	slotBytes = 76
+	slotBytes = 92
 )
 
 // Errors of the pool.
@@ -56,6 +56,7 @@ func New(log *blocklog.Log, budget Budget) *Pool {
 type Orphan struct {
 	ID      claim.ID
 	Block   claim.Block
+	Claim   *claim.Claim
 	Origin  string
 	Source  uint64     // the caller's, kept in memory alone
 	Missing []claim.ID // ascending

@@ -52,6 +52,11 @@ func (q *Queries) StatementClocks(origin string, id claim.FindingID, from uint64
 	return clocks, err
 }
 
+// PendingClocks is StatementClocks, or RetractionClocks, for pending claims. It reads only memory.
+func (q *Queries) PendingClocks(origin string, id claim.FindingID, retractions bool, from uint64) []uint64 {
+	return q.pool.Clocks(origin, id, retractions, from)
+}
+
 // FindingStatedBy returns the finding of an observation or a derivation, pending or not, or else zero.
 func (q *Queries) FindingStatedBy(id claim.ID) (none claim.FindingID, err error) {
 	stated := func(c *claim.Claim) claim.FindingID {
