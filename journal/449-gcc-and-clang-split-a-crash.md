@@ -72,5 +72,22 @@ in `testdata`, imported in both orders, only `urn.cc`'s static function changed,
 
 **Cost.** One list for each C++ crash, and up to 1,000 claims of each similar finding. `--dry-run` shows the crash's own name, which may not be the one published. Which of two names a finding has depends on who came first.
 
-**What is left.** The two compilers' first reports still split if they are imported before either has reached the other's node, or come from revisions in which the line differs. Functions that gcc prints alike are one in its logs, and
-in clang's if one log has both. Those are the cases in which only the name is known, and the proof holds.
+That comparison put gcc's `Writer::get` in `Reader`'s finding, and caused [490](490-two-static-functions-under-one-name.md) and [493](493-a-logs-subject-changes.md). The fix for 490 replaced the table above, and mended all three.
+
+## What is left
+
+Two cases stay in `test/open`. In each, the logs lack what would decide it. We built each program below with gcc 12, and again with its two scopes changing places in the file. With the process id masked and addresses not randomised, `cmp` found the two whole logs equal.
+
+**gcc's reports of two functions are one finding.** This is a crash in `Writer::get` of the first revision, and in `Reader::get` of the second:
+
+    #0 0x555555555219 in get a.cc:5
+    #1 0x55555555530a in main a.cc:8
+
+The node holds the first revision's `Reader::get`, as `get a.cc:3` under `main a.cc:8`. One log must stay apart from that, and the other must join it, since a crash keeps its finding when its line moves.
+
+**gcc's and clang's first reports split if the line differs.** This is a crash in `gif::peek` of one revision, and in `png::peek` of the other:
+
+    #0 in peek a.cc:2
+    #1 in main a.cc:4
+
+The node holds clang's `png::peek(char*) a.cc:3` under `main a.cc:4`. Again one must join it and the other must not. Here we part them, since a join invents a witness. The same split comes of first reports that are imported before either has reached the other's node.

@@ -72,12 +72,20 @@ func (im *Import) stands(ctx context.Context, node *client.Client, c *client.Cla
 	}
 	held, err := node.With(client.Stale()).Claim(ctx, c.ID)
 	if err == nil && !fails(held) && !im.waited {
-		if held, err = node.Claim(ctx, c.ID); client.IsCatchingUp(err) {
-			im.waited = true
-			return im.stands(ctx, node, c)
-		}
+		held, err = caughtUp(im, node, func(node *client.Client) (client.Claim, error) { return node.Claim(ctx, c.ID) })
 	}
 	return !fails(held), err
+}
+
+// caughtUp waits for a node that is catching up, once in an import, and then reads what it holds.
+func caughtUp[T any](im *Import, node *client.Client, read func(*client.Client) (T, error)) (T, error) {
+	if !im.waited {
+		if answer, err := read(node); !client.IsCatchingUp(err) {
+			return answer, err
+		}
+		im.waited = true
+	}
+	return read(node.With(client.Stale()))
 }
 
 func fails(c client.Claim) bool { return c.Stands != nil && !*c.Stands }

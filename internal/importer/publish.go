@@ -87,7 +87,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 	return im.each(source, func(round []Item) error {
 		var err error
 		if source.Format == Sanitizer {
-			err = joinTwins(ctx, withdrawn.node, round)
+			err = im.joinTwins(ctx, node, round)
 		}
 		if err == nil {
 			err = withdrawn.skip(ctx, round)

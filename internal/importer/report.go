@@ -22,6 +22,11 @@ import (
 // describe its rules and files after its results.
 const maxReport = 1 << 30
 
+const (
+	reported  = "reported" // the verdict of every result and fault
+	logScheme = "log:"     // starts a fault's evidence, which is its first run
+)
+
 // sizeOf returns the size of a file, and 0 for anything else.
 func sizeOf(file io.Reader) int64 {
 	if file, ok := file.(fs.File); ok {
@@ -96,7 +101,7 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 		}
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
-			Run: hash, Evidence: []client.Evidence{{URI: "log:" + hash}},
+			Run: hash, Evidence: []client.Evidence{{URI: logScheme + hash}},
 		}, options.Run)
 	}), nil
 }
@@ -129,7 +134,7 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 // says only that a tool reported the thing, and keeps the body out of the finding.
 func (item Item) observing(request client.Request, namedRun string) Item {
 	if item.Skip == "" && item.Err == nil {
-		request.Kind, request.Verdict = client.Observe, "reported"
+		request.Kind, request.Verdict = client.Observe, reported
 		item.observed, item.fileRuns = &request, slices.Insert(item.fileRuns, 0, request.Run)
 		if item.named = namedRun != "" && namedRun != request.Run; item.named {
 			request.Run = namedRun

@@ -13,6 +13,7 @@ type frame struct {
 	text     string // all but the number, address and build id
 	address  string // in Go, the arguments too
 	function string // without its result, parameters and template arguments
+	scope    string // of a function in C++, with its "::", or "" if it may have been left out
 	linkage  linkage
 	file     string
 	line     string // with its colon
@@ -122,7 +123,7 @@ func parseFrame(text string, rust bool) frame {
 		f.function, library = functionName(signature, f.file, rust)
 	}
 	if !rust && !rustSign().MatchString(signature) {
-		f.linkage = linkageOf(signature, f.function)
+		f.linkage, f.scope = linkageOf(signature, f.function), scopeOf(signature, f.function)
 	}
 	f.foreign = library || f.saysNothing(signature)
 	f.system = f.function == "" && systemFolder().MatchString(modulePath)

@@ -22,6 +22,7 @@ const (
 // A name is what makes a report one fault and not another.
 type name struct {
 	text      string
+	doubts    string // what tells apart the functions that text may stand for
 	addresses string // of the frames in text
 	byOffset  bool   // the top frame has no symbol
 }
@@ -48,21 +49,23 @@ func (r *report) name() (n name, err error) {
 		return n, errGlued
 	}
 	kind := r.exactKind()
-	var sides []string
+	var sides, doubts []string
 	for _, s := range r.stacks {
 		own, _ := ownFrames(s.frames)
 		top := topFrames(kind, own)
 		if len(top) == 0 {
 			continue
 		}
-		for _, f := range top {
+		functions := functionsOf(top)
+		for i, f := range top {
 			n.addresses += " " + f.address
+			doubts = append(doubts, f.doubt(functions[i], kind))
 		}
 		place := baseName(top[0].file)
 		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
 			place = site
 		}
-		side := place + " " + strings.Join(functionsOf(top), " < ")
+		side := place + " " + strings.Join(functions, " < ")
 		if top[0].function == "" && top[0].offset != "" {
 			n.byOffset = true
 			if len(own) > len(top) && kind != stackOverflow { // the top frames may be the sanitizer's, and alike for all bugs
@@ -80,9 +83,21 @@ func (r *report) name() (n name, err error) {
 	default:
 		return n, errNoFrame
 	}
+	n.doubts = strings.Join(slices.Sorted(slices.Values(doubts)), " ")
 	access, _, _ := strings.Cut(r.access, " ")
 	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")), " "), "?")
 	return n, nil
+}
+
+// doubt is what a fault's name leaves out of a frame in C++: its scope or, if it may be static, its line, which both compilers give.
+func (f frame) doubt(named, kind string) string {
+	switch {
+	case strings.Contains(named, "::") || f.entry || !f.mayBeCxx():
+		return ""
+	case kind != stackOverflow && (f.scope == "" || f.linkage == maybeStatic):
+		return named + f.line
+	}
+	return f.scope + named
 }
 
 // place is the file and line of the report's site, or "" unless that is in the program's own code.

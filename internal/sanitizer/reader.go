@@ -183,13 +183,14 @@ func (r *reader) emit(report *report) {
 		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
 		return
 	}
-	if at, ok := r.named[name.text]; ok {
+	key := name.text + "\n" + name.doubts
+	if at, ok := r.named[key]; ok {
 		if r.log.Faults[at].repeat(report.run(name)) {
 			r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRepeats+1))
 		}
 		return
 	}
-	r.named[name.text] = len(r.log.Faults)
+	r.named[key] = len(r.log.Faults)
 	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: report.run(name)})
 	if report.cutShort() {
 		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")

@@ -29,7 +29,7 @@ type Fault struct {
 	Name string            // the kind of fault and its top frames
 	Text string            // what the tool said, and the start of the stack
 	Run  [sha256.Size]byte // equal for the copies of one report
-	// Repeats has the runs of the next reports of that name. The start of a log has none that the whole log lacks.
+	// Repeats has the runs of the next reports of that fault. The start of a log has none that the whole log lacks.
 	Repeats [][sha256.Size]byte
 	Err     error
 
@@ -52,7 +52,7 @@ func (f *Fault) repeat(run [sha256.Size]byte) bool {
 
 // A Log is what a log holds.
 type Log struct {
-	// Faults has each name once, in order of first appearance.
+	// Faults has each name once, in order of first appearance. It comes again only where it may be of other functions.
 	Faults   []Fault
 	Warnings []string
 }

@@ -44,6 +44,19 @@ func linkageOf(signature, name string) linkage {
 	return anyFile
 }
 
+// scopeOf returns "" for a function as gcc prints one that only its own file can call: with no scope
+// and no parameters. So it does for a lambda, whose scope has no one spelling.
+func scopeOf(signature, name string) string {
+	switch {
+	case strings.Contains(name, "lambda::"):
+	case strings.Contains(name, "::"):
+		return strings.TrimSuffix(name, withoutScope(name))
+	case strings.HasSuffix(signature, ")") && !strings.HasSuffix(signature, "operator()"):
+		return "::"
+	}
+	return ""
+}
+
 // splitScope parts a function's name from its scope.
 func splitScope(name string) (scope, bare string) {
 	scope, _, _ = strings.Cut(name, "::operator ") // whose type may have a scope too

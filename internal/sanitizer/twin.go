@@ -1,137 +1,169 @@
 package sanitizer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
-
-	"tallowreach.example/echomem/internal/pattern"
 )
 
 // No name can make gcc's peek equal clang's png::peek, keep that apart from gif::peek, and outlast an edit.
-// But two reports can be compared, since they have lines: one file has one peek at line 18.
+// But reports can be compared, since they have lines: one file has one peek at line 18.
 
-// A Sighting is a fault's Name and Text, as they were published. The name may follow a project.
-type Sighting struct{ Name, Text string }
+// A twin is a finding whose name differs from a fault's in scopes at most.
+type twin struct {
+	name string
+	// scopes has, for each call, the first scope that was given for it. No later report changes whose finding it is.
+	scopes  []string
+	reports [][]call
+}
 
-// A Likeness says how well two sightings of different names show that they are of one fault.
-type Likeness int
-
-// The likenesses, in rising order.
-const (
-	// OtherFunctions is that both give a function's scope, and the two differ.
-	OtherFunctions Likeness = iota - 1
-	Unlike
-	// SameFunctions is that the functions in which the names differ are printed alike, at other lines.
-	SameFunctions
-	// SameLines is that they are at the same lines, and differ at most by a scope that gcc left out.
-	SameLines
-)
-
-var (
-	cxxFile  = pattern.Lazy(`\.(C|cc|cpp|cxx|c\+\+|mm|hh|hpp|hxx)$`)
-	textLine = pattern.Lazy(`(?m)^#[0-9]+ (.*)$`)
-)
-
-func (s Sighting) frames() (own []frame) {
-	for _, m := range textLine().FindAllStringSubmatch(s.Text, -1) {
-		if f := parseFrame(m[1], false); !f.foreign {
-			own = append(own, f)
+// NameAmong returns the name that the fault takes, given the sightings of all names that
+// it Resembles, oldest first. That is the name of the twin that is most like it, or else a new one.
+func (s Sighting) NameAmong(held []Sighting) string {
+	own, twins := s.among(held)
+	rivals := slices.DeleteFunc(slices.Clone(twins), func(t *twin) bool { return t.differs(own.calls) })
+	calls := withScopesByLines(own.calls, rivals)
+	var best *twin
+	var most []likeness
+	for _, t := range rivals {
+		likenesses := t.compare(calls)
+		if order := slices.Compare(likenesses, most); !slices.Contains(likenesses, unlike) && (order > 0 || order == 0 && t.name == s.Name) {
+			best, most = t, likenesses
 		}
 	}
-	return own
-}
-
-// Stem returns the start of the name that any compiler gives the fault, or "" unless it is in C++.
-func (s Sighting) Stem() string {
-	if !slices.ContainsFunc(s.frames(), func(f frame) bool { return cxxFile().MatchString(f.file) }) {
-		return ""
+	if best != nil {
+		return best.name
 	}
-	if before, _, recurs := strings.Cut(s.Name, " "+stackOverflow+" "); recurs { // whose file depends on the order of the names
-		return before + " " + stackOverflow + " "
+	for _, c := range calls {
+		own.words[c.word] = c.named
 	}
-	top, _, _ := strings.Cut(strings.ReplaceAll(s.Name, " / ", " < "), " < ")
-	return top[:strings.LastIndexByte(top, ' ')+1]
-}
-
-// InFull returns the sighting with the scopes in its name that were left out to match gcc's. A lambda's has no one spelling.
-func (s Sighting) InFull() Sighting {
-	words := strings.Split(s.Name, " ")
-	for i, word := range words {
-		if calls := s.callsOf(word); len(calls) > 0 && calls[0].linkage == ownFile && !strings.Contains(calls[0].function, "operator") {
-			words[i] = calls[0].function
+	// While the name is another function's, it gains the scopes by which the two differ.
+	for name := ""; name != strings.Join(own.words, " "); {
+		name = strings.Join(own.words, " ")
+		for _, t := range twins {
+			for i, c := range calls {
+				if t.name == name && conflict(t.scopes[i], c.scope) {
+					own.words[c.word] = c.inFull()
+				}
+			}
 		}
 	}
-	return Sighting{strings.Join(words, " "), s.Text}
+	return strings.Join(own.words, " ")
 }
 
-func (s Sighting) recurs() bool { return strings.Contains(s.Name, " "+stackOverflow+" ") }
-
-// words returns those of the name. A recursion's are in an order that no scope changes.
-func (s Sighting) words() []string {
-	words := strings.Fields(s.Name)
-	if s.recurs() {
-		slices.SortStableFunc(words, func(a, b string) int { return strings.Compare(withoutScope(a), withoutScope(b)) })
-	}
-	return words
+// SettledBy reports whether the fault stays with the sightings of one name, whatever later ones of that name say.
+func (s Sighting) SettledBy(held []Sighting) bool {
+	own, twins := s.among(held)
+	return len(twins) == 1 && s.NameAmong(held) == twins[0].name &&
+		slices.EqualFunc(own.calls, twins[0].scopes, func(c call, scope string) bool { return c.scope == "" || c.scope == scope })
 }
 
-// Resembles reports whether another name differs in scopes alone.
-func (s Sighting) Resembles(name string) bool {
-	return slices.EqualFunc(s.words(), Sighting{Name: name}.words(), func(a, b string) bool { return withoutScope(a) == withoutScope(b) })
-}
-
-// Compare judges two sightings by the frames of the functions whose scopes differ in their names.
-func (s Sighting) Compare(other Sighting) Likeness {
-	if !s.Resembles(other.Name) {
-		return Unlike
-	}
-	likeness, theirs := SameLines, other.words()
-	for i, word := range s.words() {
-		if word == theirs[i] {
+func (s Sighting) among(held []Sighting) (own reading, twins []*twin) {
+	cache, seen := frameCache{}, map[Sighting]bool{}
+	own = s.read(cache)
+	for _, other := range held {
+		if seen[other] {
 			continue
 		}
-		a, b := s.callsOf(withoutScope(word)), other.callsOf(withoutScope(word))
-		if len(a) == 0 || len(b) == 0 {
-			return Unlike
+		seen[other] = true
+		calls := other.read(cache).calls
+		if len(calls) != len(own.calls) {
+			continue
 		}
-		for n := range min(len(a), len(b)) {
-			likeness = min(likeness, compareFrames(a[n], b[n]))
+		at := slices.IndexFunc(twins, func(t *twin) bool { return t.name == other.Name })
+		if at < 0 {
+			at, twins = len(twins), append(twins, &twin{name: other.Name, scopes: make([]string, len(calls))})
+		}
+		t := twins[at]
+		t.reports = append(t.reports, calls)
+		for i, c := range calls {
+			t.scopes[i] = cmp.Or(t.scopes[i], c.scope)
 		}
 	}
-	return likeness
+	return own, twins
 }
 
-// callsOf returns the frames of the functions of one name. A stack overflows at any line, so its top frame says nothing.
-func (s Sighting) callsOf(bare string) []frame {
-	frames := s.frames()
-	if s.recurs() && len(frames) > 0 {
-		frames = frames[1:]
+func conflict(a, b string) bool { return a != "" && b != "" && a != b }
+
+// differs reports whether the twin is known to be of other functions.
+func (t *twin) differs(calls []call) bool {
+	return !slices.EqualFunc(t.scopes, calls, func(scope string, c call) bool { return !conflict(scope, c.scope) })
+}
+
+// withScopesByLines gives a scope to each call that has none and may be of several functions: that of the
+// reports which have all the same lines. A report's own word for it outweighs the finding that one is in.
+// With no such report it is known by its line alone.
+func withScopesByLines(calls []call, twins []*twin) []call {
+	calls = slices.Clone(calls)
+	for i := range calls {
+		var known, said, placed []string
+		for _, t := range twins {
+			known = with(known, t.scopes[i])
+			for _, report := range t.reports {
+				switch {
+				case !slices.EqualFunc(report, calls, func(a, b call) bool { return a.line == b.line }) || report[i].line == "":
+				case report[i].lost:
+					placed = with(placed, t.scopes[i])
+				default:
+					said = with(said, report[i].scope)
+				}
+			}
+		}
+		if len(said) == 0 {
+			said = placed
+		}
+		if calls[i].scope == "" && len(known) > 1 {
+			if calls[i].scope = byLine + strings.TrimPrefix(calls[i].line, ":"); len(said) == 1 {
+				calls[i].scope = said[0]
+			}
+			calls[i].named = calls[i].inFull()
+		}
 	}
-	return slices.DeleteFunc(frames, func(f frame) bool { return withoutScope(f.function) != bare })
+	return calls
 }
 
-func compareFrames(a, b frame) Likeness {
-	sameLine := a.line != "" && a.line == b.line
-	switch {
-	case baseName(a.file) != baseName(b.file):
-	case sameLine && (a.function == b.function || a.lostScope() || b.lostScope()):
-		return SameLines
-	case a.function == b.function && a.lostScope() == b.lostScope():
-		return SameFunctions
-	case a.function != b.function && !a.lostScope() && !b.lostScope():
-		return OtherFunctions
+func with(scopes []string, scope string) []string {
+	if scope == "" || slices.Contains(scopes, scope) {
+		return scopes
 	}
-	return Unlike
+	return append(scopes, scope)
 }
 
-// lostScope reports a function as gcc prints one that only its own file can call: with no scope and no parameters.
-func (f frame) lostScope() bool {
-	return !strings.Contains(f.function, "::") && !strings.Contains(f.text, f.function+"(")
-}
+// A likeness says how well a twin shows that one of its calls is the fault's.
+type likeness int
 
-func withoutScope(name string) string {
-	if strings.Contains(name, "::") {
-		_, name = splitScope(name)
+const (
+	unlike likeness = iota
+	namedAlike
+	bothLost // a report lacks the scope as the fault does, at another line
+	sameLine
+	sameLineWithScope
+	sameScope
+)
+
+func (t *twin) compare(calls []call) []likeness {
+	likenesses := make([]likeness, len(calls))
+	for i, c := range calls {
+		best := unlike
+		if t.reports[0][i].named == c.named {
+			best = namedAlike
+		}
+		for _, report := range t.reports {
+			switch other := report[i]; {
+			case c.line != "" && c.line == other.line && !other.lost:
+				best = max(best, sameLineWithScope)
+			case c.line != "" && c.line == other.line:
+				best = max(best, sameLine)
+			case c.scope == "" && other.lost:
+				best = max(best, bothLost)
+			}
+		}
+		if conflict(c.scope, t.scopes[i]) {
+			best = unlike
+		} else if c.scope != "" && t.scopes[i] != "" {
+			best = sameScope
+		}
+		likenesses[i] = best
 	}
-	return name
+	return likenesses
 }
