@@ -34,7 +34,7 @@ func (a agent) awaitAnswer(path string, out any) httpapi.Reply {
 	return httpapi.Reply{}
 }
 
-func listening(s httpapi.Status) bool { return s.Digest != "" }
+var listening = lab.Listening
 
 func TestAColdStartNeedsAMajority(t *testing.T) {
 	t.Parallel()

@@ -3,9 +3,6 @@
 package test
 
 import (
-	"bufio"
-	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -105,21 +102,6 @@ func drains(t *testing.T, l *lab.Lab, node int, within time.Duration) bool {
 		t.Fatal(said.String())
 	}
 	return err == nil
-}
-
-func oneCopyClaims(t *testing.T, l *lab.Lab, node int) (claims float64) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), lab.Patience)
-	defer cancel()
-	reply, err := l.Nodes[node].As(0).Raw(ctx, http.MethodGet, "/metrics", nil)
-	must(t, err)
-	for lines := bufio.NewScanner(strings.NewReader(string(reply.Body))); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "echomem_one_copy_claims %g", &claims); err == nil {
-			return claims
-		}
-	}
-	t.Fatalf("no gauge of claims with one copy in %v", reply)
-	return 0
 }
 
 // reinstall leaves a stopped node with what its bundle had.

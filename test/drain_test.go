@@ -44,7 +44,7 @@ func TestARetiredNodeHandsOverEverything(t *testing.T) {
 	t.Parallel()
 	for name, await := range map[string]func(*testing.T, *lab.Lab){
 		"gauge": func(t *testing.T, l *lab.Lab) {
-			eventually(t, "the gauge to fall", func() bool { return oneCopyClaims(t, l, 2) == 0 })
+			eventually(t, "the gauge to fall", func() bool { return l.OneCopyClaims(2) == 0 })
 		},
 		"drain": func(t *testing.T, l *lab.Lab) { same(t, "drained", drains(t, l, 2, lab.Patience), true) },
 	} {
@@ -54,11 +54,11 @@ func TestARetiredNodeHandsOverEverything(t *testing.T) {
 				l := lab.Up(t, lab.Plan{Nodes: 3, Agents: 10})
 				l.Split(2)
 				acknowledged := publishAlone(t, l, 2, sized(30_000, 100_000))
-				same(t, "the gauge is above 0", oneCopyClaims(t, l, 2) > 0, true)
+				same(t, "the gauge is above 0", l.OneCopyClaims(2) > 0, true)
 				l.Kill(2)
 				l.Start(2)
 				l.Await("listening", listening, 2)
-				same(t, "the gauge is above 0 after a restart", oneCopyClaims(t, l, 2) > 0, true)
+				same(t, "the gauge is above 0 after a restart", l.OneCopyClaims(2) > 0, true)
 				administer(l, "retire", l.Nodes[2].Name)
 				l.Heal()
 				await(t, l)
@@ -107,7 +107,7 @@ func TestASecondCopyIsVoidOnceItsDiskIsWiped(t *testing.T) {
 	l := lab.Up(t, lab.Plan{Nodes: 2})
 	a := agentOf(t, l, 0, 0)
 	stored := a.observeMany("s", 20_000)
-	eventually(t, "the gauge to fall", func() bool { return oneCopyClaims(t, l, 0) == 0 })
+	eventually(t, "the gauge to fall", func() bool { return l.OneCopyClaims(0) == 0 })
 	l.Kill(1)
 	l.Wipe(1)
 	same(t, "drained with its peer gone", drains(t, l, 0, 7*time.Second), false)

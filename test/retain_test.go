@@ -24,11 +24,15 @@ func retainLittle(t *testing.T, l *lab.Lab) *recorded {
 
 func retainWith(t *testing.T, l *lab.Lab, adjust func(*history.Policy)) *recorded {
 	run := record(t, l)
-	policy := history.Policy{Claims: int(5 * run.Rate), AtLeast: 2 * time.Second, Step: time.Second, Grace: 2 * time.Second, KeepCount: 2}
-	adjust(&policy)
-	l.Retain(policy, 0)
-	eventually(t, "a horizon", func() bool { return l.Status(0).Horizon > history.Now().Add(-time.Minute).String() })
+	run.retain(adjust)
 	return run
+}
+
+func (r *recorded) retain(adjust func(*history.Policy)) {
+	policy := history.Policy{Claims: int(5 * r.Rate), AtLeast: 2 * time.Second, Step: time.Second, Grace: 2 * time.Second, KeepCount: 2}
+	adjust(&policy)
+	r.lab.Retain(policy, 0)
+	eventually(r.t, "a horizon", func() bool { return r.lab.Status(0).Horizon > history.Now().Add(-time.Minute).String() })
 }
 
 // checkExpiry is check for a lab that collects. A wiped node must then fill, and verify all that it holds.

@@ -99,7 +99,7 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 	t.Parallel()
 	for name, await := range map[string]func(*testing.T, *lab.Lab){
 		"gauge": func(t *testing.T, l *lab.Lab) {
-			eventually(t, "the gauge to fall", func() bool { return oneCopyClaims(t, l, 2) == 0 })
+			eventually(t, "the gauge to fall", func() bool { return l.OneCopyClaims(2) == 0 })
 		},
 		"drain": func(t *testing.T, l *lab.Lab) { same(t, "drained", drains(t, l, 2, lab.Patience), true) },
 	} {

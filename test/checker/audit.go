@@ -103,6 +103,10 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		return k.owes(c, e.Start, e.End, httpapi.Pending) && k.hostsLost(e.Start) < 3
 	}):
 		k.fail(OrphansWait, nil, "%s got a 202 pending from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)
+	case copiesStay && slices.ContainsFunc(k.doubled[c.node], func(e *history.Event) bool {
+		return k.owes(c, e.Start, e.End, httpapi.Local, httpapi.Pending) && k.hostsLost(e.Start) < 2
+	}):
+		k.fail(Survives, nil, "%s got a 202 from %s at %v, which later had no claim with one copy, and is lost with one disk", c.id, c.node, c.acks[0].end)
 	case copiesStay && slices.ContainsFunc(c.acks, func(a ack) bool { return a.copies == 2 && k.hostsLost(a.start) < 2 }):
 		k.fail(OrphansWait, nil, "%s got a 202 pending with two copies from %s at %v, and is lost with one disk", c.id, c.node, c.acks[0].end)
 	case len(c.acks) > 0:

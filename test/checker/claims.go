@@ -41,6 +41,9 @@ func (k *checker) judgePublish(v view) {
 			k.fail(Interface, v.Event, "took a %s of %s, which may not be its parent", c.request.Kind, c.parents[0].id)
 		}
 		k.judgeClaim(v, c, shown)
+		if c.movable && len(c.request.Parents) == 0 && c.clock > c.at && len(c.acks) > 1 {
+			k.count("moved claim sent again")
+		}
 		if !c.unfounded && shown.Status != httpapi.Pending {
 			v.alsoHeld = func(other *claim) bool { return other == c }
 			v.notePinned(c.finding, 0)

@@ -35,6 +35,7 @@ type claim struct {
 	sent    history.Time // when the first attempt began
 	acks    []ack
 	unknown bool // some attempt has an outcome that promises nothing either way
+	movable bool // it gave `default_at`, so its id may be later than its time and its parents make it
 
 	parents    []*claim
 	children   []*claim
@@ -111,6 +112,7 @@ type model struct {
 	replies     map[nodeAt]*history.Event   // see everywhere.go
 	diskLost    map[string][]*history.Event // by node
 	drained     map[string][]*history.Event // by node
+	doubled     map[string][]*history.Event // by node
 	skewed      map[string][]*history.Event // by node, in order
 	slewed      map[string][]*history.Event // by node
 	slow        map[string][]*history.Event // by node
@@ -139,6 +141,7 @@ func newModel() *model {
 		replies:     map[nodeAt]*history.Event{},
 		diskLost:    map[string][]*history.Event{},
 		drained:     map[string][]*history.Event{},
+		doubled:     map[string][]*history.Event{},
 		skewed:      map[string][]*history.Event{},
 		slewed:      map[string][]*history.Event{},
 		slow:        map[string][]*history.Event{},
@@ -172,6 +175,8 @@ func (m *model) learn(e *history.Event) {
 		m.diskLost[e.Node] = append(m.diskLost[e.Node], e)
 	case history.Drained:
 		m.drained[e.Node] = append(m.drained[e.Node], e)
+	case history.Doubled:
+		m.doubled[e.Node] = append(m.doubled[e.Node], e)
 	case history.Left:
 		m.left[e.Node] = true
 	case history.Skewed:
@@ -219,7 +224,7 @@ func (m *model) learnAudit() {
 
 func (m *model) learnPublish(e *history.Event) {
 	c := m.sighted(e.Agent, e.Request.At, "")
-	c.request, c.node, c.sent = e.Request, e.Node, min(c.sent, e.Start)
+	c.request, c.node, c.sent, c.movable = e.Request, e.Node, min(c.sent, e.Start), e.Defaulted
 	switch {
 	case len(e.Claims) == 1:
 		c.id = cmp.Or(c.id, e.Claims[0].ID)
@@ -257,6 +262,9 @@ func (m *model) link(clockError time.Duration) {
 	slices.SortFunc(m.levels, byStart)
 	for i, c := range m.claims {
 		c.index, c.clock = i, c.at
+		if c.movable {
+			c.clock = max(c.at, clockOf(c.id))
+		}
 		for _, id := range distinct(c.request.Parents) {
 			c.clock = max(c.clock, clockOf(id)+1)
 			parent := m.byID[id]

@@ -60,6 +60,7 @@ const (
 	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node, unless there is a Note
 	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
 	Drained  Op = "drained"   // `echomem drain` succeeded on Node
+	Doubled  Op = "doubled"   // Node, whose agents had stopped, said that none of its claims had only one copy
 	Left     Op = "left"      // Node was drained and stopped for good
 )
 
@@ -86,6 +87,9 @@ type Event struct {
 	Attempt int `json:"attempt,omitempty"`
 	// Covers is what the headers of a reply said.
 	Covers *httpapi.Coverage `json:"covers,omitempty"`
+
+	// Defaulted says that the request's time was sent as `default_at`, so that the node may move its id.
+	Defaulted bool `json:"defaulted,omitempty"`
 
 	Request *httpapi.Request `json:"request,omitempty"`
 	ID      string           `json:"id,omitempty"`

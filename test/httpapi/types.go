@@ -50,6 +50,7 @@ type Request struct {
 	Run        string     `json:"run,omitempty"`
 	About      []string   `json:"about,omitempty"`
 	At         string     `json:"at,omitempty"`
+	DefaultAt  string     `json:"default_at,omitempty"`
 }
 
 // Claim is a claim as a node shows it. Count is nil where the node gave none.

@@ -50,6 +50,8 @@ type Lab struct {
 	Nodes []httpapi.Node
 	// Recorder, if set, is told of each fault.
 	Recorder *history.Recorder
+	// StopAgents ends the load on a node until resume is called.
+	StopAgents func(node int) (resume func())
 
 	t          testing.TB
 	processes  []*process // nil where stopped
@@ -197,6 +199,9 @@ func (l *Lab) Await(what string, wanted func(httpapi.Status) bool, nodes ...int)
 		l.await(what, func(s []httpapi.Status) bool { return wanted(s[0]) }, 0, node)
 	}
 }
+
+// Listening reports whether the node answered at all.
+func Listening(s httpapi.Status) bool { return s.Digest != "" }
 
 // AwaitReady waits until the nodes are ready.
 func (l *Lab) AwaitReady(nodes ...int) {

@@ -34,6 +34,8 @@ type Config struct {
 	Void func(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error
 	// Bursts makes publishes come at four times their mean rate for seconds at a time, and gives bodies a long tail.
 	Bursts bool
+	// Late, if set, has some requests give `default_at`, and each attempt of those wait up to this long.
+	Late time.Duration
 	// Feeds and Watches are how many nodes have their /v1/feed and their /v1/watch followed.
 	Feeds, Watches int
 	// Unfollowed has the nodes that are not picked for either.
@@ -102,6 +104,18 @@ func (r *Run) Stop() (skipped int) {
 	return r.skipped
 }
 
+// StopAgents waits for a node's calls in flight, and skips its turns until resume is called.
+func (r *Run) StopAgents(node int) (resume func()) {
+	for range maxInFlight {
+		r.inFlight[node] <- struct{}{}
+	}
+	return func() {
+		for range maxInFlight {
+			<-r.inFlight[node]
+		}
+	}
+}
+
 // StopBackdating makes every later claim's id newer than the time that it
 // returns, so that busy nodes can be compared on all that came before.
 func (r *Run) StopBackdating() (since history.Time) {
@@ -156,7 +170,7 @@ func (r *Run) locked(use func(*generator)) {
 }
 
 // publish sends one new claim. Half of those that fail are retried and half
-// stay unknown; a few that succeed are sent again too.
+// stay unknown; a few that succeed are sent again too. A late one is always sent three times.
 func (r *Run) publish(ctx context.Context, t turn) {
 	var request httpapi.Request
 	var c known
@@ -165,9 +179,13 @@ func (r *Run) publish(ctx context.Context, t turn) {
 	if t.rng.IntN(100) == 0 {
 		path += "?missing=refuse"
 	}
+	late := r.Late > 0 && t.rng.IntN(5) == 0
 	for attempt := 0; ; attempt++ {
+		if late && !sleep(ctx, time.Duration(t.rng.Int64N(int64(r.Late)))) {
+			return
+		}
 		var shown httpapi.Claim
-		e := r.call(t, history.Event{Op: history.Publish, Request: &request}, path, &shown)
+		e := r.call(t, history.Event{Op: history.Publish, Request: &request, Defaulted: late}, path, &shown)
 		again := t.rng.IntN(2) == 0 && e.Code != http.StatusForbidden
 		if e.Code/100 == 2 {
 			e.Claims, again = []httpapi.Claim{shown}, t.rng.IntN(200) == 0
@@ -176,7 +194,7 @@ func (r *Run) publish(ctx context.Context, t turn) {
 			}
 		}
 		r.recorder.Record(e)
-		if !again || attempt == 2 || !sleep(ctx, 500*time.Millisecond) {
+		if !again && !late || attempt == 2 || !sleep(ctx, 500*time.Millisecond) {
 			return
 		}
 	}
@@ -194,7 +212,11 @@ func (r *Run) call(t turn, e history.Event, path string, out any) history.Event 
 	defer cancel()
 	method, in := http.MethodGet, any(nil)
 	if e.Request != nil {
-		method, in = http.MethodPost, e.Request
+		sent := *e.Request
+		if e.Defaulted {
+			sent.At, sent.DefaultAt = "", sent.At
+		}
+		method, in = http.MethodPost, sent
 	}
 	e.Start = history.Now()
 	reply, err := node.As(t.agent).Call(ctx, method, path, in, out)
