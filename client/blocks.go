@@ -14,7 +14,7 @@ import (
 // LinesHeader says how many lines the reply to an export or an import has when it is whole.
 const LinesHeader = "Echomem-Lines"
 
-// LostHeader, in the reply to an export, says how many claims the node has lost with no peer to get them from.
+// LostHeader, in the reply to an export, says how many claims the node has lost, and got back from no peer.
 const LostHeader = "Echomem-Lost"
 
 // countedLines reads a reply that has LinesHeader, and fails at its end unless it was whole.
@@ -57,7 +57,7 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 	}
 	defer discard(resp)
 	if lost := resp.Header.Get(LostHeader); lost != "" && !c.stale {
-		return fmt.Errorf("the node has lost %s of its claims, and has no peer to get them from. Keep your last export, and restore it. "+
+		return fmt.Errorf("the node has lost %s of its claims, and no peer has sent them back. Keep your last export, and restore it. "+
 			"If that does not bring them back, start the node once with --assume-ready. Until then, --stale exports what is left", lost)
 	}
 	if _, err := io.Copy(w, &countedLines{resp: resp}); err != nil {

@@ -54,3 +54,31 @@ func TestALoneNodeExportsOnlyOnceItHasWhatItLost(t *testing.T) {
 	l.AwaitReady(0)
 	export(true, "once the loss is accepted")
 }
+
+func TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	backup := filepath.Join(t.TempDir(), "lab.jsonl")
+	agentOf(t, l, 0, 0).observeMany("before", 20)
+	lose := func(nodes ...int) {
+		l.AwaitAgreed(l.All()...)
+		l.Stop(l.All()...)
+		for _, node := range nodes {
+			l.Wipe(node)
+		}
+		l.Start(l.All()...)
+		l.AwaitAgreed(l.All()...)
+	}
+	lose(0, 1)
+	l.MustRun(l.Nodes[0].As(0), "export", backup)
+
+	lose(l.All()...)
+	for _, node := range l.Nodes {
+		if out, err := l.Command(node.As(0), "export", backup).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("has lost 20")) {
+			t.Fatalf("on %s, export gave %v: %s", node.Name, err, out)
+		}
+	}
+	l.MustRun(l.Nodes[0].As(0), "restore", backup)
+	l.AwaitAgreed(l.All()...)
+	l.MustRun(l.Nodes[2].As(0), "export", backup)
+}

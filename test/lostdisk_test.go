@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 )
@@ -150,4 +151,27 @@ func TestAPendingClaimHasASecondCopy(t *testing.T) {
 			return c.Count != nil && *c.Count == 1
 		})
 	})
+}
+
+// The first attempt had to follow a retraction. The empty node holds neither, and would give the request another id.
+func TestALateRetryWaitsForARefill(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	a, request := agentOf(t, l, 0, 0), observation("s")
+	request.DefaultAt = history.Now().String()
+	a.publish(httpapi.Request{Kind: httpapi.Retract, Parents: []string{a.publish(observation("s")).ID}})
+	first := a.publish(request)
+	l.AwaitAgreed(l.All()...)
+	l.Kill(l.All()...)
+	l.Wipe(0)
+	l.Start(0)
+	l.Await("listening", listening, 0)
+	same(t, "the retry's status", a.try(http.MethodPost, "/v1/claims", request, nil).Code, http.StatusServiceUnavailable)
+	fresh := observation("another")
+	fresh.DefaultAt = history.Now().String()
+	a.publishAs(httpapi.Local, fresh)
+
+	l.Start(1, 2)
+	l.AwaitReady(0)
+	same(t, "the retry's id", a.publish(request).ID, first.ID)
 }

@@ -101,6 +101,7 @@ func newServer(config Config) *server {
 	s.publisher = publish.New(publish.Config{
 		Store: s.Store, Registry: s.Registry, Keyring: s.Keyring, Mesh: s.Mesh, Dir: s.Scratch,
 		Horizon: s.Collector.Horizon, LabHorizon: s.Collector.LabHorizon, Reach: s.Collector.Reach,
+		Doubted: func() bool { return s.Mesh.Status().Doubted },
 	})
 	s.latency = newLatency(s.metrics.registry)
 	s.huma = humago.New(s.mux, humaConfig(config.Version))

@@ -155,7 +155,7 @@ func (c *call) refusalOfDraft(err error) error {
 		return refusalOfResult(store.Result{Err: e.Cause, Missing: e.Missing})
 	}
 	switch {
-	case errors.Is(err, publish.ErrPurged), errors.Is(err, publish.ErrBehind):
+	case errors.Is(err, publish.ErrPurged), errors.Is(err, publish.ErrBehind), errors.Is(err, publish.ErrRefilling):
 		return refuse(http.StatusServiceUnavailable, "%v", err)
 	case !errors.Is(err, publish.ErrNoSuchFinding):
 		return err

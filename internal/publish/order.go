@@ -79,6 +79,7 @@ func (s *sealer) order(p *Outcome, r *Draft) error {
 
 // afterOf returns the After of a claim that was sealed with none, or 0.
 func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
+	unsure := s.mayLackAttempt(r) // first, since the refill may end meanwhile
 	clocks, err := s.clocksToPass(p, r)
 	if err != nil {
 		return 0, err
@@ -87,11 +88,16 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 	if tie != 0 {
 		clocks = append(clocks, tie)
 	}
-	if err != nil || len(clocks) == 0 && !s.mayHaveFollowedLost(r) {
+	if err != nil || len(clocks) == 0 && !s.mayHaveFollowedLost(r) && !unsure {
 		return 0, err
 	}
-	if after, found, err := s.earlierAttempt(p, r, clocks); found || err != nil || len(clocks) == 0 {
+	switch after, found, err := s.earlierAttempt(p, r, clocks); {
+	case found || err != nil:
 		return after, err
+	case unsure:
+		return 0, ErrRefilling
+	case len(clocks) == 0:
+		return 0, nil
 	}
 	// A looser policy takes the horizon back, but not the claims that had gone. So an earlier attempt may be among those.
 	if loosened := s.Registry.View().Loosened(r.Now); !r.Dated && r.At < loosened {
@@ -167,6 +173,11 @@ func (p *Publisher) NotePurge() { p.poolSince.Store(time.Now().UnixMicro()) }
 // mayHaveFollowedLost reports whether a request is older than the last time that the pool may have lost claims.
 func (p *Publisher) mayHaveFollowedLost(r *Draft) bool {
 	return r.Timing != nil && int64(r.Timing.Given) <= p.poolSince.Load()
+}
+
+// mayLackAttempt reports whether a request is older than this process, whose disk may have lost what came of it.
+func (p *Publisher) mayLackAttempt(r *Draft) bool {
+	return r.Timing != nil && time.Since(time.UnixMicro(int64(r.Timing.Given))) > time.Since(p.started) && p.Doubted()
 }
 
 // earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks,

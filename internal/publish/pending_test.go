@@ -39,7 +39,8 @@ func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	none := func() uint64 { return 0 }
-	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: none, LabHorizon: none, Reach: none}), agent
+	return New(Config{Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: none, LabHorizon: none, Reach: none,
+		Doubted: func() bool { return false }}), agent
 }
 
 // publisher returns a way to publish one claim beside a peer. A relay must be pending.

@@ -44,6 +44,8 @@ type Config struct {
 	// Horizon returns the clock before which claims may have expired here, LabHorizon that for any node that this one
 	// has heard of, and Reach that for any at all.
 	Horizon, LabHorizon, Reach func() uint64
+	// Doubted reports whether the store may lack claims that were published here before this start.
+	Doubted func() bool
 }
 
 // Publisher publishes the claims of one node's agents. It is safe for concurrent use.
@@ -52,6 +54,7 @@ type Publisher struct {
 	singles     gatherer
 	underway    underway
 	corrections corrections
+	started     time.Time
 	// poolSince is the machine's time at the last start or purge, in microseconds. No pending claim has been lost since.
 	poolSince atomic.Int64
 	// reading bounds the claims that inherit their text and are being read for their Outcomes. The rest are left to the caller.
@@ -61,7 +64,7 @@ type Publisher struct {
 // New returns a Publisher. It starts no goroutine.
 func New(c Config) *Publisher {
 	p := &Publisher{
-		Config: c, reading: semaphore.NewWeighted(2),
+		Config: c, started: time.Now(), reading: semaphore.NewWeighted(2),
 		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)},
 	}
 	p.poolSince.Store(time.Now().UnixMicro())

@@ -1,6 +1,13 @@
 package store
 
-// Lost returns how many claims the log had flushed and then lost, less those that have since come from elsewhere. It outlasts the store's Doubt.
+import (
+	"cmp"
+	"math"
+
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Lost returns how many claims the log had flushed and then lost, less those as old that have since come from elsewhere. It outlasts the store's Doubt.
 func (s *Store) Lost() uint64 { return s.receipts.lost.Load() }
 
 // lostAtOpen returns Lost for a log that has been replayed.
@@ -16,12 +23,25 @@ func (s *Store) lostAtOpen() uint64 {
 	return r.Lost + max(1, had-min(had, s.now().ledger.Held()))
 }
 
-// regain notes that so many claims have been accepted which were not just signed here.
-func (rs *receipts) regain(claims uint64) {
-	if rs.lost.Load() > 0 {
-		rs.update(func(r *receipt) {
-			r.Lost -= min(r.Lost, claims)
-			rs.lost.Store(r.Lost)
-		})
+// lostBefore returns the Ceiling of the last open that found a loss.
+func (s *Store) lostBefore() uint64 {
+	if r := s.receipts.atOpen; r != nil && r.LostBefore != 0 && s.logLoss() == nil {
+		return r.LostBefore
 	}
+	return cmp.Or(s.options.Ceiling, math.MaxUint64)
+}
+
+// regain notes that claims have been accepted which were not just signed here.
+func (rs *receipts) regain(entries []*tally.Entry) {
+	if rs.lost.Load() == 0 {
+		return
+	}
+	rs.update(func(r *receipt) {
+		for _, e := range entries {
+			if r.Lost > 0 && e.ID.Clock() < r.LostBefore {
+				r.Lost--
+			}
+		}
+		rs.lost.Store(r.Lost)
+	})
 }

@@ -34,3 +34,23 @@ func TestALostClaimCountsUntilItAndItsDescendantsAreBack(t *testing.T) {
 	must(t, s.Close())
 	w.equal("lost, once the root is back", open(t, w.withReceipt(fs)).Lost(), uint64(0))
 }
+
+func TestNewerClaimsDoNotMakeUpForLostOnes(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, lost := open(t, w.withReceipt(fs)), w.loners(20, 10)
+	ingest(t, s, lost...)
+	must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data")))
+	for range 2 {
+		o := w.withReceipt(fs)
+		o.Ceiling = w.now()
+		s = open(t, o)
+		w.elapsed += 100
+		ingest(t, s, w.loners(30, 10)...)
+		w.equal("lost, whatever the peers publish", s.Lost(), uint64(20))
+		s.DoubtRecorded()
+		must(t, s.Close())
+	}
+	s = open(t, w.withReceipt(fs))
+	ingest(t, s, lost[:19]...)
+	w.equal("lost, once all but one are back", s.Lost(), uint64(1))
+}

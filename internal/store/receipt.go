@@ -49,8 +49,8 @@ type receipt struct {
 	// Dropped is how many of the claims before Mark have been.
 	Dropped    uint64
 	Renumbered renumbering
-	// Lost is the store's.
-	Lost uint64
+	// Lost is the store's. No claim from LostBefore on is taken for one of those.
+	Lost, LostBefore uint64
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -221,7 +221,7 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if r != nil && s.doubt == nil && r.Doubted {
 		s.doubt = errDoubted
 	}
-	lost := s.lostAtOpen()
+	lost, before := s.lostAtOpen(), s.lostBefore()
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
@@ -229,7 +229,7 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if rs.atOpen != nil {
 		rs.last.Renumbered = rs.atOpen.Renumbered
 	}
-	rs.last.Doubted, rs.last.Lost = s.doubt != nil, lost
+	rs.last.Doubted, rs.last.Lost, rs.last.LostBefore = s.doubt != nil, lost, before
 	rs.lost.Store(lost)
 	if rs.renew(o) == nil {
 		_ = file.Close()

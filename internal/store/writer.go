@@ -165,7 +165,7 @@ func (w *writer) show(p *plan, tallied error) error {
 		return err
 	}
 	if p.batch == nil || p.batch.from != signedHere {
-		w.receipts.regain(uint64(len(p.entries)))
+		w.receipts.regain(p.entries)
 	}
 	w.uncovered.Add(int64(p.bytes))
 	w.runs.add(p, w.publish)

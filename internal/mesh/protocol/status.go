@@ -11,7 +11,9 @@ import (
 type Status struct {
 	coverage.Verdict
 	// Unknown is set while the node is new, and no node of the lab is known to have it on its roster.
-	Unknown  bool
+	Unknown bool
+	// Doubted is set while the node's disk is empty or old, or may be.
+	Doubted  bool
 	Roster   int
 	Time     clocks.Median
 	Warnings *health.Warnings
@@ -27,7 +29,7 @@ type Status struct {
 func (m *Machine) Status() Status {
 	s := Status{
 		Verdict: m.verdict, Unknown: m.coverage.Unknown(), Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
-		Time: m.clocks.Median(), Warnings: m.health.Warnings(),
+		Doubted: !m.coverage.Trusted() || m.coverage.Unproven(), Time: m.clocks.Median(), Warnings: m.health.Warnings(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
 	}
 	for tree, up := range m.tree.Uplinks() {
