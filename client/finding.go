@@ -38,6 +38,7 @@ type Version struct {
 	Latest   time.Time `json:"latest,omitzero" doc:"The latest clock in their ids. Absent if it has expired whole."`
 	Records  int       `json:"records,omitzero" doc:"The lab's revocations and voids that the numbers heed."`
 	Horizon  time.Time `json:"horizon,omitzero" doc:"That of the node's last drop. Claims from before it may have expired."`
+	Loosened time.Time `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
 }
 
 // FindingDetail is a finding with one witness for each origin in its count.

@@ -4,4 +4,11 @@
 
 **Cause.** With the horizon back at none, nothing in the two versions explains the missing claims, so the node seems to be behind the report. The fall waits until the node covers the whole lab.
 
-**It is open.** Its case is in `test/open`. The fix for 480 stays, since it mends five bugs, two of which lost a rise. One fix is untried: a version could carry the time before which claims may ever have gone, which [328](328-retry-after-a-looser-policy.md) works out.
+**Fix.** A version, and the status, carry `loosened`: the time before which claims may have gone under an earlier policy, which [328](328-retry-after-a-looser-policy.md) works out. It counts as a horizon against a report from before the loosening.
+The same mends two more of the kind: the fall of a finding that had expired whole, and the rise of one that comes back from a node which had not dropped it.
+
+Putting that time into `horizon` would need no new field. But it is far later than the true horizon was, and would have hidden a lagging node's lack of old claims for as long as the lab lasts.
+
+**Tests.** Without the fix `TestALooserPolicyExplainsWhatHadExpired` had all three wait, and `TestAVersionAndTheStatusSayThatAPolicyWasLoosened` covers the node's part.
+
+**Cost.** One more field in the events and answers of a lab whose policy has been loosened. Against a report from before then, a node that merely lacks old claims is believed, as it is under a horizon.

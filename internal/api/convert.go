@@ -71,6 +71,7 @@ func (s *server) versionOf(v store.Version) client.Version {
 	if horizon := s.Collector.Cut().Horizon; horizon != 0 {
 		shown.Horizon = timeOf(horizon)
 	}
+	shown.Loosened = s.loosened() // after the horizon, which a looser policy takes back
 	return shown
 }
 

@@ -151,3 +151,13 @@ func TestAWatchThatACollectionOvertakesIsToldSo(t *testing.T) {
 	_, err := n.ann.Watch(soon(t), client.Threshold{MinCount: 1}, watch.LastEventID())
 	equal(t, "the status", client.StatusCode(err), http.StatusGone)
 }
+
+func TestAVersionAndTheStatusSayThatAPolicyWasLoosened(t *testing.T) {
+	n := newTestNode(t)
+	finding := n.publish(n.ann, observe("s", "v")).Finding
+	for _, claims := range []uint64{10, 100} {
+		must(n.server.Registry.Add(n.lab.Retain(identity.Retention{Claims: claims, Step: time.Hour})))
+		equal(t, "in the version", !must(n.ann.Finding(t.Context(), finding)).Version.Loosened.IsZero(), claims == 100)
+		equal(t, "in the status", !must(n.ann.Status(t.Context())).Loosened.IsZero(), claims == 100)
+	}
+}

@@ -45,3 +45,32 @@ func TestAFindingExpiresByTheTimeOfItsClaimsAndNotOfItsReport(t *testing.T) {
 		t.Errorf("reported the fall of %q: %v", fell, err)
 	}
 }
+
+func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	old, horizon, loosened := now.Add(-3*time.Hour), now.Add(-2*time.Hour), now.Add(-time.Hour)
+	whole, thinned := client.Version{Steps: 20, Earliest: old, Latest: now}, client.Version{Steps: 7, Earliest: old, Latest: now, Loosened: loosened}
+	if !follows(thinned, whole, false) {
+		t.Error("the fall of a thinned finding waits")
+	}
+	if whole.Loosened = loosened; follows(thinned, whole, false) {
+		t.Error("a fall follows a report of more claims that was made since the loosening")
+	}
+	if !follows(client.Version{Steps: 2, Earliest: old, Latest: old, Loosened: loosened}, client.Version{Horizon: horizon}, true) {
+		t.Error("the rise of a finding that has come back waits")
+	}
+
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set(client.ConnectedHeader, "2/3"); r.URL.Path != "/v1/status" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_ = json.NewEncoder(w).Encode(client.Status{Loosened: loosened})
+	}))
+	defer server.Close()
+	r := &run{Pager: Pager{Node: client.New(server.URL, "")}, state: new(state)}
+	gone, err := r.ask(t.Context(), "f", func() client.Version { return r.expiry(t.Context()) })
+	if err != nil || !gone.Fell || !follows(gone.Version, client.Version{Steps: 2, Earliest: old, Latest: old}, false) {
+		t.Errorf("the fall of a finding that had expired whole waits: %v", err)
+	}
+}

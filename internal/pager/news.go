@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"sync"
-	"time"
 
 	"tallowreach.example/echomem/client"
 )
@@ -39,7 +38,7 @@ func (r *run) nextNews(state Report) (next Report, news bool) {
 // expired is the state of a finding that has no claims, on a node with the records and the horizon of a version.
 func expired(id string, was known, node client.Version, view client.View) client.WatchEvent {
 	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: was.Subject, Verdict: was.Verdict}, Fell: true,
-		Version: client.Version{Records: node.Records, Horizon: node.Horizon}, View: view}
+		Version: client.Version{Records: node.Records, Horizon: node.Horizon, Loosened: node.Loosened}, View: view}
 }
 
 // tell makes the reports that bring the memory to a state, unless the state does not follow the memory.
@@ -75,9 +74,9 @@ func (r *run) take(event Report) error {
 
 // askAfterDisputed reports how disputed findings stand now.
 func (r *run) askAfterDisputed(ctx context.Context) error {
-	idle, horizon := 0, sync.OnceValue(func() time.Time { return r.horizon(ctx) })
+	idle, expiry := 0, sync.OnceValue(func() client.Version { return r.expiry(ctx) })
 	for id := range r.disputed {
-		now, err := r.ask(ctx, id, horizon)
+		now, err := r.ask(ctx, id, expiry)
 		if _, notFound := missing(err); notFound { // a proxy's, or the finding went between two calls
 			return nil
 		} else if err != nil {
@@ -96,11 +95,13 @@ func (r *run) askAfterDisputed(ctx context.Context) error {
 }
 
 // ask returns how a finding stands now.
-func (r *run) ask(ctx context.Context, id string, horizon func() time.Time) (client.WatchEvent, error) {
+func (r *run) ask(ctx context.Context, id string, expiry func() client.Version) (client.WatchEvent, error) {
 	f, err := r.Node.Finding(ctx, id)
 	if view, _ := missing(err); view != nil {
 		was, _ := r.recall(id)
-		return expired(id, was, client.Version{Records: was.Version.Records, Horizon: horizon()}, *view), nil
+		node := expiry()
+		node.Records = was.Version.Records
+		return expired(id, was, node, *view), nil
 	}
 	now := client.WatchEvent{Finding: f.Finding, Fell: !r.Selection.reachedBy(f.Finding), Version: f.Version, View: f.View}
 	if _, news := r.nextNews(Report{WatchEvent: now}); err == nil && news && !now.Fell {
@@ -119,10 +120,14 @@ func missing(err error) (view *client.View, notFound bool) {
 	return nil, false
 }
 
-// horizon is zero if the lab keeps everything, or the node does not say.
-func (r *run) horizon(ctx context.Context) time.Time {
-	if status, err := r.Node.Status(ctx); err == nil && status.Horizon != nil {
-		return *status.Horizon
+// expiry returns the parts of a version that say what may have expired. They are zero if nothing may have, or the node does not say.
+func (r *run) expiry(ctx context.Context) (node client.Version) {
+	status, err := r.Node.Status(ctx)
+	if err != nil {
+		return node
 	}
-	return time.Time{}
+	if node.Loosened = status.Loosened; status.Horizon != nil {
+		node.Horizon = *status.Horizon
+	}
+	return node
 }

@@ -1,6 +1,10 @@
 package pager
 
-import "tallowreach.example/echomem/client"
+import (
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
 
 // A finding's state is a function of the claims and records that a node holds, and those only grow, but by expiry.
 // So one state is earlier than another exactly if it rests on less, whichever node tells it and however it is asked.
@@ -13,16 +17,24 @@ func follows(state, reported client.Version, rise bool) bool {
 }
 
 // exceeds reports whether a is sure to rest on something that b has not heard of: a record, a claim or a drop.
-// A claim from before the horizon shows nothing, since b may lack it for having dropped it.
+// A claim from before the horizon shows nothing, since b may lack it for having dropped it. A looser policy takes
+// the horizon back but not the drops, so one that came after a counts as a horizon too.
 func exceeds(a, b client.Version) bool {
-	horizon := a.Horizon
-	if b.Horizon.After(horizon) {
-		horizon = b.Horizon
+	horizon, loosened := later(a.Horizon, b.Horizon), b.Loosened.After(a.Loosened)
+	if loosened {
+		horizon = later(horizon, b.Loosened)
 	}
 	return a.Records > b.Records ||
 		a.Latest.After(b.Latest) && !a.Latest.Before(horizon) ||
 		a.Steps > b.Steps && !a.Earliest.Before(horizon) ||
-		a.Steps == 0 && b.Steps > 0 && b.Latest.Before(a.Horizon) && b.Horizon.Before(a.Horizon)
+		a.Steps == 0 && b.Steps > 0 && b.Latest.Before(a.Horizon) && b.Horizon.Before(a.Horizon) && !loosened
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 // beganAgain reports whether a state has none of the claims that a report rested on.
