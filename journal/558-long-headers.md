@@ -4,7 +4,18 @@
 
 **Cause.** A request may have 64 KiB of headers, and no share pays for them.
 
-**It is open.** Its case is in `test/open/long`. No fix has been tried.
+**Fix.** A head is weighed as it is read from the connection (`httpserver/meter.go`): its bytes, and 128 for each line, since a parsed field takes far more than its text. The first 8 KiB are free, and the rest comes out of 32 MiB that all callers share.
+A head that finds no room gets 429. A long one's connection is closed after the reply, since `net/http` keeps the request's line while a connection is idle. The case peaks at 351 MiB.
+
+| Option | Why not |
+| --- | --- |
+| A lower limit | At 16 KiB, thousands of tiny fields still take hundreds of KiB for each connection. It would also refuse a browser with large cookies for good. |
+| Charge the agent's share, or drop unused headers | A head that never ends has no agent, and reaches no handler. |
+
+**Test.** Without the fix `TestLongHeadsHoldNoMoreThanTheirBudget` printed "they hold 172 MiB". It also has many fields, an unfinished head, a second request and idle connections.
+
+**Cost.** Two passes over each head outside a lane. Whoever uses up the 32 MiB keeps others' long heads out, but no ordinary one.
+The connection is wrapped above TLS, so the wrapper does the handshake, and answers a plain request as `net/http` did.
 
 That model also took out the guards of `TestNoCallTakesANodePastItsMemory` one at a time. It fails without the budgets for results and for replies, but passes without those for events, for bodies and for all agents together.
 It checks no status, and floods from one agent for 2 s, so it is weaker than its name.

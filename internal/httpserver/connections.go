@@ -52,6 +52,8 @@ func socketOf(conn net.Conn) net.Conn {
 	switch c := conn.(type) {
 	case *rewound:
 		return socketOf(c.Conn)
+	case *metered:
+		return socketOf(c.Conn)
 	case *tls.Conn:
 		return c.NetConn()
 	}

@@ -49,7 +49,7 @@ func (l *lane) run(first *http.Request) {
 		}
 		_, _ = l.in.Discard(size)
 		r = known.WithContext(first.Context())
-		r.ContentLength, r.RemoteAddr, r.TLS = length, first.RemoteAddr, first.TLS
+		r.ContentLength, r.RemoteAddr = length, first.RemoteAddr
 	}
 }
 

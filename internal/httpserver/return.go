@@ -33,8 +33,10 @@ func (r *rewound) Read(p []byte) (int, error) {
 }
 
 // CloseWrite lets net/http end a refusal without resetting the connection.
-func (r *rewound) CloseWrite() error {
-	if conn, can := r.Conn.(interface{ CloseWrite() error }); can {
+func (r *rewound) CloseWrite() error { return closeWrite(r.Conn) }
+
+func closeWrite(conn net.Conn) error {
+	if conn, can := conn.(interface{ CloseWrite() error }); can {
 		return conn.CloseWrite()
 	}
 	return nil

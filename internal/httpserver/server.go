@@ -52,13 +52,13 @@ func Serve(listener net.Listener, c Config) (stop func()) {
 		Handler:           s,
 		BaseContext:       func(net.Listener) context.Context { return requests },
 		ConnContext:       s.open.withHistory,
-		ConnState:         s.open.track,
+		ConnState:         s.track,
 		ReadHeaderTimeout: headerTime,
 		IdleTimeout:       idleTime,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    mostHead,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
 	}
-	for _, l := range []net.Listener{listener, s.returned} {
+	for _, l := range []net.Listener{&meteredListener{Listener: listener, log: c.Log}, s.returned} {
 		go func() {
 			if err := std.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 				c.Log.Error("no longer serving HTTP", "address", l.Addr(), "cause", err)
@@ -76,6 +76,13 @@ func Serve(listener net.Listener, c Config) (stop func()) {
 		}
 		s.lanes.await(patience)
 	})
+}
+
+func (s *server) track(conn net.Conn, state http.ConnState) {
+	if state == http.StateNew || state == http.StateIdle {
+		meterOf(conn).awaitHead()
+	}
+	s.open.track(conn, state)
 }
 
 // history is what is remembered of a connection while net/http has it, and in the lane that follows.
@@ -98,7 +105,9 @@ func (c *connections) withHistory(ctx context.Context, conn net.Conn) context.Co
 // its publishes would lose more by moving than it gained.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h, plain := r.Context().Value(historyKey{}).(*history), s.isPlain(r)
-	if plain && h.lastWasPlain {
+	if meterOf(h.conn).endHead() {
+		w.Header().Set("Connection", "close")
+	} else if plain && h.lastWasPlain {
 		if conn, buffers, err := http.NewResponseController(w).Hijack(); err == nil {
 			l := s.newLane(conn, buffers)
 			h.conn = l.conn.Conn
