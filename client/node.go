@@ -31,7 +31,7 @@ type Status struct {
 	Warnings     []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
 	LabTime      time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
 	Horizon      *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
-	Loosened     time.Time  `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
+	Loosened     *time.Time `json:"loosened" doc:"Claims from before it may have expired under a policy that has been loosened since; null if none was."`
 	Policy       *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
 	Claims       uint64     `json:"claims" doc:"Accepted claims alone."`
 	Expired      uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`

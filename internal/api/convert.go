@@ -71,7 +71,9 @@ func (s *server) versionOf(v store.Version) client.Version {
 	if horizon := s.Collector.Cut().Horizon; horizon != 0 {
 		shown.Horizon = timeOf(horizon)
 	}
-	shown.Loosened = s.loosened() // after the horizon, which a looser policy takes back
+	if loosened := s.loosened(); loosened != 0 { // after the horizon, which a looser policy takes back
+		shown.Loosened = timeOf(loosened)
+	}
 	return shown
 }
 

@@ -22,13 +22,8 @@ func horizonOf(clock uint64) *time.Time {
 	return new(time.UnixMicro(int64(clock)).UTC())
 }
 
-// loosened is the time before which claims may have expired under a policy that no longer holds, if there was one.
-func (s *server) loosened() (before time.Time) {
-	if clock := s.Registry.View().Loosened(s.Mesh.Now()); clock != 0 {
-		before = timeOf(clock)
-	}
-	return before
-}
+// loosened is the time before which claims may have expired under a policy that no longer holds, or 0.
+func (s *server) loosened() uint64 { return s.Registry.View().Loosened(s.Mesh.Now()) }
 
 func refuseExpired(field string, horizon uint64, what string) error {
 	return refuseField(http.StatusGone, field, "%s is from before this node's horizon, %s", what, horizonOf(horizon).Format(time.RFC3339))

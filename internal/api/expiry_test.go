@@ -158,6 +158,6 @@ func TestAVersionAndTheStatusSayThatAPolicyWasLoosened(t *testing.T) {
 	for _, claims := range []uint64{10, 100} {
 		must(n.server.Registry.Add(n.lab.Retain(identity.Retention{Claims: claims, Step: time.Hour})))
 		equal(t, "in the version", !must(n.ann.Finding(t.Context(), finding)).Version.Loosened.IsZero(), claims == 100)
-		equal(t, "in the status", !must(n.ann.Status(t.Context())).Loosened.IsZero(), claims == 100)
+		equal(t, "in the status", must(n.ann.Status(t.Context())).Loosened != nil, claims == 100)
 	}
 }

@@ -56,7 +56,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, SecondUplink: peers.SecondUplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
-		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Collector.Horizon()), Loosened: s.loosened(),
+		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Collector.Horizon()), Loosened: horizonOf(s.loosened()),
 		Policy: policyOf(s.Registry.View().Policy()), LabTime: s.Mesh.Now().UTC().Truncate(time.Microsecond),
 	}, err
 }

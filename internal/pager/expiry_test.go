@@ -65,7 +65,7 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 		if w.Header().Set(client.ConnectedHeader, "2/3"); r.URL.Path != "/v1/status" {
 			w.WriteHeader(http.StatusNotFound)
 		}
-		_ = json.NewEncoder(w).Encode(client.Status{Loosened: loosened})
+		_ = json.NewEncoder(w).Encode(client.Status{Loosened: &loosened})
 	}))
 	defer server.Close()
 	r := &run{Pager: Pager{Node: client.New(server.URL, "")}, state: new(state)}

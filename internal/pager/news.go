@@ -126,7 +126,10 @@ func (r *run) expiry(ctx context.Context) (node client.Version) {
 	if err != nil {
 		return node
 	}
-	if node.Loosened = status.Loosened; status.Horizon != nil {
+	if status.Loosened != nil {
+		node.Loosened = *status.Loosened
+	}
+	if status.Horizon != nil {
 		node.Horizon = *status.Horizon
 	}
 	return node
