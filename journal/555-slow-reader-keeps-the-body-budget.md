@@ -10,4 +10,8 @@ Without the fix, `TestUnreadResultsPayOnlyForTheTextThatTheyKeep` printed "anoth
 
 **Cost.** One pass over the outcomes. The declared length still counts against the caller's own agent until the reply is read.
 
-**What is left.** A pending claim keeps its text until its result is sent, since it may be purged meanwhile. So a slow reader of a large batch of pending claims still keeps that much of the budget, and others get only what is left, or their assured 8 MiB.
+**Pending claims** kept their text at first, since they may be purged before their results are sent, and so a slow reader of those still kept the budget. One of over 8 KiB in a batch now keeps only the ids of its missing parents, and is read again for its result.
+If it has been accepted meanwhile, it is still shown as pending, which is the state that was flushed. If it has been purged, its result is a 503, which is true of it.
+The same test printed that line for pending results without this. `TestAPendingResultThatIsReadLateIsAsItWasFlushedOrIsRefused` has the other two. It costs a second read of each large pending claim.
+
+The missing ids are still paid for: 40 MB at most, if each of 1,000 claims lacks 1,024 parents.

@@ -213,9 +213,9 @@ func TestOfBodiesThatOutgrowTheBudgetTogetherOneIsTaken(t *testing.T) {
 
 func TestUnreadResultsPayOnlyForTheTextThatTheyKeep(t *testing.T) {
 	for _, c := range []struct {
-		name, query   string
-		orphans, kept bool
-	}{{"stored", "", false, false}, {"refused", "?missing=refuse", true, false}, {"pending", "", true, true}} {
+		name, query string
+		orphans     bool
+	}{{"stored", "", false}, {"refused", "?missing=refuse", true}, {"pending", "", true}} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
 			n.server.limits.bodies.all = 24 << 20
 			item := largeItem
@@ -230,7 +230,29 @@ func TestUnreadResultsPayOnlyForTheTextThatTheyKeep(t *testing.T) {
 			}
 			runtime.KeepAlive(body)
 			status := replyOn(n.send("ann", "POST /v1/claims/batch", padded(10<<20))).status
-			equal(t, "another's batch is refused beside "+c.name+" results", status == 429, c.kept)
+			equal(t, "another's batch is refused beside "+c.name+" results", status == 429, false)
 		})
+	}
+}
+
+func TestAPendingResultThatIsReadLateIsAsItWasFlushedOrIsRefused(t *testing.T) {
+	for _, purge := range []bool{false, true} {
+		n, parent, heal := cutOff(t)
+		item := largeItem
+		item.Kind, item.Parents, item.At = client.Derive, []string{parent}, time.Now()
+		want := toJSON(n.publish(n.ann, item))
+		n.mesh.onConfirm.Store(new(func(context.Context) {
+			if n.mesh.onConfirm.Store(nil); purge {
+				must(n.store.PurgePending(""))
+			} else {
+				heal(n)
+			}
+		}))
+		result := must(n.ann.PublishBatch(t.Context(), []client.Request{item}))[0]
+		if purge {
+			equal(t, "a purged claim's status", result.Error.Status, http.StatusServiceUnavailable)
+		} else {
+			equal(t, "it is as it was", toJSON(result.Claim) == want, true)
+		}
 	}
 }

@@ -85,7 +85,7 @@ func (s *server) publish(c *call, body *meteredBody, params *publishParams, batc
 	})
 	kept := 0
 	for _, o := range outcomes {
-		if o.Claim != nil {
+		if kept += cap(o.Missing) * len(claim.ID{}); o.Claim != nil {
 			kept += o.Claim.Memory()
 		}
 	}
@@ -172,14 +172,19 @@ func (s *server) replyTo(c *call, p *publish.Outcome, read func(claim.ID) (store
 	}
 	held, peers := p.Claim, &c.peers
 	if held == nil {
-		accepted, err := read(p.ID)
-		if errors.Is(err, store.ErrNotFound) { // a retry of one that was about to expire
+		now, err := read(p.ID)
+		switch gone := errors.Is(err, store.ErrNotFound); {
+		case gone && p.Pending:
+			err = c.refusalOfDraft(publish.ErrPurged)
+		case gone: // a retry of one that was about to expire
 			err = s.notHeld("at", p.ID)
+		case err == nil && p.Pending: // which is the state that was flushed
+			now, err = s.Store.AsPending(&now, p.Missing)
 		}
 		if err != nil {
 			return client.Claim{}, err
 		}
-		held = &accepted
+		held = &now
 	}
 	reply := claimOf(held)
 	switch {

@@ -20,7 +20,7 @@ import (
 // ConfirmDeadline is how long a publish waits for a second copy.
 const ConfirmDeadline = 2 * time.Second
 
-// MostKept is the most memory that an accepted claim which inherits its text may take and still be kept in its Outcome.
+// MostKept is the most memory that a claim which inherits its text, or is pending in a batch, may take and still be kept in its Outcome.
 const MostKept = 8 << 10
 
 // Mesh gets second copies. *mesh.Mesh is one.
@@ -96,8 +96,10 @@ type Outcome struct {
 	ID  claim.ID
 	// Pending is set if it waits for a parent, and Copied if a second node has flushed it or the lab has none.
 	Pending, Copied bool
-	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, and may be for any that inherits text.
+	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, its large pending ones, and may be for any that inherits text.
 	Claim *store.Resolved
+	// Missing is the parents that it waited for then.
+	Missing []claim.ID
 
 	block     claim.Block
 	finding   claim.FindingID // in which it makes or withdraws a statement, if that is known
@@ -213,7 +215,8 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 	if errors.Is(err, store.ErrNotFound) {
 		return ErrPurged
 	}
-	if o.Pending = held.Pending; o.Pending || o.single && (!inherits || held.Memory() <= MostKept) {
+	o.Pending, o.Missing = held.Pending, held.Missing
+	if small := held.Memory() <= MostKept; o.single && (small || o.Pending || !inherits) || o.Pending && small {
 		o.Claim = &held
 	}
 	return err

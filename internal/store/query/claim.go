@@ -204,6 +204,19 @@ func (v *view) pending(id *claim.ID) (r Resolved, err error) {
 	})
 }
 
+// AsPending returns a held claim as it was while it waited for some parents, whether or not they have come since.
+func (q *Queries) AsPending(held *Resolved, missing []claim.ID) (Resolved, error) {
+	c, id, err := claim.DecodeInPlace(held.Block.Payload)
+	if err != nil {
+		return Resolved{}, err
+	}
+	return answer(context.Background(), q, func(v *view) (Resolved, error) {
+		r, err := v.resolveWaiting(&pool.Waiting{ID: id, Block: held.Block, Claim: c})
+		r.Missing = missing
+		return r, err
+	})
+}
+
 func (v *view) resolveWaiting(w *pool.Waiting) (r Resolved, err error) {
 	r = v.own(w.ID, w.Block, &w.Claim)
 	r.Pending, r.Confidence = true, w.Claim.Confidence
