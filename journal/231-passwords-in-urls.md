@@ -46,5 +46,11 @@ We measured each rule on 54,407 names of files from Go and Debian, and on 1,000 
 The fourth took `sha256sum`. A package URL's path is never masked, or `e2fsprogs` would be. Without the fix the same test got five short tokens back unchanged.
 More subjects change, and the hash of a token of six or seven bytes gives it away to whoever tries them all.
 
-**What is left.** A token that reads as words. `/in/sesame` is the same bytes whether it is a secret or a page, so only masking every path would hide it. That
+**Words in a webhook.** A model that checked the argument below found that it ignores what comes before the token. Some webhooks let their owner choose the id, as in `/api/webhook/open-sesame`. So after a host or segment
+named `hooks` or `webhook`, all is masked if no part looks like a token, unless the path ends in a file. `TestAWebhooksTokenIsMaskedEvenIfItReadsAsWords` got each address back unchanged without it.
+`TestALongTokenInOneCaseIsMaskedThoughItHasFewDigits` and the open case had such a host by chance, and now have a plain one.
+
+That masks pages such as `/webhooks/setup` too, and the hash of a short word can be guessed. Such subjects change. So does the run of a report with one as a location, whose copy then counts once more after the upgrade.
+
+**What is left.** A token that reads as words, in an address that names no webhook. `/in/sesame` is the same bytes whether it is a secret or a page, so only masking every path would hide it. That
 would make each web finding unreadable, and the hash of a word hides nothing.

@@ -6,7 +6,7 @@ import (
 )
 
 func TestALongTokenInOneCaseIsMaskedThoughItHasFewDigits(t *testing.T) {
-	const address = "https://hooks.example/services/"
+	const address = "https://a.example/services/"
 	for _, token := range []string{"qzkvhwrtmx7bdlpgnsjc", "qzkvhwrtmxbdlpgnsj47", "QZKVHWRTMXBDLPGNSJCYQZ3VHWRTMXBD"} {
 		if got := maskAddresses(address + token); strings.Contains(got, token) {
 			t.Errorf("got %q", got)

@@ -77,6 +77,9 @@ var (
 	piece       = pattern.Lazy(`[A-Z]?[a-z]+|[0-9]+|[A-Z]+`)
 	unspeakable = pattern.Lazy(`[b-df-hj-np-tv-xz]{6}|[B-DF-HJ-NP-TV-XZ]{6}`)
 	apiVersion  = pattern.Lazy(`^v[0-9]+(alpha|beta)[0-9]*$`)
+	// webhook matches a host or a segment after which one's secret comes, unless the path ends in a file.
+	webhook  = pattern.Lazy(`(?i)^(web)?hooks?($|\.)`)
+	pageFile = pattern.Lazy(`\.[a-z]{1,4}$`)
 )
 
 // mayBeToken reports a segment that does not read as words and numbers. It takes about one name
@@ -92,14 +95,25 @@ func mayBeToken(segment string) bool {
 func maskPath(address string) string {
 	end := strings.IndexAny(address+"?", "?#;")
 	segments := strings.Split(address[:end], "/")
+	hook := slices.IndexFunc(segments, webhook().MatchString)
 	for i := 1; i < len(segments); i++ {
 		segment := segments[i]
 		if mayBeToken(percentEscape().ReplaceAllString(segment, "-")) && !strings.HasPrefix(segment, masked) && !advisoryID().MatchString(segment) && !beforeCommit().MatchString(segments[i-1]) {
-			segments[i] = masked + shortHash(segment)[:8]
+			segments[i] = maskSegment(segment)
+		}
+	}
+	// A webhook's address is its secret. If no part of it looks like one, its owner chose words.
+	if rest := segments[hook+1:]; hook >= 0 && !strings.Contains(strings.Join(rest, "/"), masked) && !pageFile().MatchString(address[:end]) {
+		for i, segment := range rest {
+			if segment != "" {
+				rest[i] = maskSegment(segment)
+			}
 		}
 	}
 	return strings.Join(segments, "/") + address[end:]
 }
+
+func maskSegment(segment string) string { return masked + shortHash(segment)[:8] }
 
 func plainValue(value string) bool {
 	for part := range strings.FieldsFuncSeq(value, func(r rune) bool { return strings.ContainsRune("/,+&?#!", r) }) {

@@ -89,3 +89,18 @@ func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAWebhooksTokenIsMaskedEvenIfItReadsAsWords(t *testing.T) {
+	for _, mask := range []func(string) string{maskAddresses, normalRemote} {
+		for _, address := range []string{"https://hooks.example/in/sesame", "https://home.example/api/webhook/open-sesame/send", "https://chat.example/hooks/sesame/?page=2"} {
+			if got := mask(address); strings.Contains(got, "sesame") || got != mask(got) || got == mask(strings.Replace(address, "sesame", "barley", 1)) {
+				t.Errorf("%q became %q", address, got)
+			}
+		}
+		for _, address := range []string{"https://a.example/src/hooks/useRow.js", "https://a.example/api/webhooks", "https://hookshot.example/in/page"} {
+			if got := mask(address); got != address {
+				t.Errorf("%q became %q", address, got)
+			}
+		}
+	}
+}

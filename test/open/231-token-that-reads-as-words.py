@@ -1,6 +1,6 @@
 """No secret of a URL is published.
 
-Steps: a result's location is a webhook whose token is 10 lower-case letters that can be spoken.
+Steps: a result's location ends in a token of 10 lower-case letters that can be spoken, and nothing in it names a webhook.
 Got: the token is in the subject. Right: it is masked.
 Cause: nothing tells it from a page's name (internal/sarif/uri.go, mayBeToken).
 """
@@ -13,7 +13,7 @@ from faults import *
 
 
 async def main(scratch):
-    where = {"physicalLocation": {"artifactLocation": {"uri": "https://hooks.example/in/kovatelumi"}}}
+    where = {"physicalLocation": {"artifactLocation": {"uri": "https://a.example/in/kovatelumi"}}}
     report = json.dumps(
         {
             "version": "2.1.0",
