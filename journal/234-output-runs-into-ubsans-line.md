@@ -22,6 +22,9 @@ the commonest log there is.
 
 **A token of letters alone** was still published, as `qHxWkTzRmBvLpNcJa.c:1`, since only digits made a name look random. A case that keeps turning now does too. `TestNeighbours` has the row.
 
+**A long name was refused.** Any 48 letters in a row passed for a token, so a file such as `AbstractParserOfHeadersAndPalettesForInterlacedImagesTest.cpp` could not be imported without a stack. Such a row now passes if it is all words with a capital each
+(`TestALongFileNameThatReadsAsWordsIsNoToken`, refused without the fix). One of 200,000 random tokens of 48 letters does too. Asking only that the 48 be in one case let 9% through. Names such as `h264idct8x8.c` are still refused, as were 16 of 5,200 installed C and C++ files: they have the form of a short token.
+
 ## What is left, and why no reader can mend it
 
 One plain word at the start of a line joins the name. We built one program twice with gcc 12 and `-fsanitize=undefined`: as `sum.c`, printing `loading` with no line end, and as

@@ -80,8 +80,11 @@ func (r *report) atSite(f frame) bool { return r.confirmSite(f.file, f.line) }
 
 var (
 	fileName = pattern.Lazy(`^[\pL\pN_][-\pL\pN_+]*(\.[-\pL\pN_+]+)*$`)
-	// randomText has digits among its letters more than once, a case that keeps turning, or a word that is longer than a file's would be.
-	randomText = pattern.Lazy(`\pN\pL+\pN+\pL|\p{Ll}\p{Lu}+(\p{Ll}{1,2}\p{Lu}+){3}|[\pL\pN]{48}`)
+	// randomText has digits among its letters more than once, or a case that keeps turning.
+	randomText = pattern.Lazy(`\pN\pL+\pN+\pL|\p{Ll}\p{Lu}+(\p{Ll}{1,2}\p{Lu}+){3}`)
+	// longText is random too, unless it is camelWords.
+	longText   = pattern.Lazy(`[\pL\pN]{48,}`)
+	camelWords = pattern.Lazy(`^\p{Ll}{0,16}(\p{Lu}\p{Ll}{1,16})*$`)
 	plainWord  = pattern.Lazy(`^\pL[-\pL_]*[.,:=]*$`)
 )
 
@@ -93,7 +96,7 @@ func mayBeGlued(site, prefix, above string) bool {
 	switch {
 	case line == "":
 		return false
-	case !fileName().MatchString(name) || randomText().MatchString(name):
+	case !fileName().MatchString(name) || randomText().MatchString(name) || !camelWords().MatchString(longText().FindString(name)):
 		return true
 	case name != file || strings.ContainsAny(prefix[max(len(prefix)-3, 0):], "|]>"):
 		return false
