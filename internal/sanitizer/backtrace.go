@@ -12,8 +12,9 @@ import (
 // So a line is a frame only if all of it has the form that Rust gives the frames of this backtrace.
 
 var (
-	rustCall   = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
-	rustSource = pattern.Lazy(`^(.*? )??at (.+\.(?i:rs|s|c|cc|cpp|cxx|h|hpp|m|mm|inc)(?::[0-9]+){1,2})$`)
+	rustCall = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
+	// rustSource takes a file of another kind, which Rust may include, only with a folder and a column.
+	rustSource = pattern.Lazy(`^(.*? )??at (.+\.(?i:rs|s|c|cc|cpp|cxx|h|hpp|m|mm|inc)(?::[0-9]+){1,2}|(?:\.?[/\\]|[A-Za-z]:\\).+:[0-9]+:[0-9]+)$`)
 	// rustSymbol is what a symbol has outside its angle brackets.
 	rustSymbol = pattern.Lazy(`^(?:[\pL\pM\pN_:.$@]|\[[0-9a-f]+\]|\{[{\w.:#]+\}+)*$`)
 	// notBrackets takes out the arrows and the characters in quotes that would pass for angle brackets.

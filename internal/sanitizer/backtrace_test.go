@@ -87,3 +87,29 @@ func TestRareRustSymbolsAreNotTakenForOtherOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestBothManglingsGiveATypeOneName(t *testing.T) {
+	for want, symbols := range map[string][]string{
+		"fn(usize)__u8":             {"fn(usize) -> u8", "fn(usize) .> u8"},
+		"(u8,u16)":                  {"(u8, u16)", "(u8,u16)"},
+		"&dyn_m::Next+m::Shareable": {"&dyn m::Next<u8, Item = u8> + m::Shareable", "&dyn m::Next<u8>+Item = u8+m::Shareable"},
+	} {
+		for _, symbol := range symbols {
+			for _, source := range []string{"./m.rs", "/w/m.rs"} {
+				_, got := mustRead(t, backtrace(false, "<"+symbol+" as m::P>::go\n at "+source+":3:5", "m::main"))
+				if !slices.Equal(got, []string{"panic m.rs " + want + "::P::go < m::main"}) {
+					t.Errorf("%s in %s: got %q", symbol, source, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAnIncludedFileOfAnyNameIsARustFramesSource(t *testing.T) {
+	for _, source := range []string{"./gen.in", "/w/out/gen.in", `.\gen.in`} {
+		text := strings.Replace(backtrace(false, "m::made\n at "+source+":1:42", "m::main\n at ./m.rs:9:1"), "m.rs:3:5", "gen.in:1:42", 1)
+		if _, got := mustRead(t, text); !slices.Equal(got, []string{"panic gen.in m::made < m::main"}) {
+			t.Errorf("%s: got %q", source, got)
+		}
+	}
+}

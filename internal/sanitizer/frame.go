@@ -133,7 +133,7 @@ func parseFrame(text string, rust bool) frame {
 
 var (
 	// unbracketed is what has a bracket or a space that belongs to one word of a signature.
-	unbracketed = pattern.Lazy("operator(\\(\\)|\\[\\]|[-+*/%^&|~!=<>,]+)|->|.anonymous namespace.|decltype ?")
+	unbracketed = pattern.Lazy("operator(\\(\\)|\\[\\]|[-+*/%^&|~!=<>,]+)|[-.]>|.anonymous namespace.|decltype ?")
 	qualifier   = pattern.Lazy(`^(const\b|volatile\b|&&?$|\[clone )`)
 )
 

@@ -41,6 +41,9 @@ var (
 	rustClosure = pattern.Lazy(`\{\{closure\}\}|\{(closure|async_fn|async_block)[^}]*\}`)
 	// rustLength is an array's, which has a type only in a full backtrace.
 	rustLength = pattern.Lazy(`\b([0-9]+)usize\]`)
+	// The older mangling has no spaces in a list of types, and puts a trait's associated types after its arguments.
+	rustLists   = strings.NewReplacer(", ", ",", " + ", "+")
+	rustBinding = pattern.Lazy(`\+\w+ = [^+]*`)
 	// rustGenerics matches an innermost list of type arguments.
 	rustGenerics = pattern.Lazy(`(\w)(?:::)?<[^<>]*>`)
 	// A method is <Type>::f or <Type as Trait>::f, and in the older mangling also module::<impl Trait for Type>::f.
@@ -54,7 +57,7 @@ func rustName(signature string) (name string, library bool) {
 		code, _ := strconv.ParseUint(escape[2:4], 16, 7) // the pattern has only hex digits
 		return string(rune(code))
 	})
-	name = strings.NewReplacer("->", "", "::<impl ", "::\x00impl ").Replace(rustClosure().ReplaceAllString(name, "closure"))
+	name = strings.NewReplacer("->", "", ".>", "", "::<impl ", "::\x00impl ").Replace(rustClosure().ReplaceAllString(name, "closure"))
 	for before := ""; name != before; {
 		before, name = name, rustGenerics().ReplaceAllString(name, "$1")
 	}
@@ -68,6 +71,7 @@ func rustName(signature string) (name string, library bool) {
 		return name, rustLibrary().MatchString(name)
 	}
 	library = (!strings.Contains(owner, "::") || rustLibrary().MatchString(owner)) && (trait == "" || rustLibrary().MatchString(trait))
+	owner = rustBinding().ReplaceAllString(rustLists.Replace(owner), "")
 	if trait != "" {
 		owner += "::" + trait[strings.LastIndexByte(trait, ':')+1:]
 	}
