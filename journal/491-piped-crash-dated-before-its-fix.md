@@ -4,4 +4,4 @@
 
 **Cause.** An import dates its claims by its start, unless they are JSON Lines from a pipe. A log from a pipe can be written later too.
 
-**Fix.** Anything from a pipe is dated as it is read. `TestALogFromAPipeIsDatedAsItIsRead` failed without that, and the tester's case holds. It costs nothing more.
+**Fix.** Anything from a pipe is dated as it is read. `TestALogFromAPipeIsDatedAsItIsRead` failed without that, and the tester's case holds. It cost [702](702-piped-reports-imported-at-once.md), whose fix narrows it.

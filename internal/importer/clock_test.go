@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/client"
@@ -84,5 +85,49 @@ func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
 	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
 	if err != nil || !source.live {
 		t.Errorf("it is dated by the start of the import: %v", err)
+	}
+}
+
+// A datingNode notes the date of each claim, and says that every finding was resolved at one time.
+type datingNode struct {
+	resolved time.Time
+	dated    []time.Time
+}
+
+func (n *datingNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	var batch struct{ Claims []client.Request }
+	if r.URL.Path == "/v1/status" {
+		_, _ = fmt.Fprint(w, `{"agent":"ada"}`)
+	} else if r.Method != http.MethodPost {
+		_, _ = fmt.Fprintf(w, `{"findings":[{"resolved_at":%q}]}`, n.resolved.Format(time.RFC3339Nano))
+	} else if err := json.NewDecoder(r.Body).Decode(&batch); err == nil {
+		n.dated = append(n.dated, batch.Claims[0].DefaultAt)
+		_, _ = fmt.Fprint(w, `{"results":[{"status":"stored"}]}`)
+	}
+	return w.Result(), nil
+}
+
+func TestAPipedReportThatIsThereAtOnceIsDatedAsAFile(t *testing.T) {
+	for _, c := range []struct{ after, resolved, want time.Duration }{
+		{time.Second, -time.Hour, 0}, {time.Second, time.Millisecond, time.Second}, {time.Minute, -time.Hour, time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &datingNode{resolved: time.Now().Add(c.resolved)}
+			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+			for range 2 {
+				source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+				if err == nil {
+					err = im.Publish(t.Context(), client.New("http://node.invalid", "token", client.HTTPClient(&http.Client{Transport: node})), source)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(c.after)
+			}
+			if got := node.dated[1].Sub(node.dated[0]); got != c.want {
+				t.Errorf("%+v: the second pipe was dated %v after the first", c, got)
+			}
+		})
 	}
 }

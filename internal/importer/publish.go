@@ -84,6 +84,7 @@ type Import struct {
 // an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
+	read := time.Now()
 	return im.each(source, func(round []Item) error {
 		var err error
 		if source.Format == Sanitizer {
@@ -92,11 +93,15 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 		if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
+		live := source.live
+		if err == nil && live {
+			live, err = im.clock.isNews(ctx, withdrawn.node, round, read)
+		}
 		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
 		}
 		var requests []json.RawMessage
-		im.clock.begin(time.Now(), source.live)
+		im.clock.begin(time.Now(), live)
 		for _, item := range round {
 			if item.Request != nil {
 				requests = append(requests, im.clock.date(item))

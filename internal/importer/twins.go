@@ -21,7 +21,7 @@ func (im *Import) joinTwins(ctx context.Context, node *client.Client, round []It
 		}
 		crash := sanitizer.Sighting{Name: claim.NormalSubject(item.observed.Subject), Text: item.observed.Body}
 		stem := crash.Stem()
-		if stem == "" {
+		if stem == "" || len(stem) > claim.MaxSubject {
 			continue
 		}
 		held, err := caughtUp(im, node, func(node *client.Client) ([]client.Claim, error) { return heldReports(ctx, node, crash, stem) })

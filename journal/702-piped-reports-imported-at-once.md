@@ -1,0 +1,15 @@
+# 702. Agents that piped in the same reports at once counted twice
+
+**Found by** a model that followed a lead from the fix for [491](491-piped-crash-dated-before-its-fix.md), which caused it. Four agents each ran `import <(cat 0.sarif) <(cat 1.sarif) <(cat 2.sarif)` together. The count was 2 in four rounds of ten. With files, or with one pipe, it was 1 in all ten.
+
+**Cause.** Each pipe was dated as it was read, so different agents were first with different runs, as in [466](466-one-folder-imported-at-once.md).
+
+**Fix.** A piped report keeps the import's date if it ends within 5 s of it, which is as far as a lab's clocks may differ, and none of its findings has been resolved since (`importer/clock.go`). A report is read whole, so its later batches are no newer than its first.
+
+**What was weighed.** The 5 s alone would bring 491 back for a quick resolve. Asking about resolves alone would miss one across a split, for up to an hour. Reading all pipes first would hold back every file until the fuzzer ends.
+
+**Test.** `TestAPipedReportThatIsThereAtOnceIsDatedAsAFile`, in virtual time. Without the fix the second pipe was dated 1 s after the first. The four agents now count 1 in ten rounds of ten, and a crash piped in just after a resolve still reopens its finding.
+
+**Cost.** One read for each result of a later pipe, in those 5 s. A resolve in them that has not reached the node can hide a piped crash that follows it within them.
+
+**What is left.** Pipes that end later are dated apiece. Nothing tells such a pipe from a program that has just crashed, and the count is then that of agents who each saw a different run first.
