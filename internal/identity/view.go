@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
@@ -244,6 +245,9 @@ func (v *View) Established(n Node) bool {
 	latest := max(v.byID[n.Enrolment].Issued, announced.Issued)
 	return !slices.ContainsFunc(v.records, func(r *record) bool { return r.Kind == nodeEnrolment && r.Founder && r.Issued > latest })
 }
+
+// LastIssued returns about when the authority signed the newest of its records, by its own clock.
+func (v *View) LastIssued() time.Time { return time.UnixMicro(int64(v.lastIssued)) }
 
 // Awaited lists the nodes that have yet to announce themselves, and are Expected somewhere.
 func (v *View) Awaited() []Node { return v.awaited }

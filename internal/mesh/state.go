@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
@@ -90,6 +91,14 @@ func CheckRecords(fsys disk.FS, dir, dataDir string, view *identity.View, name s
 		return fmt.Errorf("this node has lost some of the lab's records: it had %d, and has %d", had, view.Issued())
 	}
 	return nil
+}
+
+// recordsFreshFor is how long records are taken for all that there are, so that a lab which is started as it is made need not wait.
+const recordsFreshFor = 10 * time.Minute
+
+// oldRecords reports whether the authority's newest record is older than that. A clock that is far behind it proves nothing.
+func oldRecords(view *identity.View, now time.Time) bool {
+	return now.Sub(view.LastIssued()).Abs() > recordsFreshFor
 }
 
 // NoteRecords writes down how many records the node holds, if that has changed. What the disk refuses waits for the next save.

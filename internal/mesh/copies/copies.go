@@ -40,6 +40,8 @@ type Host interface {
 	Hurry()
 	// Members is that of package tree.
 	Members() roster.Set
+	// Listening is that of package coverage.
+	Listening() bool
 	// Own is that of package cuts.
 	Own() retention.Cut
 }
@@ -149,7 +151,7 @@ func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Req
 	r := &Request{done: done, cut: c.host.Own(), began: c.links.Now()}
 	r.begin(ids, c.host.Head())
 	c.requests = append(c.requests, r)
-	if c.links.Roster().Alone() {
+	if c.links.Roster().Alone() && !c.host.Listening() {
 		for i := range r.Held {
 			r.Held[i] = true
 		}

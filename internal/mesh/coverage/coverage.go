@@ -55,6 +55,8 @@ type Table struct {
 	// been with a ready peer.
 	admitted, metReady bool
 	since              time.Duration
+	// Until listenUntil, only a sound disk shows that the roster is the whole lab.
+	listenUntil time.Duration
 	// known is set once a node that has joined the lab has had this one on its roster.
 	known bool
 	// failure is why the node cannot write.

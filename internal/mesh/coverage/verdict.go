@@ -15,6 +15,9 @@ const readyPercent = 45
 // again, and then the moves in the trees and the marking for a cut that have waited all begin at once.
 const recovery = 20 * time.Second
 
+// foundWithin is how long a lab takes, at most, to dial a node that is missing from its trees: two passes over them.
+const foundWithin = 30 * time.Second
+
 // Verdict is what the watermarks amount to.
 type Verdict struct {
 	Ready  bool
@@ -25,6 +28,8 @@ type Verdict struct {
 	Oldest    time.Duration
 	// Recovering is set from the first sign of a heal until enough watermarks are from after the last.
 	Recovering bool
+	// Listening is set while the node has met all that it knows, but waits to hear whether the lab has others.
+	Listening bool
 	// Earned is set when the node is level with enough of the lab for its disk to be trusted, and is not yet admitted.
 	Earned bool
 	// Until is when the verdict may no longer hold.
@@ -47,6 +52,9 @@ func (t *Table) Doubt() {
 	t.unproven = true
 	t.change()
 }
+
+// DoubtRoster notes that this node has started with records so old that the lab may have grown since.
+func (t *Table) DoubtRoster() { t.listenUntil, t.stale = t.since+foundWithin, true }
 
 // Admit follows an Earned verdict, once the disk has a record of it.
 func (t *Table) Admit() {
@@ -82,8 +90,10 @@ type tally struct {
 	members, recovered int
 }
 
-// majority reports whether most nodes are level, though any one of the unproven disks be old.
-func (n *tally) majority() bool { return 2*(n.level+max(0, n.unproven-1)) > n.counted }
+// sound counts the nodes that are level, though any one of the unproven disks be old.
+func (n *tally) sound() int { return n.level + max(0, n.unproven-1) }
+
+func (n *tally) majority() bool { return 2*n.sound() > n.counted }
 
 // SetMembers takes the nodes in this one's tree.
 func (t *Table) SetMembers(members roster.Set) { t.members, t.stale, t.median = members, true, 0 }
@@ -103,6 +113,9 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
+	case !t.admitted && n.unmet == 0 && n.sound() == 0 && now < t.listenUntil:
+		v.Listening, v.Until = true, min(v.Until, t.listenUntil)
+		v.Reason = fmt.Sprintf("every disk that it knows of is empty or may be old, so the lab may have nodes that it does not know; it listens for them in its first %.0f s", foundWithin.Seconds())
 	case !t.admitted && t.unproven:
 		v.Earned = n.majority() || n.unmet == 0
 		v.Reason = "its machine has restarted or its disk was unmounted, so that may be an old image; it waits to be in sync with a majority and one more, or with all the other nodes" + t.unmet()

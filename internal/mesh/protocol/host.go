@@ -21,6 +21,8 @@ func (h host) Members() roster.Set { return h.tree.Members() }
 
 func (h host) MedianAge() time.Duration { return h.coverage.MedianAge(h.links.Now()) }
 
+func (h host) Listening() bool { return h.verdict.Listening }
+
 func (h host) Keepers() []*identity.Node { return h.tree.Keepers() }
 func (h host) Hurry()                    { h.spread.Hurry() }
 

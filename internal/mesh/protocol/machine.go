@@ -68,6 +68,8 @@ type Config struct {
 	// Join records that this node, a newcomer, has been level with the lab.
 	Join        func() error
 	AssumeReady bool
+	// OldRecords is set if the lab may have grown since the newest of the node's records was signed.
+	OldRecords bool
 	// NoTree leaves all spreading to repair.
 	NoTree bool
 	// Compress has backlogs come compressed.
@@ -127,6 +129,9 @@ func New(now time.Duration, c Config) *Machine {
 	m.coverage = coverage.New(now, m.links.Roster(), c.State.Trusted)
 	if c.State.Unproven {
 		m.coverage.Doubt()
+	}
+	if c.OldRecords {
+		m.coverage.DoubtRoster()
 	}
 	m.health = health.New(m.links, health.Config{
 		Clocks: m.clocks, Coverage: m.coverage, Certificate: c.Certificate, Slow: c.Slow, Place: c.Place, Past: c.State.Past, Moved: c.Moved,

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -25,6 +26,8 @@ type node struct {
 	peer  identity.Node
 	store *memStore
 	state protocol.State
+	// bundle, if set, has its records in place of the lab's registry. They are old.
+	bundle *identity.Registry
 	// skew is how far its wall clock is out. Its monotonic clock starts afresh at each start.
 	skew, zero time.Duration
 	// Both clocks have run fast by the fraction slew since slewedAt.
@@ -106,7 +109,7 @@ func (n *node) startAssuming(ready bool) {
 	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now - n.gained()
 	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
 	n.machine = protocol.New(n.clock(), protocol.Config{
-		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: n.w.registry, State: n.state, Save: n.save,
+		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
 		Collector: &collector{node: n}, Context: context.Background(),
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
