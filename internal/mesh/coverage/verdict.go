@@ -84,14 +84,14 @@ type tally struct {
 	covered, spared int
 	// level are those with a trusted watermark from after since, and unmet the others with none at all from then.
 	level, unmet int
-	// unproven are those that would be level, but for their disks.
-	unproven int
+	// unproven are those that would be level, but for their disks. One machine has together of them, and none has more.
+	unproven, together int
 	// members are those in this node's tree, and recovered those with a watermark from after the last sign of a heal.
 	members, recovered int
 }
 
-// sound counts the nodes that are level, though any one of the unproven disks be old.
-func (n *tally) sound() int { return n.level + max(0, n.unproven-1) }
+// sound counts the nodes that are level, though any one machine be on an old image.
+func (n *tally) sound() int { return n.level + n.unproven - n.together }
 
 func (n *tally) majority() bool { return 2*n.sound() > n.counted }
 
@@ -118,7 +118,7 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 		v.Reason = fmt.Sprintf("every disk that it knows of is empty or may be old, so the lab may have nodes that it does not know; it listens for them in its first %.0f s", foundWithin.Seconds())
 	case !t.admitted && t.unproven:
 		v.Earned = n.majority() || n.unmet == 0
-		v.Reason = "its machine has restarted or its disk was unmounted, so that may be an old image; it waits to be in sync with a majority and one more, or with all the other nodes" + t.unmet()
+		v.Reason = "its machine has restarted or its disk was unmounted, so that may be an old image; it waits to be in sync with a majority and one more machine, or with all the other nodes" + t.unmet()
 	case !t.admitted && t.trusted:
 		v.Earned = t.metReady && enough(n.level, n.counted) || n.majority()
 		v.Reason = fmt.Sprintf("it has started or paused, and is in sync with %d of %d nodes; it waits for a majority, or for %d%% with a peer that answers reads", n.level, n.counted, readyPercent)
@@ -140,6 +140,7 @@ func enough(some, all int) bool { return 100*some >= readyPercent*all }
 
 // count fills in what v says of watermarks.
 func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
+	unprovenOn := map[string]int{}
 	for rank := range t.entries {
 		e, self := &t.entries[rank], rank == t.roster.Rank
 		covered := self || e.covered(now)
@@ -160,7 +161,9 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 		}
 		switch met := e.at >= t.since; {
 		case self && t.unproven, met && e.unproven:
-			n.unproven++
+			host := t.roster.Nodes[rank].Host
+			unprovenOn[host]++
+			n.unproven, n.together = n.unproven+1, max(n.together, unprovenOn[host])
 		case self && t.trusted, met && !e.untrusted:
 			n.level++
 		case !self && !met:

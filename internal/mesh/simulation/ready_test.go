@@ -112,6 +112,26 @@ func TestAnImageThatNobodyCanTellMakesNoMajority(t *testing.T) {
 	}
 }
 
+// Ranks 0 and 4 share a machine. Only they and the node that is down have seen what came after its image.
+func TestAnImageOfOneMachineWithTwoNodesMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, hosts: 4, rate: 20})
+	imaged, away, witness := []*node{w.all[0], w.all[4]}, w.all[1:3], w.all[3]
+	each(away, (*node).kill)
+	putBack := []func(){imaged[0].image(), imaged[1].image()}
+	w.run(10 * time.Second)
+	witness.kill()
+	for i, n := range imaged {
+		putBack[i]()
+		n.cutPower()
+	}
+	back := slices.Concat(imaged, away)
+	each(back, (*node).start)
+	w.keepRefusing("", back...)
+	witness.start()
+	w.converge(10 * time.Second)
+}
+
 // The second newcomer has it on its roster, and nobody else need have either.
 func TestANewcomerIsUnknownUntilItReachesTheLab(t *testing.T) {
 	t.Parallel()
