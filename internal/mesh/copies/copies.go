@@ -125,7 +125,10 @@ type Copies struct {
 
 // New returns the Copies of a node that starts with so many claims that may have one copy, beside its pool.
 func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
-	return &Copies{links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}, followed: t.Roster(), failedAt: map[string]time.Duration{}}
+	return &Copies{
+		links: t, store: s, host: host, lone: max(lone, uint64(s.Waiting())), holders: map[string]uint64{}, followed: t.Roster(), failedAt: map[string]time.Duration{},
+		reclaim: reclaim{called: map[string]bool{}},
+	}
 }
 
 // Unspread returns the claims for which this process has found no second copy. Do not write to it.
@@ -239,9 +242,12 @@ func (c *Copies) Opened(l *links.Link) {
 		delete(c.holders, name)
 		c.doubtLog()
 	}
+	if l.Asks() && !l.Dialled() {
+		c.calledBack(l)
+	}
 	if slices.Contains(c.reclaim.links, l) {
 		c.links.Send(l, new(wire.Reclaim), nil)
-	} else if l.Purpose() == wire.Copy && l.Dialled() {
+	} else if l.Asks() {
 		c.retry()
 	}
 }

@@ -104,7 +104,7 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 
 // Arriving tells a peer that waits for nothing else that its frame is on its way, so that it keeps a slow link.
 func (k *Keeper) Arriving(l *links.Link) {
-	if l.Open() && l.Purpose() == wire.Copy && !l.Dialled() && k.unanswered[l] == 0 && k.links.Now() >= l.Spoke()+links.MaxSilence/5 {
+	if l.Open() && l.Keeps() && k.unanswered[l] == 0 && k.links.Now() >= l.Spoke()+links.MaxSilence/5 {
 		k.links.Send(l, new(wire.Receiving), nil)
 	}
 }
@@ -226,10 +226,10 @@ func (k *Keeper) flushGroup() {
 	})
 }
 
-// sweep forgets the links that have closed, and closes those whose dialler has stopped probing.
+// sweep forgets the links that have closed, and closes those whose peer has stopped probing.
 func (k *Keeper) sweep() {
 	for _, l := range k.links.All() {
-		if l.Open() && l.Purpose() == wire.Copy && !l.Dialled() && k.links.Idle(l, 3*probeEvery) {
+		if l.Open() && l.Keeps() && k.links.Idle(l, 3*probeEvery) {
 			k.links.Drop(l, "idle")
 		}
 	}

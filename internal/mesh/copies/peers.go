@@ -29,7 +29,7 @@ const (
 	candidates, maxSpares = 2, 4
 )
 
-// peer is a copy link that this node has dialled: to a keeper, or else to a spare.
+// peer is a copy link on which this node asks: to a keeper, or else to a spare.
 type peer struct {
 	link *links.Link
 	// first is set for the keeper in the first tree, in a lab that is large and busy enough for keepers to gather.
@@ -92,6 +92,11 @@ func (p *peer) has(r *Request) bool {
 
 // forgetClosed also closes each link that has stopped answering. A peer speaks while a question is slow to reach it.
 func (c *Copies) forgetClosed() {
+	for _, p := range c.peers {
+		if l := p.link; l.Closed() && !l.Connected() && !c.reaches(l.Peer()) {
+			c.askToCallBack(l.Peer())
+		}
+	}
 	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool {
 		if len(p.asked) > 0 && c.links.Due(p.asked[0].at+links.MaxSilence) && c.links.Silent(p.link, links.MaxSilence) {
 			c.links.Drop(p.link, "it does not answer")
@@ -152,9 +157,11 @@ func (c *Copies) linked(n *identity.Node) bool {
 	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.link.Peer().Name == n.Name })
 }
 
-func (c *Copies) dial(n *identity.Node) {
+func (c *Copies) dial(n *identity.Node) { c.add(c.links.Dial(*n, wire.Copy)) }
+
+func (c *Copies) add(l *links.Link) {
 	now := c.links.Now()
-	c.peers = append(c.peers, &peer{link: c.links.Dial(*n, wire.Copy), askedAt: now, usedAt: now})
+	c.peers = append(c.peers, &peer{link: l, askedAt: now, usedAt: now})
 }
 
 // suits reports whether a copy on n is worth having beside this node's, and for a request if one is given. Where the

@@ -21,6 +21,8 @@ type reclaim struct {
 	owed, queue []string
 	links       []*links.Link
 	rounds      backoff
+	// called has the nodes that could not be dialled, and have been asked to call back.
+	called map[string]bool
 	// known has the nodes that have been entered in owed, as of a roster, if this process has found a loss.
 	known  map[string]bool
 	roster uint64
@@ -60,6 +62,9 @@ func (c *Copies) AdvanceReclaim() {
 		if l.Open() && c.links.Silent(l, links.MaxSilence) {
 			c.links.Drop(l, "it does not answer")
 		}
+		if l.Closed() && !l.Connected() {
+			r.called[l.Peer().Name] = slices.Contains(r.owed, l.Peer().Name) && c.askToCallBack(l.Peer())
+		}
 		return l.Closed()
 	})
 	if len(r.owed) > 0 && len(r.queue)+len(r.links) == 0 && c.links.Due(r.rounds.until) {
@@ -76,6 +81,7 @@ func (c *Copies) AdvanceReclaim() {
 }
 
 func (r *reclaim) settle(name string) {
+	delete(r.called, name)
 	r.owed = slices.DeleteFunc(slices.Clone(r.owed), func(owed string) bool { return owed == name })
 }
 
@@ -98,7 +104,7 @@ func (c *Copies) Reclaimed(l *links.Link, msg *wire.Reclaimed, admit func(clock 
 // GiveBack answers a Reclaim with the next of the pool's claims that were signed on the peer. It reports whether
 // the link allows one.
 func (c *Copies) GiveBack(l *links.Link, msg *wire.Reclaim) bool {
-	if l.Purpose() != wire.Copy || l.Dialled() {
+	if !l.Keeps() {
 		return false
 	}
 	name, answer, seen := l.Peer().Name, &wire.Reclaimed{Cut: c.host.Own()}, 0

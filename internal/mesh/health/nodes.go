@@ -82,7 +82,7 @@ func (t *Table) Witnesses() (ids []links.ID) {
 	var peers []uint64
 	for _, l := range t.links.All() {
 		key := roster.Key(*l.Peer())
-		sends := l.Purpose() == wire.Tree || l.Purpose() == wire.Copy && l.Dialled()
+		sends := l.Purpose() == wire.Tree || l.Asks()
 		if l.Open() && sends && t.reports[key].Why != vitals.Network && !slices.Contains(peers, key) {
 			ids, peers = append(ids, l.ID()), append(peers, key)
 		}

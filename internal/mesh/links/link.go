@@ -19,6 +19,7 @@ type Link struct {
 	peer      identity.Node
 	purpose   wire.Purpose // zero on an accepted link until its Hello
 	dialled   bool
+	reversed  bool        // set on a copy link whose dialler keeps the copies
 	hello     *wire.Hello // the peer's
 	version   uint8
 	roundTrip time.Duration
@@ -57,6 +58,12 @@ func (l *Link) Purpose() wire.Purpose { return l.purpose }
 
 // Dialled reports whether this node made the link.
 func (l *Link) Dialled() bool { return l.dialled }
+
+// Asks reports whether this is a copy link on which the peer keeps copies for this node.
+func (l *Link) Asks() bool { return l.purpose == wire.Copy && l.dialled != l.reversed }
+
+// Keeps reports whether it is one on which this node keeps them for the peer.
+func (l *Link) Keeps() bool { return l.purpose == wire.Copy && l.dialled == l.reversed }
 
 // Hello returns the peer's greeting, on a link that has opened.
 func (l *Link) Hello() *wire.Hello { return l.hello }

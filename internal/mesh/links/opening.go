@@ -36,7 +36,7 @@ func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 	l.connected, l.heard, l.shared, l.ranked, l.keys = true, t.now, r.View, r.Hash, r.Keys
 	hello := &wire.Hello{
 		Lowest: wire.LowestVersion, Highest: wire.HighestVersion, Release: release.Version(), Level: release.Level,
-		Purpose: l.purpose, Process: t.process, Clock: t.now, Roster: r.Hash, Records: r.View.Digest(),
+		Purpose: l.purpose, Keeps: l.reversed, Process: t.process, Clock: t.now, Roster: r.Hash, Records: r.View.Digest(),
 	}
 	t.Host.Greet(l, hello)
 	t.send(l, hello, nil)
@@ -72,7 +72,7 @@ func (t *Table) onHello(l *Link, hello *wire.Hello) bool {
 		return true
 	}
 	if !l.dialled {
-		l.purpose = hello.Purpose
+		l.purpose, l.reversed = hello.Purpose, hello.Keeps
 	}
 	if l.purpose < wire.Tree || hello.Process&3 != 2 {
 		return false

@@ -139,6 +139,19 @@ func (t *Table) Dial(peer identity.Node, purpose wire.Purpose) *Link {
 	return l
 }
 
+// DialToKeep starts a copy link for a peer that cannot dial, unless one is being opened or the peer has its share.
+func (t *Table) DialToKeep(peer identity.Node) {
+	made := 0
+	for _, l := range t.links {
+		if !l.closed && l.dialled && l.reversed && l.peer.Name == peer.Name {
+			if made++; !l.open || made == maxLinksPerPeer {
+				return
+			}
+		}
+	}
+	t.Dial(peer, wire.Copy).reversed = true
+}
+
 // Admit takes a connection that an enrolled peer has made. It returns zero if there is no room for it.
 func (t *Table) Admit(peer identity.Node) ID {
 	var earlier []*Link

@@ -67,7 +67,7 @@ func (h host) takes(l *links.Link) bool {
 	if l.Purpose() == wire.Tree {
 		return h.inTree()
 	}
-	return h.disk.Writable() || l.Purpose() != wire.Copy || l.Dialled()
+	return h.disk.Writable() || !l.Keeps()
 }
 
 func (h host) Failed(err error) {

@@ -279,9 +279,16 @@ func (m *Machine) route(l *links.Link, message wire.Message) bool {
 		return m.spread.Receive(l, msg)
 	case *wire.Confirm:
 		group := m.keeper.NextGroup()
-		valid := l.Purpose() == wire.Copy && !l.Dialled() && m.keeper.Receive(l, msg)
+		valid := l.Keeps() && m.keeper.Receive(l, msg)
 		m.gathered = valid && group > m.links.Now() && group == m.keeper.NextGroup()
 		return valid
+	case *wire.CallBack:
+		if !msg.Copy {
+			m.repair.CallBack(l.Peer())
+		} else if m.disk.Writable() {
+			m.links.DialToKeep(*l.Peer())
+		}
+		return true
 	case *wire.Confirmed:
 		return m.copies.Answered(l, msg)
 	case *wire.Reclaim:

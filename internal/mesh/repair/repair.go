@@ -178,6 +178,9 @@ func (r *Repair) askToCallBack(peer *identity.Node) {
 	}
 }
 
+// CallBack opens a link for a peer that has asked for one.
+func (r *Repair) CallBack(peer *identity.Node) { r.reach(peer, true) }
+
 func (r *Repair) dials() (n int) {
 	for _, s := range r.sessions {
 		if !s.link.Open() {
@@ -208,10 +211,6 @@ func (r *Repair) crowded() bool {
 
 // Receive takes a message, and reports whether l's state allows it.
 func (r *Repair) Receive(l *links.Link, message wire.Message) bool {
-	if _, is := message.(*wire.CallBack); is {
-		r.reach(l.Peer(), true)
-		return true
-	}
 	s := r.find(func(s *session) bool { return s.link == l })
 	if s == nil {
 		return false

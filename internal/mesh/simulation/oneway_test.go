@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/claim"
 )
 
 // onlyDials lets each node of a chain dial the next and no other, as firewalls may. A link then works both ways.
@@ -45,4 +47,43 @@ func TestABacklogCrossesLinksThatOnlyOneEndCanOpen(t *testing.T) {
 			})
 		}
 	}
+}
+
+// dialsNobody restarts a node behind a firewall that lets connections in, and none out.
+func (w *world) dialsNobody(n *node, stop func()) {
+	w.firewalled = func(from, _ int) bool { return from == n.rank }
+	stop()
+	n.start()
+	w.within(30*time.Second, "ready", w.allReady)
+}
+
+func TestANodeThatCannotDialGetsSecondCopiesAndDrains(t *testing.T) {
+	t.Parallel()
+	for _, c := range [][2]int{{3, 0}, {3, 2}, {30, 0}, {30, 1}, {30, 29}} {
+		t.Run(fmt.Sprint("rank ", c[1], " of ", c[0]), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: c[0]})
+			n := w.all[c[1]]
+			w.dialsNobody(n, n.kill)
+			w.run(10 * time.Second)
+			for range 3 {
+				ids, stored := []claim.ID{w.claims[w.batch(n, 1)[0]].id}, false
+				n.input(func(now time.Duration) { n.machine.Confirm(now, ids, nil, func() { stored = true }) })
+				w.within(2*time.Second, "stored", func() error { return unless(stored) })
+				w.run(40 * time.Second)
+			}
+			w.drain(n, 20*time.Second)
+		})
+	}
+}
+
+func TestANodeThatCannotDialGetsItsPendingClaimsBack(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	n := w.all[3]
+	claims := w.orphans(n, 100)
+	w.dialsNobody(n, n.wipe)
+	w.within(40*time.Second, "given back", func() error {
+		return unless(!slices.ContainsFunc(claims, func(c int32) bool { return !n.store.waits(c) }))
+	})
 }

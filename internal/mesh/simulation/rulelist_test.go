@@ -114,6 +114,8 @@ var rules = []rule{
 	{"few pulls run at once", "ANodeThatReturns", "repair/repair.go", "pulls == maxPulls", negated},
 	{"the end that was dialled pulls too, if it can at once", "ANodeThatCannotBeDialledIsPulled", "repair/repair.go", "r.crowded() {\n\t\tkind", "OFF || OLD"},
 	{"a peer that cannot be dialled calls back", "ABacklogCrosses", "repair/repair.go", "r.askToCallBack(s.link.Peer())", skipped},
+	{"for second copies too", "ANodeThatCannotDialGetsSecond", "copies/peers.go", "c.askToCallBack(l.Peer())", skipped},
+	{"and for a reclaim", "ANodeThatCannotDialGetsItsPending", "copies/reclaim.go", "c.askToCallBack(l.Peer())", negated},
 	{"a failed dial is not repeated at once", "APeerThatRefuses", "repair/repair.go", "r.links.Due(r.redialAt[peer.Name])", always},
 	{"dials are bounded", "ANodeAmongFrozen", "repair/repair.go", "r.dials() < maxDials", always},
 	{"an idle repair link is dropped", "AnIdleRepairLink", "repair/repair.go", "r.links.Idle(s.link", negated},

@@ -47,7 +47,9 @@ type Hello struct {
 	Level           uint64
 
 	Purpose Purpose // zero from the end that was dialled
-	Ready   bool
+	// Keeps is set on a copy link that answers a CallBack, and on which the dialler therefore keeps the copies.
+	Keeps bool
+	Ready bool
 	// Trusted is false while the sender's disk is empty, or known to be older than it was.
 	Trusted bool
 	// Process is random, and changes when the sender restarts. Log positions mean nothing across a change.
@@ -207,8 +209,8 @@ type Supply struct {
 // Taken says that the oldest Supply has been ingested, which makes room for another.
 type Taken struct{}
 
-// CallBack asks the receiver to open a repair link, which the sender has failed to do. Any link may carry it.
-type CallBack struct{}
+// CallBack asks the receiver to open a repair link, or else a copy link, which the sender has failed to do. Any link may carry it.
+type CallBack struct{ Copy bool }
 
 // Unknown stands for a frame of a kind that a later release has added. It is skipped.
 type Unknown struct{}
@@ -298,6 +300,7 @@ func (m *Hello) fields(c *codec) {
 	number(c, 10, &m.YourEpoch)
 	c.uint64(11, &m.Roster)
 	c.fixed(12, m.Records[:])
+	c.flag(13, &m.Keeps)
 	m.facts(c)
 }
 
@@ -380,11 +383,11 @@ func (m *Fetch) fields(c *codec) {
 	c.flag(2, &m.Compress)
 }
 
-func (m *Summary) fields(c *codec) { c.bytes(1, &m.Buckets) }
-func (m *Ranks) fields(c *codec)   { c.keys(1, &m.Keys) }
-func (m *Join) fields(c *codec)    { number(c, 1, &m.Tree) }
-func (m *Reclaim) fields(c *codec) { number(c, 1, &m.From) }
-func (*Taken) fields(*codec)       {}
-func (*Receiving) fields(*codec)   {}
-func (*CallBack) fields(*codec)    {}
-func (*Unknown) fields(*codec)     {}
+func (m *Summary) fields(c *codec)  { c.bytes(1, &m.Buckets) }
+func (m *Ranks) fields(c *codec)    { c.keys(1, &m.Keys) }
+func (m *Join) fields(c *codec)     { number(c, 1, &m.Tree) }
+func (m *Reclaim) fields(c *codec)  { number(c, 1, &m.From) }
+func (*Taken) fields(*codec)        {}
+func (*Receiving) fields(*codec)    {}
+func (m *CallBack) fields(c *codec) { c.flag(1, &m.Copy) }
+func (*Unknown) fields(*codec)      {}

@@ -42,6 +42,8 @@ func examples() []Message {
 		&Supply{Last: true, Compressed: true, Blocks: blocks},
 		&Taken{},
 		&CallBack{},
+		&CallBack{Copy: true},
+		&Hello{Lowest: 4, Highest: 4, Purpose: Copy, Keeps: true},
 		&Receiving{},
 		&Reclaim{From: 7},
 		&Reclaimed{Next: 9, Blocks: blocks},
