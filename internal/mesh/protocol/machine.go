@@ -246,9 +246,9 @@ func (m *Machine) levelLinks() {
 		}
 		m.repair.Follows(l.Peer().Name)
 		if skipped, busy := m.spread.Backlog(l); !skipped {
-			m.repair.Pull(l.Peer(), repair.Mend)
+			m.repair.PullFor(l, repair.Mend)
 		} else if !busy {
-			m.repair.Pull(l.Peer(), repair.CatchUp)
+			m.repair.PullFor(l, repair.CatchUp)
 		}
 	}
 }

@@ -154,6 +154,22 @@ func (r *Repair) Pull(peer *identity.Node, kind Kind) {
 	}
 }
 
+// PullFor is Pull from the very process at the other end of l. Two may run with one key, and a dial reaches only one of them.
+func (r *Repair) PullFor(l *links.Link, kind Kind) {
+	name := l.Peer().Name
+	toPeer := func(s *session) bool { return s.link.Open() && s.link.Peer().Name == name }
+	own := r.find(func(s *session) bool { return toPeer(s) && s.link.Hello().Process == l.Hello().Process })
+	switch {
+	case r.find(func(s *session) bool { return toPeer(s) && s.link.Hello().Process != l.Hello().Process }) == nil:
+		r.Pull(l.Peer(), kind)
+	case own != nil && own.pull == nil:
+		own.due = max(own.due, kind)
+	case own == nil && r.links.Due(r.redialAt[name]):
+		r.redialAt[name] = r.links.After(redialAfter)
+		r.links.Send(l, &wire.CallBack{}, nil)
+	}
+}
+
 // reach returns a session with a peer, an open one if there is any. It returns nil if there is none, and none is to be dialled now.
 func (r *Repair) reach(peer *identity.Node, dial bool) *session {
 	toPeer := func(s *session) bool { return s.link.Peer().Name == peer.Name }

@@ -178,3 +178,18 @@ func TestADrainThatNoPeerHasRoomForFillsFewPools(t *testing.T) {
 	}
 	w.drain(n, 20*time.Second)
 }
+
+// Every dial of their name reaches the original, and only the copy's own dials reach the copy.
+func TestBothOfTwoProcessesWithOneKeyCanDrain(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 4})
+	n := w.all[3]
+	twin := &node{w: w, rank: n.rank, key: n.key, peer: n.peer, state: n.state}
+	twin.store = newStore(twin, nil)
+	twin.start()
+	w.run(30 * time.Second)
+	for _, n := range []*node{twin, n, twin} {
+		w.keep(n, 10)
+		w.drain(n, 5*time.Second)
+	}
+}

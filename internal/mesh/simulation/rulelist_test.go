@@ -116,6 +116,7 @@ var rules = []rule{
 	{"a peer that cannot be dialled calls back", "ABacklogCrosses", "repair/repair.go", "r.askToCallBack(s.link.Peer())", skipped},
 	{"for second copies too", "ANodeThatCannotDialGetsSecond", "copies/peers.go", "c.askToCallBack(l.Peer())", skipped},
 	{"and for a reclaim", "ANodeThatCannotDialGetsItsPending", "copies/reclaim.go", "c.askToCallBack(l.Peer())", negated},
+	{"a link is made up for by its own process", "BothOfTwoProcesses", "repair/repair.go", "name := l.Peer().Name", "OLD; if OFF { r.Pull(l.Peer(), kind); return }"},
 	{"a failed dial is not repeated at once", "APeerThatRefuses", "repair/repair.go", "r.links.Due(r.redialAt[peer.Name])", always},
 	{"dials are bounded", "ANodeAmongFrozen", "repair/repair.go", "r.dials() < maxDials", always},
 	{"an idle repair link is dropped", "AnIdleRepairLink", "repair/repair.go", "r.links.Idle(s.link", negated},
