@@ -19,6 +19,8 @@ type Authority struct {
 	// founded is the Issued of the last founder's enrolment that it knows of.
 	founded  uint64
 	founding bool
+	// retirements counts those in the last view that it has followed.
+	retirements uint64
 }
 
 // NewAuthority founds a lab.
@@ -32,6 +34,7 @@ func (a *Authority) Public() sig.PublicKey { return a.key.Public() }
 // new enrolment escapes each revocation.
 func (a *Authority) Follow(view *View) {
 	a.lastIssued = max(a.lastIssued, view.lastIssued)
+	a.retirements = uint64(len(view.retirements()))
 	for _, r := range view.records {
 		a.note(r.statement)
 	}
@@ -140,7 +143,7 @@ func (a *Authority) RevokeNode(name string) ([]byte, error) {
 
 // Retire returns a record that takes a node off the roster and changes no count.
 func (a *Authority) Retire(name string) ([]byte, error) {
-	return a.issue(statement{Kind: retirement, Name: name})
+	return a.issue(statement{Kind: retirement, Name: name, Earlier: a.retirements})
 }
 
 // Void returns a record that withdraws an agent's observations and derivations

@@ -102,6 +102,8 @@ type statement struct {
 	NodeFollows int64 `cbor:"25,keyasint,omitempty"`
 	// Founder marks an enrolment that was signed with no knowledge of any other record.
 	Founder bool `cbor:"24,keyasint,omitempty"`
+	// Earlier is how many retirements a retirement's signer had heard of from the lab.
+	Earlier uint64 `cbor:"26,keyasint,omitempty"`
 }
 
 // follows returns how much an enrolment's signer knew of the revocations of one kind.
@@ -254,6 +256,8 @@ func (s statement) validate() error {
 	case nodeRevocation, agentRevocation, retirement:
 		if allowed.Name = s.Name; s.Kind != retirement {
 			allowed.Unseen, allowed.Follows = s.Unseen, s.Follows
+		} else {
+			allowed.Earlier = s.Earlier
 		}
 		err = CheckName(s.Name)
 	case address:

@@ -136,7 +136,7 @@ func newView(records []*record) *View {
 		}
 	}
 	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining }) { // only the retired hold the lab's claims
-		v.roster = append(v.roster, retired...)
+		v.roster = append(v.roster, v.lastToLeave(retired)...)
 	}
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
@@ -231,7 +231,7 @@ func (v *View) agent(enrolment *record) Agent {
 func (v *View) Stale() <-chan struct{} { return v.stale }
 
 // Roster lists, by ascending rank, the nodes that have announced an address and
-// are neither retired nor revoked. Until one of those has joined, it lists the retired ones too.
+// are neither retired nor revoked. Until one of those has joined, it lists those that were retired last too.
 func (v *View) Roster() []Node { return v.roster }
 
 // Established reports whether a node is one that the lab counts on: it has joined and has not been ended. A machine of
