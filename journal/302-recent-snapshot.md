@@ -44,6 +44,14 @@ In the simulation, `TestAnImageThatNobodyCanTellMakesNoMajority` has the peer re
 So with one machine of three dead, rebooting a second stops all reads until the dead one returns or is retired. A machine that reboots on one side of an even split refuses reads until the heal.
 Heartbeats have a new field, which is sent only while some disk is unproven, and `mesh.state` has two.
 
+## Several nodes on one machine
+
+Found by a model that read this fix. One image of a machine rolls back all of its nodes, and a majority allowed for one old disk. It now leaves out all the unproven disks of the host that has most.
+With that switched off, `TestAnImageOfOneMachineWithTwoNodesMakesNoMajority` fails. Nothing changes where each node has its own host. Elsewhere a start after a power cut needs a majority
+beside its fullest machine, so a lab on one or two machines needs all of its nodes. The open case has two hosts on one file system, and still fails.
+
+To allow for any number of images, all 800 machines would have to return after a power cut, and one that did not would stop every read until it was retired. We weighed that again, and left it.
+
 **What is left.** Each of these also needs every peer that saw a later epoch to be away:
 
 - Two or more machines that are rolled back together. **That is open**, and its case is in `test/open`.

@@ -23,6 +23,9 @@ Its file system was put back to before two nodes joined, and it started cut off.
 
 No fix is possible. It is bit for bit a sound lab of one that has restarted, and hears what that hears. The [receipt](302-recent-snapshot.md) is rolled back with the rest. To refuse the one is to refuse the other. Its disk is now [unproven](302-recent-snapshot.md#an-image-of-the-whole-file-system), but it knows of no peer to wait for, and if it waited all the same no lab of one would come back from a reboot.
 
+It can wait for a time, though. It now [listens for 30 s](310-reinstalled-founders-answer-as-the-whole-lab.md#not-cut-off-a-wait-narrows-it) if its records are over 10 minutes old, in which a lab that can reach it will have dialled it.
+So the wrong answer takes a split as well, as in the case.
+
 ## A new node has reached nobody
 
 It was enrolled, and first started while cut off. A publish got 202 `local`, and 6 s later a founder gave 404 at "2 of 2".

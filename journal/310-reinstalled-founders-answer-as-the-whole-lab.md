@@ -1,6 +1,6 @@
 # 310. Reinstalled founders answer as the whole lab
 
-Found by a model that tested the core. **It is open.** Its case is in `test/open`.
+Found by a model that tested the core. **It is open** for founders that are cut off, and for a lab that is under 10 minutes old. Its case is in `test/open`.
 
 ## How it shows
 
@@ -25,7 +25,16 @@ We tried making a disk that meets no trusted majority listen for 2 s before it i
 - It is no bound. A lab looks for each missing node [within 16 s](../docs/protocol.md#pulls), so the wait would have to be longer than that. Here the founders were found sooner.
 - Every new lab, a lab of one too, would refuse reads for that long at its first start, as would the wiped node of a pair. We did not run the other tests against it.
 
-Still to try: wait the full time only if the founding is more than some minutes old by the node's clock. A lab that is started as it is made would then lose nothing.
+**Fix.** The wait is now 30 s, which is two of the lab's passes over its missing nodes, and is made only where it can matter. The node has met every node that it knows, none of their disks is known to be sound,
+and the authority's newest record is over 10 minutes from its clock. So a lab that is started as it is made loses nothing, nor does the wiped node of a pair. The same rule covers
+[the only founder on an old image](309-three-limits-of-a-fresh-answer.md#the-only-founder-returns-on-an-old-image), or on an old copy of its folder. While a lone node listens, a publish gets 202, since its roster may be wrong.
+
+**Test.** Without the fix, `TestFoundersWithOldRecordsWaitToBeFound` printed "rank 0 should refuse reads ... Ready:true ... Connected:2", and "its own disk was taken for enough".
+The case, with no split and the founders' clocks an hour on, gave no 404 in 6 runs. With their clocks unmoved, so that the lab was seconds old, it gave one in 5 runs of 6.
+
+**Cost.** Reads are refused for 30 s at the first start of a lab that was made over 10 minutes before. So they are in a lab of one machine after each reboot, and after all of a lab's folders have been moved. No format changed.
+
+We thought of never ending the wait if the founding is days old, which would cover a split too. We did not build it: a lab that is installed slowly, or whose clocks are wrong, would never start unaided, and a lab that is younger would be no safer.
 
 ## What to do
 

@@ -15,3 +15,6 @@ The copy holds the same bytes in both, and B has heard the same: nothing. In the
 publishes until it had met B again, and then a plain restart would depend on one peer.
 
 Only the operator knows which it was. Retiring the dead node says so, and so does `--assume-ready`.
+
+A second model checked this argument. It looked at one more sign: that B has had its dials to C refused all along, which the second history's cut would have turned into time-outs. That says nothing where C's machine is dead, which is the usual
+case, nor of the moments between two dials. It was not built.

@@ -30,4 +30,7 @@ With 16 simulated nodes and a backlog of 8 s, the mean node refused for 6.7 s, a
 A model that read that fix then brought one node back from a cut with 48,000 claims, over a link of 2 Mbit/s. In a lab of twelve, 5 idle and fully connected nodes refused reads at once, one for 38 s. That is bug 550 again: the slowest
 link stopped the rest. The old bug is the lesser, since each such answer says how little it covers. So we undid the fix, and gave the six scenarios their assertions back.
 
+Another model checked this, and built nothing. A node that is under 45% in a heal can only refuse or answer, so keeping both promises needs its coverage not to fall. That takes a watermark which leaves the backlog out, and
+it would be false as soon as a covered node had acknowledged a claim that cites the backlog. Any rule that refuses instead is open to the slowest link, since one node's backlog stops the watermarks of all behind it.
+
 **It is open.** Its case is in `test/open`.
