@@ -24,9 +24,9 @@ type pipedNode struct {
 	conns chan net.Conn
 }
 
-func withPipedNode(t *testing.T, test func(*testing.T, *pipedNode)) {
+func withPipedNode(t *testing.T, test func(*testing.T, *pipedNode), moreAgents ...string) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &pipedNode{enrolled(t).openOn(disktest.New()), make(chan net.Conn)}
+		n := &pipedNode{enrolled(t, moreAgents...).openOn(disktest.New()), make(chan net.Conn)}
 		server := &http.Server{Handler: n.server}
 		go func() { _ = server.Serve(n) }()
 		t.Cleanup(func() { _ = server.Close() })

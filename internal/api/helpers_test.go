@@ -94,11 +94,11 @@ func newTestNode(t testing.TB, adjust ...func(*store.Options)) *testNode {
 }
 
 // enrolled is a node that has its keys and has yet to start.
-func enrolled(t testing.TB) *testNode {
+func enrolled(t testing.TB, moreAgents ...string) *testNode {
 	lab := identitytest.NewLab(t)
 	lab.AddNode("n0", "127.0.0.1:1")
 	keys := map[string]*identity.AgentKey{}
-	for _, name := range []string{"ann", "bob", "cat"} {
+	for _, name := range append([]string{"ann", "bob", "cat"}, moreAgents...) {
 		keys[name] = lab.AddAgent(name, "n0")
 	}
 	return &testNode{t: t, lab: lab, keys: keys}

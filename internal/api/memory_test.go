@@ -121,6 +121,55 @@ func TestCallsThatWaitHoldNoMoreThanTheirShare(t *testing.T) {
 	}
 }
 
+// Each kind of call is made by one agent and then by several, past what the manual allows them, and left where it holds the most.
+// The figures are the manual's, with a fifth more and 64 KiB for each call. The least shows that the calls did fill their budget.
+func TestEachBudgetBoundsOneAgentAndAllTogether(t *testing.T) {
+	agents, batch := []string{"a", "b", "c", "d", "e", "f"}, batchOf(320, largeItem)
+	for _, c := range []struct {
+		request            string
+		calls              int
+		assured, most, all int64 // in MiB
+	}{
+		{"GET /v1/claims/ID", 120, 8, 64, 128},
+		{"GET /v1/watch?min_count=1", 120, 4, 32, 64},
+		{"POST /v1/claims", 60, 4, 16, 32},
+		{"POST /v1/claims/batch", 10, 8, 132, 156},
+	} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			t.Cleanup(func() { time.Sleep(time.Second) }) // net/http lingers over a body that was cut short
+			id, _ := n.publishLargest()
+			before := liveBytes()
+			for i, agent := range agents {
+				for range c.calls {
+					switch c.request {
+					case "POST /v1/claims":
+						n.send(agent, c.request, toJSON(relay(id)))
+					case "POST /v1/claims/batch": // all but its last byte, in pieces so that no caller has a copy
+						conn := n.begin(agent, c.request, len(batch)+1)
+						go func() { _, _ = io.Copy(conn, io.LimitReader(strings.NewReader(batch), maxBatchBytes)) }()
+					case "GET /v1/claims/ID":
+						n.send(agent, "GET /v1/claims/"+id, "")
+					default:
+						must(n.send(agent, c.request, "").Read(make([]byte, 4096))) // its headers
+					}
+					time.Sleep(time.Millisecond)
+				}
+				if i > 0 && i < len(agents)-1 {
+					continue
+				}
+				least, most := c.most/2, c.most
+				if i > 0 {
+					least, most = c.all/2, c.all+int64(i)*c.assured
+				}
+				synctest.Wait()
+				if held := (liveBytes() - before) >> 20; held < least || held > most+most/5+int64((i+1)*c.calls/16) {
+					t.Errorf("%s from %d agents holds %d MiB, where %d are allowed", c.request, i+1, held, most)
+				}
+			}
+		}, agents...)
+	}
+}
+
 func TestAReplyIsEncodedOnlyIfThereIsRoomOrItIsAlone(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
 		n.call("POST /v1/claims/batch", batchOf(64, client.Request{Kind: client.Observe, Subject: "s", Body: escaped}))
