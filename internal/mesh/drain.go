@@ -48,7 +48,7 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		return nil, err
 	}
 	if m.store.LeftOut() > 0 {
-		return nil, errors.New("its log has claims that descend from a damaged one, and found no room in the pending pool; " +
+		return nil, errors.New("its log has claims that descend from a damaged one, and are not in the pending pool; " +
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
 	}
 	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })

@@ -178,11 +178,11 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 
 // takeLeftOut has the store try its left-out records again whenever it has grown, for up to a tenth of the time.
 func (m *Mesh) takeLeftOut(collector cuts.Collector) {
-	type try struct{ head, horizon uint64 }
-	for last, rest := (try{head: math.MaxUint64}), time.Duration(0); m.store.LeftOut() > 0 && pause.For(m.ctx, rest) == nil; {
-		began, next := time.Now(), try{m.store.Head(), collector.Cut().Horizon}
-		if next != last && m.store.TakeLeftOut(m.ctx, next.horizon) == nil {
-			last = next
+	type try struct{ head, horizon, left uint64 }
+	for last, rest := (try{}), time.Duration(0); pause.For(m.ctx, rest) == nil; {
+		began, next := time.Now(), try{m.store.Head(), collector.Cut().Horizon, m.store.LeftOut()}
+		if next.left > 0 && next != last && m.store.TakeLeftOut(m.ctx, next.horizon) == nil {
+			last = try{next.head, next.horizon, m.store.LeftOut()}
 			m.input(nil)
 		}
 		rest = max(time.Second, 9*time.Since(began))

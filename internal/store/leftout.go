@@ -12,11 +12,13 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// A record is left out if it is sound, but damage took an ancestor and the pool had no room for it. It is then in the log
+// A record is left out if it is sound, but damage took an ancestor and the pool had no room for it or was purged. It is then in the log
 // alone, where no peer and no handover finds it.
 //
 // Invariant: leftOutFile exists from before the index passes over such a record until every one has been taken again.
 const leftOutFile = "left-out"
+
+var errPurgedMeanwhile = errors.New("the pool was purged while the log was being read")
 
 // LeftOut returns 0 if no record is left out, and otherwise about how many are.
 func (s *Store) LeftOut() uint64 { return s.leftOut.Load() }
@@ -34,6 +36,8 @@ func (s *Store) loadLeftOut() error {
 
 // leaveOut notes one more record. A disk that has no room for an empty file has none for the index either.
 func (s *Store) leaveOut() error {
+	s.marking.Lock()
+	defer s.marking.Unlock()
 	if s.leftOut.Add(1) > 1 {
 		return nil
 	}
@@ -43,12 +47,22 @@ func (s *Store) leaveOut() error {
 	return nil
 }
 
+// leaveOutPurged runs a purge. While the store lacks claims that it had, their descendants may be among those purged.
+func (s *Store) leaveOutPurged(purge func() error) error {
+	if s.Lost() == 0 {
+		return purge()
+	} else if err := s.leaveOut(); err != nil {
+		return err
+	}
+	return errors.Join(purge(), s.leaveOut()) // again, since TakeLeftOut may have just seen them in the pool
+}
+
 // TakeLeftOut reads the whole log, and accepts each record that was left out and whose ancestors are back. Those from
 // before a horizon are not waited for any longer, as a mere copy in the pool would not be.
 func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	var blocks []claim.Block
 	var left uint64
-	bytes := 0
+	bytes, atStart := 0, s.LeftOut()
 	ingest := func() error {
 		results, err := s.Ingest(blocks, IngestOptions{RefuseMissing: true})
 		for _, r := range results {
@@ -79,7 +93,11 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	if err != nil {
 		return err
 	}
-	if left == 0 {
+	s.marking.Lock()
+	defer s.marking.Unlock()
+	if s.LeftOut() != atStart {
+		return errPurgedMeanwhile
+	} else if left == 0 {
 		if err := s.options.FS.Remove(s.leftOutPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

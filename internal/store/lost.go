@@ -13,8 +13,10 @@ func (s *Store) Lost() uint64 { return s.receipts.lost.Load() }
 // lostAtOpen returns Lost for a log that has been replayed.
 func (s *Store) lostAtOpen() uint64 {
 	r := s.receipts.atOpen
-	if r == nil || s.options.AcceptLoss {
+	if s.options.AcceptLoss {
 		return 0
+	} else if r == nil {
+		return s.passedOver
 	} else if s.logLoss() == nil {
 		return r.Lost
 	}

@@ -9,15 +9,9 @@ import (
 )
 
 func TestALostClaimCountsUntilItAndItsDescendantsAreBack(t *testing.T) {
-	w, fs := newWorld(t, 1, 4), disktest.New()
-	s, root := open(t, w.withReceipt(fs)), w.observe(0, "root")
-	ingest(t, s, root)
-	rootEnd := s.Stats().LogBytes
-	for _, subject := range numbered("derived", 50) {
-		ingest(t, s, w.derive(1, subject, root))
-	}
-	must(t, errors.Join(s.Sync(), s.Close()))
-	must(t, errors.Join(fs.FlipBit(fileOf(fs, logDir, 0), 8*rootEnd-1), disk.RemoveAll(fs, "data/"+indexDir)))
+	w := newWorld(t, 1, 4)
+	fs, root := w.damagedRoot(w.withReceipt)
+	var s *Store
 	for range 2 {
 		s = open(t, w.withReceipt(fs))
 		_, err := s.Ingest(blocksOf(w.loners(60, 10)...), IngestOptions{SignedHere: true})
@@ -53,4 +47,37 @@ func TestNewerClaimsDoNotMakeUpForLostOnes(t *testing.T) {
 	s = open(t, w.withReceipt(fs))
 	ingest(t, s, lost[:19]...)
 	w.equal("lost, once all but one are back", s.Lost(), uint64(1))
+}
+
+// damagedRoot returns the disk of a store whose one observation is damaged, and whose index has gone. 50 claims derive from that.
+func (w *world) damagedRoot(options func(disk.FS) Options) (*disktest.FS, *made) {
+	fs, root := disktest.New(), w.observe(0, "root")
+	s := open(w.t, options(fs))
+	ingest(w.t, s, root)
+	rootEnd := s.Stats().LogBytes
+	for _, subject := range numbered("derived", 50) {
+		ingest(w.t, s, w.derive(1, subject, root))
+	}
+	must(w.t, errors.Join(s.Sync(), s.Close()))
+	must(w.t, errors.Join(fs.FlipBit(fileOf(fs, logDir, 0), 8*rootEnd-1), disk.RemoveAll(fs, "data/"+indexDir)))
+	return fs, root
+}
+
+func TestDamageIsALossWithNoReceiptToo(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs, _ := w.damagedRoot(w.options)
+	w.equal("lost", open(t, w.withReceipt(fs)).Lost(), uint64(51))
+}
+
+func TestClaimsThatArePurgedBehindDamageComeBack(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs, root := w.damagedRoot(w.withReceipt)
+	s := open(t, w.withReceipt(fs))
+	purged, err := s.PurgePending("")
+	must(t, errors.Join(err, s.Close()))
+	s = open(t, w.withReceipt(fs))
+	w.equal("purged, and known to be left out", []any{purged, s.LeftOut() > 0}, []any{50, true})
+	ingest(t, s, root)
+	must(t, s.TakeLeftOut(t.Context(), 0))
+	w.equal("held, left out and lost", []uint64{s.Stats().Claims, s.LeftOut(), s.Lost()}, []uint64{51, 0, 0})
 }

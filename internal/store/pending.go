@@ -69,7 +69,8 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 		if needed > s.free() {
 			return ErrFull
 		}
-		if err := s.writer.turn(func(*writer) error { purged = s.pool.Drop(origin); return nil }); err != nil {
+		drop := func() error { return s.writer.turn(func(*writer) error { purged = s.pool.Drop(origin); return nil }) }
+		if err := s.leaveOutPurged(drop); err != nil {
 			return err
 		}
 		s.changes.signal()

@@ -65,7 +65,8 @@ func (s *Store) replay(report func(problem string)) error {
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	beside.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) }) // or the rest of the index would gather in memory
 	r := replayer{Stream: s.Stream(), filling: new(reading)}
-	err := s.scanRecords(s.log, s.now().ledger.End, s.unlessTorn(s.log, report), r.add)
+	damaged := false
+	err := s.scanRecords(s.log, s.now().ledger.End, s.unlessTorn(s.log, func(problem string) { damaged = true; report(problem) }), r.add)
 	if err == nil {
 		r.submit()
 	}
@@ -76,6 +77,9 @@ func (s *Store) replay(report func(problem string)) error {
 	beside.Wait()
 	if err = cmp.Or(err, s.Err()); err == nil {
 		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
+	}
+	if damaged {
+		s.passedOver = uint64(1 + r.pooled + r.leftOut)
 	}
 	if r.leftOut > 0 {
 		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
@@ -89,7 +93,8 @@ type replayer struct {
 	*Stream
 	filling   *reading
 	submitted []*reading // oldest first
-	leftOut   int
+	// These count the records that lack an ancestor.
+	pooled, leftOut int
 }
 
 // reading is some records of the log, with their own copy of the payloads.
@@ -154,6 +159,8 @@ func (r *replayer) awaitOldest() error {
 	for i := range f.batch.results {
 		if f.batch.results[i].Status == Refused {
 			r.leftOut++
+		} else if f.batch.results[i].Status == Pending {
+			r.pooled++
 		}
 	}
 	r.submitted, r.filling = r.submitted[1:], &reading{payloads: f.payloads[:0], blocks: f.blocks[:0], records: f.records[:0]}

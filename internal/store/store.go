@@ -90,6 +90,10 @@ type Store struct {
 	undo    undo
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
+	// marking is held while leftOut and its file change together.
+	marking sync.Mutex
+	// passedOver is at least how many claims the replay lost to damage, descendants included.
+	passedOver uint64
 
 	readers readers
 	custody sync.Mutex // held to adopt pending claims, or to discard copies

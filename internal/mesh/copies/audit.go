@@ -88,7 +88,7 @@ func (c *Copies) auditDue(cause bool) bool {
 // beginAudit lists the pending claims that were published here or adopted, and the copies of those whose node has left the
 // roster. If listed is not nil, those claims count as lone until they are vouched for, and it is then told how many the last audit left.
 //
-// An adopted claim has two lasting copies however old it is. The second copy of any other goes with the horizon.
+// A claim that lasts here gets a lasting second copy once the horizon has passed it, since a mere one then goes.
 func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	a, r, horizon := &c.audit, c.links.Roster(), c.host.Own().Horizon
 	a.listing, a.beganAt, a.roster, a.horizon = true, c.links.Now(), r.Hash, horizon
@@ -104,7 +104,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	var err error
 	c.links.Work(func() {
 		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
-			if !p.Copy && p.Node != r.Self.Name && p.ID.Clock() < horizon {
+			if !p.Copy && p.ID.Clock() < horizon {
 				adopted[p.Origin] = append(adopted[p.Origin], p.ID)
 			} else if answersFor(p) {
 				byOrigin[p.Origin] = append(byOrigin[p.Origin], p.ID)

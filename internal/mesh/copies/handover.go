@@ -13,7 +13,7 @@ import (
 const relistAfter = time.Second
 
 // Handover starts asking one more peer, beside the holders so far, to flush this node's records and log, and its pool, and to
-// adopt what is to last of that.
+// adopt that.
 func (c *Copies) Handover(holders []identity.Node, done func()) *Request {
 	return c.handOver(&Request{excluded: holders, drain: true, unlisted: true, done: done})
 }
@@ -86,5 +86,5 @@ func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
 		return r.open[:n], true
 	}
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.ids[i].Clock() < horizon })
-	return r.open, false
+	return r.open, r.drain
 }

@@ -525,7 +525,7 @@ func TestAnOldClaimThatIsPublishedNowGetsASecondCopy(t *testing.T) {
 	w.must(unless(w.claims[c].stored && w.mayHaveExpired(c)))
 }
 
-func TestADrainMakesNoMereCopyLast(t *testing.T) {
+func TestADrainPassesOnNoExpiredCopy(t *testing.T) {
 	t.Parallel()
 	w := expiring(t, setup{nodes: 4})
 	home, leaving, done := w.all[3], w.all[2], false
@@ -549,7 +549,8 @@ func TestADrainMakesNoMereCopyLast(t *testing.T) {
 	atMost(t, "copies of the expired claim", copies(old), 0)
 	atMost(t, "the fewest copies of the young one", 1, copies(young))
 	w.within(grace, "passed", func() error { return errors.Join(unless(w.mayHaveExpired(young)), w.oneCut()) })
-	atMost(t, "copies that outlive the horizon", copies(young), 0)
+	atMost(t, "copies of the expired claim, later", copies(old), 0)
+	atMost(t, "the fewest copies of the young one that outlive the horizon", 1, copies(young))
 }
 
 func TestTheParentOfAClaimThatStaysPendingGoesNowhere(t *testing.T) {
@@ -565,7 +566,9 @@ func TestTheParentOfAClaimThatStaysPendingGoesNowhere(t *testing.T) {
 	late.start()
 	w.awaitCut(2 * grace)
 	atMost(t, "the times that other nodes accepted it", len(w.claims[parent].delays), w.nodes-1)
-	delete(home.store.pool, waiting)
+	for _, holder := range w.pooling(waiting, nil) {
+		delete(holder.store.pool, waiting)
+	}
 	w.within(grace, "gone", func() error { return errors.Join(unless(!home.store.holds(parent)), w.agreeOn(int(parent)+1)()) })
 }
 

@@ -125,3 +125,42 @@ func TestAWipedNodeThatIsAssumedReadyGetsItsPendingClaimsBack(t *testing.T) {
 	n.startAssuming(true)
 	w.within(20*time.Second, "given back", func() error { return unless(n.store.waits(c)) })
 }
+
+func TestAnOldPendingClaimOutlivesItsNodesDisk(t *testing.T) {
+	t.Parallel()
+	w := expiring(t, setup{nodes: 4})
+	home := w.all[3]
+	c := w.orphans(home, 1)[0]
+	w.within(grace, "passed", func() error { return unless(w.mayHaveExpired(c)) })
+	w.awaitCut(2 * grace)
+	w.awaitCut(2 * grace)
+	w.copiedAgain(10*time.Second, home, c)
+	home.wipe()
+	home.start()
+	w.awaitCut(2 * grace)
+	w.awaitCut(2 * grace)
+	if len(w.pooling(c, nil)) < 2 {
+		t.Errorf("the claim is in %d pools", len(w.pooling(c, nil)))
+	}
+}
+
+// The drained node has the only copy, and that is a mere one.
+func TestADrainMakesASecondCopyLast(t *testing.T) {
+	t.Parallel()
+	w := expiring(t, setup{nodes: 5})
+	home := w.all[4]
+	c := w.orphans(home, 1)[0]
+	holders := w.pooling(c, home)
+	for _, other := range append(holders[1:], home) {
+		delete(other.store.pool, c)
+	}
+	w.drain(holders[0], 20*time.Second)
+	w.retire(holders[0])
+	holders[0].kill()
+	w.within(grace, "passed", func() error { return unless(w.mayHaveExpired(c)) })
+	w.awaitCut(2 * grace)
+	w.awaitCut(2 * grace)
+	if len(w.pooling(c, nil)) < 2 {
+		t.Errorf("the claim is in %d pools", len(w.pooling(c, nil)))
+	}
+}
