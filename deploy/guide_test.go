@@ -29,7 +29,7 @@ var (
 // useArchive makes a guide unpack the given archive.
 func useArchive(guide, path string) string { return archiveArg.ReplaceAllLiteralString(guide, path) }
 
-// guideScript joins the guide's shell blocks with the checks that belong around them.
+// guideScript joins the guide's shell blocks with the checks that belong around them. A comment there can have a block repeated.
 func guideScript(t *testing.T, guide, checks string) string {
 	unused := map[string]bool{}
 	for _, match := range checkName.FindAllStringSubmatch(checks, -1) {
@@ -49,6 +49,9 @@ func guideScript(t *testing.T, guide, checks string) string {
 		for i, block := range shellBlock.FindAllStringSubmatch(section, -1) {
 			call(fmt.Sprintf("before_%s_%d", slug, i+1))
 			script.WriteString(block[1])
+			if strings.Contains(checks, fmt.Sprintf("\n# Thrice: %s_%d\n", slug, i+1)) {
+				script.WriteString(block[1] + block[1])
+			}
 		}
 		call("after_" + slug)
 	}

@@ -113,11 +113,13 @@ after_send_escalations_to_a_webhook() {
 
 after_upgrade() { [[ $(count rack4 fuzz-4) == 3 ]] || fail "a restart changed a count"; }
 
+# Thrice: monitor_1
 after_monitor() {
 	[[ $(curl -so /dev/null -w '%{http_code}' -H "Authorization: Bearer $ECHOMEM_TOKEN" "http://$METRICS/v1/status") == 404 ]] ||
 		fail "the metrics port serves the API"
 }
 
+# Thrice: damage_2
 after_damage() { [[ $(count rack2 fuzz-2) == 3 ]] || fail "a wiped node answered before it had refilled"; }
 
 before_the_pending_pool_1() {

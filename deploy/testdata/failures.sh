@@ -4,11 +4,12 @@
 failed=0
 rack1=$MACHINES/rack1
 mkdir -p deploy lab/nodes/rack1/agents
+echo key >lab/nodes/rack1/node.key
 echo unit >deploy/echomem.service
 echo '{"token": "first"}' >lab/nodes/rack1/agents/operator.key
 # shellcheck disable=SC2016
 printf '#!/bin/sh\necho exported\nexit "${EXPORT_EXITS:-0}"\n' >echomem
-systemctl() { :; }
+systemctl() { [[ $1 != "$FAILS" ]]; }
 export -f systemctl
 
 # With CUT set, a command that matches $IN sees its input end after so many bytes.
@@ -32,6 +33,7 @@ for bytes in 0 100; do CUT=$bytes IN=tar keeps "$rack1/var/lib/echomem" install_
 mv lab/nodes/rack1 elsewhere
 keeps "$rack1/var/lib/echomem" install_node rack1
 mv elsewhere lab/nodes/rack1
+FAILS=enable install_node rack1 && echo "FAIL: a node that did not start was installed" && failed=1
 succeeds install_node rack1
 keeps "$rack1/var/lib/echomem" install_node rack1
 

@@ -1,0 +1,7 @@
+# 651. `verify` says that a sound store of 0.2.0 has lost claims (open)
+
+Found by a model that tested the operator's tools. A node of 0.2.0 collected and was killed. This program's `verify` said that the log lacked claims, and exited with 1. The release's own called it sound.
+
+By reading, `mesh.state` names a position in the old index. The rebuild numbers the claims afresh, and looks for the claim that was at that position. That one had expired, so a sound store and one that lost its end look alike.
+
+Passing over the check in a collected store would call a real loss sound. We did not try to tell the two apart by the list of dropped records. It is a false alarm, and ends with the first start of the new program. The case is in `test/open/long`, since it builds the release.
