@@ -157,10 +157,12 @@ func (r *replayer) awaitOldest() error {
 	f := r.submitted[0]
 	<-f.batch.done
 	for i := range f.batch.results {
-		if f.batch.results[i].Status == Refused {
+		switch f.batch.results[i].Status {
+		case Refused:
 			r.leftOut++
-		} else if f.batch.results[i].Status == Pending {
+		case Pending:
 			r.pooled++
+		default:
 		}
 	}
 	r.submitted, r.filling = r.submitted[1:], &reading{payloads: f.payloads[:0], blocks: f.blocks[:0], records: f.records[:0]}

@@ -33,7 +33,18 @@ async def main(scratch):
         for age in 4000, 3000:
             await batch(a, claims(1000, age))
         if not CONTROL:
-            await command(a, "retain", "--claims", 1000, "--at-least", "2s", "--step", "1s", "--authority", lab.root / "authority.key")
+            await command(
+                a,
+                "retain",
+                "--claims",
+                1000,
+                "--at-least",
+                "2s",
+                "--step",
+                "1s",
+                "--authority",
+                lab.root / "authority.key",
+            )
             await until(collected, 40, "harness: a collection")
         await asyncio.sleep(3)
         a.kill()
