@@ -38,6 +38,7 @@ type limits struct {
 	lookups *turns // of the other reads
 	steps   *turns // of streams, which are short and must not wait behind those
 	disk    *diskTurns
+	batches *lines
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
@@ -57,6 +58,7 @@ func newLimits(connections, cores int) limits {
 		lookups:   turnsOf(8),
 		steps:     newTurns(cores),
 		disk:      newDiskTurns(),
+		batches:   &lines{byAgent: map[string][]*place{}},
 	}
 }
 

@@ -54,11 +54,12 @@ func (s *server) openClaims(c *call, limit int64) (*meteredBody, error) {
 		return nil, err
 	}
 	c.out.share = s.limits.results.shareOf(c)
-	claims := 1
 	if limit == maxBatchBytes {
-		claims += int(c.request.ContentLength / usualClaimBytes)
+		body.leave = s.limits.batches.pass(c, c.caller(), func() func() { return s.Mesh.Admit(c, 1+int(c.request.ContentLength/usualClaimBytes)) })
+	} else {
+		body.leave = s.Mesh.Admit(c, 1)
 	}
-	if body.leave = s.Mesh.Admit(c, claims); body.leave == nil {
+	if body.leave == nil {
 		body.release()
 		return nil, errOverloaded
 	}
