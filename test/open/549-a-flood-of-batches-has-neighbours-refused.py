@@ -1,11 +1,11 @@
-"""One agent's flood of batches, within its share, has another agent's publishes refused.
+"""Floods of batches, each within its agent's share, have another agent's publishes refused.
 
 Promise: api.md, "Each agent's share": one agent's load does not starve another's.
-Steps: three nodes. One agent keeps 60 batches of 1,000 claims that name a finding with a large body in flight for 15 s, while another publishes 20 claims a second.
-Got: the other agent gets 429 for nearly half.
-Right: 201. Only the agent that floods is refused.
+Steps: three nodes. Four agents together keep 60 batches of 1,000 claims that name a finding with a large body in flight for 15 s, while another publishes 20 claims a second.
+Got: the other agent gets 429 for many.
+Right: 201. Only the agents that flood are refused.
 Cause: internal/mesh/flow/gate.go has one queue for all agents, and refuses all that wait in it.
-CONTROL=1 has one batch in flight.
+CONTROL=1 has one batch in flight. AGENTS=1 has one agent flood, which shows it only where processors are short.
 """
 
 import os, sys
@@ -13,6 +13,8 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from faults import *
+
+AGENTS = int(os.environ.get("AGENTS", 4))
 
 
 async def main(scratch):
@@ -24,16 +26,16 @@ async def main(scratch):
         claims = [dict(kind="observe", finding=finding)] * 1000
         data = json.dumps({"claims": claims}).encode()
 
-        async def flood():
+        async def flood(agent):
             while now() < end:
                 try:
-                    await raw(node, "/v1/claims/batch", data, keep=False)
+                    await raw(node, "/v1/claims/batch", data, agent=agent, keep=False)
                 except DOWN:
                     pass
                 await asyncio.sleep(0.1)
 
         (outcomes, _, _), *_ = await asyncio.gather(
-            probe(node, 15), *(flood() for _ in range(1 if CONTROL else 60))
+            probe(node, 15), *(flood(i % AGENTS) for i in range(1 if CONTROL else 60))
         )
         figure = f"the other agent's publishes got {dict(outcomes)}"
         need(not outcomes.get(429), figure)
