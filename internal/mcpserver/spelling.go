@@ -10,6 +10,8 @@ import (
 
 var (
 	jsonEscape = regexp.MustCompile(`\\.`)
+	// hiddenEscapes has, by its letter, each escape of JSON but those of a line break, a tab and a visible character.
+	hiddenEscapes = map[byte]string{'u': `\\u`, 'b': `\\u0008`, 'f': `\\u000c`, 'r': `\\u000d`}
 	// spelling is how a text shows a character that was spelt out.
 	spelling = regexp.MustCompile(`\\u[0-9a-f]{4}`)
 )
@@ -18,8 +20,8 @@ var (
 // A host decodes structured content and encodes it again, which would hand the model the character itself.
 func spellOut(escaped []byte) json.RawMessage {
 	return jsonEscape.ReplaceAllFunc(escaped, func(escape []byte) []byte {
-		if escape[1] == 'u' {
-			return []byte(`\\u`)
+		if spelt, hidden := hiddenEscapes[escape[1]]; hidden {
+			return []byte(spelt)
 		}
 		return escape
 	})
