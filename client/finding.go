@@ -39,6 +39,14 @@ type Version struct {
 	Records  int       `json:"records,omitzero" doc:"The lab's revocations and voids that the numbers heed."`
 	Horizon  time.Time `json:"horizon,omitzero" doc:"That of the node's last drop. Claims from before it may have expired."`
 	Loosened time.Time `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
+
+	ByNode map[string]Share `json:"by_node,omitempty" doc:"Its claims, by the name of the node on which they were signed."`
+}
+
+// Share is one node's part of a Version.
+type Share struct {
+	Steps  int       `json:"steps" doc:"The observations, derivations, retractions and resolves that were signed on the node."`
+	Latest time.Time `json:"latest" doc:"The latest clock in their ids."`
 }
 
 // FindingDetail is a finding with one witness for each origin in its count.

@@ -50,3 +50,5 @@ The node reads a finding's clocks once, from the claims that it has loaded anywa
 
 By reading: a version is a summary and not a set. If both sides of a split publish in one finding, or one has a record that the other lacks, and the pager moves between them, a page can be repeated.
 If the far side has as many claims and a later one, its fall is believed. In a finding that has claims from before the horizon, only the greatest clock shows a lack.
+
+The far side of a split is now told apart by each node's share of the claims: see [760](760-pager-takes-the-far-side-for-a-successor.md). This fix also caused [761](761-upgraded-pager-pages-a-false-fall.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAListedFindingWhoseClocksAreLaterThanItsTimesHasNotBegunAgain` got a fall without the fix.
 
 **Cost.** Such a finding that expires unseen, and returns with backdated claims, is not paged again.
+
+The fix missed clocks that are ahead: see [762](762-from-now-and-roots-dated-ahead.md).

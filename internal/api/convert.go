@@ -67,6 +67,12 @@ func (s *server) versionOf(v store.Version) client.Version {
 	shown := client.Version{Steps: v.Steps, Records: int(v.Records)}
 	if v.Steps > 0 {
 		shown.Earliest, shown.Latest = timeOf(v.Earliest), timeOf(v.Latest)
+		shown.ByNode = make(map[string]client.Share, len(v.ByNode))
+	}
+	for node, share := range v.ByNode {
+		if node != "" {
+			shown.ByNode[node] = client.Share{Steps: share.Steps, Latest: timeOf(share.Latest)}
+		}
 	}
 	if horizon := s.Collector.Cut().Horizon; horizon != 0 {
 		shown.Horizon = timeOf(horizon)

@@ -28,7 +28,7 @@ func TestAFindingExpiresByTheTimeOfItsClaimsAndNotOfItsReport(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = s.close() }()
-	for id, lastAt := range map[string]time.Time{"old": horizon.Add(-time.Minute), "new": horizon.Add(time.Minute), "reopened": horizon.Add(-time.Minute)} {
+	for id, lastAt := range map[string]time.Time{"old": horizon.Add(-time.Minute), "new": horizon.Add(time.Minute), "reopened": horizon.Add(-time.Minute), "undated": {}} {
 		e := at(id, 2, 2, half)
 		if e.LastAt = lastAt; id == "reopened" { // by a fresh claim, which sets no last_at
 			e.Version = client.Version{Steps: 4, Earliest: lastAt, Latest: time.Now()}
@@ -40,7 +40,7 @@ func TestAFindingExpiresByTheTimeOfItsClaimsAndNotOfItsReport(t *testing.T) {
 	}
 	var fell []string
 	deliver := func(r Report) error { fell = append(fell, r.ID); return nil }
-	r := &run{Pager: Pager{Node: client.New(server.URL, ""), Deliver: deliver}, state: s, disputed: map[string]bool{"old": true, "new": true, "reopened": true}}
+	r := &run{Pager: Pager{Node: client.New(server.URL, ""), Deliver: deliver}, state: s, disputed: map[string]bool{"old": true, "new": true, "reopened": true, "undated": true}}
 	if err := r.askAfterDisputed(t.Context()); err != nil || len(fell) != 1 || fell[0] != "old" {
 		t.Errorf("reported the fall of %q: %v", fell, err)
 	}

@@ -26,7 +26,7 @@ func (r *run) nextNews(state Report) (next Report, news bool) {
 	switch {
 	case !stood || state.Fell:
 		return state, stood == state.Fell
-	case beganAgain(state.Version, was):
+	case beganAgain(state.WatchEvent, was):
 		return Report{WatchEvent: expired(state.ID, was, state.Version, state.View)}, true
 	}
 	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(state.Finding)
@@ -69,6 +69,9 @@ func (r *run) tell(state Report, latest bool) (told bool, err error) {
 func (r *run) take(event Report) error {
 	delete(r.disputed, event.ID)
 	_, err := r.tell(event, false)
+	if err == nil && !r.disputed[event.ID] {
+		r.adopt(event.WatchEvent)
+	}
 	return err
 }
 

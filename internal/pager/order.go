@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"reflect"
 	"time"
 
 	"tallowreach.example/echomem/client"
@@ -24,9 +25,18 @@ func exceeds(a, b client.Version) bool {
 	if loosened {
 		horizon = later(horizon, b.Loosened)
 	}
+	unexpired := a.Latest.IsZero() || !a.Earliest.Before(horizon) // a stand-in with no times may be new
+	ahead := func(a, b client.Share) bool {
+		return a.Latest.After(b.Latest) && !a.Latest.Before(horizon) || a.Steps > b.Steps && unexpired
+	}
+	for node, share := range a.ByNode {
+		if len(b.ByNode) > 0 && ahead(share, b.ByNode[node]) {
+			return true
+		}
+	}
 	return a.Records > b.Records ||
-		a.Latest.After(b.Latest) && !a.Latest.Before(horizon) ||
-		a.Steps > b.Steps && !a.Earliest.Before(horizon) ||
+		ahead(client.Share{Steps: a.Steps, Latest: a.Latest}, client.Share{Steps: b.Steps, Latest: b.Latest}) ||
+		!a.Earliest.IsZero() && a.Earliest.Before(b.Earliest) && unexpired ||
 		a.Steps == 0 && b.Steps > 0 && b.Latest.Before(a.Horizon) && b.Horizon.Before(a.Horizon) && !loosened
 }
 
@@ -38,18 +48,23 @@ func later(a, b time.Time) time.Time {
 }
 
 // beganAgain reports whether a state has none of the claims that a report rested on.
-func beganAgain(state client.Version, reported known) bool {
+func beganAgain(state client.WatchEvent, reported known) bool {
 	latest := reported.Version.Latest
-	if reported.Version.Earliest.IsZero() && reported.ReportedAt.After(latest) { // a stand-in's is an `at`, and a clock may be later
-		latest = reported.ReportedAt
+	if reported.Version.Earliest.IsZero() { // a stand-in's is an `at`, and its claims' clocks may be far later
+		if !state.FirstAt.IsZero() && !state.FirstAt.After(latest) {
+			return false
+		}
+		latest = later(latest, reported.ReportedAt)
 	}
-	return !reported.Version.Latest.IsZero() && state.Earliest.After(latest)
+	return !reported.Version.Latest.IsZero() && state.Version.Earliest.After(latest)
 }
 
+func absent(v client.Version) bool { return reflect.ValueOf(v).IsZero() }
+
 // versionOf returns a state's version. A listed finding has none, nor has an older node's or file's event:
-// its number of claims stands in, beside what is known otherwise.
+// its number of claims stands in, beside what is known otherwise, until a watch names it.
 func versionOf(e client.WatchEvent, otherwise client.Version) client.Version {
-	if e.Version != (client.Version{}) {
+	if !absent(e.Version) {
 		return e.Version
 	}
 	otherwise.Steps = e.Claims - e.Relays

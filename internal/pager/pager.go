@@ -149,7 +149,9 @@ func (r *run) follow(ctx context.Context) error {
 		case <-upkeep:
 			// A new watch names what stands first, so ask only once it has stopped naming.
 			if len(r.disputed) >= disputed {
-				err = r.askAfterDisputed(ctx)
+				if err = r.askAfterDisputed(ctx); err == nil && r.amended {
+					err = r.rewrite()
+				}
 			}
 			if disputed = len(r.disputed); err == nil {
 				err = r.saveCursor(position)

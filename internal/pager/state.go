@@ -116,7 +116,7 @@ func (s *snapshot) recall(id string) (was known, remembered bool) {
 	if was, remembered = s.Standing[id]; !remembered {
 		was, remembered = s.Fallen[id]
 	}
-	if was.Version == (client.Version{}) {
+	if absent(was.Version) {
 		was.Version = client.Version{Steps: max(was.Statements, was.Count), Latest: was.LastAt}
 	}
 	return was, remembered
@@ -130,6 +130,7 @@ type state struct {
 	file     *os.File // nil until the first rewrite
 	room     int      // bytes of entries until the next rewrite
 	unsynced bool
+	amended  bool // the snapshot has changed in a way that no entry tells
 }
 
 // openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
@@ -196,9 +197,20 @@ func (s *state) rewrite() error {
 		return err
 	}
 	_ = s.file.Close() // it is nil, or has just been replaced
-	s.room, s.unsynced = len(line)+slack, false
+	s.room, s.unsynced, s.amended = len(line)+slack, false, false
 	s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_APPEND, 0)
 	return err
+}
+
+// adopt puts the version of an event in place of a stand-in, if the event lacks nothing that is known.
+func (s *state) adopt(e client.WatchEvent) {
+	if _, stood := s.Standing[e.ID]; !stood || e.Fell || len(e.Version.ByNode) == 0 {
+		return
+	}
+	if was, _ := s.recall(e.ID); len(was.Version.ByNode) == 0 && !exceeds(was.Version, e.Version) {
+		was.Version = e.Version
+		s.Standing[e.ID], s.amended = was, true
+	}
 }
 
 func (s *state) add(e entry) error {
@@ -227,6 +239,9 @@ func (s *state) sync() error {
 
 func (s *state) close() error {
 	err := s.sync()
+	if err == nil && s.amended {
+		err = s.rewrite()
+	}
 	_ = s.file.Close() // it is nil, or flushed
 	return errors.Join(err, s.lock.Close())
 }

@@ -1,6 +1,10 @@
 package query
 
-import "tallowreach.example/echomem/internal/store/standing"
+import (
+	"maps"
+
+	"tallowreach.example/echomem/internal/store/standing"
+)
 
 // Version sums up what a finding's numbers rest on. Nodes that hold the same give the same,
 // and whatever a node learns can only raise Steps, Latest and Records, until claims expire.
@@ -10,20 +14,31 @@ type Version struct {
 	Steps            int
 	Earliest, Latest uint64 // the clocks of those claims
 	Records          uint64 // the lab's revocations and voids
+	// ByNode divides those claims by the node on which they were signed. The sides of a split
+	// may have the same totals, but each is ahead of the other in the claims of its own nodes.
+	ByNode map[string]Share
 }
 
-// clockSpan is the least and the greatest clock among the first so many claims of a dossier.
+// Share is the number and the greatest clock of some of a finding's claims.
+type Share struct {
+	Steps  int
+	Latest uint64
+}
+
+// clockSpan is the least and the greatest clock among the first so many claims of a dossier, and each node's share of them.
 type clockSpan struct {
 	claims           int
 	earliest, latest uint64
+	byNode           map[string]Share
 }
 
-func (c *clockSpan) cover(claims []standing.Claim) {
-	if c.claims > len(claims) {
-		*c = clockSpan{}
+func (c *clockSpan) cover(claims []standing.Claim, census *standing.Census) {
+	if _, unknown := c.byNode[""]; unknown || c.claims == 0 || c.claims > len(claims) { // an enrolment may be known by now
+		*c = clockSpan{byNode: map[string]Share{}}
 	}
 	for ; c.claims < len(claims); c.claims++ {
-		clock := claims[c.claims].Clock
+		clock, node := claims[c.claims].Clock, census.Node(claims[c.claims].Enrolment)
+		c.byNode[node] = Share{c.byNode[node].Steps + 1, max(c.byNode[node].Latest, clock)}
 		if c.latest = max(c.latest, clock); c.claims == 0 || clock < c.earliest {
 			c.earliest = clock
 		}
@@ -33,11 +48,11 @@ func (c *clockSpan) cover(claims []standing.Claim) {
 // versionAt returns a finding's version at a stage.
 func (v *view) versionAt(s *stage, census *standing.Census) (version Version, err error) {
 	if s.Steps == 1 && !s.Conclusions { // most findings
-		return Version{1, s.Clock, s.Clock, census.Heeded()}, nil
+		return Version{1, s.Clock, s.Clock, census.Heeded(), map[string]Share{census.Node(s.Enrolment): {1, s.Clock}}}, nil
 	}
 	err = v.withDossier(s, func(d *dossier, n int) error {
-		d.clocks.cover(d.claims[:n])
-		if version = (Version{n, d.clocks.earliest, d.clocks.latest, census.Heeded()}); !s.Conclusions && !s.head.Thinned() {
+		d.clocks.cover(d.claims[:n], census)
+		if version = (Version{n, d.clocks.earliest, d.clocks.latest, census.Heeded(), maps.Clone(d.clocks.byNode)}); !s.Conclusions && !s.head.Thinned() {
 			return nil
 		}
 		r, err := d.reckon(v, s, n, census, true)
