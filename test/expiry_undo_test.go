@@ -3,6 +3,7 @@
 package test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -12,25 +13,30 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
+// dropForAFullDisk starts a lab, and has it drop 100 claims of 120 once fill has left one node no room.
+func dropForAFullDisk(t *testing.T, l *lab.Lab, fill func()) {
+	l.Start(l.All()...)
+	l.AwaitReady(l.All()...)
+	a, large := agentOf(t, l, 1, 0), observations("old", 100)
+	for i := range large {
+		large[i] = dated(large[i], 48*time.Hour)
+		large[i].Body = strings.Repeat("x", 60_000)
+	}
+	a.batchAs(httpapi.Stored, large...)
+	a.observeMany("young", 20)
+	awaitWhole(l)
+	fill()
+	l.Retain(history.Policy{Claims: 10, AtLeast: time.Hour, Step: time.Second, Grace: time.Hour}, 1)
+	l.Await("at the cut", func(s httpapi.Status) bool { return s.Claims == 20 && s.State == httpapi.Ready }, l.All()...)
+}
+
 // The lab follows a full node, which waits for no grace. The nodes with room must still be able to go back, after a restart too.
 func TestOneFullDiskLeavesAPolicyUndoable(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
 		l := lab.New(t, lab.Plan{Nodes: 3})
 		fill, free := l.SmallDisk(0, 48<<20)
-		l.Start(l.All()...)
-		l.AwaitReady(l.All()...)
-		a, large := agentOf(t, l, 1, 0), observations("old", 100)
-		for i := range large {
-			large[i] = dated(large[i], 48*time.Hour)
-			large[i].Body = strings.Repeat("x", 60_000)
-		}
-		a.batchAs(httpapi.Stored, large...)
-		a.observeMany("young", 20)
-		awaitWhole(l)
-		fill()
-		l.Retain(history.Policy{Claims: 10, AtLeast: time.Hour, Step: time.Second, Grace: time.Hour}, 1)
-		l.Await("at the cut", func(s httpapi.Status) bool { return s.Claims == 20 && s.State == httpapi.Ready }, l.All()...)
+		dropForAFullDisk(t, l, fill)
 		l.Stop(1, 2)
 		l.Start(1, 2)
 		l.AwaitReady(l.All()...)
@@ -39,5 +45,31 @@ func TestOneFullDiskLeavesAPolicyUndoable(t *testing.T) {
 		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, l.All()...)
 		l.Stop(1)
 		l.Verify(1)
+	})
+}
+
+// The other disks fill while their nodes are down and the policy is ended. Those must not make room by deleting what it keeps again.
+func TestFullDisksKeepWhatALooserPolicyWantsBack(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 3})
+		var fill, free [3]func()
+		for node := range fill {
+			fill[node], free[node] = l.SmallDisk(node, 48<<20)
+		}
+		dropForAFullDisk(t, l, fill[0])
+		l.Stop(1, 2)
+		free[0]()
+		l.Administer(0, "retain", "--all", "--yes")
+		fill[1]()
+		fill[2]()
+		l.Start(1, 2)
+		for _, node := range []int{1, 2} {
+			eventually(t, "a try at going back", func() bool {
+				return regexp.MustCompile("are not all back|gone back to none").MatchString(logOf(t, l, node))
+			})
+			free[node]()
+		}
+		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, l.All()...)
 	})
 }

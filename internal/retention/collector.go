@@ -102,6 +102,9 @@ func (c *Collector) SetReach(clock uint64) { c.reach.Store(clock) }
 // Reach is LabHorizon, or as far as that may have come if this node is out of touch with the lab.
 func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) }
 
+// SetStands notes the Machine's.
+func (c *Collector) SetStands(stands bool) { c.store.SetDropStands(stands) }
+
 // Full reports whether the store's disk is.
 func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }
 
@@ -161,14 +164,13 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 	return proposed, err
 }
 
-// retreat leaves the cut last, so that a node which stops meanwhile does it all again.
+// retreat leaves the cut last, so that a node which stops meanwhile, or runs out of room, carries on later.
 func (c *Collector) retreat(ctx context.Context, from Cut) error {
-	err := c.store.Undo(ctx)
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if err := c.store.Undo(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errNotUndone, err)
 	}
 	c.log.Info("the horizon has gone back to none", "from", timeOf(from.Horizon))
-	return errors.Join(err, c.store.SetNote(noteOf(Cut{}, nil)))
+	return c.store.SetNote(noteOf(Cut{}, nil))
 }
 
 func (c *Collector) report(err error) {

@@ -85,6 +85,9 @@ type Task struct {
 // ErrStale ends a Tend or a Drop whose marking must be made again.
 var ErrStale = errors.New("the marking is out of date")
 
+// errNotUndone ends a Retreat that has not left its cut.
+var errNotUndone = errors.New("the claims that the policy keeps again are not all back")
+
 // Machine is one node's part in moving the lab from cut to cut. It is not safe for concurrent use.
 type Machine struct {
 	told Told
@@ -204,7 +207,18 @@ func (m *Machine) surely(f *Facts) uint64 {
 // mustRetreat gives a node that has just started the time to hear other clocks.
 func (m *Machine) mustRetreat(f *Facts) bool {
 	cut := m.told.Cut
-	return cut != Cut{} && !m.holds(f, cut, f.Clock) && (cut.Policy < m.policy.Loosened || f.Ready || f.Now > m.startedAt+Fresh)
+	return cut != Cut{} && !m.holds(f, cut, f.Clock) && (cut.Policy < m.policy.Loosened || m.informed(f))
+}
+
+// informed reports whether the node has had the time to hear what it missed while it was down.
+func (m *Machine) informed(f *Facts) bool { return f.Ready || f.Now > m.startedAt+Fresh }
+
+// Stands reports whether the latest policy keeps none of what this node's cut has dropped. That is so again if it is as tight as the
+// cut's own, whatever came between, so a node with no room to Retreat can be given some.
+func (m *Machine) Stands(f *Facts) bool {
+	cut := m.told.Cut
+	return cut == Cut{} || m.informed(f) && !m.policy.KeepsMoreThan(policyOf(f, cut).Retention) &&
+		m.holds(f, Cut{Policy: m.policy.Issued, Horizon: cut.Horizon}, f.Clock)
 }
 
 // goal returns the cut to mark for, or none.
@@ -245,9 +259,9 @@ func (m *Machine) choose(f *Facts) Task {
 		task = Task{Verb: Settle, Cut: m.told.Cut}
 	case m.marked != goal && m.marked != Cut{}:
 		task.Verb = Forget
+	case m.failing && f.Now < m.tendAt:
 	case m.mustRetreat(f):
 		task = Task{Verb: Retreat, Cut: m.told.Cut}
-	case m.failing && f.Now < m.tendAt:
 	case goal == Cut{}:
 		// A heal changes what is due and needs the processors, so the next cut waits for it, though not for ever.
 		calm := f.Now == m.calmAt || f.Now > m.calmAt+max(m.policy.Grace, time.Minute)
@@ -304,7 +318,9 @@ func (m *Machine) Done(now time.Duration, proposed Cut, err error) {
 	case Settle:
 		m.unsettled = false
 	case Retreat:
-		m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
+		if !errors.Is(err, errNotUndone) {
+			m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
+		}
 	case Mark, Tend, Forget, Drop:
 		if m.marked = (Cut{}); err == nil && task.Verb == Drop {
 			m.told.Cut, m.told.Front, m.told.Next = task.Cut, later(m.told.Front, task.Cut), later(m.told.Next, task.Cut)

@@ -110,20 +110,17 @@ func (s compactHost) Record(fn func() (*compact.Gone, error)) (err error) {
 }
 
 func (s compactHost) ReclaimLog(ctx context.Context) error {
-	if err := s.mayReclaim(); err != nil {
-		return err
-	}
 	_ = s.Settle() // if that finds no room, the log goes first
 	s.checkpoints.mu.Lock()
 	err := errors.Join(s.health.writeErr(), s.checkpoints.logDrop())
 	s.checkpoints.mu.Unlock()
 	if err == nil {
-		err = s.health.judgeWrite(s.log.Reclaim(ctx, s.isSound))
+		err = s.reclaimLog(ctx)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errUndoable) {
 		return err
 	}
-	return s.resumeWrites()
+	return cmp.Or(s.resumeWrites(), err)
 }
 
 func (s compactHost) IsFull(cause error) bool {

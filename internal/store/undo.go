@@ -1,17 +1,20 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store/compact"
 )
 
 // undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store.
@@ -20,12 +23,14 @@ const undoFile = "undo"
 // undoLookGap separates the tries of a reclaim that waits for that.
 const undoLookGap = time.Second
 
-var errUndoable = errors.New("dropped claims may yet be wanted back")
+var errUndoable = compact.ErrLogKept
 
 // undo is until when drops can be undone. The time is zero if they cannot.
 type undo struct {
 	mu    sync.Mutex // held throughout an Undo
 	until time.Time
+	// stands is the last word of SetDropStands.
+	stands atomic.Bool
 }
 
 func (s *Store) undoPath() string { return filepath.Join(s.options.Dir, undoFile) }
@@ -40,27 +45,60 @@ func (s *Store) loadUndo() error {
 	return err
 }
 
-// AllowUndo leaves dropped claims in the log for a time, or until the disk is full. Call it before the drop.
+// AllowUndo leaves dropped claims in the log for a time, or until the disk is full, and after that until the drop stands.
+// Call it before the drop.
 func (s *Store) AllowUndo(length time.Duration) error {
 	s.undo.mu.Lock()
 	defer s.undo.mu.Unlock()
 	length = max(length, time.Until(s.undo.until))
 	s.undo.until = time.Now().Add(length)
+	s.SetDropStands(true)
 	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), []byte(length.String())))
 }
 
+// SetDropStands says whether the claims that AllowUndo has left in the log are still unwanted. Only then is any of them
+// deleted, however full the disk. A store that has just been opened takes them to be wanted.
+func (s *Store) SetDropStands(stands bool) { s.undo.stands.Store(stands) }
+
 // mayReclaim returns errUndoable until AllowUndo has run out.
-func (s *Store) mayReclaim() error {
-	if !s.undo.mu.TryLock() {
+func (s *Store) mayReclaim() error { return s.ifNoUndo(func() {}) }
+
+// ifNoUndo is mayReclaim, and calls fn with mu before it returns nil.
+func (s *Store) ifNoUndo(fn func()) error {
+	u := &s.undo
+	if !u.mu.TryLock() {
 		return errUndoable
 	}
-	defer s.undo.mu.Unlock()
-	if time.Now().Before(s.undo.until) && !errors.Is(s.Unwritable(), ErrFull) {
-		return errUndoable
+	defer u.mu.Unlock()
+	if !u.until.IsZero() {
+		if !u.stands.Load() || time.Now().Before(u.until) && !errors.Is(s.Unwritable(), ErrFull) {
+			return errUndoable
+		}
+		u.until = time.Now() // the first room that comes back does not start the wait again
 	}
-	s.endUndo()
+	fn()
 	return nil
 }
+
+// reclaimLog asks mayReclaim before each file, and what it has not reached can still be taken back.
+func (s *Store) reclaimLog(ctx context.Context) error {
+	err := s.mayReclaim()
+	if err == nil {
+		err = s.health.judgeWrite(s.log.Reclaim(untilUndoable{ctx, s}, s.isSound))
+	}
+	if err != nil {
+		return err
+	}
+	return s.ifNoUndo(s.endUndo)
+}
+
+// untilUndoable is a context for work that polls Err.
+type untilUndoable struct {
+	context.Context
+	store *Store
+}
+
+func (c untilUndoable) Err() error { return cmp.Or(c.Context.Err(), c.store.mayReclaim()) }
 
 // endUndo needs mu.
 func (s *Store) endUndo() {

@@ -76,3 +76,24 @@ func TestTheRoomComesBackOnceNoUndoIsAllowed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUndoThatFillsTheDiskDeletesNothing(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	options := func() Options { return Options{FS: fs, Dir: "data", Signers: w, segmentSize: 256 << 10} }
+	s, claims := open(t, options()), w.loners(1500, 8000)
+	ingest(t, s, claims...)
+	must(t, s.AllowUndo(time.Hour))
+	w.dropOld(s)
+	s.SetDropStands(false)
+	fs.SetCapacity(fs.Used() - reserveBytes)
+	for range 2 { // the second time after a restart
+		w.equal("the undo fails", s.Undo(t.Context()) != nil, true)
+		s.DiskFilled(syscall.ENOSPC)
+		w.equal("a reclaim waits", errors.Is(s.mayReclaim(), errUndoable), true)
+		fs = fs.Kill()
+		s = open(t, options())
+	}
+	fs.SetCapacity(1 << 40)
+	must(t, errors.Join(s.resumeWrites(), s.Undo(t.Context())))
+	w.holdsExactly(s, claims)
+}

@@ -30,6 +30,7 @@ type Collector interface {
 	Cut() retention.Cut
 	SetFront(retention.Cut)
 	SetReach(clock uint64)
+	SetStands(bool)
 	Full() bool
 	Dropped(position uint64) bool
 	Admits(from retention.Cut, clock uint64) bool
@@ -242,11 +243,13 @@ func (t *Table) Advance() {
 	if t.idle() {
 		t.currentAt = now
 		t.collector.SetReach(0)
+		t.collector.SetStands(true)
 		return
 	}
 	task, cancel := t.machine.Advance(t.observe())
 	t.follow()
 	t.collector.SetReach(t.machine.Reach(&t.facts))
+	t.collector.SetStands(t.machine.Stands(&t.facts))
 	if t.urgent.Store(t.machine.Urgent(&t.facts)); cancel {
 		t.cancel()
 	} else if task.Verb != 0 {

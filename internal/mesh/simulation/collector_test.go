@@ -31,6 +31,8 @@ func (c *collector) SetFront(cut retention.Cut) { c.front = cut }
 
 func (c *collector) SetReach(uint64) {}
 
+func (c *collector) SetStands(bool) {}
+
 func (c *collector) Full() bool { return c.store.full }
 
 func (c *collector) Dropped(position uint64) bool { return c.store.log[position] == dropped }

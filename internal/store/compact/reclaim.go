@@ -13,6 +13,9 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
+// ErrLogKept means that the log's room is not to be taken back yet. That of the index is, so that the claims fit if they return.
+var ErrLogKept = errors.New("dropped claims may yet be wanted back")
+
 // Reclaim takes back the room of dropped claims, where there is enough to be worth copying the
 // survivors. It changes no answer, and may be stopped and repeated at will. It stops for a commit, which has it called again.
 // All nodes reclaim at once, so it is slow unless it is urgent.
@@ -42,15 +45,21 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 }
 
 func (c *Compactor) reclaim(ctx context.Context) error {
-	tracer := new(tally.Tracer)
 	err := c.host.AwaitReaders(ctx)
 	if err == nil {
 		err = c.host.ReclaimLog(ctx)
 	}
 	// The index comes second: it needs room, and may drop only what its last commit knows to be dead.
-	if err == nil {
-		err = c.dropGenerations(ctx, tracer)
+	if !c.shrunk && (err == nil || errors.Is(err, ErrLogKept)) {
+		indexErr := c.reclaimIndex(ctx)
+		c.shrunk, err = indexErr == nil, cmp.Or(indexErr, err)
 	}
+	return err
+}
+
+func (c *Compactor) reclaimIndex(ctx context.Context) error {
+	tracer := new(tally.Tracer)
+	err := c.dropGenerations(ctx, tracer)
 	if err == nil {
 		err = c.host.Checkpoint()
 	}

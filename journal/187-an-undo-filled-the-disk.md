@@ -1,0 +1,29 @@
+# 187. Undoing a forced drop filled the other disks, which then deleted the rest
+
+Found by a model that read the fix for [178](178-one-full-node-ended-the-labs-grace.md), which caused it.
+
+## How it showed
+
+One full disk made a lab follow a mistaken policy at once. The other disks had 12% free, and kept what they dropped. `retain --all` came within the grace. Of 300,020 claims, 93,220 were left for good in one run, and 143,790 in another.
+
+## Cause
+
+The undo took back the log's room as it went, but every claim needed a second place in the index, whose room was held back with the log's. So the disk filled. The node then left its cut in spite of the error, so nothing tried again.
+And "a full disk ends the wait" let the reclaim delete what had not yet been taken back, though no policy wanted that.
+
+## Fix
+
+- The index gives back its room at the drop, and only the log waits. So the claims fit where they fitted before.
+- The store deletes nothing that can be undone unless the node says that the latest policy still drops it. After a start it assumes not, until the node has heard what it missed. It asks again before each file.
+- An undo that fails keeps its cut, and is tried again.
+
+The first alone would not do for a disk that another program fills. A node with no room can be freed by a policy as tight as the first.
+
+## Tests
+
+Without the fix, `TestFullDisksKeepWhatALooserPolicyWantsBack` printed "not whole again after 1m0s", with 20 of 120 claims. `TestAnUndoThatFillsTheDiskDeletesNothing` covers a restart.
+The first case now ends with 300,020 on each node, also with kills during the undo, and with two nodes that missed both `retain --all` and a later policy.
+
+## Cost
+
+A node that has no room to undo takes no claims until it is given some. After a restart, a full node with a drop that can be undone waits to be ready, or for some seconds, before it frees its log. No format or protocol changed.
