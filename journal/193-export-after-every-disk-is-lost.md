@@ -13,14 +13,17 @@ A lab of one did the same once a second machine was added.
 
 ## Fix
 
-The count of lost claims now decides on any node. Every claim from a peer used to lower it, so a busy lab would soon have cleared it with new ones. Now only a claim lowers it that is dated before the start
-which found the loss, or within the ten minutes that a claim may be ahead. Those ten minutes also make up for the few claims that a lost disk had flushed and not yet sent.
+The count of lost claims now decides on any node. Every claim from a peer used to lower it, so a busy lab would soon have cleared it with new ones. Now, once the node has caught up, only claims dated before that moment lower it.
+What the peers published while it was away makes up for the few claims that a lost disk had flushed and not yet sent. If the lab has a horizon by then, the count is cleared, since the rest may have expired.
+
+The first form of this fix took the machine's time at the start, plus the ten minutes that a claim may be ahead, and only passed over the count while there was a horizon. A model that read it found three faults: 500 new claims in those ten minutes
+cleared the count, a clock that was slow at the start kept it for good, and it came back when the policy was loosened. The moment of catching up needs no margin, and is by the lab's time.
 
 | Option | Why not |
 | --- | --- |
 | Clear the count when a majority of sound disks admits the node | Nodes that were all empty admit each other, and the last then sees a sound majority. |
 | Count only claims no later than the newest that was lost | A disk that is lost under load nearly always takes an unsent claim with it. That node would then refuse every export. |
-| Refuse under a horizon too | What expired while the node was away never comes back, so it would refuse for good. |
+| Keep the count under a horizon too | What expired while the node was away never comes back, so it would refuse for good. |
 
 ## Tests
 
@@ -32,4 +35,5 @@ Without the fix, `TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored` printed 
 
 ## What is left
 
-These were seen only by reading. A node with peers exports as before if it has a horizon. A lab that lost every `data/` has none until it next drops, but one that lost only its logs does. And a node that lost `flushed` too, or a new machine, cannot know that there was a loss.
+These were seen only by reading. A lab that lost every `data/` has no horizon until it next drops, but one that lost only its logs does, and exports as before. Claims that are published while the last empty node is still down
+lower the count. And a node that lost `flushed` too, a new machine or a lab that is founded again cannot know that there was a loss.

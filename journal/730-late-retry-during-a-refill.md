@@ -16,6 +16,8 @@ The other way round, a late retraction withdrew a newer observation. In the hist
 Until the mesh trusts its disk, a node gives 503 to a statement or retraction whose `default_at` is older than the process, unless it holds that claim. Only its peers have the right answer then. The process's age is taken from
 the monotonic clock, so a wall clock that steps back does not make new requests look old.
 
+A model that read this found that a retraction whose parent had yet to come back slipped past, since it is in no finding. That is refused too now, as is a resolve by `finding`, whose parent the node chooses.
+
 | Option | Why not |
 | --- | --- |
 | Refuse only where the claim would be moved | It stops the wrong counts. But a request that was moved the first time still gets a second id, as the histories showed. |
@@ -27,6 +29,6 @@ Without the fix, `TestALateRetryWaitsForARefill` got 202 and another id. Both fo
 
 ## Cost
 
-A request that was first made before its node started waits for the refill, or after a reboot for a majority and one more. So does an `import` that began before then. Other publishes read two clocks more.
+A request that was first made before its node started waits for the refill, or after a reboot for a majority and one more. An `import` that began before then waits as for any 503, and exits with 3 if the refill takes longer; it can be run again. Other publishes read two clocks more.
 
 Seen only by reading: an old image of a whole machine that resumes unnoticed ([309](../README.md#known-issues)) does not know that it should refuse.

@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -73,6 +74,10 @@ func TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored(t *testing.T) {
 	l.MustRun(l.Nodes[0].As(0), "export", backup)
 
 	lose(l.All()...)
+	for node := range l.Nodes {
+		agentOf(t, l, node, 0).observeMany(fmt.Sprint("after", node), 30)
+	}
+	l.AwaitAgreed(l.All()...)
 	for _, node := range l.Nodes {
 		if out, err := l.Command(node.As(0), "export", backup).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("has lost 20")) {
 			t.Fatalf("on %s, export gave %v: %s", node.Name, err, out)

@@ -159,14 +159,18 @@ func TestALateRetryWaitsForARefill(t *testing.T) {
 	l := lab.Up(t, lab.Plan{Nodes: 3})
 	a, request := agentOf(t, l, 0, 0), observation("s")
 	request.DefaultAt = history.Now().String()
-	a.publish(httpapi.Request{Kind: httpapi.Retract, Parents: []string{a.publish(observation("s")).ID}})
+	retraction := httpapi.Request{Kind: httpapi.Retract, Parents: []string{a.publish(observation("s")).ID}, DefaultAt: request.DefaultAt}
+	a.publish(observation("s"))
+	a.publish(retraction)
 	first := a.publish(request)
 	l.AwaitAgreed(l.All()...)
 	l.Kill(l.All()...)
 	l.Wipe(0)
 	l.Start(0)
 	l.Await("listening", listening, 0)
-	same(t, "the retry's status", a.try(http.MethodPost, "/v1/claims", request, nil).Code, http.StatusServiceUnavailable)
+	for _, retry := range []httpapi.Request{request, retraction} {
+		same(t, "the status of a retried "+retry.Kind, a.try(http.MethodPost, "/v1/claims", retry, nil).Code, http.StatusServiceUnavailable)
+	}
 	fresh := observation("another")
 	fresh.DefaultAt = history.Now().String()
 	a.publishAs(httpapi.Local, fresh)

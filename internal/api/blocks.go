@@ -45,8 +45,7 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
-	// Peers may have lost the same claims. But if the lab has a horizon, what they did not send back may have expired.
-	if lost := s.Store.Lost(); lost > 0 && (len(s.Registry.View().Roster()) <= 1 || s.Collector.Horizon() == 0) {
+	if lost := s.Store.Lost(); lost > 0 { // its peers may have lost the same claims
 		c.writer.Header().Set(client.LostHeader, strconv.FormatUint(lost, 10))
 	}
 	s.Widen()

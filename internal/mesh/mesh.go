@@ -25,6 +25,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/vitals"
 	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -33,6 +34,8 @@ type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
 	Stats() store.Stats
+	Lost() uint64
+	Refilled(clock uint64, dropped bool)
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64
@@ -73,6 +76,7 @@ type Config struct {
 type Mesh struct {
 	log      *slog.Logger
 	store    Store
+	cut      func() retention.Cut
 	registry *identity.Registry
 	self     *identity.NodeKey
 	state    *stateFiles
@@ -120,7 +124,7 @@ func Start(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: vitals.New()}
-	m.store, m.registry, m.self, m.draining = c.Store, c.Registry, c.Self, semaphore.NewWeighted(1)
+	m.store, m.cut, m.registry, m.self, m.draining = c.Store, c.Collector.Cut, c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
 	var seed [32]byte

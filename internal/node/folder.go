@@ -12,13 +12,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -165,6 +163,5 @@ func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 func (n *node) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 	options := n.folder.storeOptions(fsys, log)
 	options.AcceptLoss = n.AssumeReady && n.reopens == 0
-	options.Ceiling = uint64(time.Now().Add(publish.MaxAhead).UnixMicro())
 	return options
 }

@@ -180,6 +180,18 @@ func (p *Publisher) mayLackAttempt(r *Draft) bool {
 	return r.Timing != nil && time.Since(time.UnixMicro(int64(r.Timing.Given))) > time.Since(p.started) && p.Doubted()
 }
 
+// checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a
+// retraction whose parent is missing, and for a resolve whose parent the node chose.
+func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
+	if p.kind != claim.Retract && r.Finding == nil || !s.mayLackAttempt(r) {
+		return nil
+	}
+	if held, err := s.Store.Held([]claim.ID{p.ID}); err != nil || held[0] != 0 {
+		return err
+	}
+	return ErrRefilling
+}
+
 // earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks,
 // unless it followed a pending claim that has gone. It then shows in the clock of one of its origin's claims on its own side.
 func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after uint64, found bool, err error) {

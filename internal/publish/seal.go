@@ -100,8 +100,10 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 			return err
 		}
 	}
-	if err := s.sign(p, r); err != nil || p.finding == (claim.FindingID{}) {
+	if err := s.sign(p, r); err != nil {
 		return err
+	} else if p.finding == (claim.FindingID{}) {
+		return s.checkUnordered(p, r)
 	}
 	return s.order(p, r)
 }

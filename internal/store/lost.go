@@ -1,49 +1,46 @@
 package store
 
-import (
-	"cmp"
-	"math"
+import "tallowreach.example/echomem/internal/store/tally"
 
-	"tallowreach.example/echomem/internal/store/tally"
-)
-
-// Lost returns how many claims the log had flushed and then lost, less those as old that have since come from elsewhere. It outlasts the store's Doubt.
+// Lost returns how many claims the log had flushed and then lost, less those that have since come from elsewhere. It outlasts the store's Doubt.
 func (s *Store) Lost() uint64 { return s.receipts.lost.Load() }
 
-// lostAtOpen returns Lost for a log that has been replayed.
-func (s *Store) lostAtOpen() uint64 {
+// Refilled says that the peers had sent all that they hold by a time, so no later claim makes up for a lost one. If they have
+// dropped claims, those that are still lost may be among them, and are no longer counted. It does not wait for the disk.
+func (s *Store) Refilled(clock uint64, dropped bool) {
+	if s.receipts.lostBefore.CompareAndSwap(0, clock); dropped {
+		s.receipts.lost.Store(0)
+	}
+}
+
+// lostAtOpen returns Lost for a log that has been replayed, and the time of the first Refilled since the last loss, or 0.
+func (s *Store) lostAtOpen() (lost, before uint64) {
 	r := s.receipts.atOpen
-	if s.options.AcceptLoss {
-		return 0
-	} else if r == nil {
-		return s.passedOver
-	} else if s.logLoss() == nil {
-		return r.Lost
+	switch {
+	case s.options.AcceptLoss:
+		return 0, 0
+	case r == nil:
+		return s.passedOver, 0
+	case s.logLoss() == nil:
+		return r.Lost, r.LostBefore
 	}
 	// Claims that it had not yet flushed may make up the number.
 	had := r.Mark.Claims - r.Dropped
-	return r.Lost + max(1, had-min(had, s.now().ledger.Held()))
-}
-
-// lostBefore returns the Ceiling of the last open that found a loss.
-func (s *Store) lostBefore() uint64 {
-	if r := s.receipts.atOpen; r != nil && r.LostBefore != 0 && s.logLoss() == nil {
-		return r.LostBefore
-	}
-	return cmp.Or(s.options.Ceiling, math.MaxUint64)
+	return r.Lost + max(1, had-min(had, s.now().ledger.Held())), 0
 }
 
 // regain notes that claims have been accepted which were not just signed here.
 func (rs *receipts) regain(entries []*tally.Entry) {
-	if rs.lost.Load() == 0 {
+	lost, before := rs.lost.Load(), rs.lostBefore.Load()
+	if lost == 0 {
 		return
 	}
-	rs.update(func(r *receipt) {
-		for _, e := range entries {
-			if r.Lost > 0 && e.ID.Clock() < r.LostBefore {
-				r.Lost--
-			}
+	left := lost
+	for _, e := range entries {
+		if left > 0 && (before == 0 || e.ID.Clock() < before) {
+			left--
 		}
-		rs.lost.Store(r.Lost)
-	})
+	}
+	rs.lost.CompareAndSwap(lost, left) // unless Refilled has cleared it
+	rs.update(func(*receipt) {})
 }

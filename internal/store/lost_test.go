@@ -35,9 +35,8 @@ func TestNewerClaimsDoNotMakeUpForLostOnes(t *testing.T) {
 	ingest(t, s, lost...)
 	must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data")))
 	for range 2 {
-		o := w.withReceipt(fs)
-		o.Ceiling = w.now()
-		s = open(t, o)
+		s = open(t, w.withReceipt(fs))
+		s.Refilled(w.now(), false)
 		w.elapsed += 100
 		ingest(t, s, w.loners(30, 10)...)
 		w.equal("lost, whatever the peers publish", s.Lost(), uint64(20))
@@ -47,6 +46,9 @@ func TestNewerClaimsDoNotMakeUpForLostOnes(t *testing.T) {
 	s = open(t, w.withReceipt(fs))
 	ingest(t, s, lost[:19]...)
 	w.equal("lost, once all but one are back", s.Lost(), uint64(1))
+	s.Refilled(w.now(), true)
+	must(t, s.Close())
+	w.equal("lost, once the lab has dropped claims", open(t, w.withReceipt(fs)).Lost(), uint64(0))
 }
 
 // damagedRoot returns the disk of a store whose one observation is damaged, and whose index has gone. 50 claims derive from that.

@@ -49,7 +49,7 @@ type receipt struct {
 	// Dropped is how many of the claims before Mark have been.
 	Dropped    uint64
 	Renumbered renumbering
-	// Lost is the store's. No claim from LostBefore on is taken for one of those.
+	// Lost is the store's. If LostBefore is set, no claim from then on is taken for one of those.
 	Lost, LostBefore uint64
 }
 
@@ -66,7 +66,8 @@ type receipts struct {
 	atOpen  *receipt
 	damaged bool
 	dirty   chan struct{}
-	lost    atomic.Uint64 // that of last
+	// Each update copies these to last.
+	lost, lostBefore atomic.Uint64
 
 	mu   sync.Mutex
 	file disk.File // nil until Open has judged the store
@@ -99,6 +100,7 @@ func (rs *receipts) update(change func(*receipt)) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	before := rs.last
+	rs.last.Lost, rs.last.LostBefore = rs.lost.Load(), rs.lostBefore.Load()
 	if change(&rs.last); rs.last != before && rs.file != nil {
 		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
 		signal(rs.dirty)
@@ -221,7 +223,7 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if r != nil && s.doubt == nil && r.Doubted {
 		s.doubt = errDoubted
 	}
-	lost, before := s.lostAtOpen(), s.lostBefore()
+	lost, before := s.lostAtOpen()
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
@@ -231,6 +233,7 @@ func (s *Store) openReceipt(flushed bool) {
 	}
 	rs.last.Doubted, rs.last.Lost, rs.last.LostBefore = s.doubt != nil, lost, before
 	rs.lost.Store(lost)
+	rs.lostBefore.Store(before)
 	if rs.renew(o) == nil {
 		_ = file.Close()
 	} else {

@@ -43,10 +43,8 @@ type Options struct {
 	Receipt string
 	// AcceptLoss starts Lost again from 0.
 	AcceptLoss bool
-	// Ceiling, if set, is a clock above those of the claims taken so far. No later claim makes up for one that Open finds lost.
-	Ceiling uint64
-	Signers Signers
-	Log     *slog.Logger // silent if nil
+	Signers    Signers
+	Log        *slog.Logger // silent if nil
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
