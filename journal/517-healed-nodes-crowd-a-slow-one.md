@@ -4,10 +4,23 @@ Found by a model, when a draft of the fix for [bug 503](503-backlog-on-a-one-way
 It is older than that: without the draft it fails on seeds 9 and 10 of the first ten, with 1.0 and 2.5 MB of requests against a limit of 0.58. With the draft, seed 6 had not agreed after 60 s.
 The slow node there needs 40 s for its backlog alone. It has not been seen on real processes.
 
-**It is open.** Its case is in `test/open/long`. No fix has been tried.
-
 **Cause,** from a trace of two failing seeds. The slow node has 5,000 claims of its own, and serves about 360 a second. Once one node starts to fetch them, the others get them from it in small parts.
 Each then seeks a turn, has repaired under 4,096 claims in that search, and so counts as behind. That lifts the rule that spares a busy peer. Half a dozen nodes each compare with the slow one every second or two,
 at 150 to 200 KB a time, and fetch nothing from it.
 
-Any change that shifts the draws can move this onto one of the seeds that CI runs.
+A second cause showed once that was mended. When the slow node had finished, each of the others soon lacked under 4,096 of its claims, needed no turn, and fetched them from it. It served them seven times over.
+
+**Fix.** A node counts as behind only until it has pulled a large backlog in this *heal*, where it was in this search. And a backlog needs a turn, whatever its size, if its comparison has taken 0.5 s.
+
+| In the simulation | Seeds | Too many requests | Not agreed in 60 s | Usual time to agree |
+| --- | --- | --- | --- | --- |
+| Before | 20 | 3 | 1 | 28 to 56 s |
+| The first change alone | 40 | 0 | 2 | 45 to 60 s |
+| The second alone | 72 | 6 | 0 | 26 to 42 s |
+| Both | 72 | 0 | 0 | 37 to 43 s |
+
+A turn for every backlog of over 64, 512 or 1,024 claims did as well on twelve seeds. We did not keep that, since it would hold up the small backlogs of quick peers too.
+
+**Test.** `TestASlowNodeIsNotCrowdedForItsOwnClaims` fails without either change.
+
+**Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds. Over a long path, a backlog takes one more round trip.

@@ -101,10 +101,11 @@ type Repair struct {
 	// redialAt holds, for each peer whose link has failed lately, when it may be dialled again.
 	redialAt map[string]time.Duration
 	// rests has each peer that has declined a turn, broken off a backlog or been at an earlier cut.
-	rests    map[string]rest
-	repaired uint64
-	search   search
-	ready    bool
+	rests map[string]rest
+	// beforeHeal is what repaired was when this node last knew of no heal and sought no turn.
+	repaired, beforeHeal uint64
+	search               search
+	ready                bool
 	// backlogAt is when a backlog last brought claims.
 	backlogAt time.Duration
 	// orphanedAt is the last cut at which a peer that lags had young claims that rest on old ones. Each further pull from such a peer would fetch them in vain.

@@ -176,6 +176,9 @@ func (r *Rounds) randomPeer() *identity.Node {
 // watchForHeal starts a search when a heal begins anywhere in the tree, if this node has long been apart from a quarter
 // of the lab. Through the tree, each node would have to wait until its uplink had pulled everything.
 func (r *Rounds) watchForHeal(healing bool) {
+	if !healing && !r.repair.seeking() {
+		r.repair.beforeHeal = r.repair.repaired
+	}
 	began := healing && !r.healing
 	if r.healing = healing; !began {
 		return

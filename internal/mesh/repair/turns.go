@@ -13,6 +13,8 @@ const (
 	aloneFor   = 800 * time.Millisecond
 	shareEvery = 10 * time.Second
 	restFor    = time.Second
+	// A peer that takes slowAfter over a comparison would take long over even a small backlog, for each who asked.
+	slowAfter = 500 * time.Millisecond
 	// turnKept is how long a turn outlasts its last frame, which is time for its holder to compare again.
 	turnKept = 250 * time.Millisecond
 	// A peer that lacks over farBehind of this node's claims costs at least 4 KiB of prints to compare with.
@@ -32,9 +34,8 @@ const (
 // search is the time in which this node asks random peers for a turn.
 type search struct {
 	since, until time.Duration
-	// repaired is what Repaired returned as it began, and changes counts the slow peers that have been left.
-	repaired uint64
-	changes  int
+	// changes counts the slow peers that have been left.
+	changes int
 }
 
 // used notes the end of a turn. If that brought only a part, the next may be shared at once, and with one other only.
@@ -42,31 +43,32 @@ func (s *search) used(now time.Duration) { s.since = now - aloneFor }
 
 func (r *Repair) seeking() bool { return r.links.Now() < r.search.until }
 
-// isBehind reports whether this node is not ready, or knows of a large backlog and has yet to pull one.
+// isBehind reports whether this node is not ready, or knows of a large backlog and has yet to pull one in this heal.
 func (r *Repair) isBehind() bool {
-	return !r.ready || r.seeking() && r.repaired <= r.search.repaired+mendClaims
+	return !r.ready || r.seeking() && r.repaired <= r.beforeHeal+mendClaims
 }
 
 func (r *Repair) seek() {
 	now := r.links.Now()
 	if !r.seeking() {
-		r.search = search{since: now, repaired: r.repaired}
+		r.search = search{since: now}
 		r.links.After(1)
 	}
 	r.search.until = now + seekFor
 }
 
-// considerTurn has a pull ask for a turn if it is large or expensive. Other peers are worth asking only if this node is
-// known to be behind: by that size, by its own state, or because the peer is pulling a backlog itself.
+// considerTurn has a pull ask for a turn if it is large, expensive or slow. Other peers are worth asking only if this node is
+// known to be behind: by what it has found, by its own state, or because the peer is pulling a backlog itself.
 func (r *Repair) considerTurn(p *pull) {
 	large := p.isLarge()
-	if large || p.isExpensive() {
+	slow := p.lacks() > catchUpClaims && r.links.Now() > p.began+slowAfter
+	if large || slow || p.isExpensive() {
 		p.turn = wanted
 	}
-	if large {
+	if large || slow {
 		p.state = comparing
 	}
-	if large || p.peerIsBusy() || p.turn == wanted && !r.ready {
+	if large || slow || p.peerIsBusy() || p.turn == wanted && !r.ready {
 		r.seek()
 	}
 }

@@ -43,9 +43,9 @@ func hideGaps(message wire.Message) wire.Message {
 
 // leavesASlowNodeAlone heals a split in which the last node is far slower than the rest. After before, it wants the others to
 // make at most three comparisons in 20 s.
-func leavesASlowNodeAlone(t *testing.T, before func(w *world, slow *node)) *world {
+func leavesASlowNodeAlone(t *testing.T, seed uint64, before func(w *world, slow *node)) *world {
 	const missing = 12_000
-	w := running(t, setup{nodes: 16})
+	w := running(t, setup{nodes: 16, seed: seed})
 	w.interleave(missing)
 	w.slowTo(4*time.Second, missing)
 	slow := w.all[15]
@@ -69,16 +69,30 @@ func leavesASlowNodeAlone(t *testing.T, before func(w *world, slow *node)) *worl
 // The slow node would have to hash every id that it holds for each comparison, and none would find anything.
 func TestNodesThatHaveHealedLeaveASlowOneToFinish(t *testing.T) {
 	t.Parallel()
-	leavesASlowNodeAlone(t, func(w *world, _ *node) { w.run(15 * time.Second) }).converge(40 * time.Second)
+	leavesASlowNodeAlone(t, *seedFlag, func(w *world, _ *node) { w.run(15 * time.Second) }).converge(40 * time.Second)
 }
 
 // The claims that only the slow node has are the newest, so a comparison would find them after all that it lacks.
 func TestNodesThatHaveHealedWaitForASlowOnesLiveClaims(t *testing.T) {
 	t.Parallel()
-	leavesASlowNodeAlone(t, func(w *world, slow *node) {
+	leavesASlowNodeAlone(t, *seedFlag, func(w *world, slow *node) {
 		w.run(5 * time.Second)
 		w.keep(slow, 5000)
 	}).converge(60 * time.Second)
+}
+
+// On some seeds the slow node's claims reach the others early, a few hundred at a time. Each then lacks too few for a large backlog.
+func TestASlowNodeIsNotCrowdedForItsOwnClaims(t *testing.T) {
+	t.Parallel()
+	const claims = 5000
+	for _, seed := range []uint64{32, 53} {
+		w := leavesASlowNodeAlone(t, seed, func(w *world, slow *node) {
+			w.run(5 * time.Second)
+			w.keep(slow, claims)
+		})
+		w.converge(60 * time.Second)
+		atMost(t, "blocks that it served for each of its own", float64(w.all[15].store.served)/claims, 4)
+	}
 }
 
 // justAfterABacklog returns two nodes with many claims of all ages, the last of which the second has this moment pulled.
