@@ -22,5 +22,6 @@ A second cause showed once that was mended. When the slow node had finished, eac
 A turn for every backlog of over 64, 512 or 1,024 claims did as well on twelve seeds. We did not keep that, since it would hold up the small backlogs of quick peers too.
 
 **Test.** `TestASlowNodeIsNotCrowdedForItsOwnClaims` fails without either change.
+With them, the older scenarios fail on only five seeds of eight when the rule that spares a busy peer is switched off. So that rule now has its own, `TestABusyPeerIsSparedAnExpensiveComparison`: 30 KB of requests with it, and 328 without, on each of six seeds.
 
 **Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds. Over a long path, a backlog takes one more round trip.

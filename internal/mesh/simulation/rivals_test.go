@@ -131,6 +131,27 @@ func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
 	w.within(3*time.Second, "pulled", n.has(22_201))
 }
 
+// The peer's one new claim lies behind the 20,000 that it lacks.
+func TestABusyPeerIsSparedAnExpensiveComparison(t *testing.T) {
+	t.Parallel()
+	w, peer, n := justAfterABacklog(t)
+	w.run(10 * time.Second)
+	asked := 0
+	peer.tamper, n.tamper = seemBusy, func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compare); ok {
+			asked += len(m.Request)
+		}
+		return hideGaps(message)
+	}
+	w.keep(n, 20_000)
+	w.backdated = false
+	w.keep(peer, 1)
+	w.run(400 * time.Millisecond)
+	atMost(t, "bytes of requests", asked, 64<<10)
+	peer.tamper = nil
+	w.within(5*time.Second, "pulled", n.has(40_201))
+}
+
 // The last node holds old claims that no peer will take, so each comparison that it makes is dear before it finds anything.
 func TestANodeThatIsBehindComparesWithBusyPeers(t *testing.T) {
 	t.Parallel()

@@ -90,7 +90,7 @@ var rules = []rule{
 	{"a starved backlog is replaced", "ASlowPeerIsLeft", "repair/pace.go", "p.waited > starvedAfter", negated},
 	{"but ever more seldom", "PeersThatAreAllSlow", "repair/rivals.go", "r.search.changes++", skipped},
 	{"what another pull fetches is waited for", "WhatEveryChild", "repair/rivals.go", "r.isFetched(p.missing[0])", negated},
-	{"a busy peer is spared expensive comparisons", "NodesThatHaveHealed", "repair/turns.go", "p.isExpensive() && p.peerIsBusy()", negated},
+	{"a busy peer is spared expensive comparisons", "ABusyPeerIsSpared", "repair/turns.go", "p.isExpensive() && p.peerIsBusy()", negated},
 	{"unless this node is behind", "ANodeThatIsBehind", "repair/turns.go", "!r.isBehind():", "(OFF || !r.isBehind()):"},
 	{"after a backlog, a peer that is far behind is spared", "APeerThatIsFarBehind", "repair/turns.go", "p.lacks() <= catchUpClaims", negated},
 	{"and no other", "AFewScattered", "repair/turns.go", "p.exchange.Surplus() > farBehind", always},
