@@ -1,6 +1,6 @@
 # 702. Agents that piped in the same reports at once counted twice
 
-**Found by** a model that followed a lead from the fix for [491](491-piped-crash-dated-before-its-fix.md), which caused it. Four agents each ran `import <(cat 0.sarif) <(cat 1.sarif) <(cat 2.sarif)` together. The count was 2 in four rounds of ten. With files, or with one pipe, it was 1 in all ten.
+**Found by** a model that followed a lead from the fix for [491](491-piped-crash-dated-before-its-fix.md), which caused it. Four agents each ran `import <(cat 0.sarif) <(cat 1.sarif) <(cat 2.sarif)` together. The count was 2 in four rounds of ten. With files, or with one pipe, it was 1 in all ten. Two models that tested, one the clients and one the fix for 491, each found it too, with 24 and 30 logs through `<(zcat ...)`: the counts were up to 4.
 
 **Cause.** Each pipe was dated as it was read, so different agents were first with different runs, as in [466](466-one-folder-imported-at-once.md).
 

@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -19,33 +20,55 @@ const sameMoment = 5 * time.Second
 // A run goes to its earliest claim, so of agents that import the same files at once, one is first with every run.
 type clock struct{ next time.Time }
 
-// begin is called before each round. A live one is of lines that may be newer than the import.
+// begin is called before each item. A live one may be newer than the import.
 func (c *clock) begin(now time.Time, live bool) {
 	if now = now.Round(0); now.Sub(c.next) > oldestDate || live && now.After(c.next) {
 		c.next = now
 	}
 }
 
-// isNews reports whether a round from a pipe needs a date of its own. A report, which was read whole
-// by the given time, does not if that is the moment of the import's date, and no resolve lies between.
-func (c *clock) isNews(ctx context.Context, node *client.Client, round []Item, read time.Time) (bool, error) {
-	for _, item := range round {
-		switch {
-		case item.Request == nil:
-			continue
-		case item.observed == nil || read.Sub(c.next) > sameMoment:
-			return true, nil
-		case !read.After(c.next):
-			return false, nil
-		case len(claim.NormalSubject(item.observed.Subject)) > claim.MaxSubject: // which no finding has, and no address may hold
-			continue
-		}
-		page, err := node.FirstFindings(ctx, client.FindingQuery{Subject: item.observed.Subject, Verdict: item.observed.Verdict, Limit: 1})
-		if err != nil || len(page.Findings) > 0 && !page.Findings[0].ResolvedAt.Before(c.next) {
-			return true, err
+// dated returns the requests of a round, each with its time. What came through a pipe goes by when it did.
+func (c *clock) dated(ctx context.Context, node *client.Client, round []Item) ([]json.RawMessage, error) {
+	now := time.Now()
+	var order []int
+	for i, item := range round {
+		if item.Request != nil {
+			order = append(order, i)
 		}
 	}
-	return false, nil
+	slices.SortStableFunc(order, func(a, b int) int { return round[a].read.Compare(round[b].read) })
+	requests := make([]json.RawMessage, len(round))
+	for _, i := range order {
+		item := round[i]
+		if item.read.IsZero() {
+			c.begin(now, false)
+		} else {
+			if now.Sub(item.read) > oldestDate {
+				item.read = now.Add(-oldestDate)
+			}
+			news, err := c.isNews(ctx, node, item)
+			if err != nil {
+				return nil, err
+			}
+			c.begin(item.read, news)
+		}
+		requests[i] = c.date(item)
+	}
+	return slices.DeleteFunc(requests, func(r json.RawMessage) bool { return r == nil }), nil
+}
+
+// isNews reports whether an item from a pipe needs a date of its own. A result or fault does not
+// if it came at the moment of the import's date, and no resolve lies between.
+func (c *clock) isNews(ctx context.Context, node *client.Client, item Item) (bool, error) {
+	switch {
+	case item.observed == nil || item.read.Sub(c.next) > sameMoment:
+		return true, nil
+	case !item.read.After(c.next),
+		len(claim.NormalSubject(item.observed.Subject)) > claim.MaxSubject: // which no finding has, and no address may hold
+		return false, nil
+	}
+	page, err := node.FirstFindings(ctx, client.FindingQuery{Subject: item.observed.Subject, Verdict: item.observed.Verdict, Limit: 1})
+	return err == nil && len(page.Findings) > 0 && !page.Findings[0].ResolvedAt.Before(c.next), err
 }
 
 // date gives an item's request a time, unless it has one. Lines are a microsecond apart, since their

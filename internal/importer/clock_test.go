@@ -83,8 +83,11 @@ func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
 
 func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
 	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
-	if err != nil || !source.live {
-		t.Errorf("it is dated by the start of the import: %v", err)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if item := firstItem(source); item.read.IsZero() {
+		t.Error("it is dated by the start of the import")
 	}
 }
 
@@ -130,4 +133,9 @@ func TestAPipedReportThatIsThereAtOnceIsDatedAsAFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+func firstItem(source *Source) (first Item) {
+	source.Items(func(item Item, _ error) bool { first = item; return false })
+	return first
 }

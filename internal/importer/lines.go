@@ -18,7 +18,7 @@ import (
 const maxLine = 4 << 20
 
 // lines yields every line that is not blank.
-func lines(text *bufio.Reader) iter.Seq2[Item, error] {
+func lines(text *bufio.Reader, pipe *arrivals) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for number := 1; ; number++ {
 			line, err := readLine(text)
@@ -27,7 +27,8 @@ func lines(text *bufio.Reader) iter.Seq2[Item, error] {
 				yield(Item{}, fmt.Errorf("%s: %w", where, err))
 				return
 			}
-			if item, blank := parseLine(line, where); !blank && !yield(item, nil) || err != nil {
+			item, blank := parseLine(line, where)
+			if item.read = pipe.of(pipe.length - int64(text.Buffered())); !blank && !yield(item, nil) || err != nil {
 				return
 			}
 		}

@@ -84,28 +84,23 @@ type Import struct {
 // an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
-	read := time.Now()
 	return im.each(source, func(round []Item) error {
 		var err error
 		if source.Format == Sanitizer {
 			err = im.joinTwins(ctx, node, round)
 		}
 		if err == nil {
+			err = im.dropOthersRepeats(ctx, node, round)
+		}
+		if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
-		live := source.live
-		if err == nil && live {
-			live, err = im.clock.isNews(ctx, withdrawn.node, round, read)
+		var requests []json.RawMessage
+		if err == nil {
+			requests, err = im.clock.dated(ctx, withdrawn.node, round)
 		}
 		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
-		}
-		var requests []json.RawMessage
-		im.clock.begin(time.Now(), live)
-		for _, item := range round {
-			if item.Request != nil {
-				requests = append(requests, im.clock.date(item))
-			}
 		}
 		results, err := im.publishRound(ctx, node, requests)
 		unanswered, beyond := -1, 0

@@ -47,7 +47,7 @@ func readWhole(text io.Reader, size int64) ([]byte, error) {
 	return whole.Bytes(), err
 }
 
-func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
+func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*Source, error) {
 	data, err := readWhole(io.LimitReader(text, maxReport+1), min(size, maxReport))
 	if err != nil {
 		return nil, err
@@ -63,6 +63,7 @@ func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
 			}
 		}
 	}
+	read := pipe.of(int64(len(data)))
 	report, err := sarif.Parse(data)
 	if err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
 		return nil, err
 	}
 	return sourceOf(SARIF, warnings, results, func(result sarif.Result) Item {
-		item := Item{Where: result.Where, Skip: result.Skip, Err: result.Err}
+		item := Item{Where: result.Where, Skip: result.Skip, Err: result.Err, read: read}
 		evidence := make([]client.Evidence, len(result.Places))
 		for i, place := range result.Places {
 			evidence[i] = client.Evidence(place)
@@ -81,8 +82,8 @@ func openSARIF(text io.Reader, size int64, options Options) (*Source, error) {
 	}), nil
 }
 
-func openLog(text io.Reader, options Options) (*Source, error) {
-	log, err := sanitizer.Read(text)
+func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
+	log, err := sanitizer.ReadLive(text, pipe.of)
 	switch {
 	case errors.Is(err, sanitizer.ErrNoReport):
 		return nil, fmt.Errorf("%w, and does not start as a SARIF report does; if it is JSON Lines, leave out --project", err)
@@ -95,10 +96,11 @@ func openLog(text io.Reader, options Options) (*Source, error) {
 	}
 	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault sanitizer.Fault) Item {
 		hash := fmt.Sprintf("sha256:%x", fault.Run)
-		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err}
+		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err, read: fault.Arrived}
 		for _, run := range fault.Repeats {
 			item.fileRuns = append(item.fileRuns, fmt.Sprintf("sha256:%x", run))
 		}
+		item.processes = processesOf(fault)
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
 			Run: hash, Evidence: []client.Evidence{{URI: logScheme + hash}},

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -47,6 +48,9 @@ type Item struct {
 	observed *client.Request
 	fileRuns []string
 	named    bool
+	// processes has the runs of each process that reported the fault more than once.
+	processes [][]string
+	read      time.Time // when it came, if that was through a pipe
 }
 
 // A Source is an open file.
@@ -56,8 +60,6 @@ type Source struct {
 	Warnings []string
 	// Total is the number of items, or 0 where only reading them all would tell.
 	Total int
-	// live is set for a pipe, which may be written while it is read.
-	live bool
 	// Items may be used once. An error means that the rest cannot be read.
 	Items iter.Seq2[Item, error]
 }
@@ -71,7 +73,7 @@ type Options = sarif.Options
 func Open(name string, file io.Reader, options Options) (*Source, error) {
 	source, err := open(name, file, options)
 	if err == nil {
-		source.Name, source.live = name, sizeOf(file) == 0
+		source.Name = name
 	}
 	return source, err
 }
@@ -84,18 +86,19 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
 		return nil, err
 	}
-	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 64<<10)
+	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0}
+	text := bufio.NewReaderSize(pipe, 64<<10)
 	head, err := text.Peek(text.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
-		return openSARIF(text, sizeOf(file), options)
+		return openSARIF(text, sizeOf(file), pipe, options)
 	}
 	kinds := lineKinds(head)
 	switch {
 	case kinds.reports > 0 && !kinds.mostlyRequests() || options.Project != "":
-		return openLog(text, options)
+		return openLog(text, pipe, options)
 	case len(options.Rebases) > 0 || len(options.Roots) > 0 || options.Run != "" || options.Suppressed:
 		return nil, errors.New(`--root, --rebase, --run and --suppressed are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines gives its own "run"`)
 	}
@@ -105,7 +108,7 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
-	return &Source{Format: JSONLines, Items: lines(text)}, nil
+	return &Source{Format: JSONLines, Items: lines(text, pipe)}, nil
 }
 
 // kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.

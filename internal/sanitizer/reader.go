@@ -1,10 +1,13 @@
 package sanitizer
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
@@ -29,6 +32,9 @@ type reader struct {
 	quoted     bool   // a line of JSON has quoted a report
 	headless   int    // the line of a goroutine that has no heading, until its first frame
 	output     recent
+
+	arrived time.Time // of the present line
+	exits   int       // how often a process has been seen to end, after which its id may be another's
 }
 
 func newReader() *reader {
@@ -44,6 +50,9 @@ func (r *reader) take(number int, raw []byte) {
 		defer func() { r.above = append(r.above[:0], raw[:min(len(raw), shownBytes)]...) }()
 	}
 	r.noteGoroutine(number, raw)
+	if bytes.Contains(raw, []byte("==ABORTING")) || bytes.Contains(raw, []byte("ThreadSanitizer: reported ")) {
+		r.exits++
+	}
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)
@@ -66,7 +75,7 @@ func (r *reader) take(number int, raw []byte) {
 		}
 	case next != nil && next.tentative && r.open != nil && r.open.outranks(next):
 	case next != nil:
-		next.line = number
+		next.line, next.arrived, next.exits = number, r.arrived, r.exits
 		r.start(next)
 	case marked && r.takeSummary(number, line):
 	case r.open == nil || r.open.ended || !r.open.take(line, r.cache):
@@ -96,6 +105,7 @@ func (r *reader) start(next *report) {
 	switch {
 	case next.kind == leakList:
 		r.leaks, r.directLeak = next.values, false
+		r.exits++
 	case next.kind == leaked && r.leaks == "": // the heading has the process id, which tells a copy
 		next.err, next.ended = errHeadless, true
 	case next.kind == leaked:
@@ -183,15 +193,17 @@ func (r *reader) emit(report *report) {
 		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
 		return
 	}
-	key := name.text + "\n" + name.doubts
+	key, run := name.text+"\n"+name.doubts, report.run(name)
 	if at, ok := r.named[key]; ok {
-		if r.log.Faults[at].repeat(report.run(name)) {
+		if r.log.Faults[at].repeat(run) {
 			r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRepeats+1))
 		}
+		r.log.Faults[at].note(report, run)
 		return
 	}
 	r.named[key] = len(r.log.Faults)
-	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: report.run(name)})
+	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: run, Process: map[[sha256.Size]byte]string{}})
+	r.log.Faults[r.named[key]].note(report, run)
 	if report.cutShort() {
 		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")
 	}

@@ -14,6 +14,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -31,6 +32,10 @@ type Fault struct {
 	Run  [sha256.Size]byte // equal for the copies of one report
 	// Repeats has the runs of the next reports of that fault. The start of a log has none that the whole log lacks.
 	Repeats [][sha256.Size]byte
+	// Process has, by run, a name that the reports of one process share, where a sanitizer gave its id.
+	Process map[[sha256.Size]byte]string
+	// Arrived is when the last of its reports did, for ReadLive.
+	Arrived time.Time
 	Err     error
 
 	overfull bool // a run found no room in Repeats
@@ -50,6 +55,14 @@ func (f *Fault) repeat(run [sha256.Size]byte) bool {
 	return f.overfull
 }
 
+// note records where and when one of the fault's reports is from.
+func (f *Fault) note(r *report, run [sha256.Size]byte) {
+	f.Arrived = r.arrived
+	if process := r.process(); process != "" && !f.overfull {
+		f.Process[run] = process
+	}
+}
+
 // A Log is what a log holds.
 type Log struct {
 	// Faults has each name once, in order of first appearance. It comes again only where it may be of other functions.
@@ -62,11 +75,22 @@ var ErrNoReport = errors.New("it holds no report of a sanitizer or libFuzzer, an
 
 // Read reads a whole log. Lines that are the program's own may hold any bytes.
 func Read(log io.Reader) (*Log, error) {
+	return ReadLive(log, func(int64) time.Time { return time.Time{} })
+}
+
+// ReadLive reads a log that may still be written. arrived says when so many of its bytes had come, and is asked in order.
+func ReadLive(log io.Reader, arrived func(length int64) time.Time) (*Log, error) {
 	lines := bufio.NewScanner(log)
 	lines.Buffer(make([]byte, 64<<10), 2*maxLine)
-	lines.Split(splitLines)
+	var length int64
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := splitLines(data, atEOF)
+		length += int64(advance)
+		return advance, line, err
+	})
 	r := newReader()
 	for number := 1; lines.Scan(); number++ {
+		r.arrived = arrived(length)
 		r.take(number, withoutEscapes(lines.Bytes()))
 	}
 	if err := lines.Err(); err != nil {

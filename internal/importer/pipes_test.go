@@ -1,0 +1,126 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+// A listingNode keeps what it is sent, and lists it. The token is the agent's name.
+type listingNode struct{ claims []client.Claim }
+
+func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	w, agent := httptest.NewRecorder(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	answer := map[string]any{"agent": agent, "claims": n.claims}
+	if r.URL.Path == "/v1/status" {
+		delete(answer, "claims")
+	} else if r.Method == http.MethodPost {
+		var batch struct{ Claims []client.Request }
+		if err := json.NewDecoder(r.Body).Decode(&batch); err != nil {
+			return nil, err
+		}
+		var results []client.Claim
+		for _, request := range batch.Claims {
+			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: request.DefaultAt, Status: client.Stored}
+			n.claims, results = append(n.claims, c), append(results, c)
+		}
+		answer = map[string]any{"results": results}
+	}
+	err := json.NewEncoder(w).Encode(answer)
+	return w.Result(), err
+}
+
+func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) {
+	t.Helper()
+	source, err := Open("-", file, Options{Project: project})
+	if err == nil {
+		im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
+		err = im.Publish(t.Context(), client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n})), source)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
+	const (
+		line = `{"kind":"observe","subject":"s","verdict":"v"}` + "\n"
+		a, b = "a.c:3:30: runtime error: division by zero\n", "b.c:3:30: runtime error: division by zero\n"
+	)
+	for _, c := range []struct {
+		project string
+		parts   []string // each followed by a pause
+		pause   time.Duration
+		want    string
+	}{
+		{"", []string{line + line, line}, time.Minute, "[0s 1µs 1m0s]"},
+		{"p", []string{a, b}, time.Minute, "[0s 1m0s]"},
+		{"p", []string{a, b, a}, time.Minute, "[2m0s 1m0s]"},
+		{"p", []string{a}, 3 * time.Hour, "[2h0m0s]"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start, node := time.Now(), &listingNode{}
+			out, in := io.Pipe()
+			go func() {
+				for _, part := range c.parts {
+					_, _ = io.WriteString(in, part)
+					time.Sleep(c.pause)
+				}
+				_ = in.Close()
+			}()
+			node.take(t, "ada", c.project, out)
+			var got []time.Duration
+			for _, claim := range node.claims {
+				got = append(got, claim.At.Sub(start))
+			}
+			if fmt.Sprint(got) != c.want {
+				t.Errorf("%q: dated %v, want %s", c.parts, got, c.want)
+			}
+		})
+	}
+}
+
+func TestOneProcessCountsOnceWhicheverPartComesFirst(t *testing.T) {
+	const list = "==7==ERROR: LeakSanitizer: detected memory leaks\n"
+	leak := func(size int) string {
+		return fmt.Sprintf("Direct leak of %d byte(s) in 1 object(s) allocated from:\n#0 0x55aa000010 in main a.c:3\n", size)
+	}
+	crash := func(pid int, address string) string {
+		return fmt.Sprintf("==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 %s in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", pid, address)
+	}
+	one, two := crash(7, "0x55aa000010"), crash(7, "0x55aa000020")
+	for what, c := range map[string]struct {
+		ada, bo string
+		want    int
+	}{
+		"the start of a list":        {list + leak(8), list + leak(8) + leak(4), 1},
+		"an excerpt of a list":       {list + leak(4), list + leak(8) + leak(4), 1},
+		"the end of a log":           {two, one + two, 1},
+		"the whole first":            {one + two, two, 1},
+		"another list":               {list + leak(8), list + leak(8) + list + leak(4), 2},
+		"another process":            {one, one + crash(8, "0x55aa000020"), 2},
+		"its id, loaded elsewhere":   {one, one + crash(7, "0x55bb000020"), 2},
+		"its id, after it has ended": {one, one + "==7==ABORTING\n" + two, 2},
+	} {
+		node := &listingNode{}
+		node.take(t, "ada", "p", strings.NewReader(c.ada))
+		node.take(t, "bo", "p", strings.NewReader(c.bo))
+		owners, counted := map[string]string{}, map[string]bool{}
+		for _, claim := range node.claims {
+			owners[claim.Run] = cmp.Or(owners[claim.Run], claim.Agent)
+			counted[owners[claim.Run]] = true
+		}
+		if len(counted) != c.want {
+			t.Errorf("%s: counted %v, want %d", what, counted, c.want)
+		}
+	}
+}

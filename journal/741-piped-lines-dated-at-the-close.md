@@ -1,0 +1,13 @@
+# 741. What came through a pipe was dated when the pipe closed
+
+**Found by** a model that tested the clients. An agent wrote two observations to an open `import -`. One was then retracted and the other's finding resolved. When the pipe closed, both counted again.
+
+**Cause.** A round was dated when it was published, and a log is read whole before that.
+
+**Fix.** The import notes when each part of a pipe comes (`importer/arrivals.go`). A line is dated by its last byte, a SARIF report by its end, and a fault by the heading of its last report.
+
+**Test.** `TestWhatIsPipedIsDatedWhenItCame`, in virtual time. Without the fix all are dated at the close.
+
+**Cost.** None in format. A claim may reach the node up to an hour after its date.
+
+**What is left.** No claim is dated over an hour back, lest it be born expired. A pipe that stays open for more than an hour after a resolve or a retraction can still undo it. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. It has no case, which would take an hour; the test's last row shows the bound.
