@@ -4,10 +4,12 @@
 
 **Cause.** A round was dated when it was published, and a log is read whole before that.
 
-**Fix.** The import notes when each part of a pipe comes (`importer/arrivals.go`). A line is dated by its last byte, a SARIF report by its end, and a fault by the heading of its last report.
+**Fix.** The import notes when each part of a pipe comes (`importer/arrivals.go`). A line is dated by its last byte, a SARIF report by its end, and a fault by the heading of its last report. Lines are also published once they have waited 0.2 s for more.
 
-**Test.** `TestWhatIsPipedIsDatedWhenItCame`, in virtual time. Without the fix all are dated at the close.
+**What failed.** The dates alone mended the resolve and not the retraction, since a node puts a `default_at` after the agent's retractions.
 
-**Cost.** None in format. A claim may reach the node up to an hour after its date.
+**Test.** `TestWhatIsPipedIsDatedWhenItCame`, in virtual time. Without the fix all are dated at the close. `TestPipedLinesArePublishedWhileThePipeIsOpen` saw none published.
 
-**What is left.** No claim is dated over an hour back, lest it be born expired. A pipe that stays open for more than an hour after a resolve or a retraction can still undo it. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. It has no case, which would take an hour; the test's last row shows the bound.
+**Cost.** None in format. A slow pipe makes smaller batches. A log's claim may reach the node up to an hour after its date.
+
+**What is left.** No claim is dated over an hour back, lest it be born expired. A piped log that stays open for more than an hour after a resolve can still reopen the finding, and its new run follows a retraction that came while it was open. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. It has no case, which would take an hour; the test's last row shows the bound.

@@ -1,9 +1,14 @@
 package importer
 
 import (
+	"bufio"
+	"errors"
 	"io"
 	"time"
 )
+
+// patience is how long lines from a pipe wait for more, before they are published.
+const patience = 200 * time.Millisecond
 
 // arrivals notes when each part of a pipe was read, which may be long before it is parsed or published.
 type arrivals struct {
@@ -11,6 +16,14 @@ type arrivals struct {
 	live   bool // it is a pipe, and no file
 	length int64
 	parts  []arrival
+	waited time.Duration
+
+	ahead chan struct{} // if a byte is being read ahead, this is closed when next has it
+	next  struct {
+		text [1]byte
+		n    int
+		err  error
+	}
 }
 
 type arrival struct {
@@ -18,12 +31,59 @@ type arrival struct {
 	at     time.Time
 }
 
-func (a *arrivals) Read(p []byte) (int, error) {
-	n, err := a.Reader.Read(p)
+func (a *arrivals) Read(p []byte) (n int, err error) {
+	if a.ahead != nil && len(p) > 0 {
+		<-a.ahead
+		n, err, a.ahead = copy(p, a.next.text[:a.next.n]), a.next.err, nil
+	} else {
+		n, err = a.Reader.Read(p)
+	}
 	if a.length += int64(n); a.live && n > 0 {
 		a.parts = append(a.parts, arrival{a.length, time.Now()})
 	}
 	return n, err
+}
+
+// stalls reports whether a pipe has nothing more before it has been waited for too long, in all since waited was 0.
+func (a *arrivals) stalls() bool {
+	if !a.live || a.waited >= patience {
+		return a.live
+	}
+	defer func(since time.Time) { a.waited += time.Since(since) }(time.Now())
+	if a.ahead == nil {
+		done := make(chan struct{})
+		a.ahead = done
+		go func() {
+			defer close(done)
+			a.next.n, a.next.err = a.Reader.Read(a.next.text[:])
+		}()
+	}
+	select {
+	case <-a.ahead:
+		return false
+	case <-time.After(patience - a.waited):
+		return true
+	}
+}
+
+// head returns the start of the text: all that its buffer holds, or less if that is enough and the pipe stalls.
+func (a *arrivals) head(text *bufio.Reader, enough func([]byte) bool) ([]byte, error) {
+	_, err := text.Peek(1)
+	for err == nil && text.Buffered() < text.Size() {
+		if head := buffered(text); a.stalls() && enough(head) {
+			break
+		}
+		_, err = text.Peek(text.Buffered() + 1)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buffered(text), err
+}
+
+func buffered(text *bufio.Reader) []byte {
+	held, _ := text.Peek(text.Buffered()) // which reads nothing
+	return held
 }
 
 // of returns when so many bytes had come, and forgets the parts before. For a file it is the zero time.

@@ -21,6 +21,11 @@ const maxLine = 4 << 20
 func lines(text *bufio.Reader, pipe *arrivals) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for number := 1; ; number++ {
+			if pipe.live && !lineComes(text, pipe) {
+				if pipe.waited = 0; !yield(Item{pause: true}, nil) {
+					return
+				}
+			}
 			line, err := readLine(text)
 			where := "line " + strconv.Itoa(number)
 			if err != nil && !errors.Is(err, io.EOF) {
@@ -33,6 +38,19 @@ func lines(text *bufio.Reader, pipe *arrivals) iter.Seq2[Item, error] {
 			}
 		}
 	}
+}
+
+// lineComes reports whether a whole line is there before the pipe stalls. A read's error is left for the next read to find.
+func lineComes(text *bufio.Reader, pipe *arrivals) bool {
+	for bytes.IndexByte(buffered(text), '\n') < 0 {
+		if pipe.stalls() {
+			return false
+		}
+		if _, err := text.Peek(text.Buffered() + 1); err != nil {
+			return !errors.Is(err, bufio.ErrBufferFull)
+		}
+	}
+	return true
 }
 
 // readLine consumes a line of any length, and keeps little more than maxLine of it.

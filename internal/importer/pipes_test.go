@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,4 +124,29 @@ func TestOneProcessCountsOnceWhicheverPartComesFirst(t *testing.T) {
 			t.Errorf("%s: counted %v, want %d", what, counted, c.want)
 		}
 	}
+}
+
+func TestPipedLinesArePublishedWhileThePipeIsOpen(t *testing.T) {
+	const line = `{"kind":"observe","subject":"s","verdict":"v"}` + "\n"
+	synctest.Test(t, func(t *testing.T) {
+		out, in := io.Pipe()
+		var published atomic.Int32
+		go func() {
+			for i, part := range []string{line, line + "\n" + line[:9], line[9:]} {
+				_, _ = io.WriteString(in, part)
+				if time.Sleep(time.Second); int(published.Load()) != i+1 {
+					t.Errorf("%d of %d lines are published", published.Load(), i+1)
+				}
+			}
+			_ = in.Close()
+		}()
+		source, err := Open("-", out, Options{})
+		if err == nil {
+			im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnClaim: func(Receipt) { published.Add(1) }}
+			err = im.Publish(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: &listingNode{}})), source)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A round is the items that are handled together. It closes at either bound.
+	// A round is the items that are handled together. It closes at either bound, or when a pipe stalls.
 	roundItems = 4 * client.MaxBatch
 	roundBytes = 4 << 20
 
@@ -280,8 +280,10 @@ func rounds(items iter.Seq2[Item, error]) iter.Seq2[[]Item, error] {
 				yield(round, err)
 				return
 			}
-			round, size = append(round, item), size+len(item.Request)
-			if len(round) == roundItems || size >= roundBytes {
+			if !item.pause {
+				round, size = append(round, item), size+len(item.Request)
+			}
+			if item.pause && len(round) > 0 || len(round) == roundItems || size >= roundBytes {
 				if !yield(round, nil) {
 					return
 				}

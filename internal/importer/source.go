@@ -51,6 +51,8 @@ type Item struct {
 	// processes has the runs of each process that reported the fault more than once.
 	processes [][]string
 	read      time.Time // when it came, if that was through a pipe
+	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
+	pause bool
 }
 
 // A Source is an open file.
@@ -88,8 +90,8 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	}
 	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0}
 	text := bufio.NewReaderSize(pipe, 64<<10)
-	head, err := text.Peek(text.Size())
-	if err != nil && !errors.Is(err, io.EOF) {
+	head, err := pipe.head(text, func(head []byte) bool { return lineKinds(head).mostlyRequests() })
+	if err != nil {
 		return nil, err
 	}
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
