@@ -1,7 +1,9 @@
 package sanitizer
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,6 +17,8 @@ var (
 	rustCall = pattern.Lazy(`^(?:(0x[0-9a-f]+) - )?(.+)`)
 	// rustSource takes a file of another kind, which Rust may include, only with a folder and a column.
 	rustSource = pattern.Lazy(`^(.*? )??at (.+\.(?i:rs|s|c|cc|cpp|cxx|h|hpp|m|mm|inc)(?::[0-9]+){1,2}|(?:\.?[/\\]|[A-Za-z]:\\).+:[0-9]+:[0-9]+)$`)
+	// rustSourceEnd is the end of a source's line as a backtrace has it: with a folder and a column.
+	rustSourceEnd = pattern.Lazy(` at (?:\.?[/\\]|[A-Za-z]:\\).+\.rs:[0-9]+:[0-9]+$`)
 	// rustSymbol is what a symbol has outside its angle brackets.
 	rustSymbol = pattern.Lazy(`^(?:[\pL\pM\pN_:.$@]|\[[0-9a-f]+\]|\{[{\w.:#]+\}+)*$`)
 	// notBrackets takes out the arrows and the characters in quotes that would pass for angle brackets.
@@ -36,8 +40,8 @@ func (r *report) takeRust(line string, cache frameCache) bool {
 		return r.inStack
 	}
 	frames, call := r.frames(), r.function
-	r.function = frame{}
 	if m := find(rustSource(), "at ", line); m != nil && call.text != "" && len(strings.Fields(m[1])) <= r.lead {
+		r.function = frame{}
 		frames[len(frames)-1] = cache.rustFrame(call.text + " " + m[2])
 		frames[len(frames)-1].address = call.address
 		return true
@@ -51,7 +55,17 @@ func (r *report) takeRust(line string, cache frameCache) bool {
 	if _, _, r.ended = r.rustCallIn(line, len(frames)+1); r.ended && !settled(frames) {
 		r.err = errWrittenInto
 	}
+	// A frame whose symbol is the library's needs no source, unless it is a trait's method, which may be the program's.
+	if call.text != "" && (!call.foreign || strings.HasPrefix(call.text, "in <")) && r.isBrokenSource(line) && !settled(frames[:len(frames)-1]) {
+		r.err, r.ended = errWrittenInto, true
+	}
 	return r.ended
+}
+
+// isBrokenSource reports a frame's second line that other output has run into, before its "at" or after.
+func (r *report) isBrokenSource(line string) bool {
+	words := strings.Fields(line)
+	return slices.Contains(words[:min(len(words), r.lead+1)], "at") || rustSourceEnd().MatchString(line)
 }
 
 // rustCallIn reads the first line of the frame with a number. Either every frame has an address, or none has.
@@ -84,4 +98,14 @@ func isRustSymbol(text string) bool {
 		}
 	}
 	return depth == 0 && rustSymbol().MatchString(string(outside))
+}
+
+var rustAbort = pattern.Lazy(`thread '.*' (\([0-9]+\) )?has overflowed its stack|memory allocation of [0-9]+ bytes failed`)
+
+// noteRustAbort warns, once in a log, of the crashes for which Rust prints no panic.
+func (r *reader) noteRustAbort(number int, raw []byte) {
+	if !r.rustAbort && (bytes.Contains(raw, []byte("overflowed")) || bytes.Contains(raw, []byte("allocation of"))) && rustAbort().MatchString(plain(raw)) {
+		r.rustAbort = true
+		r.warn(number, "Rust's stack overflows and failed allocations are left out, unless a sanitizer or libFuzzer reports them too")
+	}
 }

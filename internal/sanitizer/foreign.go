@@ -112,6 +112,10 @@ var libraryFunctions = setOf(`
 
 var (
 	rustLibrary = pattern.Lazy(`^(&(mut )?|\*(const|mut) |dyn )*(std|core|alloc|panic_abort|panic_unwind|hashbrown|libfuzzer_sys|afl|honggfuzz|__rustc)::`)
+	// rustLibraryCrate matches the sources of those that cargo fetches.
+	rustLibraryCrate = pattern.Lazy(`(^|[/\\])(hashbrown|afl|honggfuzz)-[0-9]`)
+	// specialised are the templates of the C++ library that a program writes for its own types.
+	specialised = pattern.Lazy(`^std::(hash|less|greater|equal_to|formatter|default_delete|char_traits|swap)(::|$)`)
 	// goLibrary has the packages that panic for a caller's mistake, and the wrappers that the compiler writes.
 	// A fault in a parser, such as image/png, may well be its own.
 	goLibrary = pattern.Lazy(`^(runtime|internal|testing|reflect|sync|syscall|log|fmt|os|io|bufio|strings|bytes|strconv|unicode|slices|maps|sort|iter|math|time|context)` +
@@ -123,9 +127,25 @@ var (
 	rustMain = pattern.Lazy(`^\w+::main$`)
 )
 
+var (
+	// fetched matches the sources of a Go module or a crate that the program depends on.
+	fetched = pattern.Lazy(`@v[0-9]+\.[0-9]+\.[0-9]+[^/]*/.*\.go$|cargo[/\\]registry[/\\]src[/\\]`)
+	// goPackage matches a function in one of Go's standard packages that goLibrary lacks, and gives the package.
+	goPackage = pattern.Lazy(`^((?:archive|compress|container|crypto|database|debug|embed|encoding|errors|expvar|flag|go|hash|html|image|index|mime|net|path|plugin|regexp|text|unique|weak)(?:/[\w/]+)?)\.`)
+)
+
+// inLibrary reports a frame of a library that has bugs of its own, but may as well fault for its caller's.
+func (f frame) inLibrary() bool {
+	if m := goPackage().FindStringSubmatch(f.function); m != nil && strings.HasSuffix(f.file, m[1]+"/"+baseName(f.file)) {
+		return true
+	}
+	return installed().MatchString(f.file) || fetched().MatchString(f.file)
+}
+
 // saysNothing reports a frame that is not the program's own, or has no name.
 func (f frame) saysNothing(signature string) bool {
-	return f.name() == "" || runtimeFunctions()[f.function] || f.inCLibrary(signature) || foreignScope().MatchString(f.function) ||
+	return f.name() == "" || runtimeFunctions()[f.function] || f.inCLibrary(signature) ||
+		foreignScope().MatchString(f.function) && (f.line == "" || !specialised().MatchString(f.function)) ||
 		strings.Contains(signature, "virtual thunk to ") || strings.HasSuffix(f.function, "lambda::__invoke") ||
 		f.module != "" && foreignModule().MatchString(f.module) || foreignFile(f.file) ||
 		f.function == "panic" && strings.HasSuffix(f.file, "runtime/panic.go")

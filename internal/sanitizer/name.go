@@ -189,6 +189,7 @@ func ownFrames(frames []frame) (own []frame, entered bool) {
 		}
 	}
 	for i := range own {
+		own[i].function = withoutInliners(own[i].function, own[i+1:])
 		if i+1 < len(own) {
 			own[i].function = own[i].sharedName(own[i+1], at[i+1] == at[i]+1)
 		} else {
@@ -235,8 +236,8 @@ func topFrames(kind string, own []frame) []frame {
 	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
 		helper = allocator()
 	}
-	// A fault in an installed library's header may be that library's or its caller's, so both name it.
-	if callers := slices.IndexFunc(own, func(f frame) bool { return !installed().MatchString(f.file) }); callers > 0 && kind != stackOverflow {
+	// A fault in a library may be that library's or its caller's, so both name it.
+	if callers := slices.IndexFunc(own, func(f frame) bool { return !f.inLibrary() }); callers > 0 && kind != stackOverflow {
 		return slices.Concat(own[:min(callers, namedFrames)], topFrames(kind, own[callers:]))
 	}
 	helpers := 0

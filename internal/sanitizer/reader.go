@@ -30,6 +30,7 @@ type reader struct {
 	unfinished string // the kind of the last report whose summary is due, but for UBSan's
 	above      []byte // the last line that was not blank
 	quoted     bool   // a line of JSON has quoted a report
+	rustAbort  bool   // Rust has said that it aborts, with no panic
 	headless   int    // the line of a goroutine that has no heading, until its first frame
 	output     recent
 
@@ -53,6 +54,7 @@ func (r *reader) take(number int, raw []byte) {
 	if bytes.Contains(raw, []byte("==ABORTING")) || bytes.Contains(raw, []byte("ThreadSanitizer: reported ")) {
 		r.exits++
 	}
+	r.noteRustAbort(number, raw)
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)
@@ -115,7 +117,7 @@ func (r *reader) start(next *report) {
 			r.open = nil
 		}
 	case next.syntax == sanitizerSyntax && next.site != "":
-		next.before = r.output.last(strings.Count(next.prefix, " "))
+		next.before = r.output.last(next.prefix)
 		next.doubtful = mayBeGlued(next.site, next.prefix, plain(r.above))
 	}
 }
@@ -230,12 +232,34 @@ func (r *recent) add(line []byte) {
 	}
 }
 
-// last returns the last line that has more than a prefix of so many words, without that prefix.
-func (r *recent) last(prefixWords int) string {
+// last returns the last line that has more than a prefix like the given one, without that prefix.
+func (r *recent) last(prefix string) string {
+	prefixWords, touching := strings.Count(prefix, " "), prefix[strings.LastIndexByte(prefix, ' ')+1:]
 	for i := r.added - 1; i >= max(r.added-len(r.lines), 0); i-- {
 		if words := strings.Fields(plain(r.lines[i%len(r.lines)])); len(words) > prefixWords {
-			return strings.Join(words[prefixWords:], " ")
+			if text := strings.TrimSpace(withoutStart(strings.Join(words[prefixWords:], " "), touching)); text != "" {
+				return text
+			}
 		}
 	}
 	return ""
+}
+
+var prefixPart = pattern.Lazy(`[0-9]+|.`)
+
+// withoutStart takes a prefix with no spaces from a line. Its numbers may differ, and grep ends each part of it in "-" or ":".
+func withoutStart(line, prefix string) string {
+	rest := line
+	for _, part := range prefixPart().FindAllString(prefix, -1) {
+		own := prefixPart().FindString(rest)
+		if prefixShape(own) != prefixShape(part) {
+			return line
+		}
+		rest = rest[len(own):]
+	}
+	return rest
+}
+
+func prefixShape(part string) string {
+	return number().ReplaceAllString(strings.ReplaceAll(part, "-", ":"), "0")
 }

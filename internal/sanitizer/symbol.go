@@ -24,7 +24,7 @@ func functionName(signature, file string, rust bool) (name string, library bool)
 	case objectiveC().MatchString(signature):
 		return signature, false
 	case rust || (file == "" || !strings.Contains(baseName(file), ".c")) && rustSign().MatchString(signature):
-		return rustName(signature)
+		return rustName(signature, file)
 	case strings.Contains(signature, ".") && goSign().MatchString(signature):
 		name = goReceiver.Replace(signature)
 		return name, goLibrary().MatchString(name)
@@ -52,12 +52,12 @@ var (
 )
 
 // rustName writes a method as Type::f or Type::Trait::f, with no hash and no type arguments, in either of Rust's manglings.
-func rustName(signature string) (name string, library bool) {
+func rustName(signature, file string) (name string, library bool) {
 	name = rustEscape().ReplaceAllStringFunc(rustEscapes.Replace(rustHash().ReplaceAllString(signature, "")), func(escape string) string {
 		code, _ := strconv.ParseUint(escape[2:4], 16, 7) // the pattern has only hex digits
 		return string(rune(code))
 	})
-	name = strings.NewReplacer("->", "", ".>", "", "::<impl ", "::\x00impl ").Replace(rustClosure().ReplaceAllString(name, "closure"))
+	name = strings.ReplaceAll(notBrackets.Replace(rustClosure().ReplaceAllString(name, "closure")), "::<impl ", "::\x00impl ")
 	for before := ""; name != before; {
 		before, name = name, rustGenerics().ReplaceAllString(name, "$1")
 	}
@@ -71,6 +71,12 @@ func rustName(signature string) (name string, library bool) {
 		return name, rustLibrary().MatchString(name)
 	}
 	library = (!strings.Contains(owner, "::") || rustLibrary().MatchString(owner)) && (trait == "" || rustLibrary().MatchString(trait))
+	// A program may implement the library's trait for the library's type, as in From<Row> for u32. Its module or its source tells.
+	if rustImpl().MatchString(name) && !strings.HasPrefix(name, "<") {
+		library = library && rustLibrary().MatchString(name)
+	} else if strings.HasSuffix(file, ".rs") {
+		library = library && (foreignFile(file) || rustLibraryCrate().MatchString(file))
+	}
 	owner = rustBinding().ReplaceAllString(rustLists.Replace(owner), "")
 	if trait != "" {
 		owner += "::" + trait[strings.LastIndexByte(trait, ':')+1:]

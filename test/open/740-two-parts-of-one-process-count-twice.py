@@ -1,5 +1,9 @@
 """Two excerpts of one process's log, with no report in common, count twice. Right: 1."""
 
+import os, sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from faults import *
 
 HEADING = "==7==ERROR: LeakSanitizer: detected memory leaks\n"
