@@ -18,12 +18,9 @@ type arrivals struct {
 	parts  []arrival
 	waited time.Duration
 
-	ahead chan struct{} // if a byte is being read ahead, this is closed when next has it
-	next  struct {
-		text [1]byte
-		n    int
-		err  error
-	}
+	ahead chan struct{} // if a part is being read ahead, this is closed when next and err have it
+	next  []byte
+	err   error
 }
 
 type arrival struct {
@@ -32,9 +29,12 @@ type arrival struct {
 }
 
 func (a *arrivals) Read(p []byte) (n int, err error) {
-	if a.ahead != nil && len(p) > 0 {
+	if a.ahead != nil {
 		<-a.ahead
-		n, err, a.ahead = copy(p, a.next.text[:a.next.n]), a.next.err, nil
+		n = copy(p, a.next)
+		if a.next = a.next[n:]; len(a.next) == 0 {
+			err, a.ahead = a.err, nil
+		}
 	} else {
 		n, err = a.Reader.Read(p)
 	}
@@ -55,7 +55,9 @@ func (a *arrivals) stalls() bool {
 		a.ahead = done
 		go func() {
 			defer close(done)
-			a.next.n, a.next.err = a.Reader.Read(a.next.text[:])
+			part := make([]byte, 4<<10)
+			n, err := a.Reader.Read(part)
+			a.next, a.err = part[:n], err
 		}()
 	}
 	select {

@@ -21,7 +21,7 @@ func decode() {
 }
 
 func main() {
-	defer func() { println() }()
+	rows([]int{1, 2})(func(int) bool { return true })
 	decode()
 }
 """
