@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/publish"
 )
 
 // A listingNode keeps what it is sent, and lists it. The token is the agent's name.
@@ -147,6 +148,35 @@ func TestPipedLinesArePublishedWhileThePipeIsOpen(t *testing.T) {
 		}
 		if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// A refillingNode refuses every publish until a time.
+type refillingNode struct {
+	listingNode
+	until time.Time
+}
+
+func (n *refillingNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if time.Now().After(n.until) {
+		return n.listingNode.RoundTrip(r)
+	}
+	w := httptest.NewRecorder()
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_, err := fmt.Fprintf(w, `{"status":503,"detail":%q}`, publish.ErrRefilling)
+	return w.Result(), err
+}
+
+func TestAnImportWaitsOutARefill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, said := &refillingNode{until: time.Now().Add(10 * time.Minute)}, false
+		im := Import{OnWait: func(string) { said = true }}
+		requests := []json.RawMessage{[]byte(`{"kind":"observe","subject":"s","verdict":"v"}`)}
+		_, err := im.publishBatch(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: node})), requests)
+		if err != nil || len(node.claims) != 1 || !said {
+			t.Errorf("published %d, said that it waits: %t, %v", len(node.claims), said, err)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -150,7 +151,7 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 	return results, calls.Wait()
 }
 
-// publishBatch waits out every 429, however long the client's own retries last.
+// publishBatch waits out every 429 and a refill, however long the client's own retries last.
 // An agent's byte limit sets the pace of a large import, and is no failure of it.
 func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
@@ -177,8 +178,10 @@ func (im *Import) publishBatch(ctx context.Context, node *client.Client, request
 	}
 }
 
+// throttled returns a refusal that only time mends: a limit, or a node that must refill before it takes the import's date.
 func throttled(err error) *client.Problem {
-	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusTooManyRequests {
+	if problem, ok := errors.AsType[*client.Problem](err); ok && (problem.Status == http.StatusTooManyRequests ||
+		problem.Status == http.StatusServiceUnavailable && strings.Contains(problem.Detail, "default_at is from before this node started")) {
 		return problem
 	}
 	return nil

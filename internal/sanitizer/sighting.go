@@ -20,6 +20,8 @@ type call struct {
 	// line is "" if the text does not have it. lost says that the text has the function with no scope.
 	line string
 	lost bool
+	// method says that the text has it as one that any file can call, whose scope no compiler leaves out.
+	method bool
 }
 
 // A reading is a sighting taken apart. Its calls are in an order that no scope changes.
@@ -43,7 +45,22 @@ func (s Sighting) Stem() string {
 		return before + " " + stackOverflow + " "
 	}
 	top, _, _ := strings.Cut(strings.ReplaceAll(s.Name, " / ", " < "), " < ")
-	return top[:strings.LastIndexByte(top, ' ')+1]
+	words := wordsOf(top)
+	return strings.TrimSuffix(top, words[len(words)-1])
+}
+
+// wordsOf splits a name at its spaces, but for those in a conversion, such as "operator bool", that follows a file or a call.
+func wordsOf(name string) (words []string) {
+	inOperator, before := false, ""
+	for word := range strings.SplitSeq(name, " ") {
+		if inOperator = inOperator && word != "<" && word != "/"; inOperator {
+			words[len(words)-1] += " " + word
+			continue
+		}
+		inOperator = strings.HasSuffix(word, "::operator") || word == "operator" && strings.ContainsAny(before, "<.")
+		words, before = append(words, word), word
+	}
+	return words
 }
 
 func (f frame) mayBeCxx() bool { return f.function != "" && !otherLanguage().MatchString(f.file) }
@@ -82,7 +99,7 @@ func (s Sighting) stacks(cache frameCache) [][]frame {
 }
 
 func (s Sighting) read(cache frameCache) reading {
-	r := reading{words: strings.Fields(s.Name)}
+	r := reading{words: wordsOf(s.Name)}
 	sides := [][]call{nil}
 	for i, word := range r.words {
 		if word == "/" {
@@ -173,11 +190,12 @@ func (c call) mayBe(f frame) bool {
 
 func (c call) in(f frame) call {
 	c.scope, c.line, c.lost = cmp.Or(c.scope, f.scope), f.line, f.scope == ""
+	c.method = f.linkage == anyFile && strings.Contains(f.function, "::")
 	return c
 }
 
 func withoutScope(name string) string {
-	if strings.Contains(name, "::") {
+	if strings.Contains(name, "::") && !strings.HasPrefix(name, "operator ") {
 		_, name = splitScope(name)
 	}
 	return name

@@ -98,7 +98,9 @@ func withScopesByLines(calls []call, twins []*twin) []call {
 	for i := range calls {
 		var known, said, placed []string
 		for _, t := range twins {
-			known = with(known, t.scopes[i])
+			if t.mayLoseScope(i) {
+				known = with(known, t.scopes[i])
+			}
 			for _, report := range t.reports {
 				switch {
 				case !slices.EqualFunc(report, calls, func(a, b call) bool { return a.line == b.line }) || report[i].line == "":
@@ -120,6 +122,12 @@ func withScopesByLines(calls []call, twins []*twin) []call {
 		}
 	}
 	return calls
+}
+
+// mayLoseScope reports whether a frame with no scope may be the function of one of the twin's calls.
+func (t *twin) mayLoseScope(i int) bool {
+	return slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].lost }) ||
+		!slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].method })
 }
 
 func with(scopes []string, scope string) []string {

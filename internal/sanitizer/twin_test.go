@@ -95,3 +95,24 @@ func TestALogKeepsApartWhatMayBeTwoFunctions(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoClassesConversionsAreTwoFindings(t *testing.T) {
+	for _, to := range []string{"bool", "unsigned long"} {
+		reader := sight(t, "SEGV", "in (anonymous namespace)::Reader::operator "+to+"() const a.cc:3")
+		writer := sight(t, "SEGV", "in (anonymous namespace)::Writer::operator "+to+"() const a.cc:4")
+		apart := Sighting{writer.NameAmong([]Sighting{reader}), writer.Text}
+		if want := "p SEGV a.cc Writer::operator " + to + " < main"; apart.Name != want || !strings.HasPrefix(want, writer.Stem()) || !writer.Resembles(want) {
+			t.Errorf("got %q with the stem %q, want %q", apart.Name, writer.Stem(), want)
+		}
+		if got := writer.NameAmong([]Sighting{reader, apart}); got != apart.Name {
+			t.Errorf("the next report went to %q", got)
+		}
+	}
+}
+
+func TestMethodsLeaveAStaticFunctionOfTheirNameInNoDoubt(t *testing.T) {
+	held := []Sighting{sight(t, "SEGV", "in get a.cc:6"), sight(t, "SEGV", "in Reader::get(char*) a.cc:4"), sight(t, "SEGV", "in Writer::get(char*) a.cc:5")}
+	if got := sight(t, "SEGV", "in get a.cc:7").NameAmong(held); got != held[0].Name {
+		t.Errorf("when its line moved it became %q", got)
+	}
+}
