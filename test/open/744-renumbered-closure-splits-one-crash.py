@@ -10,19 +10,17 @@ SOURCE = """package main
 
 import "os"
 
-func rows(b []int) func(func(int) bool) {
-	return func(yield func(int) bool) { yield(b[len(os.Args)]) }
-}
+var done func()
+var at func(int) int
 
-func decode() {
-	for r := range rows(nil) {
-		println(r)
-	}
+func rows(b []int) func(int) int {
+	return func(i int) int { return b[i] }
 }
 
 func main() {
-	rows([]int{1, 2})(func(int) bool { return true })
-	decode()
+	done = func() { println() }
+	at = rows(nil)
+	at(len(os.Args))
 }
 """
 
