@@ -12,4 +12,4 @@
 
 **Cost.** None in format. A slow pipe makes smaller batches. A log's claim may reach the node up to an hour after its date.
 
-**What is left.** No claim is dated over an hour back, lest it be born expired. A piped log that stays open for more than an hour after a resolve can still reopen the finding, and its new run follows a retraction that came while it was open. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. It has no case, which would take an hour; the test's last row shows the bound.
+**What is left.** No claim is dated over an hour back, lest it be born expired. A piped log that stays open for more than an hour after a resolve can still reopen the finding, and its new run follows a retraction that came while it was open. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. `test/open/741` shows the retraction, and the last row of the first test the hour.
