@@ -24,6 +24,18 @@ The first alone would not do for a disk that another program fills. A node with 
 Without the fix, `TestFullDisksKeepWhatALooserPolicyWantsBack` printed "not whole again after 1m0s", with 20 of 120 claims. `TestAnUndoThatFillsTheDiskDeletesNothing` covers a restart.
 The first case now ends with 300,020 on each node, also with kills during the undo, and with two nodes that missed both `retain --all` and a later policy.
 
+`TestAnUndoThatLacksRoomWaitsForIt` has a node miss both on a full disk, `TestAReclaimStopsOnceItsClaimsAreWantedBack` a reclaim that is under way, and `TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight` the retries.
+
+## What we weighed
+
+Forgetting the list of dropped records and rebuilding the index would copy nothing. But all nodes would answer 503 meanwhile, and the claims would return below the positions that feeds and peers already hold. We did not build it.
+
+## What remains
+
+- A node that waits for room may call itself ready, and so may its peers, though they answer without the hidden claims.
+- A policy that is looser than the first does not free such a node, since hidden claims cannot be judged.
+- A node that is cut off from the undo still reclaims when its disk fills or its grace ends. An undo does not take back a claim whose parent that node has already deleted.
+
 ## Cost
 
 A node that has no room to undo takes no claims until it is given some. After a restart, a full node with a drop that can be undone waits to be ready, or for some seconds, before it frees its log. No format or protocol changed.

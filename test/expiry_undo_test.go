@@ -73,3 +73,29 @@ func TestFullDisksKeepWhatALooserPolicyWantsBack(t *testing.T) {
 		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, l.All()...)
 	})
 }
+
+// The nodes that hold the hidden claims have missed the undo and a later policy, and come back with no room to take any claim back.
+func TestAnUndoThatLacksRoomWaitsForIt(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 2})
+		fillFirst, freeFirst := l.SmallDisk(0, 48<<20)
+		fill, free := l.SmallDisk(1, 48<<20)
+		dropForAFullDisk(t, l, fillFirst)
+		freeFirst()
+		l.Stop(1)
+		l.Administer(0, "retain", "--all")
+		l.Retain(history.Policy{Claims: 1000, AtLeast: time.Hour, Step: time.Second, Grace: time.Hour}, 0)
+		fill()
+		for range 2 {
+			l.Start(1)
+			l.Await("told of the undo", func(s httpapi.Status) bool { return s.Claims > 0 && s.Horizon == "" }, 1)
+			l.Stop(1)
+		}
+		l.Start(1)
+		free()
+		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, l.All()...)
+		l.Stop(1)
+		l.Verify(1)
+	})
+}

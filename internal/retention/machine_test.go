@@ -156,3 +156,27 @@ func TestAnEarlierMarkingBecomesStrictOnANodeThatIsNotReady(t *testing.T) {
 		}
 	}
 }
+
+func TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight(t *testing.T) {
+	n := newLoneNode(3, Cut{})
+	n.run(2 * testGrace)
+	cut, tight := n.Told().Cut, n.facts.Policies[0]
+	n.facts.Policies = append(n.facts.Policies, identity.Policy{Issued: tight.Issued + 1, Loosened: tight.Issued + 1})
+	for _, stands := range []bool{false, false, true} {
+		if n.facts.Now += tendGap; stands {
+			n.facts.Policies = append(n.facts.Policies, identity.Policy{Retention: tight.Retention, Issued: tight.Issued + 2, Loosened: tight.Issued + 1})
+		}
+		task, _ := n.Advance(&n.facts)
+		if task.Verb == Forget {
+			n.Done(n.facts.Now, Cut{}, nil)
+			task, _ = n.Advance(&n.facts)
+		}
+		if task.Verb != Retreat || task.Cut != cut || n.Stands(&n.facts) != stands {
+			t.Fatalf("the task is %+v and Stands %t, want a Retreat and %t", task, n.Stands(&n.facts), stands)
+		}
+		n.Done(n.facts.Now, Cut{}, errNotUndone)
+		if task, _ := n.Advance(&n.facts); task.Verb != 0 {
+			t.Fatalf("%+v follows a failure at once", task)
+		}
+	}
+}

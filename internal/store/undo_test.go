@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -96,4 +98,28 @@ func TestAnUndoThatFillsTheDiskDeletesNothing(t *testing.T) {
 	fs.SetCapacity(1 << 40)
 	must(t, errors.Join(s.resumeWrites(), s.Undo(t.Context())))
 	w.holdsExactly(s, claims)
+}
+
+func TestAReclaimStopsOnceItsClaimsAreWantedBack(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := open(t, Options{FS: fs, Dir: "data", Signers: w, segmentSize: 256 << 10}), w.loners(500, 8000)
+	for some := range slices.Chunk(claims, 20) {
+		ingest(t, s, some...)
+	}
+	must(t, s.AllowUndo(time.Hour))
+	w.dropOld(s)
+	fs.SetHook(func(op disktest.Op) error {
+		if op.Kind == disktest.Remove && strings.Contains(op.Path, logDir+"/0") {
+			s.SetDropStands(false)
+		}
+		return nil
+	})
+	s.undo.mu.Lock()
+	s.undo.until = time.Now()
+	s.undo.mu.Unlock()
+	for s.undo.stands.Load() { // the store's own worker may be asking just then
+		w.equal("the reclaim stops", s.reclaimLog(t.Context()), errUndoable)
+	}
+	must(t, s.Undo(t.Context()))
+	w.equal("all but one file's claims are back", s.Stats().Claims > 400, true)
 }
