@@ -15,6 +15,8 @@ A replay puts such records in the pool, and the pool was all that knew of them. 
 
 A purge while the store has lost claims sets 104's mark, before and after it drops anything. The node then reads its log for them as their ancestors come, and refuses to drain meanwhile. The job that does so used to end once nothing was left out, and now stays.
 
+A model that read this found that `--assume-ready`, which clears the count of lost claims, brought the bug back. The store now remembers that it did.
+
 Setting the mark at every purge would have each one read the whole log. Refusing the purge would leave a full pool with no way out.
 
 ## Tests
@@ -24,3 +26,5 @@ Without the fix, `TestClaimsThatArePurgedBehindDamageComeBack` found nothing lef
 ## Cost
 
 A purge on a node that lacks claims reads its log at least once. The job wakes each second to load three numbers.
+
+Seen only by reading: under a policy, such claims are not waited for once the horizon has passed them.

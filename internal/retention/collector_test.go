@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,5 +80,24 @@ func TestABareHorizonStandsOnlyIfNoPolicyWasEverLoosened(t *testing.T) {
 				t.Errorf("the horizon is %d, and should be %d", got, c.want)
 			}
 		})
+	}
+}
+
+func TestOnlyANodeThatIsBehindStaysWideWhileItMarks(t *testing.T) {
+	registry, widened := identitytest.NewLab(t).Registry(), map[bool]int64{}
+	for _, behind := range []bool{false, true} {
+		var calls atomic.Int64
+		s, err := store.Open(store.Options{FS: disktest.New(), Dir: "/data", Signers: registry, Widen: func() { calls.Add(1) }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		before := calls.Load()
+		_, err = NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler)).Do(t.Context(), Task{Verb: Mark, Cut: Cut{Policy: 1, Horizon: second}, Strict: behind}, Needed{})
+		if widened[behind] = calls.Load() - before; errors.Join(err, s.Close()) != nil {
+			t.Fatal(err)
+		}
+	}
+	if widened[true] <= widened[false] {
+		t.Errorf("a marking widened %d times when behind, and %d otherwise", widened[true], widened[false])
 	}
 }

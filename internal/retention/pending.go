@@ -53,7 +53,9 @@ type pending struct {
 
 func (c *Collector) mark(ctx context.Context, task Task) error {
 	p, began := &pending{cut: task.Cut, strict: task.Strict}, time.Now()
-	c.pending.Store(p)
+	if c.pending.Store(p); task.Strict {
+		ctx = widening{ctx, c.store}
+	}
 	err := c.survey(func(v survey) error {
 		if p.edition = v.State.Edition; v.State.Unknown > 0 {
 			return errRecordsMissing
@@ -78,6 +80,18 @@ func (c *Collector) mark(ctx context.Context, task Task) error {
 	})
 	p.took = time.Since(began)
 	return err
+}
+
+// widening keeps all of a node's processors in use for as long as its Err is asked. A starved node uses so little of one
+// that it would otherwise narrow, and a marking that it waits for would share that with all else.
+type widening struct {
+	context.Context
+	store *store.Store
+}
+
+func (w widening) Err() error {
+	w.store.Widen()
+	return w.Context.Err()
 }
 
 // lapsesAt says which mere copies in the pool go with a cut.

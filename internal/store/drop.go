@@ -27,6 +27,9 @@ func (s *Store) PrepareDrop(ctx context.Context, doomed *seqset.Set, old func(cl
 	return s.compactor.Prepare(ctx, doomed, old, spare)
 }
 
+// Widen is that of the Options.
+func (s *Store) Widen() { s.options.Widen() }
+
 // Note returns what was given to the last Commit of a Drop, or to SetNote. It outlives the index.
 // A store that release 0.2.0 collected has a note of 8 bytes: its horizon, big-endian.
 func (s *Store) Note() []byte { return s.compactor.Note() }

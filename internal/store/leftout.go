@@ -49,7 +49,7 @@ func (s *Store) leaveOut() error {
 
 // leaveOutPurged runs a purge. While the store lacks claims that it had, their descendants may be among those purged.
 func (s *Store) leaveOutPurged(purge func() error) error {
-	if s.Lost() == 0 {
+	if !s.mayLackAncestors() {
 		return purge()
 	} else if err := s.leaveOut(); err != nil {
 		return err

@@ -2,6 +2,9 @@ package store
 
 import "tallowreach.example/echomem/internal/store/tally"
 
+// lossAccepted takes the place of the time of a refill once AcceptLoss has cleared the count.
+const lossAccepted = 1
+
 // Lost returns how many claims the log had flushed and then lost, less those that have since come from elsewhere. It outlasts the store's Doubt.
 func (s *Store) Lost() uint64 { return s.receipts.lost.Load() }
 
@@ -15,18 +18,24 @@ func (s *Store) Refilled(clock uint64, dropped bool) {
 
 // lostAtOpen returns Lost for a log that has been replayed, and the time of the first Refilled since the last loss, or 0.
 func (s *Store) lostAtOpen() (lost, before uint64) {
-	r := s.receipts.atOpen
-	switch {
-	case s.options.AcceptLoss:
-		return 0, 0
+	switch r := s.receipts.atOpen; {
 	case r == nil:
-		return s.passedOver, 0
+		lost = s.passedOver
 	case s.logLoss() == nil:
-		return r.Lost, r.LostBefore
+		lost, before = r.Lost, r.LostBefore
+	default: // claims that it had not yet flushed may make up the number
+		had := r.Mark.Claims - r.Dropped
+		lost = r.Lost + max(1, had-min(had, s.now().ledger.Held()))
 	}
-	// Claims that it had not yet flushed may make up the number.
-	had := r.Mark.Claims - r.Dropped
-	return r.Lost + max(1, had-min(had, s.now().ledger.Held())), 0
+	if s.options.AcceptLoss && lost > 0 {
+		return 0, lossAccepted
+	}
+	return lost, before
+}
+
+// mayLackAncestors reports whether claims are lost, even if the operator has accepted that.
+func (s *Store) mayLackAncestors() bool {
+	return s.Lost() > 0 || s.receipts.lostBefore.Load() == lossAccepted
 }
 
 // regain notes that claims have been accepted which were not just signed here.

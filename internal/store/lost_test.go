@@ -72,14 +72,19 @@ func TestDamageIsALossWithNoReceiptToo(t *testing.T) {
 }
 
 func TestClaimsThatArePurgedBehindDamageComeBack(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	fs, root := w.damagedRoot(w.withReceipt)
-	s := open(t, w.withReceipt(fs))
-	purged, err := s.PurgePending("")
-	must(t, errors.Join(err, s.Close()))
-	s = open(t, w.withReceipt(fs))
-	w.equal("purged, and known to be left out", []any{purged, s.LeftOut() > 0}, []any{50, true})
-	ingest(t, s, root)
-	must(t, s.TakeLeftOut(t.Context(), 0))
-	w.equal("held, left out and lost", []uint64{s.Stats().Claims, s.LeftOut(), s.Lost()}, []uint64{51, 0, 0})
+	for _, accepted := range []bool{false, true} {
+		w := newWorld(t, 1, 4)
+		fs, root := w.damagedRoot(w.withReceipt)
+		o := w.withReceipt(fs)
+		o.AcceptLoss = accepted
+		must(t, open(t, o).Close())
+		s := open(t, w.withReceipt(fs))
+		purged, err := s.PurgePending("")
+		must(t, errors.Join(err, s.Close()))
+		s = open(t, w.withReceipt(fs))
+		w.equal("purged, and known to be left out", []any{purged, s.LeftOut() > 0}, []any{50, true})
+		ingest(t, s, root)
+		must(t, s.TakeLeftOut(t.Context(), 0))
+		w.equal("held, left out and lost", []uint64{s.Stats().Claims, s.LeftOut(), s.Lost()}, []uint64{51, 0, 0})
+	}
 }
