@@ -32,7 +32,9 @@ and the authority's newest record is over 10 minutes from its clock. So a lab th
 **Test.** Without the fix, `TestFoundersWithOldRecordsWaitToBeFound` printed "rank 0 should refuse reads ... Ready:true ... Connected:2", and "its own disk was taken for enough".
 The case, with no split and the founders' clocks an hour on, gave no 404 in 6 runs. With their clocks unmoved, so that the lab was seconds old, it gave one in 5 runs of 6.
 
-**Cost.** Reads are refused for 30 s at the first start of a lab that was made over 10 minutes before. So they are in a lab of one machine after each reboot, and after all of a lab's folders have been moved. No format changed.
+**Cost.** Reads are refused for 30 s at the first start of a lab that was made over 10 minutes before. So they are in a lab of one machine after each reboot, and after all of a lab's folders have been moved. `enrol` and `export` fail meanwhile, since they wait only 15 s. No format changed.
+
+A model that read this found two gaps. A pause used up the 30 s; they now start again (`TestAPauseDoesNotCountAsListening`). And nobody dials a founder that has been retired, rekeyed or moved, so that is as if it were cut off, and stays open.
 
 We thought of never ending the wait if the founding is days old, which would cover a split too. We did not build it: a lab that is installed slowly, or whose clocks are wrong, would never start unaided, and a lab that is younger would be no safer.
 

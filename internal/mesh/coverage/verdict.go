@@ -39,6 +39,9 @@ type Verdict struct {
 // Restart has the node get level with the lab again before it answers. Failure is why it cannot write, or nil.
 func (t *Table) Restart(now time.Duration, failure error) {
 	t.admitted, t.metReady, t.since, t.failure, t.stale = false, false, now, failure, true
+	if t.listenUntil != 0 { // it has heard nothing while it was paused
+		t.DoubtRoster()
+	}
 }
 
 // Distrust notes that this node's disk has proved to be older than it was.
@@ -58,7 +61,7 @@ func (t *Table) DoubtRoster() { t.listenUntil, t.stale = t.since+foundWithin, tr
 
 // Admit follows an Earned verdict, once the disk has a record of it.
 func (t *Table) Admit() {
-	t.trusted, t.unproven, t.admitted = true, false, true
+	t.trusted, t.unproven, t.admitted, t.listenUntil = true, false, true, 0
 	if t.roster.Rank < len(t.entries) {
 		t.entries[t.roster.Rank].excused = false
 	}
@@ -151,6 +154,9 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 			v.Oldest, v.Until = e.at, min(v.Until, e.at+Lifetime)
 		}
 		if !e.counts() {
+			if t.awaits(rank) {
+				n.unmet++
+			}
 			continue
 		}
 		n.counted++
@@ -179,6 +185,13 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 	return n
 }
 
+// awaits reports whether an untrusted node has yet to be level with another. A retired one awaits newcomers too, since
+// they may be the rest of its lab under new keys.
+func (t *Table) awaits(rank int) bool {
+	e := &t.entries[rank]
+	return rank != t.roster.Rank && e.at < t.since && (e.counts() || t.roster.Self.Retired && !e.excused)
+}
+
 // counts reports whether a node takes part in fractions.
 func (e *entry) counts() bool { return !e.joining && !e.excused }
 
@@ -190,7 +203,7 @@ func (t *Table) unmet() string {
 	others := 0
 	for rank := range t.entries {
 		switch name := t.roster.Nodes[rank].Name; {
-		case rank == t.roster.Rank || !t.entries[rank].counts() || t.entries[rank].at >= t.since:
+		case !t.awaits(rank):
 		case len(names) < most && !strings.Contains(name, "ready"):
 			names = append(names, name)
 		default:
