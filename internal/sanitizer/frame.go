@@ -17,6 +17,7 @@ type frame struct {
 	linkage  linkage
 	file     string
 	line     string // with its colon
+	column   bool   // one follows the line, which gcc never gives
 	module   string
 	offset   string
 
@@ -112,7 +113,7 @@ func parseFrame(text string, rust bool) frame {
 	if m := source().FindStringSubmatch(text); m != nil {
 		signature, f.file = splitAtFunction(m[1], m[2])
 		if file, line := splitSource(f.file); line != "" {
-			f.file, f.line = file, line
+			f.file, f.line, f.column = file, line, f.file != file+line
 		}
 	} else if rest, named := strings.CutPrefix(text, "in "); named {
 		signature = rest

@@ -92,7 +92,7 @@ func (r *report) name() (n name, err error) {
 // doubt is what a fault's name leaves out of a frame in C++: its scope or, if it may be static, its line, which both compilers give.
 func (f frame) doubt(named, kind string) string {
 	switch {
-	case strings.Contains(named, "::") || f.entry || !f.mayBeCxx():
+	case withoutScope(named) != named || f.entry || !f.mayBeCxx():
 		return ""
 	case kind != stackOverflow && (f.scope == "" || f.linkage == maybeStatic):
 		return named + f.line

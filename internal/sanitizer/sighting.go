@@ -20,8 +20,8 @@ type call struct {
 	// line is "" if the text does not have it. lost says that the text has the function with no scope.
 	line string
 	lost bool
-	// method says that the text has it as one that any file can call, whose scope no compiler leaves out.
-	method bool
+	// public says that the text has it as a method, or as gcc prints a function that other files can call.
+	public bool
 }
 
 // A reading is a sighting taken apart. Its calls are in an order that no scope changes.
@@ -190,7 +190,8 @@ func (c call) mayBe(f frame) bool {
 
 func (c call) in(f frame) call {
 	c.scope, c.line, c.lost = cmp.Or(c.scope, f.scope), f.line, f.scope == ""
-	c.method = f.linkage == anyFile && strings.Contains(f.function, "::")
+	asGcc := f.linkage != ownFile && f.line != "" && !f.column
+	c.public = !c.lost && (asGcc || f.linkage == anyFile && f.scope != "::")
 	return c
 }
 

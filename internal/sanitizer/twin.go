@@ -97,13 +97,15 @@ func withScopesByLines(calls []call, twins []*twin) []call {
 	calls = slices.Clone(calls)
 	for i := range calls {
 		var known, said, placed []string
+		// A class may be a namespace, and clang too may give no column. Either shows once a finding has both forms.
+		mixed := slices.ContainsFunc(twins, func(t *twin) bool { return t.public(i) && t.lost(i) })
 		for _, t := range twins {
-			if t.mayLoseScope(i) {
+			if mixed || !t.public(i) {
 				known = with(known, t.scopes[i])
 			}
 			for _, report := range t.reports {
 				switch {
-				case !slices.EqualFunc(report, calls, func(a, b call) bool { return a.line == b.line }) || report[i].line == "":
+				case !slices.EqualFunc(report, calls, atOneLine) || report[i].line == "":
 				case report[i].lost:
 					placed = with(placed, t.scopes[i])
 				default:
@@ -124,11 +126,15 @@ func withScopesByLines(calls []call, twins []*twin) []call {
 	return calls
 }
 
-// mayLoseScope reports whether a frame with no scope may be the function of one of the twin's calls.
-func (t *twin) mayLoseScope(i int) bool {
-	return slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].lost }) ||
-		!slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].method })
+func (t *twin) lost(i int) bool {
+	return slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].lost })
 }
+
+func (t *twin) public(i int) bool {
+	return slices.ContainsFunc(t.reports, func(calls []call) bool { return calls[i].public })
+}
+
+func atOneLine(a, b call) bool { return a.line == b.line }
 
 func with(scopes []string, scope string) []string {
 	if scope == "" || slices.Contains(scopes, scope) {
@@ -158,6 +164,7 @@ func (t *twin) compare(calls []call) []likeness {
 		}
 		for _, report := range t.reports {
 			switch other := report[i]; {
+			case (c.lost && other.public || c.public && other.lost) && !slices.EqualFunc(report, calls, atOneLine): // one line may be chance
 			case c.line != "" && c.line == other.line && !other.lost:
 				best = max(best, sameLineWithScope)
 			case c.line != "" && c.line == other.line:

@@ -116,3 +116,61 @@ func TestMethodsLeaveAStaticFunctionOfTheirNameInNoDoubt(t *testing.T) {
 		t.Errorf("when its line moved it became %q", got)
 	}
 }
+
+// nameInTurn takes steps of a top frame, the line of its call in main, and the name that it must get.
+func nameInTurn(t *testing.T, project string, steps [][3]string) {
+	t.Helper()
+	var held []Sighting
+	for i, step := range steps {
+		log, _ := mustRead(t, crash(7, "SEGV", "in "+step[0], "in main a.cc:"+step[1]))
+		s := Sighting{project + " " + log.Faults[0].Name, log.Faults[0].Text}
+		for _, other := range held {
+			if !strings.HasPrefix(other.Name, s.Stem()) || !s.Resembles(other.Name) {
+				t.Errorf("step %d does not look up %q", i, other.Name)
+			}
+		}
+		if s.Name = s.NameAmong(held); s.Name != project+" SEGV a.cc "+step[2]+" < main" {
+			t.Errorf("step %d is named %q, want %q", i, s.Name, step[2])
+		}
+		held = append(held, s)
+	}
+}
+
+func TestWhatGccPrintsWithAScopeIsNotWhatItPrintsWithout(t *testing.T) {
+	reader, writer := [3]string{"Reader::get(int) a.cc:4", "20", "Reader::get"}, [3]string{"Writer::get(int) a.cc:5", "21", "Writer::get"}
+	png, gif := [3]string{"png::get(int) a.cc:4", "20", "png::get"}, [3]string{"gif::get(int) a.cc:5", "21", "gif::get"}
+	static, moved := [3]string{"get a.cc:6", "22", "get"}, [3]string{"get a.cc:7", "23", "get"}
+	for what, steps := range map[string][][3]string{
+		"beside methods":           {static, reader, writer, moved},
+		"after methods":            {reader, writer, static, moved},
+		"beside namespaces":        {png, gif, static, moved},
+		"clang has named it":       {reader, writer, {"get(int) a.cc:6:9", "22", "get"}, moved},
+		"it moves to their line":   {static, reader, {"get a.cc:4", "19", "get"}},
+		"they move to its line":    {static, {"Reader::get(int) a.cc:6", "23", "Reader::get"}},
+		"beside clang's methods":   {static, {"Reader::get(int) a.cc:4:9", "20", "Reader::get"}, {"Writer::get(int) a.cc:5:9", "21", "Writer::get"}, moved},
+		"clang's may be static":    {{"png::get(int) a.cc:4:9", "20", "png::get"}, {"gif::get(int) a.cc:5:9", "21", "gif::get"}, {"get a.cc:7", "23", "get@7"}},
+		"namespaces with capitals": {{"Png::get(int) a.cc:4:9", "20", "Png::get"}, {"Gif::get(int) a.cc:5:9", "21", "Gif::get"}, {"get a.cc:4", "20", "Png::get"}, {"get a.cc:7", "23", "get@7"}},
+		"clang's without a column": {png, gif, {"get a.cc:4", "20", "png::get"}, {"get a.cc:7", "23", "get@7"}},
+	} {
+		t.Run(what, func(t *testing.T) { nameInTurn(t, "p", steps) })
+	}
+}
+
+func TestAConversionHasTwinsLikeAnyMethod(t *testing.T) {
+	const reader, writer = "(anonymous namespace)::Reader::", "(anonymous namespace)::Writer::"
+	for _, name := range []string{"get", "operator bool", "operator unsigned int", "operator png::Row*"} {
+		for _, project := range []string{"p", "operator", "the operator"} {
+			t.Run(name+" in "+project, func(t *testing.T) {
+				nameInTurn(t, project, [][3]string{
+					{reader + name + "() a.cc:3:9", "20", name}, {writer + name + "() a.cc:4:9", "21", "Writer::" + name},
+					{writer + name + "() a.cc:5:9", "22", "Writer::" + name}, {name + " a.cc:4", "21", "Writer::" + name},
+					{name + " a.cc:3", "20", name}, {name + " a.cc:7", "24", name + "@7"}, {name + " a.cc:7", "24", name + "@7"},
+				})
+			})
+		}
+		text := crash(1, "SEGV", "in "+reader+name+"() a.cc:3:9", "in main a.cc:9") + crash(2, "SEGV", "in "+writer+name+"() a.cc:4:9", "in main a.cc:9")
+		if _, got := mustRead(t, text); len(got) != 2 {
+			t.Errorf("one log with two of %s: got %q", name, got)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# 772. gcc's crashes in static functions of `Png` and `Gif` can be one finding, though clang has named both
+
+**Found by** the model that fixed [770](770-static-function-beside-public-ones.md), by reading what was left.
+
+**How it shows.** The node holds clang's reports of static `Png::get` and `Gif::get`. The lines move, and gcc reports each for the first time. Both are `get`, with a count of 2. clang's findings are not touched.
+Namespaces in lower case do the same if clang gives no columns.
+
+**It is open,** with a case in `test/open`. clang prints these as it prints two methods. If they are methods, gcc's two reports are of a third function that has moved, and must be one finding ([750](750-static-function-beside-methods.md)).
+
+**What was tried.** Counting every scope that only clang has given as possibly static parts the two. But with real logs it split that third function into `get`, `get@7` and `get@8`, and methods are the more common.
+One report of gcc's at the lines of either of clang's ends the guess.
