@@ -13,16 +13,19 @@ And "a full disk ends the wait" let the reclaim delete what had not yet been tak
 
 ## Fix
 
-- The index gives back its room at the drop, and only the log waits. So the claims fit where they fitted before.
+- The index gives back its room as the undo begins. So the claims fit where they fitted before.
 - The store deletes nothing that can be undone unless the node says that the latest policy still drops it. After a start it assumes not, until the node has heard what it missed. It asks again before each file.
 - An undo that fails keeps its cut, and is tried again.
 
 The first alone would not do for a disk that another program fills. A node with no room can be freed by a policy as tight as the first.
 
+At first the index shrank at the drop. A model that read the fix showed that this loses claims: shrinking needs room for a moment, a disk with 3% free filled, and that ended the grace. During an undo a full disk deletes nothing.
+`TestADropThatCanBeUndoneWritesNothingUntilThen` fails on that first form.
+
 ## Tests
 
 Without the fix, `TestFullDisksKeepWhatALooserPolicyWantsBack` printed "not whole again after 1m0s", with 20 of 120 claims. `TestAnUndoThatFillsTheDiskDeletesNothing` covers a restart.
-The first case now ends with 300,020 on each node, also with kills during the undo, and with two nodes that missed both `retain --all` and a later policy.
+The first case now ends with 300,020 on each node, also with two nodes that missed both `retain --all` and a later policy.
 
 `TestAnUndoThatLacksRoomWaitsForIt` has a node miss both on a full disk, `TestAReclaimStopsOnceItsClaimsAreWantedBack` a reclaim that is under way, and `TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight` the retries.
 

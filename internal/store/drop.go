@@ -113,6 +113,9 @@ func (s compactHost) Record(fn func() (*compact.Gone, error)) (err error) {
 }
 
 func (s compactHost) ReclaimLog(ctx context.Context) error {
+	if err := s.mayReclaim(); err != nil {
+		return err
+	}
 	_ = s.Settle() // if that finds no room, the log goes first
 	s.checkpoints.mu.Lock()
 	err := errors.Join(s.health.writeErr(), s.checkpoints.logDrop())
@@ -120,10 +123,10 @@ func (s compactHost) ReclaimLog(ctx context.Context) error {
 	if err == nil {
 		err = s.reclaimLog(ctx)
 	}
-	if err != nil && !errors.Is(err, errUndoable) {
+	if err != nil {
 		return err
 	}
-	return cmp.Or(s.resumeWrites(), err)
+	return s.resumeWrites()
 }
 
 func (s compactHost) IsFull(cause error) bool {

@@ -14,7 +14,6 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/store/compact"
 )
 
 // undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store.
@@ -23,7 +22,7 @@ const undoFile = "undo"
 // undoLookGap separates the tries of a reclaim that waits for that.
 const undoLookGap = time.Second
 
-var errUndoable = compact.ErrLogKept
+var errUndoable = errors.New("dropped claims may yet be wanted back")
 
 // undo is until when drops can be undone. The time is zero if they cannot.
 type undo struct {
@@ -117,6 +116,10 @@ func (s *Store) Undo(ctx context.Context) error {
 		return nil
 	}
 	if err := errors.Join(s.Settle(), s.readers.awaitEarlier(ctx)); err != nil {
+		return err
+	}
+	// Not before now, since this needs room for a moment, and a disk that fills while the drop stands ends the wait.
+	if err := s.compactor.ReclaimIndex(ctx); err != nil && !(compactHost{s}).IsFull(err) {
 		return err
 	}
 	var blocks []claim.Block

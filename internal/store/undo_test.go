@@ -123,3 +123,15 @@ func TestAReclaimStopsOnceItsClaimsAreWantedBack(t *testing.T) {
 	must(t, s.Undo(t.Context()))
 	w.equal("all but one file's claims are back", s.Stats().Claims > 400, true)
 }
+
+func TestADropThatCanBeUndoneWritesNothingUntilThen(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s := w.open(fs)
+	ingest(t, s, w.loners(3000, 10)...)
+	must(t, errors.Join(s.checkpoints.take(), s.AllowUndo(time.Hour)))
+	w.dropOld(s)
+	must(t, errors.Join(s.Settle(), s.checkpoints.take(), s.db.AwaitMerges(t.Context())))
+	before := fs.Files("data/" + indexDir)
+	w.equal("a reclaim waits", errors.Is(s.compactor.Reclaim(t.Context(), func() bool { return true }), errUndoable), true)
+	w.equal("the index's files", fs.Files("data/"+indexDir), before)
+}

@@ -36,7 +36,7 @@ type Host interface {
 	// Checkpoint commits the index. Relieve does so only if much has gathered in memory, and says if the disk takes no writes.
 	Checkpoint() error
 	Relieve() (unwritable, err error)
-	// ReclaimLog takes back the log's room, and resumes writes if they had stopped for want of it. It may give ErrLogKept.
+	// ReclaimLog takes back the log's room, and resumes writes if they had stopped for want of it.
 	ReclaimLog(context.Context) error
 	// IsFull reports whether the cause is a full disk. If so, the store takes no claims until there is room.
 	IsFull(cause error) bool
@@ -72,9 +72,8 @@ type Compactor struct {
 	Parts
 	note atomic.Pointer[[]byte]
 
-	busy   sync.Mutex // held for a commit or a reclaim; guards the next two
-	owed   bool       // there may be room to take back
-	shrunk bool       // the index has given back its part of that
+	busy sync.Mutex // held for a commit or a reclaim; guards owed
+	owed bool       // there may be room to take back
 
 	mu          sync.Mutex // guards the rest
 	prepared    *Drop

@@ -203,7 +203,7 @@ func (d *Drop) take(ctx context.Context, patience time.Duration, note []byte) (*
 		}
 		d.c.Ledger.Drop(d.ledger)
 		d.c.host.ShowDrop()
-		d.c.owed, d.c.shrunk = true, false
+		d.c.owed = true
 	}
 	return &Gone{d.ledger.Seqs, note}, nil
 }

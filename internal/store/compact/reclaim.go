@@ -13,9 +13,6 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// ErrLogKept means that the log's room is not to be taken back yet. That of the index is, so that the claims fit if they return.
-var ErrLogKept = errors.New("dropped claims may yet be wanted back")
-
 // Reclaim takes back the room of dropped claims, where there is enough to be worth copying the
 // survivors. It changes no answer, and may be stopped and repeated at will. It stops for a commit, which has it called again.
 // All nodes reclaim at once, so it is slow unless it is urgent.
@@ -50,11 +47,22 @@ func (c *Compactor) reclaim(ctx context.Context) error {
 		err = c.host.ReclaimLog(ctx)
 	}
 	// The index comes second: it needs room, and may drop only what its last commit knows to be dead.
-	if !c.shrunk && (err == nil || errors.Is(err, ErrLogKept)) {
-		indexErr := c.reclaimIndex(ctx)
-		c.shrunk, err = indexErr == nil, cmp.Or(indexErr, err)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.reclaimIndex(ctx)
+}
+
+// ReclaimIndex takes back the index's room alone, so that dropped claims fit if they return from the log.
+func (c *Compactor) ReclaimIndex(ctx context.Context) error {
+	c.busy.Lock()
+	defer c.busy.Unlock()
+	if !c.owed {
+		return nil
+	} else if err := c.host.AwaitReaders(ctx); err != nil {
+		return err
+	}
+	return c.reclaimIndex(ctx)
 }
 
 func (c *Compactor) reclaimIndex(ctx context.Context) error {
