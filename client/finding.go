@@ -33,12 +33,13 @@ type FindingPage struct {
 // Version sums up what a finding's numbers rest on, so that two answers can be put in order, whichever nodes gave them.
 // Whatever a node learns can only raise Steps, Latest and Records. Only expiry lowers the first two.
 type Version struct {
-	Steps    int       `json:"steps" doc:"Its observations, derivations, retractions and resolves. A conclusion that is withdrawn counts twice."`
-	Earliest time.Time `json:"earliest,omitzero" doc:"The earliest clock in their ids. Absent if it has expired whole."`
-	Latest   time.Time `json:"latest,omitzero" doc:"The latest clock in their ids. Absent if it has expired whole."`
-	Records  int       `json:"records,omitzero" doc:"The lab's revocations and voids that the numbers heed."`
-	Horizon  time.Time `json:"horizon,omitzero" doc:"That of the node's last drop. Claims from before it may have expired."`
-	Loosened time.Time `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
+	Steps      int       `json:"steps" doc:"Its observations, derivations, retractions and resolves. A conclusion that is withdrawn counts twice."`
+	Earliest   time.Time `json:"earliest,omitzero" doc:"The earliest clock in their ids. Absent if it has expired whole."`
+	Latest     time.Time `json:"latest,omitzero" doc:"The latest clock in their ids. Absent if it has expired whole."`
+	Records    int       `json:"records,omitzero" doc:"The lab's revocations and voids that the numbers heed."`
+	Horizon    time.Time `json:"horizon,omitzero" doc:"That of the node's last drop. Claims from before it may have expired."`
+	Loosened   time.Time `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
+	LoosenedAt time.Time `json:"loosened_at,omitzero" doc:"When the last looser policy was signed. It tells one loosening from another."`
 
 	ByNode map[string]Share `json:"by_node,omitempty" doc:"Its claims, by the name of the node on which they were signed."`
 }

@@ -32,6 +32,7 @@ type Status struct {
 	LabTime      time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
 	Horizon      *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
 	Loosened     *time.Time `json:"loosened" doc:"Claims from before it may have expired under a policy that has been loosened since; null if none was."`
+	LoosenedAt   *time.Time `json:"loosened_at" doc:"When the last looser policy was signed; null if none was."`
 	Policy       *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
 	Claims       uint64     `json:"claims" doc:"Accepted claims alone."`
 	Expired      uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`

@@ -4,7 +4,7 @@
 
 **Cause.** With the horizon back at none, nothing in the two versions explains the missing claims, so the node seems to be behind the report. The fall waits until the node covers the whole lab.
 
-**Fix.** A version, and the status, carry `loosened`: the time before which claims may have gone under an earlier policy, which [328](328-retry-after-a-looser-policy.md) works out. It counts as a horizon against a report from before the loosening.
+**Fix.** A version, and the status, carry `loosened`: the time before which claims may have gone under an earlier policy, which [328](328-retry-after-a-looser-policy.md) works out. It counts as a horizon against a report from before the loosening, which `loosened_at` tells since [765](765-one-loosening-taken-for-many.md).
 The same mends two more of the kind: the fall of a finding that had expired whole, and the rise of one that comes back from a node which had not dropped it.
 
 Putting that time into `horizon` would need no new field. But it is far later than the true horizon was, and would have hidden a lagging node's lack of old claims for as long as the lab lasts.

@@ -77,8 +77,8 @@ func (s *server) versionOf(v store.Version) client.Version {
 	if horizon := s.Collector.Cut().Horizon; horizon != 0 {
 		shown.Horizon = timeOf(horizon)
 	}
-	if loosened := s.loosened(); loosened != 0 { // after the horizon, which a looser policy takes back
-		shown.Loosened = timeOf(loosened)
+	if before, at := s.loosened(); before != 0 { // after the horizon, which a looser policy takes back
+		shown.Loosened, shown.LoosenedAt = timeOf(before), timeOf(at)
 	}
 	return shown
 }

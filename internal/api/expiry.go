@@ -22,8 +22,15 @@ func horizonOf(clock uint64) *time.Time {
 	return new(time.UnixMicro(int64(clock)).UTC())
 }
 
-// loosened is the time before which claims may have expired under a policy that no longer holds, or 0.
-func (s *server) loosened() uint64 { return s.Registry.View().Loosened(s.Mesh.Now()) }
+// loosened is the time before which claims may have expired under a policy that no longer holds, which advances
+// with the clock at first, and when the last looser one was signed. Both are 0 if there is no such policy.
+func (s *server) loosened() (before, at uint64) {
+	view := s.Registry.View()
+	if before = view.Loosened(s.Mesh.Now()); before == 0 {
+		return 0, 0
+	}
+	return before, view.Policy().Loosened
+}
 
 func refuseExpired(field string, horizon uint64, what string) error {
 	return refuseField(http.StatusGone, field, "%s is from before this node's horizon, %s", what, horizonOf(horizon).Format(time.RFC3339))

@@ -160,4 +160,7 @@ func TestAVersionAndTheStatusSayThatAPolicyWasLoosened(t *testing.T) {
 		equal(t, "in the version", !must(n.ann.Finding(t.Context(), finding)).Version.Loosened.IsZero(), claims == 100)
 		equal(t, "in the status", must(n.ann.Status(t.Context())).Loosened != nil, claims == 100)
 	}
+	signed := n.server.Registry.View().Policy().Issued
+	equal(t, "the version's time of signing", uint64(must(n.ann.Finding(t.Context(), finding)).Version.LoosenedAt.UnixMicro()), signed)
+	equal(t, "the status's", uint64(must(n.ann.Status(t.Context())).LoosenedAt.UnixMicro()), signed)
 }

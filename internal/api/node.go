@@ -49,6 +49,8 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		stats.Claims = digested // of the same instant as the digest
 	}
 	self, _ := s.Registry.View().Node(s.Node)
+	horizon := s.Collector.Horizon() // first, since a looser policy takes it back
+	loosened, loosenedAt := s.loosened()
 	return client.Status{
 		Node: s.Node, Retired: self.Retired, Version: s.Version, FeatureLevel: s.Registry.View().Level(), Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
 		State: stateOf(peers), Reason: reasonOf(peers), Warnings: warningsOf(peers), View: c.view(),
@@ -56,7 +58,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, SecondUplink: peers.SecondUplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
-		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(s.Collector.Horizon()), Loosened: horizonOf(s.loosened()),
+		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(horizon), Loosened: horizonOf(loosened), LoosenedAt: horizonOf(loosenedAt),
 		Policy: policyOf(s.Registry.View().Policy()), LabTime: s.Mesh.Now().UTC().Truncate(time.Microsecond),
 	}, err
 }

@@ -50,14 +50,14 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
 	old, horizon, loosened := now.Add(-3*time.Hour), now.Add(-2*time.Hour), now.Add(-time.Hour)
-	whole, thinned := client.Version{Steps: 20, Earliest: old, Latest: now}, client.Version{Steps: 7, Earliest: old, Latest: now, Loosened: loosened}
+	whole, thinned := client.Version{Steps: 20, Earliest: old, Latest: now}, client.Version{Steps: 7, Earliest: old, Latest: now, Loosened: loosened, LoosenedAt: now}
 	if !follows(thinned, whole, false) {
 		t.Error("the fall of a thinned finding waits")
 	}
-	if whole.Loosened = loosened; follows(thinned, whole, false) {
+	if whole.Loosened, whole.LoosenedAt = loosened, now; follows(thinned, whole, false) {
 		t.Error("a fall follows a report of more claims that was made since the loosening")
 	}
-	if !follows(client.Version{Steps: 2, Earliest: old, Latest: old, Loosened: loosened}, client.Version{Horizon: horizon}, true) {
+	if !follows(client.Version{Steps: 2, Earliest: old, Latest: old, Loosened: loosened, LoosenedAt: now}, client.Version{Horizon: horizon}, true) {
 		t.Error("the rise of a finding that has come back waits")
 	}
 
@@ -65,12 +65,26 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 		if w.Header().Set(client.ConnectedHeader, "2/3"); r.URL.Path != "/v1/status" {
 			w.WriteHeader(http.StatusNotFound)
 		}
-		_ = json.NewEncoder(w).Encode(client.Status{Loosened: &loosened})
+		_ = json.NewEncoder(w).Encode(client.Status{Loosened: &loosened, LoosenedAt: &now})
 	}))
 	defer server.Close()
 	r := &run{Pager: Pager{Node: client.New(server.URL, "")}, state: new(state)}
 	gone, err := r.ask(t.Context(), "f", func() client.Version { return r.expiry(t.Context()) })
 	if err != nil || !gone.Fell || !follows(gone.Version, client.Version{Steps: 2, Earliest: old, Latest: old}, false) {
 		t.Errorf("the fall of a finding that had expired whole waits: %v", err)
+	}
+}
+
+func TestOneLooseningIsNotTakenForTwoAsItsTimeAdvances(t *testing.T) {
+	t.Parallel()
+	signed := time.Now()
+	old, loosened := signed.Add(-2*time.Hour), signed.Add(-time.Hour)
+	reported := client.Version{Steps: 2, Earliest: old, Latest: old, Loosened: loosened, LoosenedAt: signed}
+	lacking := client.Version{Loosened: loosened.Add(time.Minute), LoosenedAt: signed}
+	if follows(lacking, reported, false) {
+		t.Error("a node that only lacks the claims is believed")
+	}
+	if lacking.LoosenedAt = signed.Add(time.Minute); !follows(lacking, reported, false) {
+		t.Error("a fall waits after a second loosening")
 	}
 }

@@ -38,7 +38,7 @@ func (r *run) nextNews(state Report) (next Report, news bool) {
 // expired is the state of a finding that has no claims, on a node with the records and the horizon of a version.
 func expired(id string, was known, node client.Version, view client.View) client.WatchEvent {
 	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: was.Subject, Verdict: was.Verdict}, Fell: true,
-		Version: client.Version{Records: node.Records, Horizon: node.Horizon, Loosened: node.Loosened}, View: view}
+		Version: client.Version{Records: node.Records, Horizon: node.Horizon, Loosened: node.Loosened, LoosenedAt: node.LoosenedAt}, View: view}
 }
 
 // tell makes the reports that bring the memory to a state, unless the state does not follow the memory.
@@ -129,8 +129,8 @@ func (r *run) expiry(ctx context.Context) (node client.Version) {
 	if err != nil {
 		return node
 	}
-	if status.Loosened != nil {
-		node.Loosened = *status.Loosened
+	if status.Loosened != nil && status.LoosenedAt != nil {
+		node.Loosened, node.LoosenedAt = *status.Loosened, *status.LoosenedAt
 	}
 	if status.Horizon != nil {
 		node.Horizon = *status.Horizon

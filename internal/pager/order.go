@@ -21,7 +21,7 @@ func follows(state, reported client.Version, rise bool) bool {
 // A claim from before the horizon shows nothing, since b may lack it for having dropped it. A looser policy takes
 // the horizon back but not the drops, so one that came after a counts as a horizon too.
 func exceeds(a, b client.Version) bool {
-	horizon, loosened := later(a.Horizon, b.Horizon), b.Loosened.After(a.Loosened)
+	horizon, loosened := later(a.Horizon, b.Horizon), b.LoosenedAt.After(a.LoosenedAt)
 	if loosened {
 		horizon = later(horizon, b.Loosened)
 	}
