@@ -9,3 +9,5 @@ Namespaces in lower case do the same if clang gives no columns.
 
 **What was tried.** Counting every scope that only clang has given as possibly static parts the two. But with real logs it split that third function into `get`, `get@7` and `get@8`, and methods are the more common.
 One report of gcc's at the lines of either of clang's ends the guess.
+
+Two more differences showed in a dry run, and have no case: gcc spells a conversion `operator long unsigned int` where clang has `operator unsigned long`, and gcc's frame for a file-local class's own `operator new` is left out of the subject.

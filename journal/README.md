@@ -151,7 +151,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 
 ## Bugs
 
-The hundreds give the kind: lost data (1), security (2), wrong answers from a node (3) or a connector (4), hangs (5) and the rest. [The README](../README.md#known-issues) lists those that are open.
+The hundreds give the kind: lost data (1), security (2), wrong answers from a node (3) or a connector (4), hangs (5) and the rest. Those from 700 on are of any kind. [The README](../README.md#known-issues) lists those that are open.
 
 - [001: A full store that had collected stayed full](001-full-store-never-shrinks-its-index.md)
 - [002. A peer that lacked nothing received 123,845 bytes](002-bytes-to-a-peer-that-lacked-nothing.md)
@@ -215,6 +215,12 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [178. One full node ended the whole lab's grace](178-one-full-node-ended-the-labs-grace.md)
 - [179. An export after damage replaced the good backup](179-an-export-after-damage-replaced-the-good-one.md)
 - [186. A `retain` that had missed a `retain --all` reset `--at-least`](186-missed-end-of-a-policy.md)
+- [187. Undoing a forced drop filled the other disks, which then deleted the rest](187-an-undo-filled-the-disk.md)
+- [193. Once every disk was lost, an export emptied the backup](193-export-after-every-disk-is-lost.md)
+- [194. A drain passed on the last copy of a pending claim as one that may expire](194-drain-passed-on-a-mere-copy.md)
+- [195. An old pending claim had one copy, and every gauge was 0](195-old-pending-claim-had-one-copy.md)
+- [196. A purge took stored claims that waited for a damaged ancestor](196-purge-behind-damage.md)
+- [197. Damage that an upgrade found was not counted as a loss](197-damage-found-by-an-upgrade.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
 - [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
 - [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
@@ -380,10 +386,10 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [485. A 404 from `explain` ended the pager](485-a-404-ended-the-pager.md)
 - [486. `--from now` skips a backdated finding that comes while its node is down (open)](486-from-now-skips-a-backdated-finding.md)
 - [488: The summary said `stored` whatever became of a fault's later reports](488-summary-ignored-later-reports.md)
-- [490. Two bugs that clang names apart can become one finding](490-two-static-functions-under-one-name.md)
+- [490. Two bugs that clang names apart became one finding](490-two-static-functions-under-one-name.md)
 - [491. A crash from a pipe was dated before its fix](491-piped-crash-dated-before-its-fix.md)
 - [492. `--from now` paged a false fall and rise](492-from-now-paged-a-standing-conclusion.md)
-- [493. A copy of a C++ log can count again](493-a-logs-subject-changes.md)
+- [493. A copy of a C++ log counted again](493-a-logs-subject-changes.md)
 - [496. After a policy is loosened, a pager misses a fall while a node is down](496-looser-policy-hides-a-fall.md)
 - [501. A backlog never crossed a narrow link](501-heal-over-a-narrow-link.md)
 - [502: One large claim took a node on a slow link out of the lab](502-large-claim-on-a-slow-link.md)
@@ -480,3 +486,35 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [640: The documents disagreed](640-documents-that-disagreed.md)
 - [645. A clean Rust backtrace was refused as torn](645-rare-rust-symbols.md)
 - [646. Two tests failed by chance in one run of CI](646-two-failures-by-chance.md)
+- [650. Four steps of the guide could not be run again](650-steps-that-could-not-be-run-again.md)
+- [651. `verify` says that a sound store of 0.2.0 has lost claims (open)](651-verify-doubts-a-collected-store-of-the-release.md)
+- [652. A node whose network flaps gives 429 (open)](652-flapping-link-gives-429.md)
+- [700. A copy of a C++ log, imported across a split, can count in another finding](700-a-copy-across-a-split.md)
+- [701. Some Rust frames had two names, or lost their file](701-rust-frames-with-two-names.md)
+- [702. Agents that piped in the same reports at once counted twice](702-piped-reports-imported-at-once.md)
+- [710. A node that could not dial had no second copies](710-no-second-copy-without-dialling.md)
+- [711. One wiped node stood for a retired lab that was partly rekeyed](711-wiped-node-of-a-partly-rekeyed-lab.md)
+- [720. A pending retraction that is over 10 minutes ahead withdraws a later observation (open)](720-pending-retraction-far-ahead.md)
+- [721. A mistyped parent dated the rest of its batch in the far future](721-mistyped-parent-in-a-batch.md)
+- [730. A late retry on a node that was refilling made a second claim](730-late-retry-during-a-refill.md)
+- [731. In a refill, a late retry from a fast clock makes a second claim (open)](731-late-retry-from-a-fast-clock.md)
+- [740. One process counted twice if a part of its log was imported first](740-part-of-a-log-imported-first.md)
+- [741. What came through a pipe was dated when the pipe closed](741-piped-lines-dated-at-the-close.md)
+- [742. A program's own impl of a library's trait was left out of a crash's name](742-own-impls-taken-for-the-library.md)
+- [743. A copy of a UBSan log counted again if its prefix had no space](743-a-prefix-that-touches-its-line.md)
+- [744. A Go closure had two names, by whether its maker was inlined](744-an-inlined-closure-has-two-names.md)
+- [745. Rust's stack overflow was skipped in silence](745-rust-overflow-skipped-in-silence.md)
+- [746. A bracket in quotes split a Rust crash](746-a-bracket-in-quotes.md)
+- [747. Other output took a Rust frame's source, and changed the subject](747-output-before-a-rust-frames-source.md)
+- [748. Go bugs that faulted deep in a library were one finding](748-faults-deep-in-a-go-package.md)
+- [749. Two classes' conversions were one finding](749-conversion-operators-join.md)
+- [750. A static function's crash started a new finding at each edit](750-static-function-beside-methods.md)
+- [751. A running import stopped when its node refilled](751-import-stops-in-a-refill.md)
+- [760. A pager that was moved in a split took the far side's state for a later one](760-pager-takes-the-far-side-for-a-successor.md)
+- [761. A pager with the state file of 0.2.0 paged a false fall](761-upgraded-pager-pages-a-false-fall.md)
+- [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](762-from-now-and-roots-dated-ahead.md)
+- [763. `--from now` paged a finding that had stood all along, if a witness was replaced while its node was down](763-from-now-heeded-later-retractions.md)
+- [764. MCP's structured content kept backspace, form feed and carriage return](764-structured-content-kept-backspace-and-return.md)
+- [770. gcc's static function was confused with public ones of its name](770-static-function-beside-public-ones.md)
+- [771. Two conversions to a type with a scope were one fault in one log](771-conversions-to-a-scoped-type-in-one-log.md)
+- [772. gcc's crashes in static functions of `Png` and `Gif` can be one finding, though clang has named both](772-static-functions-in-capital-namespaces-join.md)
