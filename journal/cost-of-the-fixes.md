@@ -27,6 +27,20 @@ The same command, four times each and by turns, for 6bb436f and d0c310c. That sp
 
 The three runs that waited most are the slow ones, and say nothing of the builds. In the others the CPU is alike, a typical 201 takes 3 ms longer, and a node takes 17% more bytes and 6 MiB more memory.
 
+We ran it again for 49f47b2, which has nearly all the fixes, on a quiet host.
+
+| | 6bb436f | 49f47b2 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 46.6, 40.4, 40.7, 42.8 | 38.8, 38.6, 39.6, 39.4 |
+| The same on the busiest node | 156, 149, 148, 149 | 173, 174, 161, 169 |
+| Worst node's p99 to counted, ms | 240, 190, 188, 190 | 184, 184, 190, 186 |
+| Median to a 201, ms | 3.3, 3.2, 3.2, 3.5 | 6.7, 6.9, 6.8, 6.8 |
+| p99 to a 201, ms | 50, 26, 33, 40 | 23, 38, 24, 44 |
+| Bytes received for a block's byte | 0.99 in each | 1.17 in each |
+| Private memory, MiB | 31, 30, 31, 31 | 37 in each |
+
+That is as at d0c310c, so the later fixes added nothing that shows. The busiest node uses about an eighth more CPU than in the release.
+
 ## The index
 
 The fixes for [361](361-newest-first.md), [560](560-watch-on-rerun-findings.md) and [562](562-publish-walks-its-finding.md) each add entries. We ran `bench/store -millions 5 -samples 200 -differences 0` three times each, by turns, on the same kind of machine.
