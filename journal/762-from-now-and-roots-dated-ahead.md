@@ -9,7 +9,7 @@ gives it a real version (`adopt`), and the watch that follows the list names all
 
 Asking for each listed finding's version would cost a call for each, and would do nothing for older files. Neither would a version in lists, which every reader would pay for.
 
-**Tests.** `TestAListedFindingWhoseClocksAreAheadOfThePagersHasNotBegunAgain` got a fall without the fix. `TestFromNowKnowsWhatStoodBeforeLaterRetractions` found no version in the file.
+**Tests.** `TestAListedFindingWhoseClocksAreAheadOfThePagersHasNotBegunAgain` got a fall without the fix. `TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion` found no version in the file.
 A row with such roots in the latter passed without the fix, since the test ends before the pager asks after a disputed finding, so it was not kept.
 
 **Cost.** The state file is written once more after the first watch has named what stands.

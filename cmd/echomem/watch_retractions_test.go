@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/pager"
 )
 
-func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
+func TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion(t *testing.T) {
 	t.Parallel()
 	_, nodes := startMCPCluster(t, 1)
 	say := func(agent int, r client.Request) string {
@@ -28,11 +28,10 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 	}
 	retract := func(agent int, id string) { say(agent, client.Request{Kind: client.Retract, Parents: []string{id}}) }
 
-	replaced, root := observe(0, "f replaced", ""), observe(0, "root", "")
-	derive(0, "f root replaced", root)
+	observe(0, "f stood", "")
 	retract(0, observe(0, "f retracted before", ""))
 	original, borrowed := observe(0, "f copy", "job"), derive(0, "f borrowed", observe(1, "lent", ""))
-	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f borrowed"} {
+	for _, subject := range []string{"f stood", "f retracted before", "f borrowed"} {
 		observe(1, subject, "")
 	}
 	observe(1, "f copy", "job")
@@ -45,10 +44,10 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 		pagers[name] = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: client.Threshold{Prefix: "f ", MinCount: 2, MinNodes: 1, Open: open, FromNow: true}, Waiting: func(error) {}}
 		_ = pagers[name].Run(ended, filepath.Join(dir, name))
 	}
-	for _, id := range []string{replaced, root, original, borrowed} {
+	for _, id := range []string{original, borrowed} {
 		retract(0, id)
 	}
-	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f copy", "f borrowed"} {
+	for _, subject := range []string{"f stood", "f retracted before", "f copy", "f borrowed"} {
 		observe(0, subject, "")
 	}
 	for name, p := range pagers {

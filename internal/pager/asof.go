@@ -10,28 +10,22 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// asOf gives the numbers that the selection goes by as they were at a moment.
+// asOf takes from the numbers that the selection goes by what came after a moment.
 func (r *run) asOf(ctx context.Context, f client.Finding, moment time.Time) (client.Finding, error) {
 	e, err := r.Node.ExplainFinding(ctx, f.ID)
-	if err != nil {
-		return f, err
-	}
-	witnesses := slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.At.After(moment) })
-	then := newPast(r.Node, moment)
-	if f.Claims-f.Relays > f.Count { // there may be a retraction
-		witnesses, err = then.witnesses(ctx, f.ID, witnesses)
-	}
 	nodes := map[string]bool{}
-	for _, w := range witnesses {
-		nodes[w.Node] = true
+	f.Count = 0
+	for _, w := range e.Witnesses {
+		if !w.At.After(moment) {
+			f.Count, nodes[w.Node] = f.Count+1, true
+		}
 	}
-	f.Count = len(witnesses)
 	f.Nodes, f.Cited, f.OpenCount = len(nodes), f.Count, f.Count
 	if err == nil && f.Cited < r.Selection.MinCited {
 		f.Cited, err = r.citedAsOf(ctx, f, moment)
 	}
 	if err == nil && r.Selection.Open {
-		f.OpenCount, err = then.openCount(ctx, f)
+		f.OpenCount, err = r.openAsOf(ctx, f, moment)
 	}
 	return f, err
 }
@@ -58,21 +52,23 @@ func (r *run) citedAsOf(ctx context.Context, f client.Finding, moment time.Time)
 	return len(origins), nil
 }
 
-// openCount counts the origins with a standing claim that no resolve has closed. One that was
+// openAsOf counts the origins with an earlier standing claim that no resolve has closed. One that was
 // retracted since had closed it then, and one that was made since lets only what follows it be news.
-func (p *past) openCount(ctx context.Context, f client.Finding) (int, error) {
-	claims, _, err := p.judged(ctx, f.ID)
-	if err != nil {
-		return 0, err
-	}
+func (r *run) openAsOf(ctx context.Context, f client.Finding, moment time.Time) (int, error) {
 	var live []client.Claim
-	resolved := f.ResolvedAt
-	for _, c := range claims {
-		if c.Kind == client.Retract && c.At.After(p.moment) {
-			if parent := p.known[c.Parents[0]]; parent.Kind == client.Resolve && !parent.Revoked && parent.At.After(resolved) {
+	known, resolved := map[string]client.Claim{}, f.ResolvedAt
+	for c, err := range r.Node.AllClaims(ctx, client.ClaimQuery{Finding: f.ID, Limit: client.MaxLimit}) {
+		if err != nil {
+			return 0, err
+		}
+		if c.Body, c.Evidence = "", nil; c.Kind != client.Relay {
+			known[c.ID] = c
+		}
+		if c.Kind == client.Retract && c.At.After(moment) {
+			if parent := known[c.Parents[0]]; parent.Kind == client.Resolve && !parent.Revoked && parent.At.After(resolved) {
 				resolved = parent.At
 			}
-		} else if c.Stands != nil && (*c.Stands || c.Reason == client.Copied) && !c.At.After(p.moment) {
+		} else if c.Stands != nil && (*c.Stands || c.Reason == client.Copied) && !c.At.After(moment) {
 			live = append(live, c)
 		}
 	}
@@ -83,11 +79,11 @@ func (p *past) openCount(ctx context.Context, f client.Finding) (int, error) {
 	closed, standsOn := map[string]bool{}, map[string][]string{}
 	seen := map[string]bool{}
 	for _, c := range slices.SortedStableFunc(slices.Values(live), standingFirst) {
-		roots, err := p.rootsOf(ctx, c.ID, seen)
+		roots, err := r.rootsOf(ctx, c, known, seen)
 		if err != nil {
 			return 0, err
 		}
-		for _, root := range slices.DeleteFunc(roots, withdrawn) {
+		for _, root := range roots {
 			act := cmp.Or(root.Run, root.ID)
 			if closed[act] = closed[act] || !root.At.After(resolved); *c.Stands {
 				standsOn[c.Agent] = append(standsOn[c.Agent], act)
@@ -102,3 +98,22 @@ func (p *past) openCount(ctx context.Context, f client.Finding) (int, error) {
 
 // standingFirst orders claims so that a root which an origin's claims share is met beneath one that stands.
 func standingFirst(a, b client.Claim) int { return cmp.Compare(a.Reason, b.Reason) }
+
+// rootsOf returns the observations at or beneath a claim that are not withdrawn, and were not seen before.
+func (r *run) rootsOf(ctx context.Context, top client.Claim, known map[string]client.Claim, seen map[string]bool) (roots []client.Claim, err error) {
+	for ids := []string{top.ID}; len(ids) > 0; ids = ids[1:] {
+		if seen[ids[0]] {
+			continue
+		}
+		c, held := known[ids[0]]
+		if seen[ids[0]] = true; !held {
+			if c, err = r.Node.Claim(ctx, ids[0]); err != nil {
+				return nil, err
+			}
+		}
+		if ids = append(ids, c.Parents...); c.Kind == client.Observe && !c.Retracted && !c.Revoked {
+			roots = append(roots, c)
+		}
+	}
+	return roots, nil
+}

@@ -44,12 +44,12 @@ func (r *run) skipStanding(ctx context.Context) error {
 }
 
 // touchedSince reports whether a finding may have reached the selection after a moment.
-// A borrowed derivation, or a retraction of a resolve or of a claim that used several runs, can bring that about and leave LastAt as it is.
+// A borrowed derivation, or the retraction of a resolve, can bring that about and leave LastAt as it is.
 func (r *run) touchedSince(ctx context.Context, f client.Finding, moment time.Time) (bool, error) {
 	if f.LastAt.After(moment) {
 		return true, nil
 	}
-	if f.Claims-f.Relays <= f.Count {
+	if s := r.Selection; f.Claims-f.Relays <= f.Count || !s.Open && s.MinCited <= f.Count {
 		return false, nil
 	}
 	page, err := r.Node.FirstClaims(ctx, client.ClaimQuery{Finding: f.ID, Since: moment, Limit: 1})
