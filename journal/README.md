@@ -221,6 +221,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [195. An old pending claim had one copy, and every gauge was 0](195-old-pending-claim-had-one-copy.md)
 - [196. A purge took stored claims that waited for a damaged ancestor](196-purge-behind-damage.md)
 - [197. Damage that an upgrade found was not counted as a loss](197-damage-found-by-an-upgrade.md)
+- [198. After a whole restore, one claim that is dated ahead keeps exports refused (open)](198-a-claim-dated-ahead-locks-the-export.md)
+- [199. A node that had flushed nothing yet exports nothing after every disk is lost (open)](199-unflushed-node-exports-nothing.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
 - [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
 - [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
@@ -513,8 +515,9 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [760. A pager that was moved in a split took the far side's state for a later one](760-pager-takes-the-far-side-for-a-successor.md)
 - [761. A pager with the state file of 0.2.0 paged a false fall](761-upgraded-pager-pages-a-false-fall.md)
 - [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](762-from-now-and-roots-dated-ahead.md)
-- [763. `--from now` paged a finding that had stood all along, if a witness was replaced while its node was down](763-from-now-heeded-later-retractions.md)
+- [763. `--from now` misjudges what stood if a witness is retracted while its node is down](763-from-now-heeded-later-retractions.md)
 - [764. MCP's structured content kept backspace, form feed and carriage return](764-structured-content-kept-backspace-and-return.md)
+- [765. A moved pager reported a false fall for a whole `--at-least` after a policy was loosened](765-one-loosening-taken-for-many.md)
 - [770. gcc's static function was confused with public ones of its name](770-static-function-beside-public-ones.md)
 - [771. Two conversions to a type with a scope were one fault in one log](771-conversions-to-a-scoped-type-in-one-log.md)
 - [772. gcc's crashes in static functions of `Png` and `Gif` can be one finding, though clang has named both](772-static-functions-in-capital-namespaces-join.md)
