@@ -13,8 +13,8 @@ from faults import *
 async def main(scratch):
     with make(scratch, 8) as lab:
         await lab.up()
-        for i in range(200):
-            await observe(lab.nodes[0], f"s {i}")
+        await asyncio.sleep(5)  # past the flushes of a start
+        await batch(lab.nodes[0], [dict(kind="observe", subject=f"s {i}", verdict="v") for i in range(200)])
         await lab.agree(200)
         for n in lab.nodes:
             await command(n, "export", scratch / n.name)
