@@ -1,5 +1,7 @@
 # 517. After a heal, the healed nodes can crowd a slow one with comparisons
 
+**Open.** The first of its two causes is mended. The fix for the second was taken out, since it caused [bug 712](712-small-backlogs-queue-for-turns.md).
+
 Found by a model, when a draft of the fix for [bug 503](503-backlog-on-a-one-way-link.md) shifted the simulation's random draws and `TestNodesThatHaveHealedWaitForASlowOnesLiveClaims` failed on seed 2.
 It is older than that: without the draft it fails on seeds 9 and 10 of the first ten, with 1.0 and 2.5 MB of requests against a limit of 0.58. With the draft, seed 6 had not agreed after 60 s.
 The slow node there needs 40 s for its backlog alone. It has not been seen on real processes.
@@ -10,7 +12,11 @@ at 150 to 200 KB a time, and fetch nothing from it.
 
 A second cause showed once that was mended. When the slow node had finished, each of the others soon lacked under 4,096 of its claims, needed no turn, and fetched them from it. It served them seven times over.
 
-**Fix.** A node counts as behind only until it has pulled a large backlog in this *heal*, where it was in this search. And a backlog needs a turn, whatever its size, if its comparison has taken 0.5 s.
+**Kept.** A node counts as behind only until it has pulled a large backlog in this *heal*, where it was in this search.
+
+**Tried and taken out.** A backlog of over 64 claims needed a turn if its comparison had taken 0.5 s. That time does not show whose fault the delay is, so nodes on narrow lines of their own queued at an idle peer.
+It is the second change in the table. What is left is the first alone: seed 32 has not agreed after 60 s.
+A fix would need the peer to say that it is itself the bottleneck. That has not been tried.
 
 | In the simulation | Seeds | Too many requests | Not agreed in 60 s | Usual time to agree |
 | --- | --- | --- | --- | --- |
@@ -21,7 +27,8 @@ A second cause showed once that was mended. When the slow node had finished, eac
 
 A turn for every backlog of over 64, 512 or 1,024 claims did as well on twelve seeds. We did not keep that, since it would hold up the small backlogs of quick peers too.
 
-**Test.** `TestASlowNodeIsNotCrowdedForItsOwnClaims` fails without either change.
-With them, the older scenarios fail on only five seeds of eight when the rule that spares a busy peer is switched off. So that rule now has its own, `TestABusyPeerIsSparedAnExpensiveComparison`: 30 KB of requests with it, and 328 without, on each of six seeds.
+**Test.** `TestASlowNodeIsNotCrowdedWithComparisons` fails without the first change. `test/open/long/517-healed-nodes-crowd-a-slow-one.py` shows what is still open.
+`TestASlowNodeIsNotCrowdedForItsOwnClaims`, which needed both changes, went with the second.
+With both, the older scenarios failed on only five seeds of eight when the rule that spares a busy peer was switched off. So that rule now has its own, `TestABusyPeerIsSparedAnExpensiveComparison`: 30 KB of requests with it, and 328 without, on each of six seeds.
 
-**Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds. Over a long path, a backlog takes one more round trip.
+**Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds.

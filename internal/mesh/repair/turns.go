@@ -13,8 +13,6 @@ const (
 	aloneFor   = 800 * time.Millisecond
 	shareEvery = 10 * time.Second
 	restFor    = time.Second
-	// A peer that takes slowAfter over a comparison would take long over even a small backlog, for each who asked.
-	slowAfter = 500 * time.Millisecond
 	// turnKept is how long a turn outlasts its last frame, which is time for its holder to compare again.
 	turnKept = 250 * time.Millisecond
 	// A peer that lacks over farBehind of this node's claims costs at least 4 KiB of prints to compare with.
@@ -57,18 +55,17 @@ func (r *Repair) seek() {
 	r.search.until = now + seekFor
 }
 
-// considerTurn has a pull ask for a turn if it is large, expensive or slow. Other peers are worth asking only if this node is
-// known to be behind: by what it has found, by its own state, or because the peer is pulling a backlog itself.
+// considerTurn has a pull ask for a turn if it is large or expensive. Other peers are worth asking only if this node is
+// known to be behind: by that size, by its own state, or because the peer is pulling a backlog itself.
 func (r *Repair) considerTurn(p *pull) {
 	large := p.isLarge()
-	slow := p.lacks() > catchUpClaims && r.links.Now() > p.began+slowAfter
-	if large || slow || p.isExpensive() {
+	if large || p.isExpensive() {
 		p.turn = wanted
 	}
-	if large || slow {
+	if large {
 		p.state = comparing
 	}
-	if large || slow || p.peerIsBusy() || p.turn == wanted && !r.ready {
+	if large || p.peerIsBusy() || p.turn == wanted && !r.ready {
 		r.seek()
 	}
 }

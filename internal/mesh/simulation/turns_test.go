@@ -213,3 +213,20 @@ func TestAPeerThatDeclinesIsNotAskedWithoutPause(t *testing.T) {
 	w.run(5 * time.Second)
 	atMost(t, "turns asked for", asked, 10)
 }
+
+// Each branch reaches only the hub, which is idle, and needs 20 s for the backlog by itself. Two at a time would need minutes.
+func TestSmallBacklogsOfSlowPullersDoNotQueue(t *testing.T) {
+	t.Parallel()
+	const claims = 4000
+	w := running(t, setup{nodes: 16})
+	hub := w.all[0]
+	w.delay = func(int, int) time.Duration { return 150 * time.Millisecond }
+	w.split(func(from, to int) bool { return from != to })
+	w.run(8 * time.Second)
+	w.keep(hub, claims)
+	for _, n := range w.all[1:] {
+		n.perBlock = 20 * time.Second / claims
+	}
+	w.split(func(from, to int) bool { return from != hub.rank && to != hub.rank })
+	w.within(40*time.Second, "agreed", w.agreeOn(claims))
+}
