@@ -496,6 +496,8 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [702. Agents that piped in the same reports at once counted twice](702-piped-reports-imported-at-once.md)
 - [710. A node that could not dial had no second copies](710-no-second-copy-without-dialling.md)
 - [711. One wiped node stood for a retired lab that was partly rekeyed](711-wiped-node-of-a-partly-rekeyed-lab.md)
+- [712. Small backlogs queued for turns at an idle peer](712-small-backlogs-queue-for-turns.md)
+- [713. Large backlogs queue for turns on narrow lines](713-large-backlogs-queue-on-narrow-lines.md)
 - [720. A pending retraction that is over 10 minutes ahead withdraws a later observation (open)](720-pending-retraction-far-ahead.md)
 - [721. A mistyped parent dated the rest of its batch in the far future](721-mistyped-parent-in-a-batch.md)
 - [730. A late retry on a node that was refilling made a second claim](730-late-retry-during-a-refill.md)
