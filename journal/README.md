@@ -216,6 +216,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [179. An export after damage replaced the good backup](179-an-export-after-damage-replaced-the-good-one.md)
 - [186. A `retain` that had missed a `retain --all` reset `--at-least`](186-missed-end-of-a-policy.md)
 - [187. Undoing a forced drop filled the other disks, which then deleted the rest](187-an-undo-filled-the-disk.md)
+- [189. Past 1,024 awaited parents, expired claims came back](189-joined-spans-brought-claims-back.md)
 - [193. Once every disk was lost, an export emptied the backup](193-export-after-every-disk-is-lost.md)
 - [194. A drain passed on the last copy of a pending claim as one that may expire](194-drain-passed-on-a-mere-copy.md)
 - [195. An old pending claim had one copy, and every gauge was 0](195-old-pending-claim-had-one-copy.md)
@@ -514,6 +515,10 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [749. Two classes' conversions were one finding](749-conversion-operators-join.md)
 - [750. A static function's crash started a new finding at each edit](750-static-function-beside-methods.md)
 - [751. A running import stopped when its node refilled](751-import-stops-in-a-refill.md)
+- [752. Runs that share a process id count once (open)](752-runs-that-share-a-pid.md)
+- [753. Importing a whole log again can undo a retraction (open)](753-import-again-undoes-a-retraction.md)
+- [754. A piped copy of a growing log counts again (open)](754-piped-copy-takes-a-held-run.md)
+- [755. A vendored build splits a Go crash in a dependency (open)](755-vendored-build-splits-one-crash.md)
 - [760. A pager that was moved in a split took the far side's state for a later one](760-pager-takes-the-far-side-for-a-successor.md)
 - [761. A pager with the state file of 0.2.0 paged a false fall](761-upgraded-pager-pages-a-false-fall.md)
 - [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](762-from-now-and-roots-dated-ahead.md)

@@ -173,7 +173,7 @@ func TestAnAwaitedParentOutlastsARestartOfTheLab(t *testing.T) {
 func TestAnAwaitedParentIsNotCrowdedOutByOlderOnes(t *testing.T) {
 	t.Parallel()
 	awaitAnAbsentParent(t, func(a agent) {
-		for batch := range 2 {
+		for batch := range 8 {
 			var crowd []httpapi.Request
 			for i := range 600 {
 				at := time.Now().Add(-100*time.Hour + time.Duration(600*batch+i)*time.Second)

@@ -9,8 +9,8 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-// mostSpans bounds an Awaited, which travels in each heartbeat.
-const mostSpans = 1024
+// mostSpans bounds an Awaited, which travels in each heartbeat. Past it, nodes may join different spans, and so spare different claims.
+const mostSpans = 4096
 
 // Span is the ids that start with From, with To, or with anything between them.
 type Span struct{ From, To store.Prefix }

@@ -23,7 +23,7 @@ func TestAwaitedStaysShortAndLeavesNoParentOut(t *testing.T) {
 	var all []store.Prefix
 	var merged Awaited
 	for range 5 {
-		own := make([]store.Prefix, 700)
+		own := make([]store.Prefix, mostSpans*7/10)
 		for i := range own {
 			own[i] = prefixAt(rng.Uint64N(2)*1000*second + rng.Uint64N(second))
 			own[i][13] = byte(i)
@@ -38,5 +38,15 @@ func TestAwaitedStaysShortAndLeavesNoParentOut(t *testing.T) {
 	}
 	if !slices.Equal(merged.With(all...), merged) || !slices.Equal(awaitedIn(noteOf(Cut{Horizon: 1}, merged)), merged) {
 		t.Error("it changes when it is merged with what it covers, or is stored")
+	}
+}
+
+func TestThousandsOfAwaitedParentsSpareNoOtherClaim(t *testing.T) {
+	parents := make([]store.Prefix, 4000)
+	for i := range parents {
+		parents[i] = prefixAt(uint64(i) * second)
+	}
+	if slices.ContainsFunc(Awaited{}.With(parents...), func(s Span) bool { return s.From != s.To }) {
+		t.Error("some spans are joined")
 	}
 }
