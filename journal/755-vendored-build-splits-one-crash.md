@@ -1,3 +1,11 @@
-# 755. A vendored build splits a Go crash in a dependency (open)
+# 755. A vendored build split a Go crash in a dependency
 
-Found by a model that read the fix for [748](748-faults-deep-in-a-go-package.md), which caused it. A dependency is known only by the version in its path, which a vendored build lacks. So one panic is two findings.
+Found by a model that read the fix for [748](748-faults-deep-in-a-go-package.md), which caused it. A dependency was known only by the version in its path, which a vendored build lacks. So one panic was two findings.
+
+**Fix.** A Go file under `vendor/` and a host's name is a dependency's too. So is a crate's under `vendor/`, or in the cache of crates.io wherever that lies.
+
+**Test.** `TestAVendoredLibraryIsNamedAsAFetchedOne`. Without the fix each name lacked the program's frames.
+
+**Cost.** Those subjects and runs change.
+
+**What is left** (`test/open/755`). A module that `replace` takes from a local folder looks like the program's own. By reading, a program built by `go install app@v` looks like a dependency. Both still split a crash. Going back to three frames for all would join different bugs again, which is worse.

@@ -503,7 +503,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [721. A mistyped parent dated the rest of its batch in the far future](721-mistyped-parent-in-a-batch.md)
 - [730. A late retry on a node that was refilling made a second claim](730-late-retry-during-a-refill.md)
 - [731. In a refill, a late retry from a fast clock makes a second claim (open)](731-late-retry-from-a-fast-clock.md)
-- [740. One process counted twice if a part of its log was imported first](740-part-of-a-log-imported-first.md)
+- [740. One process counts twice if a part of its log is imported first (open)](740-part-of-a-log-imported-first.md)
 - [741. What came through a pipe was dated when the pipe closed](741-piped-lines-dated-at-the-close.md)
 - [742. A program's own impl of a library's trait was left out of a crash's name](742-own-impls-taken-for-the-library.md)
 - [743. A copy of a UBSan log counted again if its prefix had no space](743-a-prefix-that-touches-its-line.md)
@@ -515,10 +515,10 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [749. Two classes' conversions were one finding](749-conversion-operators-join.md)
 - [750. A static function's crash started a new finding at each edit](750-static-function-beside-methods.md)
 - [751. A running import stopped when its node refilled](751-import-stops-in-a-refill.md)
-- [752. Runs that share a process id count once (open)](752-runs-that-share-a-pid.md)
-- [753. Importing a whole log again can undo a retraction (open)](753-import-again-undoes-a-retraction.md)
+- [752. Runs that share a process id counted once](752-runs-that-share-a-pid.md)
+- [753. Importing a whole log again could undo a retraction](753-import-again-undoes-a-retraction.md)
 - [754. A piped copy of a growing log counts again (open)](754-piped-copy-takes-a-held-run.md)
-- [755. A vendored build splits a Go crash in a dependency (open)](755-vendored-build-splits-one-crash.md)
+- [755. A vendored build split a Go crash in a dependency](755-vendored-build-splits-one-crash.md)
 - [760. A pager that was moved in a split took the far side's state for a later one](760-pager-takes-the-far-side-for-a-successor.md)
 - [761. A pager with the state file of 0.2.0 paged a false fall](761-upgraded-pager-pages-a-false-fall.md)
 - [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](762-from-now-and-roots-dated-ahead.md)

@@ -33,6 +33,7 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		var results []client.Claim
 		for _, request := range batch.Claims {
 			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: request.DefaultAt, Status: client.Stored}
+			c.Subject, c.Verdict = request.Subject, request.Verdict
 			n.claims, results = append(n.claims, c), append(results, c)
 		}
 		answer = map[string]any{"results": results}
@@ -91,7 +92,7 @@ func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
 	}
 }
 
-func TestOneProcessCountsOnceWhicheverPartComesFirst(t *testing.T) {
+func TestAPartOfALogIsACopyAndAnotherRunIsNot(t *testing.T) {
 	const list = "==7==ERROR: LeakSanitizer: detected memory leaks\n"
 	leak := func(size int) string {
 		return fmt.Sprintf("Direct leak of %d byte(s) in 1 object(s) allocated from:\n#0 0x55aa000010 in main a.c:3\n", size)
@@ -99,19 +100,21 @@ func TestOneProcessCountsOnceWhicheverPartComesFirst(t *testing.T) {
 	crash := func(pid int, address string) string {
 		return fmt.Sprintf("==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 %s in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", pid, address)
 	}
+	race := func(address string) string {
+		return "WARNING: ThreadSanitizer: data race (pid=1)\n  Write of size 4 at " + address + " by thread T2:\n    #0 worker a.c:2 (a+0x11)\n\n" +
+			"  Previous write of size 4 at " + address + " by thread T1:\n    #0 worker a.c:2 (a+0x11)\n\nSUMMARY: ThreadSanitizer: data race a.c:2 in worker\n"
+	}
 	one, two := crash(7, "0x55aa000010"), crash(7, "0x55aa000020")
 	for what, c := range map[string]struct {
 		ada, bo string
 		want    int
 	}{
-		"the start of a list":        {list + leak(8), list + leak(8) + leak(4), 1},
-		"an excerpt of a list":       {list + leak(4), list + leak(8) + leak(4), 1},
-		"the end of a log":           {two, one + two, 1},
-		"the whole first":            {one + two, two, 1},
-		"another list":               {list + leak(8), list + leak(8) + list + leak(4), 2},
-		"another process":            {one, one + crash(8, "0x55aa000020"), 2},
-		"its id, loaded elsewhere":   {one, one + crash(7, "0x55bb000020"), 2},
-		"its id, after it has ended": {one, one + "==7==ABORTING\n" + two, 2},
+		"its id, with no sign of an end": {race("0x7ffc10"), race("0x7ffc10") + race("0x7ffd20"), 2},
+		"the whole first":                {one + two, two, 1},
+		"another list":                   {list + leak(8), list + leak(8) + list + leak(4), 2},
+		"another process":                {one, one + crash(8, "0x55aa000020"), 2},
+		"its id, loaded elsewhere":       {one, one + crash(7, "0x55bb000020"), 2},
+		"its id, after it has ended":     {one, one + "==7==ABORTING\n" + two, 2},
 	} {
 		node := &listingNode{}
 		node.take(t, "ada", "p", strings.NewReader(c.ada))
@@ -124,6 +127,24 @@ func TestOneProcessCountsOnceWhicheverPartComesFirst(t *testing.T) {
 		if len(counted) != c.want {
 			t.Errorf("%s: counted %v, want %d", what, counted, c.want)
 		}
+	}
+}
+
+func TestAWholeLogStaysWithdrawnThoughItsStartCameFirst(t *testing.T) {
+	const (
+		leak  = "Direct leak of %d byte(s) in 1 object(s) allocated from:\n#0 0x55aa000010 in main a.c:3\n"
+		start = "==7==ERROR: LeakSanitizer: detected memory leaks\n" + leak
+	)
+	node, whole := &listingNode{}, fmt.Sprintf(start+leak, 8, 4)
+	node.take(t, "ada", "p", strings.NewReader(fmt.Sprintf(start, 8)))
+	node.take(t, "bo", "p", strings.NewReader(whole))
+	for i := range node.claims {
+		node.claims[i].Retracted = true
+	}
+	held := len(node.claims)
+	node.take(t, "bo", "p", strings.NewReader(whole))
+	if again := node.claims[held:]; len(again) > 0 {
+		t.Errorf("published %v", again)
 	}
 }
 

@@ -91,9 +91,6 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 			err = im.joinTwins(ctx, node, round)
 		}
 		if err == nil {
-			err = im.dropOthersRepeats(ctx, node, round)
-		}
-		if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
 		var requests []json.RawMessage

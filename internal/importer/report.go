@@ -100,7 +100,6 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		for _, run := range fault.Repeats {
 			item.fileRuns = append(item.fileRuns, fmt.Sprintf("sha256:%x", run))
 		}
-		item.processes = processesOf(fault)
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
 			Run: hash, Evidence: []client.Evidence{{URI: logScheme + hash}},

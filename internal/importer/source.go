@@ -48,9 +48,7 @@ type Item struct {
 	observed *client.Request
 	fileRuns []string
 	named    bool
-	// processes has the runs of each process that reported the fault more than once.
-	processes [][]string
-	read      time.Time // when it came, if that was through a pipe
+	read     time.Time // when it came, if that was through a pipe
 	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
 	pause bool
 }

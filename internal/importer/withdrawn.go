@@ -68,8 +68,12 @@ func (w *withdrawals) learn(ctx context.Context, finding claim.FindingID) error 
 	if w.whole {
 		return nil
 	}
-	if err := learnAgent(ctx, w.node, w.agent); err != nil {
-		return err
+	if *w.agent == "" {
+		status, err := w.node.Status(ctx)
+		if err != nil {
+			return err
+		}
+		*w.agent = status.Agent
 	}
 	query := client.ClaimQuery{Agent: *w.agent, Limit: 1000}
 	if w.whole = w.many; !w.whole {
@@ -84,16 +88,4 @@ func (w *withdrawals) learn(ctx context.Context, finding claim.FindingID) error 
 		}
 	}
 	return nil
-}
-
-// learnAgent asks the node who imports, unless agent says so already.
-func learnAgent(ctx context.Context, node *client.Client, agent *string) error {
-	if *agent != "" {
-		return nil
-	}
-	status, err := node.Status(ctx)
-	if err == nil {
-		*agent = status.Agent
-	}
-	return err
 }

@@ -128,8 +128,11 @@ var (
 )
 
 var (
-	// fetched matches the sources of a Go module or a crate that the program depends on.
-	fetched = pattern.Lazy(`@v[0-9]+\.[0-9]+\.[0-9]+[^/]*/.*\.go$|cargo[/\\]registry[/\\]src[/\\]`)
+	// fetched matches the sources of a Go module or a crate that the program depends on, in a cache or vendored.
+	fetched = oneOf(``, []string{
+		`@v[0-9]+\.[0-9]+\.[0-9]+[^/]*/.*\.go$`, `(^|/)vendor/[\w-]+(\.[\w-]+)+/.*\.go$`,
+		`cargo[/\\]registry[/\\]src[/\\]`, `[/\\]index\.crates\.io-`, `(^|[/\\])vendor[/\\][\w.+-]+[/\\]src[/\\].*\.rs$`,
+	}, ``)
 	// goPackage matches a function in one of Go's standard packages that goLibrary lacks, and gives the package.
 	goPackage = pattern.Lazy(`^((?:archive|compress|container|crypto|database|debug|embed|encoding|errors|expvar|flag|go|hash|html|image|index|mime|net|path|plugin|regexp|text|unique|weak)(?:/[\w/]+)?)\.`)
 )

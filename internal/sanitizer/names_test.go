@@ -75,6 +75,22 @@ func TestAFaultInALibraryIsNamedByItsCallersToo(t *testing.T) {
 	wantName(t, backtrace(false, "db::a"+crate, "db::b"+crate, "db::c"+crate, "m::main\n at ./m.rs:9:1"), "panic x.rs db::a < db::b < db::c < m::main")
 }
 
+func TestAVendoredLibraryIsNamedAsAFetchedOne(t *testing.T) {
+	for folder, callers := range map[string]string{
+		"/w/vendor/a.example/db/": " < main.main",
+		"vendor/a.example/db/":    " < main.main",
+		"/home/vendor/db/":        "",
+		"/w/myvendor/a.example/":  "",
+	} {
+		f := func(name string) string { return "a.example/db." + name + " " + folder + "x.go" }
+		wantName(t, goCrash(f("a"), f("b"), f("c"), "main.main /w/m.go"), "nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c"+callers)
+	}
+	for _, folder := range []string{"./vendor/db", "/w/vendor/db-1.0.0", "/cache/registry/src/index.crates.io-1949cf8c6b5b557f/db-1.0.0"} {
+		crate := "\n at " + folder + "/src/x.rs:1:1"
+		wantName(t, backtrace(false, "db::a"+crate, "db::b"+crate, "db::c"+crate, "m::main\n at ./m.rs:9:1"), "panic x.rs db::a < db::b < db::c < m::main")
+	}
+}
+
 func TestAClosureIsNamedByItsMakerWhereThatWasInlined(t *testing.T) {
 	for closure, want := range map[string]string{
 		"main.main.decode.rows.func1":   "main.rows.func1",

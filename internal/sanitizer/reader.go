@@ -1,8 +1,6 @@
 package sanitizer
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +33,6 @@ type reader struct {
 	output     recent
 
 	arrived time.Time // of the present line
-	exits   int       // how often a process has been seen to end, after which its id may be another's
 }
 
 func newReader() *reader {
@@ -51,9 +48,6 @@ func (r *reader) take(number int, raw []byte) {
 		defer func() { r.above = append(r.above[:0], raw[:min(len(raw), shownBytes)]...) }()
 	}
 	r.noteGoroutine(number, raw)
-	if bytes.Contains(raw, []byte("==ABORTING")) || bytes.Contains(raw, []byte("ThreadSanitizer: reported ")) {
-		r.exits++
-	}
 	r.noteRustAbort(number, raw)
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
@@ -77,7 +71,7 @@ func (r *reader) take(number int, raw []byte) {
 		}
 	case next != nil && next.tentative && r.open != nil && r.open.outranks(next):
 	case next != nil:
-		next.line, next.arrived, next.exits = number, r.arrived, r.exits
+		next.line, next.arrived = number, r.arrived
 		r.start(next)
 	case marked && r.takeSummary(number, line):
 	case r.open == nil || r.open.ended || !r.open.take(line, r.cache):
@@ -107,7 +101,6 @@ func (r *reader) start(next *report) {
 	switch {
 	case next.kind == leakList:
 		r.leaks, r.directLeak = next.values, false
-		r.exits++
 	case next.kind == leaked && r.leaks == "": // the heading has the process id, which tells a copy
 		next.err, next.ended = errHeadless, true
 	case next.kind == leaked:
@@ -200,12 +193,11 @@ func (r *reader) emit(report *report) {
 		if r.log.Faults[at].repeat(run) {
 			r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRepeats+1))
 		}
-		r.log.Faults[at].note(report, run)
+		r.log.Faults[at].Arrived = report.arrived
 		return
 	}
 	r.named[key] = len(r.log.Faults)
-	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: run, Process: map[[sha256.Size]byte]string{}})
-	r.log.Faults[r.named[key]].note(report, run)
+	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: run, Arrived: report.arrived})
 	if report.cutShort() {
 		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")
 	}

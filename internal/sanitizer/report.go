@@ -32,7 +32,6 @@ const (
 type report struct {
 	line     int
 	arrived  time.Time
-	exits    int    // of processes, before it in the log
 	prefix   string // what comes before the heading on its line
 	syntax   syntax
 	heading  string
@@ -178,20 +177,4 @@ func (r *report) run(name name) [sha256.Size]byte {
 		text += "\n" + r.before
 	}
 	return sha256.Sum256([]byte(text))
-}
-
-var processID = pattern.Lazy(`^==[0-9]+==|\(pid=[0-9]+\)`)
-
-// process names the process of a sanitizer's report within its log, or is "". Containers give many
-// processes one id, so it also has roughly where the program was loaded. libFuzzer reports only once.
-func (r *report) process() string {
-	id := processID().FindString(r.values)
-	if id == "" || r.syntax != sanitizerSyntax || strings.HasPrefix(r.heading, "libFuzzer") {
-		return ""
-	}
-	loaded := ""
-	if own, _ := ownFrames(r.first()); len(own) > 0 {
-		loaded = own[0].address[:max(len(own[0].address)-len("ffffff "), 0)]
-	}
-	return fmt.Sprint(id, " ", r.exits, " ", loaded)
 }

@@ -32,8 +32,6 @@ type Fault struct {
 	Run  [sha256.Size]byte // equal for the copies of one report
 	// Repeats has the runs of the next reports of that fault. The start of a log has none that the whole log lacks.
 	Repeats [][sha256.Size]byte
-	// Process has, by run, a name that the reports of one process share, where a sanitizer gave its id.
-	Process map[[sha256.Size]byte]string
 	// Arrived is when the last of its reports did, for ReadLive.
 	Arrived time.Time
 	Err     error
@@ -53,14 +51,6 @@ func (f *Fault) repeat(run [sha256.Size]byte) bool {
 		f.Repeats = append(f.Repeats, run)
 	}
 	return f.overfull
-}
-
-// note records where and when one of the fault's reports is from.
-func (f *Fault) note(r *report, run [sha256.Size]byte) {
-	f.Arrived = r.arrived
-	if process := r.process(); process != "" && !f.overfull {
-		f.Process[run] = process
-	}
 }
 
 // A Log is what a log holds.

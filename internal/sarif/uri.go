@@ -78,8 +78,9 @@ var (
 	unspeakable = pattern.Lazy(`[b-df-hj-np-tv-xz]{6}|[B-DF-HJ-NP-TV-XZ]{6}`)
 	apiVersion  = pattern.Lazy(`^v[0-9]+(alpha|beta)[0-9]*$`)
 	// webhook matches a host or a segment after which one's secret comes, unless the path ends in a file.
-	webhook  = pattern.Lazy(`(?i)^(web)?hooks?($|\.)`)
-	pageFile = pattern.Lazy(`\.[a-z]{1,4}$`)
+	webhook    = pattern.Lazy(`(?i)^(web)?hooks?($|\.)`)
+	userOrPort = pattern.Lazy(`^.*@|:[0-9]*$`)
+	pageFile   = pattern.Lazy(`\.[a-z]{1,4}$`)
 )
 
 // mayBeToken reports a segment that does not read as words and numbers. It takes about one name
@@ -96,6 +97,9 @@ func maskPath(address string) string {
 	end := strings.IndexAny(address+"?", "?#;")
 	segments := strings.Split(address[:end], "/")
 	hook := slices.IndexFunc(segments, webhook().MatchString)
+	if webhook().MatchString(userOrPort().ReplaceAllString(segments[0], "")) {
+		hook = 0
+	}
 	for i := 1; i < len(segments); i++ {
 		segment := segments[i]
 		if mayBeToken(percentEscape().ReplaceAllString(segment, "-")) && !strings.HasPrefix(segment, masked) && !advisoryID().MatchString(segment) && !beforeCommit().MatchString(segments[i-1]) {

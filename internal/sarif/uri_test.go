@@ -92,12 +92,13 @@ func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
 
 func TestAWebhooksTokenIsMaskedEvenIfItReadsAsWords(t *testing.T) {
 	for _, mask := range []func(string) string{maskAddresses, normalRemote} {
-		for _, address := range []string{"https://hooks.example/in/sesame", "https://home.example/api/webhook/open-sesame/send", "https://chat.example/hooks/sesame/?page=2"} {
+		for _, address := range []string{"https://hooks.example/in/sesame", "https://home.example/api/webhook/open-sesame/send", "https://chat.example/hooks/sesame/?page=2",
+			"https://bob:pw@hooks.example/sesame", "https://hooks:8080/sesame", "https://bob@webhook:8080/sesame"} {
 			if got := mask(address); strings.Contains(got, "sesame") || got != mask(got) || got == mask(strings.Replace(address, "sesame", "barley", 1)) {
 				t.Errorf("%q became %q", address, got)
 			}
 		}
-		for _, address := range []string{"https://a.example/src/hooks/useRow.js", "https://a.example/api/webhooks", "https://hookshot.example/in/page"} {
+		for _, address := range []string{"https://a.example/src/hooks/useRow.js", "https://a.example/api/webhooks", "https://hookshot.example/in/page", "https://a.example:8080/@hooks/page"} {
 			if got := mask(address); got != address {
 				t.Errorf("%q became %q", address, got)
 			}

@@ -1,4 +1,4 @@
-"""One panic in a dependency is two findings for a vendored build and a plain one. Right: one, with count 2. CONTROL=1: neither is vendored. Run it in the checkout."""
+"""One panic in a dependency is two findings for a plain build and one that replaces it with a local copy. Right: one, with count 2. CONTROL=1: the second build vendors it. Run it in the checkout."""
 
 import os, sys
 
@@ -19,10 +19,14 @@ func serve()                     { load(nil) }
 func run()                       { serve() }
 func main()                      { run() }
 """
+REPLACE = (
+    "cp -r --no-preserve=mode $(go list -m -f '{{.Dir}}' golang.org/x/sync) copy"
+    " && go mod edit -replace golang.org/x/sync=./copy"
+)
 
 
 async def main(scratch):
-    tree = Path(".") if Path("go.sum").exists() else Path("/work/t/check19")
+    tree = Path(".")
     version = re.search(r"golang.org/x/sync \S+", (tree / "go.mod").read_text())[0]
     go = re.search(r"(?m)^go \S+", (tree / "go.mod").read_text())[0]
     (scratch / "main.go").write_text(PROGRAM)
@@ -31,7 +35,7 @@ async def main(scratch):
     with make(scratch, 1) as lab:
         await lab.up()
         node = lab.nodes[0]
-        for agent, first in enumerate(["true", "true" if CONTROL else "go mod vendor"]):
+        for agent, first in enumerate(["true", "go mod vendor" if CONTROL else REPLACE]):
             subprocess.run(
                 f"export GOPROXY=off GOFLAGS=; {first} && go build -o app .",
                 shell=True,
