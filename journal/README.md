@@ -216,6 +216,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [179. An export after damage replaced the good backup](179-an-export-after-damage-replaced-the-good-one.md)
 - [186. A `retain` that had missed a `retain --all` reset `--at-least`](186-missed-end-of-a-policy.md)
 - [187. Undoing a forced drop filled the other disks, which then deleted the rest](187-an-undo-filled-the-disk.md)
+- [188. A drop's own write fills a nearly full disk, and that ends the grace (open)](188-a-drop-fills-a-tight-disk.md)
 - [189. Past 1,024 awaited parents, expired claims came back](189-joined-spans-brought-claims-back.md)
 - [193. Once every disk was lost, an export emptied the backup](193-export-after-every-disk-is-lost.md)
 - [194. A drain passed on the last copy of a pending claim as one that may expire](194-drain-passed-on-a-mere-copy.md)
@@ -492,6 +493,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [650. Four steps of the guide could not be run again](650-steps-that-could-not-be-run-again.md)
 - [651. `verify` says that a sound store of 0.2.0 has lost claims (open)](651-verify-doubts-a-collected-store-of-the-release.md)
 - [652. A node whose network flaps gives 429 (open)](652-flapping-link-gives-429.md)
+- [653. Publishes can get `local` beside a healthy peer (open)](653-a-slow-peer-takes-a-publish-alone.md)
 - [700. A copy of a C++ log, imported across a split, can count in another finding](700-a-copy-across-a-split.md)
 - [701. Some Rust frames had two names, or lost their file](701-rust-frames-with-two-names.md)
 - [702. Agents that piped in the same reports at once counted twice](702-piped-reports-imported-at-once.md)

@@ -88,7 +88,7 @@ func TestASlowNodeIsNotCrowdedWithComparisons(t *testing.T) {
 		leavesASlowNodeAlone(t, seed, func(w *world, slow *node) {
 			w.run(5 * time.Second)
 			w.keep(slow, 5000)
-		})
+		}).converge(60 * time.Second)
 	}
 }
 
