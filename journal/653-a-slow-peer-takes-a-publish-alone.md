@@ -1,5 +1,15 @@
-# 653. Publishes can get `local` beside a healthy peer (open)
+# 653. Publishes got `local` beside a healthy peer
 
-Found by a model that checked recorded histories. It is what remains of [523](523-one-hiccup-delays-the-hedge.md). One peer had been paused for 3 s and then went silent, and the other stalled for 0.1 s. About 7 publishes of 250 waited 2 s and got 202 `local`. Nothing was lost.
+Found by a model that checked recorded histories. It is what remained of [523](523-one-hiccup-delays-the-hedge.md).
 
-By reading, the node asks the silent peer while the healthy one owes an answer. It then waits 2.5 times that peer's usual time, which the pause had made longer than a publish's 2 s. No fix was tried; one is to bound the wait by the quickest peer's.
+**How it showed.** One peer had been paused for 3 s and then went silent, and the other stalled for 0.1 s. About 7 publishes of 250 waited 2 s and got 202 `local`. Nothing was lost.
+
+**Cause.** While the healthy peer owed an answer, the node asked the silent one. It then waited 2.5 times that peer's usual time, which the pause had made longer than a publish's 2 s.
+
+**Fix.** A publish waits at most 1 s for any one peer (`lastHedge` in `mesh/copies`). A handover has no caller waiting, and keeps its patience.
+
+**What was weighed.** Bounding the wait by the quickest peer's would answer sooner. But it does nothing when both peers have been slow, and in a large lab it would ask the second keeper after 24 ms for 40, which then has to flush.
+
+**Test.** `TestAPeerThatWasSlowAndIsSilentTakesNoPublishAlone` fails without the fix on seeds 1 to 4. Its first form passed without the fix: the first stall had raised the healthy peer's own usual time, so a second one as long did not make it late.
+
+**Cost.** Such a publish still takes 1 s. Where a peer really needs over 1 s, a second is asked as well. No format or protocol changed.

@@ -15,6 +15,8 @@ const (
 	// hedge is the least that a peer may take over an answer before another is asked as well. A handover has no
 	// caller waiting, and allows ten times as long.
 	hedge = 6 * groupGap
+	// lastHedge is the most that a publish waits for one peer, however slow that has been. It leaves another half of the publish's time.
+	lastHedge = time.Second
 	// retryAfter is the wait before asking again, when the last try got nowhere.
 	retryAfter = 2 * hedge
 	// A drain gives a peer so long to take some of the pool, or to pull the log, before it tries another.
@@ -213,7 +215,11 @@ func (c *Copies) ask(r *Request) {
 		return
 	}
 	best.waiting, best.usedAt = append(best.waiting, r), now
-	r.asking, r.dueAt = best, c.links.After(best.patience(allowed))
+	wait := best.patience(allowed)
+	if !r.handover {
+		wait = min(wait, lastHedge)
+	}
+	r.asking, r.dueAt = best, c.links.After(wait)
 }
 
 // late reports whether a peer owes an answer for longer than it may.

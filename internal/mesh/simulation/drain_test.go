@@ -153,6 +153,33 @@ func TestOneHiccupDoesNotDelayTheNextHedge(t *testing.T) {
 	publishFor(4 * time.Second)
 }
 
+func TestAPeerThatWasSlowAndIsSilentTakesNoPublishAlone(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3, hosts: 3})
+	n, slow, healthy := w.all[2], w.all[0], w.all[1]
+	w.run(5 * time.Second)
+	publishInAStall := func(count int) (claims []int32) {
+		healthy.pause()
+		for range count {
+			claims = append(claims, n.publish())
+			w.run(10 * time.Millisecond)
+		}
+		healthy.resume()
+		return claims
+	}
+	slow.pause()
+	publishInAStall(10)
+	w.run(3 * time.Second)
+	slow.resume()
+	w.run(500 * time.Millisecond)
+	slow.pause()
+	claims := publishInAStall(30)
+	w.run(1500 * time.Millisecond)
+	for _, c := range claims {
+		w.storedWithin(0, c)
+	}
+}
+
 func TestADrainThatNoPeerHasRoomForFillsFewPools(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 16, hosts: 16})
