@@ -12,4 +12,6 @@ Found by a model that checked recorded histories. It is what remained of [523](5
 
 **Test.** `TestAPeerThatWasSlowAndIsSilentTakesNoPublishAlone` fails without the fix on seeds 1 to 4. Its first form passed without the fix: the first stall had raised the healthy peer's own usual time, so a second one as long did not make it late.
 
+In the first case, three runs then had 250 of 250 stored, where the old program had 8 `local`.
+
 **Cost.** Such a publish still takes 1 s. Where a peer really needs over 1 s, a second is asked as well. No format or protocol changed.

@@ -493,7 +493,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [650. Four steps of the guide could not be run again](650-steps-that-could-not-be-run-again.md)
 - [651. `verify` says that a sound store of 0.2.0 has lost claims (open)](651-verify-doubts-a-collected-store-of-the-release.md)
 - [652. A node whose network flaps gives 429 (open)](652-flapping-link-gives-429.md)
-- [653. Publishes can get `local` beside a healthy peer (open)](653-a-slow-peer-takes-a-publish-alone.md)
+- [653. Publishes got `local` beside a healthy peer](653-a-slow-peer-takes-a-publish-alone.md)
 - [700. A copy of a C++ log, imported across a split, can count in another finding](700-a-copy-across-a-split.md)
 - [701. Some Rust frames had two names, or lost their file](701-rust-frames-with-two-names.md)
 - [702. Agents that piped in the same reports at once counted twice](702-piped-reports-imported-at-once.md)
