@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/test/lab"
 )
@@ -53,6 +54,10 @@ func TestALoneNodeExportsOnlyOnceItHasWhatItLost(t *testing.T) {
 	l.Serve = []string{"--assume-ready"}
 	l.Start(0)
 	l.AwaitReady(0)
+	wantKept(t, l, 0, backup+".next", 50)
+	if err := os.Remove(backup + ".next"); err != nil {
+		t.Fatal(err)
+	}
 	export(true, "once the loss is accepted")
 }
 
@@ -86,4 +91,53 @@ func TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored(t *testing.T) {
 	l.MustRun(l.Nodes[0].As(0), "restore", backup)
 	l.AwaitAgreed(l.All()...)
 	l.MustRun(l.Nodes[2].As(0), "export", backup)
+}
+
+// wantKept wants an export to fail, and to leave a backup that has so many claims which the node lacks.
+func wantKept(t *testing.T, l *lab.Lab, node int, backup string, lacks int) {
+	t.Helper()
+	before, _ := os.ReadFile(backup)
+	out, err := l.Command(l.Nodes[node].As(0), "export", backup).CombinedOutput()
+	if after, _ := os.ReadFile(backup); err == nil || !bytes.Equal(before, after) || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claims", lacks)) {
+		t.Fatalf("export gave %v, and left %d bytes for %d: %s", err, len(after), len(before), out)
+	}
+}
+
+func TestNodesThatKnowOfNoLossDoNotReplaceABackup(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	backup := filepath.Join(t.TempDir(), "lab.jsonl")
+	agentOf(t, l, 0, 0).observeMany("before", 20)
+	l.MustRun(l.Nodes[0].As(0), "export", backup)
+	l.Stop(l.All()...)
+	for node := range l.Nodes {
+		l.Wipe(node)
+		if err := os.Remove(filepath.Join(l.DataDir(node), "..", "flushed")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.Start(l.All()...)
+	l.AwaitAgreed(l.All()...)
+	wantKept(t, l, 1, backup, 20)
+	agentOf(t, l, 1, 0).observeMany("after", 30)
+	wantKept(t, l, 1, backup, 20)
+	l.MustRun(l.Nodes[0].As(0), "restore", backup)
+	l.AwaitAgreed(l.All()...)
+	l.MustRun(l.Nodes[2].As(0), "export", backup)
+}
+
+func TestAnExportReplacesOneWhoseClaimsHaveExpired(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	a, nightly, weekly := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "nightly"), filepath.Join(l.Dir, "weekly")
+	old := a.observeAgo(48*time.Hour, 100)
+	a.observeMany("young", 20)
+	l.MustRun(a.Client, "export", nightly)
+	l.MustRun(a.Client, "export", weekly)
+	retain(l, time.Second, "--claims", "20")
+	awaitExpired(t, l, old[0], 0)
+	l.MustRun(a.Client, "export", nightly)
+	administer(l, "retain", "--all")
+	l.MustRun(a.Client, "export", nightly)
+	l.MustRun(a.Client, "export", weekly)
 }

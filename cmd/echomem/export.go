@@ -20,9 +20,10 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FILE",
 		Short: "Write the node's records and accepted claims to a file",
 		Long: "Write the node's signed records and accepted claims to a file that `echomem restore`\n" +
-			"reads. The file appears only once it is whole. With - it goes to standard output,\n" +
-			"and the summary to standard error. It holds no key, no token and no pending claim.",
-		Example:           "  echomem export lab.jsonl && gzip -f lab.jsonl",
+			"reads. The file appears only once it is whole, and replaces none that holds a claim\n" +
+			"which it lacks, unless that may have expired. With - it goes to standard output, and\n" +
+			"the summary to standard error. It holds no key, no token and no pending claim.",
+		Example:           "  echomem export lab.jsonl",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}

@@ -15,7 +15,7 @@ var helpGroups = []struct {
 	{"Read:", []string{"findings", "explain", "show", "claims", "compare", "watch", "status"}},
 	{"Run a lab:", []string{"demo", "cluster", "serve", "enrol", "drain", "retire", "roster", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},
-	{"Check and repair:", []string{"verify", "diff", "pending", "export", "restore", "load"}},
+	{"Check and repair:", []string{"verify", "diff", "pending", "export", "covers", "restore", "load"}},
 }
 
 func groupCommands(root *cobra.Command) {

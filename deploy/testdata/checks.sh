@@ -138,6 +138,10 @@ before_export_and_restore_2() {
 }
 
 after_export_and_restore() {
+	archive lab.jsonl.gz || fail "a restored lab cannot be archived"
+	{ gunzip <lab.jsonl.gz && printf '{"id":"%016x-%064x"}\n' $((1 << 60)) 1; } | gzip | tee fuller.gz >fuller.copy
+	archive fuller.gz && fail "an archive replaced one that has a claim more"
+	cmp fuller.gz fuller.copy || fail "a refused archive changed the last"
 	becomes 3 count rack3 fuzz-3
 	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3

@@ -7,11 +7,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -31,8 +33,20 @@ type header struct {
 	Node    string    `json:"node"`
 	Time    time.Time `json:"time"`
 	// Claims is about the number of blocks, for showing progress.
-	Claims  int64    `json:"claims"`
-	Records [][]byte `json:"records"`
+	Claims int64 `json:"claims"`
+	// These are the node's, and say which claims may have expired.
+	Horizon    time.Time `json:"horizon,omitzero"`
+	Loosened   time.Time `json:"loosened,omitzero"`
+	LoosenedAt time.Time `json:"loosened_at,omitzero"`
+	Records    [][]byte  `json:"records"`
+}
+
+func headerOf(s client.Status, records [][]byte) header {
+	var none time.Time
+	return header{
+		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Records: records,
+		Horizon: *cmp.Or(s.Horizon, &none), Loosened: *cmp.Or(s.Loosened, &none), LoosenedAt: *cmp.Or(s.LoosenedAt, &none),
+	}
 }
 
 type trailer struct {
@@ -61,8 +75,8 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		return Exported{}, err
 	}
 	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
-	// The records are read only once the node has begun to send, and so has fixed
-	// the blocks: they then include the enrolment of every block's signer.
+	// The header is read only once the node has begun to send, and so has fixed the blocks: it then
+	// has the enrolment of every block's signer, and a horizon that accounts for all that is gone.
 	begun := false
 	begin := func() error {
 		if begun {
@@ -73,8 +87,12 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		if err != nil {
 			return err
 		}
-		exported.Records = len(records)
-		return json.NewEncoder(w).Encode(header{formatName, formatVersion, status.Node, time.Now().UTC(), int64(status.Claims), records})
+		now, err := node.Status(ctx)
+		if err != nil {
+			return err
+		}
+		exported.Records, exported.Horizon = len(records), now.Horizon
+		return json.NewEncoder(w).Encode(headerOf(now, records))
 	}
 	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
 		if err := begin(); err != nil {
@@ -103,7 +121,7 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
-// ExportFile is Export to a file that appears only once it is whole and flushed.
+// ExportFile is Export to a file that appears only once it is whole and flushed, and only if it Covers the one that it replaces.
 func ExportFile(ctx context.Context, node *client.Client, path string, progress Progress) (Exported, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
@@ -116,6 +134,11 @@ func ExportFile(ctx context.Context, node *client.Client, path string, progress 
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return exported, err
+	}
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		if err := Covers(ctx, file.Name(), path); err != nil {
+			return exported, err
+		}
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return exported, err

@@ -43,8 +43,7 @@ type Restored struct {
 //
 // Old claims come before the later ones that keep them from expiring, so the export's policy is restored last.
 func Restore(ctx context.Context, node *client.Client, file io.Reader, progress Progress, onRefusal func(line int, cause string)) (Restored, error) {
-	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(make([]byte, 1<<20), maxLine)
+	lines := scanLines(file)
 	head, err := readHeader(lines)
 	if err != nil {
 		return Restored{}, err
@@ -138,6 +137,12 @@ func (r *Restored) addBlocks(ctx context.Context, node *client.Client, lines *bu
 }
 
 func (r *Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused }
+
+func scanLines(file io.Reader) *bufio.Scanner {
+	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	lines.Buffer(make([]byte, 1<<20), maxLine)
+	return lines
+}
 
 func readHeader(lines *bufio.Scanner) (header, error) {
 	var head header

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+// keysAtOnce bounds the memory of a comparison, at 8 bytes each.
+const keysAtOnce = 8 << 20
+
+// Covers fails unless the export at one path holds each claim of the file at another, but for those that may have expired since.
+// A node cannot always know that it has lost claims, and so only the last backup can tell. Either file may be gzipped.
+func Covers(ctx context.Context, next, last string) error {
+	lacks, err := countLacking(ctx, next, last, keysAtOnce)
+	if err == nil && lacks > 0 {
+		err = fmt.Errorf("%s holds %s that the new export lacks, and that did not expire, so it must not be replaced. "+
+			"Restore it, and export again. If it is not wanted in this lab, move it away or export to another file", last, terminal.Plural(lacks, "claim"))
+	}
+	return err
+}
+
+func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks int64, err error) {
+	var held, wanted keyList
+	defer held.remove()
+	defer wanted.remove()
+	var now header
+	err = readFile(next, func(lines *bufio.Scanner) (err error) {
+		if now, err = readHeader(lines); err != nil {
+			return err
+		}
+		return held.fill(ctx, filepath.Dir(next), lines, 0)
+	})
+	if err == nil {
+		err = readFile(last, func(lines *bufio.Scanner) error {
+			then, _ := readHeader(lines) // its blocks are worth keeping without one
+			return wanted.fill(ctx, filepath.Dir(next), lines, now.expiredSince(then))
+		})
+	}
+	var keys []uint64
+	for part, parts := uint64(0), held.length/atOnce+1; part < parts && err == nil; part++ {
+		keys = keys[:0]
+		err = held.each(part, parts, func(key uint64) { keys = append(keys, key) })
+		slices.Sort(keys)
+		err = errors.Join(err, ctx.Err(), wanted.each(part, parts, func(key uint64) {
+			if _, found := slices.BinarySearch(keys, key); !found {
+				lacks++
+			}
+		}))
+	}
+	return lacks, err
+}
+
+// expiredSince returns the clock before which the claims of an earlier export may have expired by this one, or 0.
+func (h header) expiredSince(earlier header) uint64 {
+	before := h.Horizon
+	if h.Loosened.After(before) && !h.LoosenedAt.Equal(earlier.LoosenedAt) { // or else they outlived that policy
+		before = h.Loosened
+	}
+	return uint64(max(0, before.UnixMicro()))
+}
+
+// readFile hands over the lines of a file, unpacked if it is gzipped.
+func readFile(path string, read func(*bufio.Scanner) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	buffered := bufio.NewReader(file)
+	var content io.Reader = buffered
+	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
+		content, err = gzip.NewReader(buffered)
+	}
+	if err == nil {
+		err = read(scanLines(content))
+	}
+	if err != nil {
+		return fmt.Errorf("cannot tell which claims %s holds: %w", path, err)
+	}
+	return nil
+}
+
+// A keyList is a scratch file with 8 bytes of the hash of each claim in an export.
+type keyList struct {
+	file   *os.File
+	length uint64
+}
+
+// fill lists the blocks from a clock on, and passes over any other line.
+func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, from uint64) (err error) {
+	if l.file, err = os.CreateTemp(dir, "ids.partial-*"); err != nil {
+		return err
+	}
+	out := bufio.NewWriter(l.file)
+	for ctx.Err() == nil && lines.Scan() {
+		_, text, _ := bytes.Cut(lines.Bytes(), []byte(`"id":`)) // the other fields are base64
+		text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
+		if id, err := claim.ParseID(string(text)); err == nil && id.Clock() >= from {
+			_, _ = out.Write(id[claim.IDSize-8:]) // Flush tells
+			l.length++
+		}
+	}
+	return errors.Join(lines.Err(), ctx.Err(), out.Flush())
+}
+
+// each calls fn for the keys in one of so many parts.
+func (l *keyList) each(part, parts uint64, fn func(uint64)) error {
+	in, b := bufio.NewReaderSize(io.NewSectionReader(l.file, 0, int64(8*l.length)), 1<<16), make([]byte, 8)
+	for range l.length {
+		if _, err := io.ReadFull(in, b); err != nil {
+			return err
+		}
+		if key := binary.BigEndian.Uint64(b); key%parts == part {
+			fn(key)
+		}
+	}
+	return nil
+}
+
+func (l *keyList) remove() {
+	if l.file != nil {
+		_, _ = l.file.Close(), os.Remove(l.file.Name())
+	}
+}

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// exportOf returns an export with a claim at each clock from one up to another.
+func exportOf(status client.Status, from, to uint64) []byte {
+	content, _ := json.Marshal(headerOf(status, nil))
+	for clock := from; clock < to; clock++ {
+		line, _ := json.Marshal(client.Block{ID: claim.MakeID(clock, sha256.Sum256(fmt.Append(nil, clock))).String()})
+		content = fmt.Appendf(content, "\n%s", line)
+	}
+	return fmt.Appendf(content, "\n{\"end\":{\"blocks\":%d}}\n", to-from)
+}
+
+func gzipped(content []byte) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(content)
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func TestWhatANewExportLacks(t *testing.T) {
+	const fails = -1
+	var plain client.Status
+	cut := client.Status{Horizon: new(time.UnixMicro(50))}
+	loosened := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(70))}
+	again := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(80)), Horizon: new(time.UnixMicro(20))}
+	last, empty := exportOf(plain, 0, 100), exportOf(plain, 0, 0)
+	for name, c := range map[string]struct {
+		next, last []byte
+		lacks      int64
+	}{
+		"grown":                   {exportOf(plain, 0, 200), last, 0},
+		"empty":                   {empty, last, 100},
+		"larger, less one":        {exportOf(plain, 1, 200), last, 1},
+		"gzipped":                 {gzipped(exportOf(plain, 3, 200)), gzipped(last), 3},
+		"expired":                 {exportOf(cut, 50, 100), last, 0},
+		"lost at the horizon":     {exportOf(cut, 51, 100), last, 1},
+		"loosened since":          {exportOf(loosened, 50, 100), last, 0},
+		"loosened before":         {exportOf(loosened, 50, 100), exportOf(loosened, 0, 100), 50},
+		"loosened again":          {exportOf(again, 50, 100), exportOf(loosened, 0, 100), 0},
+		"the last has no header":  {empty, last[5:], 100},
+		"the last is cut short":   {empty, last[:len(last)-25], 100},
+		"the last is no export":   {empty, []byte("some\nnotes"), 0},
+		"the last is empty":       {empty, nil, 0},
+		"the last cannot be read": {last, gzipped(last)[:200], fails},
+		"the next is no export":   {nil, empty, fails},
+	} {
+		dir := t.TempDir()
+		next, last := filepath.Join(dir, "next"), filepath.Join(dir, "last")
+		if os.WriteFile(next, c.next, 0o600) != nil || os.WriteFile(last, c.last, 0o600) != nil {
+			t.Fatal("cannot write the files")
+		}
+		for _, atOnce := range []uint64{7, keysAtOnce} {
+			lacks, err := countLacking(t.Context(), next, last, atOnce)
+			if err != nil {
+				lacks = fails
+			}
+			if files, _ := os.ReadDir(dir); lacks != c.lacks || len(files) != 2 {
+				t.Errorf("%s, %d at once: lacks %d, not %d; the error is %v, and the files %v", name, atOnce, lacks, c.lacks, err, files)
+			}
+		}
+	}
+}
