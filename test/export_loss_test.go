@@ -141,3 +141,23 @@ func TestAnExportReplacesOneWhoseClaimsHaveExpired(t *testing.T) {
 	l.MustRun(a.Client, "export", nightly)
 	l.MustRun(a.Client, "export", weekly)
 }
+
+func TestABackupIsKeptAfterTheHorizonHasPassedWhatWasLost(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	a, backup := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "lab.jsonl")
+	for agent := range 2 {
+		agentOf(t, l, 0, agent).publish(dated(observation("confirmed"), 72*time.Hour))
+	}
+	l.MustRun(a.Client, "export", backup)
+	l.Stop(0)
+	l.Wipe(0)
+	l.Serve = []string{"--assume-ready"}
+	l.Start(0)
+	l.AwaitReady(0)
+	old := a.observeAgo(48*time.Hour, 10)
+	a.observeMany("young", 20)
+	retain(l, time.Second, "--claims", "20")
+	awaitExpired(t, l, old[0], 0)
+	wantKept(t, l, 0, backup, 2)
+}

@@ -12,8 +12,8 @@ func newCoversCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "covers NEW OLD",
 		Short: "Check that a new export may replace an old one",
-		Long: "Fail if the export OLD holds a claim that the export NEW lacks, and that is too young\n" +
-			"to have expired. `echomem export FILE` checks this itself; a script that replaces or\n" +
+		Long: "Fail if the export OLD holds a claim that the export NEW lacks, unless that may\n" +
+			"have expired. `echomem export FILE` checks this itself; a script that replaces or\n" +
 			"deletes an export should check first. Either file may be gzipped. It needs no node.",
 		Example:           "  echomem covers new.jsonl.gz lab.jsonl.gz && mv new.jsonl.gz lab.jsonl.gz",
 		Args:              arguments(2, 2),

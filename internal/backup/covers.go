@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/binary"
@@ -25,7 +26,7 @@ const keysAtOnce = 8 << 20
 func Covers(ctx context.Context, next, last string) error {
 	lacks, err := countLacking(ctx, next, last, keysAtOnce)
 	if err == nil && lacks > 0 {
-		err = fmt.Errorf("%s holds %s that the new export lacks, and that did not expire, so it must not be replaced. "+
+		err = fmt.Errorf("%s holds %s that the new export lacks, and expiry does not account for that, so it must not be replaced. "+
 			"Restore it, and export again. If it is not wanted in this lab, move it away or export to another file", last, terminal.Plural(lacks, "claim"))
 	}
 	return err
@@ -35,7 +36,7 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 	var held, wanted keyList
 	defer held.remove()
 	defer wanted.remove()
-	var now header
+	var now, then header
 	err = readFile(next, func(lines *bufio.Scanner) (err error) {
 		if now, err = readHeader(lines); err != nil {
 			return err
@@ -44,20 +45,28 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 	})
 	if err == nil {
 		err = readFile(last, func(lines *bufio.Scanner) error {
-			then, _ := readHeader(lines) // its blocks are worth keeping without one
+			then, _ = readHeader(lines) // its blocks are worth keeping without one
 			return wanted.fill(ctx, filepath.Dir(next), lines, now.expiredSince(then))
 		})
 	}
 	var keys []uint64
+	var shared, old int64
 	for part, parts := uint64(0), held.length/atOnce+1; part < parts && err == nil; part++ {
 		keys = keys[:0]
 		err = held.each(part, parts, func(key uint64) { keys = append(keys, key) })
 		slices.Sort(keys)
 		err = errors.Join(err, ctx.Err(), wanted.each(part, parts, func(key uint64) {
-			if _, found := slices.BinarySearch(keys, key); !found {
+			if _, found := slices.BinarySearch(keys, key&^oldBit); found {
+				shared++
+			} else if key&oldBit != 0 {
+				old++
+			} else {
 				lacks++
 			}
 		}))
+	}
+	if shared == 0 && now.wouldKeepSomeOf(then) { // the horizon has passed them since they were lost
+		lacks += old
 	}
 	return lacks, err
 }
@@ -69,6 +78,12 @@ func (h header) expiredSince(earlier header) uint64 {
 		before = h.Loosened
 	}
 	return uint64(max(0, before.UnixMicro()))
+}
+
+// wouldKeepSomeOf reports whether an earlier export has a finding that the last known policy keeps for its count.
+func (h header) wouldKeepSomeOf(earlier header) bool {
+	keep := *cmp.Or(h.KeepCount, earlier.KeepCount, new(0))
+	return keep > 0 && earlier.TopCount >= keep
 }
 
 // readFile hands over the lines of a file, unpacked if it is gzipped.
@@ -92,14 +107,17 @@ func readFile(path string, read func(*bufio.Scanner) error) error {
 	return nil
 }
 
+// oldBit is set in the key of a claim that may have expired.
+const oldBit = 1
+
 // A keyList is a scratch file with 8 bytes of the hash of each claim in an export.
 type keyList struct {
 	file   *os.File
 	length uint64
 }
 
-// fill lists the blocks from a clock on, and passes over any other line.
-func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, from uint64) (err error) {
+// fill lists the blocks, and passes over any other line. Those before a clock get oldBit.
+func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, oldBefore uint64) (err error) {
 	if l.file, err = os.CreateTemp(dir, "ids.partial-*"); err != nil {
 		return err
 	}
@@ -107,7 +125,10 @@ func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, fr
 	for ctx.Err() == nil && lines.Scan() {
 		_, text, _ := bytes.Cut(lines.Bytes(), []byte(`"id":`)) // the other fields are base64
 		text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
-		if id, err := claim.ParseID(string(text)); err == nil && id.Clock() >= from {
+		if id, err := claim.ParseID(string(text)); err == nil {
+			if id[claim.IDSize-1] &^= oldBit; id.Clock() < oldBefore {
+				id[claim.IDSize-1] |= oldBit
+			}
 			_, _ = out.Write(id[claim.IDSize-8:]) // Flush tells
 			l.length++
 		}
@@ -122,7 +143,7 @@ func (l *keyList) each(part, parts uint64, fn func(uint64)) error {
 		if _, err := io.ReadFull(in, b); err != nil {
 			return err
 		}
-		if key := binary.BigEndian.Uint64(b); key%parts == part {
+		if key := binary.BigEndian.Uint64(b); (key>>1)%parts == part {
 			fn(key)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 
 // exportOf returns an export with a claim at each clock from one up to another.
 func exportOf(status client.Status, from, to uint64) []byte {
-	content, _ := json.Marshal(headerOf(status, nil))
+	content, _ := json.Marshal(headerOf(status, []client.Finding{{Count: 2}}, nil))
 	for clock := from; clock < to; clock++ {
 		line, _ := json.Marshal(client.Block{ID: claim.MakeID(clock, sha256.Sum256(fmt.Append(nil, clock))).String()})
 		content = fmt.Appendf(content, "\n%s", line)
@@ -39,6 +39,9 @@ func TestWhatANewExportLacks(t *testing.T) {
 	cut := client.Status{Horizon: new(time.UnixMicro(50))}
 	loosened := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(70))}
 	again := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(80)), Horizon: new(time.UnixMicro(20))}
+	passed := func(keep int) client.Status {
+		return client.Status{Horizon: new(time.UnixMicro(100)), Policy: &client.Policy{KeepCount: keep}}
+	}
 	last, empty := exportOf(plain, 0, 100), exportOf(plain, 0, 0)
 	for name, c := range map[string]struct {
 		next, last []byte
@@ -53,6 +56,11 @@ func TestWhatANewExportLacks(t *testing.T) {
 		"loosened since":          {exportOf(loosened, 50, 100), last, 0},
 		"loosened before":         {exportOf(loosened, 50, 100), exportOf(loosened, 0, 100), 50},
 		"loosened again":          {exportOf(again, 50, 100), exportOf(loosened, 0, 100), 0},
+		"all but one expired":     {exportOf(passed(2), 99, 200), last, 0},
+		"all expired":             {exportOf(passed(3), 100, 200), last, 0},
+		"no count keeps any":      {exportOf(passed(0), 100, 200), last, 0},
+		"a kept finding is lost":  {exportOf(passed(2), 100, 200), last, 100},
+		"lost, and then loosened": {exportOf(loosened, 0, 0), exportOf(passed(2), 0, 50), 50},
 		"the last has no header":  {empty, last[5:], 100},
 		"the last is cut short":   {empty, last[:len(last)-25], 100},
 		"the last is no export":   {empty, []byte("some\nnotes"), 0},

@@ -38,15 +38,25 @@ type header struct {
 	Horizon    time.Time `json:"horizon,omitzero"`
 	Loosened   time.Time `json:"loosened,omitzero"`
 	LoosenedAt time.Time `json:"loosened_at,omitzero"`
-	Records    [][]byte  `json:"records"`
+	// KeepCount is the policy's, if there is one, and TopCount the highest count of any finding.
+	KeepCount *int     `json:"keep_count,omitempty"`
+	TopCount  int      `json:"top_count,omitzero"`
+	Records   [][]byte `json:"records"`
 }
 
-func headerOf(s client.Status, records [][]byte) header {
+func headerOf(s client.Status, top []client.Finding, records [][]byte) header {
 	var none time.Time
-	return header{
+	h := header{
 		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Records: records,
 		Horizon: *cmp.Or(s.Horizon, &none), Loosened: *cmp.Or(s.Loosened, &none), LoosenedAt: *cmp.Or(s.LoosenedAt, &none),
 	}
+	if s.Policy != nil {
+		h.KeepCount = &s.Policy.KeepCount
+	}
+	if len(top) > 0 {
+		h.TopCount = top[0].Count
+	}
+	return h
 }
 
 type trailer struct {
@@ -75,8 +85,12 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		return Exported{}, err
 	}
 	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
-	// The header is read only once the node has begun to send, and so has fixed the blocks: it then
-	// has the enrolment of every block's signer, and a horizon that accounts for all that is gone.
+	top, err := node.Findings(ctx, client.FindingQuery{ByCount: true, Limit: 1})
+	if err != nil {
+		return exported, err
+	}
+	// The rest of the header is read only once the node has begun to send, and so has fixed the blocks:
+	// it then has the enrolment of every block's signer, and a horizon that accounts for all that is gone.
 	begun := false
 	begin := func() error {
 		if begun {
@@ -92,7 +106,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 			return err
 		}
 		exported.Records, exported.Horizon = len(records), now.Horizon
-		return json.NewEncoder(w).Encode(headerOf(now, records))
+		return json.NewEncoder(w).Encode(headerOf(now, top.Findings, records))
 	}
 	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
 		if err := begin(); err != nil {
