@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/pager"
 )
 
-func TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion(t *testing.T) {
+func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 	t.Parallel()
 	_, nodes := startMCPCluster(t, 1)
 	say := func(agent int, r client.Request) string {
@@ -28,13 +28,19 @@ func TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion(t *testing.T) {
 	}
 	retract := func(agent int, id string) { say(agent, client.Request{Kind: client.Retract, Parents: []string{id}}) }
 
-	observe(0, "f stood", "")
+	replaced, root := observe(0, "f replaced", ""), observe(0, "root", "")
+	derive(0, "f root replaced", root)
 	retract(0, observe(0, "f retracted before", ""))
 	original, borrowed := observe(0, "f copy", "job"), derive(0, "f borrowed", observe(1, "lent", ""))
-	for _, subject := range []string{"f stood", "f retracted before", "f borrowed"} {
+	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f borrowed"} {
 		observe(1, subject, "")
 	}
 	observe(1, "f copy", "job")
+	// A retraction of a root lets two copies stand, in a finding that gets no claim.
+	runs := observe(0, "runs", "one")
+	derive(0, "f copies freed", runs, observe(0, "runs", "two"))
+	observe(1, "f copies freed", "one")
+	observe(2, "f copies freed", "two")
 
 	dir := t.TempDir()
 	pagers := map[string]pager.Pager{}
@@ -44,10 +50,10 @@ func TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion(t *testing.T) {
 		pagers[name] = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: client.Threshold{Prefix: "f ", MinCount: 2, MinNodes: 1, Open: open, FromNow: true}, Waiting: func(error) {}}
 		_ = pagers[name].Run(ended, filepath.Join(dir, name))
 	}
-	for _, id := range []string{original, borrowed} {
+	for _, id := range []string{replaced, root, original, borrowed, runs} {
 		retract(0, id)
 	}
-	for _, subject := range []string{"f stood", "f retracted before", "f copy", "f borrowed"} {
+	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f copy", "f borrowed"} {
 		observe(0, subject, "")
 	}
 	for name, p := range pagers {
@@ -69,7 +75,7 @@ func TestFromNowPagesWhatRoseAfterRetractionsAndKeepsEachVersion(t *testing.T) {
 		_ = p.Run(ctx, filepath.Join(dir, name))
 		cancel()
 		slices.Sort(got)
-		if want := []string{"f borrowed", "f copy", "f retracted before"}; !slices.Equal(got, want) {
+		if want := []string{"f borrowed", "f copies freed", "f copy", "f retracted before"}; !slices.Equal(got, want) {
 			t.Errorf("by %s it paged %q, want %q", name, got, want)
 		}
 		state, err := os.ReadFile(filepath.Join(dir, name))

@@ -19,13 +19,23 @@ func (r *run) skipStanding(ctx context.Context) error {
 	}
 	s, start := r.Selection, r.SkipBefore.Add(-ahead)
 	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
+	var findings []client.Finding
 	for f, err := range r.Node.AllFindings(ctx, query) {
 		if err != nil {
 			return err
 		}
-		touched, err := r.touchedSince(ctx, f, start)
-		if touched {
-			f, err = r.asOf(ctx, f, start)
+		f.Body = ""
+		findings = append(findings, f)
+	}
+	changes, err := changesSince(ctx, r.Node, start, findings)
+	if err != nil {
+		return err
+	}
+	then := newPast(r.Node, start)
+	for _, f := range findings {
+		var err error
+		if f.LastAt.After(start) || changes[f.ID] != unchanged {
+			f, err = then.asOf(ctx, f, changes[f.ID], s)
 		}
 		switch view, notFound := missing(err); {
 		case view != nil: // it has expired since it was listed
@@ -41,17 +51,4 @@ func (r *run) skipStanding(ctx context.Context) error {
 	}
 	r.SkipBefore = time.Time{}
 	return r.rewrite()
-}
-
-// touchedSince reports whether a finding may have reached the selection after a moment.
-// A borrowed derivation, or the retraction of a resolve, can bring that about and leave LastAt as it is.
-func (r *run) touchedSince(ctx context.Context, f client.Finding, moment time.Time) (bool, error) {
-	if f.LastAt.After(moment) {
-		return true, nil
-	}
-	if s := r.Selection; f.Claims-f.Relays <= f.Count || !s.Open && s.MinCited <= f.Count {
-		return false, nil
-	}
-	page, err := r.Node.FirstClaims(ctx, client.ClaimQuery{Finding: f.ID, Since: moment, Limit: 1})
-	return len(page.Claims) > 0, err
 }
