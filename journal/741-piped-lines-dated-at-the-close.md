@@ -12,4 +12,10 @@
 
 **Cost.** None in format. A slow pipe makes smaller batches. A log's claim may reach the node up to an hour after its date.
 
-**What is left.** No claim is dated over an hour back, lest it be born expired. A piped log that stays open for more than an hour after a resolve can still reopen the finding, and its new run follows a retraction that came while it was open. Publishing whenever a pipe is idle would end that, but a report's last line cannot be known until the next comes. `test/open/741` shows the retraction, and the last row of the first test the hour.
+**A second fix.** A log is published when it ends, so its new run still followed a retraction that came while it was open. And no claim was dated over an hour back, so it could reopen a finding that had been resolved for that long.
+The import now looks for such a retraction or resolve, with the read that [754](754-piped-copy-takes-a-held-run.md) needs, and then gives the fault's own time as `at`. The claims are published as retracted and not left out, or importing again would bring them back ([753](753-import-again-undoes-a-retraction.md)).
+Giving every fault an `at` was not done: one that truly follows a retraction from a faster clock would be lost. Publishing whenever a pipe is idle was not either, since a report's last line cannot be known until the next comes.
+
+`TestAPipedLogHeedsWhatWasSaidWhileItWasOpen` and `TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits` fail without it. By reading, a fault that has waited for longer than the lab keeps claims, and was resolved or retracted since, is refused as expired.
+
+**What is left.** An import reads its files in turn, so a crash that waits in a second pipe is dated when the first closes, and can still follow a retraction (`test/open/741`). Reading all pipes at once would need room for all that they hold, and was not tried.

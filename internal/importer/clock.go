@@ -27,8 +27,9 @@ func (c *clock) begin(now time.Time, live bool) {
 	}
 }
 
-// dated returns the requests of a round, each with its time. What came through a pipe goes by when it did.
-func (c *clock) dated(ctx context.Context, node *client.Client, round []Item) ([]json.RawMessage, error) {
+// date gives each request of a round its date. What came through a pipe goes by when it did. Lines are a microsecond
+// apart, since their order has a meaning. Results and faults are not, so that agents may list the files in any order.
+func (c *clock) date(ctx context.Context, node *client.Client, round []Item) error {
 	now := time.Now()
 	var order []int
 	for i, item := range round {
@@ -37,7 +38,6 @@ func (c *clock) dated(ctx context.Context, node *client.Client, round []Item) ([
 		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return round[a].read.Compare(round[b].read) })
-	requests := make([]json.RawMessage, len(round))
 	for _, i := range order {
 		item := round[i]
 		if item.read.IsZero() {
@@ -48,13 +48,15 @@ func (c *clock) dated(ctx context.Context, node *client.Client, round []Item) ([
 			}
 			news, err := c.isNews(ctx, node, item)
 			if err != nil {
-				return nil, err
+				return err
 			}
 			c.begin(item.read, news)
 		}
-		requests[i] = c.date(item)
+		if round[i].date = c.next; item.observed == nil {
+			c.next = c.next.Add(time.Microsecond)
+		}
 	}
-	return slices.DeleteFunc(requests, func(r json.RawMessage) bool { return r == nil }), nil
+	return nil
 }
 
 // isNews reports whether an item from a pipe needs a date of its own. A result or fault does not
@@ -71,12 +73,12 @@ func (c *clock) isNews(ctx context.Context, node *client.Client, item Item) (boo
 	return err == nil && len(page.Findings) > 0 && !page.Findings[0].ResolvedAt.Before(c.next), err
 }
 
-// date gives an item's request a time, unless it has one. Lines are a microsecond apart, since their
-// order has a meaning. Results and faults are not, so that agents may list the files in any order.
-func (c *clock) date(item Item) json.RawMessage {
-	request := client.PinJSONAt(item.Request, c.next.UTC())
-	if item.observed == nil {
-		c.next = c.next.Add(time.Microsecond)
+// dated returns the requests of a round, each with its date unless it has a time.
+func dated(round []Item) (requests []json.RawMessage) {
+	for _, item := range round {
+		if item.Request != nil {
+			requests = append(requests, client.PinJSONAt(item.Request, item.date.UTC()))
+		}
 	}
-	return request
+	return requests
 }

@@ -36,7 +36,7 @@ func (im *Import) observeAgain(ctx context.Context, node *client.Client, round [
 			if err != nil {
 				return err
 			}
-			if !stands {
+			if !stands && (c.Reason != client.Retracted || item.observed.At.IsZero()) { // with its `at`, the others are retracted too
 				continue
 			}
 		}
@@ -45,7 +45,9 @@ func (im *Import) observeAgain(ctx context.Context, node *client.Client, round [
 				continue
 			}
 			again := *item.observed
-			again.Run, again.DefaultAt = run, c.At
+			if again.Run = run; again.At.IsZero() {
+				again.DefaultAt = c.At
+			}
 			request, err := json.Marshal(again)
 			if err != nil {
 				return err

@@ -32,7 +32,7 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		var results []client.Claim
 		for _, request := range batch.Claims {
-			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: request.DefaultAt, Status: client.Stored}
+			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: cmp.Or(request.At, request.DefaultAt), Status: client.Stored}
 			c.Subject, c.Verdict = request.Subject, request.Verdict
 			n.claims, results = append(n.claims, c), append(results, c)
 		}
@@ -90,6 +90,22 @@ func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		node := &listingNode{claims: []client.Claim{{Kind: client.Resolve, Agent: "bo", At: start.Add(time.Minute)}}}
+		out, in := io.Pipe()
+		go func() {
+			_, _ = io.WriteString(in, "a.c:3:30: runtime error: division by zero\n")
+			time.Sleep(3 * time.Hour)
+			_ = in.Close()
+		}()
+		if node.take(t, "ada", "p", out); !node.claims[1].At.Equal(start) {
+			t.Errorf("it is dated %v after it came", node.claims[1].At.Sub(start))
+		}
+	})
 }
 
 func TestAPartOfALogIsACopyAndAnotherRunIsNot(t *testing.T) {

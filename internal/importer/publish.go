@@ -93,14 +93,16 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 		if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
-		var requests []json.RawMessage
 		if err == nil {
-			requests, err = im.clock.dated(ctx, withdrawn.node, round)
+			err = im.clock.date(ctx, withdrawn.node, round)
+		}
+		if err == nil && source.Format == Sanitizer {
+			err = placeFaults(ctx, withdrawn.node, round)
 		}
 		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
 		}
-		results, err := im.publishRound(ctx, node, requests)
+		results, err := im.publishRound(ctx, node, dated(round))
 		unanswered, beyond := -1, 0
 		for i := range round {
 			if round[i].Request == nil {

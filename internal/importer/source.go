@@ -49,6 +49,7 @@ type Item struct {
 	fileRuns []string
 	named    bool
 	read     time.Time // when it came, if that was through a pipe
+	date     time.Time // which the import's clock has given it
 	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
 	pause bool
 }

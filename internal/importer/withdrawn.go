@@ -39,16 +39,13 @@ func (w *withdrawals) skip(ctx context.Context, round []Item) error {
 			continue
 		}
 		request := item.observed
-		finding := claim.FindingOf(claim.NormalSubject(request.Subject), request.Verdict, request.Body)
-		if err := w.learn(ctx, finding); err != nil {
-			return err
-		}
-		if former := claim.FormerSpelling(request.Subject); former != "" { // whose finding the node would join
-			if err := w.learn(ctx, claim.FindingOf(former, request.Verdict, request.Body)); err != nil {
+		findings := findingsOf(request)
+		for _, finding := range findings {
+			if err := w.learn(ctx, finding); err != nil {
 				return err
 			}
 		}
-		withdrawn := func(run string) bool { return w.runs[findingRun{finding, run}] }
+		withdrawn := func(run string) bool { return w.runs[findingRun{findings[0], run}] }
 		if !item.named {
 			item.fileRuns = slices.DeleteFunc(item.fileRuns, withdrawn)
 		}
@@ -62,6 +59,15 @@ func (w *withdrawals) skip(ctx context.Context, round []Item) error {
 		}
 	}
 	return nil
+}
+
+// findingsOf returns a request's finding, and then any of its subject's former spelling, which the node would join.
+func findingsOf(request *client.Request) []claim.FindingID {
+	findings := []claim.FindingID{claim.FindingOf(claim.NormalSubject(request.Subject), request.Verdict, request.Body)}
+	if former := claim.FormerSpelling(request.Subject); former != "" {
+		findings = append(findings, claim.FindingOf(former, request.Verdict, request.Body))
+	}
+	return findings
 }
 
 func (w *withdrawals) learn(ctx context.Context, finding claim.FindingID) error {

@@ -1,4 +1,7 @@
-"""A crash that an open pipe had before its agent retracted the finding counts again when the pipe closes. Right: count 0."""
+"""A crash that waits in an import's second pipe while its agent retracts the finding counts again. Right: count 0.
+
+Cause: the import reads its files in turn, so it dates the crash only once the first pipe has closed. CONTROL=1: the crash's pipe is the first.
+"""
 
 import os, sys
 
@@ -17,9 +20,15 @@ async def main(scratch):
         (first,) = json.loads(await command(node, "import", scratch / "a.log", "--project", "p", "--json"))[
             "claims"
         ]
-        arguments = [node.binary, "import", "-", "--project", "p"]
-        p = subprocess.Popen(arguments, env=node.env(), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
-        p.stdin.write(CRASH.format(8).encode())
+        out, into = os.pipe()
+        os.write(into, CRASH.format(8).encode())
+        os.close(into)
+        files = [f"/dev/fd/{out}", "-"] if CONTROL else ["-", f"/dev/fd/{out}"]
+        arguments = [node.binary, "import", *files, "--project", "p"]
+        p = subprocess.Popen(
+            arguments, env=node.env(), stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, pass_fds=[out]
+        )
+        p.stdin.write(CRASH.format(9).replace("a.c", "b.c").encode())
         p.stdin.flush()
         await asyncio.sleep(2)
         await say(node, kind="retract", parents=[first["id"]])
