@@ -10,4 +10,9 @@ Namespaces in lower case do the same if clang gives no columns.
 **What was tried.** Counting every scope that only clang has given as possibly static parts the two. But with real logs it split that third function into `get`, `get@7` and `get@8`, and methods are the more common.
 One report of gcc's at the lines of either of clang's ends the guess.
 
-Two more differences showed in a dry run, and have no case: gcc spells a conversion `operator long unsigned int` where clang has `operator unsigned long`, and gcc's frame for a file-local class's own `operator new` is left out of the subject.
+Two more differences showed in a dry run, both in a class that only its own file can use.
+
+| Difference | State |
+| --- | --- |
+| gcc spells a conversion `operator long unsigned int`, and clang `operator unsigned long`. | Fixed for `short`, `long` and `long long`, which changes those subjects and runs. `TestAConversionToAnIntegerHasOneSpelling` fails without it. gcc also keeps a typedef such as `size_t`, whose meaning the log lacks: that has a case. It writes `__int128 unsigned` too. |
+| gcc's frame for the class's own `operator new` is left out of the subject. | Open, with a case. Keeping such frames would also keep a program's global allocator wherever a build prints no parameters. Leaving out clang's would join the crash with its caller's. Neither was built. |

@@ -124,3 +124,14 @@ func TestAPrefixThatTouchesItsLineLeavesTheRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAConversionToAnIntegerHasOneSpelling(t *testing.T) {
+	for gcc, clang := range map[string]string{
+		"long unsigned int": "unsigned long", "long long int": "long long", "long long unsigned int": "unsigned long long",
+		"short int*": "short*", "unsigned int": "unsigned int", "long double": "long double",
+	} {
+		for _, top := range []string{"in operator " + gcc + " /w/a.cc:2", "in (anonymous namespace)::Box::operator " + clang + "() const /w/a.cc:2:9"} {
+			wantName(t, crash(7, "SEGV", top, "in main a.cc:9"), "SEGV a.cc operator "+clang+" < main")
+		}
+	}
+}

@@ -90,6 +90,8 @@ var (
 	// lambda matches the names that compilers make up for one.
 	lambda   = pattern.Lazy(`\{lambda[^}]*\}|'lambda[0-9]*'|\$_[0-9]+|<lambda_\w+>`)
 	operator = pattern.Lazy(`\boperator(\(\)|\[\]|[-+*/%^&|~!=<>,]+| [^(]+)`)
+	// gccInteger is a type as gcc spells it in the name of a conversion that only its own file can call.
+	gccInteger = pattern.Lazy(`\b(short|long|long long) (unsigned )?int\b`)
 )
 
 // cppName leaves of a C or C++ signature only the qualified name.
@@ -129,5 +131,5 @@ func qualifiedName(signature string) string {
 			name = append(name, r)
 		}
 	}
-	return string(name) + symbol
+	return string(name) + gccInteger().ReplaceAllString(symbol, "$2$1")
 }
