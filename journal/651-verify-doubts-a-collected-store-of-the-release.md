@@ -5,3 +5,6 @@ Found by a model that tested the operator's tools. A node of 0.2.0 collected and
 By reading, `mesh.state` names a position in the old index. The rebuild numbers the claims afresh, and looks for the claim that was at that position. That one had expired, so a sound store and one that lost its end look alike.
 
 Passing over the check in a collected store would call a real loss sound. We did not try to tell the two apart by the list of dropped records. It is a false alarm, and ends with the first start of the new program. The case is in `test/open/long`, since it builds the release.
+
+A later reading found no whole fix, and none was built. A saved position that is no higher than the number of claims held shows that the log's end is there, but a store that has collected for long has a higher one.
+The list of dropped records says where the log ended at the last drop, but not whether `mesh.state` was written before that, nor how many claims have gone.

@@ -38,18 +38,32 @@ func (s *Store) mayLackAncestors() bool {
 	return s.Lost() > 0 || s.receipts.lostBefore.Load() == lossAccepted
 }
 
-// regain notes that claims have been accepted which were not just signed here.
-func (rs *receipts) regain(entries []*tally.Entry) {
-	lost, before := rs.lost.Load(), rs.lostBefore.Load()
+// accept notes that claims have been accepted. Those that were just signed here make up for no lost one.
+//
+// One that is dated after the refill is a new one, unless a lost one was dated ahead. The return of the latest shows that.
+func (rs *receipts) accept(entries []*tally.Entry, signedHere bool) {
+	lost, before, latest := rs.lost.Load(), rs.lostBefore.Load(), rs.latest.Load()
 	if lost == 0 {
+		for _, e := range entries {
+			latest = max(latest, e.ID.Clock())
+		}
+		rs.latest.Store(latest)
+		return
+	} else if signedHere {
 		return
 	}
-	left := lost
+	back := uint64(0)
 	for _, e := range entries {
-		if left > 0 && (before == 0 || e.ID.Clock() < before) {
-			left--
+		switch clock := e.ID.Clock(); {
+		case before == 0 || clock < before:
+			back++
+		case clock < latest:
+			rs.undecided.Add(1)
+		case clock == latest:
+			back, before = back+1+rs.undecided.Swap(0), latest+1
+			rs.lostBefore.Store(before)
 		}
 	}
-	rs.lost.CompareAndSwap(lost, left) // unless Refilled has cleared it
+	rs.lost.CompareAndSwap(lost, lost-min(lost, back)) // unless Refilled has cleared it
 	rs.update(func(*receipt) {})
 }

@@ -88,3 +88,30 @@ func TestClaimsThatArePurgedBehindDamageComeBack(t *testing.T) {
 		w.equal("held, left out and lost", []uint64{s.Stats().Claims, s.LeftOut(), s.Lost()}, []uint64{51, 0, 0})
 	}
 }
+
+func TestLostClaimsThatAreDatedAheadCountOnceTheLatestIsBack(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, past := open(t, w.withReceipt(fs)), w.loners(20, 10)
+	caughtUp := w.now()
+	w.elapsed += 100
+	ahead := w.loners(3, 10)
+	ingest(t, s, past...)
+	_, err := s.Ingest(blocksOf(ahead...), IngestOptions{SignedHere: true})
+	must(t, errors.Join(err, s.Close(), disk.RemoveAll(fs, "data")))
+
+	s = open(t, w.withReceipt(fs))
+	s.Refilled(caughtUp+1, false)
+	w.elapsed += 100
+	ingest(t, s, w.loners(30, 10)...)
+	ingest(t, s, ahead[:2]...)
+	w.equal("lost, while they may be new ones", s.Lost(), uint64(23))
+	ingest(t, s, past[2:]...)
+	s.DoubtRecorded()
+	must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data/"+indexDir)))
+
+	s = open(t, w.withReceipt(fs))
+	ingest(t, s, ahead[2])
+	w.equal("lost, once the latest is back", s.Lost(), uint64(2))
+	ingest(t, s, past[:2]...)
+	w.equal("lost, once all are back", s.Lost(), uint64(0))
+}

@@ -51,6 +51,8 @@ type receipt struct {
 	Renumbered renumbering
 	// Lost is the store's. If LostBefore is set, no claim from then on is taken for one of those.
 	Lost, LostBefore uint64
+	// Latest is the highest clock that it took while nothing was lost. Undecided counts the claims from LostBefore to that which have come since.
+	Latest, Undecided uint64
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -67,7 +69,7 @@ type receipts struct {
 	damaged bool
 	dirty   chan struct{}
 	// Each update copies these to last.
-	lost, lostBefore atomic.Uint64
+	lost, lostBefore, latest, undecided atomic.Uint64
 
 	mu   sync.Mutex
 	file disk.File // nil until Open has judged the store
@@ -101,6 +103,7 @@ func (rs *receipts) update(change func(*receipt)) {
 	defer rs.mu.Unlock()
 	before := rs.last
 	rs.last.Lost, rs.last.LostBefore = rs.lost.Load(), rs.lostBefore.Load()
+	rs.last.Latest, rs.last.Undecided = rs.latest.Load(), rs.undecided.Load()
 	if change(&rs.last); rs.last != before && rs.file != nil {
 		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
 		signal(rs.dirty)
@@ -234,6 +237,16 @@ func (s *Store) openReceipt(flushed bool) {
 	rs.last.Doubted, rs.last.Lost, rs.last.LostBefore = s.doubt != nil, lost, before
 	rs.lost.Store(lost)
 	rs.lostBefore.Store(before)
+	if r := rs.atOpen; r != nil {
+		rs.last.Latest, rs.last.Undecided = r.Latest, r.Undecided
+	}
+	if before == 0 {
+		rs.last.Undecided = 0
+	}
+	if lost > 0 || rs.last.Latest > rs.latest.Load() { // what the replay found is not lost
+		rs.latest.Store(rs.last.Latest)
+	}
+	rs.undecided.Store(rs.last.Undecided)
 	if rs.renew(o) == nil {
 		_ = file.Close()
 	} else {
