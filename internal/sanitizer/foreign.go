@@ -52,7 +52,7 @@ var foreignPath = oneOf(``, []string{
 }, ``)
 
 func foreignFile(file string) bool {
-	file = "/" + strings.ReplaceAll(file, `\`, "/")
+	file = "/" + slashed(file)
 	return slices.ContainsFunc(foreignFolders, func(folder string) bool { return strings.Contains(file, folder) }) || foreignPath().MatchString(file)
 }
 
@@ -60,8 +60,6 @@ var (
 	// libraryFile may be a source of glibc, musl or a sanitizer. It is one if the function's name says so too.
 	libraryFile = pattern.Lazy(`^(\.\.?/)*(csu|nptl|libio|sysdeps|malloc|stdlib|string|wcsmbs|posix|signal|misc|debug|time|iconv|dirent|elf|math)/.*\.[chS]$` +
 		`|^src/(string|stdio|stdlib|exit|malloc|signal|thread|env|unistd)/|(^|[/\\])((hwa|[almt]|ub)san|sanitizer)_\w+\.(cpp|cc|inc|h)$`)
-	// installed matches the headers of the libraries that a system or a package manager provides.
-	installed = pattern.Lazy(`(^|\.\./)/?(usr|usr/local|opt/homebrew|opt/local)/include/|/(vcpkg_installed|vcpkg/installed|\.conan2?|Cellar)/|^/nix/store/.*/include/`)
 )
 
 var foreignScope = oneOf(`^`, []string{
@@ -126,24 +124,6 @@ var (
 		`|fuzzer::(FuzzerDriver|Fuzzer::ExecuteCallback)$|testing::Test::Run$|testing\.tRunner$)`)
 	rustMain = pattern.Lazy(`^\w+::main$`)
 )
-
-var (
-	// fetched matches the sources of a Go module or a crate that the program depends on, in a cache or vendored.
-	fetched = oneOf(``, []string{
-		`@v[0-9]+\.[0-9]+\.[0-9]+[^/]*/.*\.go$`, `(^|/)vendor/[\w-]+(\.[\w-]+)+/.*\.go$`,
-		`cargo[/\\]registry[/\\]src[/\\]`, `[/\\]index\.crates\.io-`, `(^|[/\\])vendor[/\\][\w.+-]+[/\\]src[/\\].*\.rs$`,
-	}, ``)
-	// goPackage matches a function in one of Go's standard packages that goLibrary lacks, and gives the package.
-	goPackage = pattern.Lazy(`^((?:archive|compress|container|crypto|database|debug|embed|encoding|errors|expvar|flag|go|hash|html|image|index|mime|net|path|plugin|regexp|text|unique|weak)(?:/[\w/]+)?)\.`)
-)
-
-// inLibrary reports a frame of a library that has bugs of its own, but may as well fault for its caller's.
-func (f frame) inLibrary() bool {
-	if m := goPackage().FindStringSubmatch(f.function); m != nil && strings.HasSuffix(f.file, m[1]+"/"+baseName(f.file)) {
-		return true
-	}
-	return installed().MatchString(f.file) || fetched().MatchString(f.file)
-}
 
 // saysNothing reports a frame that is not the program's own, or has no name.
 func (f frame) saysNothing(signature string) bool {

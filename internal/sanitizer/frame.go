@@ -20,6 +20,7 @@ type frame struct {
 	column   bool   // one follows the line, which gcc never gives
 	module   string
 	offset   string
+	library  string // the folder or name of the library that it is in, if any
 
 	foreign bool // not the program's own
 	system  bool // in one of the system's libraries, with no symbol
@@ -128,6 +129,7 @@ func parseFrame(text string, rust bool) frame {
 	}
 	f.foreign = library || f.saysNothing(signature)
 	f.system = f.function == "" && systemFolder().MatchString(modulePath)
+	f.library = f.findLibrary()
 	f.entry = entryPoint().MatchString(f.function) || strings.HasSuffix(f.file, ".rs") && rustMain().MatchString(f.function)
 	return f
 }

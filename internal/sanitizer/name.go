@@ -17,6 +17,8 @@ const (
 	namedFrames = 3
 	// maxHelpers is how many frames of the program's own helpers may come on top of those.
 	maxHelpers = 5
+	// maxLibraryFrames bounds the name of a stack that has only libraries, since a subject has a limit.
+	maxLibraryFrames = 3 * namedFrames
 )
 
 // A name is what makes a report one fault and not another.
@@ -28,8 +30,9 @@ type name struct {
 }
 
 var (
-	errNoFrame = errors.New("the report has no frame of the program's own to name the fault by; build it with -g -fno-omit-frame-pointer, and keep the whole log")
-	errNoStack = errors.New("the report has no stack, and no line of the program's own; run it with UBSAN_OPTIONS=print_stacktrace=1 or RUST_BACKTRACE=1")
+	errNoFrame  = errors.New("the report has no frame of the program's own to name the fault by; build it with -g -fno-omit-frame-pointer, and keep the whole log")
+	errNoCaller = errors.New("the leak's stack ends inside a library, before any frame of the program's own; run it with ASAN_OPTIONS=fast_unwind_on_malloc=0:malloc_context_size=100")
+	errNoStack  = errors.New("the report has no stack, and no line of the program's own; run it with UBSAN_OPTIONS=print_stacktrace=1 or RUST_BACKTRACE=1")
 )
 
 // name is the kind and then, for each stack, the top frame's file and the top functions. Lines move
@@ -51,7 +54,10 @@ func (r *report) name() (n name, err error) {
 	kind := r.exactKind()
 	var sides, doubts []string
 	for _, s := range r.stacks {
-		own, _ := ownFrames(s.frames)
+		own, _ := ownFrames(r.withSitesCrate(s.frames))
+		if kind == leaked && endsInLibrary(own, s.frames) {
+			return n, errNoCaller
+		}
 		top := topFrames(kind, own)
 		if len(top) == 0 {
 			continue
@@ -76,7 +82,7 @@ func (r *report) name() (n name, err error) {
 	}
 	switch slices.Sort(sides); {
 	case len(sides) > 0:
-	case r.place() != "" && !installed().MatchString(r.site):
+	case r.place() != "" && r.sitesLibrary() == "":
 		sides = []string{r.place()}
 	case r.site != "" && len(r.first()) == 0:
 		return n, errNoStack
@@ -107,7 +113,7 @@ func (r *report) place() string {
 	case line == "" || foreignFile(file):
 		return ""
 	case r.syntax == rustSyntax: // where many files are called mod.rs or lib.rs
-		return cratePath().FindString(strings.ReplaceAll(file, `\`, "/")) + line
+		return cratePath().FindString(strings.TrimPrefix(slashed(file), r.sitesLibrary())) + line
 	}
 	return baseName(file) + line
 }
@@ -188,6 +194,7 @@ func ownFrames(frames []frame) (own []frame, entered bool) {
 			break
 		}
 	}
+	adoptLibraries(own)
 	for i := range own {
 		own[i].function = withoutInliners(own[i].function, own[i+1:])
 		if i+1 < len(own) {
@@ -210,7 +217,7 @@ func ownFrames(frames []frame) (own []frame, entered bool) {
 // settled reports whether more frames could not change the name.
 func settled(frames []frame) bool {
 	own, entered := ownFrames(frames)
-	return entered || len(own) > namedFrames
+	return entered || len(own)-libraryFrames(own) > namedFrames
 }
 
 // cutShort reports whether the report may have lost a part of its name.
@@ -236,29 +243,52 @@ func topFrames(kind string, own []frame) []frame {
 	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
 		helper = allocator()
 	}
-	// A fault in a library may be that library's or its caller's, so both name it.
-	if callers := slices.IndexFunc(own, func(f frame) bool { return !f.inLibrary() }); callers > 0 && kind != stackOverflow {
-		return slices.Concat(own[:min(callers, namedFrames)], topFrames(kind, own[callers:]))
+	helpers, own := cutHelpers(own, helper)
+	libraries, callers := cutLibraries(own)
+	if len(libraries) == 0 {
+		return slices.Concat(helpers, firstFrames(callers))
 	}
-	helpers := 0
-	for helper != nil && helpers < min(len(own), maxHelpers) && helper.MatchString(own[helpers].function) {
-		helpers++
-	}
-	return own[:min(len(own), helpers+namedFrames)]
+	callersHelpers, callers := cutHelpers(callers, helper)
+	return slices.Concat(helpers, libraries, callersHelpers, firstFrames(callers))
 }
 
-// recurring returns the functions that recur, in order of name, since a stack overflows at any
-// step of a recursion. If none does, it returns all.
+func cutHelpers(frames []frame, helper *regexp.Regexp) (helpers, callers []frame) {
+	n := 0
+	for helper != nil && n < min(len(frames), maxHelpers) && helper.MatchString(frames[n].function) {
+		n++
+	}
+	return frames[:n], frames[n:]
+}
+
+func firstFrames(frames []frame) []frame { return frames[:min(len(frames), namedFrames)] }
+
+// recurring returns the functions that recur, the libraries' and then the program's, each in order of name, since a stack
+// overflows at any step of a recursion. If none of the program's does, its calls that led there follow. If none at all does, it returns all.
 func recurring(frames []frame) []frame {
 	calls := map[string]int{}
-	var found []frame
+	var libraries, program, below []frame
 	for _, f := range frames {
-		if calls[f.name()]++; calls[f.name()] == 3 {
-			found = append(found, f)
+		switch calls[f.name()]++; {
+		case calls[f.name()] < 3 && f.library == "":
+			below = append(below, f)
+		case calls[f.name()] < 3:
+		case calls[f.name()] > 3:
+			below = nil
+		case f.library == "":
+			program = append(program, f)
+		default:
+			libraries, below = append(libraries, f), nil
 		}
 	}
-	if len(found) == 0 {
-		return frames
+	switch {
+	case len(program) > 0:
+		return append(byName(libraries), byName(program)...)
+	case len(libraries) > 0:
+		return append(firstFrames(byName(libraries)), below...)
 	}
-	return slices.SortedFunc(slices.Values(withNamespace(found)), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
+	return frames
+}
+
+func byName(cycle []frame) []frame {
+	return slices.SortedFunc(slices.Values(withNamespace(cycle)), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
 }

@@ -1,0 +1,125 @@
+package sanitizer
+
+import (
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// A library has bugs of its own, but may as well fault for its caller's. So both name a fault, and neither does alone.
+
+var (
+	// libraryFolder gives the folder of installed headers, or of a fetched Go module or crate, from a path with forward slashes.
+	libraryFolder = oneOf(`^`, []string{
+		`((?:.*\.\./)?/?(?:usr|usr/local|opt/homebrew|opt/local)/include/|/nix/store/.*/include/|.*/(?:vcpkg_installed|vcpkg/installed|\.conan2?|Cellar)/)`,
+		`(.*@v[0-9]+\.[0-9]+\.[0-9]+[^/]*/).*\.go$`,
+		`((?:.*/)?vendor/[\w.+-]+/)src/.*\.rs$`,
+		`(.*(?:cargo/registry/src/[^/]+|/registry/src/[^/]+-[0-9a-f]{16}|/index\.crates\.io-[^/]+|/git/checkouts/[^/]+-[0-9a-f]{16})/[^/]+/)`,
+	}, ``)
+	// goPackage gives the path of a function's package, in which a dot after the last slash is escaped.
+	goPackage = pattern.Lazy(`^(?:vendor/)?((?:.*/)?[^./]+)\.`)
+	// goStandard matches those of Go's standard packages that goLibrary lacks.
+	goStandard   = pattern.Lazy(`^(archive|compress|container|crypto|database|debug|embed|encoding|errors|expvar|flag|go|hash|html|image|index|mime|net|path|plugin|regexp|text|unique|weak)(/|$)`)
+	goVendor     = pattern.Lazy(`^((?:.*/)?vendor/)[\w-]+(?:\.[\w-]+)+/.*\.go$`)
+	goClosure    = pattern.Lazy(`\.func[0-9]|-range[0-9]`)
+	sharedObject = pattern.Lazy(`\.so(\.[0-9]|$)|\.(dylib|(?i:dll))$`)
+	threadStart  = pattern.Lazy(`start_thread$|thread_start$`)
+)
+
+func slashed(file string) string { return strings.ReplaceAll(file, `\`, "/") }
+
+// findLibrary goes by the frame alone. A shared library that has its sources in the log cannot be told from the program.
+func (f frame) findLibrary() string {
+	if f.line == "" && sharedObject().MatchString(f.module) {
+		return f.module
+	}
+	file := slashed(f.file)
+	if m := goPackage().FindStringSubmatch(f.function); m != nil {
+		path, folder := strings.ReplaceAll(m[1], "%2e", "."), strings.TrimSuffix(file, baseName(file))
+		inPackage := strings.HasSuffix(folder, path+"/")
+		if inPackage && goStandard().MatchString(path) {
+			return "go"
+		}
+		// An inlined closure has the name of its caller's package.
+		if m := goVendor().FindStringSubmatch(file); m != nil && (inPackage || goClosure().MatchString(f.function)) {
+			return m[1]
+		}
+	}
+	if m := libraryFolder().FindStringSubmatch(file); m != nil {
+		return strings.Join(m[1:], "")
+	}
+	return ""
+}
+
+func (r *report) sitesLibrary() string {
+	file, _ := splitSource(r.site)
+	return frame{file: file}.findLibrary()
+}
+
+// withSitesCrate finds a library in a Rust stack that has no sources. If the panic's site is in one, so is the top frame's crate.
+func (r *report) withSitesCrate(frames []frame) []frame {
+	top := slices.IndexFunc(frames, func(f frame) bool { return !f.foreign })
+	if r.syntax != rustSyntax || top < 0 || frames[top].file != "" || r.sitesLibrary() == "" {
+		return frames
+	}
+	crate, _, _ := strings.Cut(frames[top].function, "::")
+	frames = slices.Clone(frames)
+	for i, f := range frames {
+		if f.file == "" && strings.HasPrefix(f.function, crate+"::") {
+			frames[i].library = crate
+		}
+	}
+	return frames
+}
+
+// adoptLibraries gives the program what only lies where a library would: the folder or module that has its entry, or other code of its own.
+func adoptLibraries(frames []frame) {
+	var adopted []string
+	for _, f := range frames {
+		if f.library != "" && !slices.Contains(adopted, f.library) && slices.ContainsFunc(frames, func(other frame) bool { return other.claims(f.library) }) {
+			adopted = append(adopted, f.library)
+		}
+	}
+	for i, f := range frames {
+		if slices.Contains(adopted, f.library) {
+			frames[i].library = ""
+		}
+	}
+}
+
+func (f frame) claims(library string) bool {
+	if f.library == "" {
+		return strings.HasSuffix(library, "/") && strings.HasPrefix(slashed(f.file), library) &&
+			(strings.HasSuffix(f.file, ".rs") || strings.HasSuffix(f.file, ".go"))
+	}
+	return f.library == library && (f.entry || rustMain().MatchString(f.function))
+}
+
+// libraryFrames counts those on top.
+func libraryFrames(frames []frame) (n int) {
+	for n < len(frames) && frames[n].library != "" {
+		n++
+	}
+	return n
+}
+
+// cutLibraries returns the libraries' frames on top that name a fault, and their callers. With no
+// caller any of the libraries may be the program, so each has its frames.
+func cutLibraries(frames []frame) (top, callers []frame) {
+	if n := libraryFrames(frames); n < len(frames) {
+		return firstFrames(frames[:n]), frames[n:]
+	}
+	taken := map[string]int{}
+	for _, f := range frames {
+		if taken[f.library]++; taken[f.library] <= namedFrames && len(top) < maxLibraryFrames {
+			top = append(top, f)
+		}
+	}
+	return top, nil
+}
+
+// endsInLibrary reports a stack that has lost the callers of a library, and is not that of the library's own thread.
+func endsInLibrary(own, all []frame) bool {
+	return len(own) > 0 && libraryFrames(own) == len(own) && !calls(all, threadStart())
+}
