@@ -15,7 +15,7 @@ const (
 	// hedge is the least that a peer may take over an answer before another is asked as well. A handover has no
 	// caller waiting, and allows ten times as long.
 	hedge = 6 * groupGap
-	// lastHedge is the most that a publish waits for one peer, however slow that has been. It leaves another half of the publish's time.
+	// lastHedge is the most that a publish waits for one peer, unless all have been as slow. It leaves another half of the publish's time.
 	lastHedge = time.Second
 	// retryAfter is the wait before asking again, when the last try got nowhere.
 	retryAfter = 2 * hedge
@@ -217,7 +217,7 @@ func (c *Copies) ask(r *Request) {
 	best.waiting, best.usedAt = append(best.waiting, r), now
 	wait := best.patience(allowed)
 	if !r.handover {
-		wait = min(wait, lastHedge)
+		wait = min(wait, max(lastHedge, quickest))
 	}
 	r.asking, r.dueAt = best, c.links.After(wait)
 }
