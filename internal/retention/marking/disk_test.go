@@ -128,6 +128,9 @@ func (d *disk) CountAtLeast(number uint64, count int) (bool, error) {
 	return len(d.records.stand(d.numbered(number)).agents) >= count, nil
 }
 
+// In this model a conclusion does not fall with its roots.
+func (d *disk) ShakenBy(*tally.Row) ([]uint64, error) { return nil, nil }
+
 func (d *disk) numbered(number uint64) []*block { return d.inFinding(d.names[number]) }
 
 func (d *disk) EachInFinding(number, _ uint64, fn func(*tally.Row) bool) error {

@@ -28,6 +28,8 @@ type Claims interface {
 	Parents(dst []uint64, seq uint64) ([]uint64, error)
 
 	CountAtLeast(finding uint64, count int) (bool, error)
+	// ShakenBy returns the findings of the conclusions that may fall by a retraction.
+	ShakenBy(retraction *tally.Row) ([]uint64, error)
 	EachInFinding(finding, from uint64, fn func(*tally.Row) bool) error
 	// Steps returns those of a finding's steps that are in a set.
 	Steps(finding uint64, among *seqset.Set) ([]Step, error)
@@ -129,7 +131,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
 		m.end = c.Seq + 1
-		return m.greet(claims, c)
+		return cmp.Or(m.greet(claims, c), m.pinShaken(claims, c))
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
@@ -181,6 +183,21 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 		m.undecided = append(m.undecided, c.Finding)
 	}
 	return m.pinIfCounted(claims, c.Finding)
+}
+
+// pinShaken judges the findings in which a retraction makes a conclusion fall, since the copies of its runs then stand.
+func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
+	if c.Kind != claim.Retract || m.keepCount == 0 {
+		return nil
+	}
+	shaken, err := claims.ShakenBy(c)
+	slices.Sort(shaken)
+	for _, finding := range slices.Compact(shaken) {
+		if err == nil && finding <= m.lastOld {
+			err = m.pinIfCounted(claims, finding)
+		}
+	}
+	return err
 }
 
 // pinIfCounted keeps a finding whole if it has come to have the count for that.

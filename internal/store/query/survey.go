@@ -26,6 +26,9 @@ func (s *Survey) Census() *standing.Census { return s.v.census }
 // Order compares claims by id. It leaves any error in *err.
 func (s *Survey) Order(err *error) standing.Order { return s.v.order(err) }
 
+// ShakenBy returns the findings of the conclusions that may rest on what a retraction withdraws, in no order.
+func (s *Survey) ShakenBy(retraction *tally.Row) ([]uint64, error) { return s.v.shakenBy(retraction) }
+
 // CountAtLeast reports whether a finding has at least a count, which must be above 0.
 func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	at, err := s.v.latest(finding)
