@@ -1,6 +1,9 @@
 package store
 
-import "tallowreach.example/echomem/internal/store/tally"
+import (
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
+)
 
 // lossAccepted takes the place of the time of a refill once AcceptLoss has cleared the count.
 const lossAccepted = 1
@@ -38,32 +41,65 @@ func (s *Store) mayLackAncestors() bool {
 	return s.Lost() > 0 || s.receipts.lostBefore.Load() == lossAccepted
 }
 
+// uncountedAtOpen returns the position from which the log has claims that its receipt's Lost does not allow for. A kill can
+// come between the two writes, and a power cut can take the receipt back.
+func (s *Store) uncountedAtOpen() uint64 {
+	if r := s.receipts.atOpen; r != nil && r.Lost > 0 && r.Counted > 0 && s.logLoss() == nil {
+		return min(r.Counted-1, s.Head())
+	}
+	return s.Head()
+}
+
+// countFrom takes the log's claims from a position on for lost ones that are back. The log does not say which were signed
+// here, so it passes over those that are later than any lost one.
+func (s *Store) countFrom(position uint64) {
+	var clocks []uint64
+	_ = s.readLedger(func(l ledger.Reader) error {
+		for seq := position; seq < l.Head.Claims; seq++ {
+			if brief, err := l.Brief(seq); err == nil && brief.ID.Clock() <= s.receipts.latest.Load() {
+				clocks = append(clocks, brief.ID.Clock())
+			}
+		}
+		return nil
+	})
+	s.receipts.regain(clocks, s.Head())
+}
+
 // accept notes that claims have been accepted. Those that were just signed here make up for no lost one.
-//
-// One that is dated after the refill is a new one, unless a lost one was dated ahead. The return of the latest shows that.
 func (rs *receipts) accept(entries []*tally.Entry, signedHere bool) {
-	lost, before, latest := rs.lost.Load(), rs.lostBefore.Load(), rs.latest.Load()
-	if lost == 0 {
+	if rs.lost.Load() == 0 {
+		latest := rs.latest.Load()
 		for _, e := range entries {
 			latest = max(latest, e.ID.Clock())
 		}
 		rs.latest.Store(latest)
 		return
-	} else if signedHere {
-		return
 	}
-	back := uint64(0)
-	for _, e := range entries {
-		switch clock := e.ID.Clock(); {
-		case before == 0 || clock < before:
-			back++
-		case clock < latest:
-			rs.undecided.Add(1)
-		case clock == latest:
-			back, before = back+1+rs.undecided.Swap(0), latest+1
-			rs.lostBefore.Store(before)
+	var clocks []uint64
+	for i := 0; i < len(entries) && !signedHere; i++ {
+		clocks = append(clocks, entries[i].ID.Clock())
+	}
+	rs.regain(clocks, entries[len(entries)-1].Seq+1)
+}
+
+// regain lowers the count by the claims that have come from elsewhere, up to a position in the log.
+//
+// One that is dated after the refill is a new one, unless a lost one was dated ahead. The return of the latest shows that.
+func (rs *receipts) regain(clocks []uint64, position uint64) {
+	rs.update(func(r *receipt) {
+		lost, before, latest, back := rs.lost.Load(), rs.lostBefore.Load(), rs.latest.Load(), uint64(0)
+		for _, clock := range clocks {
+			switch {
+			case before == 0 || clock < before:
+				back++
+			case clock < latest:
+				rs.undecided.Add(1)
+			case clock == latest:
+				back, before = back+1+rs.undecided.Swap(0), latest+1
+				rs.lostBefore.Store(before)
+			}
 		}
-	}
-	rs.lost.CompareAndSwap(lost, lost-min(lost, back)) // unless Refilled has cleared it
-	rs.update(func(*receipt) {})
+		rs.lost.CompareAndSwap(lost, lost-min(lost, back)) // unless Refilled has cleared it
+		r.Counted = position + 1
+	})
 }

@@ -115,3 +115,28 @@ func TestLostClaimsThatAreDatedAheadCountOnceTheLatestIsBack(t *testing.T) {
 	ingest(t, s, past[:2]...)
 	w.equal("lost, once all are back", s.Lost(), uint64(0))
 }
+
+// A kill comes between the log's write and the receipt's, and a power cut may take the receipt back by a second.
+func TestLostClaimsThatReachedTheLogAndNotTheReceiptAreBack(t *testing.T) {
+	for _, noted := range []int{0, 5} {
+		w, fs := newWorld(t, 1, 4), disktest.New()
+		s, lost := open(t, w.withReceipt(fs)), w.loners(20, 10)
+		ingest(t, s, lost...)
+		must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data")))
+		s = open(t, w.withReceipt(fs))
+		ingest(t, s, lost[:noted]...)
+		_, err := s.Ingest(blocksOf(w.loners(7, 10)...), IngestOptions{SignedHere: true})
+		earlier, readErr := disk.ReadFile(fs, "receipt")
+		ingest(t, s, lost[noted:17]...)
+		must(t, errors.Join(err, readErr, s.Close()))
+		file, err := fs.OpenFile("receipt", false)
+		must(t, err)
+		_, err = file.WriteAt(earlier, 0)
+		must(t, errors.Join(err, file.Close()))
+		for range 2 {
+			s = open(t, w.withReceipt(fs))
+			w.equal("lost", s.Lost(), uint64(3))
+			must(t, s.Close())
+		}
+	}
+}

@@ -53,6 +53,8 @@ type receipt struct {
 	Lost, LostBefore uint64
 	// Latest is the highest clock that it took while nothing was lost. Undecided counts the claims from LostBefore to that which have come since.
 	Latest, Undecided uint64
+	// Counted, unless it is 0, is one more than the number of the log's claims that Lost allows for.
+	Counted uint64
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -102,9 +104,10 @@ func (rs *receipts) update(change func(*receipt)) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	before := rs.last
+	change(&rs.last)
 	rs.last.Lost, rs.last.LostBefore = rs.lost.Load(), rs.lostBefore.Load()
 	rs.last.Latest, rs.last.Undecided = rs.latest.Load(), rs.undecided.Load()
-	if change(&rs.last); rs.last != before && rs.file != nil {
+	if rs.last != before && rs.file != nil {
 		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
 		signal(rs.dirty)
 	}
@@ -227,6 +230,8 @@ func (s *Store) openReceipt(flushed bool) {
 		s.doubt = errDoubted
 	}
 	lost, before := s.lostAtOpen()
+	uncounted := s.uncountedAtOpen()
+	defer s.countFrom(uncounted) // once the receipt has its file, and mu is free
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
@@ -235,6 +240,7 @@ func (s *Store) openReceipt(flushed bool) {
 		rs.last.Renumbered = rs.atOpen.Renumbered
 	}
 	rs.last.Doubted, rs.last.Lost, rs.last.LostBefore = s.doubt != nil, lost, before
+	rs.last.Counted = uncounted + 1
 	rs.lost.Store(lost)
 	rs.lostBefore.Store(before)
 	if r := rs.atOpen; r != nil {
