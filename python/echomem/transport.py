@@ -7,8 +7,10 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from email.utils import mktime_tz, parsedate_tz
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+from io import BytesIO
 from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
@@ -66,9 +68,11 @@ class Transport:
         target = self._url.path.rstrip("/") + path
         if given := {name: value for name, value in query.items() if value is not None}:
             target += "?" + urlencode(given)
-        connection.request(
-            "GET" if body is None else "POST", target, body, {**self._headers, **(headers or {})}
-        )
+        headers = {**self._headers, **(headers or {})}
+        if body is None:
+            connection.request("GET", target, None, headers)
+        else:
+            _post(connection, target, body, headers)
         response = connection.getresponse()
         if response.status >= 300:
             with response:
@@ -122,6 +126,15 @@ class Transport:
                 raise failure
             time.sleep(wait)
             backoff = min(2 * backoff, LONGEST_BACKOFF)
+
+
+def _post(connection: HTTPConnection, target: str, body: bytes, headers: Mapping[str, str]) -> None:
+    """Send a body in pieces, since a socket's time-out is for the whole of one send."""
+    if connection.sock is None:
+        connection.connect()
+    # A node that has refused stops reading. Its answer is then waiting, and if none is, reading fails too.
+    with suppress(ConnectionError, ssl.SSLEOFError):
+        connection.request("POST", target, BytesIO(body), {**headers, "Content-Length": str(len(body))})
 
 
 def problem_of(document: Mapping[str, Any], retry_after: float = 0) -> Problem:

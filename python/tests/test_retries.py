@@ -92,6 +92,34 @@ class Scripted(unittest.TestCase):
                 for call in (client.status, client.feed, lambda: client.observe("s", body="b" * 20_000_000)):
                     self.assertRaisesRegex(Unreachable, "timed out", call)
 
+    def test_a_refusal_is_heard_though_the_node_stops_reading(self):
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+
+        def refuse():
+            with server.accept()[0] as connection:
+                connection.recv(1)
+                connection.sendall(b"HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n")
+            server.close()
+
+        threading.Thread(target=refuse, daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token", retry_for=0)
+        with client, self.assertRaises(Problem) as refused:
+            client.observe("s", body="b" * 50_000_000)
+        self.assertEqual(refused.exception.status, 401)
+
+    def test_an_upload_that_keeps_moving_has_no_time_limit(self):
+        sendall = socket.socket.sendall
+
+        def on_a_narrow_line(sender, data):  # of 10 KB/s; the time-out is for the whole call
+            if len(data) / 10_000 > (sender.gettimeout() or float("inf")):
+                raise TimeoutError("timed out")
+            sendall(sender, data)
+
+        client = self.client((202, LOCAL), retry_for=0)
+        with patch.object(socket.socket, "sendall", on_a_narrow_line):
+            self.assertEqual(client.observe("s", body="b" * 3_000_000).id, "i")
+        self.assertEqual(self.seen[0][2].count(b"b" * 1000), 3000)
+
     def test_the_status_has_the_warnings(self):
         status = b"""{"node":"n","version":"v","agent":"a","state":"ready","claims":0,"pending":0,"digest":"",
         "warnings":["its clock is slow"]}"""
