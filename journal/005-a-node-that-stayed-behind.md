@@ -27,3 +27,8 @@ With no busy loops it took 7.5 s warm and 11.5 s cold. All include 5 s at a gent
 
 A node that is behind now keeps all its processors while it marks. `TestOnlyANodeThatIsBehindStaysWideWhileItMarks` fails without that. It costs such a node a lock and a look at the clock for each step.
 The bug stays open: the first two sightings logged no drop, so we cannot tell that they had this cause, and enough starving will outlast any minute.
+
+## A fourth sighting
+
+The same test failed at a471edd, with that fix in, while about eight threads were runnable for each core. The node had missed a cut and lost power, and was still marking 60 s after it started. Its marking before had taken 47 s, against 14 to 30 s on the nodes that we looked at.
+The test has not failed in this way on a machine that was left to it.
