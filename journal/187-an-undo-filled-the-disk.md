@@ -35,7 +35,8 @@ Forgetting the list of dropped records and rebuilding the index would copy nothi
 
 ## What remains
 
-- A node that waits for room may call itself ready, and so may its peers, though they answer without the hidden claims.
+A node that waited for room called itself ready. That was fixed as [780](780-a-node-that-waited-to-undo-answered.md).
+
 - A policy that is looser than the first does not free such a node, since hidden claims cannot be judged.
 - A node that is cut off from the undo still reclaims when its disk fills or its grace ends. An undo does not take back a claim whose parent that node has already deleted.
 

@@ -3,6 +3,9 @@
 package test
 
 import (
+	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -97,5 +100,50 @@ func TestAnUndoThatLacksRoomWaitsForIt(t *testing.T) {
 		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, l.All()...)
 		l.Stop(1)
 		l.Verify(1)
+	})
+}
+
+// Two nodes of three have no room to take the claims back. They must not answer without them, nor cover each other.
+func TestNodesThatWaitToUndoRefuseReads(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 3})
+		var fill, free [3]func()
+		for node := range fill {
+			fill[node], free[node] = l.SmallDisk(node, 48<<20)
+		}
+		dropForAFullDisk(t, l, fill[0])
+		free[0]()
+		l.Stop(1, 2)
+		l.Administer(0, "retain", "--all", "--yes")
+		fill[1]()
+		fill[2]()
+		l.Start(1, 2)
+		l.Await("waiting for room", func(s httpapi.Status) bool { return strings.Contains(s.Reason, "take back") && s.Connected == 1 }, 1, 2)
+		for _, node := range []int{1, 2} {
+			wantProblem(t, agentOf(t, l, node, 0).try(http.MethodGet, "/v1/findings", nil, nil), http.StatusServiceUnavailable)
+			free[node]()
+		}
+		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 && s.State == httpapi.Ready }, l.All()...)
+	})
+}
+
+// A node follows with so little room that filling it ends no wait. The same policy again must free it.
+func TestAFurtherPolicyFreesATightDisk(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 2})
+		fillFirst, _ := l.SmallDisk(0, 48<<20)
+		fill, _ := l.SmallDisk(1, 48<<20)
+		dropForAFullDisk(t, l, func() {
+			fillFirst()
+			spare := filepath.Join(l.NodeDir(1), "spare")
+			must(t, os.WriteFile(spare, make([]byte, 1<<20), 0o600))
+			fill()
+			must(t, os.Remove(spare))
+		})
+		fill()
+		l.Retain(history.Policy{Claims: 10, AtLeast: time.Hour, Step: time.Second, Grace: time.Hour}, 1)
+		eventually(t, "room", func() bool { return strings.Contains(logOf(t, l, 1), "the store can write again") })
 	})
 }

@@ -175,6 +175,7 @@ func (s *session) printPolicy(policy client.Retention) {
 	s.print("The rest expire in steps of %v; `echomem status` shows the horizon.", lengthText(policy.Step))
 	s.print("The policy's first drop waits %v, and a later one waits as long for a node that is absent.", lengthText(policy.Grace))
 	s.print("If a disk is full the first drop comes at once, and the nodes with room can undo it for that long.")
+	s.print("If a node is still full after that drop, give this command again.")
 }
 
 func printExpiry(out io.Writer, e client.Expiry) {

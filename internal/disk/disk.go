@@ -57,6 +57,19 @@ type Mapper interface {
 	Map(size int64) ([]byte, error)
 }
 
+// BytesIn adds up the sizes of the files in a folder. One that cannot be opened counts for nothing.
+func BytesIn(fsys FS, dir string) (total int64) {
+	names, _ := fsys.List(dir)
+	for _, name := range names {
+		if file, err := fsys.OpenFile(filepath.Join(dir, name), false); err == nil {
+			size, _ := file.Size()
+			total += size
+			_ = file.Close() // nothing was written
+		}
+	}
+	return total
+}
+
 // IsFull reports whether err means that the disk or the user's quota is full.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -39,7 +39,10 @@ type Collector struct {
 	// head is the store's as of grewAt, and droppedAt when the last cut was made.
 	head              uint64
 	grewAt, droppedAt time.Time
-	reported          string // each fault is logged once, however long it lasts
+	// begun is the Issued of the last task's policy, and foundFull is set if the disk was full before its first.
+	begun     uint64
+	foundFull bool
+	reported  string // each fault is logged once, however long it lasts
 }
 
 // NewCollector takes up the cut that a store was left at. Policy returns the latest.
@@ -105,6 +108,12 @@ func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) 
 // SetStands notes the Machine's.
 func (c *Collector) SetStands(stands bool) { c.store.SetDropStands(stands) }
 
+// Insist follows the Machine's Insists.
+func (c *Collector) Insist(policy uint64) { c.store.InsistOnDrop(policy) }
+
+// CanUndo is the store's.
+func (c *Collector) CanUndo() bool { return c.store.CanUndo() }
+
 // Full reports whether the store's disk is.
 func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }
 
@@ -126,6 +135,10 @@ func (c *Collector) Admits(from Cut, clock uint64) bool {
 
 // Do carries out a task.
 func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed Cut, err error) {
+	if issued := task.Policy.Issued; issued != 0 && issued != c.begun { // a marking takes room too
+		c.begun, c.foundFull = issued, c.Full()
+		c.store.NotePolicy(issued)
+	}
 	switch task.Verb {
 	case Look:
 		proposed, err = c.look(task, len(needed.Lone) > 0)
@@ -137,7 +150,7 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		if !task.Leads {
 			needed.Lone = nil
 		}
-		if task.Undoable > 0 {
+		if task.Undoable > 0 && (!c.foundFull || !c.Full()) {
 			err = c.store.AllowUndo(task.Undoable)
 		}
 		if err == nil {

@@ -78,7 +78,7 @@ type Task struct {
 	Leads bool
 	// Strict is set once the lab has made the cut without this node: it is in force, and the node has yet to mark or is not ready.
 	Strict bool
-	// Undoable is what is left of the grace, in a policy's first Drop. Only a full disk leads one so soon, and the others keep the means to undo it.
+	// Undoable is what is left of the grace, in a policy's first Drop. Only a full disk leads one so soon. A node that the policy did not find full keeps the means to undo it.
 	Undoable time.Duration
 }
 
@@ -96,6 +96,8 @@ type Machine struct {
 	// policy is the latest, which this process has known since policyAt.
 	policy              identity.Policy
 	startedAt, policyAt time.Duration
+	// pressed is set from when a policy finds the disk full, until it is not or Insists has said so.
+	pressed bool
 
 	// task has been under way since taskAt, unless its Verb is 0. The last Mark took markTook.
 	task             Task
@@ -153,7 +155,9 @@ func (m *Machine) Synced(now time.Duration, peer Cut) {
 func (m *Machine) Hear(f *Facts, peer Told) {
 	if n := len(f.Policies); n > 0 && f.Policies[n-1] != m.policy {
 		m.policy, m.policyAt, m.lookAt = f.Policies[n-1], f.Now, 0
+		m.pressed = true
 	}
+	m.pressed = m.pressed && f.Full
 	lead := time.Duration(f.Clock)*time.Microsecond - f.Now
 	if lead-skew > m.lead {
 		m.steppedAt = f.Now
@@ -221,6 +225,16 @@ func (m *Machine) Stands(f *Facts) bool {
 		m.holds(f, Cut{Policy: m.policy.Issued, Horizon: cut.Horizon}, f.Clock)
 }
 
+// Insists reports, once, that the latest policy has found the disk full, and bears the cut out. What an earlier one has dropped is then to go at once.
+func (m *Machine) Insists(f *Facts) bool {
+	insists := m.pressed && m.Stands(f)
+	m.pressed = m.pressed && !insists
+	return insists
+}
+
+// Retreating reports whether the node has yet to leave a cut that no longer holds.
+func (m *Machine) Retreating(f *Facts) bool { return m.task.Verb == Retreat || m.mustRetreat(f) }
+
 // goal returns the cut to mark for, or none.
 func (m *Machine) goal() Cut {
 	switch t := &m.told; {
@@ -282,7 +296,7 @@ func (m *Machine) choose(f *Facts) Task {
 		task.Verb = Tend
 	}
 	// A leader that has waited may have heard of the policy a little sooner than this node.
-	if left := m.policyAt + m.policy.Grace - f.Now; task.Verb == Drop && goal.Policy != m.told.Cut.Policy && !f.Full && left > Fresh {
+	if left := m.policyAt + m.policy.Grace - f.Now; task.Verb == Drop && goal.Policy != m.told.Cut.Policy && left > Fresh {
 		task.Undoable = left + Fresh
 	}
 	return task

@@ -180,3 +180,35 @@ func TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPolicyThatIsAsTightAndFindsTheDiskFullInsists(t *testing.T) {
+	for name, c := range map[string]struct{ further, looser, full, want bool }{
+		"the cut's own": {full: true, want: true},
+		"with room":     {further: true},
+		"looser":        {further: true, looser: true, full: true},
+		"as tight":      {further: true, full: true, want: true},
+	} {
+		n := newLoneNode(3, Cut{Policy: 90_000 * second, Horizon: 80_000 * second})
+		if next := n.facts.Policies[0]; c.further {
+			if next.Issued++; c.looser {
+				next.Claims, next.Loosened = next.Claims+1, next.Issued
+			}
+			n.facts.Policies = append(n.facts.Policies, next)
+		}
+		n.facts.Clock, n.facts.Full = uint64(n.facts.Now.Microseconds()), c.full
+		n.Hear(&n.facts, Told{})
+		n.facts.Full = true
+		if first, again := n.Insists(&n.facts), n.Insists(&n.facts); first != c.want || again {
+			t.Errorf("%s: it insists: %t, and then %t", name, first, again)
+		}
+	}
+}
+
+func TestAFullDiskLeadsADropThatMayBeUndone(t *testing.T) {
+	n := newLoneNode(3, Cut{})
+	n.run(time.Second)
+	n.facts.Full = true
+	if task, _ := n.Advance(&n.facts); task.Verb != Drop || task.Undoable == 0 {
+		t.Errorf("the task is %+v", task)
+	}
+}

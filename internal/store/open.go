@@ -123,7 +123,7 @@ func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHas
 		return nil, false, err
 	}
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
-	_ = s.health.judgeWrite(s.health.keepReserve()) // the store opens all the same
+	_ = s.health.openReserve() // the store opens all the same
 	defer s.writer.tally.Replayed()
 	if err := errors.Join(s.loadLeftOut(), s.loadUndo()); err != nil {
 		return nil, false, err

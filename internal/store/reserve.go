@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
@@ -39,6 +40,14 @@ func (h *health) keepReserve() error {
 	}
 	h.reserved.Store(size)
 	return err
+}
+
+// openReserve is keepReserve for a store that is being opened. If the reserve was given up, the disk is full until it has passed a probe.
+func (h *health) openReserve() error {
+	if names, _ := h.fs.List(h.dir); h.wantsReserve() && !slices.Contains(names, reserveName) {
+		return h.probe()
+	}
+	return h.judgeWrite(h.keepReserve())
 }
 
 func (h *health) reserveWanted() int64 {

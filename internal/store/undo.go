@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,11 +18,14 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store.
+// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store, and gives the floor and the policy.
 const undoFile = "undo"
 
 // undoLookGap separates the tries of a reclaim that waits for that.
 const undoLookGap = time.Second
+
+// crowdedFor is how long a disk must stay full to end the wait.
+const crowdedFor = 30 * time.Second
 
 var errUndoable = errors.New("dropped claims may yet be wanted back")
 
@@ -28,8 +33,15 @@ var errUndoable = errors.New("dropped claims may yet be wanted back")
 type undo struct {
 	mu    sync.Mutex // held throughout an Undo
 	until time.Time
-	// stands is the last word of SetDropStands.
-	stands atomic.Bool
+	// The disk has been full, with the store's room under floor, since crowdedAt.
+	floor     int64
+	crowdedAt time.Time
+	// policy is the one that the drop was made for. The next is as NotePolicy has left it.
+	policy     atomic.Uint64
+	nextPolicy uint64
+	nextFloor  int64
+	// possible is set while until is, stands is the last word of SetDropStands, and insisted is set by InsistOnDrop.
+	possible, stands, insisted atomic.Bool
 }
 
 func (s *Store) undoPath() string { return filepath.Join(s.options.Dir, undoFile) }
@@ -39,20 +51,75 @@ func (s *Store) loadUndo() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	length, _ := time.ParseDuration(string(content)) // damage only ends the wait
+	var wait string
+	var policy uint64
+	_, _ = fmt.Sscan(string(content), &wait, &s.undo.floor, &policy)
+	s.undo.policy.Store(policy)
+	length, _ := time.ParseDuration(wait) // damage only ends the wait
 	s.undo.until = time.Now().Add(length)
+	s.undo.possible.Store(true)
 	return err
 }
 
-// AllowUndo leaves dropped claims in the log for a time, or until the disk is full, and after that until the drop stands.
+// room returns the disk's free bytes, and those together with all that a drop writes to. So only claims and other programs lessen the second.
+func (s *Store) room() (free, room int64) {
+	s.health.reserving.Lock()
+	defer s.health.reserving.Unlock()
+	o := &s.options
+	before, _ := o.FS.Free(o.Dir) // a disk that cannot say has none
+	own := disk.BytesIn(o.FS, filepath.Join(o.Dir, indexDir)) + disk.BytesIn(o.FS, filepath.Join(o.Dir, logDir)) - s.log.Bytes()
+	after, _ := o.FS.Free(o.Dir)
+	free = int64(min(before, after, math.MaxInt64/2))
+	return free, free + own + s.health.reserved.Load()
+}
+
+// floor returns the room that is left once a real share of what is now free has gone.
+func (s *Store) floor() int64 {
+	free, room := s.room()
+	return room - max(reserveBytes, min(free/4, s.health.reserveWanted()))
+}
+
+// NotePolicy names the policy of the next AllowUndo, and has that count from now the room that claims and other programs take.
+func (s *Store) NotePolicy(policy uint64) {
+	s.undo.mu.Lock()
+	defer s.undo.mu.Unlock()
+	s.undo.nextPolicy, s.undo.nextFloor = policy, s.floor()
+}
+
+// AllowUndo leaves dropped claims in the log for a time, or until their room is needed, and after that until the drop stands.
 // Call it before the drop.
 func (s *Store) AllowUndo(length time.Duration) error {
 	s.undo.mu.Lock()
 	defer s.undo.mu.Unlock()
+	floor := max(s.floor(), s.undo.nextFloor)
 	length = max(length, time.Until(s.undo.until))
-	s.undo.until = time.Now().Add(length)
+	s.undo.until, s.undo.floor, s.undo.crowdedAt = time.Now().Add(length), floor, time.Time{}
+	s.undo.policy.Store(s.undo.nextPolicy)
+	s.undo.insisted.Store(false)
+	s.undo.possible.Store(true)
 	s.SetDropStands(true)
-	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), []byte(length.String())))
+	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), fmt.Append(nil, length, " ", floor, s.undo.nextPolicy)))
+}
+
+// CanUndo reports whether the log may have claims for Undo to take back. It never waits.
+func (s *Store) CanUndo() bool { return s.undo.possible.Load() }
+
+// InsistOnDrop has a full disk end the present wait at once, whatever has filled it, unless the wait is for that very policy.
+func (s *Store) InsistOnDrop(policy uint64) { s.undo.insisted.Store(policy != s.undo.policy.Load()) }
+
+// needsRoom reports whether a full disk ends the wait. One that the drop has filled does not, nor one that is full for a moment. It needs mu.
+func (s *Store) needsRoom() bool {
+	u := &s.undo
+	if !errors.Is(s.Unwritable(), ErrFull) {
+		u.crowdedAt = time.Time{}
+		return false
+	}
+	if _, room := s.room(); room >= u.floor {
+		u.crowdedAt = time.Time{}
+	} else if u.crowdedAt.IsZero() {
+		u.crowdedAt = time.Now()
+	}
+	return u.insisted.Load() || !u.crowdedAt.IsZero() && time.Since(u.crowdedAt) >= crowdedFor
 }
 
 // SetDropStands says whether the claims that AllowUndo has left in the log are still unwanted. Only then is any of them
@@ -70,7 +137,7 @@ func (s *Store) ifNoUndo(fn func()) error {
 	}
 	defer u.mu.Unlock()
 	if !u.until.IsZero() {
-		if !u.stands.Load() || time.Now().Before(u.until) && !errors.Is(s.Unwritable(), ErrFull) {
+		if !u.stands.Load() || time.Now().Before(u.until) && !s.needsRoom() {
 			return errUndoable
 		}
 		u.until = time.Now() // the first room that comes back does not start the wait again
@@ -103,6 +170,7 @@ func (c untilUndoable) Err() error { return cmp.Or(c.Context.Err(), c.store.mayR
 func (s *Store) endUndo() {
 	if !s.undo.until.IsZero() {
 		s.undo.until = time.Time{}
+		s.undo.possible.Store(false)
 		_ = s.options.FS.Remove(s.undoPath()) // if it stays, the next start only waits again
 	}
 }
@@ -118,7 +186,7 @@ func (s *Store) Undo(ctx context.Context) error {
 	if err := errors.Join(s.Settle(), s.readers.awaitEarlier(ctx)); err != nil {
 		return err
 	}
-	// Not before now, since this needs room for a moment, and a disk that fills while the drop stands ends the wait.
+	// Not before now, since this needs room for a moment, and the node takes no claims if the disk fills.
 	if err := s.compactor.ReclaimIndex(ctx); err != nil && !(compactHost{s}).IsFull(err) {
 		return err
 	}

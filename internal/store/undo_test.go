@@ -61,6 +61,12 @@ func TestTheRoomComesBackOnceNoUndoIsAllowed(t *testing.T) {
 		"the disk is full": func(s *Store, fs *disktest.FS) {
 			fs.SetCapacity(fs.Used() - reserveBytes/2) // so that the store cannot take its reserve again
 			s.DiskFilled(syscall.ENOSPC)
+			lookFor(s, crowdedFor)
+		},
+		"a further policy finds it full": func(s *Store, fs *disktest.FS) {
+			fs.SetCapacity(fs.Used() - reserveBytes/2)
+			s.DiskFilled(syscall.ENOSPC)
+			s.InsistOnDrop(2)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -134,4 +140,71 @@ func TestADropThatCanBeUndoneWritesNothingUntilThen(t *testing.T) {
 	before := fs.Files("data/" + indexDir)
 	w.equal("a reclaim waits", errors.Is(s.compactor.Reclaim(t.Context(), func() bool { return true }), errUndoable), true)
 	w.equal("the index's files", fs.Files("data/"+indexDir), before)
+}
+
+// lookFor reports whether the disk, if it stays as it is for a time, ends the wait.
+func lookFor(s *Store, d time.Duration) bool {
+	s.undo.mu.Lock()
+	defer s.undo.mu.Unlock()
+	if s.needsRoom(); !s.undo.crowdedAt.IsZero() {
+		s.undo.crowdedAt = time.Now().Add(-d)
+	}
+	return s.needsRoom()
+}
+
+// tightStore has some free bytes beside its reserve, and has yet to commit an index that needs more.
+func (w *world) tightStore(fs *disktest.FS, free int64) (*Store, []*made) {
+	s, claims := open(w.t, Options{FS: fs, Dir: "data", Signers: w}), w.loners(3000, 500)
+	ingest(w.t, s, claims...)
+	must(w.t, errors.Join(s.Sync(), s.resumeWrites()))
+	fs.SetCapacity(fs.Used() + free)
+	return s, claims
+}
+
+func TestADiskThatTheDropFillsEndsNoWait(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, claims := w.tightStore(fs, 8<<10)
+	s.NotePolicy(1)
+	must(t, s.AllowUndo(time.Hour))
+	must(t, DropOnly(t.Context(), s, sweepTo(w.now(), 3)))
+	_ = s.Settle()
+	for range 2 { // the second time after a restart
+		s.SetDropStands(true)
+		s.InsistOnDrop(1) // a node that starts hears of its policy anew
+		w.equal("the disk, the end of the wait, and a reclaim", []any{s.Unwritable(), lookFor(s, time.Hour), s.mayReclaim()}, []any{ErrFull, false, errUndoable})
+		fs = fs.Kill()
+		s = open(t, Options{FS: fs, Dir: "data", Signers: w})
+	}
+	fs.SetCapacity(1 << 40)
+	must(t, errors.Join(s.resumeWrites(), s.Undo(t.Context())))
+	w.holdsExactly(s, claims)
+}
+
+func TestADiskThatOthersFillEndsTheWaitOnlyIfItStaysFull(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, _ := w.tightStore(fs, 64<<20)
+	s.NotePolicy(1)
+	fill := func() {
+		fs.SetCapacity(fs.Used())
+		s.DiskFilled(syscall.ENOSPC)
+	}
+	fill()
+	must(t, s.AllowUndo(time.Hour))
+	w.dropOld(s)
+	w.equal("after a moment", lookFor(s, time.Second), false)
+	fs.SetCapacity(fs.Used() + 64<<20)
+	must(t, s.resumeWrites())
+	w.equal("with room again", lookFor(s, time.Hour), false)
+	fill()
+	s = open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w})
+	w.equal("full for long, and restarted", lookFor(s, crowdedFor), true)
+}
+
+func TestAFullDiskIsStillFullAfterARestart(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, _ := w.tightStore(fs, 1<<30)
+	must(t, s.checkpoints.take())
+	fs.SetCapacity(fs.Used() + 256<<10)
+	s.DiskFilled(syscall.ENOSPC)
+	w.equal("the disk", open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w}).Unwritable(), ErrFull)
 }

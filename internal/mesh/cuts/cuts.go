@@ -31,6 +31,8 @@ type Collector interface {
 	SetFront(retention.Cut)
 	SetReach(clock uint64)
 	SetStands(bool)
+	Insist(policy uint64)
+	CanUndo() bool
 	Full() bool
 	Dropped(position uint64) bool
 	Admits(from retention.Cut, clock uint64) bool
@@ -244,12 +246,16 @@ func (t *Table) Advance() {
 		t.currentAt = now
 		t.collector.SetReach(0)
 		t.collector.SetStands(true)
+		t.coverage.Hide(false)
 		return
 	}
 	task, cancel := t.machine.Advance(t.observe())
 	t.follow()
 	t.collector.SetReach(t.machine.Reach(&t.facts))
-	t.collector.SetStands(t.machine.Stands(&t.facts))
+	if t.collector.SetStands(t.machine.Stands(&t.facts)); t.machine.Insists(&t.facts) {
+		t.collector.Insist(t.facts.Policies[len(t.facts.Policies)-1].Issued)
+	}
+	t.coverage.Hide(t.machine.Retreating(&t.facts) && t.collector.CanUndo())
 	if t.urgent.Store(t.machine.Urgent(&t.facts)); cancel {
 		t.cancel()
 	} else if task.Verb != 0 {

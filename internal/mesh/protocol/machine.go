@@ -184,7 +184,10 @@ func (m *Machine) advanceParts(now time.Duration) {
 	if m.assumed || !m.coverage.Trusted() && m.disk.Returned() {
 		m.copies.Lost()
 	}
-	m.cuts.Advance()
+	hid := m.coverage.Hiding()
+	if m.cuts.Advance(); m.coverage.Hiding() != hid {
+		m.judge()
+	}
 	if m.disk.Advance(&m.verdict, m.spread.Head(), m.copies.Lone()) {
 		m.spread.Announce()
 	}

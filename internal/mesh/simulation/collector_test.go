@@ -33,6 +33,10 @@ func (c *collector) SetReach(uint64) {}
 
 func (c *collector) SetStands(bool) {}
 
+func (c *collector) Insist(uint64) {}
+
+func (c *collector) CanUndo() bool { return false }
+
 func (c *collector) Full() bool { return c.store.full }
 
 func (c *collector) Dropped(position uint64) bool { return c.store.log[position] == dropped }
