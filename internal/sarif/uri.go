@@ -133,12 +133,29 @@ var (
 	spacedPassword = pattern.Lazy(`://[^\s/:]*:[^\s/@]*( +[^\s@/]+){0,3} +[^\s@/]*@`)
 	// driverPassword matches the forms of Oracle's and Go's database drivers, which have no "://".
 	driverPassword = pattern.Lazy(`(?i)(jdbc:oracle:\w+:)\S+(@)|[^\s'"]+:\S+(@(?:tcp|unix)\()`)
+	// schemelessPassword is in an address that starts with "//".
+	schemelessPassword = pattern.Lazy(`((?:^|[\s'"(<\[=,‘“«` + "`" + `])//)[^\s/:]*:[^\s/]*@`)
+	// escapedAddress has its slashes as JSON or a regular expression may write them.
+	escapedAddress = pattern.Lazy(`\S*\\/\\+/\S*`)
+	escapedSlash   = pattern.Lazy(`\\+/`)
 	addressWord    = pattern.Lazy(`\S*(://|[?&;#]\S*=)\S*`)
 )
 
-// maskAddresses masks the credentials and the parameters of every URL in text.
+// maskAddresses masks the credentials and the parameters of every URL in text. Escaped slashes stay if nothing is masked.
 func maskAddresses(text string) string {
+	unescaped := text
+	if strings.Contains(text, `\/`) {
+		unescaped = escapedAddress().ReplaceAllStringFunc(text, func(word string) string { return escapedSlash().ReplaceAllString(word, "/") })
+	}
+	if done := maskPlainAddresses(unescaped); done != unescaped {
+		return done
+	}
+	return text
+}
+
+func maskPlainAddresses(text string) string {
 	if strings.Contains(text, "@") {
+		text = schemelessPassword().ReplaceAllString(text, "${1}"+masked+"@")
 		text = driverPassword().ReplaceAllString(spacedPassword().ReplaceAllString(text, "://"+masked+"@"), "${1}"+masked+"$2$3")
 	}
 	if !strings.Contains(text, "://") && !strings.Contains(text, "=") {

@@ -36,6 +36,7 @@ func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
 		"https://quince@git.example/a", "https://quince:x-oauth-basic@git.example/a", "jdbc:sqlserver://db.example;user=sa;password=quince",
 		"jdbc:oracle:thin:sa/quince@db.example:1521", "https://a.example/x;jsessionid=quince", "https://a.example/?Quince81xK", "https://a.example/#Quince81xK",
 		"https://a.example/?next=https://ann:quince@b.example/", "https://a.example/?v=Quince81xK", "https://a.example/?password=a;b#quince",
+		`https:\/\/ann:quince@a.example`, `https:\\/\\/quince@a.example`, `https:\/\/a.example\/?v=Quince81xK`,
 	}
 	for _, name := range []string{"?pass", "?a=1&user%5Bpassword%5D", "?password1", "?password_confirmation", "#access_token", "#/in?pw", "?X-Amz-Signature"} {
 		addresses = append(addresses, "https://a.example/in"+name+"=quince", "/in"+name+"=quince")
@@ -54,7 +55,17 @@ func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
 	}
 }
 
+func TestAURLWithNoSchemeLosesItsPassword(t *testing.T) {
+	if got := maskAddresses(`//ann:quince@a.example, "\/\/bo:quince@b.example"`); got != `//***@a.example, "//***@b.example"` {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestPlainURLsStay(t *testing.T) {
+	const text = `https:\/\/a.example\/in, //cdn.example:80/pkg@1.2 and //go:generate go run a@v1`
+	if got := maskAddresses(text); got != text {
+		t.Errorf("%s became %s", text, got)
+	}
 	for _, address := range []string{
 		"https://a.example/index.php?page=admin&id=7#top", "https://cdn.example/pkg@1.2/a.js", "http://web:8080/@scope/pkg", "http://web:8080/a?to=a@b",
 		"https://a.example/a.c#L120", "pkg:npm/left@1.2.3", "pkg:deb/debian/e2fsprogs@1.47",
