@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallowreach.example/echomem/client"
 )
@@ -14,7 +15,7 @@ import (
 // file's own where the user named one, and those of a fault's repeats. Whoever imports that file
 // afterwards with no name then has a copy, and adds nothing.
 //
-// A named run that does not stand gets no others, which would count in its place. They have the time
+// A named run that does not stand gets only those that cannot count in its place. They have the time
 // of the first claim, so that no other agent's comes between them and takes one of the runs.
 func (im *Import) useFileRuns(ctx context.Context, node *client.Client, round []Item) error {
 	if err := im.observeAgain(ctx, node, round); err != nil {
@@ -31,16 +32,19 @@ func (im *Import) observeAgain(ctx context.Context, node *client.Client, round [
 		if item.observed == nil || c == nil || item.Err != nil {
 			continue
 		}
+		runs := item.fileRuns
 		if item.named {
 			stands, err := im.stands(ctx, node, c)
 			if err != nil {
 				return err
 			}
 			if !stands && (c.Reason != client.Retracted || item.observed.At.IsZero()) { // with its `at`, the others are retracted too
-				continue
+				if runs, err = sharedRuns(ctx, node, item); err != nil {
+					return err
+				}
 			}
 		}
-		for _, run := range item.fileRuns {
+		for _, run := range runs {
 			if run == item.observed.Run {
 				continue
 			}
@@ -64,6 +68,28 @@ func (im *Import) observeAgain(ctx context.Context, node *client.Client, round [
 		}
 	}
 	return err
+}
+
+// sharedRuns returns those of the file's runs that every agent who gave the item's name earlier has too. A claim under one
+// is a copy for as long as the named claim is. Once those agents have withdrawn, it ties the file to the name in their place.
+func sharedRuns(ctx context.Context, node *client.Client, item Item) ([]string, error) {
+	var earlier []string
+	held := map[[2]string]bool{} // by agent and run
+	query := client.ClaimQuery{Finding: cmp.Or(item.claim.Finding, findingsOf(item.observed)[0].String()), Limit: client.MaxLimit}
+	for c, err := range node.With(client.Stale()).AllClaims(ctx, query) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Kind != client.Observe || c.Retracted || c.Revoked || c.ID >= item.claim.ID {
+			continue
+		}
+		if held[[2]string{c.Agent, c.Run}] = true; c.Run == item.observed.Run {
+			earlier = append(earlier, c.Agent)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(item.fileRuns), func(run string) bool {
+		return len(earlier) == 0 || slices.ContainsFunc(earlier, func(agent string) bool { return !held[[2]string{agent, run}] })
+	}), nil
 }
 
 // stands asks again where a node that is catching up did not say. A copy stays one whatever the node has yet
