@@ -191,7 +191,12 @@ class Client:
     def explain(self, any_id: str) -> Explanation:
         """Say why a finding or a claim has its count. Only a claim's id has a dash."""
         kind = "claims" if "-" in any_id else "findings"
-        return parse(Explanation, self._read(f"/v1/{kind}/{quote(any_id, safe='')}/explain"))
+        reply = self._read(f"/v1/{kind}/{quote(any_id, safe='')}/explain")
+        view = {name: reply.get(name) for name in ("connected", "roster", "synced_at")}
+        for part in (reply["finding"], reply.get("claim"), *reply["rivals"], *(reply.get("similar") or ())):
+            if part is not None:
+                part |= view
+        return parse(Explanation, reply)
 
     def findings(
         self,

@@ -154,7 +154,7 @@ class Finding(View):
 
     `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
     Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
-    `own_evidence`. Within an explanation, `connected` and `roster` are 0: see the explanation's own.
+    `own_evidence`.
     """
 
     id: str

@@ -36,6 +36,10 @@ class RealNode(unittest.TestCase):
         self.assertEqual((finding.count, finding.claims, finding.roster), (2, 3, self.ann.status().roster))
         why = self.ann.explain(finding.id)
         self.assertEqual((why.count, why.echoes, why.shared_evidence[0].uri), (2, 1, "u"))
+        self.ann.observe(self.subject, "harmless")
+        of_echo = self.ann.explain(echo.id)
+        for part in (of_echo.finding, of_echo.claim, *of_echo.rivals):
+            self.assertEqual((part.connected, part.roster), (of_echo.connected, finding.roster))
         self.assertEqual([witness.id for witness in self.ann.explain(echo.id).witnesses], [first.id])
         origins = {witness.origin for witness in self.ann.finding(finding.id).witnesses}
         self.assertEqual(origins, {self.ann.status().agent, self.bob.status().agent})
