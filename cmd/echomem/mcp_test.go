@@ -13,6 +13,7 @@ import (
 	"github.com/google/jsonschema-go/jsonschema"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
 )
 
@@ -183,6 +184,19 @@ func TestMCPStory(t *testing.T) {
 	ann.call("explain", object{"id": first}, "Count 2", warning)
 	ann.call("compare", object{"a": first, "b": summary}, "Count 2", warning)
 	ann.call("relay", object{"parent": second}, "Count 2", "local", warning)
+}
+
+func TestMCPSaysThatAClaimIsPending(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	unknown := "0000000000000001-" + strings.Repeat("ab", 32)
+	pending, err := node.Node.Client(0).Publish(t.Context(), client.Request{Kind: client.Relay, Parents: []string{unknown}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ann := connectAgent(t, node, 0)
+	ann.refused("explain", object{"id": pending.ID}, "the claim is pending", unknown)
+	ann.refused("compare", object{"a": pending.ID, "b": pending.ID}, "the claim is pending", unknown)
 }
 
 func TestMCPGuards(t *testing.T) {

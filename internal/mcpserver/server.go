@@ -103,6 +103,9 @@ func advise(err error) error {
 		return errors.New(strings.Replace(problem.Detail, "pass stale=true", "call now with stale set to true", 1))
 	case client.Temporary(err):
 		return fmt.Errorf("the node cannot answer now; repeating the same call later is safe: %w", err)
+	case ok && problem.Status == http.StatusConflict && len(problem.Missing) > 0 && problem.Field != "parents":
+		return fmt.Errorf("%s: the claim is pending, so it has no count yet. It waits for %s; ask again later",
+			problem.Field, strings.Join(problem.Missing, ", "))
 	case ok && problem.Status == http.StatusConflict && len(problem.Missing) > 0:
 		return fmt.Errorf("unknown parents, so nothing was published: this node does not hold %s. "+
 			"Cite only claim ids that search or explain gave you; a claim made moments ago may still be on its way",
