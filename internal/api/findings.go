@@ -51,7 +51,7 @@ func (p *findingsParams) query() (store.FindingQuery, error) {
 		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
 		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
 		Open: p.Open, Limit: p.Limit, After: p.After,
-	}, cmp.Or(err, refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict), refuseBlank("prefix", p.Prefix))
+	}, cmp.Or(err, refuseBlank("q", p.Search), refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict), refuseBlank("prefix", p.Prefix))
 }
 
 func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidencePage, error) {
