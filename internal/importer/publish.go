@@ -79,18 +79,25 @@ type Import struct {
 	clock clock
 	// waited says that the node has stayed behind for as long as a read waits.
 	waited bool
+	// retracted has the parents of the lines so far that are retractions.
+	retracted map[string]bool
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
 // an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
+	if im.retracted == nil {
+		im.retracted = map[string]bool{}
+	}
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
 	return im.each(source, func(round []Item) error {
 		var err error
 		if source.Format == Sanitizer {
 			err = im.joinTwins(ctx, node, round)
 		}
-		if err == nil {
+		if source.Format == JSONLines {
+			err = withdrawn.skipLines(ctx, round, im.retracted)
+		} else if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
 		if err == nil {
@@ -127,12 +134,14 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 }
 
 // publishRound sends batches side by side, so that the node signs on several
-// cores. If any request may cite another they go in order, or a claim would be
-// reported as pending only for having overtaken its parent. After an error, the
+// cores. If any request may cite another or join its finding they go in order, or a claim
+// would be reported as pending, or refused, only for having overtaken that. After an error, the
 // results of the batches that were not answered are empty.
 func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	calls, failed := errgroup.WithContext(ctx)
-	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) })
+	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool {
+		return bytes.Contains(r, []byte(`"parents"`)) || bytes.Contains(r, []byte(`"finding"`))
+	})
 	if inOrder {
 		calls.SetLimit(1)
 	}

@@ -10,7 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/sarif"
 )
 
-// Withdrawn is why a result is skipped whose claim the agent has retracted, or the authority voided.
+// Withdrawn is why a result or line is skipped whose claim the agent has retracted, or the authority voided.
 const Withdrawn sarif.Skip = "withdrawn"
 
 // fewItems is the most items of a file whose findings are looked up one by one. For more, all the agent's claims are read once.
@@ -29,6 +29,7 @@ type withdrawals struct {
 	many  bool // the file has more than fewItems
 	whole bool // runs covers every finding
 	runs  map[findingRun]bool
+	lines int // how many have needed a look-up, since a file of lines has no total
 }
 
 // skip takes withdrawn runs from the items of a round, and skips each item that has no other.
@@ -63,9 +64,10 @@ func (w *withdrawals) skip(ctx context.Context, round []Item) error {
 
 // findingsOf returns a request's finding, and then any of its subject's former spelling, which the node would join.
 func findingsOf(request *client.Request) []claim.FindingID {
-	findings := []claim.FindingID{claim.FindingOf(claim.NormalSubject(request.Subject), request.Verdict, request.Body)}
+	verdict := claim.NormalVerdict(request.Verdict)
+	findings := []claim.FindingID{claim.FindingOf(claim.NormalSubject(request.Subject), verdict, request.Body)}
 	if former := claim.FormerSpelling(request.Subject); former != "" {
-		findings = append(findings, claim.FindingOf(former, request.Verdict, request.Body))
+		findings = append(findings, claim.FindingOf(former, verdict, request.Body))
 	}
 	return findings
 }
@@ -90,6 +92,9 @@ func (w *withdrawals) learn(ctx context.Context, finding claim.FindingID) error 
 			return err
 		}
 		if c.Kind == client.Observe && c.Retracted && c.Run != "" {
+			if own, err := claim.ParseFindingID(c.Finding); err == nil { // which a line may name, in whatever spelling
+				w.runs[findingRun{own, c.Run}] = true
+			}
 			w.runs[findingRun{claim.FindingOf(claim.NormalSubject(c.Subject), c.Verdict, c.Body), c.Run}] = true
 		}
 	}
