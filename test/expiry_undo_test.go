@@ -147,3 +147,25 @@ func TestAFurtherPolicyFreesATightDisk(t *testing.T) {
 		eventually(t, "room", func() bool { return strings.Contains(logOf(t, l, 1), "the store can write again") })
 	})
 }
+
+// The node with room has the only copy of what the full one made the lab drop, and no peer would take that from it.
+func TestANodeThatCanUndoADropIsNotDrained(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 2})
+		fill, free := l.SmallDisk(0, 48<<20)
+		dropForAFullDisk(t, l, fill)
+		free()
+		var reply struct {
+			Drained bool   `json:"drained"`
+			Reason  string `json:"reason"`
+		}
+		agentOf(t, l, 1, 0).try(http.MethodPost, "/v1/drain", nil, &reply)
+		if reply.Drained || !strings.Contains(reply.Reason, "grace") {
+			t.Fatalf("within the grace, a drain gave %+v", reply)
+		}
+		l.Administer(1, "retain", "--all")
+		l.Drain(1)
+		l.Await("whole again", func(s httpapi.Status) bool { return s.Claims == 120 }, 0)
+	})
+}

@@ -51,6 +51,10 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		return nil, errors.New("its log has claims that descend from a damaged one, and are not in the pending pool; " +
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
 	}
+	if m.store.KeepsDropped() {
+		return nil, errors.New("it keeps dropped claims for the rest of the policy's grace, and no peer takes those; " +
+			"wait for that to end, or loosen the policy")
+	}
 	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })
 	if names, err = m.handOver(ctx); err == nil {
 		err = m.noteDrained()

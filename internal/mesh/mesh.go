@@ -36,6 +36,7 @@ type Store interface {
 	Stats() store.Stats
 	Lost() uint64
 	Refilled(clock uint64, dropped bool)
+	KeepsDropped() bool
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64
