@@ -108,3 +108,25 @@ func TestALateBundleJoinsAfterTheFoundersHaveGone(t *testing.T) {
 	l.Start(late)
 	l.AwaitAgreed(early, late)
 }
+
+// It is retired, so nobody dials it. It first hears of the new keys in a handshake.
+func TestANodeThatMissedARekeyingFindsTheLab(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	l.Stop(2)
+	administer(l, "retire", l.Nodes[2].Name)
+	install := rekey(t, l, 0, 1)
+	l.Stop(0, 1)
+	install(0)
+	install(1)
+	l.Start(0, 1)
+	l.AwaitReady(0, 1)
+	agentOf(t, l, 0, 0).publishAs(httpapi.Stored, observation("s"))
+	l.Start(2)
+	l.Await("level", func(s httpapi.Status) bool {
+		if s.Roster < 2 {
+			t.Fatalf("it takes itself for the whole lab: %+v", s)
+		}
+		return s.Digest == l.Status(0).Digest
+	}, 2)
+}

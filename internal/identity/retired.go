@@ -36,7 +36,7 @@ func (v *View) lastToLeave(retired []Node) []Node {
 			names[r.Name] = true
 		}
 		if len(names) > 1 && known >= uint64(i) {
-			return slices.DeleteFunc(retired, func(n Node) bool { return first(v.nodes[n.Name]) < i })
+			return slices.DeleteFunc(retired, func(n Node) bool { return first(v.placed[n.Name]) < i })
 		}
 	}
 	return retired

@@ -60,7 +60,7 @@ func (v *View) Differing(summary []byte) ([][]byte, error) {
 	if len(summary) != summaryBytes {
 		return nil, fmt.Errorf("a summary of records has %d bytes, not %d", summaryBytes, len(summary))
 	}
-	return encodedWhere(v.records, func(r *record) bool {
+	return v.toSend(func(r *record) bool {
 		return !bytes.Equal(bucket(summary, r.id[0]), bucket(v.Summary(), r.id[0]))
 	}), nil
 }
@@ -68,5 +68,14 @@ func (v *View) Differing(summary []byte) ([][]byte, error) {
 // Since returns the records that have arrived since an older view of the same
 // registry. Each follows those that it depends on.
 func (v *View) Since(older *View) [][]byte {
-	return encodedWhere(v.records, func(r *record) bool { return older.byID[r.id] == nil })
+	return v.toSend(func(r *record) bool { return older.byID[r.id] == nil })
+}
+
+// toSend lists some records, with those that take a node off the roster last. A peer that has had only
+// a part of the list then knows of all the nodes that have come before it hears of any that has gone.
+func (v *View) toSend(keep func(*record) bool) [][]byte {
+	removes := func(r *record) bool { return r.Kind == retirement || r.Kind == nodeRevocation }
+	return append(
+		encodedWhere(v.records, func(r *record) bool { return !removes(r) && keep(r) }),
+		encodedWhere(v.records, func(r *record) bool { return removes(r) && keep(r) })...)
 }

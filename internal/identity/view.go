@@ -63,6 +63,7 @@ type View struct {
 	byID             map[claim.EnrolmentID]*record
 	nodes            map[string]*record // each name's latest enrolment
 	agents           map[string]*record
+	placed           map[string]*record            // each node name's latest enrolment that has an address
 	superseded       map[string][]*record          // each agent's other enrolments
 	addresses        map[claim.EnrolmentID]*record // each node enrolment's latest
 	endings          map[endingKey][]ending
@@ -104,6 +105,7 @@ func newView(records []*record) *View {
 		byID:       make(map[claim.EnrolmentID]*record, len(records)),
 		nodes:      map[string]*record{},
 		agents:     map[string]*record{},
+		placed:     map[string]*record{},
 		superseded: map[string][]*record{},
 		addresses:  map[claim.EnrolmentID]*record{},
 		endings:    map[endingKey][]ending{},
@@ -121,18 +123,21 @@ func newView(records []*record) *View {
 	for _, r := range v.records {
 		if v.byID[r.id] = r; r.Kind == agentEnrolment && v.agents[r.Name] != r {
 			v.superseded[r.Name] = append(v.superseded[r.Name], r)
+		} else if r.Kind == nodeEnrolment && v.addresses[r.id] != nil {
+			keepLatest(v.placed, r.Name, r)
 		}
 	}
 	var retired []Node
 	for _, n := range v.Nodes() {
-		switch {
-		case n.Retired && !n.Revoked && n.Address != "":
-			retired = append(retired, n)
-		case n.Retired || n.Revoked:
-		case n.Address != "":
-			v.roster = append(v.roster, n)
-		case n.Expected != "":
+		if n.Address == "" && n.Expected != "" && !n.Retired && !n.Revoked {
 			v.awaited = append(v.awaited, n)
+		}
+		switch n = v.inPlace(n); {
+		case n.Revoked || n.Address == "":
+		case n.Retired:
+			retired = append(retired, n)
+		default:
+			v.roster = append(v.roster, n)
 		}
 	}
 	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining }) { // only the retired hold the lab's claims
@@ -144,6 +149,17 @@ func newView(records []*record) *View {
 	v.policies = policiesOf(v.retentions)
 	v.digests, v.signers = digestsOf(v.records), sync.OnceValue(v.allSigners)
 	return v
+}
+
+// inPlace gives a key whose address is not known the place of the name's last key that had one. A handshake brings an
+// enrolment without its address, and that must take nobody off the roster.
+func (v *View) inPlace(n Node) Node {
+	if n.Address != "" || n.Revoked || v.placed[n.Name] == nil {
+		return n
+	}
+	before := v.node(v.placed[n.Name])
+	before.Enrolment, before.Rank, before.Expected = n.Enrolment, n.Rank, n.Expected
+	return before
 }
 
 func (v *View) apply(r *record) {
@@ -230,7 +246,7 @@ func (v *View) agent(enrolment *record) Agent {
 // Stale is closed once the registry has a newer view.
 func (v *View) Stale() <-chan struct{} { return v.stale }
 
-// Roster lists, by ascending rank, the nodes that have announced an address and
+// Roster lists, by ascending rank, the nodes that have announced an address, under any key, and
 // are neither retired nor revoked. Until one of those has joined, it lists those that were retired last too.
 func (v *View) Roster() []Node { return v.roster }
 
