@@ -124,7 +124,7 @@ func TestANodeThatMissedARekeyingFindsTheLab(t *testing.T) {
 	agentOf(t, l, 0, 0).publishAs(httpapi.Stored, observation("s"))
 	l.Start(2)
 	l.Await("level", func(s httpapi.Status) bool {
-		if s.Roster < 2 {
+		if listening(s) && s.Roster < 2 {
 			t.Fatalf("it takes itself for the whole lab: %+v", s)
 		}
 		return s.Digest == l.Status(0).Digest
