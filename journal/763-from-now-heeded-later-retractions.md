@@ -5,7 +5,7 @@
 **Cause.** What had stood was worked out from today's witnesses, so a retraction from after the start was heeded. The same misjudged a conclusion whose root is retracted, and missed a page where the retraction of one claim lets two earlier copies stand.
 
 **Fix.** One list of the claims since the start names the findings with a retraction. A list of each retracting agent's claims names its conclusions from those (`pager/changes.go`). Only these findings are judged again, under the retractions of that time, and each claim is fetched once (`pager/past.go`).
-Nothing is listed if every finding has only witnesses and relays. If the lists outgrow the work that they would save, all other findings are judged.
+Nothing is listed if every finding has only witnesses and relays. If the lists outgrow the work that they would save, the claims of each other finding are read. See also [840](840-first-start-explained-each-copied-finding.md), [841](841-first-start-walked-untouched-ancestry.md) and [843](843-rise-missed-after-a-retraction-dated-ahead.md), which this fix caused.
 
 **What failed.** Adding back the retracted witnesses alone would count an original and its copy as two, and a borrowed derivation as one.
 A first fix gave the right pages and was taken out, as it held them all back. It made a call for each finding with more statements than witnesses, and scanned a finding for each retracted claim in each statement's ancestry.

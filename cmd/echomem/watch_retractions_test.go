@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pager"
@@ -28,14 +29,21 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 	}
 	retract := func(agent int, id string) { say(agent, client.Request{Kind: client.Retract, Parents: []string{id}}) }
 
+	observe(0, "f stood", "")
 	replaced, root := observe(0, "f replaced", ""), observe(0, "root", "")
 	derive(0, "f root replaced", root)
 	retract(0, observe(0, "f retracted before", ""))
 	original, borrowed := observe(0, "f copy", "job"), derive(0, "f borrowed", observe(1, "lent", ""))
-	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f borrowed"} {
+	for _, subject := range []string{"f stood", "f replaced", "f root replaced", "f retracted before", "f borrowed"} {
 		observe(1, subject, "")
 	}
 	observe(1, "f copy", "job")
+	ahead := observe(0, "f retracted ahead", "")
+	observe(1, "f retracted ahead", "")
+	say(0, client.Request{Kind: client.Retract, Parents: []string{ahead}, At: time.Now().Add(9 * time.Minute)})
+	observe(1, "f reopened", "")
+	resolve := say(0, client.Request{Kind: client.Resolve, Parents: []string{observe(0, "f reopened", "")}})
+	retract(0, resolve)
 	// A retraction of a root lets two copies stand, in a finding that gets no claim.
 	runs := observe(0, "runs", "one")
 	derive(0, "f copies freed", runs, observe(0, "runs", "two"))
@@ -50,12 +58,13 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 		pagers[name] = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: client.Threshold{Prefix: "f ", MinCount: 2, MinNodes: 1, Open: open, FromNow: true}, Waiting: func(error) {}}
 		_ = pagers[name].Run(ended, filepath.Join(dir, name))
 	}
-	for _, id := range []string{replaced, root, original, borrowed, runs} {
+	for _, id := range []string{replaced, root, original, borrowed, runs, resolve} {
 		retract(0, id)
 	}
-	for _, subject := range []string{"f replaced", "f root replaced", "f retracted before", "f copy", "f borrowed"} {
+	for _, subject := range []string{"f stood", "f replaced", "f root replaced", "f retracted before", "f copy", "f borrowed"} {
 		observe(0, subject, "")
 	}
+	observe(2, "f retracted ahead", "")
 	for name, p := range pagers {
 		// The last finding is made once the pager has begun to report, and so comes after all that stood.
 		var got []string
@@ -75,7 +84,7 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 		_ = p.Run(ctx, filepath.Join(dir, name))
 		cancel()
 		slices.Sort(got)
-		if want := []string{"f borrowed", "f copies freed", "f copy", "f retracted before"}; !slices.Equal(got, want) {
+		if want := []string{"f borrowed", "f copies freed", "f copy", "f retracted ahead", "f retracted before"}; !slices.Equal(got, want) {
 			t.Errorf("by %s it paged %q, want %q", name, got, want)
 		}
 		state, err := os.ReadFile(filepath.Join(dir, name))

@@ -85,9 +85,14 @@ func (p *past) cited(ctx context.Context, f client.Finding, enough int) (int, er
 // openCount counts the origins with a standing claim that no resolve has closed. One that was
 // retracted since had closed it then, and one that was made since lets only what follows it be news.
 func (p *past) openCount(ctx context.Context, f client.Finding, standing, copies []*step) (int, error) {
-	resolved := f.ResolvedAt
+	resolved, gone := f.ResolvedAt, map[*step]bool{} // whether each retracted resolve was so by the moment
 	for _, s := range p.findings[f.ID].steps {
-		if undone := p.target(s); undone != nil && s.At.After(p.moment) && undone.Kind == client.Resolve && !undone.Revoked && undone.At.After(resolved) {
+		if undone := p.target(s); undone != nil && undone.Kind == client.Resolve && !undone.Revoked {
+			gone[undone] = gone[undone] || !s.At.After(p.moment)
+		}
+	}
+	for undone, already := range gone {
+		if !already && undone.At.After(resolved) {
 			resolved = undone.At
 		}
 	}

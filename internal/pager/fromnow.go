@@ -31,11 +31,12 @@ func (r *run) skipStanding(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	then := newPast(r.Node, start)
+	then := newPast(r.Node, start, ahead)
 	for _, f := range findings {
-		var err error
-		if f.LastAt.After(start) || changes[f.ID] != unchanged {
-			f, err = then.asOf(ctx, f, changes[f.ID], s)
+		how, err := then.confirm(ctx, f.ID, changes[f.ID])
+		// A borrowed derivation, or the retraction of a resolve, leaves LastAt and Count as they are.
+		if err == nil && (f.LastAt.After(start) || how == shaken || how == added && (s.Open || s.MinCited > f.Count)) {
+			f, err = then.asOf(ctx, f, how, s)
 		}
 		switch view, notFound := missing(err); {
 		case view != nil: // it has expired since it was listed

@@ -16,6 +16,7 @@ const mostRuns = 256
 type past struct {
 	node     *client.Client
 	moment   time.Time
+	ahead    time.Duration // how far this clock is ahead of the node's
 	steps    map[string]*step
 	findings map[string]*history
 	walks    int
@@ -37,8 +38,8 @@ type history struct {
 	before, since map[string]string
 }
 
-func newPast(node *client.Client, moment time.Time) *past {
-	return &past{node: node, moment: moment, steps: map[string]*step{}, findings: map[string]*history{}}
+func newPast(node *client.Client, moment time.Time, ahead time.Duration) *past {
+	return &past{node: node, moment: moment, ahead: ahead, steps: map[string]*step{}, findings: map[string]*history{}}
 }
 
 func (p *past) keep(c client.Claim) *step {
@@ -63,10 +64,11 @@ func (p *past) historyOf(ctx context.Context, finding string) (*history, error) 
 		}
 	}
 	slices.SortFunc(h.steps, func(a, b *step) int { return strings.Compare(a.ID, b.ID) })
+	now := time.Now().Add(-p.ahead)
 	for _, s := range h.steps {
 		switch target := p.target(s); {
 		case target == nil || target.Kind != client.Observe && target.Kind != client.Derive:
-		case s.At.After(p.moment):
+		case s.At.After(p.moment) && !s.At.After(now): // one that is dated ahead says nothing of when it was made
 			h.since[s.Agent] = s.ID
 		default:
 			h.before[s.Agent] = s.ID
@@ -130,6 +132,29 @@ func (p *past) meet(ctx context.Context, s *step) (err error) {
 		s.withdrawn, err = p.wasWithdrawn(ctx, s)
 	}
 	return err
+}
+
+// confirm leaves a finding shaken only if it has a statement that is withdrawn now, and was not at the moment.
+// Otherwise the node's word holds, and the ancestry of what stands need not be read.
+func (p *past) confirm(ctx context.Context, finding string, how change) (change, error) {
+	if how != shaken {
+		return how, nil
+	}
+	h, err := p.historyOf(ctx, finding)
+	if err != nil {
+		return how, err
+	}
+	how = unchanged
+	for _, s := range h.steps {
+		if s.At.After(p.moment) {
+			how = added
+		} else if s.Reason == client.Retracted || s.Reason == client.RootsWithdrawn {
+			if reason, err := p.judge(ctx, s, map[string][]string{}); reason == "" || err != nil {
+				return shaken, err
+			}
+		}
+	}
+	return how, nil
 }
 
 // live returns a finding's earlier statements that stood at the moment, and those that were only copies.

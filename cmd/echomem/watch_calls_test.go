@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pager"
+)
+
+// An afterEach is a transport that is called with each request once its answer has begun.
+type afterEach func(*http.Request)
+
+func (after afterEach) RoundTrip(r *http.Request) (*http.Response, error) {
+	defer after(r)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (after afterEach) option() client.Option {
+	return client.HTTPClient(&http.Client{Transport: after})
+}
+
+func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
+	t.Parallel()
+	const many = 100
+	for _, name := range []string{"copies", "chain beneath", "chain and an old retraction", "chain and an old resolve"} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := startMCPCluster(t, 1)
+			say := func(agent int, r client.Request) string {
+				c, err := nodes[0].Node.Client(agent).Publish(t.Context(), r)
+				must(t, err)
+				return c.ID
+			}
+			state := func(agent int, kind client.Kind, subject, run string, parents ...string) string {
+				return say(agent, client.Request{Kind: kind, Subject: subject, Verdict: "bad", Run: run, Parents: parents})
+			}
+			report := func(agent int, run string, findings int) {
+				for i := range findings {
+					state(agent, client.Observe, fmt.Sprint("result ", i), run)
+				}
+			}
+			switch name {
+			case "chain and an old retraction":
+				root := state(2, client.Observe, "root", "")
+				state(2, client.Derive, "old", "", root)
+				say(2, client.Request{Kind: client.Retract, Parents: []string{root}})
+			case "chain and an old resolve":
+				say(2, client.Request{Kind: client.Resolve, Parents: []string{state(2, client.Observe, "old", "")}})
+			}
+			results := 3 * many // more than the lists of changes are read for
+			if name == "copies" {
+				results = many
+				report(0, "one", many)
+				report(1, "two", many)
+			} else {
+				state(1, client.Observe, "old", "")
+				last := state(0, client.Observe, "old", "")
+				for range many {
+					last = state(0, client.Derive, "notes", "", last)
+				}
+				state(0, client.Derive, "old", "", last)
+			}
+
+			var calls atomic.Int64
+			node := nodes[0].Node.Client(0).With(afterEach(func(*http.Request) { calls.Add(1) }).option())
+			p := pager.Pager{Node: node, Threshold: client.Threshold{MinCount: 2, Open: name == "chain and an old resolve", FromNow: true}, Waiting: func(error) {}}
+			file := filepath.Join(t.TempDir(), "state")
+			ended, cancel := context.WithCancel(t.Context())
+			cancel()
+			_ = p.Run(ended, file)
+			report(2, "one", results)
+			state(0, client.Observe, "new", "")
+			state(1, client.Observe, "new", "")
+
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			p.Deliver = func(r pager.Report) error {
+				if cancel(); r.Subject != "new" || calls.Load() > many/5 {
+					t.Errorf("it paged %q after %d calls", r.Subject, calls.Load())
+				}
+				return nil
+			}
+			if err := p.Run(ctx, file); ctx.Err() == nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
