@@ -34,11 +34,11 @@ func (im *Import) observeAgain(ctx context.Context, node *client.Client, round [
 		}
 		runs := item.fileRuns
 		if item.named {
-			stands, err := im.stands(ctx, node, c)
+			held, err := im.judged(ctx, node, c)
 			if err != nil {
 				return err
 			}
-			if !stands && (c.Reason != client.Retracted || item.observed.At.IsZero()) { // with its `at`, the others are retracted too
+			if fails(held) && (held.Reason != client.Retracted || item.observed.At.IsZero()) { // with its `at`, the others are retracted too
 				if runs, err = sharedRuns(ctx, node, item); err != nil {
 					return err
 				}
@@ -92,17 +92,17 @@ func sharedRuns(ctx context.Context, node *client.Client, item Item) ([]string, 
 	}), nil
 }
 
-// stands asks again where a node that is catching up did not say. A copy stays one whatever the node has yet
-// to fetch. For any other answer the import waits for the node, once, and then goes by what that holds.
-func (im *Import) stands(ctx context.Context, node *client.Client, c *client.Claim) (bool, error) {
+// judged returns a claim with whether it stands, and why not. It asks again where a node that is catching up did not say.
+// A copy stays one whatever the node has yet to fetch. For any other answer the import waits for the node, once, and then goes by what that holds.
+func (im *Import) judged(ctx context.Context, node *client.Client, c *client.Claim) (client.Claim, error) {
 	if c.Stands != nil {
-		return *c.Stands, nil
+		return *c, nil
 	}
 	held, err := node.With(client.Stale()).Claim(ctx, c.ID)
 	if err == nil && !fails(held) && !im.waited {
 		held, err = caughtUp(im, node, func(node *client.Client) (client.Claim, error) { return node.Claim(ctx, c.ID) })
 	}
-	return !fails(held), err
+	return held, err
 }
 
 // caughtUp waits for a node that is catching up, once in an import, and then reads what it holds.

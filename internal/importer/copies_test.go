@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/client"
 )
@@ -76,6 +77,23 @@ func TestACopyOfANamedRunIsKnownOnANodeThatIsCatchingUp(t *testing.T) {
 		if len(runs) != c.claims {
 			t.Errorf("%s: sent the runs %q, want %d", c.what, runs, c.claims)
 		}
+	}
+}
+
+func TestARetractedNamedRunTakesItsFilesRunsAlongOnANodeThatIsCatchingUp(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			_, _ = fmt.Fprint(w, `{"results":[{"id":"claim-1","status":"local","stands":false}]}`)
+		} else {
+			_, _ = fmt.Fprint(w, `{"stands":false,"reason":"retracted"}`)
+		}
+	}))
+	defer node.Close()
+	im := Import{Summary: Summary{Stored: 1}}
+	observed := &client.Request{Kind: client.Observe, Subject: "s", Verdict: "v", Run: "job", At: time.Now()}
+	item := Item{observed: observed, named: true, fileRuns: []string{"file"}, claim: &client.Claim{ID: "claim-0", Status: client.Stored}}
+	if err := im.useFileRuns(t.Context(), client.New(node.URL, "token", client.RetryFor(0)), []Item{item}); err != nil || item.claim.Status != client.Local {
+		t.Errorf("the file's run was not published: %v", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,9 +19,25 @@ import (
 )
 
 // A listingNode keeps what it is sent, and lists it. The token is the agent's name.
-type listingNode struct{ claims []client.Claim }
+type listingNode struct {
+	mu     sync.Mutex
+	claims []client.Claim
+	down   atomic.Bool
+	timed  int // the requests that had an at
+}
+
+func (n *listingNode) add(c client.Claim) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.claims = append(n.claims, c)
+}
 
 func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if n.down.Load() {
+		return nil, io.ErrClosedPipe
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	w, agent := httptest.NewRecorder(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	answer := map[string]any{"agent": agent, "claims": n.claims}
 	if r.URL.Path == "/v1/status" {
@@ -33,7 +50,9 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		var results []client.Claim
 		for _, request := range batch.Claims {
 			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: cmp.Or(request.At, request.DefaultAt), Status: client.Stored}
-			c.Subject, c.Verdict = request.Subject, request.Verdict
+			if c.Subject, c.Verdict = request.Subject, request.Verdict; !request.At.IsZero() {
+				n.timed++
+			}
 			n.claims, results = append(n.claims, c), append(results, c)
 		}
 		answer = map[string]any{"results": results}
@@ -44,10 +63,11 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) {
 	t.Helper()
-	source, err := Open("-", file, Options{Project: project})
+	node := client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n}))
+	im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
+	source, err := im.Open(t.Context(), node, "-", file, Options{Project: project})
 	if err == nil {
-		im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
-		err = im.Publish(t.Context(), client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n})), source)
+		err = im.Publish(t.Context(), node, source)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -106,6 +126,37 @@ func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
 			t.Errorf("it is dated %v after it came", node.claims[1].At.Sub(start))
 		}
 	})
+}
+
+func TestAPipedFaultGoesByWhenARetractionWasMadeAndNotByItsDate(t *testing.T) {
+	// A step is a retraction, a fault, noise, or the node going down or up.
+	// The retraction is dated 4 s ahead, which has passed when the pipe closes. The node moves a fault past it unless that has an at.
+	for steps, before := range map[string]bool{"rf": false, "nrf": false, "rfn": false, "frf": false, "fr": true, "frn": true, "r!f!": false, "!f!r": true} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &listingNode{}
+			out, in := io.Pipe()
+			go func() {
+				for i, step := range steps {
+					switch step {
+					case 'r':
+						node.add(client.Claim{ID: "r", Kind: client.Retract, Agent: "ada", At: time.Now().Add(4 * time.Second)})
+					case 'f':
+						_, _ = fmt.Fprintf(in, "==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x1 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", i+1)
+					case '!':
+						node.down.Store(!node.down.Load())
+					case 'n':
+						_, _ = io.WriteString(in, "noise\n")
+					}
+					time.Sleep(time.Second)
+				}
+				time.Sleep(time.Minute)
+				_ = in.Close()
+			}()
+			if node.take(t, "ada", "p", out); (node.timed > 0) != before {
+				t.Errorf("%s: %d requests had an at", steps, node.timed)
+			}
+		})
+	}
 }
 
 func TestAPartOfALogIsACopyAndAnotherRunIsNot(t *testing.T) {
