@@ -4,7 +4,7 @@
 
 **Cause.** When the list of later claims grew too long, every finding was judged again, with a call for each ancestor.
 
-**Fix.** A retraction changes a count only by withdrawing a statement. So the pager first reads the finding's own claims, and judges it again only if one that is withdrawn now was not so at the start (`confirm` in `pager/past.go`). The first page takes 0.04 s.
+**Fix.** A retraction changes a count only by withdrawing a statement. So the pager first reads the finding's own claims, and judges it again only if one that is withdrawn now was not so at the start (`confirm` in `pager/past.go`). The first page takes 0.04 s, or 2 s (for 19 s) with the chain inside the finding and 50,200 later claims.
 
 **Test.** `TestFromNowMakesNoCallForEachCopyOrAncestor` counted over 100 calls in its three chains without it. `TestFromNowAgreesWithWhatTheNodeHadSaid` passed with 12 other seeds too.
 
