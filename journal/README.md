@@ -216,15 +216,15 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [179. An export after damage replaced the good backup](179-an-export-after-damage-replaced-the-good-one.md)
 - [186. A `retain` that had missed a `retain --all` reset `--at-least`](186-missed-end-of-a-policy.md)
 - [187. Undoing a forced drop filled the other disks, which then deleted the rest](187-an-undo-filled-the-disk.md)
-- [188. A drop's own write fills a nearly full disk, and that ends the grace (open)](188-a-drop-fills-a-tight-disk.md)
+- [188. A drop's own write filled a nearly full disk, and that ended the grace](188-a-drop-fills-a-tight-disk.md)
 - [189. Past 1,024 awaited parents, expired claims came back](189-joined-spans-brought-claims-back.md)
 - [193. Once every disk was lost, an export emptied the backup](193-export-after-every-disk-is-lost.md)
 - [194. A drain passed on the last copy of a pending claim as one that may expire](194-drain-passed-on-a-mere-copy.md)
 - [195. An old pending claim had one copy, and every gauge was 0](195-old-pending-claim-had-one-copy.md)
 - [196. A purge took stored claims that waited for a damaged ancestor](196-purge-behind-damage.md)
 - [197. Damage that an upgrade found was not counted as a loss](197-damage-found-by-an-upgrade.md)
-- [198. After a whole restore, one claim that is dated ahead keeps exports refused (open)](198-a-claim-dated-ahead-locks-the-export.md)
-- [199. A node that had flushed nothing yet exports nothing after every disk is lost (open)](199-unflushed-node-exports-nothing.md)
+- [198. After a whole restore, one claim that was dated ahead kept exports refused](198-a-claim-dated-ahead-locks-the-export.md)
+- [199. A node that knew of no loss replaced the last backup by an empty one](199-unflushed-node-exports-nothing.md)
 - [201: Tab completion put another agent's command on the line](201-completion-puts-a-command-on-the-line.md)
 - [202: Variation selectors, fillers and joiners were printed raw](202-invisible-characters-printed-raw.md)
 - [203: In fish, a second Tab ran another agent's command](203-fish-evaluates-the-line.md)
@@ -519,14 +519,36 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [751. A running import stopped when its node refilled](751-import-stops-in-a-refill.md)
 - [752. Runs that share a process id counted once](752-runs-that-share-a-pid.md)
 - [753. Importing a whole log again could undo a retraction](753-import-again-undoes-a-retraction.md)
-- [754. A piped copy of a growing log counts again (open)](754-piped-copy-takes-a-held-run.md)
+- [754. A piped copy of a growing log counted again](754-piped-copy-takes-a-held-run.md)
 - [755. A vendored build split a Go crash in a dependency](755-vendored-build-splits-one-crash.md)
 - [760. A pager that was moved in a split took the far side's state for a later one](760-pager-takes-the-far-side-for-a-successor.md)
 - [761. A pager with the state file of 0.2.0 paged a false fall](761-upgraded-pager-pages-a-false-fall.md)
 - [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](762-from-now-and-roots-dated-ahead.md)
-- [763. `--from now` misjudges what stood if a witness is retracted while its node is down](763-from-now-heeded-later-retractions.md)
+- [763. `--from now` misjudged what stood if a witness was retracted while its node was down](763-from-now-heeded-later-retractions.md)
 - [764. MCP's structured content kept backspace, form feed and carriage return](764-structured-content-kept-backspace-and-return.md)
 - [765. A moved pager reported a false fall for a whole `--at-least` after a policy was loosened](765-one-loosening-taken-for-many.md)
 - [770. gcc's static function was confused with public ones of its name](770-static-function-beside-public-ones.md)
 - [771. Two conversions to a type with a scope were one fault in one log](771-conversions-to-a-scoped-type-in-one-log.md)
 - [772. gcc's crashes in static functions of `Png` and `Gif` can be one finding, though clang has named both](772-static-functions-in-capital-namespaces-join.md)
+- [780. A node that waited to undo a drop answered without the hidden claims](780-a-node-that-waited-to-undo-answered.md)
+- [785. Once the horizon has passed a partial loss, an export replaces the backup (open)](785-rolled-back-lab-replaces-a-backup.md)
+- [790. A retraction between two nodes' markings brings a claim back](790-retraction-between-markings.md)
+- [800. A finding that reached `--keep-count` by a retraction elsewhere was deleted](800-a-retraction-elsewhere-did-not-pin.md)
+- [801. A kill during a refill locked `export`](801-a-kill-in-a-refill-locked-the-export.md)
+- [802. A system library's symbols passed for the program's](802-system-library-symbols-join-bugs.md)
+- [803. Recursions through a library were one finding](803-recursion-through-a-library-joins-bugs.md)
+- [804. A panic with no stack at a fetched crate's line joined bugs](804-stackless-panic-in-a-crate-joins-bugs.md)
+- [805. A crate fetched by git was taken for the program](805-git-crate-joins-and-splits.md)
+- [806. A program checked out below `vendor` was taken for a library](806-checkout-below-vendor-is-a-library.md)
+- [807. The Python client gave up on an upload that kept moving](807-python-gave-up-on-a-slow-upload.md)
+- [808. A retraction made one file count twice](808-retraction-makes-one-file-count-twice.md)
+- [809. A URL kept its password if its slashes were escaped, or it had no scheme](809-password-in-an-escaped-url.md)
+- [815. Importing JSON Lines again undid a retraction](815-json-lines-again-undoes-a-retraction.md)
+- [817. The Python client took a refusal for no answer](817-python-took-a-refusal-for-no-answer.md)
+- [818. Two simulated overloads miss their limits on some seeds (open)](818-overload-tests-fail-on-some-seeds.md)
+- [820. In Python, the parts of an explanation were never partial](820-python-parts-of-an-explanation-were-never-partial.md)
+- [821. MCP took a pending claim for a failed publish](821-mcp-took-a-pending-claim-for-a-failed-publish.md)
+- [822. A blank search listed everything](822-a-blank-search-listed-everything.md)
+- [823. A line could not name the finding of an earlier line](823-a-line-could-not-name-an-earlier-lines-finding.md)
+- [824. A second report of an old run reopens a finding](824-second-report-of-an-old-run-reopens.md)
+- [831. A drain left behind the claims that a drop could still undo](831-a-drain-skipped-what-could-be-undone.md)
