@@ -73,3 +73,20 @@ func TestWithholdingAResolveHidesOnlyItsNote(t *testing.T) {
 		}
 	}
 }
+
+// The record must name the finding, which may outlast the claim.
+func TestAStatementThatIsWithheldWhilePendingIsHiddenInItsFinding(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 1)
+	agent, absent := nodes[0].Node.Client(0), "0000000000000001-"+strings.Repeat("a1", 32)
+	leak, err := agent.Publish(t.Context(), client.Request{Kind: client.Derive, Parents: []string{absent}, Subject: " db ", Body: "hunter2 <é>\n"})
+	must(t, err)
+	withholdInLab(t, lab.Dir, nodes[0], leak.ID)
+	for body, hidden := range map[string]bool{"hunter2 <é>\n": true, "other": false} {
+		c, err := agent.Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "db", Body: body})
+		must(t, err)
+		if c.Withheld != hidden || (c.Body == "") != hidden {
+			t.Errorf("%q is shown as %q, withheld: %v", body, c.Body, c.Withheld)
+		}
+	}
+}

@@ -62,10 +62,14 @@ func (a *Admin) Withhold(ctx context.Context, id string) (Change, error) {
 		return Change{}, err
 	}
 	var finding claim.FindingID
-	if c.Verdict == "" && c.Kind != client.Retract && c.Kind != client.Resolve && c.Finding != "" {
+	switch {
+	case c.Verdict != "" || c.Kind == client.Retract || c.Kind == client.Resolve:
+	case c.Finding != "":
 		if finding, err = claim.ParseFindingID(c.Finding); err != nil {
 			return Change{}, err
 		}
+	case !c.Withheld: // a pending claim is in no finding yet, but its text says which it will join
+		finding = claim.FindingOf(c.Subject, "", c.Body)
 	}
 	record, err := a.authority.Withhold(source, finding)
 	if err != nil {
