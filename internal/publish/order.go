@@ -168,11 +168,19 @@ func (s *sealer) isUnfounded(r *Draft) (bool, error) {
 }
 
 // NotePurge must be called once pending claims have been deleted.
-func (p *Publisher) NotePurge() { p.poolSince.Store(time.Now().UnixMicro()) }
+func (p *Publisher) NotePurge() { p.noteLoss(0) }
 
-// mayHaveFollowedLost reports whether a request is older than the last time that the pool may have lost claims.
+// noteLoss records that a claim which others may have followed is not held. Its clock is 0 if that is not known.
+func (p *Publisher) noteLoss(clock uint64) {
+	until := max(time.Now().UnixMicro(), int64(clock))
+	for old := p.lostUntil.Load(); old < until && !p.lostUntil.CompareAndSwap(old, until); {
+		old = p.lostUntil.Load()
+	}
+}
+
+// mayHaveFollowedLost reports whether a request is old enough to have followed a claim that was pending or in its batch, and is gone.
 func (p *Publisher) mayHaveFollowedLost(r *Draft) bool {
-	return r.Timing != nil && int64(r.Timing.Given) <= p.poolSince.Load()
+	return r.Timing != nil && int64(r.Timing.Given) <= p.lostUntil.Load()
 }
 
 // mayLackAttempt reports whether a request is older than this process, whose disk may have lost what came of it.
@@ -181,9 +189,12 @@ func (p *Publisher) mayLackAttempt(r *Draft) bool {
 }
 
 // checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a
-// retraction whose parent is missing, and for a resolve whose parent the node chose.
+// retraction whose parent is missing, and for a resolve whose parent the node chose. A time that the agent chose does not
+// say how old the request is, so any such resolve may be a retry.
 func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
-	if p.kind != claim.Retract && r.Finding == nil || !s.mayLackAttempt(r) {
+	chosen := r.Finding != nil
+	unsure := (chosen || p.kind == claim.Retract) && s.mayLackAttempt(r) || chosen && r.Dated && s.Doubted()
+	if !unsure {
 		return nil
 	}
 	if held, err := s.Store.Held([]claim.ID{p.ID}); err != nil || held[0] != 0 {
@@ -193,7 +204,7 @@ func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
 }
 
 // earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks,
-// unless it followed a pending claim that has gone. It then shows in the clock of one of its origin's claims on its own side.
+// unless it followed a claim that has gone. It then shows in the clock of one of its origin's claims on its own side.
 func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after uint64, found bool, err error) {
 	if after, found, err = s.heldWith(p, append([]uint64{0}, clocks...)); found || err != nil {
 		return after, found, err

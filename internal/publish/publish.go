@@ -55,8 +55,9 @@ type Publisher struct {
 	underway    underway
 	corrections corrections
 	started     time.Time
-	// poolSince is the machine's time at the last start or purge, in microseconds. No pending claim has been lost since.
-	poolSince atomic.Int64
+	// lostUntil is the machine's time at the last start, purge or refusal in a batch, in microseconds, or the refused claim's clock.
+	// No later request has followed a claim that is gone.
+	lostUntil atomic.Int64
 	// reading bounds the claims that inherit their text and are being read for their Outcomes. The rest are left to the caller.
 	reading *semaphore.Weighted
 }
@@ -67,7 +68,7 @@ func New(c Config) *Publisher {
 		Config: c, started: time.Now(), reading: semaphore.NewWeighted(2),
 		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)},
 	}
-	p.poolSince.Store(time.Now().UnixMicro())
+	p.lostUntil.Store(time.Now().UnixMicro())
 	return p
 }
 
@@ -178,8 +179,11 @@ func (p *Publisher) ingest(ctx context.Context, r *Request, group []*Outcome) ([
 	for i, o := range sealed {
 		if o.Err = p.classify(o, &results[i]); o.Err == nil {
 			taken = append(taken, o)
-		} else {
-			o.block = claim.Block{} // a batch's reply may take long
+			continue
+		}
+		o.block = claim.Block{} // a batch's reply may take long
+		if r.Batch && o.finding != (claim.FindingID{}) && !o.unfounded {
+			p.noteLoss(o.ID.Clock())
 		}
 	}
 	return taken, nil
