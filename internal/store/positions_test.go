@@ -173,3 +173,25 @@ func TestAWatchIsGoneIfARestartLostTheOrderOfClaimsAndRecords(t *testing.T) {
 	}
 	w.equal("the error", err, ErrGone)
 }
+
+func TestACursorWhoseClaimHasExpiredIsTakenOnlyWhereItWasGiven(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	var claims []*made
+	for i := range 3000 {
+		claims = append(claims, w.observe(0, fmt.Sprint("s", i)))
+	}
+	given, other := w.open(disktest.New()), w.open(disktest.New())
+	ingest(t, given, claims[:3]...)
+	_, next, err := given.Claims(t.Context(), ClaimQuery{Limit: 1})
+	must(t, err)
+	for s, want := range map[*Store]error{given: nil, other: ErrBadCursor} {
+		for batch := range slices.Chunk(claims, 100) {
+			ingest(t, s, batch...)
+			must(t, s.checkpoints.take())
+		}
+		must(t, drop(s, claims[:2500]))
+		must(t, s.Reclaim(t.Context()))
+		_, _, err := s.Claims(t.Context(), ClaimQuery{After: next})
+		w.equal("the error", err, want)
+	}
+}

@@ -2,8 +2,10 @@ package query
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -57,7 +59,7 @@ func page[T interface{ size() int }](
 			}
 		}
 		if full {
-			cursor = token(v.Head, slices.Clone(key))
+			cursor = token(v.Head, slices.Clone(key)) + "." + hex.EncodeToString(v.opening)
 		}
 		return !full
 	})
@@ -71,11 +73,12 @@ func (v *view) parseCursor(cursor string) (m ledger.Mark, key []byte, err error)
 	if cursor == "" {
 		return m, nil, nil
 	}
+	cursor, opening, _ := strings.Cut(cursor, ".")
 	m, key, err = v.parseToken(cursor)
 	switch {
 	case !errors.Is(err, ErrGone):
 		return m, key, err
-	case v.overtaken(m): // its claim has expired, so its history cannot be checked
+	case v.overtaken(m) && opening == hex.EncodeToString(v.opening): // its claim has expired, but seqs change only as a store opens
 		return m, key, nil
 	}
 	return m, nil, ErrBadCursor
