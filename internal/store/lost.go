@@ -84,7 +84,8 @@ func (rs *receipts) accept(entries []*tally.Entry, signedHere bool) {
 
 // regain lowers the count by the claims that have come from elsewhere, up to a position in the log.
 //
-// One that is dated after the refill is a new one, unless a lost one was dated ahead. The return of the latest shows that.
+// One that is dated after the refill is a new one, unless a lost one was dated ahead. So it counts only once the latest is back, and only
+// together with one from before the refill: a restore brings those too, and an agent's retry of the latest does not.
 func (rs *receipts) regain(clocks []uint64, position uint64) {
 	rs.update(func(r *receipt) {
 		lost, before, latest, back := rs.lost.Load(), rs.lostBefore.Load(), rs.latest.Load(), uint64(0)
@@ -92,12 +93,16 @@ func (rs *receipts) regain(clocks []uint64, position uint64) {
 			switch {
 			case before == 0 || clock < before:
 				back++
+				r.Unpaired++
 			case clock < latest:
-				rs.undecided.Add(1)
+				r.Undecided++
 			case clock == latest:
-				back, before = back+1+rs.undecided.Swap(0), latest+1
-				rs.lostBefore.Store(before)
+				back++
+				r.LatestBack = true
 			}
+		}
+		if pairs := min(r.Undecided, r.Unpaired); r.LatestBack {
+			back, r.Undecided, r.Unpaired = back+pairs, r.Undecided-pairs, r.Unpaired-pairs
 		}
 		rs.lost.CompareAndSwap(lost, lost-min(lost, back)) // unless Refilled has cleared it
 		r.Counted = position + 1

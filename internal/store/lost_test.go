@@ -140,3 +140,28 @@ func TestLostClaimsThatReachedTheLogAndNotTheReceiptAreBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOneClaimThatIsDatedAheadLetsNoNewOnesMakeUpForTheRest(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, past := open(t, w.withReceipt(fs)), w.loners(20, 10)
+	caughtUp := w.now()
+	w.elapsed += 100
+	fresh := w.loners(60, 10)
+	w.elapsed += 100
+	ahead := w.loners(3, 10)
+	ingest(t, s, append(ahead[:3:3], past...)...)
+	must(t, errors.Join(s.Close(), disk.RemoveAll(fs, "data")))
+
+	s = open(t, w.withReceipt(fs))
+	s.Refilled(caughtUp+1, false)
+	ingest(t, s, fresh[:30]...)
+	ingest(t, s, ahead[2])
+	ingest(t, s, fresh[30:]...)
+	w.equal("lost, after a retry of the latest", s.Lost(), uint64(22))
+	s.DoubtRecorded()
+	must(t, s.Close())
+
+	s = open(t, w.withReceipt(fs))
+	ingest(t, s, append(ahead[:2:2], past...)...)
+	w.equal("lost, after a restore", s.Lost(), uint64(0))
+}

@@ -55,6 +55,9 @@ type receipt struct {
 	Latest, Undecided uint64
 	// Counted, unless it is 0, is one more than the number of the log's claims that Lost allows for.
 	Counted uint64
+	// Unpaired counts the claims from before LostBefore that are back, less the Undecided ones that have counted with them since LatestBack.
+	Unpaired   uint64
+	LatestBack bool
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -71,7 +74,7 @@ type receipts struct {
 	damaged bool
 	dirty   chan struct{}
 	// Each update copies these to last.
-	lost, lostBefore, latest, undecided atomic.Uint64
+	lost, lostBefore, latest atomic.Uint64
 
 	mu   sync.Mutex
 	file disk.File // nil until Open has judged the store
@@ -106,7 +109,7 @@ func (rs *receipts) update(change func(*receipt)) {
 	before := rs.last
 	change(&rs.last)
 	rs.last.Lost, rs.last.LostBefore = rs.lost.Load(), rs.lostBefore.Load()
-	rs.last.Latest, rs.last.Undecided = rs.latest.Load(), rs.undecided.Load()
+	rs.last.Latest = rs.latest.Load()
 	if rs.last != before && rs.file != nil {
 		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
 		signal(rs.dirty)
@@ -230,7 +233,7 @@ func (s *Store) openReceipt(flushed bool) {
 		s.doubt = errDoubted
 	}
 	lost, before := s.lostAtOpen()
-	uncounted := s.uncountedAtOpen()
+	uncounted, lostAnew := s.uncountedAtOpen(), s.logLoss() != nil
 	defer s.countFrom(uncounted) // once the receipt has its file, and mu is free
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
@@ -244,15 +247,14 @@ func (s *Store) openReceipt(flushed bool) {
 	rs.lost.Store(lost)
 	rs.lostBefore.Store(before)
 	if r := rs.atOpen; r != nil {
-		rs.last.Latest, rs.last.Undecided = r.Latest, r.Undecided
-	}
-	if before == 0 {
-		rs.last.Undecided = 0
+		rs.last.Latest = r.Latest
+		if !lostAnew {
+			rs.last.Undecided, rs.last.Unpaired, rs.last.LatestBack = r.Undecided, r.Unpaired, r.LatestBack
+		}
 	}
 	if lost > 0 || rs.last.Latest > rs.latest.Load() { // what the replay found is not lost
 		rs.latest.Store(rs.last.Latest)
 	}
-	rs.undecided.Store(rs.last.Undecided)
 	if rs.renew(o) == nil {
 		_ = file.Close()
 	} else {
