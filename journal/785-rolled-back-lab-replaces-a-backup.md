@@ -7,3 +7,6 @@ It takes the loss of every copy of some claims but not of all, and a horizon tha
 
 To tell which old claims a policy would have kept takes a marking over both files. The fix for 199 tries only what needs none: the two must share a claim. Naming some kept findings in the header would be a sample,
 and a void or a late copy of a run lowers a count, so it would also refuse sound exports. We did not build that.
+
+Since [850](850-healthy-lab-stops-its-backups.md) a false alarm costs one failed export, so we weighed two blunt rules, and built neither. To keep every file with a claim that the next lacks would keep each night's under a policy, until the disk is full.
+To doubt a file whose latest claim is gone would catch a lab that went back, but also each export of a healthy lab that exports less often than it keeps claims.

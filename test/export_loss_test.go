@@ -101,6 +101,10 @@ func wantKept(t *testing.T, l *lab.Lab, node int, backup string, lacks int) {
 	if after, _ := os.ReadFile(backup); err == nil || !bytes.Equal(before, after) || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claims", lacks)) {
 		t.Fatalf("export gave %v, and left %d bytes for %d: %s", err, len(after), len(before), out)
 	}
+	beside, _ := filepath.Glob(backup + ".after-*")
+	if len(beside) != 1 || os.Remove(beside[0]) != nil { // so the next export is the first to doubt it again
+		t.Fatalf("the new export is not beside the old: %v", beside)
+	}
 }
 
 func TestNodesThatKnowOfNoLossDoNotReplaceABackup(t *testing.T) {
@@ -139,7 +143,7 @@ func TestAnExportReplacesOneWhoseClaimsHaveExpired(t *testing.T) {
 	l.MustRun(a.Client, "export", nightly)
 	administer(l, "retain", "--all")
 	l.MustRun(a.Client, "export", nightly)
-	l.MustRun(a.Client, "export", weekly)
+	wantKept(t, l, 0, weekly, 100) // the horizon has gone with the policy
 }
 
 func TestABackupIsKeptAfterTheHorizonHasPassedWhatWasLost(t *testing.T) {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/internal/backup"
@@ -9,15 +11,27 @@ import (
 func init() { commands = append(commands, newCoversCommand) }
 
 func newCoversCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "covers NEW OLD",
 		Short: "Check that a new export may replace an old one",
 		Long: "Fail if the export OLD holds a claim that the export NEW lacks, unless that may\n" +
-			"have expired. `echomem export FILE` checks this itself; a script that replaces or\n" +
-			"deletes an export should check first. Either file may be gzipped. It needs no node.",
-		Example:           "  echomem covers new.jsonl.gz lab.jsonl.gz && mv new.jsonl.gz lab.jsonl.gz",
+			"have expired, or if either is not whole. `echomem export FILE` checks this itself;\n" +
+			"a script that deletes an export should check first. Either file may be gzipped.\n" +
+			"It needs no node.",
+		Example:           "  sync new.jsonl.gz && echomem covers --replace new.jsonl.gz lab.jsonl.gz",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: completeFiles,
-		RunE:              func(cmd *cobra.Command, args []string) error { return backup.Covers(cmd.Context(), args[0], args[1]) },
 	}
+	replace := cmd.Flags().Bool("replace", false, "move NEW to OLD as export does, which keeps both if in doubt")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *replace {
+			return backup.Replace(cmd.Context(), args[0], args[1], noteTo(cmd))
+		}
+		return backup.Covers(cmd.Context(), args[0], args[1])
+	}
+	return cmd
+}
+
+func noteTo(cmd *cobra.Command) func(string) {
+	return func(note string) { _, _ = fmt.Fprintln(cmd.ErrOrStderr(), note) }
 }

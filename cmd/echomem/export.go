@@ -20,9 +20,10 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FILE",
 		Short: "Write the node's records and accepted claims to a file",
 		Long: "Write the node's signed records and accepted claims to a file that `echomem restore`\n" +
-			"reads. The file appears only once it is whole, and replaces none that holds a claim\n" +
-			"which it lacks, unless that may have expired. With - it goes to standard output, and\n" +
-			"the summary to standard error. It holds no key, no token and no pending claim.",
+			"reads. The file appears only once it is whole. If the one that it would replace holds\n" +
+			"a claim which it lacks, and which has not expired, both are kept and it fails once.\n" +
+			"With - it goes to standard output, and the summary to standard error. It holds no\n" +
+			"key, no token and no pending claim.",
 		Example:           "  echomem export lab.jsonl",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
@@ -42,7 +43,7 @@ func newExportCommand() *cobra.Command {
 		} else if info, statErr := os.Stat(args[0]); statErr == nil && !info.Mode().IsRegular() {
 			err = errors.New(args[0] + " is not a plain file; give - to write to standard output")
 		} else {
-			exported, err = backup.ExportFile(s.ctx, s.node, args[0], progress.Set)
+			exported, err = backup.ExportFile(s.ctx, s.node, args[0], progress.Set, func(note string) { progress.Clear(); noteTo(cmd)(note) })
 		}
 		progress.Clear()
 		if client.StatusCode(err) == http.StatusForbidden && *dir == "" {

@@ -142,6 +142,9 @@ after_export_and_restore() {
 	{ gunzip <lab.jsonl.gz && printf '{"id":"%016x-%064x"}\n' $((1 << 60)) 1; } | gzip | tee fuller.gz >fuller.copy
 	archive fuller.gz && fail "an archive replaced one that has a claim more"
 	cmp fuller.gz fuller.copy || fail "a refused archive changed the last"
+	gunzip -t <fuller.gz.after-* || fail "a refused archive was thrown away"
+	archive fuller.gz || fail "one file in doubt has stopped the archives"
+	cmp fuller.gz.kept-* fuller.copy || fail "an archive in doubt was destroyed"
 	becomes 3 count rack3 fuzz-3
 	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3

@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,13 +22,14 @@ import (
 // keysAtOnce bounds the memory of a comparison, at 8 bytes each.
 const keysAtOnce = 8 << 20
 
+var errUnsound = errors.New("the new export must replace nothing")
+
 // Covers fails unless the export at one path holds each claim of the file at another, but for those that may have expired since.
 // A node cannot always know that it has lost claims, and so only the last backup can tell. Either file may be gzipped.
 func Covers(ctx context.Context, next, last string) error {
 	lacks, err := countLacking(ctx, next, last, keysAtOnce)
 	if err == nil && lacks > 0 {
-		err = fmt.Errorf("%s holds %s that the new export lacks, and expiry does not account for that, so it must not be replaced. "+
-			"Restore it, and export again. If it is not wanted in this lab, move it away or export to another file", last, terminal.Plural(lacks, "claim"))
+		err = fmt.Errorf("%s holds %s that the new export lacks, and that may have been lost rather than expired", last, terminal.Plural(lacks, "claim"))
 	}
 	return err
 }
@@ -37,16 +39,26 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 	defer held.remove()
 	defer wanted.remove()
 	var now, then header
+	for _, list := range []*keyList{&held, &wanted} {
+		if list.file, err = os.CreateTemp(filepath.Dir(next), "ids.partial-*"); err != nil {
+			return 0, err
+		}
+	}
 	err = readFile(next, func(lines *bufio.Scanner) (err error) {
 		if now, err = readHeader(lines); err != nil {
 			return err
 		}
-		return held.fill(ctx, filepath.Dir(next), lines, 0)
+		return held.fill(ctx, lines, 0)
 	})
-	if err == nil {
-		err = readFile(last, func(lines *bufio.Scanner) error {
-			then, _ = readHeader(lines) // its blocks are worth keeping without one
-			return wanted.fill(ctx, filepath.Dir(next), lines, now.expiredSince(then))
+	if err != nil && held.writeErr == nil {
+		return 0, fmt.Errorf("%w: %w", errUnsound, err)
+	}
+	if info, statErr := os.Stat(last); err == nil && (statErr != nil || !info.Mode().IsRegular() || info.Size() > 0) {
+		err = readFile(last, func(lines *bufio.Scanner) (err error) {
+			if then, err = readHeader(lines); err != nil {
+				return err
+			}
+			return wanted.fill(ctx, lines, now.expiredSince(then))
 		})
 	}
 	var keys []uint64
@@ -72,12 +84,16 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 }
 
 // expiredSince returns the clock before which the claims of an earlier export may have expired by this one, or 0.
+// A lab that lacks any of that export's records has not held its claims either.
 func (h header) expiredSince(earlier header) uint64 {
-	before := h.Horizon
-	if h.Loosened.After(before) && !h.LoosenedAt.Equal(earlier.LoosenedAt) { // or else they outlived that policy
-		before = h.Loosened
+	known := make(map[string]bool, len(h.Records))
+	for _, record := range h.Records {
+		known[string(record)] = true
 	}
-	return uint64(max(0, before.UnixMicro()))
+	if slices.ContainsFunc(earlier.Records, func(record []byte) bool { return !known[string(record)] }) {
+		return 0
+	}
+	return uint64(max(0, h.Horizon.UnixMicro()))
 }
 
 // wouldKeepSomeOf reports whether an earlier export has a finding that the last known policy keeps for its count.
@@ -114,15 +130,18 @@ const oldBit = 1
 type keyList struct {
 	file   *os.File
 	length uint64
+	// writeErr tells a failure of the scratch file from a fault in the export.
+	writeErr error
 }
 
-// fill lists the blocks, and passes over any other line. Those before a clock get oldBit.
-func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, oldBefore uint64) (err error) {
-	if l.file, err = os.CreateTemp(dir, "ids.partial-*"); err != nil {
-		return err
-	}
+// fill lists the blocks, and fails unless the last line is a trailer that counts them. Those before a clock get oldBit.
+func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner, oldBefore uint64) error {
+	var lastLine []byte
 	out := bufio.NewWriter(l.file)
 	for ctx.Err() == nil && lines.Scan() {
+		if len(bytes.TrimSpace(lines.Bytes())) > 0 {
+			lastLine = append(lastLine[:0], lines.Bytes()...)
+		}
 		_, text, _ := bytes.Cut(lines.Bytes(), []byte(`"id":`)) // the other fields are base64
 		text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
 		if id, err := claim.ParseID(string(text)); err == nil {
@@ -133,7 +152,13 @@ func (l *keyList) fill(ctx context.Context, dir string, lines *bufio.Scanner, ol
 			l.length++
 		}
 	}
-	return errors.Join(lines.Err(), ctx.Err(), out.Flush())
+	l.writeErr = out.Flush()
+	err := errors.Join(lines.Err(), ctx.Err(), l.writeErr)
+	var end trailer
+	if end.End.Blocks = -1; err == nil && (json.Unmarshal(lastLine, &end) != nil || end.End.Blocks != int64(l.length)) {
+		return errors.New("it is cut short or damaged")
+	}
+	return err
 }
 
 // each calls fn for the keys in one of so many parts.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,7 +39,6 @@ func TestWhatANewExportLacks(t *testing.T) {
 	var plain client.Status
 	cut := client.Status{Horizon: new(time.UnixMicro(50))}
 	loosened := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(70))}
-	again := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(80)), Horizon: new(time.UnixMicro(20))}
 	passed := func(keep int) client.Status {
 		return client.Status{Horizon: new(time.UnixMicro(100)), Policy: &client.Policy{KeepCount: keep}}
 	}
@@ -53,19 +53,19 @@ func TestWhatANewExportLacks(t *testing.T) {
 		"gzipped":                 {gzipped(exportOf(plain, 3, 200)), gzipped(last), 3},
 		"expired":                 {exportOf(cut, 50, 100), last, 0},
 		"lost at the horizon":     {exportOf(cut, 51, 100), last, 1},
-		"loosened since":          {exportOf(loosened, 50, 100), last, 0},
-		"loosened before":         {exportOf(loosened, 50, 100), exportOf(loosened, 0, 100), 50},
-		"loosened again":          {exportOf(again, 50, 100), exportOf(loosened, 0, 100), 0},
+		"loosened, so who knows":  {exportOf(loosened, 50, 100), last, 50},
+		"another lab's horizon":   {exportOf(cut, 50, 100), bytes.Replace(last, []byte(`"records":null`), []byte(`"records":["YQ=="]`), 1), 50},
 		"all but one expired":     {exportOf(passed(2), 99, 200), last, 0},
 		"all expired":             {exportOf(passed(3), 100, 200), last, 0},
 		"no count keeps any":      {exportOf(passed(0), 100, 200), last, 0},
 		"a kept finding is lost":  {exportOf(passed(2), 100, 200), last, 100},
 		"lost, and then loosened": {exportOf(loosened, 0, 0), exportOf(passed(2), 0, 50), 50},
-		"the last has no header":  {empty, last[5:], 100},
-		"the last is cut short":   {empty, last[:len(last)-25], 100},
-		"the last is no export":   {empty, []byte("some\nnotes"), 0},
+		"the last has no header":  {empty, last[5:], fails},
+		"the last is cut short":   {empty, last[:len(last)-25], fails},
+		"the last is no export":   {empty, []byte("some\nnotes"), fails},
 		"the last is empty":       {empty, nil, 0},
 		"the last cannot be read": {last, gzipped(last)[:200], fails},
+		"the next is cut short":   {last[:len(last)-25], last, fails},
 		"the next is no export":   {nil, empty, fails},
 	} {
 		dir := t.TempDir()
@@ -80,6 +80,33 @@ func TestWhatANewExportLacks(t *testing.T) {
 			}
 			if files, _ := os.ReadDir(dir); lacks != c.lacks || len(files) != 2 {
 				t.Errorf("%s, %d at once: lacks %d, not %d; the error is %v, and the files %v", name, atOnce, lacks, c.lacks, err, files)
+			}
+		}
+	}
+}
+
+func TestAFileInDoubtFailsOneExportAndNeitherIsDestroyed(t *testing.T) {
+	sound := exportOf(client.Status{}, 1, 100)
+	for name, old := range map[string][]byte{"fuller": exportOf(client.Status{}, 0, 100), "cut": gzipped(sound)[:200], "unknown": []byte("\xfd7zXZ")} {
+		dir, notes := t.TempDir(), 0
+		next, path := filepath.Join(dir, "next"), filepath.Join(dir, "lab")
+		_ = os.WriteFile(path, old, 0o600)
+		for night, c := range []struct {
+			export []byte
+			fails  bool
+			want   [][]byte // lab, lab.after-*, lab.kept-*
+		}{
+			{sound[:len(sound)-25], true, [][]byte{old}},
+			{sound, true, [][]byte{old, sound}},
+			{sound, false, [][]byte{sound, sound, old}},
+			{sound, false, [][]byte{sound, sound, old}},
+		} {
+			_ = os.WriteFile(next, c.export, 0o600)
+			err := Replace(t.Context(), next, path, func(string) { notes++ })
+			files, _ := filepath.Glob(path + "*")
+			holds := func(file string, want []byte) bool { got, _ := os.ReadFile(file); return bytes.Equal(got, want) }
+			if (err != nil) != c.fails || !slices.EqualFunc(files, c.want, holds) || notes != len(c.want)/3 {
+				t.Fatalf("%s, night %d: the error is %v, with %d notes and the files %v", name, night, err, notes, files)
 			}
 		}
 	}

@@ -13,13 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/disk"
 )
 
 const (
@@ -34,10 +32,8 @@ type header struct {
 	Time    time.Time `json:"time"`
 	// Claims is about the number of blocks, for showing progress.
 	Claims int64 `json:"claims"`
-	// These are the node's, and say which claims may have expired.
-	Horizon    time.Time `json:"horizon,omitzero"`
-	Loosened   time.Time `json:"loosened,omitzero"`
-	LoosenedAt time.Time `json:"loosened_at,omitzero"`
+	// Horizon is the node's, and says which claims may have expired.
+	Horizon time.Time `json:"horizon,omitzero"`
 	// KeepCount is the policy's, if there is one, and TopCount the highest count of any finding.
 	KeepCount *int     `json:"keep_count,omitempty"`
 	TopCount  int      `json:"top_count,omitzero"`
@@ -48,7 +44,7 @@ func headerOf(s client.Status, top []client.Finding, records [][]byte) header {
 	var none time.Time
 	h := header{
 		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Records: records,
-		Horizon: *cmp.Or(s.Horizon, &none), Loosened: *cmp.Or(s.Loosened, &none), LoosenedAt: *cmp.Or(s.LoosenedAt, &none),
+		Horizon: *cmp.Or(s.Horizon, &none),
 	}
 	if s.Policy != nil {
 		h.KeepCount = &s.Policy.KeepCount
@@ -85,7 +81,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		return Exported{}, err
 	}
 	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
-	top, err := node.Findings(ctx, client.FindingQuery{ByCount: true, Limit: 1})
+	top, err := node.FirstFindings(ctx, client.FindingQuery{ByCount: true, Limit: 1})
 	if err != nil {
 		return exported, err
 	}
@@ -135,8 +131,8 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
-// ExportFile is Export to a file that appears only once it is whole and flushed, and only if it Covers the one that it replaces.
-func ExportFile(ctx context.Context, node *client.Client, path string, progress Progress) (Exported, error) {
+// ExportFile is Export to a file that appears only once it is whole and flushed, by Replace.
+func ExportFile(ctx context.Context, node *client.Client, path string, progress Progress, note func(string)) (Exported, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return Exported{}, err
@@ -149,13 +145,5 @@ func ExportFile(ctx context.Context, node *client.Client, path string, progress 
 	if err = errors.Join(err, file.Close()); err != nil {
 		return exported, err
 	}
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		if err := Covers(ctx, file.Name(), path); err != nil {
-			return exported, err
-		}
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return exported, err
-	}
-	return exported, disk.OS.SyncDir(filepath.Dir(path))
+	return exported, Replace(ctx, file.Name(), path, note)
 }

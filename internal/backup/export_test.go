@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tallowreach.example/echomem/client"
@@ -23,20 +25,39 @@ func TestOnlyAWholeExportReplacesTheLastOne(t *testing.T) {
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body := "{}"
 			if r.URL.Path == "/v1/blocks" {
-				body = c.sent
+				body = strings.ReplaceAll(c.sent, "{}", fmt.Sprintf(`{"id":"%016x-%064x"}`, 1, 1))
 				w.Header().Set("Echomem-Lines", c.promised)
 			}
 			_, _ = io.WriteString(w, body)
 		}))
 		t.Cleanup(proxy.Close)
 		path := filepath.Join(t.TempDir(), "lab.jsonl")
-		if err := os.WriteFile(path, []byte("last night's"), 0o600); err != nil {
+		last := exportOf(client.Status{}, 0, 0)
+		if err := os.WriteFile(path, last, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		_, err := ExportFile(t.Context(), client.New(proxy.URL, "token"), path, func(int64, int64) {})
+		_, err := ExportFile(t.Context(), client.New(proxy.URL, "token"), path, func(int64, int64) {}, func(string) {})
 		content, _ := os.ReadFile(path)
-		if replaced := string(content) != "last night's"; replaced != c.whole || (err == nil) != c.whole {
+		if replaced := string(content) != string(last); replaced != c.whole || (err == nil) != c.whole {
 			t.Errorf("%q of %q lines: the error is %v, and the file holds %q", c.sent, c.promised, err, content)
 		}
+	}
+}
+
+func TestTheHighestCountIsFoundPastAnEmptyPage(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/blocks":
+			w.Header().Set("Echomem-Lines", "0")
+		case strings.Contains(r.URL.RawQuery, "more"):
+			_, _ = io.WriteString(w, `{"findings":[{"count":2}]}`)
+		default:
+			_, _ = io.WriteString(w, `{"next":"more"}`)
+		}
+	}))
+	defer node.Close()
+	var out strings.Builder
+	if _, err := Export(t.Context(), client.New(node.URL, "token"), &out, func(int64, int64) {}); err != nil || !strings.Contains(out.String(), `"top_count":2`) {
+		t.Fatalf("the error is %v, and the export %s", err, &out)
 	}
 }

@@ -141,6 +141,15 @@ func (r *Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused 
 func scanLines(file io.Reader) *bufio.Scanner {
 	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 1<<20), maxLine)
+	searched := 0 // or else a long line is searched again after each small read
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searched:], '\n') < 0 {
+			searched = len(data)
+			return 0, nil, nil
+		}
+		searched = 0
+		return bufio.ScanLines(data, atEOF)
+	})
 	return lines
 }
 
