@@ -6,7 +6,9 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 
 **Cause.** A loosened policy excused old claims, whether or not it had dropped any, or the lab had held them.
 
-**Fix.** That rule is gone, with `loosened` and `loosened_at` in the header. A horizon excuses nothing in a lab that lacks a record of the old export.
+**Fix.** That rule is gone, with `loosened` and `loosened_at` in the header.
+
+**What failed.** We also let a horizon excuse nothing if the new header lacked a record of the old. But a healthy lab replaces records: an upgrade of three nodes replaced three, and its export failed. We took that out.
 
 **Test.** `TestWhatANewExportLacks`. The first case passes in both forms.
 

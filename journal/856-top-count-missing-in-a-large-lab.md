@@ -6,6 +6,6 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 
 **Cause.** Only one page of `sort=count` was read, and a page can end empty with more to come.
 
-**Fix.** The pages are followed. [854](854-retain-all-lets-a-backup-go.md)'s rule on records keeps that backup too.
+**Fix.** The pages are followed. The first case passes.
 
 **Test.** `TestTheHighestCountIsFoundPastAnEmptyPage`.

@@ -58,7 +58,7 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 			if then, err = readHeader(lines); err != nil {
 				return err
 			}
-			return wanted.fill(ctx, lines, now.expiredSince(then))
+			return wanted.fill(ctx, lines, uint64(max(0, now.Horizon.UnixMicro())))
 		})
 	}
 	var keys []uint64
@@ -81,19 +81,6 @@ func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks 
 		lacks += old
 	}
 	return lacks, err
-}
-
-// expiredSince returns the clock before which the claims of an earlier export may have expired by this one, or 0.
-// A lab that lacks any of that export's records has not held its claims either.
-func (h header) expiredSince(earlier header) uint64 {
-	known := make(map[string]bool, len(h.Records))
-	for _, record := range h.Records {
-		known[string(record)] = true
-	}
-	if slices.ContainsFunc(earlier.Records, func(record []byte) bool { return !known[string(record)] }) {
-		return 0
-	}
-	return uint64(max(0, h.Horizon.UnixMicro()))
 }
 
 // wouldKeepSomeOf reports whether an earlier export has a finding that the last known policy keeps for its count.

@@ -54,7 +54,7 @@ func TestWhatANewExportLacks(t *testing.T) {
 		"expired":                 {exportOf(cut, 50, 100), last, 0},
 		"lost at the horizon":     {exportOf(cut, 51, 100), last, 1},
 		"loosened, so who knows":  {exportOf(loosened, 50, 100), last, 50},
-		"another lab's horizon":   {exportOf(cut, 50, 100), bytes.Replace(last, []byte(`"records":null`), []byte(`"records":["YQ=="]`), 1), 50},
+		"a record is replaced":    {exportOf(cut, 50, 100), bytes.Replace(last, []byte(`"records":null`), []byte(`"records":["YQ=="]`), 1), 0},
 		"all but one expired":     {exportOf(passed(2), 99, 200), last, 0},
 		"all expired":             {exportOf(passed(3), 100, 200), last, 0},
 		"no count keeps any":      {exportOf(passed(0), 100, 200), last, 0},
