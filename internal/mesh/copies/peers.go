@@ -15,8 +15,8 @@ const (
 	// hedge is the least that a peer may take over an answer before another is asked as well. A handover has no
 	// caller waiting, and allows ten times as long.
 	hedge = 6 * groupGap
-	// lastHedge is the most that a publish waits for one peer, unless all have been as slow. It leaves another half of the publish's time.
-	lastHedge = time.Second
+	// lastHedge is the most that a publish waits for one peer, however slow that has been. It leaves another a quarter of the publish's time.
+	lastHedge = 1500 * time.Millisecond
 	// retryAfter is the wait before asking again, when the last try got nowhere.
 	retryAfter = 2 * hedge
 	// A drain gives a peer so long to take some of the pool, or to pull the log, before it tries another.
@@ -217,7 +217,7 @@ func (c *Copies) ask(r *Request) {
 	best.waiting, best.usedAt = append(best.waiting, r), now
 	wait := best.patience(allowed)
 	if !r.handover {
-		wait = min(wait, max(lastHedge, quickest))
+		wait = min(wait, lastHedge)
 	}
 	r.asking, r.dueAt = best, c.links.After(wait)
 }

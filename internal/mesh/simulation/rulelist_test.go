@@ -68,7 +68,8 @@ var rules = []rule{
 
 	{"a second copy is on another host", "EveryNodeGets", "copies/peers.go", "c.manyHosts && o.Host", negated},
 	{"a late holder is passed over", "ASecondCopyDespiteIts", "copies/peers.go", "cost += time.Hour", skipped},
-	{"another is asked in time", "ASecondCopyDespiteIts", "copies/peers.go", "c.links.After(best.patience(allowed))", "c.links.After(best.patience(allowed) * map[bool]time.Duration{false: 1, true: 10}[OFF])"},
+	{"another is asked in time", "ASecondCopyDespiteIts", "copies/peers.go", "c.links.After(wait)", "c.links.After(wait * map[bool]time.Duration{false: 1, true: 10}[OFF])"},
+	{"and before the publish gives up", "APeerThatWasSlow", "copies/peers.go", "wait = min(wait, lastHedge)", skipped},
 	{"a second candidate is linked from the start", "ASecondCopyDespiteIts", "copies/peers.go", "wanted > 0", negated},
 	{"a spare is dialled when all are late", "ASecondCopyDespiteEvery", "copies/peers.go", "c.dialSpare(r, failed)", skipped},
 	{"a keeper waits for a group", "AFewKeepers", "copies/keep.go", "!k.crowded", always},
