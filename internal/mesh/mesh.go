@@ -36,7 +36,6 @@ type Store interface {
 	Stats() store.Stats
 	Lost() uint64
 	Refilled(clock uint64, dropped bool)
-	KeepsDropped() bool
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64
@@ -47,11 +46,17 @@ type Store interface {
 	DoubtRecorded()
 }
 
+// Collector is the part of retention's that the mesh uses.
+type Collector interface {
+	cuts.Collector
+	KeepsForUndo() bool
+}
+
 // Config is what a Mesh is made from.
 type Config struct {
 	Store     Store
 	Registry  *identity.Registry
-	Collector cuts.Collector
+	Collector Collector
 	Self      *identity.NodeKey
 	// Listen is the host and port for peers. A node that listens on a loopback address also dials from it.
 	Listen string

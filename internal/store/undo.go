@@ -104,10 +104,8 @@ func (s *Store) AllowUndo(length time.Duration) error {
 // CanUndo reports whether the log may have claims for Undo to take back. It never waits.
 func (s *Store) CanUndo() bool { return s.undo.possible.Load() }
 
-// KeepsDropped is CanUndo, but for a store that has never dropped a claim. The index knows of a drop first, and the log outlasts a rebuild.
-func (s *Store) KeepsDropped() bool {
-	return s.CanUndo() && (s.now().ledger.Held() < s.Head() || s.log.Serial() != 0)
-}
+// KeepsDropped is CanUndo, but for a drop that took nothing.
+func (s *Store) KeepsDropped() bool { return s.CanUndo() && s.compactor.Owes() }
 
 // InsistOnDrop has a full disk end the present wait at once, whatever has filled it, unless the wait is for that very policy.
 func (s *Store) InsistOnDrop(policy uint64) { s.undo.insisted.Store(policy != s.undo.policy.Load()) }

@@ -72,8 +72,8 @@ type Compactor struct {
 	Parts
 	note atomic.Pointer[[]byte]
 
-	busy sync.Mutex // held for a commit or a reclaim; guards owed
-	owed bool       // there may be room to take back
+	busy sync.Mutex  // held for a commit or a reclaim, and to change owed
+	owed atomic.Bool // there may be room to take back
 
 	mu          sync.Mutex // guards the rest
 	prepared    *Drop
@@ -84,10 +84,14 @@ type Compactor struct {
 
 // New returns the compactor of a store that is being opened.
 func New(host Host, parts Parts) *Compactor {
-	c := &Compactor{host: host, Parts: parts, owed: parts.Log.Serial() != 0, stopReclaim: func() {}}
+	c := &Compactor{host: host, Parts: parts, stopReclaim: func() {}}
+	c.owed.Store(parts.Log.Serial() != 0)
 	c.note.Store(new(parts.Log.Note()))
 	return c
 }
+
+// Owes reports whether dropped claims may still take room. That is so from before the note of their drop shows.
+func (c *Compactor) Owes() bool { return c.owed.Load() }
 
 // Note returns the note of the last Commit or SetNote. It changes just before the claims vanish. Do not write to it.
 func (c *Compactor) Note() []byte { return *c.note.Load() }

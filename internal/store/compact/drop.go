@@ -196,6 +196,7 @@ func (d *Drop) take(ctx context.Context, patience time.Duration, note []byte) (*
 	if err := d.c.host.Read(func(now tally.Pinned) error { return d.follow(brief, now) }); err != nil {
 		return nil, err
 	}
+	d.c.owed.CompareAndSwap(false, d.ledger.Seqs.Len() > 0)
 	d.c.note.Store(&note)
 	if d.ledger.Seqs.Len() > 0 {
 		if err := d.c.Tally.Drop(d.tally); err != nil {
@@ -203,7 +204,6 @@ func (d *Drop) take(ctx context.Context, patience time.Duration, note []byte) (*
 		}
 		d.c.Ledger.Drop(d.ledger)
 		d.c.host.ShowDrop()
-		d.c.owed = true
 	}
 	return &Gone{d.ledger.Seqs, note}, nil
 }

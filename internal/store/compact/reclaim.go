@@ -25,7 +25,7 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	giveWay := c.waiting > 0
 	c.stopReclaim = stop
 	c.mu.Unlock()
-	if giveWay || !c.owed {
+	if giveWay || !c.Owes() {
 		return nil
 	}
 	paced := pause.Paced(untilCommit, urgent)
@@ -35,7 +35,7 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 			err = c.reclaim(paced)
 		}
 	}
-	if c.owed = err != nil; errors.Is(err, context.Canceled) {
+	if c.owed.Store(err != nil); errors.Is(err, context.Canceled) {
 		return ctx.Err()
 	}
 	return err
@@ -57,7 +57,7 @@ func (c *Compactor) reclaim(ctx context.Context) error {
 func (c *Compactor) ReclaimIndex(ctx context.Context) error {
 	c.busy.Lock()
 	defer c.busy.Unlock()
-	if !c.owed {
+	if !c.Owes() {
 		return nil
 	} else if err := c.host.AwaitReaders(ctx); err != nil {
 		return err
