@@ -1,4 +1,4 @@
-# 807. The Python client gave up on an upload that kept moving
+# 807. The Python client gave up on an upload that kept moving (part open)
 
 Found by a model that tested the clients.
 
@@ -10,4 +10,7 @@ Found by a model that tested the clients.
 
 **Test.** `test_an_upload_that_keeps_moving_has_no_time_limit` stands a narrow line in for `sendall`, and timed out without the fix. The first case then stored its 1,000 claims in 63 s.
 
-**Cost.** One system call for each 8 KiB. The first try worked.
+**Cost.** One system call for each 8 KiB.
+
+**What is left.** A model that read the fix found that the first case had shrunk the kernel's buffers. With the default ones they take megabytes at once, so the wait for the reply starts while those are still being sent.
+Both clients then say that the node did not answer, though it stores the batch. `TCP_NOTSENT_LOWAT` would shrink the sender's share, but not a tunnel's; we did not try it. The case is in `test/open/long`.

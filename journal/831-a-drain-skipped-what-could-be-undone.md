@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools.
 
 **Fix.** `drain` refuses while the node keeps any, and says to wait or to loosen the policy. They cannot be handed over: a peer at the same cut would accept them again, and so undo the drop.
 
-**What failed.** The first form asked the log whether it had dropped records. The log hears of a drop a moment after the index, and the test drained within that moment.
+**What failed.** The first form asked the log whether it had dropped records. The log hears of a drop a moment after the index, and the test drained within that moment. The second caused [880](880-a-drain-was-refused-after-an-empty-drop.md), and missed [881](881-a-drop-overtook-a-drain.md).
 
 **Test.** `TestANodeThatCanUndoADropIsNotDrained`, which without the fix got `drained: true`. The first case then ended with 20,010 claims on each node.
 
