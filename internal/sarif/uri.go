@@ -133,10 +133,11 @@ var (
 	spacedPassword = pattern.Lazy(`://[^\s/:]*:[^\s/@]*( +[^\s@/]+){0,3} +[^\s@/]*@`)
 	// driverPassword matches the forms of Oracle's and Go's database drivers, which have no "://".
 	driverPassword = pattern.Lazy(`(?i)(jdbc:oracle:\w+:)\S+(@)|[^\s'"]+:\S+(@(?:tcp|unix)\()`)
-	// schemelessPassword is in an address that starts with "//".
-	schemelessPassword = pattern.Lazy(`((?:^|[\s'"(<\[=,‘“«` + "`" + `])//)[^\s/:]*:[^\s/]*@`)
-	// escapedAddress has its slashes as JSON or a regular expression may write them.
-	escapedAddress = pattern.Lazy(`\S*\\/\\+/\S*`)
+	// schemelessCredentials come between "//" and a host. A bracket there is an XPath's, a closing quote ends a string, and a version is no host.
+	schemelessCredentials = pattern.Lazy(`((?:^|[\s'"(<\[{=,‘“«` + "`" + `])//)(?:[\w.%+~-]+|[^\s/:"'\[]*:(?:[^\s/"'\[]|'[\w@])*)` +
+		`(@(?:[^\s0-9@]|[0-9]+(?:\.[0-9]+){3}|[0-9][\w.-]*[A-Za-z]))`)
+	// escapedAddress has its slashes as JSON may write them. It has a scheme and a host, or credentials, which a pattern for URLs lacks.
+	escapedAddress = pattern.Lazy(`\S*(\w:\\+/\\+/(\w|\[[0-9a-f]*:)|\\/\\+/[\w$%:]\S*@)\S*`)
 	escapedSlash   = pattern.Lazy(`\\+/`)
 	addressWord    = pattern.Lazy(`\S*(://|[?&;#]\S*=)\S*`)
 )
@@ -155,7 +156,7 @@ func maskAddresses(text string) string {
 
 func maskPlainAddresses(text string) string {
 	if strings.Contains(text, "@") {
-		text = schemelessPassword().ReplaceAllString(text, "${1}"+masked+"@")
+		text = schemelessCredentials().ReplaceAllString(text, "${1}"+masked+"$2")
 		text = driverPassword().ReplaceAllString(spacedPassword().ReplaceAllString(text, "://"+masked+"@"), "${1}"+masked+"$2$3")
 	}
 	if !strings.Contains(text, "://") && !strings.Contains(text, "=") {

@@ -61,6 +61,29 @@ func TestAURLWithNoSchemeLosesItsPassword(t *testing.T) {
 	}
 }
 
+func TestATokenBeforeAHostIsMaskedWithNoScheme(t *testing.T) {
+	for address, want := range map[string]string{
+		"//quince@git.example/a": "//***@git.example/a", "{//ann:quince@db}": "{//***@db}", "//${USER}:qu'in@ce@10.0.0.1:80": "//***@10.0.0.1:80",
+		"//:quince@[::1]": "//***@[::1]", "//ann:quince@1a.example": "//***@1a.example", `\/\/quince@a.example`: "//***@a.example",
+	} {
+		if got := maskAddresses(address); got != want {
+			t.Errorf("%s became %s", address, got)
+		}
+	}
+}
+
+func TestTextThatOnlyLooksLikeAURLStays(t *testing.T) {
+	for _, text := range []string{
+		`//xs:element[@name='id']`, `//xs:a[contains(@b,'c')]`, `//svg:a/@href`, `//third_party:zlib@1.2`, `//@Override`, `//cdn.example?to=a@b.example`,
+		`{"u":"//cdn.example:8080","mail":"bob@example.com"}`, `{'u':'//cdn.example:8080','mail':'bob@example.com'}`,
+		`/^https?:\/\/(www\.)?example.com\/api/`, `/^https:\/\/(www\.)?example.com\/api/`, `/^https?:\/\/example.com/`, `/^\w+:\/\/[^@]+@/`,
+	} {
+		if got := maskAddresses(text); got != text {
+			t.Errorf("%s became %s", text, got)
+		}
+	}
+}
+
 func TestPlainURLsStay(t *testing.T) {
 	const text = `https:\/\/a.example\/in, //cdn.example:80/pkg@1.2 and //go:generate go run a@v1`
 	if got := maskAddresses(text); got != text {
