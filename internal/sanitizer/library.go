@@ -24,7 +24,12 @@ var (
 	goVendor     = pattern.Lazy(`^((?:.*/)?vendor/)[\w-]+(?:\.[\w-]+)+/.*\.go$`)
 	goClosure    = pattern.Lazy(`\.func[0-9]|-range[0-9]`)
 	sharedObject = pattern.Lazy(`\.so(\.[0-9]|$)|\.(dylib|(?i:dll))$`)
-	threadStart  = pattern.Lazy(`start_thread$|thread_start$`)
+	// goRepository matches as much of a function's package as names its repository on most hosts.
+	goRepository = pattern.Lazy(`^[^/]+(/[^./]+){1,2}`)
+	// crateFolder gives the name in a fetched crate's folder, without its version or commit.
+	crateFolder = pattern.Lazy(`/git/checkouts/([^/]+)-[0-9a-f]{16}/[^/]+/$|([^/]+?)(?:-[0-9]+\.[0-9]+\.[^/]+)?/$`)
+	stackStart  = pattern.Lazy(`start_thread$|thread_start$|^_dl_init$|^_start$`)
+	cRuntime    = pattern.Lazy(`^(libc|libpthread|ld)[.-]`)
 )
 
 func slashed(file string) string { return strings.ReplaceAll(file, `\`, "/") }
@@ -57,13 +62,29 @@ func (r *report) sitesLibrary() string {
 	return frame{file: file}.findLibrary()
 }
 
-// withSitesCrate finds a library in a Rust stack that has no sources. If the panic's site is in one, so is the top frame's crate.
+// sitesCrate is the name of the fetched crate or repository in which a Rust panic's site lies, and a slash, or else "".
+func (r *report) sitesCrate() string {
+	m := crateFolder().FindStringSubmatch(r.sitesLibrary())
+	if r.syntax != rustSyntax || m == nil {
+		return ""
+	}
+	return m[1] + m[2] + "/"
+}
+
+var withoutDashes = strings.NewReplacer("-", "", "_", "")
+
+// withSitesCrate finds a library in a Rust stack that has no sources: the top frame's crate, if the site's folder has its name.
+// A folder may say more, as xml-rs does. With another name, the site was inlined into its caller.
 func (r *report) withSitesCrate(frames []frame) []frame {
 	top := slices.IndexFunc(frames, func(f frame) bool { return !f.foreign })
-	if r.syntax != rustSyntax || top < 0 || frames[top].file != "" || r.sitesLibrary() == "" {
+	if top < 0 || frames[top].file != "" || r.sitesCrate() == "" {
 		return frames
 	}
 	crate, _, _ := strings.Cut(frames[top].function, "::")
+	folder, _, _ := strings.Cut(r.sitesCrate()+r.place(), "/src/")
+	if !strings.Contains(withoutDashes.Replace(folder), withoutDashes.Replace(crate)) {
+		return frames
+	}
 	frames = slices.Clone(frames)
 	for i, f := range frames {
 		if f.file == "" && strings.HasPrefix(f.function, crate+"::") {
@@ -112,14 +133,22 @@ func cutLibraries(frames []frame) (top, callers []frame) {
 	}
 	taken := map[string]int{}
 	for _, f := range frames {
-		if taken[f.library]++; taken[f.library] <= namedFrames && len(top) < maxLibraryFrames {
+		library := f.library
+		if library != "go" && strings.HasSuffix(f.file, ".go") { // a vendored module's folder does not show where it starts
+			library = goRepository().FindString(f.function)
+		}
+		if taken[library]++; taken[library] <= namedFrames && len(top) < maxLibraryFrames {
 			top = append(top, f)
 		}
 	}
 	return top, nil
 }
 
-// endsInLibrary reports a stack that has lost the callers of a library, and is not that of the library's own thread.
+// endsInLibrary reports a stack that has lost the callers of a library. That of its own thread or constructor has not.
+// With no symbols, such a stack ends in two frames of the C library or the loader. One that is unwound by frame pointers breaks off at the first.
 func endsInLibrary(own, all []frame) bool {
-	return len(own) > 0 && libraryFrames(own) == len(own) && !calls(all, threadStart())
+	if len(own) == 0 || libraryFrames(own) < len(own) || calls(all, stackStart()) {
+		return false
+	}
+	return slices.ContainsFunc(all[max(len(all)-2, 0):], func(f frame) bool { return !cRuntime().MatchString(f.module) })
 }

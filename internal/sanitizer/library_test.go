@@ -34,6 +34,11 @@ func TestALeakWhoseStackEndsInALibraryIsRefused(t *testing.T) {
 	wantName(t, leak("(/lib/libxml2.so.2+0x1)"), "refused: "+errNoCaller.Error())
 	wantName(t, leak(append(inXML("a"), "in start_thread nptl/pthread_create.c:442")...), "memory-leak a")
 	wantName(t, leak(append(inXML("a"), loadFrames...)...), "memory-leak a < load < main")
+	const libc, loader = "(/lib/libc.so.6+0x1)", "(/lib64/ld-linux-x86-64.so.2+0x1)"
+	for _, end := range [][]string{{libc, libc}, {loader, loader}, {"in _dl_init elf/dl-init.c:121", loader}, {"in exit stdlib/exit.c:1", "in _start (/w/app+0x1)"}} {
+		wantName(t, leak(append(inXML("a"), end...)...), "memory-leak a")
+	}
+	wantName(t, leak(append(inXML("a"), libc)...), "refused: "+errNoCaller.Error())
 }
 
 func TestALogThatIsCutBeforeALibrarysCallersWarns(t *testing.T) {
@@ -92,5 +97,23 @@ func TestAFetchedCrateNeverNamesAPanicAlone(t *testing.T) {
 		wantName(t, backtrace(false, "db::a"+at, "db::b"+at, "db::c"+at, "m::main\n at ./m.rs:9:1"), "panic x.rs db::a < db::b < db::c < m::main")
 		wantName(t, heading+"stack backtrace:\n 0: db::a\n 1: db::b\n 2: db::c\n 3: db::d\n 4: m::load\n 5: m::main\n",
 			"panic src/x.rs:1 db::a < db::b < db::c < m::load < m::main")
+	}
+}
+
+func TestADependencysGoroutineHasOneNameVendoredOrNot(t *testing.T) {
+	for _, folder := range []string{"/w/vendor/a.example/NAME/", "/go/pkg/mod/a.example/NAME@v1.0.0/"} {
+		in := func(module, function string) string {
+			return "a.example/" + module + "." + function + " " + strings.Replace(folder, "NAME", module, 1) + "x.go"
+		}
+		wantName(t, goCrash(in("db", "a"), in("db", "b"), in("db", "c"), in("db", "d"), in("pool", "work"))+"created by main.main in goroutine 1\n",
+			"nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c < a.example/pool.work")
+	}
+}
+
+func TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms(t *testing.T) {
+	for _, folder := range []string{"/c/registry/src/lab-0123456789abcdef/db-rs-1.0.0-rc.1", "/c/git/checkouts/db-rs-0123456789abcdef/7dc2e8e", "/w/vendor/db-rs"} {
+		heading := "thread 'main' panicked at " + folder + "/src/x.rs:1:1:\nno\nstack backtrace:\n"
+		wantName(t, heading+" 0: png::a\n 1: png::b\n 2: png::c\n 3: m::main\n", "panic db-rs/src/x.rs:1 png::a < png::b < png::c")
+		wantName(t, heading+" 0: db::a\n 1: db::b\n 2: db::c\n 3: m::main\n", "panic src/x.rs:1 db::a < db::b < db::c < m::main")
 	}
 }

@@ -70,6 +70,9 @@ func (r *report) name() (n name, err error) {
 		place := baseName(top[0].file)
 		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
 			place = site
+			if top[0].library == "" {
+				place = r.sitesCrate() + site
+			}
 		}
 		side := place + " " + strings.Join(functions, " < ")
 		if top[0].function == "" && top[0].offset != "" {
