@@ -1,4 +1,4 @@
-# 850. A healthy lab's backups stopped for good
+# 850. A healthy lab's backups stopped for good (part open)
 
 Found by a model that tested the fix for [199](199-unflushed-node-exports-nothing.md), which caused it.
 
@@ -18,3 +18,5 @@ The guide's `archive` does the same through `covers --replace`.
 **Tests.** `TestAFileInDoubtFailsOneExportAndNeitherIsDestroyed` and `TestTheOperationsGuide`. The first case now fails one night of three, and keeps that night's export.
 
 **Cost.** The false alarm still fails one export. Each doubt leaves up to two files that only the operator deletes. After a real loss that is ignored for a night, the backup has its dated name, and a script that retries at once hides the failure.
+
+That one false alarm is open, and its case is in `test/open`.
