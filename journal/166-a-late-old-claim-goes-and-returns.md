@@ -1,6 +1,6 @@
 # 166. An old claim that comes while the lab marks can go, and return
 
-Found by the model that fixed [004](004-expired-claims-come-back.md), of which it is what remains. **It is open**, and its cases are in `test/open`. We built a fix for publishes, heals and short restores, and left it out: it doubles the time that a cut can take, and the long fault test failed one run of two with it.
+Found by the model that fixed [004](004-expired-claims-come-back.md), of which it is what remains. **It is open**, and its cases are in `test/open`. We built a fix for publishes, heals and short restores, and left it out: with it, one flapping node could stop expiry in the whole lab.
 
 ## How it shows
 
@@ -35,6 +35,18 @@ If all of them have one clock it came after 15 s, nearly all spent in the range 
 
 `TestExpiryThroughAllFaults` backdates claims throughout, and wants a cut within 60 s. **It failed its first run** for that: at a load average of 100 to 250 on 32 cores, one marking took 14 to 48 s.
 A spoiled marking then still ran to its end. With that mended it passed its one run, but at a load of 30 to 60, so we cannot say which of the two helped.
+
+## How it failed
+
+A model that read the fix had one node of three come back again and again with backdated claims. Such a node has not heard of the owed cut, so it takes old publishes, and each of those spoils every marking. Nothing bounded the retries.
+
+| Fault | First drop without the fix | With it |
+| --- | --- | --- |
+| A restart every 3 s, 300,000 claims of one clock | 22 s, 21 s | None in 100 s, and none in 45 s |
+| Cut off for 12 s in each 15, 450,000 claims | 21 s | 42 s |
+| The same, 750,000 claims | 38 s | None in 200 s |
+
+A lab that drops nothing fills its disks, which is worse than a repeat in a feed. Not tried: to lead by an inexact marking once a cut has been owed for a grace or a minute.
 
 ## What it would have left
 

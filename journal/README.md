@@ -540,7 +540,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [804. A panic with no stack at a fetched crate's line joined bugs](804-stackless-panic-in-a-crate-joins-bugs.md)
 - [805. A crate fetched by git was taken for the program](805-git-crate-joins-and-splits.md)
 - [806. A program checked out below `vendor` was taken for a library](806-checkout-below-vendor-is-a-library.md)
-- [807. The Python client gave up on an upload that kept moving](807-python-gave-up-on-a-slow-upload.md)
+- [807. The Python client gave up on an upload that kept moving (part open)](807-python-gave-up-on-a-slow-upload.md)
 - [808. A retraction made one file count twice](808-retraction-makes-one-file-count-twice.md)
 - [809. A URL kept its password if its slashes were escaped, or it had no scheme](809-password-in-an-escaped-url.md)
 - [815. Importing JSON Lines again undid a retraction](815-json-lines-again-undoes-a-retraction.md)
@@ -551,4 +551,34 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [822. A blank search listed everything](822-a-blank-search-listed-everything.md)
 - [823. A line could not name the finding of an earlier line](823-a-line-could-not-name-an-earlier-lines-finding.md)
 - [824. A second report of an old run reopens a finding](824-second-report-of-an-old-run-reopens.md)
+- [830. A node that missed its peers' rekeying came back as a lab of one](830-node-that-missed-a-rekey.md)
 - [831. A drain left behind the claims that a drop could still undo](831-a-drain-skipped-what-could-be-undone.md)
+- [835. After every disk was lost, `export` could still replace the backup (open for a pipe)](835-export-after-total-loss-replaces-the-backup.md)
+- [840. A pager's first start explained each finding that got a copy](840-first-start-explained-each-copied-finding.md)
+- [841. A pager's first start walked the ancestry of untouched findings](841-first-start-walked-untouched-ancestry.md)
+- [842. A piped crash was lost to a retraction that was dated ahead](842-piped-crash-lost-to-a-retraction-dated-ahead.md)
+- [843. `--from now` missed a rise after a retraction that was dated ahead](843-rise-missed-after-a-retraction-dated-ahead.md)
+- [844. A retracted crash from a pipe with `--run` came back, if its node was catching up](844-named-pipe-on-a-catching-up-node-came-back.md)
+- [845. `--open --from now` paged a finding whose resolve was retracted twice](845-resolve-retracted-twice-paged.md)
+- [850. A healthy lab's backups stopped for good (part open)](850-healthy-lab-stops-its-backups.md)
+- [851. A damaged backup was never replaced](851-damaged-backup-is-never-replaced.md)
+- [852. One retry let new claims make up for lost ones](852-one-retry-clears-the-lost-count.md)
+- [853. After an upgrade from 0.2.0, exports were refused until the next drop (part open)](853-upgraded-lab-refuses-its-first-export.md)
+- [854. After `retain --all`, an empty lab replaced the backup](854-retain-all-lets-a-backup-go.md)
+- [855. `covers` passed files that it had not understood](855-covers-passes-what-it-cannot-read.md)
+- [856. A large lab's export had no `top_count`](856-top-count-missing-in-a-large-lab.md)
+- [860. A statement that was withheld while pending showed again](860-withheld-while-pending.md)
+- [862. One lost disk takes a pending claim whose node is down as the horizon passes (open)](862-old-pending-claim-of-a-node-that-is-down.md)
+- [863. A retry of a tied run during a refill makes a second claim (open)](863-dated-retry-during-a-refill.md)
+- [864. An item that had followed a refused one got a second id](864-batch-item-followed-a-refused-one.md)
+- [865. A cursor from before a rebuild skipped claims](865-old-cursor-after-a-rebuild.md)
+- [866. A retry of a dated resolve during a refill closed a finding again](866-dated-resolve-during-a-refill.md)
+- [880. A drain was refused for good after a drop that took nothing](880-a-drain-was-refused-after-an-empty-drop.md)
+- [881. A drain that a drop overtook left the undo's claims behind](881-a-drop-overtook-a-drain.md)
+- [890. An XPath was masked as a password](890-xpath-is-masked-as-a-password.md)
+- [891. A leak with a whole stack was refused](891-whole-leak-stack-is-refused.md)
+- [892. A vendored build split a dependency's panic again](892-vendored-goroutine-splits-again.md)
+- [893. An inlined crate made the program's own crate a library](893-inlined-crate-makes-the-program-a-library.md)
+- [894. Panics in two crates were one finding](894-two-crates-share-a-site.md)
+- [895. Static and shared builds split one crash (open)](895-static-and-shared-split-one-crash.md)
+- [896. Overlapping imports of one job count twice after a retraction (open)](896-overlapping-import-of-one-job-counts-twice.md)
