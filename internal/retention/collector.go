@@ -109,7 +109,7 @@ func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) 
 func (c *Collector) SetStands(stands bool) { c.store.SetDropStands(stands) }
 
 // Insist follows the Machine's Insists.
-func (c *Collector) Insist(policy uint64) { c.store.InsistOnDrop(policy) }
+func (c *Collector) Insist(policy uint64) { c.store.InsistOnDrop(policy, c.policy().Grace) }
 
 // CanUndo is the store's.
 func (c *Collector) CanUndo() bool { return c.store.CanUndo() }
@@ -137,7 +137,7 @@ func (c *Collector) Admits(from Cut, clock uint64) bool {
 func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed Cut, err error) {
 	if issued := task.Policy.Issued; issued != 0 && issued != c.begun { // a marking takes room too
 		c.begun, c.foundFull = issued, c.Full()
-		c.store.NotePolicy(issued)
+		c.store.NotePolicy(issued, task.Policy.Grace)
 	}
 	switch task.Verb {
 	case Look:

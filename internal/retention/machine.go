@@ -96,7 +96,7 @@ type Machine struct {
 	// policy is the latest, which this process has known since policyAt.
 	policy              identity.Policy
 	startedAt, policyAt time.Duration
-	// pressed is set from when a policy finds the disk full, until it is not or Insists has said so.
+	// pressed is set from when a further policy finds the disk full, until it is not or Insists has said so.
 	pressed bool
 
 	// task has been under way since taskAt, unless its Verb is 0. The last Mark took markTook.
@@ -154,8 +154,8 @@ func (m *Machine) Synced(now time.Duration, peer Cut) {
 // Hear takes the latest of the cuts that are known here or to a peer, and forgets any that no longer holds.
 func (m *Machine) Hear(f *Facts, peer Told) {
 	if n := len(f.Policies); n > 0 && f.Policies[n-1] != m.policy {
+		m.pressed = m.policy.Issued != 0 // the policy that a node starts with is no new command
 		m.policy, m.policyAt, m.lookAt = f.Policies[n-1], f.Now, 0
-		m.pressed = true
 	}
 	m.pressed = m.pressed && f.Full
 	lead := time.Duration(f.Clock)*time.Microsecond - f.Now

@@ -182,13 +182,17 @@ func TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight(t *testing.T) {
 }
 
 func TestOnlyAPolicyThatIsAsTightAndFindsTheDiskFullInsists(t *testing.T) {
-	for name, c := range map[string]struct{ further, looser, full, want bool }{
-		"the cut's own": {full: true, want: true},
-		"with room":     {further: true},
-		"looser":        {further: true, looser: true, full: true},
-		"as tight":      {further: true, full: true, want: true},
+	for name, c := range map[string]struct{ further, looser, restarted, full, want bool }{
+		"the cut's own":      {full: true},
+		"known at the start": {further: true, restarted: true, full: true},
+		"with room":          {further: true},
+		"looser":             {further: true, looser: true, full: true},
+		"as tight":           {further: true, full: true, want: true},
 	} {
 		n := newLoneNode(3, Cut{Policy: 90_000 * second, Horizon: 80_000 * second})
+		if !c.restarted {
+			n.Hear(&n.facts, Told{})
+		}
 		if next := n.facts.Policies[0]; c.further {
 			if next.Issued++; c.looser {
 				next.Claims, next.Loosened = next.Claims+1, next.Issued

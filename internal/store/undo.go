@@ -18,7 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store, and gives the floor and the policy.
+// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store, and gives the floor, the policy, the ceiling and the grace.
 const undoFile = "undo"
 
 // undoLookGap separates the tries of a reclaim that waits for that.
@@ -27,19 +27,24 @@ const undoLookGap = time.Second
 // crowdedFor is how long a disk must stay full to end the wait.
 const crowdedFor = 30 * time.Second
 
+// indexPerClaim is about the least that a claim adds to the index, in bytes.
+const indexPerClaim = 128
+
 var errUndoable = errors.New("dropped claims may yet be wanted back")
 
 // undo is until when drops can be undone. The time is zero if they cannot.
 type undo struct {
 	mu    sync.Mutex // held throughout an Undo
 	until time.Time
-	// The disk has been full, with the store's room under floor, since crowdedAt.
-	floor     int64
-	crowdedAt time.Time
-	// policy is the one that the drop was made for. The next is as NotePolicy has left it.
-	policy     atomic.Uint64
-	nextPolicy uint64
-	nextFloor  int64
+	// The disk has been full, with the store's room under floor or its intake over ceiling, since crowdedAt.
+	floor, ceiling int64
+	crowdedAt      time.Time
+	// policy is the one that the drop was made for, and grace is that policy's. The next are as NotePolicy has left them.
+	grace                  atomic.Int64
+	nextGrace              time.Duration
+	policy                 atomic.Uint64
+	nextPolicy             uint64
+	nextFloor, nextCeiling int64
 	// possible is set while until is, stands is the last word of SetDropStands, and insisted is set by InsistOnDrop.
 	possible, stands, insisted atomic.Bool
 }
@@ -53,7 +58,10 @@ func (s *Store) loadUndo() error {
 	}
 	var wait string
 	var policy uint64
-	_, _ = fmt.Sscan(string(content), &wait, &s.undo.floor, &policy)
+	grace := int64(math.MaxInt64)
+	s.undo.ceiling = math.MaxInt64
+	_, _ = fmt.Sscan(string(content), &wait, &s.undo.floor, &policy, &s.undo.ceiling, &grace)
+	s.undo.grace.Store(grace)
 	s.undo.policy.Store(policy)
 	length, _ := time.ParseDuration(wait) // damage only ends the wait
 	s.undo.until = time.Now().Add(length)
@@ -73,17 +81,26 @@ func (s *Store) room() (free, room int64) {
 	return free, free + own + s.health.reserved.Load()
 }
 
-// floor returns the room that is left once a real share of what is now free has gone.
-func (s *Store) floor() int64 {
+// intake grows by the bytes that claims take, their index included. No drop adds to it, and room that is given does not hide it.
+func (s *Store) intake() int64 { return s.log.Bytes() + indexPerClaim*int64(s.Head()) }
+
+// limits returns the room and the intake once a real share of what is now free has gone.
+func (s *Store) limits() (floor, ceiling int64) {
 	free, room := s.room()
-	return room - max(reserveBytes, min(free/4, s.health.reserveWanted()))
+	share := max(reserveBytes, min(free/4, s.health.reserveWanted()))
+	return room - share, s.intake() + share
 }
 
 // NotePolicy names the policy of the next AllowUndo, and has that count from now the room that claims and other programs take.
-func (s *Store) NotePolicy(policy uint64) {
+// A wait that is under way then lasts for the policy's grace at least.
+func (s *Store) NotePolicy(policy uint64, grace time.Duration) {
 	s.undo.mu.Lock()
 	defer s.undo.mu.Unlock()
-	s.undo.nextPolicy, s.undo.nextFloor = policy, s.floor()
+	if left := time.Until(s.undo.until); left > 0 && left < grace {
+		s.undo.until = time.Now().Add(grace)
+	}
+	s.undo.nextPolicy, s.undo.nextGrace = policy, grace
+	s.undo.nextFloor, s.undo.nextCeiling = s.limits()
 }
 
 // AllowUndo leaves dropped claims in the log for a time, or until their room is needed, and after that until the drop stands.
@@ -91,14 +108,17 @@ func (s *Store) NotePolicy(policy uint64) {
 func (s *Store) AllowUndo(length time.Duration) error {
 	s.undo.mu.Lock()
 	defer s.undo.mu.Unlock()
-	floor := max(s.floor(), s.undo.nextFloor)
+	floor, ceiling := s.limits()
+	floor, ceiling = max(floor, s.undo.nextFloor), min(ceiling, cmp.Or(s.undo.nextCeiling, ceiling))
 	length = max(length, time.Until(s.undo.until))
-	s.undo.until, s.undo.floor, s.undo.crowdedAt = time.Now().Add(length), floor, time.Time{}
+	s.undo.until, s.undo.floor, s.undo.ceiling, s.undo.crowdedAt = time.Now().Add(length), floor, ceiling, time.Time{}
 	s.undo.policy.Store(s.undo.nextPolicy)
+	s.undo.grace.Store(int64(s.undo.nextGrace))
 	s.undo.insisted.Store(false)
 	s.undo.possible.Store(true)
 	s.SetDropStands(true)
-	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), fmt.Append(nil, length, " ", floor, s.undo.nextPolicy)))
+	content := fmt.Append(nil, length, " ", floor, s.undo.nextPolicy, ceiling, int64(s.undo.nextGrace))
+	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), content))
 }
 
 // CanUndo reports whether the log may have claims for Undo to take back. It never waits.
@@ -107,8 +127,11 @@ func (s *Store) CanUndo() bool { return s.undo.possible.Load() }
 // KeepsDropped is CanUndo, but for a drop that took nothing.
 func (s *Store) KeepsDropped() bool { return s.CanUndo() && s.compactor.Owes() }
 
-// InsistOnDrop has a full disk end the present wait at once, whatever has filled it, unless the wait is for that very policy.
-func (s *Store) InsistOnDrop(policy uint64) { s.undo.insisted.Store(policy != s.undo.policy.Load()) }
+// InsistOnDrop has a full disk end the present wait at once, whatever has filled it, unless the wait is for that very policy,
+// or for one with a shorter grace.
+func (s *Store) InsistOnDrop(policy uint64, grace time.Duration) {
+	s.undo.insisted.Store(policy != s.undo.policy.Load() && int64(grace) <= s.undo.grace.Load())
+}
 
 // needsRoom reports whether a full disk ends the wait. One that the drop has filled does not, nor one that is full for a moment. It needs mu.
 func (s *Store) needsRoom() bool {
@@ -117,7 +140,7 @@ func (s *Store) needsRoom() bool {
 		u.crowdedAt = time.Time{}
 		return false
 	}
-	if _, room := s.room(); room >= u.floor {
+	if _, room := s.room(); room >= u.floor && s.intake() <= u.ceiling {
 		u.crowdedAt = time.Time{}
 	} else if u.crowdedAt.IsZero() {
 		u.crowdedAt = time.Now()

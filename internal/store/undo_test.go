@@ -66,7 +66,7 @@ func TestTheRoomComesBackOnceNoUndoIsAllowed(t *testing.T) {
 		"a further policy finds it full": func(s *Store, fs *disktest.FS) {
 			fs.SetCapacity(fs.Used() - reserveBytes/2)
 			s.DiskFilled(syscall.ENOSPC)
-			s.InsistOnDrop(2)
+			s.InsistOnDrop(2, time.Hour)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,6 +75,7 @@ func TestTheRoomComesBackOnceNoUndoIsAllowed(t *testing.T) {
 			ingest(t, s, w.loners(500, 8000)...)
 			must(t, s.resumeWrites())
 			before := s.Stats().LogBytes
+			s.NotePolicy(1, time.Hour)
 			must(t, s.AllowUndo(time.Hour))
 			w.dropOld(s)
 			end(s, fs)
@@ -164,14 +165,16 @@ func (w *world) tightStore(fs *disktest.FS, free int64) (*Store, []*made) {
 func TestADiskThatTheDropFillsEndsNoWait(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()
 	s, claims := w.tightStore(fs, 8<<10)
-	s.NotePolicy(1)
+	s.NotePolicy(1, time.Hour)
 	must(t, s.AllowUndo(time.Hour))
 	must(t, DropOnly(t.Context(), s, sweepTo(w.now(), 3)))
 	_ = s.Settle()
 	for range 2 { // the second time after a restart
 		s.SetDropStands(true)
-		s.InsistOnDrop(1) // a node that starts hears of its policy anew
+		s.InsistOnDrop(1, time.Hour) // a node that starts hears of its policy anew
 		w.equal("the disk, the end of the wait, and a reclaim", []any{s.Unwritable(), lookFor(s, time.Hour), s.mayReclaim()}, []any{ErrFull, false, errUndoable})
+		s.InsistOnDrop(2, 24*time.Hour)
+		w.equal("a longer grace ends the wait", lookFor(s, time.Hour), false)
 		fs = fs.Kill()
 		s = open(t, Options{FS: fs, Dir: "data", Signers: w})
 	}
@@ -183,7 +186,7 @@ func TestADiskThatTheDropFillsEndsNoWait(t *testing.T) {
 func TestADiskThatOthersFillEndsTheWaitOnlyIfItStaysFull(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()
 	s, _ := w.tightStore(fs, 64<<20)
-	s.NotePolicy(1)
+	s.NotePolicy(1, time.Hour)
 	fill := func() {
 		fs.SetCapacity(fs.Used())
 		s.DiskFilled(syscall.ENOSPC)
@@ -207,4 +210,32 @@ func TestAFullDiskIsStillFullAfterARestart(t *testing.T) {
 	fs.SetCapacity(fs.Used() + 256<<10)
 	s.DiskFilled(syscall.ENOSPC)
 	w.equal("the disk", open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w}).Unwritable(), ErrFull)
+}
+
+func TestALongerGraceLengthensOnlyAWaitThatIsUnderWay(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	s := w.open(disktest.New())
+	s.NotePolicy(1, time.Hour)
+	w.equal("there is a wait", s.CanUndo(), false)
+	must(t, s.AllowUndo(time.Hour))
+	s.NotePolicy(2, 24*time.Hour)
+	s.NotePolicy(3, time.Minute)
+	s.undo.mu.Lock()
+	defer s.undo.mu.Unlock()
+	w.equal("the wait is longer", time.Until(s.undo.until) > 23*time.Hour, true)
+}
+
+func TestClaimsThatFillRoomGivenSinceTheDropEndTheWait(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s, _ := w.tightStore(fs, 1<<20)
+	s.NotePolicy(1, time.Hour)
+	must(t, s.AllowUndo(time.Hour))
+	fs.SetCapacity(1 << 40)
+	w.dropOld(s)
+	ingest(t, s, w.loners(800, 8000)...)
+	must(t, errors.Join(s.Sync(), s.checkpoints.take()))
+	fs.SetCapacity(fs.Used())
+	s.DiskFilled(syscall.ENOSPC)
+	s = open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w})
+	w.equal("after a moment, and after long", []bool{lookFor(s, time.Second), lookFor(s, crowdedFor)}, []bool{false, true})
 }
