@@ -46,7 +46,7 @@ var causes = []struct {
 	field, cause string
 }{
 	{store.ErrFailed, http.StatusServiceUnavailable, "", "this node's store has failed, and is being reopened"},
-	{store.ErrFull, http.StatusInsufficientStorage, "", "this node's disk is full"},
+	{store.ErrFull, http.StatusInsufficientStorage, "", "this node's disk is full; " + store.FullRemedy},
 	{store.ErrPoolFull, http.StatusInsufficientStorage, "parents", "some are missing, and the pending pool has no room for this claim"},
 	{store.ErrMissingParents, http.StatusConflict, "parents", "this node has not accepted the ids in missing"},
 	{store.ErrNotFound, http.StatusNotFound, "id", "this node holds nothing with that id"},

@@ -27,9 +27,12 @@ var (
 
 var errClosed = errors.New("closed")
 
+// FullRemedy says what frees a full disk.
+const FullRemedy = "give it room, or have it delete for good with `echomem retain` (the same command again, if that has left it full)"
+
 type fullError struct{}
 
-func (fullError) Error() string        { return "the disk is full" }
+func (fullError) Error() string        { return "the disk is full; " + FullRemedy }
 func (fullError) Is(target error) bool { return target == ErrUnwritable }
 
 // Failed is closed when the store finds damage, fails to flush a disk that is
