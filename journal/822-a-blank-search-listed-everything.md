@@ -8,4 +8,4 @@ Found by a model that tested the clients. `echomem findings --search ' '` listed
 
 **Test.** `search.txtar` saw the command succeed without the fix.
 
-**Cost.** A `q` of only spaces is now a 422. An empty one still selects everything in the API.
+**Cost.** A `q` of only spaces is now a 422, as an empty one already was.

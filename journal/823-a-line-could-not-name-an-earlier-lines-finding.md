@@ -1,13 +1,12 @@
-# 823. A line could not name the finding of an earlier line
+# 823. A line cannot name the finding of an earlier line
 
 Found by a model that tested the importers. Of a file whose first line made a finding, all 1,501 lines that gave its id as `finding` were refused. A second import took them all.
 
-**Cause.** A node signs a whole batch before it stores any of it, and looked for the finding only in its store. The importer also sent batches side by side unless they had `parents`.
+**Cause.** A node signs a whole batch before it stores any of it, and looks for the finding only in its store. The importer also sends batches side by side unless they have `parents`.
 
-**Fix.** A finding that the store lacks is looked for earlier in the batch. A resolve then cites the first observation there, or else the first derivation. Batches with a `finding` go in order.
+**Open.** The refusal names the line, and importing again takes it. The case is `823-line-names-an-earlier-lines-finding.py`.
 
-To send the refused lines again afterwards was not built: such a line would then follow a retraction that comes later in its file.
-
-**Test.** `import-own-finding.txtar` saw the import fail without the fix.
-
-**Cost.** A file that uses `finding` is signed on one core, as one with `parents` is. This was not timed.
+| Try | Result |
+| --- | --- |
+| Look for the finding earlier in the batch, have a resolve cite that item, and send batches with a `finding` in order | It worked, but a retried batch could make two resolves ([883](883-a-retried-batch-made-a-second-resolve.md)). A wrong answer is worse than a refusal, so it was undone. |
+| Send the refused lines again afterwards | Not built. Such a line would then follow a retraction that comes later in its file. |

@@ -26,9 +26,6 @@ func (p *Publisher) CheckLevel(kind claim.Kind) error {
 func (s *sealer) parentIn(id claim.FindingID, c *claim.Claim) ([]claim.ID, error) {
 	parent, err := s.Store.ResolveParent(s.agent.Name(), id, c.At, c.Body)
 	if errors.Is(err, store.ErrNotFound) {
-		if earlier := s.stated[id]; earlier != nil {
-			return []claim.ID{earlier.ID}, nil
-		}
 		return nil, ErrNoSuchFinding
 	}
 	return []claim.ID{parent}, err

@@ -49,8 +49,6 @@ type sealer struct {
 	bytes int
 	// earlier is what a batch has sealed so far, which the store has yet to see. It is nil for a single claim.
 	earlier map[claim.ID]*Outcome
-	// stated has one of those for each finding that they state: the first observation, or else the first derivation.
-	stated map[claim.FindingID]*Outcome
 	// clocks has the clocks of those, on each side of each finding, but for the unfounded.
 	clocks map[side][]uint64
 	// entered names the requests that it has entered as underway.
@@ -62,7 +60,7 @@ var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
 func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold}
 	if r.Batch {
-		s.earlier, s.stated, s.clocks = map[claim.ID]*Outcome{}, map[claim.FindingID]*Outcome{}, map[side][]uint64{}
+		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
 	}
 	return s
 }
@@ -85,9 +83,6 @@ func (s *sealer) seal(r Draft) error {
 	}
 	if s.bytes += p.block.Size(); s.earlier != nil {
 		s.earlier[p.ID] = p
-		if first := s.stated[p.finding]; p.kind.States() && (first == nil || first.kind == claim.Derive && p.kind == claim.Observe) {
-			s.stated[p.finding] = p
-		}
 		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) && !p.unfounded {
 			s.clocks[own] = append(s.clocks[own], p.ID.Clock())
 		}
@@ -162,7 +157,7 @@ func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
 // join makes c state a finding, in that finding's own spelling.
 func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	var body string
-	c.Subject, c.Verdict, body, err = s.statement(id)
+	c.Subject, c.Verdict, body, err = s.Store.Statement(id)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return ErrNoSuchFinding
@@ -173,19 +168,6 @@ func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	}
 	c.Body = body
 	return nil
-}
-
-// statement returns the text of a finding in the store, or earlier in the batch.
-func (s *sealer) statement(id claim.FindingID) (subject, verdict, body string, err error) {
-	subject, verdict, body, err = s.Store.Statement(id)
-	if earlier := s.stated[id]; earlier != nil && errors.Is(err, store.ErrNotFound) {
-		c, _, err := claim.Decode(earlier.block.Payload)
-		if err != nil {
-			return "", "", "", err
-		}
-		return c.Subject, c.Verdict, c.Body, nil
-	}
-	return subject, verdict, body, err
 }
 
 // checkHorizon refuses a claim that is dated before the lab's horizon. Its parents can expire until it is stored, so the store checks those.
