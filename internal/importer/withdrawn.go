@@ -30,10 +30,13 @@ type withdrawals struct {
 	whole bool // runs covers every finding
 	runs  map[findingRun]bool
 	lines int // how many have needed a look-up, since a file of lines has no total
+	// listed has the findings that were looked up for this round.
+	listed map[claim.FindingID]bool
 }
 
 // skip takes withdrawn runs from the items of a round, and skips each item that has no other.
 func (w *withdrawals) skip(ctx context.Context, round []Item) error {
+	w.listed = map[claim.FindingID]bool{}
 	for i := range round {
 		item := &round[i]
 		if item.observed == nil || item.Err != nil {
@@ -73,9 +76,10 @@ func findingsOf(request *client.Request) []claim.FindingID {
 }
 
 func (w *withdrawals) learn(ctx context.Context, finding claim.FindingID) error {
-	if w.whole {
+	if w.whole || w.listed[finding] {
 		return nil
 	}
+	w.listed[finding] = true
 	if *w.agent == "" {
 		status, err := w.node.Status(ctx)
 		if err != nil {

@@ -77,3 +77,33 @@ func TestANodeThatIsCatchingUpTakesAReport(t *testing.T) {
 		t.Errorf("got %+v, %v, after %d claims", im.Summary, err, published)
 	}
 }
+
+func TestLinesListTheirFindingOnceARound(t *testing.T) {
+	var lists int
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		lists++
+		const one = `{"id":%q,"kind":"observe","subject":"s","verdict":"v","run":%q,"retracted":true,"withdrawn_by":%q}`
+		const undo = `{"id":%q,"kind":"retract","parents":[%q]}`
+		_, _ = fmt.Fprintf(w, `{"claims":[`+one+","+undo+","+one+","+undo+`]}`, "1", "r0", client.ByRetraction, "2", "1", "3", "r1", client.ByRetraction, "4", "3")
+	}))
+	defer node.Close()
+	w := withdrawals{node: client.New(node.URL, "token"), agent: new("ada"), runs: map[findingRun]bool{}}
+	retracted := map[string]bool{}
+	for rounds := 1; rounds <= 2; rounds++ {
+		round := []Item{{Request: []byte(`{"kind":"retract","parents":["1"]}`)}}
+		for i := range 30 {
+			round = append(round, Item{Request: fmt.Appendf(nil, `{"kind":"observe","subject":"s","verdict":"v","run":"r%d"}`, i%3)})
+		}
+		if err := w.skipLines(t.Context(), round, retracted); err != nil {
+			t.Fatal(err)
+		}
+		for i, item := range round[1:] {
+			if (item.Skip == Withdrawn) != (i%3 == 1) {
+				t.Errorf("a line of run r%d is skipped as %q", i%3, item.Skip)
+			}
+		}
+		if lists != 2*rounds { // for what was withdrawn, and for what withdrew it
+			t.Errorf("%d rounds took %d lists", rounds, lists)
+		}
+	}
+}

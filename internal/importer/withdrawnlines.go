@@ -46,13 +46,14 @@ func (w *withdrawals) skipLines(ctx context.Context, round []Item, retracted map
 			w.lines++
 		}
 	}
-	w.many = w.lines > fewItems
+	w.many, w.listed = w.lines > fewItems, map[claim.FindingID]bool{}
+	histories := map[claim.FindingID]*history{}
 	for i := range lines {
 		switch l := &lines[i]; {
 		case l.Kind == client.Retract && len(l.Parents) == 1:
 			retracted[strings.ToLower(l.Parents[0])] = true
 		case l.mayRepeat():
-			if withdrawn, err := w.hasLine(ctx, l, retracted); err != nil {
+			if withdrawn, err := w.hasLine(ctx, l, retracted, histories); err != nil {
 				return err
 			} else if withdrawn {
 				round[i].Request, round[i].Skip = nil, Withdrawn
@@ -63,7 +64,7 @@ func (w *withdrawals) skipLines(ctx context.Context, round []Item, retracted map
 }
 
 // hasLine reports whether a line would bring back what was withdrawn. A file may itself retract and then observe again.
-func (w *withdrawals) hasLine(ctx context.Context, l *line, retracted map[string]bool) (bool, error) {
+func (w *withdrawals) hasLine(ctx context.Context, l *line, retracted map[string]bool, histories map[claim.FindingID]*history) (bool, error) {
 	findings := l.findings()
 	for _, finding := range findings {
 		if err := w.learn(ctx, finding); err != nil {
@@ -76,16 +77,38 @@ func (w *withdrawals) hasLine(ctx context.Context, l *line, retracted map[string
 	}
 	var claims []client.Claim
 	for _, finding := range findings {
-		for c, err := range w.node.AllClaims(ctx, client.ClaimQuery{Agent: *w.agent, Finding: finding.String(), Limit: client.MaxLimit}) {
+		if histories[finding] == nil {
+			h, err := w.historyOf(ctx, finding)
 			if err != nil {
 				return false, err
 			}
-			if c.Kind != client.Observe || c.Run == l.Run {
-				claims = append(claims, c)
-			}
+			histories[finding] = h
 		}
+		claims = slices.Concat(claims, histories[finding].observed[l.Run], histories[finding].endings)
 	}
 	return withdrawnElsewhere(claims, retracted), nil
+}
+
+// A history is what the agent has said in one finding.
+type history struct {
+	observed map[string][]client.Claim // by run
+	endings  []client.Claim            // retractions and resolves
+}
+
+func (w *withdrawals) historyOf(ctx context.Context, finding claim.FindingID) (*history, error) {
+	h := &history{observed: map[string][]client.Claim{}}
+	for c, err := range w.node.AllClaims(ctx, client.ClaimQuery{Agent: *w.agent, Finding: finding.String(), Limit: client.MaxLimit}) {
+		if err != nil {
+			return nil, err
+		}
+		switch c.Kind {
+		case client.Observe:
+			h.observed[c.Run] = append(h.observed[c.Run], c)
+		case client.Retract, client.Resolve:
+			h.endings = append(h.endings, c)
+		}
+	}
+	return h, nil
 }
 
 // withdrawnElsewhere reports whether the last observation among an agent's claims fell to anything but a retraction of one
