@@ -12,7 +12,7 @@ Reading showed a second way to hold a part of the records: more than 1,024 trave
 **Tests.** Without the fix, `TestANewKeyAloneChangesNobodysPlace`, `TestNoPartOfAPeersRecordsLeavesANodeAlone` and, on real nodes, `TestANodeThatMissedARekeyingFindsTheLab` fail.
 The returning node is now level about 0.1 s after its start: retired or not, in a lab of two, as a new machine, and with the wrong `--peer`. The drain hands its 200 claims to the live lab.
 
-**Cost.** No format or message changes. A name that was enrolled again with no address, as through a node that had never heard it announce itself, now shows as missing until it runs or is retired.
+**Cost.** No format or message changes. A name that was enrolled again with no address, as through a node that had never heard it announce itself, is now waited for until it runs or is retired. So is a lost machine whose name has a new bundle in a restored lab. `roster` left such names out of its members until [882](882-hidden-members-stopped-a-restored-lab.md).
 
 | Try | Result |
 | --- | --- |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -24,7 +25,14 @@ func (s *server) getRoster(_ *call, params *rosterParams) (roster client.Roster,
 			agents[agent.Node] = append(agents[agent.Node], agent.Name)
 		}
 	}
+	members := map[string]identity.Node{}
+	for _, node := range view.Roster() {
+		members[node.Name] = node
+	}
 	for _, node := range view.Nodes() {
+		if placed, on := members[node.Name]; on && !placed.Retired { // a new key may have only its old one's address
+			node = placed
+		}
 		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
 		list := &roster.OffRoster
 		switch {

@@ -62,6 +62,21 @@ func TestRecordsAndRoster(t *testing.T) {
 		"off_roster":[{"name":"n1","peer":"","host":"","state":"unannounced","agents":[]}]}`)
 }
 
+func TestANameThatKeepsItsPlaceIsAMember(t *testing.T) {
+	n := newTestNode(t)
+	n.lab.AddNode("n1", "127.0.0.2:1")
+	n.lab.AddNode("n1", "")
+	must(n.ann.AddRecords(t.Context(), n.lab.Records()...))
+	roster := must(n.ann.RosterHealth(t.Context()))
+	if len(roster.Nodes) != 2 || roster.Nodes[1].Peer != "127.0.0.2:1" || roster.Nodes[1].Health == "" {
+		t.Errorf("got %+v", roster)
+	}
+	must(n.ann.AddRecords(t.Context(), n.lab.Retire("n1")))
+	if roster = must(n.ann.RosterHealth(t.Context())); len(roster.OffRoster) != 1 || roster.OffRoster[0].State != "retired" {
+		t.Errorf("once it is retired, got %+v", roster)
+	}
+}
+
 // documentedCalls returns each method and path in the OpenAPI document, and whether it is said to need a token.
 func documentedCalls(n *testNode) map[string]bool {
 	calls := map[string]bool{}
