@@ -237,5 +237,5 @@ func TestClaimsThatFillRoomGivenSinceTheDropEndTheWait(t *testing.T) {
 	fs.SetCapacity(fs.Used())
 	s.DiskFilled(syscall.ENOSPC)
 	s = open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w})
-	w.equal("after a moment, and after long", []bool{lookFor(s, time.Second), lookFor(s, crowdedFor)}, []bool{false, true})
+	w.equal("after a moment, and after long", []bool{lookFor(s, time.Second), lookFor(s, 30*time.Second)}, []bool{false, true})
 }
