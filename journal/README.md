@@ -549,7 +549,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [820. In Python, the parts of an explanation were never partial](820-python-parts-of-an-explanation-were-never-partial.md)
 - [821. MCP took a pending claim for a failed publish](821-mcp-took-a-pending-claim-for-a-failed-publish.md)
 - [822. A blank search listed everything](822-a-blank-search-listed-everything.md)
-- [823. A line could not name the finding of an earlier line](823-a-line-could-not-name-an-earlier-lines-finding.md)
+- [823. A line cannot name the finding of an earlier line](823-a-line-could-not-name-an-earlier-lines-finding.md)
 - [824. A second report of an old run reopens a finding](824-second-report-of-an-old-run-reopens.md)
 - [830. A node that missed its peers' rekeying came back as a lab of one](830-node-that-missed-a-rekey.md)
 - [831. A drain left behind the claims that a drop could still undo](831-a-drain-skipped-what-could-be-undone.md)
@@ -573,8 +573,14 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [864. An item that had followed a refused one got a second id](864-batch-item-followed-a-refused-one.md)
 - [865. A cursor from before a rebuild skipped claims](865-old-cursor-after-a-rebuild.md)
 - [866. A retry of a dated resolve during a refill closed a finding again](866-dated-resolve-during-a-refill.md)
+- [870. A longer grace, or a restart, deleted what tight followers kept for an undo](870-a-longer-grace-deleted-the-undo.md)
+- [871. Claims filled a disk within the grace, and it was not freed after 30 s](871-claims-filled-a-disk-that-was-never-freed.md)
+- [872. A right policy takes nearly full followers out of service for the grace](872-a-right-policy-stops-a-tight-lab.md)
 - [880. A drain was refused for good after a drop that took nothing](880-a-drain-was-refused-after-an-empty-drop.md)
 - [881. A drain that a drop overtook left the undo's claims behind](881-a-drop-overtook-a-drain.md)
+- [882. Hidden members stopped a restored lab's reads](882-hidden-members-stopped-a-restored-lab.md)
+- [883. A retried batch made a second resolve](883-a-retried-batch-made-a-second-resolve.md)
+- [884. Lines on one finding imported slowly](884-lines-on-one-finding-imported-slowly.md)
 - [890. An XPath was masked as a password](890-xpath-is-masked-as-a-password.md)
 - [891. A leak with a whole stack was refused](891-whole-leak-stack-is-refused.md)
 - [892. A vendored build split a dependency's panic again](892-vendored-goroutine-splits-again.md)
