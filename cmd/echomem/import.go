@@ -87,7 +87,6 @@ type importing struct {
 	*session
 	importer.Import
 	options importer.Options
-	open    func(string, io.Reader, importer.Options) (*importer.Source, error)
 	take    func(*importer.Source) error
 	waited  sync.Once
 }
@@ -130,7 +129,7 @@ func (im *importing) file(path string) error {
 		return cmp.Or(errors.Unwrap(err), err) // without the path, which the caller adds
 	}
 	defer func() { _ = file.Close() }()
-	source, err := im.open(path, file, im.options)
+	source, err := importer.Open(path, file, im.options)
 	if err != nil {
 		return err
 	}
@@ -152,7 +151,7 @@ func expectedItems(source *importer.Source, file *os.File, items int) int64 {
 }
 
 func listFiles(s *session, paths []string, options importer.Options) error {
-	im := &importing{session: s, options: options, open: importer.Open}
+	im := &importing{session: s, options: options}
 	im.take = func(source *importer.Source) error {
 		return im.List(source, func(request json.RawMessage) error { return terminal.JSON(s.out, request) })
 	}
@@ -165,9 +164,6 @@ func listFiles(s *session, paths []string, options importer.Options) error {
 func publishFiles(s *session, paths []string, options importer.Options) error {
 	im := &importing{session: s, options: options}
 	node := s.node.With(client.RetryFor(client.DefaultRetryFor))
-	im.open = func(name string, file io.Reader, options importer.Options) (*importer.Source, error) {
-		return im.Open(s.ctx, node, name, file, options)
-	}
 	im.take = func(source *importer.Source) error { return im.Publish(s.ctx, node, source) }
 	receipts := receiptList{out: bufio.NewWriter(s.out)}
 	if s.json {

@@ -48,11 +48,11 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 			}
 			node := nodes[0].Node.Client(int(who - 'a'))
 			take := func(file io.Reader, onClaim func(importer.Receipt)) error {
-				im := importer.Import{OnClaim: onClaim, OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
-				source, err := im.Open(t.Context(), node, "-", file, options)
+				source, err := importer.Open("-", file, options)
 				if err != nil {
 					return err
 				}
+				im := importer.Import{OnClaim: onClaim, OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
 				return im.Publish(t.Context(), node, source)
 			}
 			var err error

@@ -15,28 +15,10 @@ type meanwhile struct {
 	node  *client.Client // takes stale answers
 	agent string
 	slow  time.Duration // how far this machine's clock is behind the node's, at least
-	seen  glimpse
-}
-
-func newMeanwhile(ctx context.Context, node *client.Client) (*meanwhile, error) {
-	status, err := node.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &meanwhile{node: node, agent: status.Agent, slow: max(time.Until(status.LabTime), 0)}, nil
-}
-
-// now is the time by the node's clock, or by this one if that is faster.
-func (m *meanwhile) now() time.Time { return time.Now().Add(m.slow) }
-
-// madeAfter reports whether a retraction was made after a fault came. A date that was ahead says nothing of that.
-func (m *meanwhile) madeAfter(c client.Claim, item *Item) bool {
-	after := c.At.Sub(item.read.Add(m.slow))
-	return after > 0 && !c.At.After(m.now()) && !m.seen.mayPrecede(c.ID, item.read, after)
 }
 
 // placeFaults gives an `at` to each piped fault whose date would put it on the wrong side of a claim that the node holds.
-func (im *Import) placeFaults(ctx context.Context, node *client.Client, round []Item) (err error) {
+func placeFaults(ctx context.Context, node *client.Client, round []Item) error {
 	var m *meanwhile
 	for i := range round {
 		item := &round[i]
@@ -44,10 +26,11 @@ func (im *Import) placeFaults(ctx context.Context, node *client.Client, round []
 			continue
 		}
 		if m == nil {
-			if m, err = newMeanwhile(ctx, node); err != nil {
+			status, err := node.Status(ctx)
+			if err != nil {
 				return err
 			}
-			m.seen = im.seen
+			m = &meanwhile{node, status.Agent, max(time.Until(status.LabTime), 0)}
 		}
 		for _, finding := range findingsOf(item.observed) {
 			at, err := m.place(ctx, item, finding.String())
@@ -72,8 +55,8 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 		switch {
 		case err != nil:
 			return at, err
-		// The node would move a mere date past the retraction.
-		case c.Kind == client.Retract && c.Agent == m.agent && m.madeAfter(c, item),
+		// The node would move a mere date past the retraction. One that is dated ahead says nothing of when it was made.
+		case c.Kind == client.Retract && c.Agent == m.agent && c.At.After(came) && !c.At.After(time.Now().Add(m.slow)),
 			c.Kind == client.Resolve && c.At.After(came) && c.At.Before(date):
 			return came, nil
 		case !item.named && len(item.fileRuns) > 1 && c.Agent != m.agent && standsOn(c, item.fileRuns) && !slices.Contains(rivals, c.Agent):

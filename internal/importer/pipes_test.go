@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,24 +19,15 @@ import (
 
 // A listingNode keeps what it is sent, and lists it. The token is the agent's name.
 type listingNode struct {
-	mu     sync.Mutex
 	claims []client.Claim
 	down   atomic.Bool
 	timed  int // the requests that had an at
-}
-
-func (n *listingNode) add(c client.Claim) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.claims = append(n.claims, c)
 }
 
 func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	if n.down.Load() {
 		return nil, io.ErrClosedPipe
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	w, agent := httptest.NewRecorder(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	answer := map[string]any{"agent": agent, "claims": n.claims}
 	if r.URL.Path == "/v1/status" {
@@ -63,11 +53,10 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) {
 	t.Helper()
-	node := client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n}))
-	im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
-	source, err := im.Open(t.Context(), node, "-", file, Options{Project: project})
+	source, err := Open("-", file, Options{Project: project})
 	if err == nil {
-		err = im.Publish(t.Context(), node, source)
+		im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
+		err = im.Publish(t.Context(), client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n})), source)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -128,35 +117,23 @@ func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
 	})
 }
 
-func TestAPipedFaultGoesByWhenARetractionWasMadeAndNotByItsDate(t *testing.T) {
-	// A step is a retraction, a fault, noise, or the node going down or up.
-	// The retraction is dated 4 s ahead, which has passed when the pipe closes. The node moves a fault past it unless that has an at.
-	for steps, before := range map[string]bool{"rf": false, "nrf": false, "rfn": false, "frf": false, "fr": true, "frn": true, "r!f!": false, "!f!r": true} {
-		synctest.Test(t, func(t *testing.T) {
-			node := &listingNode{}
-			out, in := io.Pipe()
-			go func() {
-				for i, step := range steps {
-					switch step {
-					case 'r':
-						node.add(client.Claim{ID: "r", Kind: client.Retract, Agent: "ada", At: time.Now().Add(4 * time.Second)})
-					case 'f':
-						_, _ = fmt.Fprintf(in, "==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x1 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", i+1)
-					case '!':
-						node.down.Store(!node.down.Load())
-					case 'n':
-						_, _ = io.WriteString(in, "noise\n")
-					}
-					time.Sleep(time.Second)
-				}
-				time.Sleep(time.Minute)
-				_ = in.Close()
-			}()
-			if node.take(t, "ada", "p", out); (node.timed > 0) != before {
-				t.Errorf("%s: %d requests had an at", steps, node.timed)
-			}
-		})
-	}
+func TestAPipedFaultStaysBeforeARetractionThoughItsNodeWasDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &listingNode{}
+		node.down.Store(true)
+		out, in := io.Pipe()
+		go func() {
+			_, _ = io.WriteString(in, "==7==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x1 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n")
+			time.Sleep(3 * time.Second)
+			node.claims = append(node.claims, client.Claim{ID: "r", Kind: client.Retract, Agent: "ada", At: time.Now()})
+			node.down.Store(false)
+			time.Sleep(time.Minute)
+			_ = in.Close()
+		}()
+		if node.take(t, "ada", "p", out); node.timed == 0 {
+			t.Error("the fault has no at, so the node would move it past the retraction")
+		}
+	})
 }
 
 func TestAPartOfALogIsACopyAndAnotherRunIsNot(t *testing.T) {

@@ -77,7 +77,6 @@ type Import struct {
 
 	agent string // who imports, once the node has said
 	clock clock
-	seen  glimpse // while the last pipe was read
 	// waited says that the node has stayed behind for as long as a read waits.
 	waited bool
 	// retracted has the parents of the lines so far that are retractions.
@@ -105,7 +104,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 			err = im.clock.date(ctx, withdrawn.node, round)
 		}
 		if err == nil && source.Format == Sanitizer {
-			err = im.placeFaults(ctx, withdrawn.node, round)
+			err = placeFaults(ctx, withdrawn.node, round)
 		}
 		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)

@@ -1,7 +1,4 @@
-"""A piped crash that follows a retraction which is dated ahead is stored as retracted, if the node is paused when the crash comes.
-
-Right: count 1. Cause: the import learns what the node holds only once that date has passed, and goes by the date. CONTROL=1: the retraction has the true time.
-"""
+"""A piped crash that comes after a retraction which is dated ahead is stored as retracted, in silence. Right: count 1. CONTROL=1: the retraction has the true time."""
 
 import os, sys
 
@@ -22,7 +19,6 @@ async def main(scratch):
         ]
         at = datetime.now(timezone.utc) + timedelta(seconds=0 if CONTROL else 4)
         await say(a, kind="retract", parents=[first["id"]], default_at=at.isoformat())
-        a.process.send_signal(signal.SIGSTOP)
         p = subprocess.Popen(
             [a.binary, "import", "-", "--project", "p"],
             env=a.env(),
@@ -34,7 +30,6 @@ async def main(scratch):
         p.stdin.write(CRASH.format(8))
         p.stdin.flush()
         await asyncio.sleep(5)
-        a.process.send_signal(signal.SIGCONT)
         said = p.communicate()[0].strip()
         (scratch / "log").write_text(CRASH.format(8))
         await command(a, "import", scratch / "log", "--project", "p")
