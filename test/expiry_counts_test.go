@@ -223,3 +223,46 @@ func TestANodeThatIsCutOffFromItsStartPromisesNothingOnAParentThatMayHaveExpired
 	wantProblem(t, c.try("POST", "/v1/claims", derivation("on an old one", old[0]), nil), http.StatusServiceUnavailable, "expired")
 	c.publishAs(httpapi.Pending, derivation("on a young one", young[0]))
 }
+
+func TestAPendingClaimOutlivesADiskThatIsLostAsTheHorizonPasses(t *testing.T) {
+	t.Parallel()
+	for name, retired := range map[string]bool{"the node returns": false, "the node is retired": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 3})
+			absent := fmt.Sprintf("%016x-%064x", time.Now().Add(-72*time.Hour).UnixMicro(), 1)
+			a, up := agentOf(t, l, 0, 0), []int{0, 1}
+			waiting := agentOf(t, l, 2, 0).publishAs(httpapi.Pending, dated(derivation("waiting", absent), 71*time.Hour))
+			old := a.observeAgo(48*time.Hour, 100)
+			a.observeMany("young", 20)
+			l.Kill(2)
+			l.Wipe(2)
+			if retired {
+				l.Administer(0, "retire", l.Nodes[2].Name)
+			}
+			retain(l, time.Second, "--claims", "10")
+			awaitExpired(t, l, old[0], up...)
+
+			// The copy must outlive a further cut too.
+			if !retired {
+				l.Start(2)
+				l.AwaitReady(2)
+				up = append(up, 2)
+			}
+			later := a.observeAgo(10*time.Minute, 100)
+			a.observeMany("younger", 20)
+			retain(l, time.Second, "--claims", "10", "--at-least", "1m")
+			awaitExpired(t, l, later[0], up...)
+			eventually(t, "two nodes to hold the pending claim", func() bool {
+				holders := 0
+				for _, node := range up {
+					var c httpapi.Claim
+					if agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+waiting.ID, nil, &c).Code == http.StatusAccepted {
+						holders++
+					}
+				}
+				return holders >= 2
+			})
+		})
+	}
+}

@@ -160,7 +160,7 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 			err = c.drop(ctx)
 		}
 	case Settle:
-		err = c.settle()
+		err = c.settle(needed.Away)
 	case Retreat:
 		err = c.retreat(ctx, task.Cut)
 	}

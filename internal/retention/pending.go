@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -23,6 +24,8 @@ type Needed struct {
 	// Lone is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
 	Lone    []store.Prefix
 	Awaited Awaited
+	// Away, if set, reports the nodes that this one is out of touch with. The copies of their pending claims stay.
+	Away func(node string) bool
 }
 
 var errRecordsMissing = errors.New("some claims' enrolments are not known, so neither are their counts")
@@ -193,12 +196,33 @@ func (c *Collector) drop(ctx context.Context) error {
 	return nil
 }
 
-func (c *Collector) settle() error {
+// clearPool discards the mere copies that go with a cut. A node that is away cannot replace its own by lasting ones, so those are adopted.
+func (c *Collector) clearPool(cut Cut, away func(node string) bool) (discarded int, err error) {
+	lapses := c.lapsesAt(cut)
+	var ids []claim.ID
+	if away != nil {
+		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
+			if p.Copy && lapses(p.ID.Clock()) && away(p.Node) {
+				ids = append(ids, p.ID)
+			}
+			return true
+		})
+	}
+	if err == nil && ids != nil {
+		err = c.store.Adopt(ids)
+	}
+	if err != nil { // all stay, for the next cut to judge
+		return 0, err
+	}
+	return c.store.DiscardCopies(lapses)
+}
+
+func (c *Collector) settle(away func(node string) bool) error {
 	p, settled := c.pending.Load(), c.store.Settle()
 	if errors.Is(settled, store.ErrFull) { // the store makes it durable once it has taken the room back
 		settled = nil
 	}
-	orphans, err := c.store.DiscardCopies(c.lapsesAt(p.cut))
+	orphans, err := c.clearPool(p.cut, away)
 	if dropped := p.marking.Doomed.Len(); dropped+uint64(orphans) > 0 {
 		c.log.Info("collected", "horizon", timeOf(p.cut.Horizon), "dropped", dropped, "older_kept", p.judged-dropped,
 			"pending_dropped", orphans, "took", p.took.Round(time.Millisecond))

@@ -284,9 +284,21 @@ func (t *Table) Advance() {
 	}
 }
 
+// away returns a test, for any goroutine, of whether another node is now outside this one's trees, as one that has left the roster is.
+func (t *Table) away() func(node string) bool {
+	r, members := t.links.Roster(), t.host.Members()
+	return func(name string) bool {
+		node, known := r.View.Node(name)
+		return known && name != r.Self.Name && !members.Has(r.RankOf(node))
+	}
+}
+
 func (t *Table) start(task retention.Task) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	needed := retention.Needed{Lone: t.host.Unspread(), Awaited: t.awaited[task.Cut]}
+	if task.Verb == retention.Settle {
+		needed.Away = t.away()
+	}
 	if task.Verb == retention.Mark {
 		ctx = pause.Paced(ctx, t.urgent.Load)
 	}
