@@ -556,7 +556,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [835. After every disk was lost, `export` could still replace the backup (open for a pipe)](835-export-after-total-loss-replaces-the-backup.md)
 - [840. A pager's first start explained each finding that got a copy](840-first-start-explained-each-copied-finding.md)
 - [841. A pager's first start walked the ancestry of untouched findings](841-first-start-walked-untouched-ancestry.md)
-- [842. A piped crash was lost to a retraction that was dated ahead](842-piped-crash-lost-to-a-retraction-dated-ahead.md)
+- [842. A piped crash is lost to a retraction that was dated ahead](842-piped-crash-lost-to-a-retraction-dated-ahead.md)
 - [843. `--from now` missed a rise after a retraction that was dated ahead](843-rise-missed-after-a-retraction-dated-ahead.md)
 - [844. A retracted crash from a pipe with `--run` came back, if its node was catching up](844-named-pipe-on-a-catching-up-node-came-back.md)
 - [845. `--open --from now` paged a finding whose resolve was retracted twice](845-resolve-retracted-twice-paged.md)
@@ -568,7 +568,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [855. `covers` passed files that it had not understood](855-covers-passes-what-it-cannot-read.md)
 - [856. A large lab's export had no `top_count`](856-top-count-missing-in-a-large-lab.md)
 - [860. A statement that was withheld while pending showed again](860-withheld-while-pending.md)
-- [862. One lost disk takes a pending claim whose node is down as the horizon passes (open)](862-old-pending-claim-of-a-node-that-is-down.md)
+- [862. One lost disk took a pending claim whose node was down as the horizon passed](862-old-pending-claim-of-a-node-that-is-down.md)
 - [863. A retry of a tied run during a refill makes a second claim (open)](863-dated-retry-during-a-refill.md)
 - [864. An item that had followed a refused one got a second id](864-batch-item-followed-a-refused-one.md)
 - [865. A cursor from before a rebuild skipped claims](865-old-cursor-after-a-rebuild.md)
@@ -588,3 +588,6 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [894. Panics in two crates were one finding](894-two-crates-share-a-site.md)
 - [895. Static and shared builds split one crash (open)](895-static-and-shared-split-one-crash.md)
 - [896. Overlapping imports of one job count twice after a retraction (open)](896-overlapping-import-of-one-job-counts-twice.md)
+- [900. Open piped logs used up their agent's reads](900-each-look-scanned-all-the-agents-claims.md)
+- [901. A piped crash undid a retraction, if its node had just restarted](901-failed-look-undid-a-retraction.md)
+- [902. A pager's first start walks a long chain that was withdrawn before it](902-first-start-walks-a-long-withdrawn-chain.md)
