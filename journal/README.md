@@ -591,3 +591,4 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [900. Open piped logs used up their agent's reads](900-each-look-scanned-all-the-agents-claims.md)
 - [901. A piped crash undid a retraction, if its node had just restarted](901-failed-look-undid-a-retraction.md)
 - [902. A pager's first start walks a long chain that was withdrawn before it](902-first-start-walks-a-long-withdrawn-chain.md)
+- [903. After a restart, a drain is refused for a drop that took nothing (open)](903-a-restart-refuses-a-drain-for-an-empty-drop.md)
