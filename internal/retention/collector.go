@@ -106,7 +106,10 @@ func (c *Collector) SetReach(clock uint64) { c.reach.Store(clock) }
 func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) }
 
 // SetStands notes the Machine's.
-func (c *Collector) SetStands(stands bool) { c.store.SetDropStands(stands) }
+func (c *Collector) SetStands(stands bool) {
+	c.store.SetGrace(c.policy().Grace)
+	c.store.SetDropStands(stands)
+}
 
 // Insist follows the Machine's Insists.
 func (c *Collector) Insist(policy uint64) { c.store.InsistOnDrop(policy, c.policy().Grace) }

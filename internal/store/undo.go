@@ -45,6 +45,8 @@ type undo struct {
 	policy                 atomic.Uint64
 	nextPolicy             uint64
 	nextFloor, nextCeiling int64
+	// latestGrace is the last word of SetGrace.
+	latestGrace atomic.Int64
 	// possible is set while until is, stands is the last word of SetDropStands, and insisted is set by InsistOnDrop.
 	possible, stands, insisted atomic.Bool
 }
@@ -92,13 +94,9 @@ func (s *Store) limits() (floor, ceiling int64) {
 }
 
 // NotePolicy names the policy of the next AllowUndo, and has that count from now the room that claims and other programs take.
-// A wait that is under way then lasts for the policy's grace at least.
 func (s *Store) NotePolicy(policy uint64, grace time.Duration) {
 	s.undo.mu.Lock()
 	defer s.undo.mu.Unlock()
-	if left := time.Until(s.undo.until); left > 0 && left < grace {
-		s.undo.until = time.Now().Add(grace)
-	}
 	s.undo.nextPolicy, s.undo.nextGrace = policy, grace
 	s.undo.nextFloor, s.undo.nextCeiling = s.limits()
 }
@@ -152,6 +150,9 @@ func (s *Store) needsRoom() bool {
 // deleted, however full the disk. A store that has just been opened takes them to be wanted.
 func (s *Store) SetDropStands(stands bool) { s.undo.stands.Store(stands) }
 
+// SetGrace gives the latest policy's. A wait is longer by as much as that exceeds its own policy's. Call it before SetDropStands.
+func (s *Store) SetGrace(grace time.Duration) { s.undo.latestGrace.Store(int64(grace)) }
+
 // mayReclaim returns errUndoable until AllowUndo has run out.
 func (s *Store) mayReclaim() error { return s.ifNoUndo(func() {}) }
 
@@ -163,10 +164,11 @@ func (s *Store) ifNoUndo(fn func()) error {
 	}
 	defer u.mu.Unlock()
 	if !u.until.IsZero() {
-		if !u.stands.Load() || time.Now().Before(u.until) && !s.needsRoom() {
+		stands, longer := u.stands.Load(), time.Duration(max(0, u.latestGrace.Load()-u.grace.Load()))
+		if !stands || time.Now().Before(u.until.Add(longer)) && !s.needsRoom() {
 			return errUndoable
 		}
-		u.until = time.Now() // the first room that comes back does not start the wait again
+		u.until = time.Now().Add(-longer) // the first room that comes back does not start the wait again
 	}
 	fn()
 	return nil

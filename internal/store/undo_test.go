@@ -213,16 +213,21 @@ func TestAFullDiskIsStillFullAfterARestart(t *testing.T) {
 }
 
 func TestALongerGraceLengthensOnlyAWaitThatIsUnderWay(t *testing.T) {
-	w := newWorld(t, 1, 5)
-	s := w.open(disktest.New())
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s := w.open(fs)
 	s.NotePolicy(1, time.Hour)
-	w.equal("there is a wait", s.CanUndo(), false)
+	s.SetGrace(24 * time.Hour)
+	w.equal("with no drop, a reclaim", s.mayReclaim(), error(nil))
 	must(t, s.AllowUndo(time.Hour))
-	s.NotePolicy(2, 24*time.Hour)
-	s.NotePolicy(3, time.Minute)
+	s = w.open(fs.Kill())
 	s.undo.mu.Lock()
-	defer s.undo.mu.Unlock()
-	w.equal("the wait is longer", time.Until(s.undo.until) > 23*time.Hour, true)
+	s.undo.until = s.undo.until.Add(-23 * time.Hour)
+	s.undo.mu.Unlock()
+	s.SetGrace(24 * time.Hour)
+	s.SetDropStands(true)
+	w.equal("23 h into a grace of 24, after a restart", s.mayReclaim(), errUndoable)
+	s.SetGrace(time.Hour)
+	w.equal("with the first grace again", s.mayReclaim(), error(nil))
 }
 
 func TestClaimsThatFillRoomGivenSinceTheDropEndTheWait(t *testing.T) {
