@@ -14,7 +14,7 @@ Any further policy that kept no more claims ended the wait on a full disk, whate
 
 ## Fix
 
-A policy with a longer grace than the wait's own ends no wait, and nor does the one that a node starts with. A wait that is under way lasts for the latest policy's grace at least.
+A policy with a longer grace than the wait's own ends no wait, and nor does the one that a node starts with. A wait that is under way is lengthened, now as in [904](904-a-longer-grace-was-lost-on-an-unready-node.md).
 
 The first try compared the grace with that of the cut's policy. By the code, a full node moves its cut to a new policy at once, so the same `--grace 24h` given twice would have deleted. `data/undo` now holds the grace.
 
@@ -27,5 +27,4 @@ On real processes all 90,000 claims came back in both forms, and with `--grace 2
 
 - After a longer grace, a full node needs the first grace again to delete at once.
 - A node that is killed between a further policy and its deleting needs the command once more.
-- Any further policy starts the wait again on a node with room.
 - `data/undo` has one more field. With a file that lacks it, any grace ends the wait, as before.

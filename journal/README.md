@@ -592,3 +592,6 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [901. A piped crash undid a retraction, if its node had just restarted](901-failed-look-undid-a-retraction.md)
 - [902. A pager's first start walks a long chain that was withdrawn before it](902-first-start-walks-a-long-withdrawn-chain.md)
 - [903. After a restart, a drain is refused for a drop that took nothing (open)](903-a-restart-refuses-a-drain-for-an-empty-drop.md)
+- [904. A longer grace did not hold on a node that was not ready](904-a-longer-grace-was-lost-on-an-unready-node.md)
+- [905. After a longer grace, a policy as tight as the first frees no disk (open)](905-a-tight-policy-frees-nothing-after-a-longer-grace.md)
+- [906. The first grace again did not end a lengthened wait](906-the-first-grace-again-ended-no-wait.md)

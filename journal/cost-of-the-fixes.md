@@ -41,6 +41,21 @@ We ran it again for 49f47b2, which has nearly all the fixes, on a quiet host.
 
 That is as at d0c310c, so the later fixes added nothing that shows. The busiest node uses about an eighth more CPU than in the release.
 
+And once more for 13ea0a2, on a quiet host. The fixes after it touch only the undo of a drop and the importer.
+
+| | 6bb436f | 13ea0a2 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 45.2, 40.1, 39.9, 38.9 | 37.9, 37.8, 37.3, 37.3 |
+| The same on the busiest node | 145, 144, 146, 141 | 169, 160, 168, 169 |
+| Worst node's p99 to counted, ms | 193, 188, 197, 190 | 184, 188, 184, 184 |
+| Median to a 201, ms | 3.3, 3.1, 3.1, 3.0 | 6.5, 6.8, 6.6, 6.6 |
+| p99 to a 201, ms | 33, 28, 24, 25 | 22, 31, 23, 23 |
+| Bytes received for a block's byte | 0.99 in each | 1.17 in each |
+| Private memory, MiB | 31, 31, 31, 30 | 37 in each |
+
+So all the fixes together, with the two trees, double the time of a typical 201. They cost 17% more bytes, 6 MiB, and about a sixth more CPU on the busiest node. The mean CPU and the delays at the 99th percentile are no worse.
+Each build makes its own load, and the newer one's blocks are 2% smaller and 1% fewer.
+
 ## The index
 
 The fixes for [361](361-newest-first.md), [560](560-watch-on-rerun-findings.md) and [562](562-publish-walks-its-finding.md) each add entries. We ran `bench/store -millions 5 -samples 200 -differences 0` three times each, by turns, on the same kind of machine.
