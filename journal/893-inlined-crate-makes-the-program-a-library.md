@@ -4,9 +4,9 @@
 
 **Cause.** The top frame was taken to be of the site's crate. After inlining it is the caller's.
 
-**Fix.** The top frame's crate is a library only if the site's folder holds its name, dashes aside, as `xml-rs` holds `xml`.
+**Fix.** The top frame's crate is a library only if the site's folder holds its name, dashes and case aside, as `xml-rs` holds `xml`. The first fix minded the case, so the crate `Inflector` lost its caller from the name.
 
-**Test.** `TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms` fails without the fix.
+**Test.** `TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms` and `TestACratesFolderMayHaveCapitals` fail without the fix.
 
 **Cost.** Those subjects and runs change.
 

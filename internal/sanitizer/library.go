@@ -82,7 +82,7 @@ func (r *report) withSitesCrate(frames []frame) []frame {
 	}
 	crate, _, _ := strings.Cut(frames[top].function, "::")
 	folder, _, _ := strings.Cut(r.sitesCrate()+r.place(), "/src/")
-	if !strings.Contains(withoutDashes.Replace(folder), withoutDashes.Replace(crate)) {
+	if !strings.Contains(withoutDashes.Replace(strings.ToLower(folder)), withoutDashes.Replace(strings.ToLower(crate))) {
 		return frames
 	}
 	frames = slices.Clone(frames)

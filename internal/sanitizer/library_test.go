@@ -117,3 +117,8 @@ func TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms(t *testing.T) {
 		wantName(t, heading+" 0: db::a\n 1: db::b\n 2: db::c\n 3: m::main\n", "panic src/x.rs:1 db::a < db::b < db::c < m::main")
 	}
 }
+
+func TestACratesFolderMayHaveCapitals(t *testing.T) {
+	wantName(t, "thread 'main' panicked at /c/registry/src/lab-0123456789abcdef/Inflector-0.11.4/src/x.rs:1:1:\nno\nstack backtrace:\n"+
+		" 0: inflector::a\n 1: inflector::b\n 2: inflector::c\n 3: m::main\n", "panic src/x.rs:1 inflector::a < inflector::b < inflector::c < m::main")
+}
