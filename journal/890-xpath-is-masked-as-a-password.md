@@ -4,9 +4,9 @@
 
 **Cause.** Anything with a colon between `//` and `@` was a password, and any escaped slashes were a URL's.
 
-**Fix.** Credentials hold no `[` or closing quote, may be a user alone, and are not followed by a version. Slashes are unescaped only between a scheme and a host, or before credentials.
+**Fix.** Credentials hold no `[` or closing quote, may be a user alone, and are not followed by a version. Slashes are unescaped only between a scheme and a host, or before credentials. These rules published other secrets, and [907](907-url-secrets-published-again.md) replaced them.
 
 **Test.** `TestTextThatOnlyLooksLikeAURLStays` and `TestATokenBeforeAHostIsMaskedWithNoScheme` fail without the fix.
 
-**Cost.** `//TODO:bob@example.com` and `//TODO@bob` have a URL's very form, and are masked. So is a pattern that starts as a real URL does, from its first `?`.
-With no scheme, a password with an unescaped slash, `[` or closing quote is published, as is a random value under a harmless name in the query. Both were before 809, which stays open.
+**Cost.** `//TODO:bob@example.com` and `//TODO@bob` have a URL's very form, and are masked. So is a pattern that starts as a real URL does, or whose `?` may start a query, from its first `?`.
+With no scheme, a password with an unescaped slash is published, as is a random value under a harmless name in the query. Both were before 809, which stays open.

@@ -133,20 +133,71 @@ var (
 	spacedPassword = pattern.Lazy(`://[^\s/:]*:[^\s/@]*( +[^\s@/]+){0,3} +[^\s@/]*@`)
 	// driverPassword matches the forms of Oracle's and Go's database drivers, which have no "://".
 	driverPassword = pattern.Lazy(`(?i)(jdbc:oracle:\w+:)\S+(@)|[^\s'"]+:\S+(@(?:tcp|unix)\()`)
-	// schemelessCredentials come between "//" and a host. A bracket there is an XPath's, a closing quote ends a string, and a version is no host.
-	schemelessCredentials = pattern.Lazy(`((?:^|[\s'"(<\[{=,‘“«` + "`" + `])//)(?:[\w.%+~-]+|[^\s/:"'\[]*:(?:[^\s/"'\[]|'[\w@])*)` +
-		`(@(?:[^\s0-9@]|[0-9]+(?:\.[0-9]+){3}|[0-9][\w.-]*[A-Za-z]))`)
-	// escapedAddress has its slashes as JSON may write them. It has a scheme and a host, or credentials, which a pattern for URLs lacks.
-	escapedAddress = pattern.Lazy(`\S*(\w:\\+/\\+/(\w|\[[0-9a-f]*:)|\\/\\+/[\w$%:]\S*@)\S*`)
-	escapedSlash   = pattern.Lazy(`\\+/`)
 	addressWord    = pattern.Lazy(`\S*(://|[?&;#]\S*=)\S*`)
 )
+
+var (
+	// escapedAddress has its slashes as JSON or a regular expression may write them.
+	escapedAddress = pattern.Lazy(`\S*\\/\\+/\S*`)
+	escapedSlash   = pattern.Lazy(`\\+/`)
+	// urlPattern has a regular expression's marks at the end of its scheme or the start of its host.
+	urlPattern = pattern.Lazy(`[?+*)\]]://|//([(\\.]|\[[^\]:]*[\]^])`)
+	// patternMarks would be read as credentials or as the start of a query. The groups hold what is around them.
+	patternMarks = pattern.Lazy(`(//)(?:\[\^[^\]]{1,8}\][+*]|\\[wS][+*]|[.():?+*])+@|(\.\)|[(*+])\?|\?([:\\/.()|$]|$)`)
+)
+
+// unescapeAddresses gives addresses plain slashes. It leaves a regular expression in which only its own marks would be masked.
+func unescapeAddresses(text string) string {
+	spaced := spacedPassword().MatchString(escapedSlash().ReplaceAllString(text, "/"))
+	return escapedAddress().ReplaceAllStringFunc(text, func(word string) string {
+		plain := escapedSlash().ReplaceAllString(word, "/")
+		if !spaced && urlPattern().MatchString(plain) {
+			if literal := patternMarks().ReplaceAllString(plain, "$1$2$3"); maskPlainAddresses(literal) == literal {
+				return word
+			}
+		}
+		return plain
+	})
+}
+
+var (
+	// schemeless gives the mark before a "//", and what follows it up to the last "@".
+	schemeless = pattern.Lazy(`(^|[\s'"(<\[{=,‘“«` + "`" + `])//([^\s/]*@)`)
+	// credentials are a user and a password, or else a user alone.
+	credentials = pattern.Lazy(`^(?:[^:]*:.*|[\w.%+~-]+)@`)
+	nextString  = pattern.Lazy(`["'][\]}]*[,:][\[{\\]*["']`)
+	// An XPath has its "@" in a predicate, before an attribute or in a string. A label has it before a version.
+	xpathStart   = pattern.Lazy(`^[\w.-]+(::?[\w.*-]+)+\[(.*([\[(,=<>|]|[=,]["'][\w.+-]*))?@$`)
+	predicateEnd = pattern.Lazy(`^[A-Za-z_*][^\[\]\n]{0,200}\]`)
+	labelStart   = pattern.Lazy(`^[\w.+-]*:[\w.+-]+@$`)
+	labelVersion = pattern.Lazy(`^[0-9]+(\.[0-9]+){1,2}($|[\s,;)\]'"` + "`" + `])`)
+)
+
+// maskSchemeless masks the credentials of each address that starts with "//". What may be either those or other text is masked.
+func maskSchemeless(text string) string {
+	var done strings.Builder
+	from := 0
+	for _, m := range schemeless().FindAllStringSubmatchIndex(text, -1) {
+		before, start, found := text[m[2]:m[3]], m[4], text[m[4]:m[5]]
+		if end := nextString().FindStringIndex(found); end != nil && before == found[end[0]:end[0]+1] {
+			found = found[:end[0]]
+		}
+		found = credentials().FindString(found)
+		rest := text[start+len(found):]
+		if found == "" || xpathStart().MatchString(found) && predicateEnd().MatchString(rest) || labelStart().MatchString(found) && labelVersion().MatchString(rest) {
+			continue
+		}
+		done.WriteString(text[from:start] + masked + "@")
+		from = start + len(found)
+	}
+	return done.String() + text[from:]
+}
 
 // maskAddresses masks the credentials and the parameters of every URL in text. Escaped slashes stay if nothing is masked.
 func maskAddresses(text string) string {
 	unescaped := text
 	if strings.Contains(text, `\/`) {
-		unescaped = escapedAddress().ReplaceAllStringFunc(text, func(word string) string { return escapedSlash().ReplaceAllString(word, "/") })
+		unescaped = unescapeAddresses(text)
 	}
 	if done := maskPlainAddresses(unescaped); done != unescaped {
 		return done
@@ -156,7 +207,7 @@ func maskAddresses(text string) string {
 
 func maskPlainAddresses(text string) string {
 	if strings.Contains(text, "@") {
-		text = schemelessCredentials().ReplaceAllString(text, "${1}"+masked+"$2")
+		text = maskSchemeless(text)
 		text = driverPassword().ReplaceAllString(spacedPassword().ReplaceAllString(text, "://"+masked+"@"), "${1}"+masked+"$2$3")
 	}
 	if !strings.Contains(text, "://") && !strings.Contains(text, "=") {

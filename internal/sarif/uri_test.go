@@ -72,11 +72,26 @@ func TestATokenBeforeAHostIsMaskedWithNoScheme(t *testing.T) {
 	}
 }
 
+func TestAnOddUserOrHostHidesNoSecret(t *testing.T) {
+	for _, text := range []string{
+		`https:\/\/élise:quince@db.example`, `https:\/\/<user>:quince@db.example`, `https:\/\/#{user}:quince@db.example`,
+		`https:\/\/${HOST}\/hooks\/Zq81xKquince9aa`, `//ann@corp.example:quince@db.example`, `//ann:quince@10.0.0.${N}`,
+		`https:\/\/${HOST}\/?x=Zq81xKquince9aa`, `"//ann:quince@" + host`, `"//ann:quince@10.0.0." + n`, `//ann:a[quince@db`, `//ann:a"quince@db`,
+		`{"u":"//ann:quince@db","mail":"bob@example.com"}`, `https:\/\/[user]:quince@db`, `https:\/\/(user):a quince@db`,
+		`/^https?:\/\/(www\.)?example.com\/hooks\/quince/`, `https:\/\/[host]?Zq81xKquince9aa`, `//quince@127.1`,
+	} {
+		if got := maskAddresses(text); strings.Contains(got, "quince") {
+			t.Errorf("%s became %s", text, got)
+		}
+	}
+}
+
 func TestTextThatOnlyLooksLikeAURLStays(t *testing.T) {
 	for _, text := range []string{
 		`//xs:element[@name='id']`, `//xs:a[contains(@b,'c')]`, `//svg:a/@href`, `//third_party:zlib@1.2`, `//@Override`, `//cdn.example?to=a@b.example`,
 		`{"u":"//cdn.example:8080","mail":"bob@example.com"}`, `{'u':'//cdn.example:8080','mail':'bob@example.com'}`,
 		`/^https?:\/\/(www\.)?example.com\/api/`, `/^https:\/\/(www\.)?example.com\/api/`, `/^https?:\/\/example.com/`, `/^\w+:\/\/[^@]+@/`,
+		`//xs:a[@b='c' and @d]`, `//xs:a[.='bob@example.com']`, `//child::xs:a[1][@b]`, `/https?:\/\/([^:]+):([^@]+)@/`, `/^https?:\/\/[a-z]+\.?example\/?$/`,
 	} {
 		if got := maskAddresses(text); got != text {
 			t.Errorf("%s became %s", text, got)
