@@ -595,3 +595,4 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [904. A longer grace did not hold on a node that was not ready](904-a-longer-grace-was-lost-on-an-unready-node.md)
 - [905. After a longer grace, a policy as tight as the first frees no disk (open)](905-a-tight-policy-frees-nothing-after-a-longer-grace.md)
 - [906. The first grace again did not end a lengthened wait](906-the-first-grace-again-ended-no-wait.md)
+- [907. Secrets in URLs were published again](907-url-secrets-published-again.md)
