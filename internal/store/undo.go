@@ -18,7 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store, and gives the floor, the policy, the ceiling and the grace.
+// undoFile exists while dropped claims are left in the log. It says for how long, which starts again with the store, and gives the floor, the policy, the ceiling, the grace, and the grace by which it was timed.
 const undoFile = "undo"
 
 // undoLookGap separates the tries of a reclaim that waits for that.
@@ -45,8 +45,9 @@ type undo struct {
 	policy                 atomic.Uint64
 	nextPolicy             uint64
 	nextFloor, nextCeiling int64
-	// latestGrace is the last word of SetGrace.
+	// latestGrace is the last word of SetGrace, and timedBy what that was as until was set.
 	latestGrace atomic.Int64
+	timedBy     int64
 	// possible is set while until is, stands is the last word of SetDropStands, and insisted is set by InsistOnDrop.
 	possible, stands, insisted atomic.Bool
 }
@@ -61,8 +62,8 @@ func (s *Store) loadUndo() error {
 	var wait string
 	var policy uint64
 	grace := int64(math.MaxInt64)
-	s.undo.ceiling = math.MaxInt64
-	_, _ = fmt.Sscan(string(content), &wait, &s.undo.floor, &policy, &s.undo.ceiling, &grace)
+	s.undo.ceiling, s.undo.timedBy = math.MaxInt64, math.MaxInt64
+	_, _ = fmt.Sscan(string(content), &wait, &s.undo.floor, &policy, &s.undo.ceiling, &grace, &s.undo.timedBy)
 	s.undo.grace.Store(grace)
 	s.undo.policy.Store(policy)
 	length, _ := time.ParseDuration(wait) // damage only ends the wait
@@ -108,14 +109,15 @@ func (s *Store) AllowUndo(length time.Duration) error {
 	defer s.undo.mu.Unlock()
 	floor, ceiling := s.limits()
 	floor, ceiling = max(floor, s.undo.nextFloor), min(ceiling, cmp.Or(s.undo.nextCeiling, ceiling))
-	length = max(length, time.Until(s.undo.until))
+	length = max(length, time.Until(s.undo.until.Add(s.undo.longer())))
+	s.undo.timedBy = s.undo.latestGrace.Load()
 	s.undo.until, s.undo.floor, s.undo.ceiling, s.undo.crowdedAt = time.Now().Add(length), floor, ceiling, time.Time{}
 	s.undo.policy.Store(s.undo.nextPolicy)
 	s.undo.grace.Store(int64(s.undo.nextGrace))
 	s.undo.insisted.Store(false)
 	s.undo.possible.Store(true)
 	s.SetDropStands(true)
-	content := fmt.Append(nil, length, " ", floor, s.undo.nextPolicy, ceiling, int64(s.undo.nextGrace))
+	content := fmt.Append(nil, length, " ", floor, s.undo.nextPolicy, ceiling, int64(s.undo.nextGrace), s.undo.timedBy)
 	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.undoPath(), content))
 }
 
@@ -150,8 +152,11 @@ func (s *Store) needsRoom() bool {
 // deleted, however full the disk. A store that has just been opened takes them to be wanted.
 func (s *Store) SetDropStands(stands bool) { s.undo.stands.Store(stands) }
 
-// SetGrace gives the latest policy's. A wait is longer by as much as that exceeds its own policy's. Call it before SetDropStands.
+// SetGrace gives the latest policy's. Call it before SetDropStands.
 func (s *Store) SetGrace(grace time.Duration) { s.undo.latestGrace.Store(int64(grace)) }
+
+// longer returns how much the grace has grown since the wait was timed. It needs mu.
+func (u *undo) longer() time.Duration { return time.Duration(max(0, u.latestGrace.Load()-u.timedBy)) }
 
 // mayReclaim returns errUndoable until AllowUndo has run out.
 func (s *Store) mayReclaim() error { return s.ifNoUndo(func() {}) }
@@ -164,7 +169,7 @@ func (s *Store) ifNoUndo(fn func()) error {
 	}
 	defer u.mu.Unlock()
 	if !u.until.IsZero() {
-		stands, longer := u.stands.Load(), time.Duration(max(0, u.latestGrace.Load()-u.grace.Load()))
+		stands, longer := u.stands.Load(), u.longer()
 		if !stands || time.Now().Before(u.until.Add(longer)) && !s.needsRoom() {
 			return errUndoable
 		}

@@ -218,6 +218,8 @@ func TestALongerGraceLengthensOnlyAWaitThatIsUnderWay(t *testing.T) {
 	s.NotePolicy(1, time.Hour)
 	s.SetGrace(24 * time.Hour)
 	w.equal("with no drop, a reclaim", s.mayReclaim(), error(nil))
+	s.NotePolicy(1, 24*time.Hour) // the cut's policy is not the latest, by which the wait is timed
+	s.SetGrace(time.Hour)
 	must(t, s.AllowUndo(time.Hour))
 	s = w.open(fs.Kill())
 	s.undo.mu.Lock()
