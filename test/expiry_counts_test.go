@@ -5,6 +5,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -243,26 +244,23 @@ func TestAPendingClaimOutlivesADiskThatIsLostAsTheHorizonPasses(t *testing.T) {
 			retain(l, time.Second, "--claims", "10")
 			awaitExpired(t, l, old[0], up...)
 
-			// The copy must outlive a further cut too.
+			holds := func(node int) bool {
+				return agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+waiting.ID, nil, new(httpapi.Claim)).Code == http.StatusAccepted
+			}
 			if !retired {
 				l.Start(2)
 				l.AwaitReady(2)
+				eventually(t, "the node to fetch its claim back", func() bool { return holds(2) })
 				up = append(up, 2)
 			}
+			// The claim must outlive a further cut too, by which the first has been settled.
 			later := a.observeAgo(10*time.Minute, 100)
 			a.observeMany("younger", 20)
 			retain(l, time.Second, "--claims", "10", "--at-least", "1m")
 			awaitExpired(t, l, later[0], up...)
-			eventually(t, "two nodes to hold the pending claim", func() bool {
-				holders := 0
-				for _, node := range up {
-					var c httpapi.Claim
-					if agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+waiting.ID, nil, &c).Code == http.StatusAccepted {
-						holders++
-					}
-				}
-				return holders >= 2
-			})
+			if !slices.ContainsFunc(up, holds) {
+				t.Error("no node holds the pending claim")
+			}
 		})
 	}
 }

@@ -196,25 +196,22 @@ func (c *Collector) drop(ctx context.Context) error {
 	return nil
 }
 
-// clearPool discards the mere copies that go with a cut. A node that is away cannot replace its own by lasting ones, so those are adopted.
+// clearPool discards the mere copies that go with a cut. A node that is away cannot replace its own by lasting ones, so those stay
+// for a later cut to judge.
 func (c *Collector) clearPool(cut Cut, away func(node string) bool) (discarded int, err error) {
-	lapses := c.lapsesAt(cut)
-	var ids []claim.ID
+	lapses, kept := c.lapsesAt(cut), map[claim.ID]bool{}
 	if away != nil {
 		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
 			if p.Copy && lapses(p.ID.Clock()) && away(p.Node) {
-				ids = append(ids, p.ID)
+				kept[p.ID] = true
 			}
 			return true
 		})
 	}
-	if err == nil && ids != nil {
-		err = c.store.Adopt(ids)
-	}
-	if err != nil { // all stay, for the next cut to judge
+	if err != nil {
 		return 0, err
 	}
-	return c.store.DiscardCopies(lapses)
+	return c.store.DiscardCopies(func(id claim.ID) bool { return lapses(id.Clock()) && !kept[id] })
 }
 
 func (c *Collector) settle(away func(node string) bool) error {

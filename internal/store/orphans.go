@@ -48,13 +48,13 @@ func (s *Store) adoptPending(results []Result) error {
 	return s.Adopt(ids)
 }
 
-// DiscardCopies takes out of the pool the mere copies whose clocks are old, and returns how many.
-func (s *Store) DiscardCopies(old func(clock uint64) bool) (discarded int, err error) {
+// DiscardCopies takes out of the pool the mere copies whose ids are picked, and returns how many.
+func (s *Store) DiscardCopies(picked func(claim.ID) bool) (discarded int, err error) {
 	s.custody.Lock()
 	defer s.custody.Unlock()
 	var ids []claim.ID
 	err = s.eachOrphan(func(w *pool.Waiting) error {
-		if w.Mere() && old(w.ID.Clock()) {
+		if w.Mere() && picked(w.ID) {
 			ids = append(ids, w.ID)
 		}
 		return nil

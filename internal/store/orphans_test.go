@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -15,7 +16,7 @@ func TestACopyThatIsPublishedHereOutlastsTheHorizon(t *testing.T) {
 	ingest(t, s, published)
 	must(t, s.Close())
 	s = w.open(fs)
-	discarded, err := s.DiscardCopies(func(uint64) bool { return true })
+	discarded, err := s.DiscardCopies(func(claim.ID) bool { return true })
 	must(t, err)
 	w.equal("copies discarded", discarded, 1)
 	_, err = s.Claim(published.id)
