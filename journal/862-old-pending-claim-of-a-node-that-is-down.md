@@ -4,18 +4,18 @@
 
 **Cause.** A mere copy goes with the horizon, and [195](195-old-pending-claim-had-one-copy.md) had only the claim's own node make a lasting one.
 
-**Fix.** As it settles a cut, a holder adopts the copies that would go, if the signer's node is not in its trees. That takes in a retired node. Its audit then makes a second lasting copy. If it cannot adopt them, as on a full disk, it discards no copy at that cut. No format or message has changed.
+**Fix.** As it settles a cut, a holder keeps the copies that would go, if the signer's node is not in its trees. That takes in a retired node. They stay mere copies, for a later cut to judge.
 
-These were weighed by reading only:
+**What failed.** The first form adopted those copies, so that an audit would make a second lasting one. A model that read it found three new bugs: [910](910-adopting-copies-filled-the-disk.md), [911](911-an-expired-claim-was-pending-for-good.md) and [912](912-an-adopted-copy-brought-expired-claims-back.md).
+The second form adopted only a retired node's. Its test, which wanted two holders within a minute, then failed in two runs of six, and took up to 49 s in the others. We guess that it waited for the audit's timer, and found no more.
 
-| Option | What is against it |
+| Other option | What is against it |
 | --- | --- |
 | Keep all mere copies | They never leave the pool, even when their claim was purged, or was accepted and expired, while their holder was away. |
-| Keep it as a mere copy while its node is away | No audit covers it, so it stays on one disk, for good if the node is retired. A cut just after the node's return could take it before it is reclaimed. |
 | Make the first copy lasting | A purge on the claim's node would no longer do, with any policy or none. |
 
-**Test.** `TestAPendingClaimOutlivesADiskThatIsLostAsTheHorizonPasses` failed without the fix. Its first form kept a fourth node down, so the wiped node never became ready.
+**Test.** `TestAPendingClaimOutlivesADiskThatIsLostAsTheHorizonPasses` fails without the fix. It asks that a node which returns fetches its claim back, and that some node holds it after a further cut. It no longer asks for two holders, since the fix does not make a second.
 
-**Cost.** A split, a restart or a change of the roster at a cut makes such copies lasting too. They then hold their parents at later cuts, and must be purged on each holder. So must a dropped record that damage has brought back as a copy, if its node is away at the next cut. A cut reads the pool once more.
+**Cost.** Such a copy reads 202 on its holder until a cut finds its node back, even if the claim has been accepted and has expired elsewhere. A retired node's stays until it is purged. A cut reads the pool once more. No format or message has changed.
 
-**Seen only by reading.** If the node is in the trees as the cut settles, the claim still has one copy for the seconds until the lasting one is made. And the cut that adopts a copy does not spare its old parents, as is so for any claim of a node that is away.
+**What is left.** A holder that was itself down can still discard the last copy: [913](913-a-returning-holder-discards-the-last-copy.md). By reading, a kept copy is on one disk while its node is away, and no cut spares its old parents.

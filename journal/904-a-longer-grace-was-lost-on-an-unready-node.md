@@ -6,7 +6,7 @@ Found by a model that read the fix for [870](870-a-longer-grace-deleted-the-undo
 
 **Cause.** The wait was lengthened in memory, as a node began a task under the new policy. A restart forgot that, and a node that is neither ready nor full begins no task.
 
-**Fix.** Nothing is lengthened. Whenever the store asks whether it may delete, it adds what the latest policy's grace exceeds the drop's own by. It is told that grace together with whether the drop stands, and deletes nothing before it is told.
+**Fix.** Nothing is lengthened. Whenever the store asks whether it may delete, it adds what the grace has grown by since the drop ([908](908-a-late-drop-was-timed-by-the-wrong-grace.md)). It is told that grace together with whether the drop stands, and deletes nothing before it is told.
 
 **What was weighed.** Letting a shorter grace shorten the wait too would be simpler still. But a policy with a grace of ten minutes could then delete at once.
 

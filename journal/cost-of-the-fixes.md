@@ -41,7 +41,7 @@ We ran it again for 49f47b2, which has nearly all the fixes, on a quiet host.
 
 That is as at d0c310c, so the later fixes added nothing that shows. The busiest node uses about an eighth more CPU than in the release.
 
-And once more for 13ea0a2, on a quiet host. The fixes after it touch only the undo of a drop and the importer.
+And once more for 13ea0a2, on a quiet host. The fixes after it touch only expiry and the importer.
 
 | | 6bb436f | 13ea0a2 |
 | --- | --- | --- |
