@@ -221,15 +221,26 @@ func TestALongerGraceLengthensOnlyAWaitThatIsUnderWay(t *testing.T) {
 	s.NotePolicy(1, 24*time.Hour) // the cut's policy is not the latest, by which the wait is timed
 	s.SetGrace(time.Hour)
 	must(t, s.AllowUndo(time.Hour))
-	s = w.open(fs.Kill())
-	s.undo.mu.Lock()
-	s.undo.until = s.undo.until.Add(-23 * time.Hour)
-	s.undo.mu.Unlock()
-	s.SetGrace(24 * time.Hour)
-	s.SetDropStands(true)
-	w.equal("23 h into a grace of 24, after a restart", s.mayReclaim(), errUndoable)
-	s.SetGrace(time.Hour)
-	w.equal("with the first grace again", s.mayReclaim(), error(nil))
+	for _, c := range []struct {
+		after, grace time.Duration
+		want         error
+	}{
+		{30 * time.Minute, time.Minute, errUndoable},
+		{23 * time.Hour, 24 * time.Hour, errUndoable},
+		{25 * time.Hour, 24 * time.Hour, nil},
+		{2 * time.Hour, time.Hour, nil},
+	} {
+		fs = fs.Kill()
+		s = w.open(fs)
+		s.undo.mu.Lock()
+		s.undo.until = s.undo.until.Add(-c.after)
+		s.undo.mu.Unlock()
+		s.SetGrace(c.grace)
+		s.SetDropStands(true)
+		if got := s.mayReclaim(); !errors.Is(got, c.want) {
+			t.Errorf("%v after a restart, under a grace of %v, a reclaim gave %v", c.after, c.grace, got)
+		}
+	}
 }
 
 func TestClaimsThatFillRoomGivenSinceTheDropEndTheWait(t *testing.T) {
