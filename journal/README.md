@@ -597,6 +597,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [906. The first grace again did not end a lengthened wait](906-the-first-grace-again-ended-no-wait.md)
 - [907. Secrets in URLs were published again](907-url-secrets-published-again.md)
 - [908. A late drop's wait was lengthened by the wrong amount](908-a-late-drop-was-timed-by-the-wrong-grace.md)
+- [909. With no scheme, the end of a secret parameter was published](909-a-secret-parameter-with-an-at.md)
 - [910. Adopting an absent node's copies filled two disks](910-adopting-copies-filled-the-disk.md)
 - [911. After a split, an expired claim stayed pending for good](911-an-expired-claim-was-pending-for-good.md)
 - [912. An adopted copy brought expired claims back](912-an-adopted-copy-brought-expired-claims-back.md)

@@ -184,11 +184,14 @@ func maskSchemeless(text string) string {
 		}
 		found = credentials().FindString(found)
 		rest := text[start+len(found):]
-		if found == "" || xpathStart().MatchString(found) && predicateEnd().MatchString(rest) || labelStart().MatchString(found) && labelVersion().MatchString(rest) {
+		if found == "" || start < from || xpathStart().MatchString(found) && predicateEnd().MatchString(rest) || labelStart().MatchString(found) && labelVersion().MatchString(rest) {
 			continue
 		}
 		done.WriteString(text[from:start] + masked + "@")
-		from = start + len(found)
+		if from = start + len(found); maskParameters(found, false) != found { // the "@" may be in a secret parameter's value
+			done.WriteString(masked)
+			from += strings.IndexAny(rest+" ", " \t\r\n")
+		}
 	}
 	return done.String() + text[from:]
 }

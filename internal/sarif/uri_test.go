@@ -79,6 +79,7 @@ func TestAnOddUserOrHostHidesNoSecret(t *testing.T) {
 		`https:\/\/${HOST}\/?x=Zq81xKquince9aa`, `"//ann:quince@" + host`, `"//ann:quince@10.0.0." + n`, `//ann:a[quince@db`, `//ann:a"quince@db`,
 		`{"u":"//ann:quince@db","mail":"bob@example.com"}`, `https:\/\/[user]:quince@db`, `https:\/\/(user):a quince@db`,
 		`/^https?:\/\/(www\.)?example.com\/hooks\/quince/`, `https:\/\/[host]?Zq81xKquince9aa`, `//quince@127.1`,
+		`//db:1433;pw=ab@quince`, `//db:1433?sig=ab@quince`, `//ann:x@db?pw=ab@quince,//bo:quince@db and more`,
 	} {
 		if got := maskAddresses(text); strings.Contains(got, "quince") {
 			t.Errorf("%s became %s", text, got)
