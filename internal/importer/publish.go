@@ -92,12 +92,9 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
 	return im.each(source, func(round []Item) error {
 		var err error
-		if source.Format == Sanitizer {
-			err = im.joinTwins(ctx, node, round)
-		}
 		if source.Format == JSONLines {
 			err = withdrawn.skipLines(ctx, round, im.retracted)
-		} else if err == nil {
+		} else {
 			err = withdrawn.skip(ctx, round)
 		}
 		if err == nil {
