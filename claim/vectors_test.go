@@ -32,7 +32,12 @@ func vectorClaims(t testing.TB) []Claim {
 	conclusion.About = []ID{MakeID(1_900_000_000_000_000, digest), root}
 	resolve := retract
 	resolve.Kind, resolve.Body = Resolve, "Fixed in 9f2c1e."
-	return []Claim{observe, relay, derive, withRun, retract, test, conclusion, resolve}
+	claims := []Claim{observe, relay, derive, withRun, retract, test, conclusion, resolve}
+	for _, c := range []Claim{observe, test, conclusion, retract, resolve} {
+		c.After = c.At + 3_600_000_000
+		claims = append(claims, c)
+	}
+	return claims
 }
 
 type vector struct {
@@ -66,6 +71,9 @@ func TestVectors(t *testing.T) {
 		if len(c.About) > 0 {
 			v.Name += ", about other claims"
 		}
+		if c.After != 0 {
+			v.Name += ", after a later clock"
+		}
 		if c.Kind == Observe || c.Kind == Derive {
 			v.Finding = c.Finding().String()
 		}
@@ -92,7 +100,7 @@ func TestVectors(t *testing.T) {
 		{"about one id twice", slices.Concat(splice(payloads[3], 0, 2, 0x8f, 3), []byte{0x58, 2 * IDSize}, make([]byte, 2*IDSize))},
 		{"a retraction about a claim", slices.Concat(splice(payloads[4], 0, 2, 0x8f, 3), []byte{0x58, IDSize}, make([]byte, IDSize))},
 		{"a resolve in version 2", splice(payloads[4], 2, 3, byte(Resolve))},
-		{"a retraction in version 5", splice(payloads[len(payloads)-1], 2, 3, byte(Retract))},
+		{"a retraction in version 5", splice(payloads[7], 2, 3, byte(Retract))},
 		{"an unknown version", splice(payloads[5], 1, 2, 23)},
 		{"a short lab id", splice(observe, 3, 5, 0x47)},
 		{"null for no parents", splice(observe, 38, 39, 0xf6)},
