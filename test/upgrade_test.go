@@ -144,7 +144,7 @@ func levelOf(a agent) int {
 
 // rollingUpgrade takes a loaded lab from one release to the next, half of it back and forward again, and finalizes.
 // One more node is away throughout. Mixed runs while half of the lab is on each release.
-func rollingUpgrade(t *testing.T, nodes int, older, newer string, from int, mixed func(*roller)) *roller {
+func rollingUpgrade(t *testing.T, nodes int, older, newer string, from, to int, mixed func(*roller)) *roller {
 	l := lab.New(t, lab.Plan{Nodes: nodes, Binary: older})
 	if !*alone {
 		lab.Favour(t)
@@ -175,10 +175,10 @@ func rollingUpgrade(t *testing.T, nodes int, older, newer string, from int, mixe
 	l.Administer(0, "retire", spare.Name)
 	l.Administer(0, "upgrade", "finalize")
 	for _, node := range all {
-		eventually(t, "the next level", func() bool { return levelOf(agentOf(t, l, node, 0)) == from+1 })
+		eventually(t, "the next level", func() bool { return levelOf(agentOf(t, l, node, 0)) == to })
 	}
 	time.Sleep(time.Second)
-	needs := fmt.Sprint("feature level ", from+1)
+	needs := fmt.Sprint("feature level ", to)
 	r.wantStops(older, absent, needs, "install the release", "retired")
 
 	l.Nodes = l.Nodes[:absent]
@@ -219,7 +219,7 @@ func TestALabRollsToAReleaseWithResolve(t *testing.T) {
 			seen := get[httpapi.Page](a, "/v1/findings?limit=1").Findings[0]
 			return a.call(code, http.MethodPost, "/v1/claims", object{"kind": "resolve", "finding": seen.ID}, nil)
 		}
-		r := rollingUpgrade(t, sized(6, 24), withoutResolve(t), lab.Binary(t), 1, func(r *roller) {
+		r := rollingUpgrade(t, sized(6, 24), withoutResolve(t), lab.Binary(t), 1, level(t), func(r *roller) {
 			wantProblem(t, resolve(agentOf(t, r.Lab, 0, 0), http.StatusUnprocessableEntity), http.StatusUnprocessableEntity, "upgrade finalize")
 		})
 		r.Start(r.All()...)
@@ -233,7 +233,7 @@ func TestALabRollsToAReleaseThatThisOneKnowsNothingOf(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		rollingUpgrade(t, 6, lab.Binary(t), fromTheFuture(t), level(t), func(r *roller) {
+		rollingUpgrade(t, 6, lab.Binary(t), fromTheFuture(t), level(t), level(t)+1, func(r *roller) {
 			// The refused finalize has given a new node the record of a new kind.
 			for _, node := range r.All()[:6] {
 				eventually(t, "the new record", func() bool {

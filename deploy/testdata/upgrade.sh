@@ -67,7 +67,7 @@ before_upgrade_2() {
 }
 
 after_upgrade() {
-	everywhere 2 level
+	everywhere 3 level
 	check_released
 
 	# The released clients work, in a finding that has each new field and kind.

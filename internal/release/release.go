@@ -10,7 +10,8 @@ import (
 //
 //	1  all but what follows
 //	2  claims of the kind resolve
-const Level = 2
+//	3  blocks of version 6
+const Level = 3
 
 // stamped is the version that the linker sets in a release build.
 var stamped string
