@@ -1,0 +1,83 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/links"
+)
+
+const (
+	// The window holds a span's worth of claims, at the rate at which they have come back over about the last memory.
+	// The span is a wave and a little more, or one and a half of the least trip.
+	leastSpan, memory = 230 * time.Millisecond, 1200 * time.Millisecond
+	// While nothing is refused it holds three times as many, and the node's part of labBurst.
+	labBurst, leastBurst, mostBurst = 256, 2, 64
+	// A window that has been narrowed opens by a factor of e with each opening, from ajar.
+	opening, ajar, wideOpen = 200 * time.Millisecond, 0.3, 1e6
+)
+
+// Abroad is how a node's own claims fare on their way through the trees.
+type Abroad struct {
+	// Claims have yet to come back, and Back have just done so. Lab is the live claims of all nodes in a second.
+	Claims, Back, Lab int
+	// Trip is how long the last took, less the time since. So a node that has stopped for that will try again.
+	Trip time.Duration
+}
+
+// room is what a Gate knows of its window: how large it is, and how much of it is in use.
+type room struct {
+	share Share
+	// open falls with the share, and rises no faster than news can come back, or all that wait in the lab would go at once.
+	// Past 1, it only lets larger publishes in.
+	open float64
+	// rate is the claims that come back in a second. abroad and lab are as in Abroad.
+	rate        float64
+	abroad, lab int
+	// The last trip ended at backAt. least is the shortest of late.
+	trip, least, backAt time.Duration
+	advancedAt          time.Duration
+}
+
+func newRoom() room { return room{open: wideOpen, share: Share{All: 1, Queues: 1, Lab: 1}} }
+
+// size returns the window of a lab that keeps up. It is narrow on every node of an overloaded one, or those with the shortest trips would take all.
+func (g *Gate) size() float64 {
+	nodes, span := float64(max(1, g.links.Roster().Len())), (max(leastSpan, g.least*3/2) + g.share.Wider).Seconds()
+	if g.Refusing() || g.share.Refused && g.share.Overloaded {
+		return 0.5 + span*max(g.rate, float64(g.lab)/nodes)
+	}
+	return min(max(leastBurst, labBurst/nodes), mostBurst) + 3*span*g.rate
+}
+
+// follow brings the figures up to date.
+func (g *Gate) follow(share Share, own Abroad) {
+	now := g.links.Now()
+	elapsed := now - g.advancedAt
+	g.advancedAt, g.share, g.abroad, g.lab = now, share, own.Claims, own.Lab
+	g.open = min(max(g.open, ajar)*math.Exp(elapsed.Seconds()/opening.Seconds()), wideOpen)
+	if share.All < 1 {
+		g.open = min(g.open, share.All)
+	}
+	if stalled := own.Claims > 0 && now >= g.backAt+window; !stalled || g.Refusing() { // a stall does not narrow the window
+		g.rate *= math.Exp(-elapsed.Seconds() / memory.Seconds())
+	}
+	if own.Back > 0 {
+		g.rate, g.trip, g.backAt = g.rate+float64(own.Back)/memory.Seconds(), own.Trip, now
+	}
+	g.least = min(g.least+elapsed/20, g.trip)
+}
+
+// fits lets a publish of any size into a window that has room and has long been open. After a slow trip, a single claim may still go and time another.
+func (g *Gate) fits(t *Ticket) bool {
+	used := g.abroad
+	used = max(used, claimsOf(g.entering)) // most of those are abroad too
+	size, open, claims := g.size(), g.open, t.luck*float64(t.claims)
+	if g.links.Now() > t.since+links.MaxSilence { // old watermarks have other causes too, so they only slow a caller that waits
+		open, claims = g.share.Queues, t.luck
+	}
+	if used == 0 { // half of a batch may hang over
+		return (claims+t.luck)/2 <= max(size*open, g.share.Lab)
+	}
+	return float64(used)+claims/max(1, open) <= size*min(1, open)
+}
