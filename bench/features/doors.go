@@ -96,7 +96,11 @@ func httpCall(feature string, in input) (method, path string, body []byte) {
 	case "finding":
 		path = "/v1/findings/" + in.Finding
 	case "claims":
-		path = fmt.Sprint("/v1/claims?limit=", pageSize, "&finding=", in.Finding, "&agent=", in.Agent)
+		filter := "&finding=" + in.Finding
+		if in.Agent != "" {
+			filter = "&agent=" + url.QueryEscape(in.Agent)
+		}
+		path = fmt.Sprint("/v1/claims?limit=", pageSize, filter)
 	case "explain claim":
 		path = "/v1/claims/" + in.A + "/explain"
 	case "findings":
