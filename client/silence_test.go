@@ -104,3 +104,24 @@ func TestASlowTransferIsNoTimeOut(t *testing.T) {
 		}
 	})
 }
+
+// The whole request is in buffers on the way, so only the node can tell that it is still moving.
+func TestAnUploadThatTheNodeSaysIsArrivingIsNoTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := piped(t, "http", func(conn net.Conn) {
+			request, err := http.ReadRequest(bufio.NewReader(conn))
+			if err != nil || request.Header.Get("Echomem-Progress") != "true" {
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body)
+			for range 20 {
+				time.Sleep(15 * time.Second)
+				_, _ = io.WriteString(conn, "HTTP/1.1 100 Continue\r\n\r\n")
+			}
+			_, _ = io.WriteString(conn, "HTTP/1.1 201 Created\r\nContent-Length: 2\r\n\r\n{}")
+		})
+		if _, err := c.Publish(t.Context(), client.Request{Kind: client.Observe, Body: strings.Repeat("b", 60_000)}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net/http"
 	"reflect"
@@ -59,7 +60,8 @@ func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) 
 		if item++; item == client.MaxBatch {
 			return invalid("claims", "has over %d items", client.MaxBatch)
 		}
-		if err := seal(draftOf(request, now.Add(time.Duration(item)*time.Microsecond))); err != nil {
+		err := seal(draftOf(request, now.Add(time.Duration(item)*time.Microsecond)))
+		if err != nil && !errors.Is(err, publish.ErrNoSuchFinding) { // which is the item's alone, even where it gets 503
 			switch r := refusalOf(c.refusalOfDraft(err)); {
 			case r.Status == http.StatusBadRequest:
 				return refuseField(r.Status, "claims", "item %d: %s", item, r.Detail)

@@ -46,6 +46,8 @@ type call struct {
 	written bool               // some of the reply's body has too
 	unseen  int                // how much of the reply the caller may be reading with no sign of it
 	resumes bool               // it is a stream, whose caller loses nothing if it is dropped
+
+	reportedAt time.Time // when the body began to arrive, or the caller was last told that it does
 }
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {
@@ -123,7 +125,9 @@ func (c *call) Read(p []byte) (int, error) {
 	if c.failed != nil {
 		return 0, c.failed
 	}
-	_ = c.control.SetReadDeadline(time.Now().Add(patience))
+	now := time.Now()
+	c.reportProgress(now)
+	_ = c.control.SetReadDeadline(now.Add(patience))
 	n, err := c.request.Body.Read(p)
 	if err == io.EOF {
 		c.drained = true

@@ -30,6 +30,11 @@ func (w *reply) WriteHeader(status int) {
 	if w.started {
 		return
 	}
+	if status == http.StatusContinue {
+		_, _ = w.out.WriteString("HTTP/1.1 100 Continue\r\n\r\n")
+		_ = w.out.Flush()
+		return
+	}
 	var err error
 	if w.unsent, err = strconv.Atoi(w.header.Get("Content-Length")); err != nil {
 		w.unsent = -1

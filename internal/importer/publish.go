@@ -131,12 +131,14 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 }
 
 // publishRound sends batches side by side, so that the node signs on several
-// cores. If any request may cite another they go in order, or a claim would be
-// reported as pending only for having overtaken its parent. After an error, the
+// cores. If any request may cite another, or name its finding, they go in order, or a claim would be
+// pending or refused only for having overtaken that one. After an error, the
 // results of the batches that were not answered are empty.
 func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	calls, failed := errgroup.WithContext(ctx)
-	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool { return bytes.Contains(r, []byte(`"parents"`)) })
+	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool {
+		return bytes.Contains(r, []byte(`"parents"`)) || bytes.Contains(r, []byte(`"finding"`))
+	})
 	if inOrder {
 		calls.SetLimit(1)
 	}

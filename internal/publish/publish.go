@@ -128,7 +128,7 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 		return nil, err
 	}
 	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
-		taken, err := p.ingest(ctx, &r, s.all)
+		taken, err := s.ingestBatch(ctx, &r)
 		if err != nil {
 			return s.all, err
 		}

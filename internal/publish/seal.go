@@ -51,6 +51,9 @@ type sealer struct {
 	earlier map[claim.ID]*Outcome
 	// clocks has the clocks of those, on each side of each finding, but for the unfounded.
 	clocks map[side][]uint64
+	// stated has the first of those that states each finding, and postponed the resolves that wait for one.
+	stated    map[claim.FindingID]*Outcome
+	postponed []postponed
 	// entered names the requests that it has entered as underway.
 	entered []claim.ID
 }
@@ -61,6 +64,7 @@ func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold}
 	if r.Batch {
 		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
+		s.stated = map[claim.FindingID]*Outcome{}
 	}
 	return s
 }
@@ -70,6 +74,9 @@ func (s *sealer) seal(r Draft) error {
 	p := &Outcome{Err: r.Err, single: s.earlier == nil}
 	if s.all = append(s.all, p); p.Err == nil {
 		p.Err = s.sealInto(p, &r)
+	}
+	if s.postpone(p, &r) {
+		return nil
 	}
 	if p.Err == nil && s.earlier != nil {
 		p.unfounded, p.Err = s.isUnfounded(&r)
@@ -83,6 +90,7 @@ func (s *sealer) seal(r Draft) error {
 	}
 	if s.bytes += p.block.Size(); s.earlier != nil {
 		s.earlier[p.ID] = p
+		s.noteStatement(p)
 		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) && !p.unfounded {
 			s.clocks[own] = append(s.clocks[own], p.ID.Clock())
 		}
@@ -157,7 +165,7 @@ func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
 // join makes c state a finding, in that finding's own spelling.
 func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	var body string
-	c.Subject, c.Verdict, body, err = s.Store.Statement(id)
+	c.Subject, c.Verdict, body, err = s.statement(id)
 	switch {
 	case errors.Is(err, store.ErrNotFound):
 		return ErrNoSuchFinding

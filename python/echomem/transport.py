@@ -132,9 +132,11 @@ def _post(connection: HTTPConnection, target: str, body: bytes, headers: Mapping
     """Send a body in pieces, since a socket's time-out is for the whole of one send."""
     if connection.sock is None:
         connection.connect()
+    # Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
+    headers = {**headers, "Content-Length": str(len(body)), "Echomem-Progress": "true"}
     # A node that has refused stops reading. Its answer is then waiting, and if none is, reading fails too.
     with suppress(ConnectionError, ssl.SSLEOFError):
-        connection.request("POST", target, BytesIO(body), {**headers, "Content-Length": str(len(body))})
+        connection.request("POST", target, BytesIO(body), headers)
 
 
 def problem_of(document: Mapping[str, Any], retry_after: float = 0) -> Problem:

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"net/http"
+	"time"
+)
+
+// progressHeader asks for a 100 Continue every progressEvery while a request's body is arriving. Buffers on the way may
+// take minutes of an upload at once, so its sender cannot tell a narrow line from a frozen node. It has to be asked for,
+// since some clients fail on a 100 that they did not expect.
+const (
+	progressHeader = "Echomem-Progress"
+	progressEvery  = 15 * time.Second
+)
+
+// reportProgress is called between the parts of a body.
+func (c *call) reportProgress(now time.Time) {
+	if c.reportedAt.IsZero() {
+		c.reportedAt = now
+	}
+	if now.Sub(c.reportedAt) < progressEvery || c.started || !c.request.ProtoAtLeast(1, 1) || c.request.Header.Get(progressHeader) != "true" {
+		return
+	}
+	c.reportedAt = now
+	_ = c.control.SetWriteDeadline(now.Add(patience))
+	c.writer.WriteHeader(http.StatusContinue)
+}
