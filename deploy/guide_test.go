@@ -63,19 +63,21 @@ func guideScript(t *testing.T, guide, checks string) string {
 
 func TestTheOperationsGuide(t *testing.T) {
 	t.Parallel()
-	followGuide(t, useArchive(read(t, "../docs/operations.md"), archive(t)), read(t, "testdata/checks.sh"))
+	followGuide(t, useArchive(read(t, "../docs/operations.md"), archive(t)), read(t, "testdata/checks.sh"),
+		[]int{http.StatusServiceUnavailable, http.StatusFound})
 }
 
-// startWebhook returns the address of a receiver that refuses its first post, and the file that gets the others.
-func startWebhook(t *testing.T) (address, posts string) {
+// startWebhook returns the address of a receiver that answers its first posts with some statuses, and the file that gets the others.
+func startWebhook(t *testing.T, refusals []int) (address, posts string) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "posts"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var warm atomic.Bool
+	var posted atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !warm.Swap(true) {
-			w.WriteHeader(http.StatusServiceUnavailable)
+		if n := int(posted.Add(1)); n <= len(refusals) {
+			w.Header().Set("Location", "/login")
+			w.WriteHeader(refusals[n-1])
 		} else if _, err := io.Copy(file, r.Body); err != nil {
 			t.Error(err)
 		}
@@ -87,7 +89,7 @@ func startWebhook(t *testing.T) (address, posts string) {
 // followGuide runs a guide's commands on real nodes from a release archive. Its
 // hosts become ports of loopback, and testdata/machines.sh stands in for SSH,
 // systemd and user accounts.
-func followGuide(t *testing.T, guide, checks string, env ...string) {
+func followGuide(t *testing.T, guide, checks string, refusals []int, env ...string) {
 	need(t, "curl", "jq", "flock")
 	const machines = 5
 	first, release, err := cluster.ReservePorts(3 * (machines + 1))
@@ -97,7 +99,7 @@ func followGuide(t *testing.T, guide, checks string, env ...string) {
 	defer release()
 	address := func(offset int) string { return fmt.Sprint("127.0.0.1:", first+offset) }
 	annex, metrics := address(0), address(1)
-	webhook, posts := startWebhook(t)
+	webhook, posts := startWebhook(t, refusals)
 	places := []string{
 		"https://hooks.lab.example", webhook,
 		"127.0.0.1:7400", address(3),

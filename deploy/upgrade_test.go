@@ -2,6 +2,7 @@ package deploy_test
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,7 +54,7 @@ func upgrade(t *testing.T, version, source, oldArchive string) {
 	}
 	guide := useArchive(before, oldArchive) + "\n## Upgrade\n" + useArchive(steps, archive(t)) + "\n## " + after
 	checks := read(t, filepath.Join(source, "deploy/testdata/checks.sh")) + read(t, "testdata/upgrade.sh") + read(t, "testdata/upgrade-"+version+".sh")
-	followGuide(t, guide, checks, "OLD_SOURCE="+source, "OLD_PROGRAM="+unpack(t, oldArchive))
+	followGuide(t, guide, checks, []int{http.StatusServiceUnavailable}, "OLD_SOURCE="+source, "OLD_PROGRAM="+unpack(t, oldArchive))
 }
 
 // downgrade has the released program make a lab of one node. Once the new one has opened that, the old one must not.

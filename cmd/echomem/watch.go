@@ -24,6 +24,9 @@ func init() { commands = append(commands, newWatchCommand) }
 // viewInterval is how often watch asks how much of the lab the node sees.
 const viewInterval = 2 * time.Second
 
+// exitSetAside is the code by which the command of --exec says that it will never take an event. It is EX_DATAERR of sysexits.h.
+const exitSetAside = 65
+
 type watchFlags struct {
 	threshold             client.Threshold
 	after, state, command string
@@ -39,7 +42,7 @@ func newWatchCommand() *cobra.Command {
 			"With --state it remembers what it has reported. Started again, on any node, it reports\n" +
 			"only what rose or fell meanwhile.",
 		Example: "  echomem watch --min-count 3 --verdict exploitable\n" +
-			"  echomem watch --state pager.state --exec 'curl -fsS --json @- https://hooks.example/page'",
+			"  echomem watch --state pager.state --exec ./page.sh",
 		Args: arguments(0, 0),
 	}
 	var f watchFlags
@@ -59,7 +62,7 @@ func newWatchCommand() *cobra.Command {
 	})
 	flags.StringVar(&f.after, "after", "", "resume after this event_id of an earlier watch --json")
 	flags.StringVar(&f.state, "state", "", "remember in this `file` what has been reported")
-	flags.StringVar(&f.command, "exec", "", "with --state, run this shell `command` for each event, with its JSON on standard input, until it exits with 0")
+	flags.StringVar(&f.command, "exec", "", "with --state, run this shell `command` for each event, with its JSON on standard input, until it exits with 0, or with 65 to set the event aside")
 	flags.IntVar(&f.limit, "limit", 0, "stop after this many events (default never)")
 	cmd.MarkFlagsMutuallyExclusive("after", "state")
 	cmd.PreRunE = refuseEmptyFilters
@@ -143,7 +146,7 @@ func (s *session) printReport(r pager.Report, t client.Threshold) error {
 	return err
 }
 
-// runFor runs a shell command, if there is one, until it has taken the report.
+// runFor runs a shell command, if there is one, until it has taken the report or refused it for good.
 // No text of a claim reaches the command but through its standard input.
 func (s *session) runFor(report pager.Report, command string) error {
 	const longestWait = 30 * time.Second
@@ -161,6 +164,11 @@ func (s *session) runFor(report pager.Report, command string) error {
 		err := cmd.Run()
 		if err == nil {
 			return nil
+		}
+		if cmd.ProcessState.ExitCode() == exitSetAside {
+			s.note("warning: --exec refused report %d, which is set aside in the state and not sent again: %s %s",
+				report.Number, report.ID, terminal.Line(report.Subject))
+			return pager.ErrSetAside
 		}
 		s.note("warning: --exec failed, and runs again in %v: %v", wait, err)
 		select {

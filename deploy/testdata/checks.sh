@@ -87,7 +87,7 @@ after_withdraw_claims() {
 
 after_withhold_text() { becomes "" leaked rack4 fuzz-4; }
 
-# The webhook refuses its first post, and logs the others. The pager is killed, and moves to another node.
+# The webhook refuses its first post, redirects its second, and logs the others. The pager is killed, and moves to another node.
 after_send_escalations_to_a_webhook() {
 	local pager=$! second sent="overflow 3, double-free 2, double-free fell, double-free 2"
 	becomes "overflow 3" posted

@@ -41,7 +41,7 @@ type Report struct {
 type Pager struct {
 	Node      *client.Client
 	Threshold client.Threshold
-	// Deliver hands a report over. An error ends the run, and the next run delivers that report first.
+	// Deliver hands a report over. Any error but ErrSetAside ends the run, and the next run delivers that report first.
 	Deliver func(Report) error
 	// Waiting is told why the node does not answer. The pager keeps trying.
 	Waiting func(error)
@@ -59,6 +59,9 @@ type run struct {
 	// A resumed watch would not bring them up again, so no cursor is saved while there are any.
 	disputed map[string]bool
 }
+
+// ErrSetAside is Deliver's answer for a report that the receiver will never take. The file keeps it, and it is not delivered again.
+var ErrSetAside = errors.New("the report is set aside")
 
 var errLimit = errors.New("the limit is reached")
 
@@ -219,10 +222,11 @@ func (r *run) finishReport() (err error) {
 		report.Key = fmt.Sprintf("%s%s-%d", report.ID, r.Name, report.Number)
 		err = r.Deliver(report)
 	}
-	if err == nil {
-		err = r.add(entry{Cursor: r.Cursor})
+	if refused := errors.Is(err, ErrSetAside); err == nil || refused {
+		err = r.add(entry{Cursor: r.Cursor, SetAside: refused})
 	}
-	if r.delivered++; err == nil && r.delivered == r.Limit {
+	r.delivered++
+	if err == nil && r.delivered == r.Limit {
 		return errLimit
 	}
 	return err

@@ -23,6 +23,8 @@ const (
 	slack = 1 << 20
 	// fallMemory is how long after a fall the lab must have been whole for the fall to be forgotten.
 	fallMemory = time.Hour
+	// mostSetAside is how many of the latest reports that were set aside are kept.
+	mostSetAside = 1000
 )
 
 // A snapshot is all that a pager remembers, and the first line of its file.
@@ -47,6 +49,8 @@ type snapshot struct {
 	ReportedAt time.Time `json:"reported_at,omitzero"`
 	// Unsure is a report that was begun, and may not have been delivered.
 	Unsure *Report `json:"unsure,omitempty"`
+	// SetAside holds, for the operator, the reports that the receiver would not take. The oldest is first.
+	SetAside []Report `json:"set_aside,omitempty"`
 }
 
 // selection is the part of a threshold that decides which findings stand.
@@ -87,9 +91,14 @@ type entry struct {
 	Begin  *Report   `json:"begin,omitempty"`
 	At     time.Time `json:"at,omitzero"`
 	Cursor string    `json:"cursor,omitempty"`
+	// SetAside says that the report which was under way was not delivered, and will not be.
+	SetAside bool `json:"set_aside,omitzero"`
 }
 
 func (s *snapshot) apply(e entry) {
+	if e.SetAside && s.Unsure != nil {
+		s.SetAside = append(s.SetAside[max(len(s.SetAside)+1-mostSetAside, 0):], *s.Unsure)
+	}
 	s.Cursor, s.Unsure = e.Cursor, e.Begin
 	if e.Begin == nil {
 		return
@@ -130,7 +139,7 @@ type state struct {
 	file     *os.File // nil until the first rewrite
 	room     int      // bytes of entries until the next rewrite
 	unsynced bool
-	amended  bool // the snapshot has changed in a way that no entry tells
+	amended  bool // the first line lacks something that no entry tells, or that the operator looks for there
 }
 
 // openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
@@ -222,7 +231,7 @@ func (s *state) add(e entry) error {
 		return err
 	}
 	s.apply(e)
-	s.room, s.unsynced = s.room-len(line), true
+	s.room, s.unsynced, s.amended = s.room-len(line), true, s.amended || e.SetAside
 	if s.room < 0 {
 		return s.rewrite()
 	}
