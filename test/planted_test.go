@@ -155,6 +155,10 @@ func TestPlantedBugs(t *testing.T) {
 	}
 }
 
+func TestEachPlantedBugMatchesTheSource(t *testing.T) {
+	lab.CheckEdits(t, plantedEdits()...)
+}
+
 const plantedSource = `package %s
 import ("os"; "strings"; "time")
 var plantedBug = os.Getenv(%q)

@@ -56,6 +56,14 @@ func EditedBinary(t testing.TB, edits ...Edit) string {
 	return built(t, edits)
 }
 
+// CheckEdits fails the test if an edit no longer matches the source. It builds nothing.
+func CheckEdits(t testing.TB, edits ...Edit) {
+	t.Helper()
+	if _, err := writeOverlay(t.TempDir(), edits); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // built compiles each list of edits once for all tests and their processes. A dozen builds of one
 // edited runtime at once would starve the labs that are running.
 func built(t testing.TB, edits []Edit) string {

@@ -47,6 +47,10 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 	}
 }
 
+func TestEachRuleMatchesTheSource(t *testing.T) {
+	overlayOfRules(t, t.TempDir())
+}
+
 // overlayOfRules writes the sources with a switch at every rule, and returns the name of their overlay.
 func overlayOfRules(t *testing.T, dir string) string {
 	must := func(err error) {
