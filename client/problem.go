@@ -7,19 +7,18 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 )
 
 // Problem is a node's refusal: an RFC 9457 problem document.
 type Problem struct {
-	Type    string   `json:"type"`
-	Title   string   `json:"title"`
-	Status  int      `json:"status"`
-	Detail  string   `json:"detail" doc:"The field, if one is at fault, and the cause."`
-	Field   string   `json:"field,omitempty"`
-	Missing []string `json:"missing,omitempty" doc:"With a 409, the ids that the node lacks."`
-	Reason  string   `json:"reason,omitempty" doc:"With a 503, why the node cannot answer."`
+	Type    ProblemType `json:"type" doc:"A stable name for the kind of refusal. Programs read this, and never detail."`
+	Title   string      `json:"title"`
+	Status  int         `json:"status"`
+	Detail  string      `json:"detail" doc:"The field, if one is at fault, and the cause."`
+	Field   string      `json:"field,omitempty"`
+	Missing []string    `json:"missing,omitempty" doc:"With a 409, the ids that the node lacks."`
+	Reason  string      `json:"reason,omitempty" doc:"With a 503, why the node cannot answer."`
 	// View is what the refusal covers, which matters for a 404. It is nil if no node answered.
 	View *View `json:"-"`
 	// RetryAfter is how long the node asked the caller to wait, or zero.
@@ -84,10 +83,7 @@ func Temporary(err error) bool {
 }
 
 // IsCatchingUp reports a refusal that Stale would get past.
-func IsCatchingUp(err error) bool {
-	p, ok := errors.AsType[*Problem](err)
-	return ok && p.Status == http.StatusServiceUnavailable && strings.Contains(p.Detail, "stale=true")
-}
+func IsCatchingUp(err error) bool { return TypeOf(err) == ProblemCatchingUp }
 
 // unreachable marks a failure of the connection, after which the outcome is unknown.
 type unreachable struct{ error }

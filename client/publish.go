@@ -161,6 +161,6 @@ func (r Request) pinned(now time.Time) (Request, *Problem) {
 }
 
 func unfitField(field, cause string) *Problem {
-	const status = http.StatusUnprocessableEntity
-	return &Problem{Status: status, Title: http.StatusText(status), Field: field, Detail: field + ": " + cause}
+	status := ProblemInvalid.Status()
+	return &Problem{Type: ProblemInvalid, Status: status, Title: http.StatusText(status), Field: field, Detail: field + ": " + cause}
 }

@@ -61,7 +61,7 @@ func hintFor(err error) string {
 		return "`echomem explain SUBJECT` gives the ids of a finding and of its witnesses."
 	case isUnknownPath(err):
 		return "ECHOMEM_API is a node's address alone, with no /v1 after it."
-	case status == http.StatusBadRequest && strings.HasPrefix(os.Getenv("ECHOMEM_API"), "http://") && strings.Contains(err.Error(), "not from an echomem node"):
+	case status == http.StatusBadRequest && strings.HasPrefix(os.Getenv("ECHOMEM_API"), "http://") && client.TypeOf(err) == "":
 		return "If the node has a tls_cert, its address starts with https://."
 	case status == http.StatusUnauthorized:
 		return "A token works only on its agent's own node, until the agent is moved or rekeyed: check ECHOMEM_TOKEN and ECHOMEM_API."

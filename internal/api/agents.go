@@ -61,7 +61,7 @@ func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error
 }
 
 func notEnrolled(field, name string) error {
-	return refuseField(http.StatusNotFound, field, "none is enrolled as %.100q", name)
+	return refuseField(client.ProblemNotFound, field, "none is enrolled as %.100q", name)
 }
 
 func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ error) {

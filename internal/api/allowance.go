@@ -2,9 +2,10 @@ package api
 
 import (
 	"cmp"
-	"net/http"
 	"sync"
 	"time"
+
+	"tallowreach.example/echomem/client"
 )
 
 // What an agent may publish, unless the node's settings say otherwise.
@@ -46,7 +47,7 @@ func (a *Allowances) spend(agent string, bytes int) error {
 	own.left, own.at = min(own.left+now.Sub(own.at).Seconds()*a.perSecond, a.burst), now
 	if own.left <= 0 {
 		own.turnedAway++
-		r := refuse(http.StatusTooManyRequests, "this agent has published more than its %.0f bytes a second "+
+		r := refuse(client.ProblemOverShare, "this agent has published more than its %.0f bytes a second "+
 			"(agent_bytes_per_second and agent_burst_bytes in the node's settings)", a.perSecond)
 		r.RetryAfter = time.Duration(-own.left / a.perSecond * float64(time.Second))
 		return r

@@ -64,7 +64,7 @@ func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) 
 		if err != nil && !errors.Is(err, publish.ErrNoSuchFinding) { // which is the item's alone, even where it gets 503
 			switch r := refusalOf(c.refusalOfDraft(err)); {
 			case r.Status == http.StatusBadRequest:
-				return refuseField(r.Status, "claims", "item %d: %s", item, r.Detail)
+				return refuseField(r.Type, "claims", "item %d: %s", item, r.Detail)
 			case r.Status >= http.StatusInternalServerError, r.Status == http.StatusTooManyRequests: // no fault of the item's
 				return r
 			}

@@ -1,8 +1,9 @@
 package api
 
 import (
-	"net/http"
 	"time"
+
+	"tallowreach.example/echomem/client"
 )
 
 // bodyCost estimates the memory behind a request with a body of n bytes: its
@@ -59,7 +60,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 		return 0, tooLarge(b.limit)
 	}
 	if err == nil && b.inTheWay() {
-		b.call.failed = refuse(http.StatusTooManyRequests,
+		b.call.failed = refuse(client.ProblemOverShare,
 			"this request has been arriving for over %v, and others need the memory that it holds; send smaller ones", patience)
 	}
 	if refused := b.payFor(bodyCost(b.copies * b.read)); refused != nil {

@@ -2,10 +2,11 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"tallowreach.example/echomem/client"
 )
 
 // A budget shares something among agents. An agent can always have what is assured.
@@ -88,7 +89,7 @@ func (s *share) grow(size int64) error {
 	}
 	b.giveBack(s.agent, s.size)
 	s.size = 0
-	return refuse(http.StatusTooManyRequests, cause, b.of)
+	return refuse(client.ProblemOverShare, cause, b.of)
 }
 
 // await gives an empty share a size, once there is room. It is for a call that it is too late to refuse.

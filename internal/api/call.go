@@ -96,7 +96,7 @@ func (c *call) checkToken() error {
 // checkInput is checkToken for what the caller sends. A retired node takes no claims: it may have been drained, and no peer's answer covers it.
 func (c *call) checkInput() error {
 	if c.intake != nil && c.intake.Registry.Heard().Left(c.intake.Node) {
-		return refuse(http.StatusForbidden, "this node is retired, and takes no new claims; move the agent to another with `echomem enrol agent --replace`, or rekey the node")
+		return refuse(client.ProblemRetired, "this node is retired, and takes no new claims; move the agent to another with `echomem enrol agent --replace`, or rekey the node")
 	}
 	return c.checkToken()
 }
@@ -134,7 +134,7 @@ func (c *call) Read(p []byte) (int, error) {
 		// Left in place, the deadline would later cancel the request's context.
 		_ = c.control.SetReadDeadline(time.Time{})
 	} else if err != nil {
-		c.failed = refuse(http.StatusBadRequest, "the request's body could not be read: %v", err)
+		c.failed = refuse(client.ProblemMalformed, "the request's body could not be read: %v", err)
 		return n, c.failed
 	}
 	if c.failed = c.checkInput(); c.failed != nil {

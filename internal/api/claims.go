@@ -69,7 +69,7 @@ func (s *server) lookUp(field, text string) (store.Resolved, error) {
 func (s *server) lookUpAccepted(field, text string) (store.Resolved, error) {
 	held, err := s.lookUp(field, text)
 	if err == nil && held.Pending {
-		r := refuseField(http.StatusConflict, field, "the claim is pending: it waits for the ids in missing, and has no count yet")
+		r := refuseField(client.ProblemPending, field, "the claim is pending: it waits for the ids in missing, and has no count yet")
 		r.Missing = idStrings(held.Missing)
 		return held, r
 	}

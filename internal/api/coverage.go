@@ -32,7 +32,7 @@ func (c *call) mayRead() error {
 		return nil
 	}
 	reason := reasonOf(c.peers)
-	r := refuse(http.StatusServiceUnavailable,
+	r := refuse(client.ProblemCatchingUp,
 		"this node is catching up (%s), so its counts may be too high or too low; try again, or pass stale=true", reason)
 	r.Reason = reason
 	return r
@@ -45,7 +45,7 @@ const introductionTakes, introductionPoll = 2 * time.Second, 10 * time.Milliseco
 func (s *server) awaitKnown(c *call) error {
 	for waited := time.Duration(0); c.peers.Unknown; waited += introductionPoll {
 		if waited >= introductionTakes || pause.For(c, introductionPoll) != nil {
-			return refuse(http.StatusServiceUnavailable, "this node is new, and takes no claims until it has reached a node that has joined the lab")
+			return refuse(client.ProblemUndecided, "this node is new, and takes no claims until it has reached a node that has joined the lab")
 		}
 		c.cover(s.Mesh.Status())
 	}
@@ -85,6 +85,6 @@ func Unavailable(reason string, roster int) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := newCall(w, r)
 		c.cover(mesh.Status{Roster: roster})
-		c.refuse(refuse(http.StatusServiceUnavailable, "%s", withoutReady(reason)))
+		c.refuse(refuse(client.ProblemUnavailable, "%s", withoutReady(reason)))
 	})
 }

@@ -3,12 +3,13 @@ package api
 import (
 	"bytes"
 	"errors"
-	"net/http"
 	"reflect"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/client"
 )
 
 var byteOrderMark = []byte("\ufeff")
@@ -70,12 +71,12 @@ func explainJSON(err error) error {
 		return nil
 	}
 	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return refuseField(http.StatusBadRequest, fieldAt(e.JSONPointer), "is not JSON at byte %d: %v", e.ByteOffset, e.Err)
+		return refuseField(client.ProblemMalformed, fieldAt(e.JSONPointer), "is not JSON at byte %d: %v", e.ByteOffset, e.Err)
 	}
 	e, ok := errors.AsType[*json.SemanticError](err)
 	switch {
 	case !ok:
-		return refuseField(http.StatusBadRequest, "request", "is not JSON: %v", err)
+		return refuseField(client.ProblemMalformed, "request", "is not JSON: %v", err)
 	case errors.Is(err, json.ErrUnknownName):
 		return invalid(fieldAt(e.JSONPointer), unknownField)
 	}

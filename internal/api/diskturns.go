@@ -3,9 +3,10 @@ package api
 import (
 	"context"
 	"math"
-	"net/http"
 	"sync"
 	"time"
+
+	"tallowreach.example/echomem/client"
 )
 
 const (
@@ -48,7 +49,7 @@ func (d *diskTurns) run(ctx context.Context, agent string, ingest func() (cold b
 	defer cancel()
 	end, err := d.turns.take(ctx, agent)
 	if err != nil {
-		return refuse(http.StatusTooManyRequests, "this node has more reads than its disk can serve")
+		return refuse(client.ProblemOverloaded, "this node has more reads than its disk can serve")
 	}
 	end = sync.OnceFunc(end)
 	defer end()

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -33,7 +32,7 @@ func (s *server) loosened() (before, at uint64) {
 }
 
 func refuseExpired(field string, horizon uint64, what string) error {
-	return refuseField(http.StatusGone, field, "%s is from before this node's horizon, %s", what, horizonOf(horizon).Format(time.RFC3339))
+	return refuseField(client.ProblemExpired, field, "%s is from before this node's horizon, %s", what, horizonOf(horizon).Format(time.RFC3339))
 }
 
 // notHeld is the refusal for an id that a read has just failed to find.
@@ -41,13 +40,13 @@ func (s *server) notHeld(field string, id claim.ID) error {
 	if horizon := s.Collector.Horizon(); id.Clock() < horizon {
 		return refuseExpired(field, horizon, "this node holds no claim with that id, which")
 	}
-	return refuseField(http.StatusNotFound, field, "this node holds no claim with that id")
+	return refuseField(client.ProblemNotFound, field, "this node holds no claim with that id")
 }
 
 // goneSince takes the error of a read of claims that the same call has just found accepted.
 func goneSince(err error) error {
 	if errors.Is(err, store.ErrNotFound) {
-		return refuse(http.StatusGone, "the claim has just expired")
+		return refuse(client.ProblemExpired, "the claim has just expired")
 	}
 	return err
 }
@@ -92,7 +91,7 @@ func (params *retainParams) over(present identity.Policy) (identity.Retention, e
 		}
 	}
 	if err := policy.Check(); err != nil {
-		return policy, refuse(http.StatusUnprocessableEntity, "%v", err)
+		return policy, refuse(client.ProblemInvalid, "%v", err)
 	}
 	return policy, nil
 }

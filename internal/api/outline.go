@@ -4,8 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"net/http"
 	"strings"
+
+	"tallowreach.example/echomem/client"
 )
 
 const jsonSpace = " \t\r\n"
@@ -49,7 +50,7 @@ func eachItem(body io.Reader, field string, fn func(item []byte) error) error {
 }
 
 func notJSON(cause string) error {
-	return refuseField(http.StatusBadRequest, "request", "is not JSON: %s", cause)
+	return refuseField(client.ProblemMalformed, "request", "is not JSON: %s", cause)
 }
 
 // open reads the bracket that starts an object or a list.

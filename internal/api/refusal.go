@@ -24,40 +24,40 @@ func (r *refusal) GetStatus() int            { return r.Status }
 func (r *refusal) ContentType(string) string { return problemType }
 func (r *refusal) problem() *client.Problem  { return (*client.Problem)(r) }
 
-func refuse(status int, format string, args ...any) *refusal {
-	return &refusal{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, args...)}
+func refuse(kind client.ProblemType, format string, args ...any) *refusal {
+	return &refusal{Type: kind, Title: http.StatusText(kind.Status()), Status: kind.Status(), Detail: fmt.Sprintf(format, args...)}
 }
 
-func refuseField(status int, field, format string, args ...any) *refusal {
+func refuseField(kind client.ProblemType, field, format string, args ...any) *refusal {
 	field = fmt.Sprintf("%.100s", field) // an unknown field's name is the caller's, and may be of any length
-	r := refuse(status, "%s: %s", field, fmt.Sprintf(format, args...))
+	r := refuse(kind, "%s: %s", field, fmt.Sprintf(format, args...))
 	r.Field = field
 	return r
 }
 
 func invalid(field, format string, args ...any) *refusal {
-	return refuseField(http.StatusUnprocessableEntity, field, format, args...)
+	return refuseField(client.ProblemInvalid, field, format, args...)
 }
 
 // causes says how the errors of the layers below are put to a caller.
 var causes = []struct {
 	err          error
-	status       int
+	kind         client.ProblemType
 	field, cause string
 }{
-	{store.ErrFailed, http.StatusServiceUnavailable, "", "this node's store has failed, and is being reopened"},
-	{store.ErrFull, http.StatusInsufficientStorage, "", "this node's disk is full; " + store.FullRemedy},
-	{store.ErrPoolFull, http.StatusInsufficientStorage, "parents", "some are missing, and the pending pool has no room for this claim"},
-	{store.ErrMissingParents, http.StatusConflict, "parents", "this node has not accepted the ids in missing"},
-	{store.ErrNotFound, http.StatusNotFound, "id", "this node holds nothing with that id"},
-	{store.ErrPending, http.StatusConflict, "id", "the claim is pending, so it has no count yet"},
-	{store.ErrBadCursor, http.StatusUnprocessableEntity, "after", "is not the next of an earlier page of this query"},
-	{store.ErrGone, http.StatusGone, lastEventID, "is from a history that this store no longer has; start afresh"},
-	{store.ErrBadSignature, http.StatusUnprocessableEntity, "signature", "does not match the payload and its signer's key"},
-	{store.ErrOtherLab, http.StatusUnprocessableEntity, "payload", "was signed in another lab"},
-	{store.ErrUnknownEnrolment, http.StatusUnprocessableEntity, "payload", "names an enrolment that this node does not hold"},
-	{context.DeadlineExceeded, http.StatusServiceUnavailable, "", "the exact answer took too long, and no partial one is given"},
-	{context.Canceled, http.StatusServiceUnavailable, "", "the request was cancelled, or the node is stopping"},
+	{store.ErrFailed, client.ProblemUnavailable, "", "this node's store has failed, and is being reopened"},
+	{store.ErrFull, client.ProblemDiskFull, "", "this node's disk is full; " + store.FullRemedy},
+	{store.ErrPoolFull, client.ProblemPoolFull, "parents", "some are missing, and the pending pool has no room for this claim"},
+	{store.ErrMissingParents, client.ProblemMissingParents, "parents", "this node has not accepted the ids in missing"},
+	{store.ErrNotFound, client.ProblemNotFound, "id", "this node holds nothing with that id"},
+	{store.ErrPending, client.ProblemPending, "id", "the claim is pending, so it has no count yet"},
+	{store.ErrBadCursor, client.ProblemInvalid, "after", "is not the next of an earlier page of this query"},
+	{store.ErrGone, client.ProblemHistoryGone, lastEventID, "is from a history that this store no longer has; start afresh"},
+	{store.ErrBadSignature, client.ProblemInvalid, "signature", "does not match the payload and its signer's key"},
+	{store.ErrOtherLab, client.ProblemInvalid, "payload", "was signed in another lab"},
+	{store.ErrUnknownEnrolment, client.ProblemInvalid, "payload", "names an enrolment that this node does not hold"},
+	{context.DeadlineExceeded, client.ProblemTooSlow, "", "the exact answer took too long, and no partial one is given"},
+	{context.Canceled, client.ProblemUnavailable, "", "the request was cancelled, or the node is stopping"},
 }
 
 // refusalOf says what err means to a caller.
@@ -78,24 +78,28 @@ func refusalOf(err error) *refusal {
 		switch {
 		case !errors.Is(err, c.err):
 		case c.field == "":
-			return refuse(c.status, "%s", c.cause)
+			return refuse(c.kind, "%s", c.cause)
 		default:
-			return refuseField(c.status, c.field, "%s", c.cause)
+			return refuseField(c.kind, c.field, "%s", c.cause)
 		}
 	}
 	if errors.Is(err, store.ErrUnwritable) || disk.IsUnwritable(err) {
-		return refuse(http.StatusServiceUnavailable, "this node takes nothing for now: %v", err)
+		return refuse(client.ProblemUnavailable, "this node takes nothing for now: %v", err)
 	}
-	return refuse(http.StatusInternalServerError, "%v", err)
+	return refuse(client.ProblemInternal, "%v", err)
 }
 
 // refusalOfHuma puts huma's complaints about parameters in the same form as ours.
 func refusalOfHuma(status int, message string, errs ...error) huma.StatusError {
+	kind := client.ProblemInvalid
+	if status >= http.StatusInternalServerError {
+		kind = client.ProblemInternal
+	}
 	if detail, ok := errors.AsType[*huma.ErrorDetail](errors.Join(errs...)); ok {
 		_, field, _ := strings.Cut(detail.Location, ".")
-		return refuseField(status, field, "%s", detail.Message)
+		return refuseField(kind, field, "%s", detail.Message)
 	}
-	return refuse(status, "%s", message)
+	return refuse(kind, "%s", message)
 }
 
 func refusalOfResult(result store.Result) *refusal {
@@ -105,5 +109,5 @@ func refusalOfResult(result store.Result) *refusal {
 }
 
 func tooLarge(limit int64) error {
-	return refuseField(http.StatusRequestEntityTooLarge, "request", "is over the limit of %d MiB", limit>>20)
+	return refuseField(client.ProblemTooLarge, "request", "is over the limit of %d MiB", limit>>20)
 }

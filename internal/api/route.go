@@ -15,6 +15,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -140,7 +141,7 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		return err
 	}
 	if r.publishes && c.agent.ReadOnly() {
-		return refuseField(http.StatusForbidden, "Authorization", "this token is read-only")
+		return refuseField(client.ProblemReadOnly, "Authorization", "this token is read-only")
 	}
 	if r.publishes {
 		c.intake = s
@@ -162,7 +163,7 @@ func (s *server) isOperator(token string) bool {
 // requireOperator refuses a call that lacks the operator's token. why ends the message.
 func (s *server) requireOperator(given, why string) error {
 	if !s.isOperator(given) {
-		return refuseField(http.StatusForbidden, operatorHeader, "must be the content of operator.token in this node's folder, %s", why)
+		return refuseField(client.ProblemNotOperator, operatorHeader, "must be the content of operator.token in this node's folder, %s", why)
 	}
 	return nil
 }
@@ -170,16 +171,16 @@ func (s *server) requireOperator(given, why string) error {
 func authenticate(keyring *identity.Keyring, r *http.Request) (*identity.AgentKey, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return nil, refuseField(http.StatusUnauthorized, "Authorization", "must be Bearer and an agent's token")
+		return nil, refuseField(client.ProblemUnauthenticated, "Authorization", "must be Bearer and an agent's token")
 	}
 	agent, err := keyring.Lookup(strings.TrimSpace(token))
 	switch {
 	case errors.Is(err, identity.ErrUnknownToken):
-		return nil, refuseField(http.StatusUnauthorized, "Authorization", "no agent on this node has that token")
+		return nil, refuseField(client.ProblemUnauthenticated, "Authorization", "no agent on this node has that token")
 	case errors.Is(err, identity.ErrNodeReplaced):
-		return nil, refuseField(http.StatusUnauthorized, "Authorization", "%v", err)
+		return nil, refuseField(client.ProblemUnauthenticated, "Authorization", "%v", err)
 	case errors.Is(err, identity.ErrRevoked):
-		return nil, refuseField(http.StatusForbidden, "Authorization", "the agent's enrolment has been revoked")
+		return nil, refuseField(client.ProblemRevoked, "Authorization", "the agent's enrolment has been revoked")
 	}
 	return agent, err
 }

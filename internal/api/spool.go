@@ -3,7 +3,6 @@ package api
 import (
 	"bufio"
 	"io"
-	"net/http"
 	"os"
 
 	"tallowreach.example/echomem/client"
@@ -60,7 +59,7 @@ func (s *spool) add(answer client.ImportResult) error {
 	}
 	if s.size >= s.recheck {
 		if s.recheck += windowBytes; s.size > s.diskFree()/diskShare {
-			return refuse(http.StatusInsufficientStorage,
+			return refuse(client.ProblemDiskFull,
 				"this node's disk has no room for the answers past line %d; send the blocks in several smaller requests", answer.Line)
 		}
 	}

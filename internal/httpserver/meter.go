@@ -25,7 +25,7 @@ const (
 	lingering = 500 * time.Millisecond
 )
 
-const noRoom = `{"type":"about:blank","title":"Too Many Requests","status":429,"detail":"this node has too many requests with very long headers in flight"}`
+const noRoom = `{"type":"urn:echomem:over-share","title":"Too Many Requests","status":429,"detail":"this node has too many requests with very long headers in flight"}`
 
 // meteredListener's connections share longHeads.
 type meteredListener struct {

@@ -69,7 +69,7 @@ func TestACopyOfANamedRunIsKnownOnANodeThatIsCatchingUp(t *testing.T) {
 			if stands == "" {
 				w.Header().Set("Content-Type", "application/problem+json")
 				w.WriteHeader(http.StatusServiceUnavailable)
-				_, _ = fmt.Fprint(w, `{"status":503,"detail":"catching up; pass stale=true"}`)
+				_, _ = fmt.Fprint(w, `{"type":"urn:echomem:catching-up","status":503,"detail":"catching up"}`)
 				return
 			}
 			_, _ = fmt.Fprintf(w, `{"stands":%s}`, stands)

@@ -230,7 +230,7 @@ func (n *refillingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(http.StatusServiceUnavailable)
-	_, err := fmt.Fprintf(w, `{"status":503,"detail":%q}`, publish.ErrRefilling)
+	_, err := fmt.Fprintf(w, `{"type":%q,"status":503,"detail":%q}`, client.ProblemUndecided, publish.ErrRefilling)
 	return w.Result(), err
 }
 

@@ -10,7 +10,6 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -183,10 +182,9 @@ func (im *Import) publishBatch(ctx context.Context, node *client.Client, request
 	}
 }
 
-// throttled returns a refusal that only time mends: a limit, or a node that must refill before it takes the import's date.
+// throttled returns a refusal that only time mends: a limit, or a node that must catch up before it can judge the claims.
 func throttled(err error) *client.Problem {
-	if problem, ok := errors.AsType[*client.Problem](err); ok && (problem.Status == http.StatusTooManyRequests ||
-		problem.Status == http.StatusServiceUnavailable && strings.Contains(problem.Detail, "default_at is from before this node started")) {
+	if problem, ok := errors.AsType[*client.Problem](err); ok && (problem.Status == http.StatusTooManyRequests || problem.Type == client.ProblemUndecided) {
 		return problem
 	}
 	return nil

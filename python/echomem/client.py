@@ -169,7 +169,8 @@ class Client:
             for r in reply["results"]
         ]
         for i in compress(count(), unfit):
-            results.insert(i, Problem(422, "confidence: must be from 0 to 1", "confidence"))
+            detail = "confidence: must be from 0 to 1"
+            results.insert(i, Problem(422, detail, "confidence", type="urn:echomem:invalid"))
         return results
 
     def claim(self, claim_id: str) -> Claim:

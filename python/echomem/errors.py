@@ -16,8 +16,9 @@ class Unreachable(EchomemError):
 class Problem(EchomemError):
     """The node refused, or a proxy answered in its place.
 
-    `field` names the part of the request at fault, if one is. `reason` says why a node that answers 503
-    cannot answer. `view` is what the refusal covers: a 404 from part of the lab proves little.
+    `type` is a stable name for the kind of refusal, such as `urn:echomem:catching-up`, and empty if a proxy
+    answered. `field` names the part of the request at fault, if one is. `reason` says why a node that answers
+    503 cannot answer. `view` is what the refusal covers: a 404 from part of the lab proves little.
     """
 
     def __init__(
@@ -28,10 +29,12 @@ class Problem(EchomemError):
         missing: Sequence[str] = (),
         retry_after: float = 0,
         *,
+        type: str = "",
         reason: str = "",
         view: View | None = None,
     ) -> None:
         super().__init__(status, detail)
+        self.type = type
         self.status = status
         self.detail = detail
         self.field = field

@@ -146,6 +146,7 @@ def problem_of(document: Mapping[str, Any], retry_after: float = 0) -> Problem:
         document.get("field", ""),
         document.get("missing", ()),
         retry_after,
+        type=document.get("type", ""),
         reason=document.get("reason", ""),
         view=parse(View, document) if "roster" in document else None,
     )

@@ -15,12 +15,13 @@ export const session = {
 
 /** A refusal by the node, or with status 0, no answer from it. */
 export class Problem extends Error {
-  /** @param {number} status @param {string} detail @param {string} field @param {string} path */
-  constructor(status, detail, field = "", path = "") {
+  /** @param {number} status @param {string} detail @param {string} field @param {string} path @param {string} type */
+  constructor(status, detail, field = "", path = "", type = "") {
     super(detail);
     this.status = status;
     this.field = field;
     this.path = path;
+    this.type = type;
   }
 }
 
@@ -50,7 +51,7 @@ async function get(path, token, signal, covers) {
     throw new Problem(0, "The node does not answer.");
   }
   covers?.(response.headers.get("Echomem-Connected") ?? "");
-  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title, reply.field, path);
+  if (!response.ok) throw new Problem(response.status, reply.detail ?? reply.title, reply.field, path, reply.type);
   return reply;
 }
 

@@ -78,7 +78,7 @@ const refusalTitles = { 404: "Not found", 409: "Not clear", 410: "Expired", 422:
 /** @param {unknown} error */
 function showFailure(error) {
   const title = refusalTitles[statusOf(error)];
-  const catchingUp = statusOf(error) === 503 && String(error).includes("stale=true");
+  const catchingUp = error instanceof Problem && error.type === "urn:echomem:catching-up";
   const horizon = health.status?.horizon;
   // A finding's id has no time in it, so the node cannot tell one that has expired from one that never was.
   if (horizon && statusOf(error) === 404 && error instanceof Problem && error.path.startsWith("findings/")) {
