@@ -1,4 +1,4 @@
-# 850. A healthy lab's backups stopped for good (part open)
+# 850. A healthy lab's backups stopped for good
 
 Found by a model that tested the fix for [199](199-unflushed-node-exports-nothing.md), which caused it.
 
@@ -19,4 +19,4 @@ The guide's `archive` does the same through `covers --replace`.
 
 **Cost.** The false alarm still fails one export. Each doubt leaves up to two files that only the operator deletes. After a real loss that is ignored for a night, the backup has its dated name, and a script that retries at once hides the failure.
 
-That one false alarm is open, and its case is in `test/open`.
+**Closed** by [one rule](replacing-an-export.md) in place of all of the above: an old file goes only if the new one has all its claims.

@@ -1,4 +1,4 @@
-# 853. After an upgrade from 0.2.0, exports were refused until the next drop (part open)
+# 853. After an upgrade from 0.2.0, exports were refused until the next drop
 
 Found by a model that tested the fix for [199](199-unflushed-node-exports-nothing.md), which caused it.
 
@@ -8,4 +8,4 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 
 **Fix.** That of [850](850-healthy-lab-stops-its-backups.md), with its test. The first export still fails, and so does the first case, which tries only one. That export is kept, and the next takes the backup's place.
 
-That one false alarm is open, and its case is in `test/open/long`.
+**Closed** by [one rule](replacing-an-export.md) in place of all of the above: an old file goes only if the new one has all its claims.

@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,7 +55,7 @@ func TestALoneNodeExportsOnlyOnceItHasWhatItLost(t *testing.T) {
 	l.Serve = []string{"--assume-ready"}
 	l.Start(0)
 	l.AwaitReady(0)
-	wantKept(t, l, 0, backup+".next", 50)
+	wantKept(t, l, 0, backup+".next", 50, true)
 	if err := os.Remove(backup + ".next"); err != nil {
 		t.Fatal(err)
 	}
@@ -93,17 +94,18 @@ func TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored(t *testing.T) {
 	l.MustRun(l.Nodes[2].As(0), "export", backup)
 }
 
-// wantKept wants an export to fail, and to leave a backup that has so many claims which the node lacks.
-func wantKept(t *testing.T, l *lab.Lab, node int, backup string, lacks int) {
+// wantKept wants an export to keep a backup that has so many claims which the node lacks, and to fail if they cannot have
+// expired. It then puts the backup back.
+func wantKept(t *testing.T, l *lab.Lab, node int, backup string, lacks int, fails bool) {
 	t.Helper()
 	before, _ := os.ReadFile(backup)
 	out, err := l.Command(l.Nodes[node].As(0), "export", backup).CombinedOutput()
-	if after, _ := os.ReadFile(backup); err == nil || !bytes.Equal(before, after) || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claims", lacks)) {
-		t.Fatalf("export gave %v, and left %d bytes for %d: %s", err, len(after), len(before), out)
+	kept, _ := filepath.Glob(backup + ".kept-*")
+	if (err != nil) != fails || len(kept) != 1 || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claims", lacks)) {
+		t.Fatalf("export gave %v, and kept %v: %s", err, kept, out)
 	}
-	beside, _ := filepath.Glob(backup + ".after-*")
-	if len(beside) != 1 || os.Remove(beside[0]) != nil { // so the next export is the first to doubt it again
-		t.Fatalf("the new export is not beside the old: %v", beside)
+	if after, _ := os.ReadFile(kept[0]); !bytes.Equal(before, after) || os.Rename(kept[0], backup) != nil {
+		t.Fatalf("it kept %d bytes for %d", len(after), len(before))
 	}
 }
 
@@ -122,46 +124,57 @@ func TestNodesThatKnowOfNoLossDoNotReplaceABackup(t *testing.T) {
 	}
 	l.Start(l.All()...)
 	l.AwaitAgreed(l.All()...)
-	wantKept(t, l, 1, backup, 20)
+	wantKept(t, l, 1, backup, 20, true)
 	agentOf(t, l, 1, 0).observeMany("after", 30)
-	wantKept(t, l, 1, backup, 20)
+	wantKept(t, l, 1, backup, 20, true)
 	l.MustRun(l.Nodes[0].As(0), "restore", backup)
 	l.AwaitAgreed(l.All()...)
 	l.MustRun(l.Nodes[2].As(0), "export", backup)
 }
 
-func TestAnExportReplacesOneWhoseClaimsHaveExpired(t *testing.T) {
-	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 1})
-	a, nightly, weekly := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "nightly"), filepath.Join(l.Dir, "weekly")
-	old := a.observeAgo(48*time.Hour, 100)
-	a.observeMany("young", 20)
-	l.MustRun(a.Client, "export", nightly)
-	l.MustRun(a.Client, "export", weekly)
-	retain(l, time.Second, "--claims", "20")
-	awaitExpired(t, l, old[0], 0)
-	l.MustRun(a.Client, "export", nightly)
-	administer(l, "retain", "--all")
-	l.MustRun(a.Client, "export", nightly)
-	wantKept(t, l, 0, weekly, 100) // the horizon has gone with the policy
-}
-
+// A claim that was lost looks like one that has expired, once the horizon has passed it.
 func TestABackupIsKeptAfterTheHorizonHasPassedWhatWasLost(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 1})
-	a, backup := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "lab.jsonl")
-	for agent := range 2 {
-		agentOf(t, l, 0, agent).publish(dated(observation("confirmed"), 72*time.Hour))
+	a, backup, image := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "lab.jsonl"), filepath.Join(l.Dir, "image")
+	confirm := func(subject string) {
+		for agent := range 2 {
+			agentOf(t, l, 0, agent).publish(dated(observation(subject), 72*time.Hour))
+		}
 	}
+	restartAfter := func(change func(folder string) error) {
+		l.Stop(0)
+		if err := change(filepath.Dir(l.DataDir(0))); err != nil {
+			t.Fatal(err)
+		}
+		l.Start(0)
+		l.AwaitReady(0)
+	}
+	confirm("in the image")
+	restartAfter(func(folder string) error { return os.CopyFS(image, os.DirFS(folder)) })
+	confirm("in the backup alone")
 	l.MustRun(a.Client, "export", backup)
-	l.Stop(0)
-	l.Wipe(0)
-	l.Serve = []string{"--assume-ready"}
-	l.Start(0)
-	l.AwaitReady(0)
+	restartAfter(func(folder string) error { return errors.Join(os.RemoveAll(folder), os.Rename(image, folder)) })
 	old := a.observeAgo(48*time.Hour, 10)
 	a.observeMany("young", 20)
 	retain(l, time.Second, "--claims", "20")
 	awaitExpired(t, l, old[0], 0)
-	wantKept(t, l, 0, backup, 2)
+	wantKept(t, l, 0, backup, 2, false)
+}
+
+func TestNoExportOfAHealthyLabFails(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	a, backup := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "lab.jsonl")
+	old := a.observeAgo(48*time.Hour, 100)
+	for agent := range 2 {
+		agentOf(t, l, 0, agent).publish(dated(observation("confirmed"), 72*time.Hour))
+	}
+	l.MustRun(a.Client, "export", backup)
+	a.observeMany("young", 20)
+	retain(l, time.Second, "--claims", "20", "--keep-count", "3")
+	awaitExpired(t, l, old[0], 0)
+	wantKept(t, l, 0, backup, 102, false)
+	administer(l, "retain", "--all") // the horizon goes with the policy
+	wantKept(t, l, 0, backup, 102, false)
 }

@@ -14,15 +14,14 @@ func newCoversCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "covers NEW OLD",
 		Short: "Check that a new export may replace an old one",
-		Long: "Fail if the export OLD holds a claim that the export NEW lacks, unless that may\n" +
-			"have expired, or if either is not whole. `echomem export FILE` checks this itself;\n" +
-			"a script that deletes an export should check first. Either file may be gzipped.\n" +
-			"It needs no node.",
+		Long: "Fail if the export OLD holds a claim that the export NEW lacks, expired or not, or if\n" +
+			"either is not whole. `echomem export FILE` checks this itself; a script that deletes\n" +
+			"an export should check first. Either file may be gzipped. It needs no node.",
 		Example:           "  sync new.jsonl.gz && echomem covers --replace new.jsonl.gz lab.jsonl.gz",
 		Args:              arguments(2, 2),
 		ValidArgsFunction: completeFiles,
 	}
-	replace := cmd.Flags().Bool("replace", false, "move NEW to OLD as export does, which keeps both if in doubt")
+	replace := cmd.Flags().Bool("replace", false, "move NEW to OLD as export does, keeping OLD under another name unless NEW covers it")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *replace {
 			return backup.Replace(cmd.Context(), args[0], args[1], noteTo(cmd))

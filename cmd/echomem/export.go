@@ -21,7 +21,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write the node's records and accepted claims to a file",
 		Long: "Write the node's signed records and accepted claims to a file that `echomem restore`\n" +
 			"reads. The file appears only once it is whole. If the one that it would replace holds\n" +
-			"a claim which it lacks, and which has not expired, both are kept and it fails once.\n" +
+			"a claim which it lacks, that one is kept as FILE.kept-TIME. Unless the lab has had a\n" +
+			"policy, such a claim is lost, and the command then fails.\n" +
 			"With - it goes to standard output, and the summary to standard error. It holds no\n" +
 			"key, no token and no pending claim.",
 		Example:           "  echomem export lab.jsonl",

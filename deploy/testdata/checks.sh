@@ -140,11 +140,9 @@ before_export_and_restore_2() {
 after_export_and_restore() {
 	archive lab.jsonl.gz || fail "a restored lab cannot be archived"
 	{ gunzip <lab.jsonl.gz && printf '{"id":"%016x-%064x"}\n' $((1 << 60)) 1; } | gzip | tee fuller.gz >fuller.copy
-	archive fuller.gz && fail "an archive replaced one that has a claim more"
-	cmp fuller.gz fuller.copy || fail "a refused archive changed the last"
-	gunzip -t <fuller.gz.after-* || fail "a refused archive was thrown away"
-	archive fuller.gz || fail "one file in doubt has stopped the archives"
-	cmp fuller.gz.kept-* fuller.copy || fail "an archive in doubt was destroyed"
+	archive fuller.gz && fail "an archive that lacks a claim of the last did not say so"
+	cmp fuller.gz.kept-* fuller.copy || fail "an archive that has a claim more was destroyed"
+	archive fuller.gz || fail "one such file has stopped the archives"
 	becomes 3 count rack3 fuzz-3
 	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3

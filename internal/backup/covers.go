@@ -3,7 +3,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/binary"
@@ -16,6 +15,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -24,73 +24,64 @@ const keysAtOnce = 8 << 20
 
 var errUnsound = errors.New("the new export must replace nothing")
 
-// Covers fails unless the export at one path holds each claim of the file at another, but for those that may have expired since.
-// A node cannot always know that it has lost claims, and so only the last backup can tell. Either file may be gzipped.
-func Covers(ctx context.Context, next, last string) error {
-	lacks, err := countLacking(ctx, next, last, keysAtOnce)
-	if err == nil && lacks > 0 {
-		err = fmt.Errorf("%s holds %s that the new export lacks, and that may have been lost rather than expired", last, terminal.Plural(lacks, "claim"))
-	}
-	return err
+// A shortfall says that an export lacks claims of an earlier one.
+type shortfall struct {
+	last   string
+	claims int64
+	// mayHaveExpired is set if the lab has ever had a policy. It excuses no claim: a lost one looks like one that has expired.
+	mayHaveExpired bool
 }
 
-func countLacking(ctx context.Context, next, last string, atOnce uint64) (lacks int64, err error) {
+func (s *shortfall) Error() string {
+	why := "The lab has never had a policy, so they are lost unless you restore that file"
+	if s.mayHaveExpired {
+		why = "They have expired, or else been lost"
+	}
+	return fmt.Sprintf("%s holds %s that the new export lacks. %s", s.last, terminal.Plural(s.claims, "claim"), why)
+}
+
+// Covers fails unless the export at one path holds each claim of the file at another. Either file may be gzipped.
+func Covers(ctx context.Context, next, last string) error { return covers(ctx, next, last, keysAtOnce) }
+
+func covers(ctx context.Context, next, last string, atOnce uint64) (err error) {
 	var held, wanted keyList
 	defer held.remove()
 	defer wanted.remove()
-	var now, then header
 	for _, list := range []*keyList{&held, &wanted} {
 		if list.file, err = os.CreateTemp(filepath.Dir(next), "ids.partial-*"); err != nil {
-			return 0, err
-		}
-	}
-	err = readFile(next, func(lines *bufio.Scanner) (err error) {
-		if now, err = readHeader(lines); err != nil {
 			return err
 		}
-		return held.fill(ctx, lines, 0)
+	}
+	short := &shortfall{last: last}
+	err = readFile(next, func(head header, lines *bufio.Scanner) error {
+		short.mayHaveExpired = identity.AnyExpires(head.Records)
+		return held.fill(ctx, lines)
 	})
 	if err != nil && held.writeErr == nil {
-		return 0, fmt.Errorf("%w: %w", errUnsound, err)
+		return fmt.Errorf("%w: %w", errUnsound, err)
 	}
 	if info, statErr := os.Stat(last); err == nil && (statErr != nil || !info.Mode().IsRegular() || info.Size() > 0) {
-		err = readFile(last, func(lines *bufio.Scanner) (err error) {
-			if then, err = readHeader(lines); err != nil {
-				return err
-			}
-			return wanted.fill(ctx, lines, uint64(max(0, now.Horizon.UnixMicro())))
-		})
+		err = readFile(last, func(_ header, lines *bufio.Scanner) error { return wanted.fill(ctx, lines) })
 	}
 	var keys []uint64
-	var shared, old int64
 	for part, parts := uint64(0), held.length/atOnce+1; part < parts && err == nil; part++ {
 		keys = keys[:0]
 		err = held.each(part, parts, func(key uint64) { keys = append(keys, key) })
 		slices.Sort(keys)
 		err = errors.Join(err, ctx.Err(), wanted.each(part, parts, func(key uint64) {
-			if _, found := slices.BinarySearch(keys, key&^oldBit); found {
-				shared++
-			} else if key&oldBit != 0 {
-				old++
-			} else {
-				lacks++
+			if _, found := slices.BinarySearch(keys, key); !found {
+				short.claims++
 			}
 		}))
 	}
-	if shared == 0 && now.wouldKeepSomeOf(then) { // the horizon has passed them since they were lost
-		lacks += old
+	if err == nil && short.claims > 0 {
+		return short
 	}
-	return lacks, err
+	return err
 }
 
-// wouldKeepSomeOf reports whether an earlier export has a finding that the last known policy keeps for its count.
-func (h header) wouldKeepSomeOf(earlier header) bool {
-	keep := *cmp.Or(h.KeepCount, earlier.KeepCount, new(0))
-	return keep > 0 && earlier.TopCount >= keep
-}
-
-// readFile hands over the lines of a file, unpacked if it is gzipped.
-func readFile(path string, read func(*bufio.Scanner) error) error {
+// readFile hands over the header and the other lines of an export, unpacked if it is gzipped.
+func readFile(path string, read func(header, *bufio.Scanner) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -101,17 +92,19 @@ func readFile(path string, read func(*bufio.Scanner) error) error {
 	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" {
 		content, err = gzip.NewReader(buffered)
 	}
+	var head header
+	var lines *bufio.Scanner
 	if err == nil {
-		err = read(scanLines(content))
+		head, lines, err = readHeader(content)
+	}
+	if err == nil {
+		err = read(head, lines)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot tell which claims %s holds: %w", path, err)
 	}
 	return nil
 }
-
-// oldBit is set in the key of a claim that may have expired.
-const oldBit = 1
 
 // A keyList is a scratch file with 8 bytes of the hash of each claim in an export.
 type keyList struct {
@@ -121,8 +114,8 @@ type keyList struct {
 	writeErr error
 }
 
-// fill lists the blocks, and fails unless the last line is a trailer that counts them. Those before a clock get oldBit.
-func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner, oldBefore uint64) error {
+// fill lists the blocks, and fails unless the last line is a trailer that counts them.
+func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner) error {
 	var lastLine []byte
 	out := bufio.NewWriter(l.file)
 	for ctx.Err() == nil && lines.Scan() {
@@ -132,9 +125,6 @@ func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner, oldBefore uint
 		_, text, _ := bytes.Cut(lines.Bytes(), []byte(`"id":`)) // the other fields are base64
 		text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
 		if id, err := claim.ParseID(string(text)); err == nil {
-			if id[claim.IDSize-1] &^= oldBit; id.Clock() < oldBefore {
-				id[claim.IDSize-1] |= oldBit
-			}
 			_, _ = out.Write(id[claim.IDSize-8:]) // Flush tells
 			l.length++
 		}
@@ -142,7 +132,8 @@ func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner, oldBefore uint
 	l.writeErr = out.Flush()
 	err := errors.Join(lines.Err(), ctx.Err(), l.writeErr)
 	var end trailer
-	if end.End.Blocks = -1; err == nil && (json.Unmarshal(lastLine, &end) != nil || end.End.Blocks != int64(l.length)) {
+	end.End.Blocks = -1
+	if err == nil && (json.Unmarshal(lastLine, &end) != nil || end.End.Blocks != int64(l.length)) {
 		return errors.New("it is cut short or damaged")
 	}
 	return err
@@ -155,7 +146,7 @@ func (l *keyList) each(part, parts uint64, fn func(uint64)) error {
 		if _, err := io.ReadFull(in, b); err != nil {
 			return err
 		}
-		if key := binary.BigEndian.Uint64(b); (key>>1)%parts == part {
+		if key := binary.BigEndian.Uint64(b); key%parts == part {
 			fn(key)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,11 +15,13 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
 )
 
 // exportOf returns an export with a claim at each clock from one up to another.
-func exportOf(status client.Status, from, to uint64) []byte {
-	content, _ := json.Marshal(headerOf(status, []client.Finding{{Count: 2}}, nil))
+func exportOf(records [][]byte, from, to uint64) []byte {
+	content, _ := json.Marshal(headerOf(client.Status{Horizon: new(time.UnixMicro(50))}, records))
 	for clock := from; clock < to; clock++ {
 		line, _ := json.Marshal(client.Block{ID: claim.MakeID(clock, sha256.Sum256(fmt.Append(nil, clock))).String()})
 		content = fmt.Appendf(content, "\n%s", line)
@@ -36,30 +39,17 @@ func gzipped(content []byte) []byte {
 
 func TestWhatANewExportLacks(t *testing.T) {
 	const fails = -1
-	var plain client.Status
-	cut := client.Status{Horizon: new(time.UnixMicro(50))}
-	loosened := client.Status{Loosened: cut.Horizon, LoosenedAt: new(time.UnixMicro(70))}
-	passed := func(keep int) client.Status {
-		return client.Status{Horizon: new(time.UnixMicro(100)), Policy: &client.Policy{KeepCount: keep}}
-	}
-	last, empty := exportOf(plain, 0, 100), exportOf(plain, 0, 0)
+	last, empty := exportOf(nil, 0, 100), exportOf(nil, 0, 0)
 	for name, c := range map[string]struct {
 		next, last []byte
 		lacks      int64
 	}{
-		"grown":                   {exportOf(plain, 0, 200), last, 0},
+		"grown":                   {exportOf(nil, 0, 200), last, 0},
 		"empty":                   {empty, last, 100},
-		"larger, less one":        {exportOf(plain, 1, 200), last, 1},
-		"gzipped":                 {gzipped(exportOf(plain, 3, 200)), gzipped(last), 3},
-		"expired":                 {exportOf(cut, 50, 100), last, 0},
-		"lost at the horizon":     {exportOf(cut, 51, 100), last, 1},
-		"loosened, so who knows":  {exportOf(loosened, 50, 100), last, 50},
-		"a record is replaced":    {exportOf(cut, 50, 100), bytes.Replace(last, []byte(`"records":null`), []byte(`"records":["YQ=="]`), 1), 0},
-		"all but one expired":     {exportOf(passed(2), 99, 200), last, 0},
-		"all expired":             {exportOf(passed(3), 100, 200), last, 0},
-		"no count keeps any":      {exportOf(passed(0), 100, 200), last, 0},
-		"a kept finding is lost":  {exportOf(passed(2), 100, 200), last, 100},
-		"lost, and then loosened": {exportOf(loosened, 0, 0), exportOf(passed(2), 0, 50), 50},
+		"larger, less one":        {exportOf(nil, 1, 200), last, 1},
+		"gzipped":                 {gzipped(exportOf(nil, 3, 200)), gzipped(last), 3},
+		"behind the horizon":      {exportOf(nil, 50, 100), last, 50},
+		"a record is replaced":    {last, exportOf([][]byte{[]byte("a")}, 0, 100), 0},
 		"the last has no header":  {empty, last[5:], fails},
 		"the last is cut short":   {empty, last[:len(last)-25], fails},
 		"the last is no export":   {empty, []byte("some\nnotes"), fails},
@@ -74,8 +64,11 @@ func TestWhatANewExportLacks(t *testing.T) {
 			t.Fatal("cannot write the files")
 		}
 		for _, atOnce := range []uint64{7, keysAtOnce} {
-			lacks, err := countLacking(t.Context(), next, last, atOnce)
-			if err != nil {
+			var lacks int64
+			err := covers(t.Context(), next, last, atOnce)
+			if short, is := errors.AsType[*shortfall](err); is {
+				lacks = short.claims
+			} else if err != nil {
 				lacks = fails
 			}
 			if files, _ := os.ReadDir(dir); lacks != c.lacks || len(files) != 2 {
@@ -85,29 +78,39 @@ func TestWhatANewExportLacks(t *testing.T) {
 	}
 }
 
-func TestAFileInDoubtFailsOneExportAndNeitherIsDestroyed(t *testing.T) {
-	sound := exportOf(client.Status{}, 1, 100)
-	for name, old := range map[string][]byte{"fuller": exportOf(client.Status{}, 0, 100), "cut": gzipped(sound)[:200], "unknown": []byte("\xfd7zXZ")} {
-		dir, notes := t.TempDir(), 0
+func TestAFileGoesOnlyIfTheNewOneHasAllItsClaims(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.Retain(identity.Retention{})
+	plain := exportOf(lab.Records(), 1, 100)
+	lab.Retain(identity.Retention{Claims: 10, AtLeast: time.Hour, Step: time.Minute})
+	lab.Retain(identity.Retention{})
+	expired, fuller := exportOf(lab.Records(), 1, 100), exportOf(nil, 0, 100)
+	cut, unknown := gzipped(plain)[:200], []byte("\xfd7zXZ")
+	for name, c := range map[string]struct {
+		next, last   []byte
+		fails, notes bool
+		want         [][]byte // lab, and lab.kept-*
+	}{
+		"covered":                 {fuller, plain, false, false, [][]byte{fuller}},
+		"lost":                    {plain, fuller, true, false, [][]byte{plain, fuller}},
+		"lost or expired":         {expired, fuller, false, true, [][]byte{expired, fuller}},
+		"the last is damaged":     {expired, cut, true, false, [][]byte{expired, cut}},
+		"the last is no export":   {expired, unknown, true, false, [][]byte{expired, unknown}},
+		"the next one is damaged": {cut, plain, true, false, [][]byte{plain}},
+	} {
+		dir, noted := t.TempDir(), false
 		next, path := filepath.Join(dir, "next"), filepath.Join(dir, "lab")
-		_ = os.WriteFile(path, old, 0o600)
-		for night, c := range []struct {
-			export []byte
-			fails  bool
-			want   [][]byte // lab, lab.after-*, lab.kept-*
-		}{
-			{sound[:len(sound)-25], true, [][]byte{old}},
-			{sound, true, [][]byte{old, sound}},
-			{sound, false, [][]byte{sound, sound, old}},
-			{sound, false, [][]byte{sound, sound, old}},
-		} {
-			_ = os.WriteFile(next, c.export, 0o600)
-			err := Replace(t.Context(), next, path, func(string) { notes++ })
-			files, _ := filepath.Glob(path + "*")
-			holds := func(file string, want []byte) bool { got, _ := os.ReadFile(file); return bytes.Equal(got, want) }
-			if (err != nil) != c.fails || !slices.EqualFunc(files, c.want, holds) || notes != len(c.want)/3 {
-				t.Fatalf("%s, night %d: the error is %v, with %d notes and the files %v", name, night, err, notes, files)
-			}
+		if os.WriteFile(next, c.next, 0o600) != nil || os.WriteFile(path, c.last, 0o600) != nil {
+			t.Fatal("cannot write the files")
+		}
+		err := Replace(t.Context(), next, path, func(string) { noted = true })
+		files, _ := filepath.Glob(path + "*")
+		holds := func(file string, want []byte) bool {
+			got, _ := os.ReadFile(file)
+			return bytes.Equal(got, want)
+		}
+		if (err != nil) != c.fails || noted != c.notes || !slices.EqualFunc(files, c.want, holds) {
+			t.Errorf("%s: the error is %v, a note was made: %t, and the files are %v", name, err, noted, files)
 		}
 	}
 }

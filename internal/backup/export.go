@@ -7,7 +7,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,27 +31,13 @@ type header struct {
 	Time    time.Time `json:"time"`
 	// Claims is about the number of blocks, for showing progress.
 	Claims int64 `json:"claims"`
-	// Horizon is the node's, and says which claims may have expired.
-	Horizon time.Time `json:"horizon,omitzero"`
-	// KeepCount is the policy's, if there is one, and TopCount the highest count of any finding.
-	KeepCount *int     `json:"keep_count,omitempty"`
-	TopCount  int      `json:"top_count,omitzero"`
-	Records   [][]byte `json:"records"`
+	// Horizon is the node's. Of older claims, the export holds only those that the policy keeps.
+	Horizon *time.Time `json:"horizon,omitempty"`
+	Records [][]byte   `json:"records"`
 }
 
-func headerOf(s client.Status, top []client.Finding, records [][]byte) header {
-	var none time.Time
-	h := header{
-		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Records: records,
-		Horizon: *cmp.Or(s.Horizon, &none),
-	}
-	if s.Policy != nil {
-		h.KeepCount = &s.Policy.KeepCount
-	}
-	if len(top) > 0 {
-		h.TopCount = top[0].Count
-	}
-	return h
+func headerOf(s client.Status, records [][]byte) header {
+	return header{Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Horizon: s.Horizon, Records: records}
 }
 
 type trailer struct {
@@ -81,10 +66,6 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		return Exported{}, err
 	}
 	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
-	top, err := node.FirstFindings(ctx, client.FindingQuery{ByCount: true, Limit: 1})
-	if err != nil {
-		return exported, err
-	}
 	// The rest of the header is read only once the node has begun to send, and so has fixed the blocks:
 	// it then has the enrolment of every block's signer, and a horizon that accounts for all that is gone.
 	begun := false
@@ -102,7 +83,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 			return err
 		}
 		exported.Records, exported.Horizon = len(records), now.Horizon
-		return json.NewEncoder(w).Encode(headerOf(now, top.Findings, records))
+		return json.NewEncoder(w).Encode(headerOf(now, records))
 	}
 	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
 		if err := begin(); err != nil {

@@ -32,7 +32,7 @@ func TestOnlyAWholeExportReplacesTheLastOne(t *testing.T) {
 		}))
 		t.Cleanup(proxy.Close)
 		path := filepath.Join(t.TempDir(), "lab.jsonl")
-		last := exportOf(client.Status{}, 0, 0)
+		last := exportOf(nil, 0, 0)
 		if err := os.WriteFile(path, last, 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -41,23 +41,5 @@ func TestOnlyAWholeExportReplacesTheLastOne(t *testing.T) {
 		if replaced := string(content) != string(last); replaced != c.whole || (err == nil) != c.whole {
 			t.Errorf("%q of %q lines: the error is %v, and the file holds %q", c.sent, c.promised, err, content)
 		}
-	}
-}
-
-func TestTheHighestCountIsFoundPastAnEmptyPage(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == "/v1/blocks":
-			w.Header().Set("Echomem-Lines", "0")
-		case strings.Contains(r.URL.RawQuery, "more"):
-			_, _ = io.WriteString(w, `{"findings":[{"count":2}]}`)
-		default:
-			_, _ = io.WriteString(w, `{"next":"more"}`)
-		}
-	}))
-	defer node.Close()
-	var out strings.Builder
-	if _, err := Export(t.Context(), client.New(node.URL, "token"), &out, func(int64, int64) {}); err != nil || !strings.Contains(out.String(), `"top_count":2`) {
-		t.Fatalf("the error is %v, and the export %s", err, &out)
 	}
 }

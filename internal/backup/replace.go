@@ -11,10 +11,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// Replace moves a whole, flushed export to a path. It destroys neither file unless the new one Covers the old.
-//
-// The first time that a file is in doubt it stays, for whoever restores, and Replace fails with the export beside it.
-// The next time it is moved aside, so that backups go on, and note is told.
+// Replace moves a whole, flushed export to a path. The file that was there goes only if the new one Covers it, and is
+// otherwise kept under a dated name. That is an error unless expiry could explain it, and then note is told instead.
 func Replace(ctx context.Context, next, path string, note func(string)) error {
 	last, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,20 +28,22 @@ func Replace(ctx context.Context, next, path string, note func(string)) error {
 	} else if errors.Is(doubt, errUnsound) || ctx.Err() != nil {
 		return doubt
 	}
-	stamp := last.ModTime().UTC().Format("20060102T150405.000000Z")
-	beside, aside := path+".after-"+stamp, path+".kept-"+stamp
-	if !exists(beside) {
-		return errors.Join(move(next, beside), fmt.Errorf("%w.\nIt is left as it was, and the new export is %s. If claims were lost, restore the old one. "+
-			"If the next export is in doubt too, it takes the place and keeps the old one under another name", doubt, beside))
+	kept := path + ".kept-" + last.ModTime().UTC().Format("20060102T150405.000000Z")
+	for exists(kept) {
+		kept += "+"
 	}
-	for exists(aside) {
-		aside += "+"
-	}
-	if err := move(path, aside); err != nil {
+	if err := move(path, kept); err != nil {
 		return err
 	}
-	note(fmt.Sprintf("%v.\nIt is kept as %s.", doubt, aside))
-	return move(next, path)
+	if err := move(next, path); err != nil {
+		return fmt.Errorf("%w; the last export is now %s", err, kept)
+	}
+	doubt = fmt.Errorf("%w.\nIt is kept as %s, and the new export has taken its place", doubt, kept)
+	if short, is := errors.AsType[*shortfall](doubt); is && short.mayHaveExpired {
+		note(doubt.Error() + ".")
+		return nil
+	}
+	return doubt
 }
 
 func exists(path string) bool {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -23,7 +24,7 @@ const (
 	// A node answers an import only once it has read all of it. Pieces keep its
 	// scratch file small, let progress show, and can be retried.
 	pieceBytes = 16 << 20
-	maxLine    = 256 << 20 // the header of a lab with 200,000 records fits
+	maxLine    = 2 * pieceBytes // for all but the header, which grows with the lab's records
 )
 
 // Restored counts what a node made of an export.
@@ -43,8 +44,7 @@ type Restored struct {
 //
 // Old claims come before the later ones that keep them from expiring, so the export's policy is restored last.
 func Restore(ctx context.Context, node *client.Client, file io.Reader, progress Progress, onRefusal func(line int, cause string)) (Restored, error) {
-	lines := scanLines(file)
-	head, err := readHeader(lines)
+	head, lines, err := readHeader(file)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -138,34 +138,27 @@ func (r *Restored) addBlocks(ctx context.Context, node *client.Client, lines *bu
 
 func (r *Restored) answered() int64 { return r.Accepted + r.Pending + r.Refused }
 
-func scanLines(file io.Reader) *bufio.Scanner {
-	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(make([]byte, 1<<20), maxLine)
-	searched := 0 // or else a long line is searched again after each small read
-	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		if !atEOF && bytes.IndexByte(data[searched:], '\n') < 0 {
-			searched = len(data)
-			return 0, nil, nil
-		}
-		searched = 0
-		return bufio.ScanLines(data, atEOF)
-	})
-	return lines
-}
-
-func readHeader(lines *bufio.Scanner) (header, error) {
-	var head header
-	lines.Scan()
-	err := json.Unmarshal(lines.Bytes(), &head)
+// readHeader returns an export's header, and the lines that follow it. The header is read as a stream, so it may have any length.
+func readHeader(file io.Reader) (head header, lines *bufio.Scanner, err error) {
+	text := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+	decoder := jsontext.NewDecoder(text)
+	err = json.UnmarshalDecode(decoder, &head)
+	_, misspelt := errors.AsType[*jsontext.SyntacticError](err)
+	_, mistyped := errors.AsType[*json.SemanticError](err)
 	switch {
-	case lines.Err() != nil:
-		return head, lines.Err()
-	case head.Format != formatName:
-		return head, errors.New("line 1 is not the header that `echomem export` writes; unpack the file if it is compressed")
-	case head.Version != formatVersion:
-		return head, fmt.Errorf("export format version %d is not supported, only %d", head.Version, formatVersion)
+	case head.Format != formatName && (err == nil || misspelt || mistyped || errors.Is(err, io.EOF)):
+		return head, nil, errors.New("line 1 is not the header that `echomem export` writes; unpack the file if it is compressed")
+	case head.Version != formatVersion && err == nil:
+		return head, nil, fmt.Errorf("export format version %d is not supported, only %d", head.Version, formatVersion)
+	case err != nil:
+		return head, nil, fmt.Errorf("line 1: %w", err)
 	}
-	return head, err
+	lines = bufio.NewScanner(io.MultiReader(bytes.NewReader(decoder.UnreadBuffer()), text))
+	lines.Buffer(make([]byte, 1<<20), maxLine)
+	if lines.Scan() && len(bytes.TrimSpace(lines.Bytes())) > 0 {
+		return head, nil, errors.New("line 1 goes on after the header")
+	}
+	return head, lines, lines.Err()
 }
 
 // A blockReader reads the lines between the header and the trailer.

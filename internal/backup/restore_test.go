@@ -51,3 +51,26 @@ func TestARestoreThatExpiryInterruptsFails(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// A lab of over 1.28 million records has a header of over 256 MiB.
+func TestAHeaderOfAnyLengthIsRead(t *testing.T) {
+	const chunks, inChunk = 260, 1 << 10
+	chunk := strings.Repeat(`"`+strings.Repeat("A", 1<<10)+`",`, inChunk)
+	parts := []io.Reader{strings.NewReader(`{"format":"echomem-export","version":1,"top_count":2,"records":[`)}
+	for range chunks {
+		parts = append(parts, strings.NewReader(chunk))
+	}
+	head, lines, err := readHeader(io.MultiReader(append(parts, strings.NewReader(`""]}`+"\r\nnext\n"))...))
+	if err != nil || len(head.Records) != chunks*inChunk+1 || !lines.Scan() || lines.Text() != "next" {
+		t.Fatalf("it read %d records: %v", len(head.Records), err)
+	}
+}
+
+func FuzzReadHeader(f *testing.F) {
+	f.Add(exportOf([][]byte{{1}}, 0, 2))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if head, lines, err := readHeader(bytes.NewReader(file)); err == nil && (head.Format != formatName || lines == nil) {
+			t.Fatalf("it took %+v for a header", head)
+		}
+	})
+}
