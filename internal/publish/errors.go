@@ -11,7 +11,7 @@ import (
 var (
 	ErrNoSuchFinding = errors.New("this node holds no finding with that id")
 	ErrBehind        = errors.New("a missing parent is old enough to have expired, and this node has yet to catch up and learn whether it has")
-	ErrRefilling     = errors.New("default_at is from before this node started, or a resolve gives both finding and at, and the node has yet to catch up and learn whether an earlier attempt made the claim")
+	ErrRefilling     = errors.New("this may be a retry of a request that the node's disk has lost, and the node has yet to catch up and learn whether an earlier attempt made the claim")
 	ErrPurged        = errors.New("the pending pool was purged while this claim was entering it")
 )
 

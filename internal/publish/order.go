@@ -79,11 +79,12 @@ func (s *sealer) order(p *Outcome, r *Draft) error {
 
 // afterOf returns the After of a claim that was sealed with none, or 0.
 func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
-	unsure := s.mayLackAttempt(r) // first, since the refill may end meanwhile
 	clocks, err := s.clocksToPass(p, r)
 	if err != nil {
 		return 0, err
 	}
+	// A fast clock makes an old request look new. So a doubted disk moves none that could be a retry.
+	unsure := s.mayLackAttempt(r) || r.Timing != nil && len(clocks) > 0 && s.doubted
 	tie, err := s.tie(p, r)
 	if tie != 0 {
 		clocks = append(clocks, tie)
@@ -184,8 +185,15 @@ func (p *Publisher) mayHaveFollowedLost(r *Draft) bool {
 }
 
 // mayLackAttempt reports whether a request is older than this process, whose disk may have lost what came of it.
-func (p *Publisher) mayLackAttempt(r *Draft) bool {
-	return r.Timing != nil && time.Since(time.UnixMicro(int64(r.Timing.Given))) > time.Since(p.started) && p.Doubted()
+// With a time that the agent chose, that matters only for a run, which may have followed a tie.
+func (s *sealer) mayLackAttempt(r *Draft) bool {
+	given := r.At
+	if r.Timing != nil {
+		given = r.Timing.Given
+	} else if !r.Dated || r.Run == "" {
+		return false
+	}
+	return s.doubted && time.Since(time.UnixMicro(int64(given))) > time.Since(s.started)
 }
 
 // checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a
@@ -193,7 +201,7 @@ func (p *Publisher) mayLackAttempt(r *Draft) bool {
 // say how old the request is, so any such resolve may be a retry.
 func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
 	chosen := r.Finding != nil
-	unsure := (chosen || p.kind == claim.Retract) && s.mayLackAttempt(r) || chosen && r.Dated && s.Doubted()
+	unsure := (chosen || p.kind == claim.Retract) && s.mayLackAttempt(r) || chosen && r.Dated && s.doubted
 	if !unsure {
 		return nil
 	}

@@ -56,12 +56,14 @@ type sealer struct {
 	postponed []postponed
 	// entered names the requests that it has entered as underway.
 	entered []claim.ID
+	// doubted is read before the store is, since a refill may end meanwhile.
+	doubted bool
 }
 
 var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
 
 func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
-	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold}
+	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold, doubted: p.Doubted()}
 	if r.Batch {
 		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
 		s.stated = map[claim.FindingID]*Outcome{}
