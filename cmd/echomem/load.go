@@ -23,6 +23,7 @@ type loadFlags struct {
 	plan       cluster.Plan
 	program    string
 	profileDir string
+	floods     []float64
 	json       bool
 }
 
@@ -39,9 +40,14 @@ reply, each feed event and a sample of findings. The exit status is 0 if all wer
 right and the nodes ended with equal digests. Refusals for load are reported, and
 are no failure; nor, with --dir, are nodes that die.
 
+--flood adds plain observations from agents of their own, which are cheap enough to
+overload a lab. The seeded traffic then shows how quiet agents fare. Each of several
+rates gets a run, and the last lines give goodput and delay against offered load.
+
 Claims cannot be deleted: do not load a lab whose content matters.`,
 		Example: `  echomem load --nodes 32 --duration 2m
   echomem load --nodes 16 --rate 13333 --burst 1 --batch 20
+  echomem load --nodes 4 --rate 100 --flood 10000,100000 --flood-batch 100
   echomem load --dir lab --faulty n0003,n0007 --window 1s --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
@@ -60,6 +66,10 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 	flags.Float64Var(&f.Retractions, "retractions", 0, "the share of claims that are retractions, such as 0.02")
 	flags.Float64Var(&f.Runs, "runs", 0, "the share of observations that name a run, some of them another agent's")
 	flags.IntVar(&f.Batch, "batch", f.Batch, "claims in each request")
+	flags.Float64SliceVar(&f.floods, "flood", nil, "claims a second to offer as well, steadily; one run for each rate")
+	flags.IntVar(&f.FloodBatch, "flood-batch", f.FloodBatch, "claims in each request of the flood")
+	flags.IntVar(&f.FloodAgents, "flood-agents", f.FloodAgents, "the agents on each node that send the flood, and nothing else")
+	flags.IntVar(&f.FloodNodes, "flood-nodes", 0, "flood only the first so many nodes (default all)")
 	flags.IntVar(&f.Preload, "preload", f.Preload, "claims to publish first, untimed")
 	flags.Float64Var(&f.Reads, "reads", f.Reads, "reads a second, over the whole lab")
 	flags.DurationVar(&f.Warmup, "warmup", f.Warmup, "untimed traffic first, rising to the full rate")
@@ -79,26 +89,53 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 }
 
 func (f *loadFlags) run(cmd *cobra.Command) error {
-	if err := f.Validate(); err != nil {
-		return err
+	rates := f.floods
+	if len(rates) == 0 {
+		rates = []float64{0}
+	}
+	for _, f.Flood = range rates {
+		if err := f.Validate(); err != nil {
+			return err
+		}
 	}
 	f.Progress = cmd.ErrOrStderr()
+	var curve []*load.Report
+	var failures error
+	for _, f.Flood = range rates {
+		report, err := f.runOnce(cmd)
+		failures = errors.Join(failures, err)
+		if report == nil {
+			return failures
+		}
+		if report.Flood != nil && !f.json {
+			curve = append(curve, report)
+		}
+	}
+	if len(curve) == 0 {
+		return failures
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), "\n", load.Curve(curve))
+	return errors.Join(failures, err)
+}
+
+// runOnce prints the report that it returns. That is nil if the run could not be made.
+func (f *loadFlags) runOnce(cmd *cobra.Command) (*load.Report, error) {
 	measure := f.onNewLab
 	if f.dir != "" {
 		measure = f.onRunningLab
 	}
 	report, err := measure(cmd.Context())
 	if report == nil {
-		return err
+		return nil, err
 	}
 	if report.Wrong > 0 {
 		err = errors.Join(err, fmt.Errorf("%d checks failed", report.Wrong))
 	}
 	if f.json {
-		return errors.Join(err, terminal.JSON(cmd.OutOrStdout(), report))
+		return report, errors.Join(err, terminal.JSON(cmd.OutOrStdout(), report))
 	}
 	_, printErr := fmt.Fprint(cmd.OutOrStdout(), report)
-	return errors.Join(err, printErr)
+	return report, errors.Join(err, printErr)
 }
 
 func (f *loadFlags) onRunningLab(ctx context.Context) (*load.Report, error) {

@@ -7,7 +7,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -61,6 +63,39 @@ func TestLoadFindsEveryShapeRight(t *testing.T) {
 		if r.Wrong > 0 || stored == 0 || r.Counted.N < 3*stored || r.FindingsChecked == 0 || r.CPU.Nodes != 3 || r.Received.Mean == 0 {
 			t.Errorf("%s:\n%v", shape, r)
 		}
+	}
+}
+
+func TestLoadTellsAFloodFromTheTrafficBesideIt(t *testing.T) {
+	t.Parallel()
+	lab := startLoadLab(t)
+	held := 0
+	for _, batch := range []int{1, 50} {
+		r := briefLoad(t, lab.Nodes, func(o *load.Options) {
+			o.Flood, o.FloodBatch, o.FloodNodes, o.Duration = 500, batch, 2, time.Second
+		})
+		offered := 0
+		for _, took := range r.Flood.Calls {
+			offered += took.N
+		}
+		stored := r.Flood.Calls["stored"].N
+		held += stored + r.Stored().N
+		if r.Wrong > 0 || offered != 500 || stored == 0 || r.Agreement.Claims < uint64(held) || r.Flood.NodeP99.Worst == 0 || r.Agents != 3 {
+			t.Errorf("%v%s", r, load.Curve([]*load.Report{r}))
+		}
+	}
+}
+
+func TestLoadWritesProfilesToARelativePath(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	command := exec.CommandContext(t.Context(), "echomem", "load", "--nodes=1", "--rate=20", "--warmup=0s", "--duration=1s", "--profile=profiles")
+	command.Dir = dir
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "profiles", "n0000.prof")); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -27,7 +27,7 @@ type Agreement struct {
 // awaitAgreement waits, for Settle at most, until the nodes agree and their
 // feeds have shown every stored claim. What is still amiss then is a fault.
 func (r *run) awaitAgreement(ctx context.Context) Agreement {
-	start, stored := time.Now(), r.ledger.storedSoFar()
+	start, stored, inAll := time.Now(), r.ledger.storedSoFar(), r.storedInAll()
 	pause := 200*time.Millisecond + time.Duration(len(r.nodes))*time.Millisecond
 	for {
 		a := r.agreement(ctx)
@@ -41,12 +41,23 @@ func (r *run) awaitAgreement(ctx context.Context) Agreement {
 				unseen[node] = c
 			}
 		}
-		settled := a.Agreed && len(unseen) == 0 && (a.expiring || a.Claims >= uint64(len(stored)))
+		settled := a.Agreed && len(unseen) == 0 && (a.expiring || a.Claims >= uint64(inAll))
 		if settled || time.Since(start) >= r.Settle || !sleepUntil(ctx, time.Now().Add(pause)) {
-			r.judge(a, len(stored), unseen)
+			r.judge(a, inAll, unseen)
 			return a
 		}
 	}
+}
+
+// storedInAll counts the claims that have got a 201, the flood's included.
+func (r *run) storedInAll() int {
+	stored := len(r.ledger.storedSoFar())
+	if f := r.flood; f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		stored += f.stored
+	}
+	return stored
 }
 
 func (r *run) agreement(ctx context.Context) Agreement {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type feed struct {
 	mu       sync.Mutex
 	seen     []bool      // by Seq
 	windows  []Histogram // from due to counted
+	flooded  Histogram   // the same for the flood's claims. Only its reader touches it.
 	broke    bool        // the stream was interrupted, so the node may have restarted
 	gap      bool        // it could not be resumed, so some claims will never show
 	complete int         // the ledger's first so many stored claims have all shown
@@ -33,6 +35,7 @@ type sighting struct {
 	feed  *feed
 	claim *traffic.Claim // once it is identified
 	key   idKey
+	clock uint64
 	count int
 	at    time.Time
 }
@@ -94,7 +97,9 @@ func (f *feed) read(stream *client.Stream[client.FeedEvent]) {
 	var fresh []sighting
 	for {
 		data, err := stream.NextJSON()
-		if s, ok := parseEvent(data); ok {
+		if s, ok := parseEvent(data); ok && f.run.flood != nil && f.run.flood.owns(s.clock) {
+			f.countFlooded(s)
+		} else if ok {
 			s.feed = f
 			fresh = append(fresh, s)
 		} else if len(data) > 0 {
@@ -120,6 +125,9 @@ func parseEvent(data []byte) (sighting, bool) {
 	var hash [32]byte
 	_, err := hex.Decode(hash[:], id[hashAt:hashAt+keyDigits])
 	s := sighting{key: keyOf(claim.MakeID(0, hash)), at: time.Now()}
+	if err == nil {
+		s.clock, err = strconv.ParseUint(string(id[:hashAt-1]), 16, 64)
+	}
 	for ; len(count) > 0 && '0' <= count[0] && count[0] <= '9'; count = count[1:] {
 		s.count = s.count*10 + int(count[0]-'0')
 	}
@@ -146,6 +154,15 @@ func (f *feed) count(s sighting) {
 	}
 	f.seen = append(f.seen, make([]bool, max(0, c.Seq+1-len(f.seen)))...)
 	f.seen[c.Seq] = true
+}
+
+// countFlooded times a claim of the flood, whose clock says when it was due.
+func (f *feed) countFlooded(s sighting) {
+	r, due := f.run, time.UnixMicro(int64(s.clock))
+	if due.Before(r.start.Add(r.Warmup)) {
+		return
+	}
+	f.flooded.Add(s.at.Sub(due))
 }
 
 // missing returns a stored claim that the feed should have shown and has not.

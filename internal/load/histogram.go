@@ -23,10 +23,13 @@ type Latency struct {
 }
 
 // Add counts one duration.
-func (h *Histogram) Add(d time.Duration) {
+func (h *Histogram) Add(d time.Duration) { h.AddMany(d, 1) }
+
+// AddMany counts one duration n times.
+func (h *Histogram) AddMany(d time.Duration, n int) {
 	us := uint32(min(max(d.Microseconds(), 0), math.MaxUint32))
 	shift := max(bits.Len32(us)-subBits-1, 0)
-	h.Buckets[shift<<subBits+int(us>>shift)]++
+	h.Buckets[shift<<subBits+int(us>>shift)] += uint32(n)
 }
 
 // Merge adds all that other has counted.

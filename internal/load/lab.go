@@ -92,7 +92,11 @@ func (l *Lab) Restart(ctx context.Context, node int) error {
 func (l *Lab) start(node cluster.Node) (*cluster.Process, error) {
 	launch := l.Launch
 	if l.ProfileDir != "" {
-		launch.Args = append([]string{"--cpu-profile", filepath.Join(l.ProfileDir, node.Name+".prof")}, launch.Args...)
+		profile, err := filepath.Abs(filepath.Join(l.ProfileDir, node.Name+".prof")) // a node starts in another folder
+		if err != nil {
+			return nil, err
+		}
+		launch.Args = append([]string{"--cpu-profile", profile}, launch.Args...)
 	}
 	return l.Cluster.Start(node, launch)
 }

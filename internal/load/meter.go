@@ -41,12 +41,20 @@ func between(a, b *Reading) (grown Reading, took time.Duration, ok bool) {
 	}, b.at.Sub(a.at), true
 }
 
-// meterAll reads every node as the timed traffic starts, as it ends, and at
+// scrapeSpacing spreads the scrapes, so that a large lab on one machine feels no jolt.
+const scrapeSpacing = time.Millisecond
+
+// meterLead is how long before the timed traffic the first scrapes begin. They are the dearest, and must not delay it.
+func (r *run) meterLead() time.Duration {
+	return 500*time.Millisecond + time.Duration(len(r.nodes))*scrapeSpacing
+}
+
+// meterAll reads every node just before the timed traffic starts, as it ends, and at
 // times in between for the sake of peak memory.
 func (r *run) meterAll(ctx context.Context) {
 	const every = 15 * time.Second
 	start := r.start.Add(r.Warmup)
-	if sleepUntil(ctx, start) {
+	if sleepUntil(ctx, start.Add(-r.meterLead())) {
 		r.scrapeAll(ctx, func(m *meter, now *Reading) { m.first = now })
 	}
 	for elapsed := time.Duration(0); elapsed < r.Duration; {
@@ -55,7 +63,7 @@ func (r *run) meterAll(ctx context.Context) {
 			return
 		}
 		r.ledger.forgetStrangers()
-		r.progress("%v: %d claims stored", elapsed, len(r.ledger.storedSoFar()))
+		r.progress("%v: %d claims stored", elapsed, r.storedInAll())
 		r.scrapeAll(ctx, func(m *meter, now *Reading) { m.last = now })
 	}
 }
@@ -72,12 +80,10 @@ func (r *run) meterIdle(ctx context.Context) {
 	}
 }
 
-// scrapeAll spreads its calls, so that a large lab on one machine feels no jolt.
 func (r *run) scrapeAll(ctx context.Context, keep func(*meter, *Reading)) {
-	const spacing = time.Millisecond
 	start := time.Now()
 	forEach(ctx, r.sound(), func(ctx context.Context, i int, node *member) {
-		sleepUntil(ctx, start.Add(time.Duration(i)*spacing))
+		sleepUntil(ctx, start.Add(time.Duration(i)*scrapeSpacing))
 		now, err := Scrape(ctx, r.http, node.Node)
 		if err == nil {
 			node.meter.peakMemory = max(node.meter.peakMemory, now.Memory)

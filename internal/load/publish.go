@@ -16,10 +16,11 @@ import (
 	"tallowreach.example/echomem/internal/load/traffic"
 )
 
-// The outcomes of a publish, beside a client.ClaimStatus and "refused NNN".
+// The outcomes of a publish, beside a client.ClaimStatus. A status code follows refused.
 const (
 	unanswered = "unanswered"
 	unsent     = "unsent"
+	refused    = "refused "
 )
 
 var fates = map[client.ClaimStatus]traffic.Fate{
@@ -82,6 +83,9 @@ func (r *run) publish(ctx context.Context, request traffic.Request, options ...c
 			r.acknowledged(c, unsent, time.Now())
 			continue
 		}
+		if r.flood != nil {
+			r.flood.expect(u.At)
+		}
 		claims, unsigned, requests = append(claims, c), append(unsigned, u), append(requests, requestOf(u))
 	}
 	if len(claims) == 0 {
@@ -130,7 +134,7 @@ func (r *run) failure(node *member, err error) string {
 	default:
 		r.faults.add("%s refused a valid request: %v", node.Name, err)
 	}
-	return fmt.Sprintf("refused %d", code)
+	return fmt.Sprint(refused, code)
 }
 
 func (r *run) accepted(c *traffic.Claim, unsigned claim.Claim, reply client.Claim, answered time.Time) {

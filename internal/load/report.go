@@ -33,11 +33,22 @@ type Report struct {
 	Calls    map[string]Latency `json:"calls"`    // by outcome, such as "publish: stored"
 	Lateness Latency            `json:"lateness"` // of the generator itself; part of every latency
 
+	Flood *Flood `json:"flood,omitempty"`
+
 	Agreement       Agreement `json:"agreement"`
 	CountsChecked   int       `json:"counts_checked"`
 	FindingsChecked int       `json:"findings_checked"`
 	Wrong           int       `json:"wrong"`
 	Faults          []string  `json:"faults"` // the first few of Wrong
+}
+
+// Flood is what became of a run's flood. The other figures of a Report are of the seeded traffic beside it.
+type Flood struct {
+	Rate    float64            `json:"rate"`
+	Batch   int                `json:"batch"`
+	Goodput float64            `json:"goodput"`     // claims a second that got their 201 within the timed span
+	Calls   map[string]Latency `json:"calls"`       // by outcome, with n in claims
+	NodeP99 Spread             `json:"node_p99_ms"` // from due to counted
 }
 
 // Spread is a figure over the nodes that ran throughout.
@@ -90,6 +101,23 @@ func (r *run) report(agreement Agreement, findings int) *Report {
 	}
 	for _, node := range r.sound() {
 		report.addCosts(node)
+	}
+	if r.flood != nil {
+		report.Flood = r.flood.report()
+	}
+	return report
+}
+
+func (f *flood) report() *Flood {
+	r := f.run
+	report := &Flood{Rate: r.Flood, Batch: r.FloodBatch, Goodput: float64(f.inSpan) / r.Duration.Seconds(), Calls: map[string]Latency{}}
+	for outcome, took := range f.outcomes {
+		report.Calls[outcome] = took.Latency()
+	}
+	for _, node := range r.nodes {
+		if node.feed != nil && !node.feed.broke {
+			report.NodeP99.Add(node.Name, node.feed.flooded.Latency().P99)
+		}
 	}
 	return report
 }

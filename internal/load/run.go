@@ -30,6 +30,8 @@ import (
 const (
 	// callTimeout bounds every call but a feed, so a frozen node holds nothing up.
 	callTimeout = 10 * time.Second
+	// floodTimeout is the clients' own, since a large batch may pass slowly.
+	floodTimeout = 45 * time.Second
 	// Up to watchAll nodes, every feed is read by default; beyond, watchSample.
 	watchAll    = 128
 	watchSample = 64
@@ -54,6 +56,10 @@ type Options struct {
 	Findings int           // how many findings to check at the end
 	// Retractions is their share of the claims, and Runs the share of observations that name a run.
 	Retractions, Runs float64
+	// Flood is claims a second beside the seeded ones, in requests of FloodBatch. They come from the first FloodAgents
+	// of each node, which send nothing else, and go to the first FloodNodes, or to all if that is 0.
+	Flood                               float64
+	FloodBatch, FloodAgents, FloodNodes int
 	// Episode is that of traffic.Options.
 	Episode int
 	// Faulty names nodes that will be killed, frozen or cut off. They get their
@@ -67,7 +73,7 @@ type Options struct {
 // Defaults returns the lab's peak load, for a minute.
 func Defaults() Options {
 	return Options{
-		Seed: 1, Shape: traffic.Mixed, Rate: 1333, Burst: 4, Batch: 1, Reads: 50, Findings: 500,
+		Seed: 1, Shape: traffic.Mixed, Rate: 1333, Burst: 4, Batch: 1, Reads: 50, Findings: 500, FloodBatch: 1, FloodAgents: 4,
 		Warmup: 3 * time.Second, Duration: time.Minute, Window: 10 * time.Second,
 		Settle: time.Minute, Progress: io.Discard,
 	}
@@ -86,6 +92,12 @@ func (o *Options) Validate() error {
 		return errors.New("reads must be from 0 to 100,000")
 	case o.Batch < 1 || o.Batch > client.MaxBatch:
 		return fmt.Errorf("batch must be from 1 to %d", client.MaxBatch)
+	case !(o.Flood >= 0 && o.Flood <= 1e7):
+		return errors.New("flood must be from 0 to 10,000,000")
+	case o.Flood > 0 && (o.FloodBatch < 1 || o.FloodBatch > client.MaxBatch):
+		return fmt.Errorf("flood-batch must be from 1 to %d", client.MaxBatch)
+	case o.Flood > 0 && (o.FloodAgents < 1 || o.FloodNodes < 0):
+		return errors.New("flood-agents must be at least 1, and flood-nodes cannot be negative")
 	case o.Duration <= 0:
 		return errors.New("duration must be above 0")
 	case o.Window < 100*time.Millisecond:
@@ -129,6 +141,7 @@ type run struct {
 	start     time.Time     // when the warm-up began; claims are due relative to it
 	answered  time.Duration // when the last publish was
 	ledger    *ledger
+	flood     *flood // nil if there is none
 	faults    faults
 	firstGone atomic.Pointer[string] // the first 410
 }
@@ -147,13 +160,16 @@ func Run(ctx context.Context, nodes []cluster.Node, opts Options) (*Report, erro
 	closeFeeds := r.openFeeds(ctx)
 	defer closeFeeds()
 
-	r.start = time.Now()
+	r.start = time.Now().Add(max(0, r.meterLead()-r.Warmup))
 	r.progress("%g claims a second on %d nodes, from Unix time %d", r.Rate, len(nodes), r.start.Add(r.Warmup).Unix())
 	var work sync.WaitGroup
 	work.Go(func() {
 		r.publishAll(ctx)
 		r.answered = time.Since(r.start)
 	})
+	if r.flood != nil {
+		work.Go(func() { r.flood.sendAll(ctx) })
+	}
 	work.Go(func() { r.readAll(ctx) })
 	work.Go(func() { r.meterAll(ctx) })
 	work.Wait()
@@ -176,13 +192,17 @@ func newRun(nodes []cluster.Node, opts Options) (*run, error) {
 	r := &run{Options: opts, ledger: newLedger(), http: &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 64, MaxConnsPerHost: 512, DisableCompression: true,
 	}}}
+	flooding := 0
+	if opts.Flood > 0 {
+		r.flood, flooding = &flood{run: r, outcomes: map[string]*Histogram{}}, opts.FloodAgents
+	}
 	var nodeOf []int
 	for i, node := range nodes {
-		if len(node.Agents) == 0 {
-			return nil, fmt.Errorf("node %s has no agent", node.Name)
+		if len(node.Agents) <= flooding {
+			return nil, fmt.Errorf("node %s has %d agents, and needs at least %d", node.Name, len(node.Agents), flooding+1)
 		}
 		m := &member{Node: node, faulty: slices.Contains(opts.Faulty, node.Name)}
-		for a := range node.Agents {
+		for a := flooding; a < len(node.Agents); a++ {
 			m.client = node.Client(a, client.RetryFor(0), client.HTTPClient(r.http))
 			r.agents = append(r.agents, agent{m.client, m})
 			nodeOf = append(nodeOf, i)

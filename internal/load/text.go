@@ -30,6 +30,11 @@ func (r *Report) String() string {
 		latency(outcome, r.Calls[outcome])
 	}
 	latency("counted", r.Counted.Latency)
+	if f := r.Flood; f != nil {
+		for _, outcome := range slices.Sorted(maps.Keys(f.Calls)) {
+			latency("flood: "+outcome, f.Calls[outcome])
+		}
+	}
 
 	line("\nFor each node\tnodes\tmean\tworst")
 	spread := func(name string, places int, s Spread) {
@@ -56,6 +61,31 @@ func (r *Report) String() string {
 		line("WRONG: %s", fault)
 	}
 	line("Checked %d counts and %d findings: %d wrong.", r.CountsChecked, r.FindingsChecked, r.Wrong)
+	_ = table.Flush() // a strings.Builder takes everything
+	return out.String()
+}
+
+// Curve lays out goodput and delay against offered load, with a line for each report of a run with a flood.
+func Curve(reports []*Report) string {
+	var out strings.Builder
+	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "Offered/s\tUnsent/s\tStored/s\tDelay, ms\tQuiet: not stored\tp99 to 201, ms\tdelay, ms\tReads failed\tMiB\tAgreed in, s")
+	for _, r := range reports {
+		reads, failed := 0, 0
+		for outcome, took := range r.Calls {
+			if strings.HasPrefix(outcome, publishing) {
+				continue
+			}
+			reads += took.N
+			if strings.Contains(outcome, refused) || strings.HasSuffix(outcome, unanswered) {
+				failed += took.N
+			}
+		}
+		f := r.Flood
+		_, _ = fmt.Fprintf(table, "%.0f\t%.0f\t%.0f\t%.0f\t%d of %d\t%.0f\t%.0f\t%d of %d\t%.0f\t%.1f\n",
+			f.Rate+float64(r.Offered())/r.Seconds, float64(f.Calls[unsent].N)/r.Seconds, f.Goodput+r.StoredRate, f.NodeP99.Worst,
+			r.Offered()-r.Stored().N, r.Offered(), r.Stored().P99, r.Counted.NodeP99.Worst, failed, reads, r.Memory.Worst, r.Agreement.Seconds)
+	}
 	_ = table.Flush() // a strings.Builder takes everything
 	return out.String()
 }
