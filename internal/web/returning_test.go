@@ -1,8 +1,12 @@
 package web_test
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -152,4 +156,33 @@ func TestAViewThatKeepsItsHeightsCanBeShownOverAnother(t *testing.T) {
 		holder.firstChild.append("height " + holder.firstChild.style.minHeight);
 	})`)
 	b.await("#holder", "height 16px")
+}
+
+func TestBackShowsNothingAfterSigningOutOnALaterVisit(t *testing.T) {
+	n := startNode(t)
+	n.observe(1, "secret subject", "v", "")
+	n.flush()
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<html><h1>Elsewhere</h1>")
+	}))
+	t.Cleanup(elsewhere.Close)
+	b := signedIn(t, n)
+	b.await(".findings", "secret subject")
+	evaluate[bool](b, "window.firstVisit = true")
+	b.do(chromedp.Navigate(elsewhere.URL), chromedp.Navigate(n.URL))
+	b.await(".findings", "secret subject")
+	b.click("#sign-out")
+	b.await("#sign-in:not([hidden])", "Token")
+	evaluate[any](b, "history.go(-2) ?? 0")
+	// Only a page that the browser kept has this, and no script runs in it until it is shown again.
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(5 * time.Millisecond) {
+		kept, err := run(b, chromedp.Evaluate[bool]("window.firstVisit === true && !document.hidden"))
+		if kept {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the browser did not bring the first visit back: %v", err)
+		}
+	}
+	b.await("#sign-in:not([hidden])", "Token")
+	b.expectNowhere("secret subject")
 }

@@ -32,6 +32,8 @@ const signIn = /** @type {HTMLFormElement} */ (byID("sign-in"));
 
 /** @type {import("./status.js").Health} */
 let health = {};
+/** The token with which all that is in the page was read. */
+let shownTo = "";
 let reading = new Reading();
 const timers = { view: 0, status: 0 };
 
@@ -165,6 +167,7 @@ function follow() {
 /** @type {(token: string, refusal?: string) => void} */
 function setToken(token, refusal = "") {
   session.token = token;
+  shownTo = token;
   session.stale = false;
   reading.abandon();
   clearTimeout(timers.view);
@@ -215,6 +218,8 @@ byID("notices").addEventListener("click", (event) => {
 byID("sign-out").addEventListener("click", () => setToken(""));
 // A hidden tab reads nothing, and neither does a page that the browser keeps for Back.
 document.addEventListener("visibilitychange", () => {
+  // Back can bring out an earlier visit to the page, which did not see the reader sign out.
+  if (session.token !== shownTo) return setToken(session.token);
   conceal(main);
   if (!document.hidden) Promise.all([refreshStatus(), refreshView()]);
 });

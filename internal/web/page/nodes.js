@@ -8,6 +8,7 @@ import { visible } from "./text.js";
 export async function nodesView(api) {
   const { nodes } = await api.roster();
   const unwell = nodes.filter((n) => n.health !== "ok").length;
+  const warned = nodes.filter((n) => n.warnings?.length).length;
   const rows = nodes.map((n) => ({
     key: n.name,
     cells: [
@@ -24,8 +25,10 @@ export async function nodesView(api) {
     html(
       "p",
       { class: "muted", id: "unwell" },
-      unwell ? `Unwell: ${number(unwell)} of ${plural(nodes.length, "node")}.` : "Every node is well.",
-      " This is as this node hears it, and at most 10 seconds old.",
+      unwell > 0 && `Unwell: ${number(unwell)} of ${plural(nodes.length, "node")}. `,
+      warned > 0 && `With warnings: ${plural(warned, "node")}. `,
+      unwell + warned === 0 && html("span", { class: "all-well" }, "Every node is well. "),
+      "This is as this node heard it, and can be 10 seconds behind.",
     ),
     table(["Node", "Health", "Last heard", "Host", "Version", "Warnings"], rows, "nodes"),
   ];
