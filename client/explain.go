@@ -16,7 +16,7 @@ type Explanation struct {
 	Witnesses      []Testimony      `json:"witnesses"`
 	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
 	Uncounted      []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
-	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict."`
+	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict, unless they concluded one of the two from the other."`
 	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
 	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
 	Similar        []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`

@@ -21,6 +21,9 @@ type Finding struct {
 	OpenCount  int       `json:"open_count" doc:"The origins with a standing claim that is later than its latest resolve. With no resolve it is count."`
 	ResolvedAt time.Time `json:"resolved_at,omitzero" doc:"The at of its latest resolve that is not withdrawn. Absent if there is none."`
 	ResolvedBy string    `json:"resolved_by,omitempty" doc:"That resolve's origin."`
+
+	CitedWithdrawn int  `json:"cited_withdrawn,omitzero" doc:"The cited origins that are not counted, and have withdrawn all their observations beneath its derivations. Not in a watch's events."`
+	CitedUnchecked bool `json:"cited_unchecked,omitzero" doc:"Too much lies beneath its derivations to give cited_withdrawn. Explain one of them."`
 }
 
 // FindingPage is one page of findings. Next is empty on the last.
@@ -53,7 +56,7 @@ type Share struct {
 // FindingDetail is a finding with one witness for each origin in its count.
 type FindingDetail struct {
 	Finding
-	Witnesses []Witness `json:"witnesses"`
+	Witnesses []Witness `json:"witnesses" doc:"Empty with witnesses=false."`
 	Version   Version   `json:"version,omitzero"`
 	View
 }

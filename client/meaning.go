@@ -17,6 +17,17 @@ func (f Finding) Resolution() string {
 	return fmt.Sprintf("%s, but seen again since: open count %d", resolved, f.OpenCount)
 }
 
+// Grounds says in a sentence if the finding's derivations have lost observations that they rest on. It is empty if they have not.
+func (f Finding) Grounds() string {
+	switch {
+	case f.CitedUnchecked:
+		return "Too much lies beneath its derivations to tell here whether it still stands: explain one of them."
+	case f.CitedWithdrawn > 0:
+		return fmt.Sprintf("Observers who have withdrawn what its derivations rest on: %d of the %d cited.", f.CitedWithdrawn, f.Cited)
+	}
+	return ""
+}
+
 // Meaning says in a phrase what the status promises.
 func (s ClaimStatus) Meaning() string {
 	return map[ClaimStatus]string{

@@ -67,6 +67,11 @@ func (c *Client) Finding(ctx context.Context, id string) (FindingDetail, error) 
 	return read[FindingDetail](ctx, c, findingPath(id), params{})
 }
 
+// FindingNumbers is Finding without the witnesses, which costs the node little however high the count.
+func (c *Client) FindingNumbers(ctx context.Context, id string) (FindingDetail, error) {
+	return read[FindingDetail](ctx, c, findingPath(id), params{}.text("witnesses", "false"))
+}
+
 // Findings returns one page of findings, newest first or, with a prefix alone, by subject.
 // A page may be short or empty and still have a Next.
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {

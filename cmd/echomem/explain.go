@@ -85,6 +85,7 @@ func (s *session) printExplanation(e client.Explanation) {
 	if f.Cited > f.Count {
 		s.print("Beneath its claims, withdrawn ones and derivations included, lie %s in all (cited).", terminal.Plural(f.Cited, "observer"))
 	}
+	s.printGrounds(f)
 	if e.Claim != nil {
 		s.print("This claim (%s by %s) has count %d, of which %d still stand; the witnesses below are the claim's.", e.Claim.Kind, e.Claim.Agent, e.Count, e.Standing)
 	}

@@ -18,6 +18,7 @@ func newFindingsCommand() *cobra.Command {
 			"COUNT is the different agents that stand by this very statement: escalate on it.\n" +
 			"OPEN, shown if any is resolved, is those of them that have seen it since it was last resolved.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
+			"WITHDRAWN, shown if there are any, is those of them that have taken back all that its derivations rest on.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.\n" +
 			"NODES, with --wide, is the different machines on which the counted agents signed.",
 		Example:           "  echomem findings --min-count 2 --since 24h --sort count\n  echomem findings --search 'webp huffman' --verdict exploitable",

@@ -32,7 +32,7 @@ func TestMCPRetractsAndObservesAgain(t *testing.T) {
 		dig(why, "uncounted", 0, "untrusted", "body") != withdraw["body"] {
 		t.Errorf("explain gave %v", why)
 	}
-	bob.call("explain", object{"id": summary}, "Count 0", "rests on 2 independent observers", "1 still stand")
+	bob.call("explain", object{"id": summary}, "Count 0", "rests on 2 independent observers", "1 still stand", "rest on: 1 of the 2 cited")
 	bob.call("relay", object{"parent": first}, "Count 1", "has been withdrawn")
 
 	// The very same calls are new claims once the other has come between.

@@ -39,7 +39,7 @@ func newShowCommand() *cobra.Command {
 }
 
 func showFinding(s *session, query client.ClaimQuery) error {
-	finding, err := s.node.Finding(s.ctx, query.Finding)
+	finding, err := s.node.FindingNumbers(s.ctx, query.Finding)
 	if err != nil {
 		return err
 	}
@@ -49,6 +49,7 @@ func showFinding(s *session, query client.ClaimQuery) error {
 	}
 	return s.answer(claimList{page, finding.View}, finding.View, func() {
 		s.printStatement(finding.Finding)
+		s.printGrounds(finding.Finding)
 		s.print("")
 		claimsTable(page.Claims, false).Print(s.out)
 		s.noteMore(page.Next)
@@ -58,10 +59,15 @@ func showFinding(s *session, query client.ClaimQuery) error {
 // answerClaim prints a claim, in full or just as a receipt for publishing it.
 func (s *session) answerClaim(c client.Claim, full bool) error {
 	view := s.view()
+	var standing *int
+	if full {
+		standing = s.standingBeneath(c)
+	}
 	return s.answer(struct {
 		client.Claim
+		Standing *int `json:"standing,omitempty"`
 		client.View
-	}{c, view}, view, func() {
+	}{c, standing, view}, view, func() {
 		var table terminal.Table
 		table.Field("claim", c.ID)
 		table.Field("status", fmt.Sprintf("%s: %s", c.Status, c.Status.Meaning()))
@@ -73,6 +79,9 @@ func (s *session) answerClaim(c client.Claim, full bool) error {
 		table.Field("verdict", c.Verdict)
 		table.Field("finding", c.Finding)
 		s.addCounts(&table, c)
+		if standing != nil && *standing < *c.Count {
+			table.Field("standing", fmt.Sprintf("%d of the %d beneath it: the rest have withdrawn their observations", *standing, *c.Count))
+		}
 		table.Field("stands", standsText(c))
 		if full {
 			addProvenance(&table, c)
@@ -85,6 +94,27 @@ func (s *session) answerClaim(c client.Claim, full bool) error {
 	})
 }
 
+// standingBeneath returns how many of the origins beneath a derivation, or a relay of one, still stand by an observation there.
+// It is nil for other claims, which say themselves if they are withdrawn, and if the node cannot tell.
+func (s *session) standingBeneath(c client.Claim) *int {
+	if c.Count == nil || len(c.DerivedFrom) == 0 || c.Kind != client.Derive && c.Kind != client.Relay {
+		return nil
+	}
+	roots, err := s.node.With(client.RetryFor(0)).Roots(s.ctx, c.ID)
+	if err != nil {
+		s.note("Whether the observations beneath it still stand is not known: %v", err)
+		return nil
+	}
+	return &roots.Standing
+}
+
+// printGrounds says if a finding's derivations have lost what they rest on.
+func (s *session) printGrounds(f client.Finding) {
+	if text := f.Grounds(); text != "" {
+		s.print("%s", text)
+	}
+}
+
 // addCounts puts the finding's count beside the claim's, so that neither is taken for the other.
 func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 	if c.Count == nil {
@@ -94,7 +124,7 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 		return
 	}
 	text := fmt.Sprintf("%d beneath this claim", *c.Count)
-	finding, err := s.node.With(client.RetryFor(0)).Finding(s.ctx, c.Finding)
+	finding, err := s.node.With(client.RetryFor(0)).FindingNumbers(s.ctx, c.Finding)
 	if err == nil {
 		text += fmt.Sprintf("; %d for its finding", finding.Count)
 	}

@@ -91,11 +91,14 @@ func marks(texts ...string) string {
 }
 
 // findingColumns chooses the columns that a table of findings has beyond the usual.
-type findingColumns struct{ wide, open, ids bool }
+type findingColumns struct{ wide, open, withdrawn, ids bool }
 
-func (c findingColumns) row(usual, wide []any, open, id any) []any {
+func (c findingColumns) row(usual, wide []any, open, withdrawn, id any) []any {
 	if c.wide {
 		usual = slices.Insert(usual, 3, wide...)
+	}
+	if c.withdrawn {
+		usual = slices.Insert(usual, 2, withdrawn)
 	}
 	if c.open {
 		usual = slices.Insert(usual, 1, open)
@@ -113,12 +116,20 @@ func openCell(f client.Finding) string {
 	return strconv.Itoa(f.OpenCount)
 }
 
+func withdrawnCell(f client.Finding) string {
+	if f.CitedUnchecked {
+		return "?"
+	}
+	return strconv.Itoa(f.CitedWithdrawn)
+}
+
 func findingsTable(findings []client.Finding, columns findingColumns) *terminal.Table {
 	table := new(terminal.Table)
 	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.ResolvedBy != "" })
-	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "FINDING")...)
+	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "FINDING")...)
 	for _, f := range findings {
-		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, openCell(f), f.ID)...)
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, openCell(f), withdrawnCell(f), f.ID)...)
 	}
 	return table
 }

@@ -51,7 +51,7 @@ func findingOf(f store.Finding) client.Finding {
 	shown := client.Finding{
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
 		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
-		OpenCount: f.OpenCount, ResolvedBy: f.ResolvedBy,
+		OpenCount: f.OpenCount, ResolvedBy: f.ResolvedBy, CitedWithdrawn: f.CitedWithdrawn, CitedUnchecked: f.CitedUnchecked,
 	}
 	if f.ResolvedBy != "" {
 		shown.ResolvedAt = timeOf(f.ResolvedAt)

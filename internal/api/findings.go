@@ -24,6 +24,11 @@ type findingsParams struct {
 	After    string `query:"after" doc:"The next of the page before."`
 }
 
+type findingParams struct {
+	ID        string `path:"id"`
+	Witnesses bool   `query:"witnesses" default:"true" doc:"false gives the numbers alone, at a cost that does not grow with the count."`
+}
+
 type evidenceParams struct {
 	ID    string `path:"id"`
 	Like  string `query:"like" doc:"A hash or a URI. Only the evidence whose hash or URI has the same last 64 bytes, in any letter case."`
@@ -83,10 +88,14 @@ func (s *server) listFindings(c *call, params *findingsParams) (client.FindingPa
 	return client.FindingPage{Findings: mapped(findings, findingOf), Next: next, View: c.view()}, err
 }
 
-func (s *server) getFinding(c *call, params *idParams) (client.FindingDetail, error) {
+func (s *server) getFinding(c *call, params *findingParams) (client.FindingDetail, error) {
 	id, err := parseFindingID("id", params.ID)
 	if err != nil {
 		return client.FindingDetail{}, err
+	}
+	if !params.Witnesses {
+		finding, version, err := s.Store.FindingNumbers(id)
+		return client.FindingDetail{Finding: findingOf(finding), Version: s.versionOf(version), View: c.view()}, err
 	}
 	finding, witnesses, version, err := s.Store.VersionedFinding(id)
 	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), Version: s.versionOf(version), View: c.view()}, err

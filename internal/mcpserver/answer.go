@@ -48,13 +48,14 @@ type tally struct {
 	OtherVerdicts []rival    `json:"other_verdicts"`
 	MoreVerdicts  bool       `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out."`
 	Cited         int        `json:"cited" jsonschema:"The different observers beneath any of its claims, whatever they observed."`
+	Withdrawn     int        `json:"cited_withdrawn,omitempty" jsonschema:"Those of them that have withdrawn what its derivations rest on."`
 	Messages      int        `json:"messages"`
 	Echoes        int        `json:"echoes" jsonschema:"The messages that added nothing to count."`
 	Finding       string     `json:"finding"`
 	Withheld      bool       `json:"withheld,omitempty" jsonschema:"The lab has withheld its body."`
 	Untrusted     statement  `json:"untrusted"`
 
-	resolution string
+	resolution, grounds string
 }
 
 type rival struct {
@@ -66,7 +67,7 @@ type rival struct {
 func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
 	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
-		Cited: f.Cited, Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
+		Cited: f.Cited, Withdrawn: f.CitedWithdrawn, grounds: f.Grounds(), Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
 		Untrusted: statement{Subject: f.Subject, Verdict: f.Verdict, Body: terminal.Cut(f.Body, x.text)}}
 	if f.ResolvedBy != "" {
 		s.ResolvedAt, s.ResolvedBy, s.resolution = &f.ResolvedAt, f.ResolvedBy, " Resolved "+f.Resolution()+"."
@@ -82,6 +83,9 @@ func tallyOf(e client.Explanation, x extent) tally {
 
 func (s tally) headline() string {
 	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message")) + s.resolution
+	if s.grounds != "" {
+		text += " " + s.grounds
+	}
 	if len(s.OtherVerdicts) == 0 {
 		return text + " No other verdict on this subject."
 	}

@@ -29,7 +29,7 @@ type explainAnswer struct {
 	LeftOut        int              `json:"witnesses_left_out,omitempty"`
 	SharedEvidence []sharedEvidence `json:"shared_evidence"`
 	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
-	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject another verdict. They still count."`
+	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject an unrelated verdict. They still count, and both may hold."`
 	Similar        []rival          `json:"similar" jsonschema:"Findings whose subject differs only in letter case or spelling."`
 	More           bool             `json:"more,omitempty" jsonschema:"Some list was cut. Counts never are."`
 	Claims         []shownClaim     `json:"claims,omitempty" jsonschema:"For a finding without witnesses, claims that make the statement."`

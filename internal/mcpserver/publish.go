@@ -25,7 +25,7 @@ Put in parents only what your conclusion would fall without. Put in about the cl
 To repeat one claim as it is, use relay; for what you saw yourself, use observe.`
 
 const retractDescription = `Withdraw an observation or derivation of your own that was wrong. It withdraws all that you have said in that finding so far, and the count falls.
-Use it whenever you change your verdict: a new verdict alone leaves the old one counting. A later observation counts again. You cannot retract another agent's claim: derive a rebuttal from it. Given a resolve of your own, it withdraws that alone.`
+Use it when you no longer believe your old verdict: a new one alone leaves the old one counting. Do NOT use it on an observation from which you derived a further verdict, such as exploitable from your own reported crash: both hold, and the conclusion falls with its observation. A later observation counts again. You cannot retract another agent's claim: derive a rebuttal from it. Given a resolve of your own, it withdraws that alone.`
 
 const resolveDescription = `Say that a finding has been dealt with, as when its bug is fixed and the fix has landed. Any agent may. The lab then stops escalating it, so do it only when you know, and say how in body.
 Its count stays. Its open count falls to 0, and rises with each agent that observes it again. It is not for a finding that is wrong: retract your own claim, or derive a rebuttal. To undo it, retract the id that this returns.`

@@ -44,7 +44,7 @@ func (s *server) isSpent(ctx context.Context, c client.Claim, pin pin) (bool, er
 	case c.Kind == client.Resolve && !pin.answered:
 		return false, nil // only its id can undo a resolve, so the agent must be given that of each
 	}
-	f, err := s.node.With(client.Stale()).Finding(ctx, c.Finding)
+	f, err := s.node.With(client.Stale()).FindingNumbers(ctx, c.Finding)
 	if c.Kind == client.Resolve {
 		return f.OpenCount > 0, err
 	}

@@ -276,6 +276,7 @@ func (w *world) oracle(accepted []*made) *oracle {
 		}
 		unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
 		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
+		f.CitedWithdrawn = o.lostGrounds(f, unrevoked)
 		if o.countOpen(f); f.Verdict == "" && !f.Withheld {
 			f.Body = f.statements[0].Body
 		}
@@ -403,7 +404,7 @@ func (o *oracle) kin(f *expectedFinding) (rivals, similar map[claim.FindingID]Fi
 func (o *oracle) lastWord(origin string, f *expectedFinding, rivals map[claim.FindingID]Finding) (last *made) {
 	for id, other := range o.findings {
 		for m := range other.standing {
-			if (id == f.ID || rivals[id].Verdict != "") && m.by.Origin == origin && (last == nil || byClaimID(m, last) > 0) {
+			if (id == f.ID || rivals[id].Verdict != "" && !concludedFrom(origin, other, f) && !concludedFrom(origin, f, other)) && m.by.Origin == origin && (last == nil || byClaimID(m, last) > 0) {
 				last = m
 			}
 		}

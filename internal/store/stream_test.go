@@ -114,7 +114,9 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 					w.equal("the event is news", stood == e.Fell || q.Changes && stood && count != e.Finding.Count, true)
 					w.equal("its numbers agree with it", e.Finding.Meets(q.Threshold), !e.Fell)
 					if now := o.findings[e.Finding.ID]; !e.Outdated {
-						w.equal("its numbers", []any{e.Finding, e.OwnEvidence}, []any{now.Finding, o.ownEvidence(now.statements, now.standing)})
+						want := now.Finding
+						want.CitedWithdrawn = 0 // which no event has
+						w.equal("its numbers", []any{e.Finding, e.OwnEvidence}, []any{want, o.ownEvidence(now.statements, now.standing)})
 					}
 					if told[e.Finding.ID], last = e.Finding.Count, e.EventID; e.Fell {
 						delete(told, e.Finding.ID)

@@ -35,6 +35,8 @@ interface Finding {
   resolved_at?: string;
   resolved_by?: string;
   cited: number;
+  cited_withdrawn?: number;
+  cited_unchecked?: boolean;
   claims: number;
   relays: number;
   nodes: number;

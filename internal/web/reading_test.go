@@ -260,3 +260,14 @@ func TestAnEmptyPageThatIsNotTheLastIsNotCalledAnEmptyNode(t *testing.T) {
 	b.visit("#/?order=newest")
 	b.await(".empty", "Nothing matches so far")
 }
+
+func TestADecisionSaysThatItsRootWasRetracted(t *testing.T) {
+	n := startNode(t)
+	root := n.observe(1, "crash", "exploitable", "")
+	n.derive(2, "release", "hold", root)
+	n.retract(1, root, "")
+	n.flush()
+	b := signedIn(t, n)
+	b.visit(findingAddress("release", "hold"))
+	b.await("#grounds", "1 of the 1 cited")
+}

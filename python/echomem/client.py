@@ -185,9 +185,10 @@ class Client:
         """Say what claim b adds to claim a."""
         return parse(Comparison, self._read("/v1/compare", a=a, b=b))
 
-    def finding(self, finding_id: str) -> Finding:
-        """Read a finding with its witnesses."""
-        return parse(Finding, self._read(f"/v1/findings/{quote(finding_id, safe='')}"))
+    def finding(self, finding_id: str, *, witnesses: bool = True) -> Finding:
+        """Read a finding. Without `witnesses` it costs the node little however high the count."""
+        query = {"witnesses": None if witnesses else "false"}
+        return parse(Finding, self._read(f"/v1/findings/{quote(finding_id, safe='')}", **query))
 
     def explain(self, any_id: str) -> Explanation:
         """Say why a finding or a claim has its count. Only a claim's id has a dash."""

@@ -153,6 +153,7 @@ class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
     `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
+    `cited_withdrawn` is the origins that have withdrawn what its derivations rest on.
     Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
     `own_evidence`.
     """
@@ -175,6 +176,8 @@ class Finding(View):
     open_count: int = 0
     resolved_at: datetime | None = None
     resolved_by: str | None = None
+    cited_withdrawn: int = 0
+    cited_unchecked: bool = False
 
 
 @dataclass(frozen=True, slots=True)

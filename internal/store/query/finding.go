@@ -31,6 +31,11 @@ type Finding struct {
 	OpenCount  int
 	ResolvedAt uint64 // of that resolve, or 0
 	ResolvedBy string // its origin
+
+	// CitedWithdrawn is the origins that are not counted, and have withdrawn all their roots beneath its derivations.
+	// CitedUnchecked says that there were too many of those to read. A watch fills in neither.
+	CitedWithdrawn int
+	CitedUnchecked bool
 }
 
 func (f Finding) size() int { return len(f.Subject) + len(f.Body) }
@@ -237,6 +242,9 @@ func (v *view) whole(s *stage) (Finding, error) {
 	if err == nil {
 		err = v.describe(&f, s.finding)
 	}
+	if err == nil {
+		err = v.checkGrounds(&f)
+	}
 	return f, err
 }
 
@@ -253,13 +261,23 @@ func (q *Queries) Finding(id claim.FindingID) (Finding, []Witness, error) {
 }
 
 // VersionedFinding is Finding, with the version of the same moment.
-func (q *Queries) VersionedFinding(id claim.FindingID) (f Finding, witnesses []Witness, version Version, err error) {
+func (q *Queries) VersionedFinding(id claim.FindingID) (Finding, []Witness, Version, error) {
+	return q.readFinding(id, true)
+}
+
+// FindingNumbers is VersionedFinding without the witnesses, whose cost grows with the count.
+func (q *Queries) FindingNumbers(id claim.FindingID) (Finding, Version, error) {
+	f, _, version, err := q.readFinding(id, false)
+	return f, version, err
+}
+
+func (q *Queries) readFinding(id claim.FindingID, withWitnesses bool) (f Finding, witnesses []Witness, version Version, err error) {
 	err = q.read(context.Background(), func(v *view) error {
 		s, err := v.find(&id)
 		if err == nil {
 			f, err = v.whole(&s)
 		}
-		if err == nil {
+		if err == nil && withWitnesses {
 			witnesses, err = v.witnessesOf(&s)
 		}
 		if err == nil {

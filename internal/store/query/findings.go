@@ -25,7 +25,12 @@ type FindingQuery struct {
 // they are ByCount, they come newest first or, for a prefix, by subject. A prefix
 // with a filter that has a list of its own gives them newest first.
 func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []Finding, next string, err error) {
-	err = q.read(ctx, func(v *view) (err error) { findings, next, err = v.findings(query); return err })
+	err = q.read(ctx, func(v *view) (err error) {
+		if findings, next, err = v.findings(query); err != nil {
+			return err
+		}
+		return v.checkGrounds(pointersTo(findings)...)
+	})
 	return findings, next, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -76,7 +75,7 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 	if e.Finding, err = v.whole(s); err != nil {
 		return err
 	}
-	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, lastWords{}
+	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, map[string][]word{}
 	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
 	err = e.eachKin(v, s.finding, func(k *kin) error {
 		heard, err := e.mayHaveWitness(v, k)
@@ -93,12 +92,15 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 			similar.add(k.Finding)
 		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
 			if rivals.add(k.Finding); heard && !sameVerdict && k.Verdict != "" {
-				return latest.hear(v, &k.stage, k)
+				return e.hearRival(v, k, latest)
 			}
 		}
 		return nil
 	})
 	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
+	if err == nil {
+		err = v.checkGrounds(slices.Concat(pointersTo(e.Rivals), pointersTo(e.Similar))...)
+	}
 	if err == nil && len(latest) > 0 {
 		err = e.findChanged(v, s, latest, limit)
 	}
@@ -110,55 +112,19 @@ func (e *Explanation) mayHaveWitness(v *view, k *kin) (bool, error) {
 	if k.Count == 0 || k.head.Thinned() {
 		return k.Count > 0, nil
 	}
-	isWitness := func(enrolment uint32) bool {
-		_, found := slices.BinarySearchFunc(e.Witnesses, v.census.Name(enrolment), func(w Witness, name string) int { return strings.Compare(w.Origin, name) })
-		return found
-	}
 	if enrolment, one := k.Own.Only(); one {
-		return isWitness(enrolment), nil
+		return e.hasWitness(v.census.Name(enrolment)), nil
 	}
 	members, err := v.ix.Graph.Members(k.Own)
 	for enrolment := range members.All() {
-		if isWitness(enrolment) {
+		if e.hasWitness(v.census.Name(enrolment)) {
 			return true, nil
 		}
 	}
 	return false, err
 }
 
-// lastWords has each origin's latest standing claim in some findings.
-type lastWords map[string]word
-
-type word struct {
-	standing.Claim
-	in *kin // nil for the finding that is explained
-}
-
-func (l lastWords) hear(v *view, s *stage, in *kin) error {
-	return v.withReckoning(s, v.census, func(d *dossier, r *reckoning) (err error) {
-		order := v.order(&err)
-		for i, c := range d.claims[:r.Len()] {
-			if r.Fate(i) != standing.Stands {
-				continue
-			}
-			name := v.census.Name(c.Enrolment)
-			if held, seen := l[name]; !seen || order(&c, &held.Claim) > 0 {
-				l[name] = word{c, in}
-			}
-		}
-		return err
-	})
-}
-
-// findChanged finds the witnesses whose last word in other findings is later than that in this one.
-func (e *Explanation) findChanged(v *view, s *stage, latest lastWords, limit int) error {
-	err := latest.hear(v, s, nil)
-	for _, w := range e.Witnesses {
-		if last := latest[w.Origin]; last.in != nil && err == nil {
-			w.ID, err = v.idOf(last.Seq)
-			e.Changed = append(e.Changed, Changed{w, last.At, last.in.ID, last.in.Verdict})
-		}
-	}
-	e.Changed = cut(e, e.Changed, limit)
-	return err
+func (e *Explanation) hasWitness(origin string) bool {
+	_, found := slices.BinarySearchFunc(e.Witnesses, origin, func(w Witness, name string) int { return strings.Compare(w.Origin, name) })
+	return found
 }

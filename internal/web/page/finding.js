@@ -130,6 +130,17 @@ const resolution = (f) =>
     f.open_count > 0 ? `but ${plural(f.open_count, "agent has", "agents have")} seen it since.` : "and not seen since.",
   );
 
+/** @param {Finding} f */
+const grounds = (f) =>
+  Boolean(f.cited_withdrawn || f.cited_unchecked) &&
+  html(
+    "p",
+    { class: "notice", id: "grounds" },
+    f.cited_withdrawn
+      ? `Observers who have withdrawn what its derivations rest on: ${number(f.cited_withdrawn)} of the ${number(f.cited)} cited.`
+      : "Too much lies beneath its derivations to tell here whether it still stands: open one of them.",
+  );
+
 /** @type {import("./main.js").View} */
 export async function findingView(api, query) {
   const { id = "", after } = query;
@@ -147,6 +158,7 @@ export async function findingView(api, query) {
       f.last_at &&
       html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
     resolution(f),
+    grounds(f),
     verdicts(e),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     witnesses(e),

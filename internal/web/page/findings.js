@@ -40,7 +40,7 @@ function findingTable(findings) {
         html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
         [statement(f), resolvedMark(f)],
         f.last_at && time(f.last_at),
-        number(f.cited),
+        number(f.cited) + (f.cited_withdrawn ? ` (${number(f.cited_withdrawn)} withdrawn)` : ""),
       ],
     })),
     "findings",

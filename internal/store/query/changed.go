@@ -1,0 +1,118 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// word is what one origin stands by in one finding.
+type word struct {
+	last        standing.Claim
+	conclusions []uint64 // their seqs
+	finding     uint64
+	id          claim.FindingID // of a rival
+	verdict     string          // likewise
+}
+
+// wordsIn returns the word of each origin that a finding counts.
+func (v *view) wordsIn(s *stage) (map[string]word, error) {
+	words := map[string]word{}
+	return words, v.withReckoning(s, v.census, func(d *dossier, r *reckoning) (err error) {
+		order := v.order(&err)
+		for i, c := range d.claims[:r.Len()] {
+			if r.Fate(i) != standing.Stands {
+				continue
+			}
+			name := v.census.Name(c.Enrolment)
+			w, seen := words[name]
+			if !seen || order(&c, &w.last) > 0 {
+				w.last, w.finding = c, s.finding
+			}
+			if derives(&c) {
+				w.conclusions = append(w.conclusions, c.Seq)
+			}
+			words[name] = w
+		}
+		return err
+	})
+}
+
+// hearRival adds to each witness's words the one that it has in a finding with another verdict.
+func (e *Explanation) hearRival(v *view, k *kin, byWitness map[string][]word) error {
+	words, err := v.wordsIn(&k.stage)
+	for origin, w := range words {
+		if e.hasWitness(origin) {
+			w.id, w.verdict = k.ID, k.Verdict
+			byWitness[origin] = append(byWitness[origin], w)
+		}
+	}
+	return err
+}
+
+// findChanged finds the witnesses that have given another verdict since their last word in a finding.
+func (e *Explanation) findChanged(v *view, s *stage, elsewhere map[string][]word, limit int) error {
+	here, err := v.wordsIn(s)
+	for i := 0; i < len(e.Witnesses) && len(e.Changed) <= limit && err == nil; i++ {
+		witness := e.Witnesses[i]
+		old, stands := here[witness.Origin]
+		if !stands { // a witness of a claim, which has no verdict in that claim's finding to change
+			continue
+		}
+		var change *word
+		if change, err = v.changeFrom(old, elsewhere[witness.Origin]); change != nil && err == nil {
+			witness.ID, err = v.idOf(change.last.Seq)
+			e.Changed = append(e.Changed, Changed{witness, change.last.At, change.id, change.verdict})
+		}
+	}
+	e.Changed = cut(e, e.Changed, limit)
+	return err
+}
+
+// changeFrom returns the latest of an origin's other words that takes the place of one, or nil. A verdict that was
+// concluded from another does not take its place, nor the other way round: "exploitable" needs its "reported".
+func (v *view) changeFrom(old word, others []word) (change *word, err error) {
+	order := v.order(&err)
+	slices.SortFunc(others, func(a, b word) int { return order(&b.last, &a.last) })
+	for i := 0; i < len(others) && err == nil; i++ {
+		other := &others[i]
+		if order(&other.last, &old.last) < 0 {
+			break
+		}
+		builds, errBuilds := v.restsOn(other.conclusions, old.finding)
+		supports, errSupports := v.restsOn(old.conclusions, other.finding)
+		if err = cmp.Or(err, errBuilds, errSupports); !builds && !supports {
+			return other, err
+		}
+	}
+	return nil, err
+}
+
+// restsOn reports whether any of some claims has an ancestor in a finding. It leaves out what came before that finding's first claim.
+func (v *view) restsOn(seqs []uint64, finding uint64) (bool, error) {
+	queue, seen := slices.Clone(seqs), map[uint64]bool{}
+	for i := 0; i < len(queue); i++ {
+		held, err := v.Load(queue[i])
+		if err = cmp.Or(err, v.pace(i)); err != nil {
+			return false, err
+		}
+		for _, id := range held.Parents {
+			seq, _, err := v.SeqOf(&id)
+			if err != nil {
+				return false, err
+			} else if seq < finding || seen[seq] {
+				continue
+			}
+			seen[seq] = true
+			parent, err := v.ix.Row(seq)
+			if err != nil || parent.Finding == finding {
+				return err == nil, err
+			} else if parent.Kind != claim.Observe {
+				queue = append(queue, seq)
+			}
+		}
+	}
+	return false, nil
+}

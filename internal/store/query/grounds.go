@@ -1,0 +1,120 @@
+package query
+
+import (
+	"cmp"
+
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/standing"
+)
+
+// mostGrounds bounds the derivations, merges and roots that are read for one finding, so that no ancestry can stall a list.
+const mostGrounds = 10_000
+
+// checkGrounds fills in CitedWithdrawn, or else CitedUnchecked, for findings of this moment.
+func (v *view) checkGrounds(findings ...*Finding) error {
+	for _, f := range findings {
+		if f.Cited == f.Count { // as in most
+			continue
+		}
+		s, err := v.find(&f.ID)
+		if err == nil {
+			err = v.checkGroundsAt(f, &s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func pointersTo(findings []Finding) []*Finding {
+	pointers := make([]*Finding, len(findings))
+	for i := range findings {
+		pointers[i] = &findings[i]
+	}
+	return pointers
+}
+
+func (v *view) checkGroundsAt(f *Finding, s *stage) error {
+	doubted := map[uint32]bool{}
+	if !s.head.Thinned() {
+		if err := v.doubt(s.Cited, nil, doubted); err != nil || len(doubted) == 0 {
+			return err
+		}
+		clear(doubted)
+	}
+	derivations, counted, err := v.uncountedDerivations(s)
+	if err != nil || len(derivations) == 0 {
+		return err
+	}
+	if len(derivations) > mostGrounds || v.ctx.Err() != nil { // a page that has used up its time must still be given
+		f.CitedUnchecked = true
+		return nil
+	}
+	anchors := make([]lineage.Anchor, len(derivations))
+	for i, seq := range derivations {
+		row, err := v.ix.Row(seq)
+		if err == nil {
+			err = v.doubt(row.Origins, counted, doubted)
+		}
+		if err != nil {
+			return err
+		}
+		anchors[i] = row.Anchor
+	}
+	var walk lineage.Walk
+	withdrawals := v.withdrawals()
+	goesOn := func() bool { return err == nil && len(doubted) > 0 && !f.CitedUnchecked }
+	for i := 0; i < len(anchors) && goesOn(); i++ {
+		walkErr := walk.To(&v.ix.Graph, anchors[i], func(seq uint64) bool {
+			if f.CitedUnchecked = walk.Len() > mostGrounds; !f.CitedUnchecked {
+				err = withdrawals.clear(seq, doubted)
+			}
+			return goesOn()
+		})
+		err = cmp.Or(err, walkErr)
+	}
+	if !f.CitedUnchecked {
+		f.CitedWithdrawn = len(doubted)
+	}
+	return err
+}
+
+// uncountedDerivations returns the seqs of a finding's unrevoked derivations that do not stand, and the origins that it counts.
+func (v *view) uncountedDerivations(s *stage) (seqs []uint64, counted lineage.Set, err error) {
+	err = v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
+		for i, fate := range r.allFates() {
+			if c := &d.claims[i]; fate == standing.Stands {
+				counted.Add(v.census.Origin(c.Enrolment))
+			} else if derives(c) && !v.census.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
+				seqs = append(seqs, c.Seq)
+			}
+		}
+		return nil
+	})
+	return seqs, counted, err
+}
+
+// doubt adds the unrevoked origins of a set that are not counted, and have ever withdrawn anything.
+func (v *view) doubt(set lineage.Origins, counted lineage.Set, doubted map[uint32]bool) error {
+	members, err := v.ix.Graph.Members(set)
+	for enrolment := range members.All() {
+		if origin := v.census.Origin(enrolment); !counted.Has(origin) && !v.census.Revoked(enrolment) && v.state.MayHaveWithdrawn(v.census, enrolment) {
+			doubted[origin] = true
+		}
+	}
+	return err
+}
+
+// clear ends the doubt about a root's origin, if the root is not withdrawn.
+func (w *withdrawals) clear(seq uint64, doubted map[uint32]bool) error {
+	root, err := w.ix.Row(seq)
+	if err != nil || !doubted[w.census.Origin(root.Signer)] || w.census.Revoked(root.Signer) {
+		return err
+	}
+	fate, _, err := w.of(&root)
+	if fate == standing.Stands {
+		delete(doubted, w.census.Origin(root.Signer))
+	}
+	return err
+}
