@@ -11,11 +11,13 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// version returns the format of a claim's payload: the lowest that can express
-// it, so that a claim has one id. Version 2 adds runs and retractions, version 3 About, version 4 After
-// and version 5 resolves.
-func (c *Claim) version() uint64 {
+// Version returns the format of a claim's payload: the lowest that can express
+// it, so that a claim has one id. Version 2 adds runs and retractions, version 3 About, version 4 After,
+// version 5 resolves, and version 6 the fields from ByOwnTime on.
+func (c *Claim) Version() uint64 {
 	switch {
+	case c.ByOwnTime || !c.Report.IsZero() || !c.Key.IsZero() || c.Method != "" || c.SameAs != "" || c.BuiltAt != 0:
+		return 6
 	case c.Kind == Resolve:
 		return 5
 	case c.After != 0:
@@ -56,6 +58,9 @@ func Seal(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 		return Block{}, ID{}, err
 	}
 	c.Subject, c.Verdict = NormalSubject(c.Subject), NormalVerdict(c.Verdict)
+	if c.SameAs != "" {
+		c.SameAs = NormalSubject(c.SameAs)
+	}
 	return c.seal(key)
 }
 
@@ -70,6 +75,9 @@ func SealAsSpelt(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 
 func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
 	c.Parents, c.About = sortedSet(c.Parents), sortedSet(c.About)
+	if c.Method != "" {
+		c.Method = NormalVerdict(c.Method)
+	}
 	if err := c.validate(); err != nil {
 		return Block{}, ID{}, err
 	}
@@ -135,6 +143,15 @@ type wireWithAfter struct {
 	After uint64
 }
 
+// wireWithKey is a payload of version 6.
+type wireWithKey struct {
+	_ struct{} `cbor:",toarray"`
+	wireWithAfter
+	Report, Key    []byte
+	Method, SameAs string
+	BuiltAt        uint64
+}
+
 type wireEvidence struct {
 	_      struct{} `cbor:",toarray"`
 	URI    string
@@ -159,7 +176,7 @@ func (c *Claim) encode(out *bytes.Buffer) {
 	parentsAt := len(ids)
 	ids = appendIDs(ids, c.Parents)
 	w := wire{
-		Version: c.version(), Kind: uint8(c.Kind), At: c.At,
+		Version: c.Version(), Kind: uint8(c.Kind), At: c.At,
 		Lab: ids[:len(c.Lab)], Enrolment: ids[len(c.Lab):parentsAt], Parents: ids[parentsAt:],
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body,
 		Evidence:   make([]wireEvidence, len(c.Evidence)),
@@ -178,6 +195,10 @@ func (c *Claim) encode(out *bytes.Buffer) {
 		if items = all; w.Version == 3 {
 			items = &all.wireWithAbout
 		}
+	case 6:
+		all := &wireWithKey{Report: c.Report.bytes(), Key: c.Key.bytes(), Method: c.Method, SameAs: c.SameAs, BuiltAt: c.BuiltAt}
+		all.wire, all.Run, all.About, all.After = w, c.Run, appendIDs([]byte{}, c.About), c.After
+		items = all
 	}
 	if err := encoding.MarshalToBuffer(items, out); err != nil {
 		panic(err) // wire holds no type that can fail

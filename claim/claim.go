@@ -21,6 +21,7 @@ const (
 	MaxEvidence   = 64
 	MaxURI        = 8 << 10
 	MaxRun        = 256
+	MaxMethod     = 128
 	MaxConfidence = 10_000 // a confidence of 1
 
 	// MaxAt is the last microsecond of the year 9999.
@@ -91,19 +92,41 @@ type Claim struct {
 	// After, unless it is 0, is a clock that the claim's must pass. It lets a claim follow one that was dated in the
 	// future, and keep its own true At.
 	After uint64
+
+	// ByOwnTime makes a retraction withdraw its parent and whatever has a lower OwnTime. Without it, it goes by id.
+	ByOwnTime bool
+	// Report names one of the reports that an observation's Run made, such as a file.
+	Report Digest
+	// Key names what an observation or derivation repeats. It is withdrawn if its origin's earlier claim of that was.
+	Key Digest
+	// Method names the tool or model behind an observation or derivation.
+	Method string
+	// SameAs is a second subject, which an observation says is the same bug as its first.
+	SameAs string
+	// BuiltAt, unless it is 0, is the time of the code that an observation tested.
+	BuiltAt uint64
 }
 
 // Finding returns the ID of the statement that an observation or derivation makes.
-func (c *Claim) Finding() FindingID { return FindingOf(c.Subject, c.Verdict, c.Body) }
+func (c *Claim) Finding() FindingID {
+	if c.SameAs != "" {
+		return FindingOfPair(c.Subject, c.SameAs)
+	}
+	return FindingOf(c.Subject, c.Verdict, c.Body)
+}
+
+// OwnTime is the claim's place among those of its origin. Unlike the clock of its id, no parent raises it.
+func (c *Claim) OwnTime() uint64 {
+	if c.After != 0 {
+		return c.After + 1
+	}
+	return c.At
+}
 
 // clock returns the clock of a valid claim's ID.
 func (c *Claim) clock() uint64 {
-	clock := c.At
-	if len(c.Parents) > 0 {
-		clock = max(clock, c.Parents[len(c.Parents)-1].Clock()+1)
+	if len(c.Parents) == 0 {
+		return c.OwnTime()
 	}
-	if c.After != 0 {
-		clock = max(clock, c.After+1)
-	}
-	return clock
+	return max(c.OwnTime(), c.Parents[len(c.Parents)-1].Clock()+1)
 }

@@ -233,3 +233,22 @@ func TestAfterMovesTheClockAndLeavesAt(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairIsOneFindingInEitherOrderAndSpelling(t *testing.T) {
+	finding := func(c Claim) FindingID {
+		c.Kind = Observe
+		block, _ := seal(t, c)
+		c, _, _ = Decode(block.Payload)
+		return c.Finding()
+	}
+	link := finding(Claim{Subject: "a", SameAs: "CVE-1"})
+	if other := finding(Claim{Subject: "CVE-1", SameAs: " a", Body: "one stack"}); other != link {
+		t.Errorf("the pair is %v one way, and %v the other", link, other)
+	}
+	if link == finding(Claim{Subject: "CVE-1", Verdict: "a"}) || link == finding(Claim{Subject: "CVE-1", Body: "a"}) {
+		t.Error("a pair is the finding of a verdict or a body")
+	}
+	if _, _, err := Seal(Claim{Kind: Observe, Subject: "CVE-1", SameAs: "cve-1"}, testKey); err == nil {
+		t.Error("a subject is paired with itself")
+	}
+}

@@ -78,8 +78,10 @@ const (
 	null       = 0xf6
 )
 
-// The number of fields in wire and in wireEvidence.
-const wireItems, evidenceItems = 13, 2
+// itemsIn is the number of items in a payload, by its version.
+var itemsIn = [...]uint64{1: 13, 14, 15, 16, 16, 21}
+
+const evidenceItems = 2
 
 // reader takes canonical CBOR items from a payload. After its first error it is
 // at the end, and every further item is zero.
@@ -108,10 +110,11 @@ func (r *reader) expect(ok bool, otherwise string) {
 func (r *reader) claim(c *Claim, d *Decoder) {
 	items := r.head(majorArray, math.MaxUint64)
 	version := r.head(majorUint, math.MaxUint64)
-	if version < 1 || version > 5 {
-		r.fail("has format version %d; this program reads versions 1 to 5", version)
+	if version < 1 || version >= uint64(len(itemsIn)) {
+		r.fail("has format version %d; this program reads versions 1 to %d", version, len(itemsIn)-1)
+		return
 	}
-	r.expect(items == wireItems+min(version, 4)-1, "it has the wrong number of items")
+	r.expect(items == itemsIn[version], "it has the wrong number of items")
 	c.Kind = Kind(r.head(majorUint, math.MaxUint8))
 	r.exactly(c.Lab[:])
 	r.exactly(c.Enrolment[:])
@@ -137,7 +140,12 @@ func (r *reader) claim(c *Claim, d *Decoder) {
 	if version >= 4 {
 		c.After = r.head(majorUint, math.MaxUint64)
 	}
-	r.expect(version == c.version(), "its version is not the lowest that can express it")
+	c.ByOwnTime, c.Report, c.Key, c.Method, c.SameAs, c.BuiltAt = false, Digest{}, Digest{}, "", "", 0
+	if version >= 6 {
+		c.ByOwnTime, c.Report, c.Key = c.Kind == Retract, r.digest(), r.digest()
+		c.Method, c.SameAs, c.BuiltAt = r.text(), r.text(), r.head(majorUint, math.MaxUint64)
+	}
+	r.expect(version == c.Version(), "its version is not the lowest that can express it")
 	r.expect(r.at == len(r.payload), "bytes follow its last item")
 }
 
@@ -169,6 +177,13 @@ func (r *reader) exactly(into []byte) {
 	content := r.content(majorBytes)
 	r.expect(len(content) == len(into), "an id has the wrong length")
 	copy(into, content)
+}
+
+func (r *reader) digest() (d Digest) {
+	content := r.content(majorBytes)
+	copy(d[:], content)
+	r.expect(len(content) == 0 || len(content) == len(d) && !d.IsZero(), "a report or a key is no digest")
+	return d
 }
 
 func (r *reader) text() string {

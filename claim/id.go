@@ -83,10 +83,18 @@ type FindingID [sha256.Size]byte
 // FindingOf returns the ID of the statement that a subject makes with its
 // verdict or, where there is no verdict, with its body.
 func FindingOf(subject, verdict, body string) FindingID {
-	domain, statement := "echomem finding by verdict 1\n", verdict
 	if verdict == "" {
-		domain, statement = "echomem finding by body 1\n", body
+		return findingOf("echomem finding by body 1\n", subject, body)
 	}
+	return findingOf("echomem finding by verdict 1\n", subject, verdict)
+}
+
+// FindingOfPair returns the ID of the statement that two subjects, in either order, are one bug.
+func FindingOfPair(a, b string) FindingID {
+	return findingOf("echomem finding by pair 1\n", min(a, b), max(a, b))
+}
+
+func findingOf(domain, subject, statement string) FindingID {
 	var room [64]byte
 	b := binary.BigEndian.AppendUint32(append(room[:0], domain...), uint32(len(subject)))
 	hash := sha256.New()

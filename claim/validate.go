@@ -46,6 +46,11 @@ func (c *Claim) validate() error {
 	if err := c.validateAbout(); err != nil {
 		return err
 	}
+	if c.Version() >= 6 {
+		if err := c.validateVersion6(); err != nil {
+			return err
+		}
+	}
 	switch c.Kind {
 	case Relay:
 		return c.validateRelay()
@@ -89,6 +94,37 @@ func (c *Claim) validateAbout() error {
 		return fieldErrorf("about", "no claim can have the clock of %s", c.About[n-1])
 	}
 	return ascending("about", c.About)
+}
+
+func (c *Claim) validateVersion6() error {
+	const statementsOnly, observationsOnly = "only an observation or a derivation has one", "only an observation has one"
+	switch {
+	case c.ByOwnTime && c.Kind != Retract:
+		return fieldErrorf("kind", "only a retraction goes by its own time")
+	case !c.Report.IsZero() && c.Run == "":
+		return fieldErrorf("report", "names a report of an observation's run, so give run too")
+	case !c.Key.IsZero() && !c.Kind.States():
+		return fieldErrorf("key", statementsOnly)
+	case c.Method != "" && !c.Kind.States():
+		return fieldErrorf("method", statementsOnly)
+	case len(c.Method) > MaxMethod:
+		return fieldErrorf("method", tooLong, len(c.Method), MaxMethod)
+	case c.BuiltAt != 0 && c.Kind != Observe:
+		return fieldErrorf("built_at", observationsOnly)
+	case c.BuiltAt > MaxAt:
+		return fieldErrorf("built_at", "must lie between 1970 and 9999")
+	case c.SameAs == "":
+		return nil
+	case c.Kind != Observe:
+		return fieldErrorf("same_as", observationsOnly)
+	case len(c.SameAs) > MaxSubject:
+		return fieldErrorf("same_as", tooLong, len(c.SameAs), MaxSubject)
+	case c.SameAs == c.Subject:
+		return fieldErrorf("same_as", "must be another subject")
+	case c.Verdict != "":
+		return fieldErrorf("verdict", "must be left out, since same_as is the statement")
+	}
+	return nil
 }
 
 func ascending(field string, ids []ID) error {
@@ -137,7 +173,7 @@ func (c *Claim) validateStatement() error {
 		return fieldErrorf("subject", tooLong, len(c.Subject), MaxSubject)
 	case len(c.Verdict) > MaxVerdict:
 		return fieldErrorf("verdict", tooLong, len(c.Verdict), MaxVerdict)
-	case c.Verdict == "" && c.Body == "":
+	case c.Verdict == "" && c.Body == "" && c.SameAs == "":
 		return fieldErrorf("body", "is required where there is no verdict")
 	case len(c.Evidence) > MaxEvidence:
 		return fieldErrorf("evidence", "has %d items; the limit is %d", len(c.Evidence), MaxEvidence)
@@ -167,6 +203,10 @@ func (c *Claim) checkText() error {
 		return fieldErrorf("body", cause)
 	case !utf8.ValidString(c.Run):
 		return fieldErrorf("run", cause)
+	case !utf8.ValidString(c.Method):
+		return fieldErrorf("method", cause)
+	case !utf8.ValidString(c.SameAs):
+		return fieldErrorf("same_as", cause)
 	}
 	for i, e := range c.Evidence {
 		if !utf8.ValidString(e.URI) {

@@ -37,7 +37,12 @@ func vectorClaims(t testing.TB) []Claim {
 		c.After = c.At + 3_600_000_000
 		claims = append(claims, c)
 	}
-	return claims
+	imported, line, link := withRun, derive, base
+	imported.Report, imported.Key, imported.Method, imported.BuiltAt = DigestOf("worker-3.log"), DigestOf("job-17"), "asan/clang-19", base.At-1
+	line.Key = DigestOf("line 2")
+	link.Kind, link.Subject, link.SameAs = Observe, "png overflow", "CVE-2031-0042"
+	retract.ByOwnTime = true
+	return append(claims, imported, line, link, retract)
 }
 
 type vector struct {
@@ -74,6 +79,9 @@ func TestVectors(t *testing.T) {
 		if c.After != 0 {
 			v.Name += ", after a later clock"
 		}
+		if c.Version() == 6 {
+			v.Name += ", in version 6"
+		}
 		if c.Kind == Observe || c.Kind == Derive {
 			v.Finding = c.Finding().String()
 		}
@@ -82,6 +90,13 @@ func TestVectors(t *testing.T) {
 
 	observe, derive := payloads[0], payloads[2]
 	splice := func(b []byte, from, to int, with ...byte) []byte { return slices.Concat(b[:from], with, b[to:]) }
+	version6 := func(version1 []byte, items ...byte) []byte { // with no run, about or after
+		return slices.Concat(splice(version1, 0, 2, 0x95, 6), []byte{0x60, 0x40, 0}, items)
+	}
+	digest := append([]byte{0x50}, bytes.Repeat([]byte{7}, 16)...)
+	if _, _, err := Decode(version6(observe, slices.Concat([]byte{0x40}, digest, []byte{0x60, 0x60, 0})...)); err != nil {
+		t.Errorf("a key alone is refused: %v", err)
+	}
 	const parentsAt = 40 // after the array's head, version, kind, lab, enrolment, at and the string's head
 	for _, bad := range []struct {
 		name    string
@@ -109,6 +124,17 @@ func TestVectors(t *testing.T) {
 		{"an observation with parents", splice(derive, 2, 3, byte(Observe))},
 		{"a repeated parent", splice(derive, parentsAt, parentsAt+IDSize, derive[parentsAt+IDSize:parentsAt+2*IDSize]...)},
 		{"an unknown drop flag", splice(payloads[1], len(payloads[1])-2, len(payloads[1])-1, 8)},
+		{"version 6 with nothing that needs it", version6(observe, 0x40, 0x40, 0x60, 0x60, 0)},
+		{"version 6 with the items of version 4", splice(payloads[11], 1, 2, 6)},
+		{"a report with no run", version6(observe, slices.Concat(digest, []byte{0x40, 0x60, 0x60, 0})...)},
+		{"a short key", version6(observe, 0x40, 0x41, 7, 0x60, 0x60, 0)},
+		{"a key of zeros", version6(observe, slices.Concat([]byte{0x40, 0x50}, make([]byte, 16), []byte{0x61, 'm', 0x60, 0})...)},
+		{"a relay with a key", version6(payloads[1], slices.Concat([]byte{0x40}, digest, []byte{0x60, 0x60, 0})...)},
+		{"a relay with a method", version6(payloads[1], 0x40, 0x40, 0x61, 'm', 0x60, 0)},
+		{"a second subject beside a verdict", version6(observe, 0x40, 0x40, 0x60, 0x61, 's', 0)},
+		{"a derivation with a second subject", version6(derive, 0x40, 0x40, 0x60, 0x61, 's', 0)},
+		{"a derivation with a time of building", version6(derive, 0x40, 0x40, 0x60, 0x60, 1)},
+		{"a resolve in version 6", splice(payloads[len(payloads)-1], 2, 3, byte(Resolve))},
 	} {
 		if _, _, err := Decode(bad.payload); err == nil {
 			t.Errorf("%s is taken", bad.name)

@@ -122,7 +122,7 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 	c := r.Claim
 	c.Lab, c.Enrolment, p.kind = s.Registry.Lab(), s.agent.Enrolment(), c.Kind
-	if err := cmp.Or(s.CheckLevel(c.Kind), s.checkSecrets(&c)); err != nil {
+	if err := cmp.Or(s.CheckLevel(&c), s.checkSecrets(&c)); err != nil {
 		return err
 	}
 	if r.Finding == nil && c.Kind.States() {
