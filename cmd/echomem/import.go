@@ -46,8 +46,17 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&options.Suppressed, "suppressed", false, "import suppressed SARIF results too")
 	cmd.Flags().Func("root", "the `DIR` that was the project's root where the tool ran", func(dir string) error {
 		options.Roots = append(options.Roots, spellingsOf(dir)...)
+		options.HasFile = importer.FilesBelow(dir)
 		return nil
 	})
+	cmd.Flags().Func("site", "publish the paths of URLs on this `HOST`, and not only the host; may be repeated", func(host string) error {
+		site, err := sarif.SiteName(host)
+		options.Sites = append(options.Sites, site)
+		return err
+	})
+	cmd.Flags().BoolVar(&options.NoMessages, "no-messages", false, "publish a result's rule in place of its message, and no text of a crash")
+	cmd.Flags().StringArrayVar(&options.Own, "own", nil, "in a crash, take code in this folder, file, module or package `P` for the program's; may be repeated")
+	cmd.Flags().StringArrayVar(&options.Library, "library", nil, "in a crash, take code in `P` for a library's, so that its callers name the fault too; may be repeated")
 	cmd.Flags().Func("rebase", "`FROM=TO`: in SARIF locations, replace the folder FROM with TO; may be repeated", func(text string) error {
 		from, to, ok := strings.Cut(text, "=")
 		if !ok {

@@ -90,10 +90,10 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 	}
 	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
 	return im.each(source, func(round []Item) error {
-		var err error
+		err := im.followHeldLeaks(ctx, node, round)
 		if source.Format == JSONLines {
 			err = withdrawn.skipLines(ctx, round, im.retracted)
-		} else {
+		} else if err == nil {
 			err = withdrawn.skip(ctx, round)
 		}
 		if err == nil {

@@ -27,6 +27,23 @@ const (
 	logScheme = "log:"     // starts a fault's evidence, which is its first run
 )
 
+// Options are what a user adds to a report or a log. JSON Lines takes none.
+type Options struct {
+	Project    string
+	Run        string // the user's name for this run of the tool
+	NoMessages bool
+	Roots      []string // the project's root, in each form in which a tool may have it
+
+	// These are for reports, and are as in sarif.Options.
+	Rebases    []sarif.Rebase
+	Sites      []string
+	Suppressed bool
+
+	// These are for logs, and are as in sanitizer.Options.
+	Own, Library []string
+	HasFile      func(name string) bool
+}
+
 // sizeOf returns the size of a file, and 0 for anything else.
 func sizeOf(file io.Reader) int64 {
 	if file, ok := file.(fs.File); ok {
@@ -68,7 +85,10 @@ func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*So
 	if err != nil {
 		return nil, err
 	}
-	results, warnings, err := report.Results(options)
+	results, warnings, err := report.Results(sarif.Options{
+		Project: options.Project, Roots: options.Roots, Rebases: options.Rebases,
+		Sites: options.Sites, NoMessages: options.NoMessages, Suppressed: options.Suppressed,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +103,7 @@ func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*So
 }
 
 func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
-	log, err := sanitizer.ReadLive(text, pipe.of)
+	log, err := sanitizer.ReadLive(text, sanitizer.Options{Own: options.Own, Library: options.Library, HasFile: options.HasFile}, pipe.of)
 	switch {
 	case errors.Is(err, sanitizer.ErrNoReport):
 		return nil, fmt.Errorf("%w, and does not start as a SARIF report does; if it is JSON Lines, leave out --project", err)
@@ -95,16 +115,31 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		return nil, errors.New("--rebase and --suppressed are for a SARIF report, and this is a sanitizer's log")
 	}
 	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault sanitizer.Fault) Item {
-		hash := fmt.Sprintf("sha256:%x", fault.Run)
 		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err, read: fault.Arrived}
-		for _, run := range fault.Repeats {
-			item.fileRuns = append(item.fileRuns, fmt.Sprintf("sha256:%x", run))
+		if fault.Err != nil {
+			return item
+		}
+		runs := runNames(fault.Runs...)
+		item.fileRuns, item.leaks = runs[1:], map[string][]string{}
+		for process, reports := range fault.Leaks {
+			item.leaks[runNames(process)[0]] = runNames(reports...)
+		}
+		if options.NoMessages {
+			fault.Text = ""
 		}
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
-			Run: hash, Evidence: []client.Evidence{{URI: logScheme + hash}},
+			Run: runs[0], Evidence: []client.Evidence{{URI: logScheme + runs[0]}},
 		}, options.Run)
 	}), nil
+}
+
+func runNames(runs ...sanitizer.Run) []string {
+	names := make([]string, len(runs))
+	for i, run := range runs {
+		names[i] = fmt.Sprintf("sha256:%x", run)
+	}
+	return names
 }
 
 // sourceOf makes items a round at a time, on a few cores, so that a large report is not held twice.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +51,8 @@ type Item struct {
 	named    bool
 	read     time.Time // when it came, if that was through a pipe
 	date     time.Time // which the import's clock has given it
+	// leaks has the fault's Leaks.
+	leaks map[string][]string
 	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
 	pause bool
 }
@@ -64,9 +67,6 @@ type Source struct {
 	// Items may be used once. An error means that the rest cannot be read.
 	Items iter.Seq2[Item, error]
 }
-
-// Options are what a user adds to a report or a log. JSON Lines takes none.
-type Options = sarif.Options
 
 // Open starts to read a file. It is SARIF if its name or its first object says
 // so. It is a log if a sanitizer's report starts near its top; since that may come
@@ -100,8 +100,8 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	switch {
 	case kinds.reports > 0 && !kinds.mostlyRequests() || options.Project != "":
 		return openLog(text, pipe, options)
-	case len(options.Rebases) > 0 || len(options.Roots) > 0 || options.Run != "" || options.Suppressed:
-		return nil, errors.New(`--root, --rebase, --run and --suppressed are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines gives its own "run"`)
+	case !reflect.ValueOf(options).IsZero():
+		return nil, errors.New(`such flags as --root, --run and --no-messages are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines is published as it is, and gives its own "run"`)
 	}
 	if err := checkLayout(head); err != nil && !kinds.mostlyRequests() {
 		return nil, err

@@ -13,15 +13,15 @@ type frame struct {
 	text     string // all but the number, address and build id
 	address  string // in Go, the arguments too
 	function string // without its result, parameters and template arguments
-	scope    string // of a function in C++, with its "::", or "" if it may have been left out
 	linkage  linkage
 	file     string
 	line     string // with its colon
-	column   bool   // one follows the line, which gcc never gives
 	module   string
 	offset   string
 	library  string // the folder or name of the library that it is in, if any
 
+	bare    bool // function has no scope or package, and may have lost one
+	ownNew  bool // though foreign by its name, it is operator new or delete of a file's own class, as gcc prints that
 	foreign bool // not the program's own
 	system  bool // in one of the system's libraries, with no symbol
 	entry   bool // nothing below it is the program's
@@ -114,7 +114,7 @@ func parseFrame(text string, rust bool) frame {
 	if m := source().FindStringSubmatch(text); m != nil {
 		signature, f.file = splitAtFunction(m[1], m[2])
 		if file, line := splitSource(f.file); line != "" {
-			f.file, f.line, f.column = file, line, f.file != file+line
+			f.file, f.line = file, line
 		}
 	} else if rest, named := strings.CutPrefix(text, "in "); named {
 		signature = rest
@@ -125,9 +125,10 @@ func parseFrame(text string, rust bool) frame {
 		f.function, library = functionName(signature, f.file, rust)
 	}
 	if !rust && !rustSign().MatchString(signature) {
-		f.linkage, f.scope = linkageOf(signature, f.function), scopeOf(signature, f.function)
+		f.linkage = linkageOf(signature, f.function)
 	}
 	f.foreign = library || f.saysNothing(signature)
+	f.ownNew = f.foreign && f.line != "" && allocation().MatchString(signature) && !foreignFile(f.file) && !libraryFile().MatchString(f.file)
 	f.system = f.function == "" && systemFolder().MatchString(modulePath)
 	f.library = f.findLibrary()
 	f.entry = entryPoint().MatchString(f.function) || strings.HasSuffix(f.file, ".rs") && rustMain().MatchString(f.function)

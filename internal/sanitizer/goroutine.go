@@ -2,7 +2,6 @@ package sanitizer
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -101,23 +100,4 @@ func (r *reader) noteGoroutine(number int, raw []byte) {
 	} else if r.headless != 0 && goDump().Match(raw) {
 		r.headless = 0
 	}
-}
-
-// inlinedClosure is a package, a function into which others were inlined, and the rest, which ends in the maker of the first closure there.
-var inlinedClosure = pattern.Lazy(`^((?:.*/)?[^./]+\.)(.+\.[^.]+\.func1)$`)
-
-// withoutInliners names a closure by the function that made it. Where that was inlined, Go puts its callers first, as in
-// main.main.decode.rows.func1. Those look like a receiver's type, so only what the stack shows to be a function is taken out.
-func withoutInliners(function string, callers []frame) string {
-	m := find(inlinedClosure(), ".func1", function)
-	if m == nil {
-		return function
-	}
-	for _, caller := range slices.Backward(callers) {
-		name, samePackage := strings.CutPrefix(caller.function, m[1])
-		if rest, inlined := strings.CutPrefix(m[2], name+"."); samePackage && inlined && strings.Contains(rest, ".") && !strings.HasPrefix(rest, "func") {
-			m[2] = rest
-		}
-	}
-	return m[1] + m[2]
 }

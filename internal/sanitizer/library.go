@@ -62,6 +62,13 @@ func (r *report) sitesLibrary() string {
 	return frame{file: file}.findLibrary()
 }
 
+func (r *report) sitesInLibrary(o Options) bool {
+	file, _ := splitSource(r.site)
+	site := []frame{{file: file, library: r.sitesLibrary()}}
+	o.overrule(site)
+	return site[0].library != ""
+}
+
 // sitesCrate is the name of the fetched crate or repository in which a Rust panic's site lies, and a slash, or else "".
 func (r *report) sitesCrate() string {
 	m := crateFolder().FindStringSubmatch(r.sitesLibrary())

@@ -87,7 +87,7 @@ func TestAProgramHasOneNameWhereverItLies(t *testing.T) {
 func TestAVendoredClosureThatWasInlinedIsTheLibrarys(t *testing.T) {
 	const file = " /w/vendor/a.example/db/x.go"
 	wantName(t, goCrash("main.f.Open.func1"+file, "a.example/db.b"+file, "a.example/db.c"+file, "main.main /w/m.go"),
-		"nil-dereference x.go main.f.Open.func1 < a.example/db.b < a.example/db.c < main.main")
+		"nil-dereference x.go Open.func1 < a.example/db.b < a.example/db.c < main.main")
 }
 
 func TestAFetchedCrateNeverNamesAPanicAlone(t *testing.T) {

@@ -24,7 +24,6 @@ const (
 // A name is what makes a report one fault and not another.
 type name struct {
 	text      string
-	doubts    string // what tells apart the functions that text may stand for
 	addresses string // of the frames in text
 	byOffset  bool   // the top frame has no symbol
 }
@@ -38,7 +37,7 @@ var (
 // name is the kind and then, for each stack, the top frame's file and the top functions. Lines move
 // with every edit, so it has one only where a report may have no stack. It has no column, on which
 // compilers differ.
-func (r *report) name() (n name, err error) {
+func (r *report) name(by naming) (n name, err error) {
 	if r.err != nil {
 		return n, r.err
 	}
@@ -48,24 +47,26 @@ func (r *report) name() (n name, err error) {
 	if r.syntax == sanitizerSyntax && !slices.ContainsFunc(r.first(), r.atSite) && !passes(r.first(), r.site) {
 		r.stacks = nil // printed by something else
 	}
-	if file, _ := splitSource(r.site); r.doubtful && !slices.ContainsFunc(r.first(), func(f frame) bool { return baseName(f.file) == baseName(file) }) {
-		return n, errGlued
+	if err := r.checkSite(by.HasFile); err != nil {
+		return n, err
 	}
 	kind := r.exactKind()
-	var sides, doubts []string
+	var sides []string
 	for _, s := range r.stacks {
-		own, _ := ownFrames(r.withSitesCrate(s.frames))
+		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
 		if kind == leaked && endsInLibrary(own, s.frames) {
 			return n, errNoCaller
 		}
-		top := topFrames(kind, own)
+		top := by.topFrames(kind, own)
 		if len(top) == 0 {
 			continue
 		}
 		functions := functionsOf(top)
-		for i, f := range top {
+		if by.forRun {
+			functions = runFunctions(top)
+		}
+		for _, f := range top {
 			n.addresses += " " + f.address
-			doubts = append(doubts, f.doubt(functions[i], kind))
 		}
 		place := baseName(top[0].file)
 		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
@@ -85,28 +86,16 @@ func (r *report) name() (n name, err error) {
 	}
 	switch slices.Sort(sides); {
 	case len(sides) > 0:
-	case r.place() != "" && r.sitesLibrary() == "":
+	case r.place() != "" && !r.sitesInLibrary(by.Options):
 		sides = []string{r.place()}
 	case r.site != "" && len(r.first()) == 0:
 		return n, errNoStack
 	default:
 		return n, errNoFrame
 	}
-	n.doubts = strings.Join(slices.Sorted(slices.Values(doubts)), " ")
 	access, _, _ := strings.Cut(r.access, " ")
 	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")), " "), "?")
 	return n, nil
-}
-
-// doubt is what a fault's name leaves out of a frame in C++: its scope or, if it may be static, its line, which both compilers give.
-func (f frame) doubt(named, kind string) string {
-	switch {
-	case withoutScope(named) != named || f.entry || !f.mayBeCxx():
-		return ""
-	case kind != stackOverflow && (f.scope == "" || f.linkage == maybeStatic):
-		return named + f.line
-	}
-	return f.scope + named
 }
 
 // place is the file and line of the report's site, or "" unless that is in the program's own code.
@@ -184,13 +173,13 @@ func passes(frames []frame, site string) bool {
 }
 
 // ownFrames returns the program's own frames, and whether they reach down to where it was entered.
-func ownFrames(frames []frame) (own []frame, entered bool) {
+func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bool) {
 	var at []int // of each own frame, in frames
 	for i, f := range frames {
 		if f.function == "panic" && strings.HasSuffix(f.file, "runtime/panic.go") {
 			own, at = nil, nil // deferred calls, which ran after the fault
 		}
-		if !f.foreign {
+		if !f.foreign || f.ownNew && !by.forRun || by.owns(f) {
 			own, at = append(own, f), append(at, i)
 		}
 		if entered = f.entry; entered {
@@ -198,13 +187,11 @@ func ownFrames(frames []frame) (own []frame, entered bool) {
 		}
 	}
 	adoptLibraries(own)
-	for i := range own {
-		own[i].function = withoutInliners(own[i].function, own[i+1:])
-		if i+1 < len(own) {
-			own[i].function = own[i].sharedName(own[i+1], at[i+1] == at[i]+1)
-		} else {
-			own[i].function = own[i].sharedName(frame{}, false)
-		}
+	by.overrule(own)
+	if by.forRun {
+		spellForRun(own, at)
+	} else {
+		spell(own, at, kind == stackOverflow)
 	}
 	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
 		return own, entered
@@ -219,7 +206,7 @@ func ownFrames(frames []frame) (own []frame, entered bool) {
 
 // settled reports whether more frames could not change the name.
 func settled(frames []frame) bool {
-	own, entered := ownFrames(frames)
+	own, entered := runNaming.ownFrames(frames, "")
 	return entered || len(own)-libraryFrames(own) > namedFrames
 }
 
@@ -236,11 +223,11 @@ var (
 
 // topFrames returns the frames that name a fault. Helpers by which the program stops or allocates
 // are alike for all their callers, and only their names suggest what they are. So they stay, but do not count.
-func topFrames(kind string, own []frame) []frame {
+func (by naming) topFrames(kind string, own []frame) []frame {
 	var helper *regexp.Regexp
 	switch {
 	case kind == stackOverflow:
-		own = recurring(own)
+		own = by.recurring(own)
 	case stopsItself(kind):
 		helper = stopper()
 	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
@@ -267,7 +254,7 @@ func firstFrames(frames []frame) []frame { return frames[:min(len(frames), named
 
 // recurring returns the functions that recur, the libraries' and then the program's, each in order of name, since a stack
 // overflows at any step of a recursion. If none of the program's does, its calls that led there follow. If none at all does, it returns all.
-func recurring(frames []frame) []frame {
+func (by naming) recurring(frames []frame) []frame {
 	calls := map[string]int{}
 	var libraries, program, below []frame
 	for _, f := range frames {
@@ -285,13 +272,16 @@ func recurring(frames []frame) []frame {
 	}
 	switch {
 	case len(program) > 0:
-		return append(byName(libraries), byName(program)...)
+		return append(by.sorted(libraries), by.sorted(program)...)
 	case len(libraries) > 0:
-		return append(firstFrames(byName(libraries)), below...)
+		return append(firstFrames(by.sorted(libraries)), below...)
 	}
 	return frames
 }
 
-func byName(cycle []frame) []frame {
-	return slices.SortedFunc(slices.Values(withNamespace(cycle)), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
+func (by naming) sorted(cycle []frame) []frame {
+	if by.forRun {
+		cycle = withNamespace(cycle)
+	}
+	return slices.SortedFunc(slices.Values(cycle), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
 }

@@ -92,17 +92,19 @@ func TestAVendoredLibraryIsNamedAsAFetchedOne(t *testing.T) {
 }
 
 func TestAClosureIsNamedByItsMakerWhereThatWasInlined(t *testing.T) {
-	for closure, want := range map[string]string{
-		"main.main.decode.rows.func1":   "main.rows.func1",
-		"main.decode.(*Png).rows.func1": "main.Png.rows.func1",
-		"main.Png.rows.func1":           "main.Png.rows.func1",
-		"main.decode.func1":             "main.decode.func1",
-		"main.main.decode.func1":        "main.decode.func1",
-		"main.decode.func2.rows.func1":  "main.decode.func2.rows.func1",
-		"main.main.decode.rows.func2":   "main.main.decode.rows.func2", // whose number may be that of another of its maker's
+	for want, closures := range map[string][]string{
+		"rows.func1":     {"main.rows.func1", "main.main.rows.func2", "main.main.decode.rows.func1", "a.example/png.rows.func1", "main.decode.func2.rows[...].func7"},
+		"rows.func2":     {"main.rows.func2"},
+		"Png.rows.func1": {"main.(*Png).rows.func1", "main.decode.(*Png).rows.func3", "main.(*Png[...]).rows.func1"},
+		"Png.rows.func2": {"main.(*Png).rows.func2"},
+		"rows.func1.1":   {"main.rows.func1.1", "main.main.rows.func2.4", "main.rows.rows.func1.func2"},
+		"init.0.func2":   {"main.init.0.func2"},
 	} {
-		wantName(t, goCrash(closure+" /w/m.go", "main.decode /w/m.go", "main.main /w/m.go"), "nil-dereference m.go "+want+" < main.decode < main.main")
+		for _, closure := range closures {
+			wantName(t, goCrash(closure+" /w/m.go", "main.decode /w/m.go", "main.main /w/m.go"), "nil-dereference m.go "+want+" < main.decode < main.main")
+		}
 	}
+	wantName(t, goCrash("main.at /w/m.go", "main.rows.func1 /w/png.go"), "nil-dereference m.go main.at < png.go:rows.func1")
 }
 
 func TestRustsAbortsAreNotSkippedInSilence(t *testing.T) {
@@ -119,19 +121,8 @@ func TestAPrefixThatTouchesItsLineLeavesTheRun(t *testing.T) {
 	other, _ := mustRead(t, "8"+text[1:])
 	for _, format := range []string{"[19:00:0%d]", "[1,%d]<stderr>:", "%d:", "a.log:%d:", "job [%d]"} {
 		log, _ := mustRead(t, prefixed(text, format))
-		if run := log.Faults[0].Run; run != original.Faults[0].Run || run == other.Faults[0].Run {
+		if run := log.Faults[0].Runs[0]; run != original.Faults[0].Runs[0] || run == other.Faults[0].Runs[0] {
 			t.Errorf("%q changes the run", format)
-		}
-	}
-}
-
-func TestAConversionToAnIntegerHasOneSpelling(t *testing.T) {
-	for gcc, clang := range map[string]string{
-		"long unsigned int": "unsigned long", "long long int": "long long", "long long unsigned int": "unsigned long long",
-		"short int*": "short*", "unsigned int": "unsigned int", "long double": "long double",
-	} {
-		for _, top := range []string{"in operator " + gcc + " /w/a.cc:2", "in (anonymous namespace)::Box::operator " + clang + "() const /w/a.cc:2:9"} {
-			wantName(t, crash(7, "SEGV", top, "in main a.cc:9"), "SEGV a.cc operator "+clang+" < main")
 		}
 	}
 }

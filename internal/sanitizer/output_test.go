@@ -27,7 +27,7 @@ func TestOtherOutputLeavesAGoPanicAsItIs(t *testing.T) {
 		"a stack that was asked for":  "goroutine 7 [running]:\nruntime/debug.Stack()\n\t/go/stack.go:1 +0x1\n" + whole,
 		"a panic during the panic":    strings.Replace(whole, "\n[signal", "\n\tpanic: again\n[signal", 1),
 	} {
-		if log, got := mustRead(t, text); !slices.Equal(got, want) || log.Faults[0].Run != clean.Faults[0].Run {
+		if log, got := mustRead(t, text); !slices.Equal(got, want) || log.Faults[0].Runs[0] != clean.Faults[0].Runs[0] {
 			t.Errorf("%s: got %q, want %q and the same run", what, got, want)
 		}
 	}
@@ -60,20 +60,20 @@ func TestNoReportIsLostOrJoined(t *testing.T) {
 
 func TestTheStartOfALogHasNoRunThatTheWholeLacks(t *testing.T) {
 	var reports []string
-	for pid := range 3 * maxRepeats {
+	for pid := range 3 * maxRuns {
 		one := crash(pid, "SEGV", "in main a.c:1")
 		reports = append(reports, one+one)
 	}
 	whole, _ := mustRead(t, strings.Join(reports, ""))
-	if len(whole.Faults) != 1 || len(whole.Faults[0].Repeats) != maxRepeats || len(whole.Warnings) != 1 {
-		t.Fatalf("got %d faults, the first with %d repeats, and the warnings %q", len(whole.Faults), len(whole.Faults[0].Repeats), whole.Warnings)
+	if len(whole.Faults) != 1 || len(whole.Faults[0].Runs) != maxRuns || len(whole.Warnings) != 1 {
+		t.Fatalf("got %d faults, the first with %d runs, and the warnings %q", len(whole.Faults), len(whole.Faults[0].Runs), whole.Warnings)
 	}
-	for _, n := range []int{2, 30, maxRepeats + 1, maxRepeats + 2, 2 * maxRepeats} {
+	for _, n := range []int{2, 30, maxRuns, maxRuns + 1, 2 * maxRuns} {
 		start, _ := mustRead(t, strings.Join(reports[:n], ""))
-		if !slices.Equal(start.Faults[0].Repeats, whole.Faults[0].Repeats[:min(n-1, maxRepeats)]) {
+		if !slices.Equal(start.Faults[0].Runs, whole.Faults[0].Runs[:min(n, maxRuns)]) {
 			t.Errorf("the first %d reports have other runs than the whole log", n)
 		}
-		if warned := len(start.Warnings) > 0; warned != (n-1 > maxRepeats) {
+		if warned := len(start.Warnings) > 0; warned != (n > maxRuns) {
 			t.Errorf("the first %d reports gave the warnings %q", n, start.Warnings)
 		}
 	}

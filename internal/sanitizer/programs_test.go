@@ -22,12 +22,12 @@ var programs = map[string][]string{
 		"fuzz-target-exited mill.c leave < run < LLVMFuzzerTestOneInput",
 	},
 	"kiln": {
-		"heap-use-after-free READ kiln.cc kiln::find_pot < main",
-		"heap-use-after-free READ kiln.cc kiln::find_lid < main",
-		"ABRT kiln.cc kiln::heat < main",
-		"ABRT kiln.cc kiln::cool < main",
-		"ABRT kiln.cc kiln::pick < main",
-		"memory-leak kiln.cc fill < kiln::stock < main",
+		"heap-use-after-free READ kiln.cc find_pot < main",
+		"heap-use-after-free READ kiln.cc find_lid < main",
+		"ABRT kiln.cc heat < main",
+		"ABRT kiln.cc cool < main",
+		"ABRT kiln.cc pick < main",
+		"memory-leak kiln.cc fill < stock < main",
 	},
 	"vat": {
 		"heap-buffer-overflow READ z.c parse_name < main",
@@ -46,7 +46,7 @@ var programs = map[string][]string{
 		"heap-use-after-free READ vat.c show < main",
 	},
 	"urn": {
-		"heap-buffer-overflow READ urn.cc peek < main|heap-buffer-overflow READ urn.cc urn::peek < main", // static, and no caller gives its namespace
+		"heap-buffer-overflow READ urn.cc peek < main",
 		"heap-buffer-overflow READ urn.cc get < main",
 		"heap-buffer-overflow READ urn.cc read < main",
 		"heap-buffer-overflow READ urn.cc recv < main",
@@ -55,13 +55,13 @@ var programs = map[string][]string{
 		"heap-buffer-overflow READ urn.cc pick < main",
 		"heap-buffer-overflow READ urn.cc urn::Row::at < main",
 		"heap-buffer-overflow READ urn.cc urn::Col::at < main",
-		"heap-buffer-overflow READ urn.cc operator() < urn::decode < main",
-		"heap-buffer-overflow READ urn.cc operator():24 < urn::viafn < main",
+		"heap-buffer-overflow READ urn.cc operator() < decode < main",
+		"heap-buffer-overflow READ urn.cc operator():24 < viafn < main",
 		"heap-buffer-overflow WRITE urn.cc operator():26",
-		"heap-buffer-overflow READ urn.cc go < urn::local < main",
+		"heap-buffer-overflow READ urn.cc go < local < main",
 		"heap-buffer-overflow READ urn.cc urn::Both::run < main",
-		"out-of-memory urn.cc urn::huge < main",
-		"heap-buffer-overflow READ urn.cc operator():49 < urn::ptr < main",
+		"out-of-memory urn.cc huge < main",
+		"heap-buffer-overflow READ urn.cc operator():49 < ptr < main",
 	},
 	"loom": {
 		"index-out-of-bounds loom.rs loom::Warp::at < loom::main",
@@ -98,10 +98,10 @@ func TestTwoBuildsOfEachLanguage(t *testing.T) {
 				t.Errorf("%s%s: got\n%s\n%q", program, build, strings.Join(got, "\n"), log.Warnings)
 			}
 			for _, fault := range log.Faults {
-				if runs[fault.Run] {
+				if runs[fault.Runs[0]] {
 					t.Errorf("%s%s: %s has another report's run", program, build, fault.Name)
 				}
-				runs[fault.Run] = true
+				runs[fault.Runs[0]] = true
 			}
 		}
 	}
@@ -138,7 +138,7 @@ func TestACopyHasTheSameNamesAndRuns(t *testing.T) {
 			"other paths":  strings.NewReplacer("/home/ann", "/x", "/srv/ci/job-81", "/y7").Replace(text),
 		} {
 			got, names := mustRead(t, copied)
-			if !slices.EqualFunc(got.Faults, original.Faults, func(a, b Fault) bool { return a.Name == b.Name && a.Run == b.Run }) {
+			if !slices.EqualFunc(got.Faults, original.Faults, func(a, b Fault) bool { return a.Name == b.Name && a.Runs[0] == b.Runs[0] }) {
 				t.Errorf("%s with %s: other names or runs: %q", file, how, names)
 			}
 		}
@@ -157,7 +157,7 @@ func crash(pid int, kind string, frames ...string) string {
 func TestWhatTellsRunsApart(t *testing.T) {
 	run := func(text string) [32]byte {
 		log, _ := mustRead(t, text)
-		return log.Faults[0].Run
+		return log.Faults[0].Runs[0]
 	}
 	frames := []string{"in a a.c:1", "in b a.c:2", "in c a.c:3", "in d a.c:4"}
 	whole := crash(7, "SEGV", frames...)
@@ -214,13 +214,13 @@ func TestNeighbours(t *testing.T) {
 		{"frames of an installed library", crash(7, "SEGV", "in w /usr/include/l.h:1", "in x /usr/include/l.h:2", "in y /usr/include/l.h:3", "in z /usr/include/l.h:4", "in a a.c:1"),
 			[]string{"SEGV l.h w < x < y < a"}},
 		{"namespaces that another file calls", crash(7, "SEGV", "in png::peek(int) png/a.cc:1", "in png::load(int) png/a.cc:2", "in main m.cc:2"), []string{"SEGV a.cc peek < png::load < main"}},
-		{"one name in two namespaces", crash(7, "SEGV", "in png::parse(int) a.cc:1", "in load(int) a.cc:3") + crash(8, "SEGV", "in gif::parse(int) a.cc:2", "in load(int) a.cc:3"),
-			[]string{"SEGV a.cc png::parse < load", "SEGV a.cc gif::parse < load"}},
-		{"the same below one of them", crash(7, "SEGV", "in png::parse(int) a.cc:1", "in png::load() a.cc:3") + crash(8, "SEGV", "in gif::parse(int) a.cc:2", "in png::load() a.cc:3"),
-			[]string{"SEGV a.cc parse < png::load", "SEGV a.cc gif::parse < png::load"}},
+		{"one name in two files' namespaces", crash(7, "SEGV", "in png::parse(int) png/a.cc:1", "in load(int) m.cc:3") + crash(8, "SEGV", "in gif::parse(int) gif/a.cc:2", "in load(int) m.cc:3"),
+			[]string{"SEGV a.cc png::parse < m.cc:load", "SEGV a.cc gif::parse < m.cc:load"}},
+		{"the same below a helper", crash(7, "SEGV", "in copy u.c:1", "in png::row(int) png.cc:1", "in png::parse() png.cc:3") + crash(8, "SEGV", "in copy u.c:1", "in gif::row(int) gif.cc:1", "in gif::parse() gif.cc:3"),
+			[]string{"SEGV u.c copy < png.cc:row < parse", "SEGV u.c copy < gif.cc:row < parse"}},
 		{"a method's static helper, by gcc and clang", crash(7, "SEGV", "in peek a.cc:1", "in png::Row::at() a.cc:3") + crash(8, "SEGV", "in png::peek(int) a.cc:1", "in png::Row::at() a.cc:3"),
 			[]string{"SEGV a.cc peek < png::Row::at"}},
-		{"a class inside a namespace", crash(7, "SEGV", "in png::row::at(int) a.cc:1", "in png::detail::f(int) a.cc:2"), []string{"SEGV a.cc png::row::at < png::detail::f"}},
+		{"a class inside a namespace", crash(7, "SEGV", "in png::row::at(int) a.cc:1", "in png::detail::f(int) a.cc:2"), []string{"SEGV a.cc png::row::at < f"}},
 		{"a method of a class in lower case", crash(7, "SEGV", "in row::at(int) const a.cc:1", "in main a.cc:2"), []string{"SEGV a.cc row::at < main"}},
 
 		{"output that runs into UBSan's line", "token=sesame" + undefined + "..." + undefined + "Using sesame" + undefined + "Zq81xKw7" + undefined, []string{refused, refused, refused, refused}},

@@ -12,9 +12,10 @@ import (
 
 // A reader gathers reports from a log's lines.
 type reader struct {
-	log   Log
-	named map[string]int // places in log.Faults
-	cache frameCache
+	options Options
+	log     Log
+	named   map[string]int // places in log.Faults
+	cache   frameCache
 
 	open *report // the report whose lines are being read
 	last *report // the one before it, held back since open may be its abort
@@ -35,8 +36,8 @@ type reader struct {
 	arrived time.Time // of the present line
 }
 
-func newReader() *reader {
-	return &reader{named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
+func newReader(options Options) *reader {
+	return &reader{options: options, named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
 }
 
 var errHeadless = errors.New("this belongs to a report whose first line is missing or not understood; keep the whole log")
@@ -104,7 +105,7 @@ func (r *reader) start(next *report) {
 	case next.kind == leaked && r.leaks == "": // the heading has the process id, which tells a copy
 		next.err, next.ended = errHeadless, true
 	case next.kind == leaked:
-		next.values, next.interrupts = r.leaks+next.values, false
+		next.values, next.pid, next.interrupts = r.leaks+next.values, number().FindString(r.leaks), false
 		// An indirect leak follows from a direct one, and those are listed first. Only a cycle has none.
 		if r.directLeak = r.directLeak || !next.indirect; next.indirect && r.directLeak {
 			r.open = nil
@@ -183,21 +184,28 @@ func (r *reader) emit(report *report) {
 	if report == nil {
 		return
 	}
-	name, err := report.name()
+	name, err := report.name(naming{Options: r.options})
 	if err != nil {
 		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
 		return
 	}
-	key, run := name.text+"\n"+name.doubts, report.run(name)
-	if at, ok := r.named[key]; ok {
-		if r.log.Faults[at].repeat(run) {
-			r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRepeats+1))
-		}
-		r.log.Faults[at].Arrived = report.arrived
+	hashed, err := report.name(runNaming)
+	if err != nil { // only the user's word has made it readable
+		hashed = name
+	}
+	run := report.run(hashed)
+	at, known := r.named[name.text]
+	if !known {
+		at, r.named[name.text] = len(r.log.Faults), len(r.log.Faults)
+		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text()})
+	}
+	r.log.Faults[at].Arrived = report.arrived
+	if r.log.Faults[at].add(run, report.process(hashed)) {
+		r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRuns))
+	}
+	if known {
 		return
 	}
-	r.named[key] = len(r.log.Faults)
-	r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(), Run: run, Arrived: report.arrived})
 	if report.cutShort() {
 		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")
 	}

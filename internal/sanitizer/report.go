@@ -1,7 +1,6 @@
 package sanitizer
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,6 +43,8 @@ type report struct {
 
 	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
 	values string
+	// pid is that of the process which leaked.
+	pid string
 	// before is the program's last line before a report of UBSan.
 	before string
 
@@ -56,6 +57,7 @@ type report struct {
 	needsSummary bool
 
 	doubtful   bool  // the program's output may have run into the name of the site's file
+	confirmed  bool  // a frame or a summary has given that name
 	gap        bool  // other output has come between UBSan's line and any stack
 	taken      int   // lines since the heading
 	tentative  bool  // it may be the program's own words, until a stack follows
@@ -161,20 +163,4 @@ func (r *report) text() string {
 		lines[i] = strings.ToValidUTF8(line[:min(len(line), shownBytes)], "?")
 	}
 	return strings.Join(lines, "\n")
-}
-
-var number = pattern.Lazy(`0x[0-9a-fA-F]+|[0-9]+`)
-
-// run is a hash of the fault's name and of the numbers in the lines that gave it. So a copy has
-// the same run whatever is put round its lines, and wherever it is cut below those frames.
-//
-// UBSan without a stack may print no process id or address at all. Then only the program's
-// last line before the report can tell two runs apart.
-func (r *report) run(name name) [sha256.Size]byte {
-	numbers := number().FindAllString(r.values+" "+r.access+" "+name.addresses, -1)
-	text := name.text + "\n" + strings.Join(numbers, " ")
-	if !strings.Contains(text, "0x") {
-		text += "\n" + r.before
-	}
-	return sha256.Sum256([]byte(text))
 }

@@ -2,13 +2,14 @@
 // sanitizers and of libFuzzer, and the panics and data races of Go and Rust.
 //
 // A fault's name holds nothing that changes from one run, checkout or compiler to
-// the next, so two agents that hit one bug give it one name. Where a report leaves
-// a doubt, the name errs towards parting one bug, and never towards joining two.
+// the next, so two agents that hit one bug give it one name. It is a function of the
+// log and the user's Options alone.
 package sanitizer
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -26,36 +27,49 @@ const maxLine = 1 << 20
 
 // A Fault is one report in a log. With Err set, only Line is too.
 type Fault struct {
-	Line int               // on which the report starts
-	Name string            // the kind of fault and its top frames
-	Text string            // what the tool said, and the start of the stack
-	Run  [sha256.Size]byte // equal for the copies of one report
-	// Repeats has the runs of the next reports of that fault. The start of a log has none that the whole log lacks.
-	Repeats [][sha256.Size]byte
+	Line int    // on which the report starts
+	Name string // the kind of fault and its top frames
+	Text string // what the tool said, and the start of the stack
+	// Runs has one for each report of the fault, which its copies have too. The start of a log has none that the whole log lacks.
+	Runs []Run
+	// Leaks has, for the run of a process that lists this leak, the runs that its reports would have alone.
+	Leaks map[Run][]Run
 	// Arrived is when the last of its reports did, for ReadLive.
 	Arrived time.Time
 	Err     error
 
-	overfull bool // a run found no room in Repeats
+	overfull bool // a run found no room in Runs
 }
 
-// maxRepeats bounds the claims that one fault becomes. A fuzzer's log may have it a million times.
-const maxRepeats = 255
+// A Run says which act of running a program a report is from.
+type Run [sha256.Size]byte
 
-// repeat adds a run, and reports whether it is the first that finds no room.
-func (f *Fault) repeat(run [sha256.Size]byte) bool {
-	if f.overfull || run == f.Run || slices.Contains(f.Repeats, run) {
-		return false
+// maxRuns bounds the claims that one fault becomes. A fuzzer's log may have it a million times.
+const maxRuns = 256
+
+// add takes in a report's run or, unless that is zero, its process's. It reports whether that is the first to find no room.
+func (f *Fault) add(run, process Run) bool {
+	own := cmp.Or(process, run)
+	if !slices.Contains(f.Runs, own) {
+		if len(f.Runs) == maxRuns {
+			first := !f.overfull
+			f.overfull = true
+			return first
+		}
+		f.Runs = append(f.Runs, own)
 	}
-	if f.overfull = len(f.Repeats) == maxRepeats; !f.overfull {
-		f.Repeats = append(f.Repeats, run)
+	if own != run && len(f.Leaks[own]) < maxRuns {
+		if f.Leaks == nil {
+			f.Leaks = map[Run][]Run{}
+		}
+		f.Leaks[own] = append(f.Leaks[own], run)
 	}
-	return f.overfull
+	return false
 }
 
 // A Log is what a log holds.
 type Log struct {
-	// Faults has each name once, in order of first appearance. It comes again only where it may be of other functions.
+	// Faults has each name once, in order of first appearance.
 	Faults   []Fault
 	Warnings []string
 }
@@ -64,12 +78,12 @@ type Log struct {
 var ErrNoReport = errors.New("it holds no report of a sanitizer or libFuzzer, and no panic of Go or Rust")
 
 // Read reads a whole log. Lines that are the program's own may hold any bytes.
-func Read(log io.Reader) (*Log, error) {
-	return ReadLive(log, func(int64) time.Time { return time.Time{} })
+func Read(log io.Reader, options Options) (*Log, error) {
+	return ReadLive(log, options, func(int64) time.Time { return time.Time{} })
 }
 
 // ReadLive reads a log that may still be written. arrived says when so many of its bytes had come, and is asked in order.
-func ReadLive(log io.Reader, arrived func(length int64) time.Time) (*Log, error) {
+func ReadLive(log io.Reader, options Options, arrived func(length int64) time.Time) (*Log, error) {
 	lines := bufio.NewScanner(log)
 	lines.Buffer(make([]byte, 64<<10), 2*maxLine)
 	var length int64
@@ -78,7 +92,7 @@ func ReadLive(log io.Reader, arrived func(length int64) time.Time) (*Log, error)
 		length += int64(advance)
 		return advance, line, err
 	})
-	r := newReader()
+	r := newReader(options)
 	for number := 1; lines.Scan(); number++ {
 		r.arrived = arrived(length)
 		r.take(number, withoutEscapes(lines.Bytes()))

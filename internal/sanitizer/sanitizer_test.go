@@ -22,7 +22,7 @@ func saved(t *testing.T, name string) string {
 
 func mustRead(t *testing.T, text string) (log *Log, names []string) {
 	t.Helper()
-	log, err := Read(strings.NewReader(text))
+	log, err := Read(strings.NewReader(text), Options{})
 	if err != nil {
 		t.Fatalf("%.200q: %v", text, err)
 	}
@@ -37,22 +37,22 @@ func mustRead(t *testing.T, text string) (log *Log, names []string) {
 
 func TestTwoCompilersAndCheckoutsNameAFaultAlike(t *testing.T) {
 	for name, want := range map[string][]string{
-		"over":      {"heap-buffer-overflow READ crash.cc png::Row::at < png::over < main"},
-		"header":    {"heap-buffer-overflow WRITE crash.cc copy < png::header < main"},
-		"palette":   {"heap-buffer-overflow WRITE crash.cc copy < png::palette < main"},
-		"thread":    {"heap-use-after-free READ crash.cc png::stale"},
-		"twice":     {"double-free crash.cc png::twice < main"},
-		"null":      {"SEGV crash.cc png::null < main"},
-		"recursion": {"stack-overflow crash.cc even < png::odd"},
-		"leak":      {"memory-leak crash.cc png::leak < main"},
+		"over":      {"heap-buffer-overflow READ crash.cc png::Row::at < over < main"},
+		"header":    {"heap-buffer-overflow WRITE crash.cc copy < header < main"},
+		"palette":   {"heap-buffer-overflow WRITE crash.cc copy < palette < main"},
+		"thread":    {"heap-use-after-free READ crash.cc stale"},
+		"twice":     {"double-free crash.cc twice < main"},
+		"null":      {"SEGV crash.cc null < main"},
+		"recursion": {"stack-overflow crash.cc even < odd"},
+		"leak":      {"memory-leak crash.cc leak < main"},
 		"abort":     {"ABRT crash.cc main"},
 		"malloc":    {"allocation-size-too-big crash.cc main"},
 		"ub":        {"signed-integer-overflow crash.cc:20", "shift-exponent-is-too-large crash.cc:20"},
-		"ubstack":   {"signed-integer-overflow crash.cc:20 png::sum < main", "shift-exponent-is-too-large crash.cc:20 png::sum < main"},
+		"ubstack":   {"signed-integer-overflow crash.cc:20 sum < main", "shift-exponent-is-too-large crash.cc:20 sum < main"},
 	} {
 		gcc, gccNames := mustRead(t, saved(t, "gcc-"+name))
 		clang, clangNames := mustRead(t, saved(t, "clang-"+name))
-		if !slices.Equal(gccNames, want) || !slices.Equal(clangNames, want) || gcc.Faults[0].Run == clang.Faults[0].Run || len(gcc.Warnings)+len(clang.Warnings) > 0 {
+		if !slices.Equal(gccNames, want) || !slices.Equal(clangNames, want) || gcc.Faults[0].Runs[0] == clang.Faults[0].Runs[0] || len(gcc.Warnings)+len(clang.Warnings) > 0 {
 			t.Errorf("%s: gcc %q %q, clang %q %q; want %q from two runs", name, gccNames, gcc.Warnings, clangNames, clang.Warnings, want)
 		}
 	}
@@ -69,7 +69,7 @@ func TestSavingAgainChangesNothing(t *testing.T) {
 		"colour":      strings.ReplaceAll(text, "ERROR: ", "\x1b[1m\x1b[31mERROR: \x1b[0m"),
 		"no last end": strings.TrimSpace(text),
 	} {
-		got, err := Read(iotest.OneByteReader(strings.NewReader(text)))
+		got, err := Read(iotest.OneByteReader(strings.NewReader(text)), Options{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -106,7 +106,7 @@ func TestWhatCannotBeNamedIsSaid(t *testing.T) {
 			t.Errorf("%q: got %q, %q; want %q", text, names, log.Warnings, want)
 		}
 	}
-	if _, err := Read(strings.NewReader("all 7 tests passed\n")); !errors.Is(err, ErrNoReport) {
+	if _, err := Read(strings.NewReader("all 7 tests passed\n"), Options{}); !errors.Is(err, ErrNoReport) {
 		t.Errorf("a log with no report: %v", err)
 	}
 }
@@ -213,7 +213,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("panic: x\ngoroutine 1 [running]:\na.(*b).c(0x1)\n\ta.go:3 +0x1\nthread 'a' panicked at a.rs:1:2:\nstack backtrace:\n0: <a::B as c::D>::e\nat a.rs:1:2\n")
 	f.Add("WARNING: ThreadSanitizer: data race (pid=7)\nWrite of size 4 at 0x1 by thread T1:\n#0 f a.c:3 (app+0x1)\nSUMMARY: ThreadSanitizer: x\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		log, err := Read(strings.NewReader(text))
+		log, err := Read(strings.NewReader(text), Options{})
 		if err != nil {
 			return
 		}

@@ -1,15 +1,13 @@
 package sanitizer
 
 import (
-	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
 
-// gcc names a C++ function that only its own file can call without any scope, and clang gives all
-// of it. The two meet only if clang's scope goes, so it goes wherever gcc may have left it out,
-// unless that could give two functions that gcc does tell apart one name.
+// gcc names a C++ function that only its own file can call without any scope, and clang gives all of it. The two
+// meet only if clang's scope goes, so wherever gcc may have left it out a function is known by its file and bare name.
 
 // A linkage says which files can call a C++ function, as far as its signature tells.
 type linkage int
@@ -26,9 +24,7 @@ var (
 	// inNamespace goes by custom. The outermost scope is a namespace if it is in lower case. One
 	// inside that may as well be a class, as in boost::any, unless it has a name that classes do not.
 	inNamespace = pattern.Lazy(`^[a-z_][a-z0-9_]*::(([a-z_][a-z0-9_]*::)*(details?|internal|utils?|helpers|priv|v[0-9]+)::)?\w+$`)
-	// classes matches the end of a method's scope: its class, and those with a capital in which that is nested.
-	classes    = pattern.Lazy(`(::[A-Z]\w*)*(^|::)[^:]*$`)
-	methodSign = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
+	methodSign  = pattern.Lazy(`\) (const|volatile|&)[^()]*$|>::\w+(<.*>)?\(`)
 )
 
 func linkageOf(signature, name string) linkage {
@@ -44,19 +40,6 @@ func linkageOf(signature, name string) linkage {
 	return anyFile
 }
 
-// scopeOf returns "" for a function as gcc prints one that only its own file can call: with no scope
-// and no parameters. So it does for a lambda, whose scope has no one spelling.
-func scopeOf(signature, name string) string {
-	switch {
-	case strings.Contains(name, "lambda::"):
-	case strings.Contains(name, "::"):
-		return strings.TrimSuffix(name, withoutScope(name))
-	case strings.HasSuffix(signature, ")") && !strings.HasSuffix(signature, "operator()"):
-		return "::"
-	}
-	return ""
-}
-
 // splitScope parts a function's name from its scope.
 func splitScope(name string) (scope, bare string) {
 	scope, _, _ = strings.Cut(name, "::operator ") // whose type may have a scope too
@@ -66,8 +49,7 @@ func splitScope(name string) (scope, bare string) {
 	return scope, name[len(scope)+len("::"):]
 }
 
-// sharedName is the name that both compilers' logs can give to a frame. caller is the program's next
-// frame, if there is one, and direct says that no library lies between the two.
+// sharedName drops the scope of a function that is plainly its file's own.
 func (f frame) sharedName(caller frame, direct bool) string {
 	name := f.function
 	if f.linkage == ownFile {
@@ -80,54 +62,56 @@ func (f frame) sharedName(caller frame, direct bool) string {
 	return name
 }
 
-// functionsOf names the frames that name a fault. A namespace is said once, by the outermost frame that
-// has one. So the static helpers above that frame are alike for both compilers, and png::parse is never gif::parse.
-func functionsOf(top []frame) []string {
-	names := make([]string, len(top))
-	outermost := ""
-	for i, f := range slices.Backward(top) {
-		names[i] = f.name()
-		if f.linkage == ownFile || !strings.Contains(f.function, "::") {
+var (
+	// otherLanguage matches the files whose functions every compiler names alike.
+	otherLanguage = pattern.Lazy(`\.(c|m|s|S|go|rs)$`)
+	conversion    = pattern.Lazy(`^operator [^(]+$`)
+	allocation    = pattern.Lazy(`^operator (new|delete)( ?\[\])?$`)
+)
+
+// spell gives each of the program's frames the name that every build's log can. at has the place of each in its stack.
+func spell(own []frame, at []int, recursion bool) {
+	for i := range own {
+		f := &own[i]
+		caller, direct := callerOf(own, at, i)
+		if closure := closureName(f.text); closure != "" {
+			f.function, f.bare = closure, true
 			continue
 		}
-		switch scope, bare := splitScope(f.function); {
-		case outermost == "":
-			outermost = f.namespace()
-		case f.linkage == maybeStatic && scope == outermost:
-			names[i] = bare
+		f.function = f.sharedName(caller, direct)
+		if f.function == "" || f.file == "" || f.entry || otherLanguage().MatchString(f.file) {
+			continue
+		}
+		if conversion().MatchString(f.function) && !allocation().MatchString(f.function) { // gcc keeps a typedef, and clang does not
+			f.function = "operator T"
+		}
+		f.function = strings.Replace(f.function, " []", "[]", 1)
+		if direct && caller.file != f.file && !recursion { // it is taken to be public, but a recursion has no one caller
+			continue
+		}
+		if f.linkage == maybeStatic {
+			_, f.function = splitScope(f.function)
+		}
+		f.bare = !strings.Contains(f.function, "::")
+	}
+}
+
+// callerOf returns the program's next frame, if there is one, and whether no library lies between the two.
+func callerOf(own []frame, at []int, i int) (caller frame, direct bool) {
+	if i+1 == len(own) {
+		return frame{}, false
+	}
+	return own[i+1], at[i+1] == at[i]+1
+}
+
+// functionsOf names the frames that name a fault. A bare name says little, so it has its file, unless the frame before has the same.
+func functionsOf(top []frame) []string {
+	names := make([]string, len(top))
+	for i, f := range top {
+		names[i] = f.name()
+		if f.bare && i > 0 && baseName(f.file) != baseName(top[i-1].file) {
+			names[i] = baseName(f.file) + ":" + names[i]
 		}
 	}
 	return names
-}
-
-// namespace is the one that a frame's name gives, or "".
-func (f frame) namespace() string {
-	if f.linkage == ownFile || !strings.Contains(f.function, "::") {
-		return ""
-	}
-	scope, _ := splitScope(f.function)
-	if f.linkage == maybeStatic {
-		return scope
-	}
-	return classes().ReplaceAllString(scope, "") // a method, whose class may be in a namespace
-}
-
-// withNamespace puts a recursion's functions that have no scope in the namespace of the others, if that is only one.
-// A recursion has no outermost frame, so both compilers' names must be alike before they are put in order.
-func withNamespace(cycle []frame) []frame {
-	only := ""
-	for _, f := range cycle {
-		switch namespace := f.namespace(); {
-		case only == "":
-			only = namespace
-		case namespace != "" && namespace != only:
-			return cycle
-		}
-	}
-	for i, f := range cycle {
-		if only != "" && f.function != "" && !strings.Contains(f.function, "::") {
-			cycle[i].function, cycle[i].linkage = only+"::"+f.function, maybeStatic
-		}
-	}
-	return cycle
 }

@@ -45,6 +45,7 @@ var (
 	compiledFile = pattern.Lazy(`(?i)\.(c|cc|cpp|cxx|c\+\+|h|hh|hpp|hxx|m|mm|inc|inl|ipp|tcc):[0-9]+`)
 
 	errUnknownCheck = errors.New("this looks like a report of UBSan, but its message is not one that UBSan is known to write")
+	errNoSuchFile   = errors.New("no file below --root has the name at the start of this report, so the program's output may have run into it; run it with UBSAN_OPTIONS=print_stacktrace=1")
 	errGlued        = errors.New("the program's output may have run into the file's name at the start of this report; run it with UBSAN_OPTIONS=print_stacktrace=1, or give UBSan a log_path")
 )
 
@@ -71,8 +72,23 @@ func (r *report) confirmSite(file, line string) bool {
 	if baseName(siteFile) != baseName(file) {
 		r.site = file + r.site[len(siteFile):]
 	}
-	r.doubtful = false
+	r.doubtful, r.confirmed = false, true
 	return true
+}
+
+// checkSite refuses a file's name that the program's output may have run into. Where the project's files are at hand, they decide a bare name.
+func (r *report) checkSite(hasFile func(string) bool) error {
+	file, line := splitSource(r.site)
+	switch {
+	case r.message == "" || r.confirmed || slices.ContainsFunc(r.first(), func(f frame) bool { return baseName(f.file) == baseName(file) }):
+	case hasFile != nil && line != "" && file == baseName(file):
+		if !hasFile(file) {
+			return errNoSuchFile
+		}
+	case r.doubtful:
+		return errGlued
+	}
+	return nil
 }
 
 // atSite reports a frame that is where UBSan's check failed.
@@ -117,6 +133,6 @@ func (r *report) follows(next *report) bool {
 			return strings.HasSuffix(r.kind, fault) && strings.HasSuffix(next.kind, fault) && r.kind != next.kind
 		})
 	}
-	own, _ := ownFrames(next.first())
+	own, _ := runNaming.ownFrames(next.first(), next.kind)
 	return len(own) > 0 && r.atSite(own[0])
 }

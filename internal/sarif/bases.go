@@ -21,13 +21,19 @@ type bases struct {
 	// root is the root's path: absolute, or %NAME% if the report withholds it. It is "" if no base is the root.
 	root string
 	// others are the absolute bases, innermost first.
-	others []folder
+	others   []folder
+	spelling spelling
+}
+
+// inRun returns the bases as they spell a path in a run's name.
+func (b *bases) inRun() *bases {
+	return &bases{defined: b.defined, root: b.root, spelling: runSpelling}
 }
 
 // newBases takes as the root the base with a root's name, or the only one there
 // is. Of several such the outermost wins, if it holds the rest.
 func newBases(r *run) *bases {
-	b := &bases{defined: r.OriginalURIBaseIDs}
+	b := &bases{defined: r.OriginalURIBaseIDs, spelling: normalSpelling}
 	var all, named []string
 	for _, id := range r.baseIDs() {
 		base := b.defined[id]
@@ -108,7 +114,7 @@ func (b *bases) folder(id string, depth int) (string, error) {
 	base := b.defined[id]
 	switch {
 	case base.URI == "" && base.URIBaseID == "" && isPath(id):
-		return normalPath(id), nil
+		return b.spelling.path(id), nil
 	case base.URI == "" && base.URIBaseID == "":
 		return baseName(id), nil
 	case depth == 0:
@@ -118,7 +124,7 @@ func (b *bases) folder(id string, depth int) (string, error) {
 }
 
 func (b *bases) resolve(loc artifactLocation, depth int) (string, error) {
-	path := normalPath(loc.URI)
+	path := b.spelling.path(loc.URI)
 	if loc.URIBaseID == "" || scheme().MatchString(loc.URI) || onWindows(path) {
 		return path, nil
 	}

@@ -14,11 +14,12 @@ const maxNesting = 64
 // From stands for the root of relative locations.
 type Rebase struct{ From, To string }
 
-// rules are the user's roots and rebases, and which of them have matched a location.
+// rules are the user's roots, rebases and sites, and which of them have matched a location.
 type rules struct {
 	roots    []string
 	rebases  []folder
 	rebased  []bool
+	sites    sites
 	rooted   bool // a root has held a location
 	unrooted bool // an absolute location has been left to the report's own root
 
@@ -29,7 +30,7 @@ type rules struct {
 }
 
 func newRules(options Options) *rules {
-	r := &rules{rebased: make([]bool, len(options.Rebases))}
+	r := &rules{rebased: make([]bool, len(options.Rebases)), sites: options.Sites}
 	for _, root := range options.Roots {
 		if root = normalPath(root); !relative(root) {
 			r.roots = append(r.roots, root)
@@ -184,7 +185,10 @@ func (f *files) find(loc artifactLocation) (file, error) {
 			return file{}, err
 		}
 		found = f.locate(path)
-		found.reported = path
+		found.path = f.rules.sites.place(found.path)
+		if found.reported, err = f.bases.inRun().path(loc); err != nil {
+			return file{}, err
+		}
 		f.known[key] = found
 	}
 	return file{found.project, cmp.Or(found.path, ".") + members, sha256, found.reported + members}, nil
@@ -246,7 +250,7 @@ func (f *files) container(a *artifact) (top artifactLocation, members string, er
 		case a.Location.URI == "":
 			members = "!" + span("byte", a.Offset, a.Length) + members
 		default:
-			members = "!/" + strings.TrimPrefix(normalPath(a.Location.URI), "/") + members
+			members = "!/" + strings.TrimPrefix(f.rules.sites.place(normalPath(a.Location.URI)), "/") + members
 		}
 		if a, err = f.artifact(*a.ParentIndex); err != nil {
 			return top, "", err

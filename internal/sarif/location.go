@@ -13,6 +13,8 @@ type spot struct {
 	file
 	position string
 	logical  string
+	// reportedLogical is logical as it is in a run's name.
+	reportedLogical string
 }
 
 func (s spot) empty() bool { return s.path == "" && s.position == "" && s.logical == "" }
@@ -33,9 +35,11 @@ func (f *files) spots(locations []location) ([]spot, error) {
 			}
 		}
 		if logical := locations[i].LogicalLocations; len(logical) > 0 {
-			if s.logical, err = f.run.logicalName(logical[0]); err != nil {
+			name, err := f.run.logicalName(logical[0])
+			if err != nil {
 				return nil, err
 			}
+			s.logical, s.reportedLogical = f.rules.sites.logical(name), runText(name)
 		}
 		if !s.empty() {
 			spots = append(spots, s)
@@ -86,7 +90,7 @@ func (r *run) logicalName(loc logicalLocation) (string, error) {
 			if decorated != name {
 				name += " " + decorated
 			}
-			return maskAddresses(strings.TrimSpace(name)), err
+			return strings.TrimSpace(name), err
 		}
 		inner = "." + loc.Name + inner
 		loc, err = r.listedLogical(logicalLocation{Index: loc.ParentIndex})
@@ -108,18 +112,20 @@ func (r *run) listedLogical(loc logicalLocation) (logicalLocation, error) {
 	return loc, nil
 }
 
-// request returns a web request's method and target.
-func (r *run) request(req webRequest) (string, error) {
+// request returns a web request's method and target, as they are published and as they are in a run's name.
+func (f *files) request(req webRequest) (shown, reported string, err error) {
+	r := f.run
 	if req.Target == "" && given(req.Index) {
 		if *req.Index >= len(r.WebRequests) {
-			return "", fmt.Errorf("web request index %d is out of range: the run has %d", *req.Index, len(r.WebRequests))
+			return "", "", fmt.Errorf("web request index %d is out of range: the run has %d", *req.Index, len(r.WebRequests))
 		}
 		req = r.WebRequests[*req.Index]
 	}
 	if req.Target == "" {
-		return "", nil
+		return "", "", nil
 	}
-	return words(strings.ToUpper(req.Method), normalRemote(req.Target)), nil
+	method := strings.ToUpper(req.Method)
+	return words(method, f.rules.sites.place(normalRemote(req.Target))), words(method, runRemote(req.Target)), nil
 }
 
 // words joins the parts that are not empty with spaces.

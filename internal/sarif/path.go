@@ -34,9 +34,16 @@ func onWindows(path string) bool {
 	return absolute(path) && len(path) > 2 && (path[1] == '/' || path[2] == ':')
 }
 
-// normalPath gives one spelling to a URI, or to a path as Unix or Windows writes it.
+// A spelling says what becomes of a remote path, and of the credentials and parameters of any other.
+type spelling struct{ remote, local func(string) string }
+
+var normalSpelling = spelling{remote: normalRemote, local: normalLocal}
+
+func normalPath(text string) string { return normalSpelling.path(text) }
+
+// path gives one spelling to a URI, or to a path as Unix or Windows writes it.
 // It keeps "..", as SARIF §3.10.2 demands: past a symbolic link, x/../a.c is not a.c.
-func normalPath(text string) string {
+func (s spelling) path(text string) string {
 	text = slashes.Replace(text)
 	if name := scheme().FindString(text); strings.EqualFold(name, "file:") {
 		text = text[len(name):]
@@ -44,14 +51,9 @@ func normalPath(text string) string {
 			text = "/" + rest
 		}
 	} else if name != "" {
-		return normalRemote(text)
+		return s.remote(text)
 	}
-	if host, onHost := strings.CutPrefix(text, "//"); onHost && !absolute(host) {
-		text = "//" + withoutCredentials(host)
-	}
-	if strings.Contains(text, "=") { // a page, given from the root of its site
-		text = maskParameters(text, strings.Contains(text, "?"))
-	}
+	text = s.local(text)
 	var segments []string
 	for segment := range strings.SplitSeq(text, "/") {
 		if segment = normalSegment(segment); segment != "" && segment != "." {

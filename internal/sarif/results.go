@@ -15,8 +15,9 @@ type Options struct {
 	Project    string   // spelt by ProjectName
 	Roots      []string // the project's root, in each form in which the report may have it
 	Rebases    []Rebase
-	Run        string // which the importer signs with; a Result has the report's own
-	Suppressed bool   // take suppressed results too
+	Sites      []string // the hosts whose paths are published, spelt by SiteName
+	NoMessages bool     // a result's body is its rule's id
+	Suppressed bool     // take suppressed results too
 }
 
 // A Result is one result of a report. With Skip or Err set, only Where counts.
@@ -166,7 +167,7 @@ func checkRoot(first spot) error {
 func (r *runReader) read(res *result, out *Result, id *identity) (first spot, err error) {
 	spots, spotsErr := r.files.spots(res.Locations)
 	target, targetErr := r.files.find(res.AnalysisTarget)
-	request, requestErr := r.run.request(res.WebRequest)
+	request, reportedRequest, requestErr := r.files.request(res.WebRequest)
 	rule, ruleErr := r.run.ruleOf(res)
 	if err := cmp.Or(spotsErr, targetErr, requestErr, ruleErr); err != nil {
 		return first, err
@@ -179,13 +180,24 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 	}
 	out.Body, err = res.Message.resolve(rule)
 	if res.BaselineState != "absent" { // which an earlier run found
-		r.namer.add(rule.id, out.Body, request, spots, target)
+		r.namer.add(rule.id, out.Body, reportedRequest, spots, target)
 	}
-	if r.findsSecrets(rule) || namesSecret(out.Body) {
-		out.Body = maskSecret(out.Body, res, []string{rule.id, first.path})
-	}
-	out.Body = maskAddresses(out.Body)
+	out.Body = r.body(out.Body, res, rule, first.path)
 	return first, err
+}
+
+// body is what is published of a result's message.
+func (r *runReader) body(message string, res *result, rule resolvedRule, path string) string {
+	if r.options.NoMessages {
+		return rule.id
+	}
+	text := redaction{text: message, public: []string{rule.id, path}}
+	text.hideAddresses(r.options.Sites)
+	if !r.findsSecrets(rule) && !namesSecret(message) {
+		return text.String()
+	}
+	text.hideValues(res)
+	return maskOddWords(text.String(), text.public)
 }
 
 func (r *runReader) findsSecrets(rule resolvedRule) bool {

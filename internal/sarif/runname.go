@@ -25,7 +25,7 @@ type runNamer struct {
 func (n *runNamer) add(rule, message, request string, spots []spot, target file) {
 	text := appendTexts(n.scratch[:0], rule, request, target.reported)
 	for _, s := range spots {
-		text = appendTexts(text, s.reported, s.position, s.logical)
+		text = appendTexts(text, s.reported, s.position, s.reportedLogical)
 	}
 	for _, r := range norm.NFC.String(message) { // whose spaces and quotes an editor may change
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {

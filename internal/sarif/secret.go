@@ -10,9 +10,6 @@ import (
 	"tallowreach.example/echomem/internal/pattern"
 )
 
-// masked stands in for a value.
-const masked = "***"
-
 var (
 	// Token and key count only as words of their own: api_key and apiKey, but not monkey or keyword.
 	secretWord = pattern.Lazy(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b)` +
@@ -94,64 +91,74 @@ var (
 	harmless = pattern.Lazy(`^(\p{Lu}?\p{Ll}{0,19}([-/_.'’]\p{Lu}?\p{Ll}{1,19})*|(\p{Lu}?\p{Ll}{2,})+|\p{Lu}{1,11}(_\p{Lu}{1,15})*s?|v?[0-9]{1,3}(\.[0-9]+)+|(CVE|CWE|GHSA)-[-0-9a-z]+)$`)
 )
 
-// maskSecret masks all that may be the value in a message about a secret. Nothing
-// marks the value, and a claim cannot be unsaid, so it errs towards masking.
-// The result's own rule and files, given as public, are left readable.
-func maskSecret(text string, res *result, public []string) string {
-	text = pemBlock().ReplaceAllString(text, masked)
-	for _, value := range res.values() {
-		if len(value) >= 4 && !slices.Contains(public, value) && !isSecretWord(value) {
-			text = strings.ReplaceAll(text, value, masked)
+// maxSearch bounds the bytes that are read in looking for a result's values in its message. Past it, all is hidden.
+const maxSearch = 1 << 26
+
+// hideValues hides all that may be the value in a message about a secret. Nothing
+// marks the value, and a claim cannot be unsaid, so it errs towards hiding.
+func (r *redaction) hideValues(res *result) {
+	values := res.values()
+	if len(values)*len(r.text) > maxSearch {
+		r.hide(0, len(r.text))
+		return
+	}
+	for _, value := range values {
+		if len(value) >= 4 && !slices.Contains(r.public, value) && !isSecretWord(value) {
+			r.hideAll(value)
 		}
 	}
 	if shown := res.wordsOfCode(); len(shown) > 0 {
-		text = codeWord().ReplaceAllStringFunc(text, func(word string) string {
-			if shown[word] && !slices.Contains(public, word) && !isSecretWord(word) && !secretLabel().MatchString(word) {
-				return masked
+		for _, at := range codeWord().FindAllStringIndex(r.text, -1) {
+			if word := r.text[at[0]:at[1]]; shown[word] && !slices.Contains(r.public, word) && !isSecretWord(word) && !secretLabel().MatchString(word) {
+				r.hide(at[0], at[1])
 			}
-			return word
-		})
-	}
-	if strings.ContainsAny(text, ":=") {
-		text = labelled().ReplaceAllString(text, "${1}"+masked)
-	}
-	if text = maskOddWords(maskQuoted(text), public); !namesSecret(text) {
-		return text
-	}
-	return introduced().ReplaceAllStringFunc(text, func(match string) string {
-		if parts := introduced().FindStringSubmatch(match); !prose().MatchString(parts[2]) {
-			return parts[1] + masked
 		}
-		return match
-	})
+	}
+	for _, at := range pemBlock().FindAllStringIndex(r.text, -1) {
+		r.hide(at[0], at[1])
+	}
+	if strings.ContainsAny(r.text, ":=") {
+		for _, at := range labelled().FindAllStringSubmatchIndex(r.text, -1) {
+			r.hide(at[3], at[1])
+		}
+	}
+	if lower := strings.ToLower(r.text); strings.Contains(lower, "pass") || strings.Contains(lower, "secret") {
+		for _, at := range introduced().FindAllStringSubmatchIndex(r.text, -1) {
+			if !prose().MatchString(r.text[at[4]:at[5]]) {
+				r.hide(at[4], at[5])
+			}
+		}
+	}
+	r.hideQuoted()
 }
 
 var closingQuote = map[rune]string{'\'': "'", '"': `"`, '`': "`", '‘': "’", '“': "”", '«': "»"}
 
-// maskQuoted masks what is in quotes. A value may hold quotes itself, so it runs
+// hideQuoted hides what is in quotes. A value may hold quotes itself, so it runs
 // to the last such mark, or to the end if it was cut short.
-func maskQuoted(text string) string {
-	var done strings.Builder
-	for {
-		at := strings.IndexFunc(text, func(r rune) bool {
-			return (r == '\'' || r == '"' || r == '`' || r >= utf8.RuneSelf) && closingQuote[r] != ""
-		})
-		if at < 0 {
-			return done.String() + text
-		}
-		quote, size := utf8.DecodeRuneInString(text[at:])
-		before := text[len(strings.TrimRightFunc(text[:at], unicode.IsLetter)):at]
-		done.WriteString(text[:at+size])
-		if text = text[at+size:]; quote == '\'' && isApostrophe(before, text) {
+func (r *redaction) hideQuoted() {
+	last, done := map[rune]int{}, map[rune]int{} // by opening mark: its last closing one, and how far it has hidden
+	for at, quote := range r.text {
+		if quote < utf8.RuneSelf && quote != '\'' && quote != '"' && quote != '`' || closingQuote[quote] == "" || at < done[quote] {
 			continue
 		}
-		done.WriteString(masked)
-		end := strings.LastIndex(text, closingQuote[quote])
-		if end < 0 {
-			return done.String()
+		start := at + utf8.RuneLen(quote)
+		if quote == '\'' && isApostrophe(r.text[len(strings.TrimRightFunc(r.text[:at], unicode.IsLetter)):at], r.text[start:]) {
+			continue
 		}
-		done.WriteString(closingQuote[quote])
-		text = text[end+len(closingQuote[quote]):]
+		end, known := last[quote]
+		if !known {
+			end = strings.LastIndex(r.text, closingQuote[quote])
+			last[quote] = end
+		}
+		if end < start && r.hides(at) { // it is a part of a value
+			continue
+		}
+		if end < start {
+			end = len(r.text)
+		}
+		r.hide(start, end)
+		done[quote] = end + 1
 	}
 }
 
@@ -203,7 +210,7 @@ func isSecretWord(value string) bool {
 	return slices.Contains([]string{"password", "secret", "credential", "token"}, strings.ToLower(value))
 }
 
-// values lists, longest first, what a message may be quoting: its arguments, the code at its locations, and the values in that code.
+// values lists what a message may be quoting: its arguments, the code at its locations, and the values in that code.
 func (r *result) values() []string {
 	var values []string
 	for _, argument := range r.Message.Arguments {
@@ -218,7 +225,6 @@ func (r *result) values() []string {
 			values = append(values, match[1]+match[2]+match[3]+match[4])
 		}
 	}
-	slices.SortStableFunc(values, func(a, b string) int { return len(b) - len(a) })
 	return values
 }
 

@@ -21,7 +21,7 @@ func TestSecretsAreMasked(t *testing.T) {
 		`The password is swordfish.`:                                `The password is ***.`,
 		`Password p@ss!word found`:                                  `Password *** found`,
 		"Key -----BEGIN KEY-----\nabc\ndef\n-----END KEY----- here": `Key *** here`,
-		`Connects to db://ann:plum@host/x`:                          `Connects to db://***@host/x`,
+		`Connects to db://ann:plum@host/x`:                          `Connects to db://***@host/***`,
 		`Connects to db://host/x?token=pear&n=1`:                    `Connects to ***`,
 
 		`The ExchangeToken 'plum' is fixed.`:       `The ExchangeToken '***' is fixed.`,

@@ -2,9 +2,12 @@ package sarif
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"testing"
+	"unicode"
+	"unicode/utf8"
 )
 
 // passwords all hold "quince", before and after each mark that ends a part of a URL.
@@ -55,103 +58,161 @@ func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
 	}
 }
 
-func TestAURLWithNoSchemeLosesItsPassword(t *testing.T) {
-	if got := maskAddresses(`//ann:quince@a.example, "\/\/bo:quince@b.example"`); got != `//***@a.example, "//***@b.example"` {
-		t.Errorf("got %s", got)
+// published returns all that is published of an address, in each part of a result that may hold one.
+func published(t *testing.T, before, address string, options Options) []Result {
+	t.Helper()
+	text := strconv.Quote(address)
+	results, err := read(t, `"results": [{"message": {"text": `+strconv.Quote(before+address+" now.")+`}}, {"ruleId": "W", "webRequest": {"target": `+text+`}},
+		{"ruleId": "L", "locations": [{"logicalLocations": [{"name": `+text+`}]}]}], "tool": {"driver": {"name": "T"}}`, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return results
+}
+
+func TestOnlyWhatIsListedIsPublished(t *testing.T) {
+	options := Options{Project: "p", Sites: []string{"shop.example", "web:8080"}}
+	for _, c := range []struct{ address, message, place string }{
+		{"https://A.example/in/kovatelumi", "https://A.example/***", "https://a.example/***"},
+		{"https://a.example/", "https://a.example/", "https://a.example"},
+		{"postgres://ann:plum@db:5432/shop", "postgres://***@db:5432/***", "postgres://db:5432/***"},
+		{"https://shop.example:8443/cart/items/", "https://shop.example:8443/cart/items/", "https://shop.example:8443/cart/items"},
+		{"https://ann:plum@shop.example/cart?id=plum#pear", "https://***@shop.example/cart?***", "https://shop.example/cart?***a5614527"},
+		{"https://shop.example/to/https://a.example/plum", "https://shop.example/***", "https://shop.example/***"},
+		{"https://shop.example.evil.example/cart", "https://shop.example.evil.example/***", "https://shop.example.evil.example/***"},
+		{"http://web:8080/cart", "http://web:8080/cart", "http://web:8080/cart"},
+		{"http://web:8081/cart", "http://web:8081/***", "http://web:8081/***"},
+		{"https://github.com/advisories/GHSA-2c4v-9x7q-h3m8", "https://github.com/advisories/GHSA-2c4v-9x7q-h3m8", "https://github.com/advisories/GHSA-2c4v-9x7q-h3m8"},
+		{"https://github.com/org/png", "https://github.com/***", "https://github.com/***"},
+		{"pkg:npm/left@1.2.3?from=plum", "***", "pkg:npm/left@1.2.3"},
+		{"/reset/plum", "***", "***"},
+	} {
+		results := published(t, "", c.address, options)
+		message, place := strings.TrimSuffix(results[0].Body, " now."), strings.TrimPrefix(results[1].Subject, "p t W ")
+		if strings.HasSuffix(c.place, masked) {
+			place = place[:len(place)-len(shortHash(""))]
+		}
+		if message != c.message || place != c.place {
+			t.Errorf("%s became %s and %s", c.address, message, place)
+		}
 	}
 }
 
-func TestATokenBeforeAHostIsMaskedWithNoScheme(t *testing.T) {
-	for address, want := range map[string]string{
-		"//quince@git.example/a": "//***@git.example/a", "{//ann:quince@db}": "{//***@db}", "//${USER}:qu'in@ce@10.0.0.1:80": "//***@10.0.0.1:80",
-		"//:quince@[::1]": "//***@[::1]", "//ann:quince@1a.example": "//***@1a.example", `\/\/quince@a.example`: "//***@a.example",
+func TestAPageKeepsOneSubjectAndAnotherHasItsOwn(t *testing.T) {
+	for _, options := range []Options{project, {Project: "p", Sites: []string{"a.example"}}} {
+		subject := func(address string) string { return published(t, "", address, options)[1].Subject }
+		const page = "https://a.example/cart?id=7&sid=ab"
+		if subject(page) != subject("HTTPS://bo:pear@A.example/cart/?sid=cd&id=8#top") {
+			t.Error("a visit's own values change the subject")
+		}
+		for _, other := range []string{"https://a.example/pay?id=7&sid=ab", "https://a.example/cart?name=7&sid=ab", "https://b.example/cart?id=7&sid=ab"} {
+			if subject(page) == subject(other) {
+				t.Errorf("%s has the subject of %s", other, page)
+			}
+		}
+	}
+}
+
+func TestProseAndCodeStay(t *testing.T) {
+	for _, message := range []string{
+		"Why is 'src/v2.c' read? Use &buf, #include <a.h> and @Override; I/O is 50% of %08x && f(); // sic", "Package 'lodash@4.17.20' and a.example/x@v0.1.0-pre.",
+		"Link: [CVE-2031-0042](https://nvd.nist.gov/vuln/detail/CVE-2031-0042), as for left@1.2.3",
 	} {
-		if got := maskAddresses(address); got != want {
+		if got := resolveOne(t, strings.Replace(hit("R", "src/v2.c", line7), `"m"`, strconv.Quote(message), 1)).Body; got != message {
+			t.Errorf("%q became %q", message, got)
+		}
+	}
+	for _, name := range []string{"a.example/png.Decode", "com/a/B.m(Ljava/lang/String;)V", "?read@Row@@QEAAHXZ", "png::Row::operator/=", "pkg:npm/left@1.2.3"} {
+		if got := published(t, "", name, project)[2].Subject; got != "p t L "+name {
+			t.Errorf("%q became %q", name, got)
+		}
+	}
+}
+
+func TestNoMessagesLeavesTheRuleAndTheRun(t *testing.T) {
+	s := of(strings.Replace(hit("R", "a.c", line7), `"m"`, `"Log in as quince."`, 1))
+	plain, _ := read(t, s.text(), project)
+	got, err := read(t, s.text(), Options{Project: "p", NoMessages: true})
+	if err != nil || got[0].Body != "R" || got[0].Subject != plain[0].Subject || got[0].Run != plain[0].Run {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// Each was published by a release that guessed which parts are secret.
+func TestAnOddAddressHidesNoSecret(t *testing.T) {
+	for _, address := range []string{
+		`https:\/\/élise:quince@db.example`, `https:\/\/<user>:quince@db.example`, `https:\/\/#{user}:quince@db.example`, `https:\/\/${HOST}\/hooks\/quince`,
+		`"//ann:quince@" + host`, `//ann:a"quince@db`, `{"u":"//ann:quince@db","mail":"bob@example.com"}`, `/^https?:\/\/(www\.)?example.com\/hooks\/quince/`,
+		`//db:1433;pw=ab@quince`, `//db:1433?sig=ab@quince`, `db://db:1433;x=ab@quince`, `//ann:x@db?pw=ab@quince,//bo:quince@db and more`,
+		"https://deploy:ab@c.example/quince@db", "db://app:12/quince/@db", "//ann:ab/quince@db", "//ann:quince@127.1", "[//ann:quince[@db]", `"//ann:quince","a@db"`,
+		"//ann:ab quince@db", "https://ann:quince /@db", "a|//ann:quince@db", "//a.example/?x=quince", "https://a.example/in/quince", "ann:quince@tcp(db)/shop",
+		"https://ann:ab@quince.example/x@db", "https://quince/ab@git.example", "u%3Ahttps%3A%2F%2Fann%3Aquince%40db//",
+	} {
+		if got := fmt.Sprint(published(t, "Fetches ", address, project)); strings.Contains(got, "quince") {
 			t.Errorf("%s became %s", address, got)
 		}
 	}
 }
 
-func TestAnOddUserOrHostHidesNoSecret(t *testing.T) {
-	for _, text := range []string{
-		`https:\/\/élise:quince@db.example`, `https:\/\/<user>:quince@db.example`, `https:\/\/#{user}:quince@db.example`,
-		`https:\/\/${HOST}\/hooks\/Zq81xKquince9aa`, `//ann@corp.example:quince@db.example`, `//ann:quince@10.0.0.${N}`,
-		`https:\/\/${HOST}\/?x=Zq81xKquince9aa`, `"//ann:quince@" + host`, `"//ann:quince@10.0.0." + n`, `//ann:a[quince@db`, `//ann:a"quince@db`,
-		`{"u":"//ann:quince@db","mail":"bob@example.com"}`, `https:\/\/[user]:quince@db`, `https:\/\/(user):a quince@db`,
-		`/^https?:\/\/(www\.)?example.com\/hooks\/quince/`, `https:\/\/[host]?Zq81xKquince9aa`, `//quince@127.1`,
-		`//db:1433;pw=ab@quince`, `//db:1433?sig=ab@quince`, `//ann:x@db?pw=ab@quince,//bo:quince@db and more`,
+// One rule hid the start of an address or a label, and the next then saw no secret in the rest.
+func TestASecretAfterAMaskedWordIsMasked(t *testing.T) {
+	for _, message := range []string{
+		"Fetches //db?sig=a@b,https://bo:ab quince x@db", "Weak password in https://ann:ab quince x@db", "Fetches //db?sig=a@b,//bo:quince x@db",
+		"Found conf/password=ab quince", "The token 'a/b quince' is live", "Found db1/password quince",
 	} {
-		if got := maskAddresses(text); strings.Contains(got, "quince") {
-			t.Errorf("%s became %s", text, got)
+		if got := published(t, message, "", project)[0].Body; strings.Contains(got, "quince") {
+			t.Errorf("%q became %q", message, got)
 		}
 	}
 }
 
-func TestTextThatOnlyLooksLikeAURLStays(t *testing.T) {
-	for _, text := range []string{
-		`//xs:element[@name='id']`, `//xs:a[contains(@b,'c')]`, `//svg:a/@href`, `//third_party:zlib@1.2`, `//@Override`, `//cdn.example?to=a@b.example`,
-		`{"u":"//cdn.example:8080","mail":"bob@example.com"}`, `{'u':'//cdn.example:8080','mail':'bob@example.com'}`,
-		`/^https?:\/\/(www\.)?example.com\/api/`, `/^https:\/\/(www\.)?example.com\/api/`, `/^https?:\/\/example.com/`, `/^\w+:\/\/[^@]+@/`,
-		`//xs:a[@b='c' and @d]`, `//xs:a[.='bob@example.com']`, `//child::xs:a[1][@b]`, `/https?:\/\/([^:]+):([^@]+)@/`, `/^https?:\/\/[a-z]+\.?example\/?$/`,
-	} {
-		if got := maskAddresses(text); got != text {
-			t.Errorf("%s became %s", text, got)
-		}
+// FuzzSecretInAnAddress puts a secret, with any text around it, in each part of an address but its scheme and host.
+func FuzzSecretInAnAddress(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 2))
+	around := func() string {
+		const marks = `/@ ?#:;&[]"',|\=%.`
+		return []string{"", "ab", "12", "a.example"}[random.IntN(4)] + marks[random.IntN(len(marks)):][:random.IntN(2)]
 	}
+	for range 2000 {
+		f.Add(random.Uint32(), around(), around())
+	}
+	f.Fuzz(func(t *testing.T, choice uint32, before, after string) {
+		pick := func(among ...string) string {
+			n := choice % uint32(len(among))
+			choice /= uint32(len(among))
+			return among[n]
+		}
+		secret := before + "quince" + after
+		unspaced := strings.Join(strings.Fields(secret), "") // a space ends any other part
+		if strings.ContainsFunc(secret, func(r rune) bool { return !unicode.IsPrint(r) }) || !utf8.ValidString(secret) {
+			return
+		}
+		host := pick("db", "a.example", "127.1", "${HOST}", "a.example:8080", "listed.example")
+		address := pick("https://", "db://", "//", `https:\/\/`) + pick(
+			pick("ann", "ann.lee", "ann@corp.example")+":"+secret+"@"+host+pick("", "/x"),
+			strings.Replace(host, "listed", "other", 1)+"/in/"+strings.ReplaceAll(unspaced, "@", ""),
+			host+pick("/?x=", "/in?", "/#", ";pw=", "/in;sid=")+unspaced)
+		lead := pick("Fetches ", "a|", "(", "u=", "Weak password in ", "//a?b=c@d,", "see https://listed.example/a,")
+		if got := fmt.Sprint(published(t, lead, address, Options{Project: "p", Sites: []string{"listed.example"}})); strings.Contains(got, "quince") {
+			t.Errorf("%q became %s", lead+address, got)
+		}
+	})
 }
 
-func TestPlainURLsStay(t *testing.T) {
-	const text = `https:\/\/a.example\/in, //cdn.example:80/pkg@1.2 and //go:generate go run a@v1`
-	if got := maskAddresses(text); got != text {
-		t.Errorf("%s became %s", text, got)
-	}
-	for _, address := range []string{
-		"https://a.example/index.php?page=admin&id=7#top", "https://cdn.example/pkg@1.2/a.js", "http://web:8080/@scope/pkg", "http://web:8080/a?to=a@b",
-		"https://a.example/a.c#L120", "pkg:npm/left@1.2.3", "pkg:deb/debian/e2fsprogs@1.47",
+// BenchmarkLongMessage masks messages that are all marks. A byte should take as long in a long one as in a short one.
+func BenchmarkLongMessage(b *testing.B) {
+	for name, part := range map[string]string{
+		"parameters": "//a:1;sig=b@c ", "addresses": "https://a:b@c/d?e=f ", "word": "a:b//c@", "quotes": "token it's “a ", "labels": "password: a\n",
 	} {
-		if inText, asPlace := maskAddresses(address), normalRemote(address); inText != address || asPlace != address {
-			t.Errorf("%s became %s and %s", address, inText, asPlace)
-		}
-	}
-}
-
-func TestATokenInAPathIsMaskedAndStillTellsAddressesApart(t *testing.T) {
-	for _, token := range []string{"Zq81xKfA93kdL02mVbT7", "bot7712:AAHdqTcvCH1vGWJxfSeofSAs", "3f0c9a17-be52-4468-9d1e-07c2aa51b6f0", "qHxWkTzRmBvLpNcJ",
-		"Zq81xKfA93", "k7m2x9qp", "3f0c9a17", "qHxWkTzR", "qzkvhwrtmxbd"} {
-		address := "https://hooks.example/services/" + token + "/send?page=2"
-		for _, mask := range []func(string) string{maskAddresses, normalRemote} {
-			got := mask(address)
-			if strings.Contains(got, token[len(token)-8:]) || !strings.HasSuffix(got, "/send?page=2") || got == mask(strings.Replace(address, "/send", "x/send", 1)) {
-				t.Errorf("%q became %q", address, got)
-			}
-		}
-		if got := normalRemote("/reset/" + token); strings.Contains(got, token) {
-			t.Errorf("a request's target became %q", got)
-		}
-	}
-	for _, address := range []string{
-		"https://git.example/o/png/commit/3f0c9a17be52d4689d1e07c2aa51b6f0", "https://git.example/advisories/GHSA-2c4v-9x7q-h3m8",
-		"https://docs.example/rules/AvoidUsingHardCodedIP/a%20b%20c%20d", "https://docs.example/v2/libpng-1.6.40/getElementById.html",
-		"https://a.example/apis/v1beta1/oauth2callback/user1234/x86_64/sha256sum",
-	} {
-		if got := maskAddresses(address); got != address {
-			t.Errorf("%q became %q", address, got)
-		}
-	}
-}
-
-func TestAWebhooksTokenIsMaskedEvenIfItReadsAsWords(t *testing.T) {
-	for _, mask := range []func(string) string{maskAddresses, normalRemote} {
-		for _, address := range []string{"https://hooks.example/in/sesame", "https://home.example/api/webhook/open-sesame/send", "https://chat.example/hooks/sesame/?page=2",
-			"https://bob:pw@hooks.example/sesame", "https://hooks:8080/sesame", "https://bob@webhook:8080/sesame"} {
-			if got := mask(address); strings.Contains(got, "sesame") || got != mask(got) || got == mask(strings.Replace(address, "sesame", "barley", 1)) {
-				t.Errorf("%q became %q", address, got)
-			}
-		}
-		for _, address := range []string{"https://a.example/src/hooks/useRow.js", "https://a.example/api/webhooks", "https://hookshot.example/in/page", "https://a.example:8080/@hooks/page"} {
-			if got := mask(address); got != address {
-				t.Errorf("%q became %q", address, got)
-			}
+		for _, size := range []int{1 << 14, 1 << 20} {
+			message := strings.Repeat(part, size/len(part))
+			reader := runReader{run: &run{}, secretRules: map[resolvedRule]bool{}}
+			b.Run(fmt.Sprint(name, "-", size), func(b *testing.B) {
+				b.SetBytes(int64(len(message)))
+				for b.Loop() {
+					reader.body(message, &result{}, resolvedRule{}, "")
+				}
+			})
 		}
 	}
 }

@@ -1,0 +1,28 @@
+package importer
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// FilesBelow returns an Options.HasFile for a project's root, or nil if this machine has no such folder.
+// It reads the folders at the first call, since few logs need it.
+func FilesBelow(root string) func(name string) bool {
+	if info, err := os.Stat(root); err != nil || !info.IsDir() {
+		return nil
+	}
+	names := sync.OnceValue(func() map[string]bool {
+		names := map[string]bool{}
+		// A folder that cannot be read shows no files, and its reports are refused.
+		_ = filepath.WalkDir(root+string(filepath.Separator), func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				names[entry.Name()] = true
+			}
+			return nil
+		})
+		return names
+	})
+	return func(name string) bool { return names()[name] }
+}
