@@ -69,6 +69,13 @@ func (r release) file(name string) []byte {
 
 func (r release) nodeDir() string { return r.lab.NodeDir(r.lab.Nodes[0]) }
 
+// reinstall leaves only the node's bundle, so that claims and later records must all come from an export.
+func (r release) reinstall() {
+	for _, name := range []string{node.DataDir, filepath.Join(node.RecordsDir, "learned"), "flushed", "mesh.state"} {
+		r.must(os.RemoveAll(filepath.Join(r.nodeDir(), name)))
+	}
+}
+
 func (r release) serve() (api *client.Client, stop func()) {
 	stop, api = run(r.T, node.Options{Dir: r.nodeDir()}), r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
 	if _, err := api.Claim(r.Context(), "0"+strings.Repeat("f", 15)+"-"+strings.Repeat("0", 64)); client.StatusCode(err) != http.StatusNotFound {
@@ -92,12 +99,24 @@ func (r release) call(method, path string, body []byte) (reply map[string]any) {
 }
 
 // sameClaims requires each field that the release gave, with the same value. It returns how many claims there are.
-func (r release) sameClaims(name, query string) int {
+func (r release) sameClaims(name, query string) int { return r.sameList("claims", name, query) }
+
+func (r release) sameList(list, name, query string) int {
 	var want []map[string]any
 	r.must(json.Unmarshal(r.file(name), &want))
-	got, _ := r.call(http.MethodGet, "/v1/claims?limit=1000"+query, nil)["claims"].([]any)
+	var got []any
+	for after := ""; ; {
+		page := r.call(http.MethodGet, "/v1/"+list+"?limit=1000"+query+after, nil)
+		items, _ := page[list].([]any)
+		got = append(got, items...)
+		next, _ := page["next"].(string)
+		if next == "" {
+			break
+		}
+		after = "&after=" + next
+	}
 	if len(got) != len(want) || len(want) == 0 {
-		r.Fatalf("%d claims, where %s has %d", len(got), name, len(want))
+		r.Fatalf("%d %s, where %s has %d", len(got), list, name, len(want))
 	}
 	for i := range want {
 		for field, value := range want[i] {
@@ -130,8 +149,7 @@ func TestAReleasedNodeOpensWithTheSameClaims(t *testing.T) {
 
 func TestAReleasedExportRestoresTheSameClaims(t *testing.T) {
 	eachRelease(t, func(r release) {
-		r.must(os.RemoveAll(filepath.Join(r.nodeDir(), node.DataDir)))
-		r.must(os.Remove(filepath.Join(r.nodeDir(), node.RecordsDir, "learned"))) // so the revocation too comes from the export
+		r.reinstall()
 		api, stop := r.serve()
 		_, err := backup.Restore(r.Context(), api, bytes.NewReader(r.file("export")), func(int64, int64) {}, func(line int, cause string) {
 			r.Errorf("line %d: %s", line, cause)
