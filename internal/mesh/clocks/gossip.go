@@ -72,12 +72,21 @@ func (t *Table) hear(l *links.Link, told *wire.Clocks, at time.Duration, order r
 	if told == nil || t.links.Now() > at+maxWait {
 		return
 	}
-	sender, offsets := told.Wall-t.Steady().Microseconds(), told.Offsets
+	// A reading seems behind by its time on the way. One that this explains is taken to be right, or the errors of hops would add up.
+	steady, longestTrip := t.Steady(), (t.links.Now() - at).Microseconds()
+	right := t.median.Dating(steady, t.config.Wall()).UnixMicro() - steady.Microseconds()
+	allowingForTrip := func(zero int64) int64 {
+		if zero <= right && right <= zero+longestTrip {
+			return right
+		}
+		return zero
+	}
+	sender, offsets := allowingForTrip(told.Wall-steady.Microseconds()), told.Offsets
 	t.take(t.roster.RankOf(*l.Peer()), reading{heard: at, zero: sender, catchingUp: told.CatchingUp})
 	for i, age := range told.Ages[:min(len(told.Ages), len(order))] {
 		zero := sender
 		if len(offsets) > 0 && int(offsets[0].Rank) == i {
-			zero, offsets = zero+1000*offsets[0].Ahead, offsets[1:]
+			zero, offsets = allowingForTrip(zero+1000*offsets[0].Ahead), offsets[1:]
 		}
 		if age&^catchingUpBit != 0 {
 			t.take(int(order[i]), reading{heard: at - time.Duration(age&^catchingUpBit-1)*ageUnit, zero: zero, catchingUp: age&catchingUpBit != 0})

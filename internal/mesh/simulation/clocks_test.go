@@ -26,3 +26,54 @@ func TestANodeHasHeardTheClocksOfAllThatItCovers(t *testing.T) {
 		}
 	}
 }
+
+// Each hop's delay is within the tolerance, but their sum is not. It must not add up through a wrong clock either.
+func TestDelaysThatAddUpOverHopsAreNoWrongClock(t *testing.T) {
+	for _, skew := range []time.Duration{0, year} {
+		t.Run(fmt.Sprint("uplinks ahead by ", skew), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 30})
+			leaf := w.all[len(w.all)-1]
+			hops := w.hopsTo(leaf)
+			for _, n := range w.all {
+				if hops[n] == 1 {
+					n.skew = skew
+				}
+			}
+			w.run(5 * time.Second)
+			w.delay = func(from, to int) time.Duration {
+				if hops[w.all[from]] > hops[w.all[to]] {
+					return 2800 * time.Millisecond
+				}
+				return time.Millisecond
+			}
+			for range 125 {
+				w.run(200 * time.Millisecond)
+				if ahead := leaf.dates(); ahead != 0 {
+					t.Fatalf("at %v, a node with a right clock dates claims %v ahead", w.now, ahead)
+				}
+			}
+		})
+	}
+}
+
+// hopsTo returns each node's distance from one, along the links of both trees.
+func (w *world) hopsTo(end *node) map[*node]int {
+	neighbours := map[*node][]*node{}
+	for _, n := range w.all {
+		for _, name := range n.status().Uplinks {
+			if above := w.byName[name]; above != nil {
+				neighbours[n], neighbours[above] = append(neighbours[n], above), append(neighbours[above], n)
+			}
+		}
+	}
+	hops := map[*node]int{end: 0}
+	for queue := []*node{end}; len(queue) > 0; queue = queue[1:] {
+		for _, n := range neighbours[queue[0]] {
+			if _, seen := hops[n]; !seen {
+				hops[n], queue = hops[queue[0]]+1, append(queue, n)
+			}
+		}
+	}
+	return hops
+}
