@@ -66,7 +66,7 @@ var plantedBugs = []struct {
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"resolve-expires-before-its-finding", checker.Keeps, "expiry", lab.Edit{
 		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed:", New: "case s.Role == standing.Borrowed || PLANTED && s.Role == standing.Resolution:"}},
-	{"two-witnesses-pin-nothing", checker.Falls, "expiry", lab.Edit{
+	{"two-witnesses-pin-nothing", checker.Survives, "expiry", lab.Edit{
 		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount++ }; m := &Marking{keepCount"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},

@@ -1,0 +1,16 @@
+# A planted bug that was blamed by chance
+
+`TestPlantedBugs/two-witnesses-pin-nothing` makes expiry drop findings with two witnesses, which the policy keeps. It wanted the checker to blame the watch's promise.
+Once, at the last release, the checker reported lost claims and wrong numbers but no wrong fall, and the run failed though the bug had been caught.
+
+A wrong fall needs more than the loss does: the finding must have no claim with a run, and a watch must have followed the node through the drop. Six runs of the planted build gave:
+
+| Promise | Violations in each run |
+| --- | --- |
+| Acknowledged claims survive | 7, 10, 18, 21, 22, 27 |
+| A watch reports each rise and fall once | 6, 9, 12, 12, 12, 18 |
+| Expiry takes only what the policy lets go | 2, 2, 2, 2, 4, 5 |
+
+The third is the promise that the bug names, and was the first guess, but at under three a run it would miss about one run in sixteen.
+The row now wants the first, which is what the bug does to a user, and which the failed run did report. Its workload, timing and seed are unchanged.
+The run without a wrong fall was not seen again, so its cause is inferred and not shown. `watch-tells-no-fall` still holds the checker to the watch's promise.
