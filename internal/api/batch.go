@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/publish"
 )
 
@@ -41,7 +43,8 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 		s.Widen()
 	}
 	batch, err := s.publish(c, body, params, true, func(seal func(publish.Draft) error) error {
-		err := sealItems(c, body, s.Mesh.Now(), seal)
+		defer c.endTurn()
+		err := sealItems(c, &turnReader{body: body, turns: s.limits.signing}, s.Mesh.Now(), seal)
 		c.cover(s.Mesh.Status()) // the upload may have been long
 		return err
 	})
@@ -50,6 +53,36 @@ func (s *server) publishBatch(c *call, params *publishParams) error {
 	}
 	s.coverAgain(c, batch)
 	return s.writeResults(c, batch)
+}
+
+// roomFor returns a batch's publish.Request.Room. A batch that has been let in is never refused for load, however long
+// its pieces take. Clients give up on a node that is silent for 45 s, so its reply then begins, with spaces.
+func (s *server) roomFor(c *call, pass mesh.Pass) func(left int) (int, error) {
+	var spokeAt time.Time
+	return func(left int) (int, error) {
+		if spokeAt.IsZero() {
+			spokeAt = time.Now()
+		}
+		if time.Since(spokeAt) >= progressEvery {
+			spokeAt = time.Now()
+			if err := s.keepAlive(c); err != nil {
+				return 0, err
+			}
+		}
+		room, err := pass.Piece(c, left)
+		return room, cmp.Or(err, c.checkInput())
+	}
+}
+
+func (s *server) keepAlive(c *call) error {
+	if !c.started {
+		c.cover(s.Mesh.Status())
+		c.start(http.StatusOK, jsonType)
+	}
+	if _, err := io.WriteString(c, " "); err != nil {
+		return err
+	}
+	return c.control.Flush()
 }
 
 // sealItems seals a batch as it is read. Items that give no time are a microsecond apart,
@@ -80,7 +113,9 @@ func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
 		ids[i] = p.ID
 	}
 	read := s.Store.ReaderOf(ids)
-	c.start(http.StatusOK, jsonType)
+	if !c.started {
+		c.start(http.StatusOK, jsonType)
+	}
 	out := bufio.NewWriterSize(c, min(chunkBytes, (len(batch)+1)<<10))
 	_, _ = out.WriteString(`{"results":[`) // a failed write fails every later one too
 	for i, p := range batch {

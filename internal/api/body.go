@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 )
 
 // bodyCost estimates the memory behind a request with a body of n bytes: its
@@ -19,8 +20,8 @@ type meteredBody struct {
 	// copies is how many times over the body is held.
 	copies int64
 	began  time.Time
-	// leave, if set, gives up its place in the lab's window.
-	leave func()
+	// pass is its place in the lab's window, if it brings claims.
+	pass mesh.Pass
 }
 
 // openBody refuses a declared length for which there is no room now, before reading any of it.
@@ -79,7 +80,5 @@ func (b *meteredBody) keepOnly(bytes int64) { b.paid.shrink(bodyCost(b.read) - b
 
 func (b *meteredBody) release() {
 	b.announced.release()
-	if b.paid.release(); b.leave != nil {
-		b.leave()
-	}
+	b.paid.release()
 }

@@ -38,12 +38,13 @@ type limits struct {
 	lookups *turns // of the other reads
 	steps   *turns // of streams, which are short and must not wait behind those
 	disk    *diskTurns
-	batches *lines
+	signing *turns // of batches
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
 func newLimits(connections, cores int) limits {
 	calls, largest := int64(min(1024, connections/8)), bodyCost(maxBatchBytes)
+	signers := int64(max(1, cores-1))
 	return limits{
 		// The collector lets a heap that grows this fast nearly double, so there is room for only one of the largest batches.
 		bodies:    newBudget("publishes", bodyCost(maxClaimBytes), largest, largest+24<<20),
@@ -58,7 +59,7 @@ func newLimits(connections, cores int) limits {
 		lookups:   turnsOf(8),
 		steps:     newTurns(cores),
 		disk:      newDiskTurns(),
-		batches:   &lines{byAgent: map[string][]*place{}},
+		signing:   &turns{each: signers, common: semaphore.NewWeighted(signers)},
 	}
 }
 

@@ -308,7 +308,7 @@ func TestACallerThatLeavesDoesNotEndItsGroupsConfirmation(t *testing.T) {
 	ctx, leave := context.WithCancel(t.Context())
 	n.mesh.onConfirm.Store(new(func(context.Context) { leave() }))
 	c := &call{Context: ctx, agent: n.keys["ann"], request: new(http.Request)}
-	outcomes := must(n.server.publish(c, must(n.server.openBody(c, maxClaimBytes, 1)), new(publishParams), false, func(seal func(publish.Draft) error) error {
+	outcomes := must(n.server.publish(c, must(n.server.openClaims(c, maxClaimBytes)), new(publishParams), false, func(seal func(publish.Draft) error) error {
 		return seal(draftOf([]byte(plainObservation), time.Now()))
 	}))
 	equal(t, "it has a second copy", outcomes[0].Copied, true)

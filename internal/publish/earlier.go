@@ -1,9 +1,7 @@
 package publish
 
 import (
-	"context"
 	"errors"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store"
@@ -47,19 +45,13 @@ func (s *sealer) postpone(o *Outcome, r *Draft) bool {
 	return true
 }
 
-// ingestBatch stores a request's claims and then its postponed resolves, and returns those that are taken.
-func (s *sealer) ingestBatch(ctx context.Context, r *Request) ([]*Outcome, error) {
-	taken, err := s.ingest(ctx, r, s.all)
-	if err != nil {
-		return nil, err
-	}
-	var late []*Outcome
+// sealPostponed is called once the rest of the batch is stored. It returns the resolves that it has tried again.
+func (s *sealer) sealPostponed() (late []*Outcome) {
 	for _, p := range s.postponed {
 		if maker := s.stated[*p.draft.Finding]; maker.Err == nil && !maker.Pending {
 			p.outcome.Err = s.sealInto(p.outcome, &p.draft)
 			late = append(late, p.outcome)
 		}
 	}
-	late, err = s.ingest(ctx, r, late)
-	return slices.Concat(taken, late), err
+	return late
 }

@@ -19,8 +19,6 @@ import (
 // fullPeer confirms accepted claims at once, and pending ones only when room is closed.
 type fullPeer struct{ room chan struct{} }
 
-func (fullPeer) Strained() bool { return false }
-
 func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
 	if meanwhile(); len(accepted) < len(ids) {
 		<-m.room
@@ -90,8 +88,6 @@ type latePeer struct {
 	unasked *atomic.Int32
 	answer  func()
 }
-
-func (latePeer) Strained() bool { return false }
 
 func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
 	if meanwhile(); m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {

@@ -29,8 +29,6 @@ type Mesh interface {
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
 	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool
-	// Strained reports whether the lab is falling behind, well before it refuses anything.
-	Strained() bool
 }
 
 // Config is what a Publisher is made from.
@@ -86,8 +84,12 @@ type Request struct {
 	Hold func(bytes int) error
 	// Charge is given the size of all that was sealed, before any is stored. Its error refuses them all.
 	Charge func(bytes int) error
-	// Recheck, if set, has a large batch stored in pieces, and is called between them. Its error ends the request.
-	Recheck func() error
+	// Room, if set, has a batch stored in pieces. It is told the flow.Weight of what is left, and returns that of the next
+	// piece once the lab has room for it. Its error ends the request.
+	Room func(left int) (int, error)
+	// Stored, if set, is called once its claims are in the log and on their way, before the wait for the flushes.
+	// That may be on another request's goroutine.
+	Stored func()
 }
 
 // Outcome is what became of one draft.
@@ -108,6 +110,7 @@ type Outcome struct {
 	single    bool
 	unfounded bool       // in a batch, its clock is too far ahead and may come from a mistyped id
 	flushed   chan error // of a single pending claim
+	stored    func()     // Request.Stored, of a single claim
 }
 
 // Publish checks and signs an agent's claims, stores them in order, and returns an outcome for each.
@@ -119,6 +122,9 @@ type Outcome struct {
 //
 // After an error, any of the claims may be stored or not. Publishing them again is safe.
 func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) {
+	if r.Stored == nil {
+		r.Stored = func() {}
+	}
 	s := newSealer(ctx, p, r)
 	defer func() { p.underway.leave(s.entered) }()
 	if err := r.Drafts(s.seal); err != nil {
@@ -128,12 +134,9 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 		return nil, err
 	}
 	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
-		taken, err := s.ingestBatch(ctx, &r)
-		if err != nil {
-			return s.all, err
-		}
-		return s.all, p.flush(ctx, taken)
+		return s.all, s.publishBatch(ctx, &r)
 	}
+	s.all[0].stored = r.Stored
 	return s.all, p.publishSingle(ctx, s.all[0])
 }
 
@@ -142,17 +145,22 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 	ctx = context.WithoutCancel(ctx) // one caller's leaving must not cost the others their second copy
 	err := p.singles.join(o, func(group []*Outcome) error {
-		taken, err := p.ingest(ctx, new(Request), group)
+		taken, err := p.ingest(new(Request), group)
 		if err != nil {
 			return err
 		}
 		for _, o := range taken {
 			if o.Pending { // beside the others' wait and not after it, or the two would add up
 				o.flushed = make(chan error, 1)
-				go func() { o.flushed <- p.flush(ctx, []*Outcome{o}) }()
+				go func() { o.flushed <- p.flush(ctx, []*Outcome{o}, o.stored) }()
 			}
 		}
-		return p.flush(ctx, slices.DeleteFunc(taken, func(o *Outcome) bool { return o.Pending }))
+		accepted := slices.DeleteFunc(taken, func(o *Outcome) bool { return o.Pending })
+		return p.flush(ctx, accepted, func() {
+			for _, o := range accepted {
+				o.stored()
+			}
+		})
 	})
 	if o.flushed != nil {
 		return cmp.Or(<-o.flushed, err)
@@ -161,7 +169,7 @@ func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 }
 
 // ingest gives the store the sealed claims of a group, and returns those that it takes.
-func (p *Publisher) ingest(ctx context.Context, r *Request, group []*Outcome) ([]*Outcome, error) {
+func (p *Publisher) ingest(r *Request, group []*Outcome) ([]*Outcome, error) {
 	sealed, blocks, ids := make([]*Outcome, 0, len(group)), make([]claim.Block, 0, len(group)), make([]claim.ID, 0, len(group))
 	for _, o := range group {
 		if o.Err == nil {
@@ -171,7 +179,7 @@ func (p *Publisher) ingest(ctx context.Context, r *Request, group []*Outcome) ([
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.storePaced(ctx, r, blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: r.RefuseMissing, Horizon: p.Reach})
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: r.RefuseMissing, Horizon: p.Reach})
 	if err != nil {
 		return nil, err
 	}
@@ -226,8 +234,8 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 	return err
 }
 
-// flush waits for this node's disk and a second node's side by side.
-func (p *Publisher) flush(ctx context.Context, taken []*Outcome) (err error) {
+// flush waits for this node's disk and a second node's side by side. It calls asked once it has asked for the second.
+func (p *Publisher) flush(ctx context.Context, taken []*Outcome, asked func()) (err error) {
 	if len(taken) == 0 {
 		return nil
 	}
@@ -240,7 +248,11 @@ func (p *Publisher) flush(ctx context.Context, taken []*Outcome) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, ConfirmDeadline)
 	defer cancel()
-	for i, copied := range p.Mesh.Confirm(ctx, ids, accepted, func() { err = p.Store.Sync() }) {
+	meanwhile := func() {
+		asked()
+		err = p.Store.Sync()
+	}
+	for i, copied := range p.Mesh.Confirm(ctx, ids, accepted, meanwhile) {
 		taken[i].Copied = copied
 	}
 	return err

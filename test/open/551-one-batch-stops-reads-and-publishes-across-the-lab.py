@@ -10,7 +10,7 @@ Right: the other agents get 201 and 200 throughout; it is the large publisher th
 Cause: internal/api/allowance.go lets an agent put 2 GiB into the tree as fast as loopback carries it, and the root must send ten times that.
 Marks queue behind those claims on each tree link (mesh/spread), so watermarks age past 4.75 s. mesh/spread/throttle.go then refuses a share
 of all publishes, whoever caused the lag, and only after the batch has been taken.
-Since internal/publish/pace.go slows the batch, it shows only in some runs, and far less.
+Since internal/publish/pieces.go slows the batch, it shows only in some runs, and far less.
 CONTROL=1 posts 1,000 small claims.
 """
 

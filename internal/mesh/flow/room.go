@@ -71,7 +71,7 @@ func (g *Gate) follow(share Share, own Abroad) {
 // fits lets a publish of any size into a window that has room and has long been open. After a slow trip, a single claim may still go and time another.
 func (g *Gate) fits(t *Ticket) bool {
 	used := g.abroad
-	used = max(used, claimsOf(g.entering)) // most of those are abroad too
+	used += g.entered(t)
 	size, open, claims := g.size(), g.open, t.luck*float64(t.claims)
 	if g.links.Now() > t.since+links.MaxSilence { // old watermarks have other causes too, so they only slow a caller that waits
 		open, claims = g.share.Queues, t.luck

@@ -55,7 +55,7 @@ func TestALoneWaiterIsRefusedSoonOnlyWhileOthersAre(t *testing.T) {
 		table, _ := flowOfALeaf(t, 0)
 		gate, closed, refused := flow.NewGate(table), flow.Share{Refused: others}, false
 		gate.Advance(closed, flow.Abroad{Claims: 1})
-		gate.Offer(1, 0, func(admitted bool) { refused = !admitted })
+		gate.Offer("", 1, 0, func(admitted bool) { refused = !admitted })
 		table.Tick(flowStart + 1100*time.Millisecond)
 		if gate.Advance(closed, flow.Abroad{Claims: 1}); refused != others {
 			t.Errorf("others refuse: %v, and it is refused: %v", others, refused)

@@ -64,7 +64,7 @@ type node struct {
 	checked int
 
 	// lapses counts the times that it has stopped being ready.
-	blocksReceived, blocksInWaves, lapses, refused int
+	blocksReceived, blocksInWaves, lapses, refused, answered int
 
 	// front is the cut in force, as its collector was last told.
 	front retention.Cut

@@ -288,9 +288,9 @@ func TestNoPublishWaitsLongWhileOthersAreRefused(t *testing.T) {
 		n.perBlock *= 20
 	}
 	w.run(time.Second)
-	answered := false
-	quiet.offer(1000, func() { answered = true })
-	w.within(1500*time.Millisecond, "answered", func() error { return unless(answered) })
+	before := quiet.answered
+	quiet.offer(1000, func() {})
+	w.within(1500*time.Millisecond, "answered", func() error { return unless(quiet.answered > before) })
 }
 
 // Watermarks also stand still across a cut, or while a link is compared.
