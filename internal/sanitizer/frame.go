@@ -20,11 +20,12 @@ type frame struct {
 	offset   string
 	library  string // the folder or name of the library that it is in, if any
 
-	bare    bool // function has no scope or package, and may have lost one
-	ownNew  bool // though foreign by its name, it is operator new or delete of a file's own class, as gcc prints that
-	foreign bool // not the program's own
-	system  bool // in one of the system's libraries, with no symbol
-	entry   bool // nothing below it is the program's
+	overruled bool // only the user has said that it is in a library
+	bare      bool // function has no scope or package, and may have lost one
+	ownNew    bool // though foreign by its name, it is operator new or delete of a file's own class, as gcc prints that
+	foreign   bool // not the program's own
+	system    bool // in one of the system's libraries, with no symbol
+	entry     bool // nothing below it is the program's
 }
 
 func (f frame) name() string {

@@ -71,7 +71,7 @@ func (r *report) name(by naming) (n name, err error) {
 		place := baseName(top[0].file)
 		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
 			place = site
-			if top[0].library == "" {
+			if top[0].library == "" || top[0].overruled { // the site is not of that crate
 				place = r.sitesCrate() + site
 			}
 		}

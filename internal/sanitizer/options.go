@@ -34,9 +34,10 @@ func (o Options) owner(f frame) (pattern string, library bool) {
 // overrule lets the user's word replace the guess.
 func (o Options) overrule(frames []frame) {
 	for i, f := range frames {
-		if pattern, library := o.owner(f); library {
-			frames[i].library = pattern
-		} else if pattern != "" {
+		switch pattern, library := o.owner(f); {
+		case library && f.library == "":
+			frames[i].library, frames[i].overruled = pattern, true
+		case !library && pattern != "":
 			frames[i].library = ""
 		}
 	}

@@ -33,8 +33,8 @@ func TestTheUserSaysWhoseCodeIs(t *testing.T) {
 			"SEGV rows.c a < b < c", "SEGV rows.c a < b < c < font < main",
 		},
 		{
-			"a dependency with no debug data", backtrace(false, "png::a", "png::b", "png::c", "viewer::main"), Options{Library: []string{"png"}},
-			"panic m.rs:3 png::a < png::b < png::c", "panic m.rs:3 png::a < png::b < png::c < viewer::main",
+			"a dependency with no debug data", strings.Replace(backtrace(false, "png::a", "png::b", "png::c", "viewer::main"), "m.rs", "/w/vendor/rows/src/lib.rs", 1), Options{Library: []string{"png"}},
+			"panic rows/src/lib.rs:3 png::a < png::b < png::c", "panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main",
 		},
 		{
 			"the program's shared library with no debug data", crash(7, "SEGV", "in a (/w/librows.so.1+0x1)", "in b (/w/librows.so.1+0x2)", "in c (/w/librows.so.1+0x3)", "in main (/w/app+0x4)"), Options{Own: []string{"librows.so"}},
