@@ -13,6 +13,8 @@ type frame struct {
 	text     string // all but the number, address and build id
 	address  string // in Go, the arguments too
 	function string // without its result, parameters and template arguments
+	closure  string // its name as closureName gives it, if it is one of Go
+	mayBeCxx bool   // by its file, if it has one
 	linkage  linkage
 	file     string
 	line     string // with its colon
@@ -129,6 +131,7 @@ func parseFrame(text string, rust bool) frame {
 		f.linkage = linkageOf(signature, f.function)
 	}
 	f.foreign = library || f.saysNothing(signature)
+	f.closure, f.mayBeCxx = closureName(f.text), f.file != "" && !otherLanguage().MatchString(f.file)
 	f.ownNew = f.foreign && f.line != "" && allocation().MatchString(signature) && !foreignFile(f.file) && !libraryFile().MatchString(f.file)
 	f.system = f.function == "" && systemFolder().MatchString(modulePath)
 	f.library = f.findLibrary()

@@ -74,12 +74,12 @@ func spell(own []frame, at []int, recursion bool) {
 	for i := range own {
 		f := &own[i]
 		caller, direct := callerOf(own, at, i)
-		if closure := closureName(f.text); closure != "" {
-			f.function, f.bare = closure, true
+		if f.closure != "" {
+			f.function, f.bare = f.closure, true
 			continue
 		}
 		f.function = f.sharedName(caller, direct)
-		if f.function == "" || f.file == "" || f.entry || otherLanguage().MatchString(f.file) {
+		if f.function == "" || f.entry || !f.mayBeCxx {
 			continue
 		}
 		if conversion().MatchString(f.function) && !allocation().MatchString(f.function) { // gcc keeps a typedef, and clang does not

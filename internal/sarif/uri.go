@@ -51,8 +51,8 @@ var advisorySites = []string{
 var (
 	plainHost = pattern.Lazy(`^([\pL\pN_.-]+|\[[0-9A-Fa-f:.]+\])(:[0-9]+)?$`)
 	port      = pattern.Lazy(`:[0-9]+$`)
-	// notOnlyPath matches the signs of another address, or of parameters, inside a path.
-	notOnlyPath = pattern.Lazy(`//|(?i:%2f%2f)|:.*@|[\\"'<>,|=&]`)
+	// notOnlyPath matches the signs of another address, of parameters or of a fragment inside a path.
+	notOnlyPath = pattern.Lazy(`//|(?i:%2f%2f)|%23|:.*@|[\\"'<>,|=&]`)
 )
 
 // SiteName spells a host that a user names. With no port it stands for all its ports.

@@ -62,8 +62,13 @@ func TestNoPartOfAResultHoldsAURLsSecret(t *testing.T) {
 func published(t *testing.T, before, address string, options Options) []Result {
 	t.Helper()
 	text := strconv.Quote(address)
+	uri := `""`
+	if remote(address) { // or it is a file's
+		uri = text
+	}
 	results, err := read(t, `"results": [{"message": {"text": `+strconv.Quote(before+address+" now.")+`}}, {"ruleId": "W", "webRequest": {"target": `+text+`}},
-		{"ruleId": "L", "locations": [{"logicalLocations": [{"name": `+text+`}]}]}], "tool": {"driver": {"name": "T"}}`, options)
+		{"ruleId": "L", "locations": [{"logicalLocations": [{"name": `+text+`}]}]},
+		{"ruleId": "U", "locations": [{"physicalLocation": {"artifactLocation": {"uri": `+uri+`}}}]}], "tool": {"driver": {"name": "T"}}`, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,6 +84,7 @@ func TestOnlyWhatIsListedIsPublished(t *testing.T) {
 		{"https://shop.example:8443/cart/items/", "https://shop.example:8443/cart/items/", "https://shop.example:8443/cart/items"},
 		{"https://ann:plum@shop.example/cart?id=plum#pear", "https://***@shop.example/cart?***", "https://shop.example/cart?***a5614527"},
 		{"https://shop.example/to/https://a.example/plum", "https://shop.example/***", "https://shop.example/***"},
+		{"https://shop.example/cart%23plum", "https://shop.example/***", "https://shop.example/***"},
 		{"https://shop.example.evil.example/cart", "https://shop.example.evil.example/***", "https://shop.example.evil.example/***"},
 		{"http://web:8080/cart", "http://web:8080/cart", "http://web:8080/cart"},
 		{"http://web:8081/cart", "http://web:8081/***", "http://web:8081/***"},
