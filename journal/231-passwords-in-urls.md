@@ -52,7 +52,9 @@ named `hooks` or `webhook`, all is masked if no part looks like a token, unless 
 
 That masks pages such as `/webhooks/setup` too, and the hash of a short word can be guessed. Such subjects change. So does the run of a report with one as a location, whose copy then counts once more after the upgrade.
 
-**What is left.** A token that reads as words, in an address that names no webhook. `/in/sesame` is the same bytes whether it is a secret or a page, so only masking every path would hide it. That
+**What was left.** A token that reads as words, in an address that names no webhook. `/in/sesame` is the same bytes whether it is a secret or a page, so only masking every path would hide it. That
 would make each web finding unreadable, and the hash of a word hides nothing.
 
 A model that read the rule for webhooks found that it missed an address with a user or a port, since it was matched against all of those at once. It is now matched against the host alone too. The webhook's test got three such addresses back with their tokens before.
+
+**Closed** by [publishing only what is listed](publishing-only-what-is-listed.md), which replaced these rules.

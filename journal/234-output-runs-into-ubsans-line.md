@@ -25,7 +25,7 @@ the commonest log there is.
 **A long name was refused.** Any 48 letters in a row passed for a token, so a file such as `AbstractParserOfHeadersAndPalettesForInterlacedImagesTest.cpp` could not be imported without a stack. Such a row now passes if it is all words with a capital each
 (`TestALongFileNameThatReadsAsWordsIsNoToken`, refused without the fix). One of 200,000 random tokens of 48 letters does too. Asking only that the 48 be in one case let 9% through. Names such as `h264idct8x8.c` are still refused, as were 16 of 5,200 installed C and C++ files: they have the form of a short token.
 
-## What is left, and why no reader can mend it
+## What was left, and why no reader can mend it
 
 One plain word at the start of a line joins the name. We built one program twice with gcc 12 and `-fsanitize=undefined`: as `sum.c`, printing `loading` with no line end, and as
 `loadingsum.c`, printing nothing. `cmp` found the two logs equal. The first must be named `sum.c:3`, and the second `loadingsum.c:3`.
@@ -36,3 +36,5 @@ One plain word at the start of a line joins the name. We built one program twice
 | Publish a hash of the name | The finding is split all the same, and a word is found from its hash. |
 | Join a known finding whose file's name is an ending of this one | `checksum.c:3` would join `sum.c:3`. |
 | Look for the file on disk | A log is often imported on another machine, and its subject would depend on where. |
+
+**Closed as a limit.** [No log can tell](what-a-log-cannot-say.md). With `--root`, a bare name that is no file there is refused, which changes no subject.

@@ -74,9 +74,9 @@ in `testdata`, imported in both orders, only `urn.cc`'s static function changed,
 
 That comparison put gcc's `Writer::get` in `Reader`'s finding, and caused [490](490-two-static-functions-under-one-name.md) and [493](493-a-logs-subject-changes.md). The fix for 490 replaced the table above, and mended all three.
 
-## What is left
+## What was left
 
-Two cases stay in `test/open`. In each, the logs lack what would decide it. We built each program below with gcc 12, and again with its two scopes changing places in the file. With the process id masked and addresses not randomised, `cmp` found the two whole logs equal.
+Two cases stayed open. In each, the logs lack what would decide it. We built each program below with gcc 12, and again with its two scopes changing places in the file. With the process id masked and addresses not randomised, `cmp` found the two whole logs equal.
 
 **gcc's reports of two functions are one finding.** This is a crash in `Writer::get` of the first revision, and in `Reader::get` of the second:
 
@@ -91,3 +91,5 @@ The node holds the first revision's `Reader::get`, as `get a.cc:3` under `main a
     #1 in main a.cc:4
 
 The node holds clang's `png::peek(char*) a.cc:3` under `main a.cc:4`. Again one must join it and the other must not. Here we part them, since a join invents a witness. The same split comes of first reports that are imported before either has reached the other's node.
+
+**Closed.** The split went with [naming a crash by its log alone](names-from-the-log-alone.md), as did the comparing of reports. [No log can tell](what-a-log-cannot-say.md) the joined pair from one function that has moved.

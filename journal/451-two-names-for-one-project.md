@@ -24,3 +24,5 @@ only in `repositoryUri`, as do two copies to which different CIs added their own
 
 We weighed treating provenance as `--run` is treated, with a second claim under the bare run. Then the commonest order counts 2: the author imports the bare report, and someone imports the CI's. An agent whose own scan
 says the very same as another's, to the second, is counted by giving `--run`.
+
+**Closed as a limit.** [No report can tell](what-a-log-cannot-say.md), so `--run` says.

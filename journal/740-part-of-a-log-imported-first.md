@@ -1,4 +1,4 @@
-# 740. One process counts twice if a part of its log is imported first (open)
+# 740. One process counts twice if a part of its log is imported first
 
 **Found by** a model that tested the clients. A program leaked at one place by two paths. One agent imported the log's first 12 lines and another all of it, and the count was 2.
 
@@ -10,4 +10,6 @@
 
 **What was weighed.** One run for each process would need no read, but containers give many processes one id, so true second runs would be dismissed, and every run would change. Leaving out a process's later reports would let an excerpt count after the whole log. Trusting only processes with a load address would mend ThreadSanitizer's case of 752, but not that of a program which is always loaded at one place.
 
-**Cases.** `test/open/740` has a part before the whole, and two parts with no report in common. The three rows of the fix's test that needed it went with it.
+**Cases.** They were a part before the whole, and two parts with no report in common. The three rows of the fix's test that needed it went with it.
+
+**Closed** for leaks, by [one run for each process](names-from-the-log-alone.md) whose address is randomised. Other faults are [1200](1200-excerpts-of-a-recovering-process.md).

@@ -14,5 +14,7 @@ Real logs of gcc and clang with zlib, OpenSSL and libxml2 gave one name for each
 
 **Cost.** Those subjects and runs change. A bug of the library is a finding for each caller. A project's own library with no `-g` now has callers in its name when it is shared, and not when it is static.
 
-**What is left** (`test/open/802`). With a library's debug data at hand, AddressSanitizer prints a source in place of the module. That is the very text of a library that is itself being fuzzed, whose callers must not split a bug.
+**What was left**. With a library's debug data at hand, AddressSanitizer prints a source in place of the module. That is the very text of a library that is itself being fuzzed, whose callers must not split a bug.
 So there its callers' bugs still join, and a machine without the debug data names them otherwise.
+
+**Closed as a limit.** [No log can tell](what-a-log-cannot-say.md), so `--library` says.

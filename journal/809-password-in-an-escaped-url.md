@@ -10,5 +10,7 @@
 
 **Cost.** Where anything is masked, such an address loses its escapes. A subject that held such a secret changes.
 
-**What is left** (`test/open/809`). `https://u:ab@c.example/REST@host` is a valid URL of the host `c.example`, so `REST` is published. So is `db://app:12/REST/@db`, which reads as a port and a path.
+**What was left**. `https://u:ab@c.example/REST@host` is a valid URL of the host `c.example`, so `REST` is published. So is `db://app:12/REST/@db`, which reads as a port and a path.
 Both need a password with unescaped marks. We did not try to mask up to the last `@`, since that would take the host from addresses such as `http://web:8080/@scope/pkg`. The case also holds the forms that [907](907-url-secrets-published-again.md) leaves.
+
+**Closed** by [publishing only what is listed](publishing-only-what-is-listed.md), which replaced these rules. `TestAnOddAddressHidesNoSecret` has the forms that were left.

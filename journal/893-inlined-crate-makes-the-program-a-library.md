@@ -10,5 +10,7 @@
 
 **Cost.** Those subjects and runs change.
 
-**What is left** (`test/open/893`). If the caller is another dependency, or the folder has another name, three frames of a dependency name the panic, and its callers' bugs join, as before 804.
+**What was left**. If the caller is another dependency, or the folder has another name, three frames of a dependency name the panic, and its callers' bugs join, as before 804.
 Such a log has the very form of the one above: nothing in it says whose crate the caller is. A build with `-g` says.
+
+**Closed as a limit.** [No log can tell](what-a-log-cannot-say.md), so `--library` says.

@@ -19,4 +19,6 @@ Of 20,000 generated URLs with odd users, hosts and passwords, 2,868 kept their s
 
 **Cost.** More text that reads both ways is masked, such as `//lib:zlib@1`, `//zlib@1.2` and a pattern with `(a|b)?c`. A subject that holds such text changes.
 
-**What is left** (`test/open/809`). A secret that has one of the four forms, or a password with a space and a slash. With no scheme: a password with a slash or a space, a token in the path or under a harmless name in the query, and a URL that follows a mark such as `|`.
+**What was left**. A secret that has one of the four forms, or a password with a space and a slash. With no scheme: a password with a slash or a space, a token in the path or under a harmless name in the query, and a URL that follows a mark such as `|`.
+
+**Closed** with 809, by [publishing only what is listed](publishing-only-what-is-listed.md).
