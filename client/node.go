@@ -77,6 +77,7 @@ type Member struct {
 	// The rest are given by RosterHealth alone, for the nodes on the roster.
 	Health   NodeHealth `json:"health,omitempty" enum:"ok,slow,catching_up,silent" doc:"With health=true. It is at most 10 s old."`
 	Why      string     `json:"why,omitempty" doc:"What is slow: disk, network or cpu. A node that is catching up because it cannot write has disk."`
+	DiskFull bool       `json:"disk_full,omitzero" doc:"It has no room for publishes."`
 	SeenAt   *time.Time `json:"seen_at,omitempty" doc:"When it is last known to have been running. Absent if not since this node started."`
 	Warnings []string   `json:"warnings,omitempty" doc:"Those of its status."`
 }

@@ -93,6 +93,7 @@ type Policy struct {
 	KeepCount int       `json:"keep_count" doc:"And the findings with at least this count; 0 keeps none for its count."`
 	Step      string    `json:"step" doc:"What the horizon is a multiple of."`
 	Grace     string    `json:"grace" doc:"How long a new policy waits before its first drop, and a drop waits for an absent node."`
+	Now       bool      `json:"now,omitzero" doc:"It was signed with --now, and so began to drop at once."`
 	SignedAt  time.Time `json:"signed_at"`
 }
 

@@ -24,8 +24,8 @@ var policyFlags = []string{"claims", "at-least", "step", "keep-count", "grace"}
 type retainFlags struct {
 	changed func(name string) bool
 	// given holds the defaults where no flag is given.
-	given    client.Retention
-	all, yes bool
+	given         client.Retention
+	all, yes, now bool
 }
 
 func newRetainCommand() *cobra.Command {
@@ -49,6 +49,7 @@ func newRetainCommand() *cobra.Command {
 	lengthFlag(cmd, "grace", &f.given.Grace, "wait this long before the first drop, and for a node that is absent")
 	flags.BoolVar(&f.all, "all", false, "keep everything from now on")
 	flags.BoolVar(&f.yes, "yes", false, "set the policy even if it drops over a tenth of what is kept now")
+	flags.BoolVar(&f.now, "now", false, "drop at once, with no grace in which to change your mind; implied if every disk is full")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if f.changed("claims") && f.given.Claims < 1 || f.given.KeepCount < 0 {
 			return errors.New("give --claims of at least 1 and a --keep-count of at least 0, or --all")
@@ -56,10 +57,10 @@ func newRetainCommand() *cobra.Command {
 		return nil
 	}
 	retain := adminCommand{change: f.sign, preview: f.preview, show: showPolicy, changesNothing: func() bool {
-		return !f.all && !slices.ContainsFunc(policyFlags, f.changed)
+		return !f.all && !f.now && !slices.ContainsFunc(policyFlags, f.changed)
 	}}
 	retain.addTo(cmd)
-	for _, name := range append([]string{"dry-run"}, policyFlags...) {
+	for _, name := range append([]string{"dry-run", "now"}, policyFlags...) {
 		cmd.MarkFlagsMutuallyExclusive("all", name)
 	}
 	return cmd
@@ -85,7 +86,7 @@ func showPolicy(s *session, _ []string) error {
 	if err != nil {
 		return err
 	}
-	return s.answer(status.Policy, status.View, func() { s.printPolicy(policy) })
+	return s.answer(status.Policy, status.View, func() { s.printPolicy(policy, status.Policy.Now) })
 }
 
 // policy returns the lab's present policy, with the flags that are given in place of its values.
@@ -147,8 +148,34 @@ func (f *retainFlags) sign(s *session, admin *cluster.Admin, _ []string) (cluste
 	if unset != 0 && s.view().Partial() {
 		s.note("If this node has missed a newer policy, the flags that you did not give keep that one's values, and not those shown.")
 	}
+	full, nodes, err := fullNodes(s)
+	if err != nil {
+		return cluster.Change{}, nil, err
+	}
+	allFull := len(full) > 0 && len(full) == nodes
+	if f.now || allFull {
+		unset |= identity.SkipGrace
+	}
 	done, err := admin.Amend(s.ctx, policy, unset)
-	return done, func() { s.printPolicy(policy) }, err
+	return done, func() {
+		s.printPolicy(policy, f.now || allFull)
+		if allFull {
+			s.print("Every disk is full, which implies --now.")
+		} else if len(full) > 0 && !f.now && policy.Grace > 0 {
+			s.print("The disk is full on %s, and stays so until then. `echomem retain --now` drops at once, for good.", strings.Join(full, ", "))
+		}
+	}, err
+}
+
+// fullNodes names the nodes that are known to have no room for publishes, and counts all on the roster.
+func fullNodes(s *session) (names []string, nodes int, err error) {
+	roster, err := s.node.RosterHealth(s.ctx)
+	for _, m := range roster.Nodes {
+		if m.DiskFull {
+			names = append(names, m.Name)
+		}
+	}
+	return names, len(roster.Nodes), err
 }
 
 // refuseLargeDrop makes a dry run, and fails if the policy would drop over a tenth of what the present one keeps.
@@ -167,15 +194,17 @@ func refuseLargeDrop(s *session, policy client.Retention) error {
 		e.NewlyDropped, terminal.Plural(e.KeptNow, "claim"), figures.String())
 }
 
-func (s *session) printPolicy(policy client.Retention) {
+func (s *session) printPolicy(policy client.Retention, now bool) {
 	s.print("The lab keeps its newest %s, and all younger than %v.", terminal.Plural(policy.Claims, "claim"), lengthText(policy.AtLeast))
 	if policy.KeepCount > 0 {
 		s.print("Findings with a count of %d or more stay too.", policy.KeepCount)
 	}
 	s.print("The rest expire in steps of %v; `echomem status` shows the horizon.", lengthText(policy.Step))
-	s.print("The policy's first drop waits %v, and a later one waits as long for a node that is absent.", lengthText(policy.Grace))
-	s.print("If a disk is full the first drop comes at once, and the nodes with room can undo it for that long.")
-	s.print("If a node is still full after that drop, give this command again.")
+	if now {
+		s.print("The policy's first drop does not wait. After %v, a drop waits that long for a node that is absent.", lengthText(policy.Grace))
+	} else {
+		s.print("The policy's first drop waits %v, and a later one waits as long for a node that is absent.", lengthText(policy.Grace))
+	}
 }
 
 func printExpiry(out io.Writer, e client.Expiry) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/retention"
 )
 
 func TestANodeThatIsBehindPromisesNothingThatRestsOnAnOldMissingParent(t *testing.T) {
@@ -15,7 +14,7 @@ func TestANodeThatIsBehindPromisesNothingThatRestsOnAnOldMissingParent(t *testin
 	cite := func(at time.Time) rawReply {
 		return n.post("/v1/claims", toJSON(relay(claim.MakeID(uint64(at.UnixMicro()), [32]byte{1}).String())))
 	}
-	n.server.Collector.SetFront(retention.Cut{Policy: 1, Horizon: uint64(horizon.UnixMicro())})
+	n.server.Collector.SetBounds(uint64(horizon.UnixMicro()), uint64(horizon.UnixMicro()))
 	wantProblem(t, cite(lastWeek), http.StatusServiceUnavailable, "")
 	equal(t, "citing a young claim that is missing", cite(horizon).status, http.StatusAccepted)
 	wantProblem(t, n.post("/v1/claims", toJSON(dated(observe("late", "v"), lastWeek))), http.StatusGone, "at")

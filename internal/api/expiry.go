@@ -57,7 +57,7 @@ func policyOf(p identity.Policy) *client.Policy {
 	}
 	return &client.Policy{
 		Claims: int(p.Claims), AtLeast: p.AtLeast.String(), KeepCount: int(p.KeepCount), Step: p.Step.String(), Grace: p.Grace.String(),
-		SignedAt: time.UnixMicro(int64(p.Issued)).UTC(),
+		Now: p.Now, SignedAt: time.UnixMicro(int64(p.Issued)).UTC(),
 	}
 }
 

@@ -62,7 +62,8 @@ func addHealth(members []client.Member, nodes map[string]health.Node) {
 		if !known { // it has joined this moment, or the mesh has stopped
 			n.State = health.CatchingUp
 		}
-		if m.Health, m.Why, m.Warnings = client.NodeHealth(n.State.String()), n.Why, n.Warnings; n.Seen {
+		m.Health, m.Why, m.DiskFull, m.Warnings = client.NodeHealth(n.State.String()), n.Why, n.Full, n.Warnings
+		if n.Seen {
 			m.SeenAt = new(now.Add(-n.Age).Truncate(time.Millisecond))
 		}
 	}

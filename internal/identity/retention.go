@@ -33,6 +33,9 @@ var DefaultRetention = Retention{AtLeast: 24 * time.Hour, Step: time.Hour, KeepC
 // Unset has a bit for each of a Retention's fields that an operator did not give, in their order and from the lowest.
 type Unset uint8
 
+// SkipGrace is the one bit of an Unset that is no field's: it signs a Policy's Now. No release refuses a record for it.
+const SkipGrace Unset = 1 << 7
+
 // Over returns r with the present policy's values in the unset fields. It keeps all if that leaves it no number of claims.
 func (r Retention) Over(present Retention, unset Unset) Retention {
 	present = cmp.Or(present, DefaultRetention)
@@ -92,6 +95,16 @@ type Policy struct {
 	Issued uint64
 	// Loosened is the Issued of the last policy, up to this one, that kept more than the one before it or differs from its record.
 	Loosened uint64
+	// Now says that it drops claims without waiting for its Grace. No later policy takes that over.
+	Now bool
+}
+
+// Delay returns how long the policy waits before its first drop.
+func (p Policy) Delay() time.Duration {
+	if p.Now {
+		return 0
+	}
+	return p.Grace
 }
 
 // Expires reports whether the policy lets any claim go.
@@ -104,11 +117,12 @@ func policiesOf(records []*record) (policies []Policy) {
 	var last Policy
 	var values Retention // those that the last policy hands on
 	for i, r := range records {
-		next := Policy{r.policy(), max(r.Issued, last.Issued+1), last.Loosened}
+		next := Policy{Retention: r.policy(), Issued: max(r.Issued, last.Issued+1), Loosened: last.Loosened}
 		if last.Issued > r.Replaces { // its signer had not seen the last, so it took what it was not given from an older one
 			next.Retention = next.Over(values, r.Unset)
 		}
-		if next.Retention != r.policy() { // a cut that was made by the signed values must not pass for one of these
+		next.Now = r.Unset&SkipGrace != 0 && next.Retention == r.policy() // only for the values that its signer saw
+		if next.Retention != r.policy() {                                 // a cut that was made by the signed values must not pass for one of these
 			next.Issued += uint64(i)
 		}
 		if next.Retention != r.policy() || next.KeepsMoreThan(last.Retention) {

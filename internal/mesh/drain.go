@@ -34,9 +34,6 @@ const (
 // ErrNoHolder marks a drain that cannot succeed until the lab's records change.
 var ErrNoHolder = errors.New("no other node can take this one's claims")
 
-var errKeepsForUndo = errors.New("it keeps dropped claims for the rest of the policy's grace, and no peer takes those; " +
-	"wait for that to end, or loosen the policy")
-
 // Drain returns once this node's records, log and pool are flushed on two other hosts that are staying, or on the only
 // one, and names the nodes that have them.
 //
@@ -54,13 +51,8 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		return nil, errors.New("its log has claims that descend from a damaged one, and are not in the pending pool; " +
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
 	}
-	if m.state.Collector.KeepsForUndo() {
-		return nil, errKeepsForUndo
-	}
 	m.input(func(time.Duration) { m.machine.LeaveUntil(math.MaxInt64) })
-	if names, err = m.handOver(ctx); err == nil && m.state.Collector.KeepsForUndo() { // a drop has overtaken it
-		names, err = nil, errKeepsForUndo
-	} else if err == nil {
+	if names, err = m.handOver(ctx); err == nil {
 		err = m.noteDrained()
 	}
 	if !m.state.Drained.Load() {

@@ -126,30 +126,3 @@ func TestDrainsOfOneNodeRunOneAtATime(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "another drain")
 	})
 }
-
-// overtaken keeps claims for an undo from the moment that a drain has first looked.
-type overtaken struct {
-	Collector
-	looked bool
-}
-
-func (o *overtaken) KeepsForUndo() (keeps bool) {
-	keeps, o.looked = o.looked, true
-	return keeps
-}
-
-func TestADrainThatADropOvertakesFails(t *testing.T) {
-	t.Parallel()
-	l := newLab(t, 2)
-	l.start(l.nodes...)
-	n := l.nodes[0]
-	config := n.mesh.state.Config
-	config.Collector = &overtaken{Collector: config.Collector}
-	l.must(n.mesh.Close())
-	var err error
-	n.mesh, err = Start(config)
-	l.must(err)
-	if holders, err := n.drainWithin(30 * time.Second); !errors.Is(err, errKeepsForUndo) {
-		t.Errorf("it drained to %v: %v", holders, err)
-	}
-}

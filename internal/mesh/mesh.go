@@ -46,17 +46,11 @@ type Store interface {
 	DoubtRecorded()
 }
 
-// Collector is the part of retention's that the mesh uses.
-type Collector interface {
-	cuts.Collector
-	KeepsForUndo() bool
-}
-
 // Config is what a Mesh is made from.
 type Config struct {
 	Store     Store
 	Registry  *identity.Registry
-	Collector Collector
+	Collector cuts.Collector
 	Self      *identity.NodeKey
 	// Listen is the host and port for peers. A node that listens on a loopback address also dials from it.
 	Listen string

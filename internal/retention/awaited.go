@@ -9,7 +9,7 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-// mostSpans bounds an Awaited, which travels in each heartbeat. Past it, nodes may join different spans, and so spare different claims.
+// mostSpans bounds an Awaited, which travels in each heartbeat. Spans are joined to fit only until a cut is in force.
 const mostSpans = 4096
 
 // Span is the ids that start with From, with To, or with anything between them.
@@ -29,14 +29,29 @@ func (a Awaited) With(parents ...store.Prefix) Awaited {
 	return a.Merge(more)
 }
 
+// Covers reports whether an id is in any span.
+func (a Awaited) Covers(id store.Prefix) bool {
+	i, _ := slices.BinarySearchFunc(a, id, func(s Span, id store.Prefix) int { return comparePrefixes(s.To, id) })
+	return i < len(a) && comparePrefixes(a[i].From, id) <= 0
+}
+
+// Fits reports whether Merge would cover no more than the two do.
+func (a Awaited) Fits(b Awaited) bool {
+	return len(a)+len(b) <= mostSpans || slices.Equal(a, b) || len(a.union(b)) <= mostSpans
+}
+
+func (a Awaited) union(b Awaited) Awaited {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y Span) int { return comparePrefixes(x.From, y.From) })
+	return all.joining(func(_ int, last, next Span) bool { return comparePrefixes(next.From, last.To) <= 0 })
+}
+
 // Merge returns what covers both. The second may be in any order.
 func (a Awaited) Merge(b Awaited) Awaited {
 	if len(b) == 0 || slices.Equal(a, b) {
 		return a
 	}
-	all := slices.Concat(a, b)
-	slices.SortFunc(all, func(x, y Span) int { return comparePrefixes(x.From, y.From) })
-	all = all.joining(func(_ int, last, next Span) bool { return comparePrefixes(next.From, last.To) <= 0 })
+	all := a.union(b)
 	if len(all) <= mostSpans {
 		return all
 	}

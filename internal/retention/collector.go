@@ -32,17 +32,15 @@ type Collector struct {
 	// unjudged counts the claims before the horizon that the cut had to spare, or that a restore has since brought.
 	unjudged atomic.Uint64
 	restores restores
-	// front is the horizon of the latest cut that is in force anywhere.
-	front atomic.Uint64
-	reach atomic.Uint64 // the Machine's
+	// spared is the Awaited that is in the note.
+	spared atomic.Pointer[Awaited]
+	// sealed and reach are the Machine's.
+	sealed, reach atomic.Uint64
 
 	// head is the store's as of grewAt, and droppedAt when the last cut was made.
 	head              uint64
 	grewAt, droppedAt time.Time
-	// begun is the Issued of the last task's policy, and foundFull is set if the disk was full before its first.
-	begun     uint64
-	foundFull bool
-	reported  string // each fault is logged once, however long it lasts
+	reported          string // each fault is logged once, however long it lasts
 }
 
 // NewCollector takes up the cut that a store was left at. Policy returns the latest.
@@ -56,6 +54,8 @@ func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logge
 		}
 		c.report(s.SetNote(noteOf(cut, nil)))
 	}
+	c.spared.Store(new(awaitedIn(s.Note())))
+	s.SetExpired(c.expired)
 	return c
 }
 
@@ -93,32 +93,20 @@ func (c *Collector) Horizon() uint64 {
 	return 0
 }
 
-// SetFront notes the latest cut that is in force anywhere.
-func (c *Collector) SetFront(cut Cut) { c.front.Store(cut.Horizon) }
-
-// LabHorizon is Horizon, or the lab's if this node is behind. It cannot tell whether a claim between the two, which it lacks, has expired.
-func (c *Collector) LabHorizon() uint64 { return max(c.Horizon(), c.front.Load()) }
-
-// SetReach notes the Machine's.
-func (c *Collector) SetReach(clock uint64) { c.reach.Store(clock) }
-
-// Reach is LabHorizon, or as far as that may have come if this node is out of touch with the lab.
-func (c *Collector) Reach() uint64 { return max(c.LabHorizon(), c.reach.Load()) }
-
-// SetStands notes the Machine's.
-func (c *Collector) SetStands(stands bool) {
-	c.store.SetGrace(c.policy().Grace)
-	c.store.SetDropStands(stands)
+// SetBounds notes the Machine's Sealed and Reach.
+func (c *Collector) SetBounds(sealed, reach uint64) {
+	c.sealed.Store(sealed)
+	c.reach.Store(reach)
 }
 
-// Insist follows the Machine's Insists.
-func (c *Collector) Insist(policy uint64) { c.store.InsistOnDrop(policy, c.policy().Grace) }
+// LabHorizon returns the clock before which no claim may be published: Horizon, or one that the lab has or is marking for.
+func (c *Collector) LabHorizon() uint64 { return max(c.Horizon(), c.sealed.Load()) }
 
-// CanUndo is the store's.
-func (c *Collector) CanUndo() bool { return c.store.CanUndo() }
+// Reach is Horizon, or as far as the lab's may have come. This node cannot tell whether a claim between the two, which it lacks, has expired.
+func (c *Collector) Reach() uint64 { return max(c.Horizon(), c.reach.Load()) }
 
-// Full reports whether the store's disk is.
-func (c *Collector) Full() bool { return errors.Is(c.store.Unwritable(), store.ErrFull) }
+// Full is the store's.
+func (c *Collector) Full() bool { return c.store.Full() }
 
 // Dropped is the store's.
 func (c *Collector) Dropped(seq uint64) bool { return c.store.Dropped(seq) }
@@ -138,34 +126,29 @@ func (c *Collector) Admits(from Cut, clock uint64) bool {
 
 // Do carries out a task.
 func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed Cut, err error) {
-	if issued := task.Policy.Issued; issued != 0 && issued != c.begun { // a marking takes room too
-		c.begun, c.foundFull = issued, c.Full()
-		c.store.NotePolicy(issued, task.Policy.Grace)
-	}
 	switch task.Verb {
 	case Look:
 		proposed, err = c.look(task, len(needed.Lone) > 0)
 	case Mark:
 		err = c.mark(ctx, task)
+		if err == nil && task.Exact { // or the node would say that it has marked, and a moment later take that back
+			err = c.tend(ctx, task, Needed{Awaited: needed.Awaited})
+		}
 	case Tend:
 		err = c.tend(ctx, task, Needed{Awaited: needed.Awaited})
 	case Drop:
 		if !task.Leads {
 			needed.Lone = nil
 		}
-		if task.Undoable > 0 && (!c.foundFull || !c.Full()) {
-			err = c.store.AllowUndo(task.Undoable)
-		}
+		err = c.tend(ctx, task, needed)
 		if err == nil {
-			err = c.tend(ctx, task, needed)
-		}
-		if err == nil {
-			err = c.drop(ctx)
+			err = c.drop(ctx, task.Leads)
 		}
 	case Settle:
-		err = c.settle(needed.Away)
+		err = c.settle()
 	case Retreat:
-		err = c.retreat(ctx, task.Cut)
+		c.log.Info("the horizon has gone back to none", "from", timeOf(task.Cut.Horizon))
+		err = c.store.SetNote(noteOf(Cut{}, nil))
 	}
 	if err != nil || task.Verb == Forget || task.Verb == Settle || task.Verb == Retreat {
 		if p := c.pending.Swap(nil); p != nil && p.drop != nil {
@@ -178,15 +161,6 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		c.report(err)
 	}
 	return proposed, err
-}
-
-// retreat leaves the cut last, so that a node which stops meanwhile, or runs out of room, carries on later.
-func (c *Collector) retreat(ctx context.Context, from Cut) error {
-	if err := c.store.Undo(ctx); err != nil {
-		return fmt.Errorf("%w: %w", errNotUndone, err)
-	}
-	c.log.Info("the horizon has gone back to none", "from", timeOf(from.Horizon))
-	return c.store.SetNote(noteOf(Cut{}, nil))
 }
 
 func (c *Collector) report(err error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +37,7 @@ func TestAStrictMarkingEndsWithAnOldClaimFromAPeerThatIsBehind(t *testing.T) {
 				}
 			}
 			collector.Admits(c.from, c.clock)
-			if err := collector.drop(t.Context()); !errors.Is(err, c.want) {
+			if err := collector.drop(t.Context(), false); !errors.Is(err, c.want) {
 				t.Errorf("the drop gave %v, and should give %v", err, c.want)
 			}
 		})
@@ -100,29 +99,5 @@ func TestOnlyANodeThatIsBehindStaysWideWhileItMarks(t *testing.T) {
 	}
 	if widened[true] <= widened[false] {
 		t.Errorf("a marking widened %d times when behind, and %d otherwise", widened[true], widened[false])
-	}
-}
-
-func TestOnlyADiskThatThePolicyFoundFullKeepsNoMeansToUndo(t *testing.T) {
-	for fillsBefore, want := range map[Verb]bool{Mark: false, Drop: true} {
-		registry, fs := identitytest.NewLab(t).Registry(), disktest.New()
-		s, err := store.Open(store.Options{FS: fs, Dir: "/data", Signers: registry})
-		if err != nil {
-			t.Fatal(err)
-		}
-		collector := NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler))
-		for _, verb := range []Verb{Mark, Drop} {
-			if verb == fillsBefore {
-				fs.SetCapacity(fs.Used() + 1<<20)
-				s.DiskFilled(syscall.ENOSPC)
-			}
-			task := Task{Verb: verb, Cut: Cut{Policy: 1, Horizon: second}, Policy: identity.Policy{Issued: 1}, Undoable: time.Hour}
-			if _, err := collector.Do(t.Context(), task, Needed{}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if got, err := collector.CanUndo(), s.Close(); got != want || err != nil {
-			t.Errorf("full before verb %d, it can undo: %t (%v)", fillsBefore, got, err)
-		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package retention lets a lab's old claims go, on all its nodes alike. It is the only package that knows what a horizon is.
 //
-// A lab moves from one Cut to the next. Each node marks ahead what the next cut drops, and hides nothing meanwhile. When all have
-// marked, one drops and the rest follow. Nodes at one cut then reconcile by plain union, so whatever any of them has kept, all keep.
+// A lab moves from one Cut to the next. Each node refuses publishes from before the next, marks what it drops, and hides nothing meanwhile.
+// When all have marked, one drops, for good, and the rest follow. Nodes at one cut then reconcile by plain union, so whatever any of them has kept, all keep.
 //
 // Machine decides when each of those steps is due, and does no I/O. Collector carries them out on a store. Package marking
 // says which old claims stay.

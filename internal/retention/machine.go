@@ -21,6 +21,9 @@ const (
 	skew = 5 * time.Second
 	// votingHosts is how many hosts it takes for one wrong clock to be outvoted.
 	votingHosts = 3
+	// mostRemakes is how often a node marks again for one cut to be Exact. A node that keeps coming back with old claims
+	// would otherwise stop expiry.
+	mostRemakes = 3
 )
 
 // Facts is how a node stands at one moment.
@@ -63,7 +66,7 @@ const (
 	// Drop makes it this node's cut. Settle makes that durable, and clears up.
 	Drop
 	Settle
-	// Retreat leaves it for none, and takes back what an Undoable drop took.
+	// Retreat leaves it for none.
 	Retreat
 )
 
@@ -76,17 +79,14 @@ type Task struct {
 	Clock uint64
 	// Leads is set in a Drop that follows no peer. Its own claims that no peer has seen then stay.
 	Leads bool
-	// Strict is set once the lab has made the cut without this node: it is in force, and the node has yet to mark or is not ready.
+	// Strict is set once the lab has made the cut without this node: it is in force, and the node has never marked for it or is not ready.
 	Strict bool
-	// Undoable is what is left of the grace, in a policy's first Drop. Only a full disk leads one so soon. A node that the policy did not find full keeps the means to undo it.
-	Undoable time.Duration
+	// Exact asks that the marking be just what one made now would be, so that all nodes drop the same claims.
+	Exact bool
 }
 
 // ErrStale ends a Tend or a Drop whose marking must be made again.
 var ErrStale = errors.New("the marking is out of date")
-
-// errNotUndone ends a Retreat that has not left its cut.
-var errNotUndone = errors.New("the claims that the policy keeps again are not all back")
 
 // Machine is one node's part in moving the lab from cut to cut. It is not safe for concurrent use.
 type Machine struct {
@@ -96,8 +96,6 @@ type Machine struct {
 	// policy is the latest, which this process has known since policyAt.
 	policy              identity.Policy
 	startedAt, policyAt time.Duration
-	// pressed is set from when a further policy finds the disk full, until it is not or Insists has said so.
-	pressed bool
 
 	// task has been under way since taskAt, unless its Verb is 0. The last Mark took markTook.
 	task             Task
@@ -108,6 +106,9 @@ type Machine struct {
 	// waitingSince, though it may have made that again.
 	marked, waitingFor Cut
 	waitingSince       time.Duration
+	// remakes counts the markings for remaking that have been out of date.
+	remaking Cut
+	remakes  int
 	// synced is the cut of a later peer, all of whose claims this node held at syncedAt.
 	synced   Cut
 	syncedAt time.Duration
@@ -133,15 +134,24 @@ func (m *Machine) Failing() bool { return m.failing }
 // Urgent reports whether a marking is to go at full speed. Otherwise all nodes mark at once, so they do it slowly, but for no
 // longer than the policy lets a cut wait for anybody.
 func (m *Machine) Urgent(f *Facts) bool {
-	return m.told.Cut != m.told.Front || f.Full || m.task.Verb == Mark && f.Now > m.taskAt+max(m.policy.Grace, Fresh)
+	return m.told.Cut != m.told.Front || f.Full || m.hurried(f) || m.task.Verb == Mark && f.Now > m.taskAt+max(m.policy.Grace, Fresh)
 }
 
-// Reach returns the furthest that the lab's horizon may have come without this node's hearing of it.
+// Sealed returns the clock before which no claim may be published. A node seals a cut before it marks for it, and its mark travels
+// with its watermark. So one that knows that all have marked holds every old claim that they will ever have published.
+func (m *Machine) Sealed(f *Facts) uint64 {
+	if m.early(f, m.told.Next) {
+		return m.told.Front.Horizon
+	}
+	return max(m.told.Front.Horizon, m.told.Next.Horizon)
+}
+
+// Reach returns the furthest that the lab's horizon may have come, even without this node's hearing of it.
 func (m *Machine) Reach(f *Facts) uint64 {
 	if f.Ready || !m.policy.Expires() {
-		return 0
+		return m.told.Front.Horizon
 	}
-	return f.Clock - min(f.Clock, uint64(m.policy.AtLeast.Microseconds()))
+	return max(m.told.Front.Horizon, f.Clock-min(f.Clock, uint64(m.policy.AtLeast.Microseconds())))
 }
 
 // Synced notes that this node holds all that a peer at a cut did.
@@ -154,10 +164,8 @@ func (m *Machine) Synced(now time.Duration, peer Cut) {
 // Hear takes the latest of the cuts that are known here or to a peer, and forgets any that no longer holds.
 func (m *Machine) Hear(f *Facts, peer Told) {
 	if n := len(f.Policies); n > 0 && f.Policies[n-1] != m.policy {
-		m.pressed = m.policy.Issued != 0 // the policy that a node starts with is no new command
 		m.policy, m.policyAt, m.lookAt = f.Policies[n-1], f.Now, 0
 	}
-	m.pressed = m.pressed && f.Full
 	lead := time.Duration(f.Clock)*time.Microsecond - f.Now
 	if lead-skew > m.lead {
 		m.steppedAt = f.Now
@@ -172,7 +180,7 @@ func (m *Machine) Hear(f *Facts, peer Told) {
 		at := min(t.FrontAt, f.Clock)
 		if t.Front == m.told.Front {
 			m.told.FrontAt = max(m.told.FrontAt, at)
-		} else if m.told.Front.Before(t.Front) && f.Clock < at+uint64((Fresh+skew).Microseconds()) && m.holds(f, t.Front, f.Clock) {
+		} else if m.told.Front.Before(t.Front) && f.Clock < at+uint64((Fresh+skew).Microseconds()) && m.holds(f, t.Front, f.Clock) && !m.early(f, t.Front) {
 			m.told.Front, m.told.FrontAt = t.Front, at
 		}
 	}
@@ -199,11 +207,47 @@ func policyOf(f *Facts, c Cut) identity.Policy {
 	return identity.Policy{}
 }
 
-// surely returns a time that has surely come, by which this node may be the first to drop. A full disk waits for no grace,
-// so where its clock cannot be outvoted it goes by the authority's.
+// due reports whether this node has itself seen out the grace of a cut's policy, or has dropped by that policy already.
+func (m *Machine) due(f *Facts, c Cut) bool {
+	return c.Policy == m.told.Cut.Policy || f.Now >= m.policyAt+m.policy.Delay()
+}
+
+// early reports whether a cut's policy is still in its grace, by this node's wait and by the date too. The node then neither marks for
+// the cut nor follows a peer that has made it. A policy that is signed within another's grace puts its own in the place of that.
+func (m *Machine) early(f *Facts, c Cut) bool {
+	if m.due(f, c) {
+		return false
+	}
+	var last identity.Policy
+	for _, p := range f.Policies {
+		if p.Issued == c.Policy || last.Issued != 0 && within(p.Issued, last.Issued, last.Delay()) {
+			last = p
+		}
+	}
+	return within(f.Clock, last.Issued, last.Delay())
+}
+
+// hurried reports whether the latest policy skips its grace, and that would still be running.
+func (m *Machine) hurried(f *Facts) bool {
+	return m.policy.Now && within(f.Clock, m.policy.Issued, m.policy.Grace)
+}
+
+// grace returns how long a cut waits for other nodes.
+func (m *Machine) grace(f *Facts) time.Duration {
+	if m.hurried(f) {
+		return 0
+	}
+	return m.policy.Grace
+}
+
+// within reports whether two clocks are less than some time apart.
+func within(a, b uint64, d time.Duration) bool { return max(a, b)-min(a, b) < uint64(d.Microseconds()) }
+
+// surely returns a time that has surely come, by which this node may be the first to drop. One that is full or hurried does not
+// wait to see whether its clock is right, so where that cannot be outvoted it counts from the authority's.
 func (m *Machine) surely(f *Facts) uint64 {
-	if f.Full && f.Hosts < votingHosts {
-		return min(f.Clock, m.policy.Issued)
+	if (f.Full || m.hurried(f)) && f.Hosts < votingHosts {
+		return min(f.Clock, m.policy.Issued+uint64((f.Now-m.policyAt).Microseconds()))
 	}
 	return f.Clock
 }
@@ -216,24 +260,6 @@ func (m *Machine) mustRetreat(f *Facts) bool {
 
 // informed reports whether the node has had the time to hear what it missed while it was down.
 func (m *Machine) informed(f *Facts) bool { return f.Ready || f.Now > m.startedAt+Fresh }
-
-// Stands reports whether the latest policy keeps none of what this node's cut has dropped. That is so again if it is as tight as the
-// cut's own, whatever came between, so a node with no room to Retreat can be given some.
-func (m *Machine) Stands(f *Facts) bool {
-	cut := m.told.Cut
-	return cut == Cut{} || m.informed(f) && !m.policy.KeepsMoreThan(policyOf(f, cut).Retention) &&
-		m.holds(f, Cut{Policy: m.policy.Issued, Horizon: cut.Horizon}, f.Clock)
-}
-
-// Insists reports, once, that the latest policy has found the disk full, and bears the cut out. What an earlier one has dropped is then to go at once.
-func (m *Machine) Insists(f *Facts) bool {
-	insists := m.pressed && m.Stands(f)
-	m.pressed = m.pressed && !insists
-	return insists
-}
-
-// Retreating reports whether the node has yet to leave a cut that no longer holds.
-func (m *Machine) Retreating(f *Facts) bool { return m.task.Verb == Retreat || m.mustRetreat(f) }
 
 // goal returns the cut to mark for, or none.
 func (m *Machine) goal() Cut {
@@ -267,7 +293,13 @@ func (m *Machine) Advance(f *Facts) (start Task, cancel bool) {
 
 func (m *Machine) choose(f *Facts) Task {
 	goal := m.goal()
-	task := Task{Cut: goal, Policy: policyOf(f, goal), Strict: goal == m.told.Front && (m.marked != goal || !f.Ready)}
+	if goal != m.remaking {
+		m.remaking, m.remakes = goal, 0
+	}
+	task := Task{
+		Cut: goal, Policy: policyOf(f, goal),
+		Strict: goal == m.told.Front && (m.waitingFor != goal || !f.Ready), Exact: f.Ready && !f.Full && m.remakes < mostRemakes,
+	}
 	switch {
 	case m.unsettled:
 		task = Task{Verb: Settle, Cut: m.told.Cut}
@@ -278,11 +310,12 @@ func (m *Machine) choose(f *Facts) Task {
 		task = Task{Verb: Retreat, Cut: m.told.Cut}
 	case goal == Cut{}:
 		// A heal changes what is due and needs the processors, so the next cut waits for it, though not for ever.
-		calm := f.Now == m.calmAt || f.Now > m.calmAt+max(m.policy.Grace, time.Minute)
+		calm := f.Now == m.calmAt || f.Now > m.calmAt+max(m.grace(f), time.Minute)
 		if m.policy.Expires() && f.Now >= m.lookAt && (f.Ready && calm || f.Full) {
 			m.lookAt = f.Now + min(m.policy.Step/2, mostLookGap)
 			task = Task{Verb: Look, Cut: m.told.Cut, Policy: m.policy, Clock: m.surely(f)}
 		}
+	case goal != m.told.Front && m.early(f, goal):
 	case m.marked != goal:
 		// A node that is still filling would judge only a part. The rest would stay, and the others would take it back.
 		if (!f.Pulling || goal == m.told.Front) && (f.Ready || f.Full || !m.synced.Before(goal)) {
@@ -290,31 +323,24 @@ func (m *Machine) choose(f *Facts) Task {
 		}
 	case !m.synced.Before(goal) && f.Now <= m.syncedAt+Fresh:
 		task.Verb = Drop
-	case f.Full || m.mayLead(f):
+	case f.Full && (goal == m.told.Front || m.due(f, goal)) || m.mayLead(f):
 		task.Verb, task.Leads = Drop, true
 	case f.Now >= m.tendAt && !f.Pulling:
 		task.Verb = Tend
-	}
-	// A leader that has waited may have heard of the policy a little sooner than this node.
-	if left := m.policyAt + m.policy.Grace - f.Now; task.Verb == Drop && goal.Policy != m.told.Cut.Policy && left > Fresh {
-		task.Undoable = left + Fresh
 	}
 	return task
 }
 
 // mayLead reports whether this node may drop for the cut that it has marked, with no peer to follow.
 func (m *Machine) mayLead(f *Facts) bool {
-	grace, since := m.policy.Grace, m.steppedAt
-	if m.marked.Policy != m.told.Cut.Policy { // a typo can still be undone
-		since = max(since, m.policyAt)
-	}
-	if f.Hosts < votingHosts { // the clock may have stepped while the node was down
+	since := m.steppedAt
+	if f.Hosts < votingHosts && !m.hurried(f) { // the clock may have stepped while the node was down
 		since = max(since, m.startedAt)
 	}
-	if !f.Ready || since != 0 && f.Now < since+grace {
+	if !f.Ready || !m.due(f, m.marked) || since != 0 && f.Now < since+m.policy.Grace {
 		return false
 	}
-	patience := max(grace, Fresh) // and a node that marks at a third of this one's pace is not stuck
+	patience := max(m.grace(f), Fresh) // and a node that marks at a third of this one's pace is not stuck
 	return f.Now >= m.waitingSince+patience+2*m.markTook && !f.Pulling || m.told.Cut == m.told.Front && f.AllMarked(patience)
 }
 
@@ -324,6 +350,9 @@ func (m *Machine) Done(now time.Duration, proposed Cut, err error) {
 	if task.Verb == Mark {
 		m.markTook = now - m.taskAt
 	}
+	if errors.Is(err, ErrStale) {
+		m.remakes++
+	}
 	m.task, m.tendAt = Task{}, now+tendGap
 	m.failing = err != nil && !errors.Is(err, ErrStale) && !errors.Is(err, context.Canceled)
 	switch task.Verb {
@@ -332,9 +361,7 @@ func (m *Machine) Done(now time.Duration, proposed Cut, err error) {
 	case Settle:
 		m.unsettled = false
 	case Retreat:
-		if !errors.Is(err, errNotUndone) {
-			m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
-		}
+		m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
 	case Mark, Tend, Forget, Drop:
 		if m.marked = (Cut{}); err == nil && task.Verb == Drop {
 			m.told.Cut, m.told.Front, m.told.Next = task.Cut, later(m.told.Front, task.Cut), later(m.told.Next, task.Cut)

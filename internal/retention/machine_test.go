@@ -73,6 +73,7 @@ func TestAFullDiskGoesByThePolicysDateUnlessThreeHostsVote(t *testing.T) {
 	for hosts, age := range map[int]time.Duration{2: time.Hour + 10_000*time.Second, 3: time.Hour} {
 		n := newLoneNode(hosts, Cut{})
 		n.facts.Ready, n.facts.Full = false, true
+		n.facts.Policies[0].Now = true
 		wantAge(t, "with a full disk", n.run(time.Second), age, age+2*time.Second)
 	}
 }
@@ -157,62 +158,132 @@ func TestAnEarlierMarkingBecomesStrictOnANodeThatIsNotReady(t *testing.T) {
 	}
 }
 
-func TestARetreatThatFailsIsTriedAgainUntilAPolicyIsAsTight(t *testing.T) {
-	n := newLoneNode(3, Cut{})
-	n.run(2 * testGrace)
-	cut, tight := n.Told().Cut, n.facts.Policies[0]
-	n.facts.Policies = append(n.facts.Policies, identity.Policy{Issued: tight.Issued + 1, Loosened: tight.Issued + 1})
-	for _, stands := range []bool{false, false, true} {
-		if n.facts.Now += tendGap; stands {
-			n.facts.Policies = append(n.facts.Policies, identity.Policy{Retention: tight.Retention, Issued: tight.Issued + 2, Loosened: tight.Issued + 1})
-		}
-		task, _ := n.Advance(&n.facts)
-		if task.Verb == Forget {
-			n.Done(n.facts.Now, Cut{}, nil)
-			task, _ = n.Advance(&n.facts)
-		}
-		if task.Verb != Retreat || task.Cut != cut || n.Stands(&n.facts) != stands {
-			t.Fatalf("the task is %+v and Stands %t, want a Retreat and %t", task, n.Stands(&n.facts), stands)
-		}
-		n.Done(n.facts.Now, Cut{}, errNotUndone)
-		if task, _ := n.Advance(&n.facts); task.Verb != 0 {
-			t.Fatalf("%+v follows a failure at once", task)
-		}
+// sign adds a policy, dated now, that is as the last but for a change.
+func (n *loneNode) sign(change func(*identity.Policy)) identity.Policy {
+	p := n.facts.Policies[len(n.facts.Policies)-1]
+	p.Issued, p.Now = uint64(n.facts.Now.Microseconds()), false
+	change(&p)
+	n.facts.Policies = append(n.facts.Policies, p)
+	return p
+}
+
+func (n *loneNode) wantDrop(t *testing.T, when string, p identity.Policy, after time.Duration, want bool) {
+	t.Helper()
+	n.run(after)
+	if got := n.Told().Cut.Policy == p.Issued; got != want {
+		t.Errorf("%s, it has dropped: %t", when, got)
 	}
 }
 
-func TestOnlyAPolicyThatIsAsTightAndFindsTheDiskFullInsists(t *testing.T) {
-	for name, c := range map[string]struct{ further, looser, restarted, full, want bool }{
-		"the cut's own":      {full: true},
-		"known at the start": {further: true, restarted: true, full: true},
-		"with room":          {further: true},
-		"looser":             {further: true, looser: true, full: true},
-		"as tight":           {further: true, full: true, want: true},
-	} {
-		n := newLoneNode(3, Cut{Policy: 90_000 * second, Horizon: 80_000 * second})
-		if !c.restarted {
-			n.Hear(&n.facts, Told{})
+func TestAFullDiskWaitsOutAPolicysGrace(t *testing.T) {
+	for _, hosts := range []int{1, 3} {
+		n := newLoneNode(hosts, Cut{})
+		n.facts.Ready, n.facts.Full = false, true
+		p := n.sign(func(*identity.Policy) {})
+		n.wantDrop(t, "within the grace", p, testGrace-time.Second, false)
+		n.wantDrop(t, "after it", p, 2*time.Second, true)
+	}
+}
+
+func TestNowSkipsTheGraceOfItsOwnPolicyAlone(t *testing.T) {
+	for _, hosts := range []int{1, 3} {
+		n := newLoneNode(hosts, Cut{})
+		n.facts.AllMarked = func(within time.Duration) bool { return within <= Fresh } // one node is down
+		p := n.sign(func(p *identity.Policy) { p.Now = true })
+		n.wantDrop(t, "at once", p, time.Second, true)
+		n.run(testGrace)
+		was := n.Told().Cut
+		if n.run(testGrace / 2); n.Told().Cut != was {
+			t.Error("a later cut has not waited for the node that is down")
 		}
-		if next := n.facts.Policies[0]; c.further {
-			if next.Issued++; c.looser {
-				next.Claims, next.Loosened = next.Claims+1, next.Issued
-			}
-			n.facts.Policies = append(n.facts.Policies, next)
-		}
-		n.facts.Clock, n.facts.Full = uint64(n.facts.Now.Microseconds()), c.full
-		n.Hear(&n.facts, Told{})
+		p = n.sign(func(*identity.Policy) {})
 		n.facts.Full = true
-		if first, again := n.Insists(&n.facts), n.Insists(&n.facts); first != c.want || again {
-			t.Errorf("%s: it insists: %t, and then %t", name, first, again)
+		n.wantDrop(t, "within the next policy's grace", p, testGrace-time.Second, false)
+	}
+}
+
+func TestNowTrustsNoClockThatNoneCanOutvote(t *testing.T) {
+	n := newLoneNode(1, Cut{})
+	n.ahead = testGrace / 2
+	n.sign(func(p *identity.Policy) { p.Now = true })
+	wantAge(t, "with a fast clock", n.run(2*time.Second), time.Hour, time.Hour+3*time.Second)
+}
+
+func TestTheLatestPolicysGraceIsTheOneThatCounts(t *testing.T) {
+	n := newLoneNode(3, Cut{})
+	n.facts.Full = true
+	n.sign(func(*identity.Policy) {})
+	n.run(time.Second)
+	longer := n.sign(func(p *identity.Policy) { p.Grace = 24 * time.Hour })
+	if n.run(2 * testGrace); n.Told().Cut != (Cut{}) {
+		t.Errorf("after a grace of %v was signed, it is at %+v", longer.Grace, n.Told().Cut)
+	}
+	shorter := n.sign(func(p *identity.Policy) { p.Grace = 5 * time.Second })
+	n.wantDrop(t, "after a shorter grace", shorter, 6*time.Second, true)
+}
+
+// An earlier release cuts at once when its disk is full.
+func TestACutThatIsMadeWithinTheGraceIsFollowedOnlyAfterIt(t *testing.T) {
+	for _, grace := range []time.Duration{testGrace, 3 * testGrace} {
+		n := newLoneNode(3, Cut{})
+		p := n.sign(func(*identity.Policy) {})
+		cut := Cut{Policy: p.Issued, Horizon: 95_000 * second}
+		if n.run(time.Second); grace != p.Grace {
+			n.sign(func(p *identity.Policy) { p.Grace = grace })
+		}
+		follows := func() bool {
+			n.Hear(&n.facts, Told{Cut: cut, Front: cut, Next: cut})
+			return n.Told().Front == cut
+		}
+		if n.run(grace - 2*time.Second); follows() || n.Sealed(&n.facts) != 0 {
+			t.Errorf("within a grace of %v, it tells %+v and has sealed %d", grace, n.Told(), n.Sealed(&n.facts))
+		}
+		n.facts.Now += 3 * time.Second
+		n.facts.Clock = uint64(n.facts.Now.Microseconds())
+		if n.Machine = NewMachine(n.facts.Now, Cut{}); !follows() {
+			t.Errorf("after a grace of %v and a restart, it does not follow", grace)
 		}
 	}
 }
 
-func TestAFullDiskLeadsADropThatMayBeUndone(t *testing.T) {
+func TestACutIsSealedBeforeItIsMarkedFor(t *testing.T) {
 	n := newLoneNode(3, Cut{})
-	n.run(time.Second)
-	n.facts.Full = true
-	if task, _ := n.Advance(&n.facts); task.Verb != Drop || task.Undoable == 0 {
-		t.Errorf("the task is %+v", task)
+	n.sign(func(*identity.Policy) {})
+	n.run(testGrace - time.Second)
+	if n.Told().Next == (Cut{}) || n.Marked() || n.Sealed(&n.facts) != 0 {
+		t.Errorf("within the grace it tells %+v, has marked: %t, and has sealed %d", n.Told(), n.Marked(), n.Sealed(&n.facts))
+	}
+	n.facts.Now += time.Second
+	if task, _ := n.Advance(&n.facts); task.Verb != Mark || !task.Exact || n.Sealed(&n.facts) != task.Cut.Horizon {
+		t.Errorf("after it the task is %+v, and it has sealed %d", task, n.Sealed(&n.facts))
+	}
+}
+
+// A node that keeps coming back with old claims spoils every marking that must miss none.
+func TestOldClaimsThatKeepComingStopNoCut(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		n := newLoneNode(3, Cut{})
+		n.facts.AllMarked = func(time.Duration) bool { return false }
+		n.run(testGrace + time.Second)
+		cut, markings := n.Told().Next, 0
+		n.facts.AllMarked = func(time.Duration) bool { return true }
+		for range 20 {
+			if follows {
+				n.Hear(&n.facts, Told{Cut: cut, Front: cut, Next: cut})
+				n.Synced(n.facts.Now, cut)
+			}
+			var err error
+			task, _ := n.Advance(&n.facts)
+			if task.Verb == Mark {
+				markings++
+			}
+			if task.Cut == cut && task.Verb != Settle && (task.Exact || task.Strict) {
+				err = ErrStale
+			}
+			n.Done(n.facts.Now, Cut{}, err)
+		}
+		if n.Told().Cut != cut || markings != mostRemakes {
+			t.Errorf("following: %t; after %d more markings it is at %+v", follows, markings, n.Told().Cut)
+		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -24,8 +23,6 @@ type Needed struct {
 	// Lone is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
 	Lone    []store.Prefix
 	Awaited Awaited
-	// Away, if set, reports the nodes that this one is out of touch with. The copies of their pending claims stay.
-	Away func(node string) bool
 }
 
 var errRecordsMissing = errors.New("some claims' enrolments are not known, so neither are their counts")
@@ -42,6 +39,8 @@ type pending struct {
 	tainted atomic.Bool
 	// edition is that of the records which it counts by.
 	edition uint64
+	// recounted is set once those have changed, so that a marking made now might keep less.
+	recounted bool
 	// Of the claims before the horizon, judged were there as it began, and the vouched have since come from peers that are at the
 	// cut already. The rest it has missed. It has spared some of the judged, whatever the policy says.
 	judged, missed, spared uint64
@@ -97,7 +96,7 @@ func (w widening) Err() error {
 	return w.Context.Err()
 }
 
-// lapsesAt says which mere copies in the pool go with a cut.
+// lapsesAt says which mere copies in the pool no longer keep their parents at a cut.
 func (c *Collector) lapsesAt(cut Cut) func(clock uint64) bool {
 	return func(clock uint64) bool { return clock < cut.Horizon && !c.restores.running(c.policy()) }
 }
@@ -105,7 +104,7 @@ func (c *Collector) lapsesAt(cut Cut) func(clock uint64) bool {
 // spare keeps what the claims that have come need, the parents of pending claims, and whatever else is needed.
 func (p *pending) spare(ctx context.Context, v survey, awaited []uint64) (err error) {
 	if v.State.Edition != p.edition {
-		p.edition = v.State.Edition
+		p.edition, p.recounted = v.State.Edition, true
 		p.marking.Reconsider()
 	}
 	for _, seq := range awaited {
@@ -173,7 +172,8 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 	})
 	if err != nil {
 		return err
-	} else if p.missed*missedShare > p.judged || p.strict && p.missed > 0 && !c.restores.running(task.Policy) {
+	}
+	if p.missed*missedShare > p.judged || (p.strict || task.Exact) && p.missed > 0 && !c.restores.running(task.Policy) {
 		return ErrStale
 	}
 	for _, lone := range needed.Lone {
@@ -181,48 +181,37 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 			p.spared++
 		}
 	}
-	return p.drop.CatchUp(ctx)
+	err = p.drop.CatchUp(ctx)
+	if err == nil && task.Exact && (p.recounted || p.marking.KeepsTooMuch()) {
+		return ErrStale
+	}
+	return err
 }
 
 // drop returns as soon as the claims have gone, which peers should hear of. Making that durable takes longer, and is left to settle.
-func (c *Collector) drop(ctx context.Context) error {
+func (c *Collector) drop(ctx context.Context, leads bool) error {
 	p := c.pending.Load()
 	p.await()
-	if err := p.drop.Commit(ctx, noteOf(p.cut, p.heeded.Merge(p.awaited))); err != nil {
+	spared := p.heeded
+	if leads || spared.Fits(p.awaited) { // to join spans now would spare what the lab has dropped
+		spared = spared.Merge(p.awaited)
+	}
+	if err := p.drop.Commit(ctx, noteOf(p.cut, spared)); err != nil {
 		return err
 	}
+	c.spared.Store(&spared)
 	c.unjudged.Store(p.missed + p.spared)
 	c.droppedAt, c.reported = time.Now(), ""
 	return nil
 }
 
-// clearPool discards the mere copies that go with a cut. A node that is away cannot replace its own by lasting ones, so those stay
-// for a later cut to judge.
-func (c *Collector) clearPool(cut Cut, away func(node string) bool) (discarded int, err error) {
-	lapses, kept := c.lapsesAt(cut), map[claim.ID]bool{}
-	if away != nil {
-		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
-			if p.Copy && lapses(p.ID.Clock()) && away(p.Node) {
-				kept[p.ID] = true
-			}
-			return true
-		})
+func (c *Collector) settle() error {
+	p, err := c.pending.Load(), c.store.Settle()
+	if dropped := p.marking.Doomed.Len(); dropped > 0 {
+		c.log.Info("collected", "horizon", timeOf(p.cut.Horizon), "dropped", dropped, "older_kept", p.judged-dropped, "took", p.took.Round(time.Millisecond))
 	}
-	if err != nil {
-		return 0, err
+	if errors.Is(err, store.ErrFull) { // the store makes it durable once it has taken the room back
+		return nil
 	}
-	return c.store.DiscardCopies(func(id claim.ID) bool { return lapses(id.Clock()) && !kept[id] })
-}
-
-func (c *Collector) settle(away func(node string) bool) error {
-	p, settled := c.pending.Load(), c.store.Settle()
-	if errors.Is(settled, store.ErrFull) { // the store makes it durable once it has taken the room back
-		settled = nil
-	}
-	orphans, err := c.clearPool(p.cut, away)
-	if dropped := p.marking.Doomed.Len(); dropped+uint64(orphans) > 0 {
-		c.log.Info("collected", "horizon", timeOf(p.cut.Horizon), "dropped", dropped, "older_kept", p.judged-dropped,
-			"pending_dropped", orphans, "took", p.took.Round(time.Millisecond))
-	}
-	return errors.Join(settled, err)
+	return err
 }

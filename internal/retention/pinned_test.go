@@ -51,7 +51,7 @@ func TestARetractionAfterTheMarkingPinsTheFindingsThatItRaises(t *testing.T) {
 			if c.retract {
 				say(ada, claim.Claim{Kind: claim.Retract, Body: "mistaken", Parents: crashes[1:]})
 			}
-			if err := collector.drop(t.Context()); err != nil {
+			if err := collector.drop(t.Context(), false); err != nil {
 				t.Fatal(err)
 			}
 			if held, err := s.Held(witnesses); err != nil || held[0] != c.want || held[1] != c.want {

@@ -30,8 +30,8 @@ type Sweep struct {
 	Lone, Awaited []Prefix
 	// Meanwhile runs between the marking and the drop.
 	Meanwhile func()
-	// Strict is that of retention.Task.
-	Strict bool
+	// Strict and Exact are those of retention.Task.
+	Strict, Exact bool
 }
 
 // These are set in retention_test.go.
@@ -219,7 +219,7 @@ func TestANewPolicyStopsACollection(t *testing.T) {
 	w.holds(s, "the claim", true, old)
 }
 
-func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
+func TestACutLeavesThePoolAlone(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
 	s, absent, awaited := w.open(fs), w.observe(1, "absent"), w.observe(1, "awaited")
@@ -231,12 +231,12 @@ func TestOnlyOtherNodesOldOrphansExpire(t *testing.T) {
 	_, err := s.Ingest(blocksOf(others, returned), IngestOptions{Source: 2})
 	must(t, errors.Join(err, s.compactPool(t.Context())))
 	s = w.open(fs.Kill())
-	w.equal("the collection", collect(t, s, sweep), outcome{Kept: 1, Orphans: 2})
+	w.equal("the collection", collect(t, s, sweep), outcome{Kept: 1})
 	_, err = s.Ingest(blocksOf(absent), IngestOptions{})
 	must(t, err)
 	settle(t, s)
 	w.holds(s, "what waited", true, own, retraction, recent)
-	w.holds(s, "another's copy", false, others, returned)
+	w.holds(s, "another's copy", false, others)
 }
 
 func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
@@ -326,7 +326,7 @@ func TestAFindingThatWasReadDoesNotKeepItsMomentInMemory(t *testing.T) {
 }
 
 // Its agent was told that it is stored, not that it is pending, and its parent will never come again.
-func TestAnOwnClaimThatDamageOrphanedExpires(t *testing.T) {
+func TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
 	s, root := w.open(fs), w.observe(0, "x")
 	ingest(t, s, root, w.relay(0, root))
@@ -337,8 +337,9 @@ func TestAnOwnClaimThatDamageOrphanedExpires(t *testing.T) {
 	sweep := sweepTo(w.now(), 2)
 	ingest(t, s, w.observe(1, "y"))
 	collect(t, s, sweep)
-	w.equal("pending after a collection", s.Stats().Pending, uint64(0))
-	must(t, s.Close())
+	w.equal("pending after a collection", s.Stats().Pending, uint64(1))
+	_, err := s.PurgePending("")
+	must(t, errors.Join(err, s.Close()))
 	w.equal("pending after a restart", w.open(fs).Stats().Pending, uint64(0))
 }
 
@@ -362,6 +363,44 @@ func TestAMarkingThatHasMissedManyOldClaimsIsMadeAgain(t *testing.T) {
 	sweep.Meanwhile = func() { ingest(t, s, late) }
 	w.equal("the outcome", Collect(t.Context(), s, sweep), ErrStale)
 	w.holds(s, "the claim", true, old)
+}
+
+// Whatever comes after it, an exact marking either keeps just what a later one does, or is made again.
+func TestExactMarkingsAgreeWheneverTheyBegin(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, []int{3, 12}[seed%2])
+		early, late := w.open(disktest.New()), w.open(disktest.New())
+		publish := func(claims ...*made) {
+			ingest(t, early, claims...)
+			ingest(t, late, claims...)
+		}
+		for round := range 20 {
+			publish(w.episode(60)...)
+			old, sweep := w.observe(1, fmt.Sprint("late ", round)), sweepTo(w.now(), uint32(seed%4))
+			sweep.Exact = true
+			sweep.Meanwhile = func() {
+				publish(w.episode(10)...)
+				switch round % 5 {
+				case 0:
+					w.withdraw()
+					early.SignersChanged()
+					late.SignersChanged()
+				case 1:
+					publish(old)
+				}
+			}
+			if round%5 != 1 {
+				publish(old)
+			}
+			err := Collect(t.Context(), early, sweep)
+			if sweep.Meanwhile = nil; errors.Is(err, ErrStale) {
+				err = Collect(t.Context(), early, sweep)
+			}
+			must(t, errors.Join(err, Collect(t.Context(), late, sweep)))
+			w.equal("what the two keep", left(t, early, sweep), left(t, late, sweep))
+			w.judgeCollection(late, sweep)
+		}
+	})
 }
 
 func TestAMarkingAllowsForWithdrawalsThatComeAfterIt(t *testing.T) {
@@ -389,13 +428,13 @@ func TestAnAdoptedOrphanOutlivesAPowerCutAndItsHorizon(t *testing.T) {
 	_, err := s.Ingest(blocksOf(adopted, mere), IngestOptions{Copy: true})
 	must(t, errors.Join(err, s.Adopt([]claim.ID{adopted.id, absent.id}), s.Sync()))
 	s = w.open(fs.Crash(nil))
-	w.equal("the collection", collect(t, s, sweepTo(w.now(), 2)), outcome{Orphans: 1})
+	w.equal("the collection", collect(t, s, sweepTo(w.now(), 2)), outcome{})
 	ingest(t, s, absent)
 	w.holds(s, "the adopted claim", true, adopted)
 }
 
 // Damage can bring dropped records back, and those whose parents have gone then wait as copies.
-func TestACopyThatGoesWithTheHorizonKeepsNoParent(t *testing.T) {
+func TestAnOldCopyKeepsNoParent(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s, absent := w.open(disktest.New()), w.observe(0, "absent")
 	var parents, copies []*made

@@ -8,7 +8,6 @@ import (
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -59,15 +58,11 @@ func (s *Store) Reclaim(ctx context.Context) error {
 }
 
 func (s *Store) reclaim(ctx context.Context) error {
-	for {
-		err := s.compactor.Reclaim(ctx, func() bool { return s.awaitingRoom.Load() > 0 || s.Unwritable() != nil })
-		if !errors.Is(err, errUndoable) {
-			return s.health.judgeWrite(err)
-		} else if err := pause.For(ctx, undoLookGap); err != nil {
-			return err
-		}
-	}
+	urgent := func() bool { return s.awaitingRoom.Load() > 0 || s.Unwritable() != nil || s.Full() }
+	return s.health.judgeWrite(s.compactor.Reclaim(ctx, urgent))
 }
+
+func (s *Store) isSound(r blocklog.Record) bool { return s.checker.isSigned(r.Block) }
 
 // compactHost implements compact.Host.
 type compactHost struct{ *Store }
@@ -113,15 +108,12 @@ func (s compactHost) Record(fn func() (*compact.Gone, error)) (err error) {
 }
 
 func (s compactHost) ReclaimLog(ctx context.Context) error {
-	if err := s.mayReclaim(); err != nil {
-		return err
-	}
 	_ = s.Settle() // if that finds no room, the log goes first
 	s.checkpoints.mu.Lock()
 	err := errors.Join(s.health.writeErr(), s.checkpoints.logDrop())
 	s.checkpoints.mu.Unlock()
 	if err == nil {
-		err = s.reclaimLog(ctx)
+		err = s.health.judgeWrite(s.log.Reclaim(ctx, s.isSound))
 	}
 	if err != nil {
 		return err

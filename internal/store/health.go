@@ -28,7 +28,7 @@ var (
 var errClosed = errors.New("closed")
 
 // FullRemedy says what frees a full disk.
-const FullRemedy = "give it room, or have it delete for good with `echomem retain` (the same command again, if that has left it full)"
+const FullRemedy = "give it room, or have it delete old claims for good with `echomem retain --now`"
 
 type fullError struct{}
 
@@ -75,6 +75,8 @@ type health struct {
 	logBytes  func() int64
 	reserving sync.Mutex
 	reserved  atomic.Int64 // bytes
+	// crowded is set while the disk has too little room for publishes.
+	crowded atomic.Bool
 
 	probing sync.Mutex
 }

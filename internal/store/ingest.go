@@ -44,7 +44,7 @@ type IngestOptions struct {
 	// Source says where the blocks came from, for Runs. One that waits in the pool keeps it until the store is closed.
 	Source uint64
 
-	// Copy says that the blocks were not published here, as a Source does too. See DiscardCopies.
+	// Copy says that the blocks were not published here, as a Source does too.
 	Copy bool
 	// Admit, if set, is asked as the writer about each block that is not held. Those that it rejects are refused with ErrNotAdmitted.
 	Admit func(clock uint64) bool
@@ -88,6 +88,9 @@ func (c *Checked) Drop() { c.batch.finish() }
 // After an error, such as ErrFull, some blocks may have been taken; ingesting
 // them again is safe. It keeps no reference to the blocks.
 func (s *Store) Ingest(blocks []claim.Block, o IngestOptions) ([]Result, error) {
+	if o.SignedHere && s.health.measureRoom() {
+		return nil, ErrFull
+	}
 	b := s.start(blocks, o, false)
 	s.take(&intake{batch: b})
 	results, err := s.outcome(b)
@@ -168,6 +171,11 @@ func (s *Store) write(fn func(*writer) error) error {
 
 // afterWrite wakes the workers that a write has left work for, and reports whether the next must wait for a checkpoint.
 func (s *Store) afterWrite() (mustWait bool) {
+	if s.writer.shed.CompareAndSwap(true, false) {
+		s.compactionOwed.Store(true)
+		s.changes.signal() // a reader may be waiting for the copy to be accepted
+		signal(s.wantRelease)
+	}
 	if s.pool.HasReady() || s.pool.Wasteful(s.leastPoolGarbage()) {
 		signal(s.wantRelease)
 	}

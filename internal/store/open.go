@@ -57,9 +57,13 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
+	s.workers.Go(func() { s.receipts.keepFlushed(ctx) })
+	if err := s.takeBackHidden(ctx); err != nil { // before anything is reclaimed
+		return nil, errors.Join(err, s.Close())
+	}
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.scrub(ctx) })
-	s.workers.Go(func() { s.receipts.keepFlushed(ctx) })
+	s.workers.Go(func() { s.health.watchRoom(ctx) })
 	if o.CompressLog {
 		s.workers.Go(func() { s.compressLog(ctx) })
 	}
@@ -125,7 +129,7 @@ func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHas
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.openReserve() // the store opens all the same
 	defer s.writer.tally.Replayed()
-	if err := errors.Join(s.loadLeftOut(), s.loadUndo()); err != nil {
+	if err := s.loadLeftOut(); err != nil {
 		return nil, false, err
 	}
 	s.warm()

@@ -2,13 +2,25 @@ package store
 
 import (
 	"cmp"
-	"context"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/pool"
 )
 
-// This file is about which pending claims stay for good: those that were published here or adopted, and not mere copies.
+// This file is about whose a pending claim is. One that was published here or adopted keeps its parents however old it is,
+// and is always accepted once they have come. A mere copy does neither once it is old.
+
+// Expired reports whether a mere copy, whose parents have all come, would be dropped if it were accepted. It is given their seqs,
+// and the latest clock of the copy and of what waits for it. It runs as the writer.
+type Expired = func(w *pool.Waiting, parents []uint64, clock uint64) bool
+
+// SetExpired has the copies that fn picks leave the pool without being accepted.
+func (s *Store) SetExpired(fn Expired) { s.writer.expired.Store(&fn) }
+
+func (w *writer) hasExpired(waiting *pool.Waiting, parents []uint64) bool {
+	expired := w.expired.Load()
+	return waiting.Mere() && expired != nil && (*expired)(waiting, parents, max(waiting.ID.Clock(), w.pool.LatestWaiter(&waiting.ID)))
+}
 
 // eachOrphan calls fn for the blocks in the pool, until an error.
 func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
@@ -46,27 +58,6 @@ func (s *Store) adoptPending(results []Result) error {
 		return nil
 	}
 	return s.Adopt(ids)
-}
-
-// DiscardCopies takes out of the pool the mere copies whose ids are picked, and returns how many.
-func (s *Store) DiscardCopies(picked func(claim.ID) bool) (discarded int, err error) {
-	s.custody.Lock()
-	defer s.custody.Unlock()
-	var ids []claim.ID
-	err = s.eachOrphan(func(w *pool.Waiting) error {
-		if w.Mere() && picked(w.ID) {
-			ids = append(ids, w.ID)
-		}
-		return nil
-	})
-	if len(ids) == 0 || err != nil {
-		return 0, err
-	}
-	if err := s.writer.turn(func(*writer) error { discarded = s.pool.Discard(ids); return nil }); err != nil {
-		return 0, err
-	}
-	s.changes.signal()
-	return discarded, s.compactPool(context.Background())
 }
 
 // Adopt makes those of some claims that are pending stay as if they had been published here. That is durable after the next Sync.

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
-func TestACopyThatIsPublishedHereOutlastsTheHorizon(t *testing.T) {
+func TestACopyThatIsPublishedHereIsAcceptedHoweverOld(t *testing.T) {
 	w, fs := newWorld(t, 1, 2), disktest.New()
 	s, parent := w.open(fs), w.observe(0, "s")
 	published, mere := w.relay(0, parent), w.relay(1, parent)
@@ -16,9 +16,35 @@ func TestACopyThatIsPublishedHereOutlastsTheHorizon(t *testing.T) {
 	ingest(t, s, published)
 	must(t, s.Close())
 	s = w.open(fs)
-	discarded, err := s.DiscardCopies(func(claim.ID) bool { return true })
-	must(t, err)
-	w.equal("copies discarded", discarded, 1)
-	_, err = s.Claim(published.id)
-	must(t, err)
+	collect(t, s, sweepTo(w.now(), 2))
+	ingest(t, s, parent)
+	w.holds(s, "the published claim", true, published)
+	w.holds(s, "the copy", false, mere)
+}
+
+// Each claim may have been accepted elsewhere, and have expired there, while its copy waited here.
+func TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := w.open(fs)
+	lone, counted, second, witness := w.observe(0, "lone"), w.observe(0, "counted"), w.observe(1, "counted"), w.observe(0, "stays")
+	conclusion, awaited, cited := w.derive(0, "stays", witness), w.relay(2, lone), w.relay(0, lone)
+	expired := []*made{w.relay(1, lone), w.derive(1, "alone", lone)}
+	kept := []*made{w.relay(2, counted), w.retract(0, lone), w.derive(1, "stays", lone), awaited, cited}
+	sweep := sweepTo(w.now(), 2)
+	sweep.Awaited = []Prefix{Prefix(awaited.id[:])}
+	fromPeer := func(claims ...*made) {
+		_, err := s.Ingest(blocksOf(claims...), IngestOptions{Source: 2})
+		must(t, errors.Join(err, s.tendPool(t.Context())))
+	}
+	fromPeer(append(expired, kept...)...)
+	w.equal("the collection", collect(t, s, sweep), outcome{})
+	young := []*made{w.relay(3, lone), w.relay(3, cited)}
+	fromPeer(young...)
+	fromPeer(witness, conclusion, second, counted, lone)
+	for _, s := range []*Store{s, w.open(fs.Kill())} {
+		settle(t, s)
+		w.holds(s, "a copy that the policy keeps", true, append(kept, young...)...)
+		w.holds(s, "one that it drops", false, expired...)
+		w.equal("pending", s.Stats().Pending, uint64(0))
+	}
 }

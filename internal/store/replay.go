@@ -198,7 +198,7 @@ func (w *writer) planStored(p *plan, b *batch, piece *piece) error {
 		orphan, err := w.enter(p, c, nil)
 		if orphan {
 			// The record stays in the log whatever the pool says, and TakeLeftOut finds it.
-			// Nobody was told that it is pending, so it may go with the horizon, as a copy does.
+			// Nobody was told that it is pending, so it counts as a copy.
 			c.copy = true
 			if err = w.hold([]*candidate{c}); disk.IsUnwritable(err) {
 				c.refuse(err)

@@ -1,17 +1,23 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 // A store of some size keeps a reserve on its disk, and gives it up when the disk
 // fills. It then takes no claims until it has the reserve back, so the room serves
 // for the records that end the trouble, and for collecting.
+//
+// It refuses its own node's publishes while there is still about as much room again, and goes on taking its peers' claims.
+// So a lab whose disks fill together stays in step, and answers reads.
 const (
 	reserveName = "reserve"
 	// The reserve grows in pieces, by one for each so many of log. The list of dropped records takes less than that.
@@ -22,6 +28,26 @@ const (
 	// probeBytes is more than the writer appends at once.
 	probeBytes = 2 << 20
 )
+
+// Full reports whether the disk has no room for publishes. It never waits.
+func (s *Store) Full() bool { return s.health.crowded.Load() || s.Unwritable() == ErrFull }
+
+// measureRoom reports whether the disk is crowded. One that cannot say how much is free is not.
+func (h *health) measureRoom() (crowded bool) {
+	if reserve := h.reserveWanted(); reserve > 0 {
+		free, err := h.fs.Free(h.dir)
+		crowded = err == nil && free < uint64(reserve+probeBytes)
+	}
+	h.crowded.Store(crowded)
+	return crowded
+}
+
+// watchRoom keeps Full true to the disk while nothing is published.
+func (h *health) watchRoom(ctx context.Context) {
+	for pause.For(ctx, time.Second) == nil {
+		h.measureRoom()
+	}
+}
 
 // DiskFilled tells the store that a write beside it found no room. It then acts as if the write had been its own.
 func (s *Store) DiskFilled(cause error) { _ = s.health.block(cause) }

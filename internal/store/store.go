@@ -85,7 +85,6 @@ type Store struct {
 	poolLoss, doubt error
 
 	upgrade *upgrade
-	undo    undo
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
 	// marking is held while leftOut and its file change together.
@@ -164,7 +163,7 @@ type Stats struct {
 	Claims, Pending, Findings, Duplicates, Refused uint64
 	PendingBytes, LogBytes, IndexBytes             int64
 	DiskFree                                       uint64
-	Full                                           bool // the last write found no room
+	Full                                           bool // as Store.Full
 }
 
 // Stats returns the store's present figures.
@@ -175,6 +174,6 @@ func (s *Store) Stats() Stats {
 		Claims: m.ledger.Held(), Findings: m.tally.Findings, Pending: uint64(waiting.Blocks),
 		Duplicates: s.duplicates.Load(), Refused: s.refused.Load(),
 		PendingBytes: waiting.Charged, LogBytes: s.log.Bytes(), IndexBytes: s.db.DiskBytes(),
-		DiskFree: free, Full: s.Unwritable() == ErrFull,
+		DiskFree: free, Full: s.Full(),
 	}
 }

@@ -32,6 +32,10 @@ type writer struct {
 	leaveOut   func() error
 	generation uint64 // the seq at which the columns' last generation ended
 
+	expired atomic.Pointer[Expired]
+	// shed is set when a copy has left the pool as expired, which a restart undoes until the pool is compacted.
+	shed atomic.Bool
+
 	runs    runs
 	waiting atomic.Int32 // for mu
 	// While the index is behind the log, nothing may be added to the log. Changed under mu.
@@ -96,30 +100,36 @@ func (w *writer) prefetch(c *candidate) {
 
 // enter adds a block to the plan, unless it is a duplicate, an orphan or not admitted.
 func (w *writer) enter(p *plan, c *candidate, admit func(clock uint64) bool) (orphan bool, err error) {
+	fit, orphan, err := w.examine(p, c, admit)
+	if fit {
+		p.add(c)
+	}
+	return orphan, err
+}
+
+// examine finds a block's parents, and reports whether it is fit for the plan or else an orphan.
+func (w *writer) examine(p *plan, c *candidate, admit func(clock uint64) bool) (fit, orphan bool, err error) {
 	seq, held, err := w.find(p, &c.ID, &c.hints[0])
 	if held || err != nil {
 		c.result.Status, c.result.Seq = Duplicate, seq
-		return false, err
+		return false, false, err
 	}
 	if admit != nil && !admit(c.ID.Clock()) {
 		c.refuse(ErrNotAdmitted)
-		return false, nil
+		return false, false, nil
 	}
 	for i, seq := range c.Parents {
 		if w.ledger.Holds(seq) {
 			continue
 		}
 		if c.Parents[i], held, err = w.find(p, &c.Claim.Parents[i], &c.hints[1+i]); err != nil {
-			return false, err
+			return false, false, err
 		} else if !held {
 			c.Parents[i], c.result.Missing = ledger.Unknown, append(c.result.Missing, c.Claim.Parents[i])
 		}
 	}
-	if len(c.result.Missing) > 0 {
-		return true, nil
-	}
-	p.add(c)
-	return false, nil
+	orphan = len(c.result.Missing) > 0
+	return !orphan, orphan, nil
 }
 
 // find looks among the planned and the accepted.
@@ -235,12 +245,18 @@ func (w *writer) release() (err error) {
 		c.source = waiting.Source
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
-		if orphan, err := w.enter(p, c, nil); err != nil {
+		switch fit, orphan, err := w.examine(p, c, nil); {
+		case err != nil:
 			return err
-		} else if orphan {
+		case orphan:
 			taken = taken[:len(taken)-1]
 			w.pool.Park(slot, c.result.Missing)
-		} else {
+		case !fit:
+			w.pool.Arrived(&c.ID)
+		case w.hasExpired(waiting, c.Parents):
+			w.shed.Store(true)
+		default:
+			p.add(c)
 			w.pool.Arrived(&c.ID)
 		}
 	}

@@ -47,11 +47,14 @@ type audit struct {
 	dials           backoff
 }
 
-// A lot is claims of one origin. If adopt is set, a mere copy of them would go with the next cut, so their holder must keep them for good.
+// A lot is claims of one origin. If old is set, they last here and are from before the horizon.
 type lot struct {
-	ids   []claim.ID
-	adopt bool
+	ids []claim.ID
+	old bool
 }
+
+// keepsOldCopies is the feature level of the first release in which a cut discards no copy. Any other must adopt an old claim.
+const keepsOldCopies = 3
 
 // A pass goes once over the open claims with one peer, a page at a time.
 type pass struct {
@@ -87,17 +90,16 @@ func (c *Copies) auditDue(cause bool) bool {
 
 // beginAudit lists the pending claims that were published here or adopted, and the copies of those whose node has left the
 // roster. If listed is not nil, those claims count as lone until they are vouched for, and it is then told how many the last audit left.
-//
-// A claim that lasts here gets a lasting second copy once the horizon has passed it, since a mere one then goes.
 func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	a, r, horizon := &c.audit, c.links.Roster(), c.host.Own().Horizon
 	a.listing, a.beganAt, a.roster, a.horizon = true, c.links.Now(), r.Hash, horizon
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
 		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
-		return ours && (listed != nil || p.ID.Clock() >= horizon) // a peer would soon drop an older one again
+		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
+		return ours && (listed == nil || p.ID.Clock() >= horizon)
 	}
-	byOrigin, adopted, before := map[string][]claim.ID{}, map[string][]claim.ID{}, map[*peer]uint64{}
+	byOrigin, old, before := map[string][]claim.ID{}, map[string][]claim.ID{}, map[*peer]uint64{}
 	for _, p := range c.peers {
 		before[p] = p.vouched
 	}
@@ -105,7 +107,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	c.links.Work(func() {
 		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
 			if !p.Copy && p.ID.Clock() < horizon {
-				adopted[p.Origin] = append(adopted[p.Origin], p.ID)
+				old[p.Origin] = append(old[p.Origin], p.ID)
 			} else if answersFor(p) {
 				byOrigin[p.Origin] = append(byOrigin[p.Origin], p.ID)
 			}
@@ -116,7 +118,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 			return
 		}
 		stillOpen := a.lone()
-		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(adopted, true)...), nil
+		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(old, true)...), nil
 		for _, p := range c.peers {
 			p.vouched, p.polled = p.vouched-min(p.vouched, before[p]), false
 		}
@@ -126,9 +128,9 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	})
 }
 
-func lots(byOrigin map[string][]claim.ID, adopt bool) (all []lot) {
+func lots(byOrigin map[string][]claim.ID, old bool) (all []lot) {
 	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
-		all = append(all, lot{byOrigin[origin], adopt})
+		all = append(all, lot{byOrigin[origin], old})
 	}
 	return all
 }
@@ -188,7 +190,8 @@ func (c *Copies) makePage(s *pass) {
 	if s.sending && s.at == 0 {
 		most = firstPage
 	}
-	page := &wire.Confirm{Cut: c.host.Own(), Adopt: c.audit.open[s.origin].adopt, IDs: slices.Clone(ids[:min(len(ids), most)])}
+	adopt := c.audit.open[s.origin].old && s.peer.link.Peer().Level < keepsOldCopies
+	page := &wire.Confirm{Cut: c.host.Own(), Adopt: adopt, IDs: slices.Clone(ids[:min(len(ids), most)])}
 	if s.busy = true; !s.sending {
 		s.page = page
 		return

@@ -65,7 +65,7 @@ func (c *Copies) askWaiting(p *peer) {
 	var parents []claim.ID
 	most := maxBytes
 	for _, r := range p.waiting {
-		next, adopt := r.next(confirm.Cut.Horizon)
+		next, adopt := r.next()
 		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && adopt != confirm.Adopt {
 			break
 		}

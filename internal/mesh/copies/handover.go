@@ -2,6 +2,7 @@ package copies
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -69,15 +70,19 @@ func (c *Copies) list(r *Request) {
 		if r.listing = false; err != nil {
 			r.dueAt = c.links.After(relistAfter)
 		} else if !r.over {
+			r.lasting = len(lasting)
+			if r.drain { // the young copies are adopted too. An old one's claim may have expired, so it stays a copy.
+				slices.SortFunc(mere, func(a, b claim.ID) int { return b.Compare(a) })
+				r.lasting += sort.Search(len(mere), func(i int) bool { return mere[i].Clock() < c.host.Own().Horizon })
+			}
 			r.begin(append(lasting, mere...), c.host.Head())
-			r.unlisted, r.lasting, r.needs = false, len(lasting), slices.Repeat([]wire.Holding{wire.Pooled}, len(r.ids))
+			r.unlisted, r.needs = false, slices.Repeat([]wire.Holding{wire.Pooled}, len(r.ids))
 		}
 	})
 }
 
-// next returns the indexes that may share a Confirm, and whether they are to be adopted. It gives up the mere copies
-// from before a horizon, which the pool is about to lose.
-func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
+// next returns the indexes that may share a Confirm, and whether they are to be adopted.
+func (r *Request) next() (indexes []int, adopt bool) {
 	if !r.handover {
 		return r.open, false
 	} else if !r.level {
@@ -85,6 +90,5 @@ func (r *Request) next(horizon uint64) (indexes []int, adopt bool) {
 	} else if n, _ := slices.BinarySearch(r.open, r.lasting); n > 0 {
 		return r.open[:n], true
 	}
-	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.ids[i].Clock() < horizon })
-	return r.open, r.drain
+	return r.open, false
 }

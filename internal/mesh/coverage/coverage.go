@@ -51,8 +51,6 @@ type Table struct {
 	trusted, unproven bool
 	// duplicated is set while another process has this node's key. Neither knows what the other has acknowledged.
 	duplicated bool
-	// hiding is set while the node has claims that the lab wants back, and cannot yet show them.
-	hiding bool
 	// admitted is set once the node has been level with the lab at a moment after since. metReady is set if it has
 	// been with a ready peer.
 	admitted, metReady bool
@@ -143,7 +141,7 @@ func (t *Table) Ages(now time.Duration) []byte {
 		if rank == t.roster.Rank {
 			at, untrusted = now, !t.trusted || t.unproven || t.duplicated
 		}
-		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit && !t.hiding {
+		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
 			if t.ages[rank] = byte(age); untrusted {
 				t.ages[rank] |= untrustedBit
 			}
@@ -206,17 +204,6 @@ func (t *Table) Duplicate(running bool) {
 	t.duplicated = running
 	t.change()
 }
-
-// Hide says whether this node has claims that the lab wants back, and cannot yet show them. While it has, it gives no answers and no watermarks.
-func (t *Table) Hide(hiding bool) {
-	if t.hiding != hiding {
-		t.hiding = hiding
-		t.change()
-	}
-}
-
-// Hiding is the last word of Hide.
-func (t *Table) Hiding() bool { return t.hiding }
 
 // Assume admits this node as it is, and excuses all others until they return. The id must be later than any earlier one.
 func (t *Table) Assume(id uint64) {

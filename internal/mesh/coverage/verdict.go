@@ -114,8 +114,6 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	}
 	wasReady := t.verdict.Ready
 	switch {
-	case t.hiding:
-		v.Reason = "it has yet to take back the claims that the policy keeps again; if its disk is full, give it room"
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
 	case !t.admitted && n.unmet == 0 && n.sound() == 0 && now < t.listenUntil:

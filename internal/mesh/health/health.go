@@ -35,6 +35,8 @@ type Config struct {
 	Certificate func(now time.Time) string
 	// Slow returns what vitals finds slow, if anything. It is called at each review, and may be nil.
 	Slow func() string
+	// Full reports whether the disk has no room for publishes.
+	Full func() bool
 	// Place names the machine and folder in which this process runs, and Past is what the folder remembers of earlier ones.
 	Place uint64
 	Past  volume.Past
@@ -194,7 +196,8 @@ func (t *Table) reportChanges() {
 	next := t.own
 	state, why := t.ownState()
 	next.State, next.Why, next.Warnings = uint8(state), why, t.warnings.List()
-	changed := next.State != t.own.State || next.Why != t.own.Why || len(next.Warnings) != len(t.own.Warnings)
+	next.Full = t.config.Full()
+	changed := next.State != t.own.State || next.Full != t.own.Full || next.Why != t.own.Why || len(next.Warnings) != len(t.own.Warnings)
 	reworded := !slices.Equal(next.Warnings, t.own.Warnings) &&
 		t.links.Now() >= t.reportedAt+rewordPerNode*time.Duration(t.links.Roster().Len())
 	if changed || reworded || t.duplicate.outbid || t.own.Version == 0 {

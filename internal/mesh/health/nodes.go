@@ -35,6 +35,8 @@ type Node struct {
 	Age      time.Duration
 	Seen     bool
 	Warnings []string
+	// Full is set if it has no room for publishes, and is not Silent.
+	Full bool
 }
 
 // ownState returns what this node should report. That it is catching up is left to the readings of its clock, unless it cannot write.
@@ -62,10 +64,10 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
 		}
-		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full}
 		switch {
 		case !n.Seen || n.Age > silentAfter:
-			n.State, n.Why = Silent, ""
+			n.State, n.Why, n.Full = Silent, "", false
 		case n.State >= Silent:
 			n.State = Slow
 		case catchingUp && n.State == OK: // one that is too slow to keep up is slow, which says more

@@ -27,6 +27,6 @@ func TestANodeThatIsBehindKnowsTheCutInForce(t *testing.T) {
 	behind.marking = never
 	behind.start()
 	w.within(time.Second, "told", func() error {
-		return unless(behind.store.cut.Before(behind.front) && behind.front.Horizon == w.horizon)
+		return unless(behind.store.cut.Horizon < w.horizon && behind.sealed >= w.horizon)
 	})
 }

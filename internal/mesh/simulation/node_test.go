@@ -15,7 +15,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/retention"
 )
 
 // node is one machine of the lab: the driver of a protocol.Machine, and a disk that outlives it.
@@ -66,8 +65,8 @@ type node struct {
 	// lapses counts the times that it has stopped being ready.
 	blocksReceived, blocksInWaves, lapses, refused, answered int
 
-	// front is the cut in force, as its collector was last told.
-	front retention.Cut
+	// sealed is the clock before which it would refuse publishes, as its collector was last told.
+	sealed uint64
 }
 
 func (n *node) clock() time.Duration { return n.w.now + n.zero + n.gained() }

@@ -24,6 +24,8 @@ type Report struct {
 	Warnings []string
 	// Place is a hash of the machine and folder in which it runs.
 	Place uint64
+	// Full is set while its disk has no room for publishes.
+	Full bool
 }
 
 func (m *Health) fields(c *codec) {
@@ -49,4 +51,5 @@ func (m *Report) fields(c *codec) {
 	const warningBytes = 16
 	list(c, 8, &m.Warnings, warningBytes, func(w *string) { c.text(bare, w) })
 	c.uint64(9, &m.Place)
+	c.flag(10, &m.Full)
 }

@@ -58,6 +58,8 @@ type Marking struct {
 	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
 	// more, the settled have nothing more to keep unless they come to be pinned.
 	several, settled, pinned seqset.Set
+	// fallen is set once a pinned finding has lost the count for that.
+	fallen bool
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
@@ -126,7 +128,7 @@ func (m *Marking) keepParents(claims Claims, seq uint64) (err error) {
 // Follow keeps what the claims that have come since need, and finishes all work. Call Reconsider first
 // if the records have changed. If the context ends first, a later call carries on.
 func (m *Marking) Follow(ctx context.Context, claims Claims) error {
-	if m.Doomed.Len() == 0 {
+	if m.Doomed.Len() == 0 && m.pinned.Len() == 0 {
 		return nil
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
@@ -145,6 +147,9 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	return m.finishWork(ctx, claims)
 }
+
+// KeepsTooMuch reports whether a retraction since Start has taken away the count for which a finding stays whole.
+func (m *Marking) KeepsTooMuch() bool { return m.fallen }
 
 // Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
 // its deciders only if it has several steps, so that is far less work than another Start.
@@ -176,7 +181,9 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, c.Seq)
 	}
-	if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
+	if c.Kind == claim.Retract && m.pinned.Contains(c.Finding) {
+		return m.pinIfCounted(claims, c.Finding)
+	} else if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
 		return nil
 	}
 	if m.several.Add(c.Finding); m.settled.Add(c.Finding) {
@@ -200,15 +207,16 @@ func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
 	return err
 }
 
-// pinIfCounted keeps a finding whole if it has come to have the count for that.
+// pinIfCounted keeps a finding whole if it has come to have the count for that. One that has lost it stays whole too.
 func (m *Marking) pinIfCounted(claims Claims, finding uint64) error {
-	if m.keepCount == 0 || m.pinned.Contains(finding) {
+	if m.keepCount == 0 {
 		return nil
 	}
-	if pinned, err := claims.CountAtLeast(finding, m.keepCount); !pinned {
+	counted, err := claims.CountAtLeast(finding, m.keepCount)
+	m.fallen = m.fallen || !counted && m.pinned.Contains(finding)
+	if !counted || !m.pinned.Add(finding) {
 		return err
 	}
-	m.pinned.Add(finding)
 	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
 		// Only a derivation has parents outside its finding.
 		if m.Doomed.Remove(c.Seq) && c.Kind == claim.Derive {

@@ -45,7 +45,7 @@ var errPrepared, errEnded = errors.New("another drop is prepared"), errors.New("
 
 // Prepare makes ready to drop some held claims, none of them a retraction that withdraws anything. The set stays the caller's,
 // who may take claims out of it within spare and between calls. There is one Drop at a time, so end it with Commit or Abandon.
-// The mere copies in the pool that are old await nothing, since the caller will discard them.
+// The mere copies in the pool that are old await nothing: their claims may have been accepted elsewhere, and have expired.
 func (c *Compactor) Prepare(ctx context.Context, doomed *seqset.Set, old func(clock uint64) bool, spare Spare) (*Drop, error) {
 	d := &Drop{c: c, doomed: doomed, old: old, spare: spare}
 	c.mu.Lock()

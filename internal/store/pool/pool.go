@@ -14,6 +14,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/hashtable"
 )
 
 const (
@@ -164,6 +165,16 @@ func (p *Pool) Arrived(id *claim.ID) {
 	p.arrived(id)
 }
 
+// LatestWaiter returns the highest clock among the blocks that wait for id next, or 0.
+func (p *Pool) LatestWaiter(id *claim.ID) (clock uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for slot := Slot(p.waiting.Get(p.key(id).tag(), hashtable.ByTag)); slot != 0; slot = p.entry(slot).next {
+		clock = max(clock, p.entry(slot).clock)
+	}
+	return clock
+}
+
 // HasReady reports whether a parent has come for some block.
 func (p *Pool) HasReady() bool {
 	p.mu.Lock()
@@ -202,18 +213,6 @@ func (p *Pool) Drop(origin string) int {
 	defer p.mu.Unlock()
 	defer p.shrink()
 	return p.drop(func(e *entry) bool { return origin == "" || p.accounts[e.account].origin == origin })
-}
-
-// Discard is Drop for the blocks with some ids.
-func (p *Pool) Discard(ids []claim.ID) int {
-	keys := make(map[poolKey]bool, len(ids))
-	for i := range ids {
-		keys[p.key(&ids[i])] = true
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	defer p.shrink()
-	return p.drop(func(e *entry) bool { return keys[e.key] })
 }
 
 // Size is how much waits.

@@ -14,7 +14,7 @@ type Waiting struct {
 	Copy   bool
 }
 
-// Mere reports whether it may go once it is old: it is a copy, and no retraction.
+// Mere reports whether it loses its hold on its parents once it is old: it is a copy, and no retraction.
 func (w *Waiting) Mere() bool { return w.Copy && w.Claim.Kind != claim.Retract }
 
 // Find returns the block with an id, or nil.

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// tightStore has some free bytes beside its reserve.
+func (w *world) tightStore(fs *disktest.FS, free int64) *Store {
+	s := open(w.t, Options{FS: fs, Dir: "data", Signers: w})
+	ingest(w.t, s, w.loners(3000, 500)...)
+	must(w.t, errors.Join(s.Sync(), s.resumeWrites(), s.checkpoints.take()))
+	fs.SetCapacity(fs.Used() + free)
+	return s
+}
+
+func TestAFullDiskIsStillFullAfterARestart(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	w.tightStore(fs, 256<<10).DiskFilled(syscall.ENOSPC)
+	w.equal("the disk", open(t, Options{FS: fs.Kill(), Dir: "data", Signers: w}).Unwritable(), ErrFull)
+}
+
+func TestPublishesAreRefusedBeforePeersClaims(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s := w.tightStore(fs, 8<<20)
+	publish := func() error {
+		_, err := s.Ingest(blocksOf(w.loners(10, 8000)...), IngestOptions{SignedHere: true})
+		return err
+	}
+	var err error
+	for err == nil {
+		err = publish()
+	}
+	w.equal("the refusal, Full and Unwritable", []any{err, s.Full(), s.Unwritable()}, []any{ErrFull, true, nil})
+	ingest(t, s, w.loners(200, 8000)...)
+	must(t, s.Sync())
+	fs.SetCapacity(1 << 40)
+	w.equal("with room, a publish and Full", []any{publish(), s.Full()}, []any{nil, false})
+}
