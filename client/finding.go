@@ -56,7 +56,7 @@ type Share struct {
 // FindingDetail is a finding with one witness for each origin in its count.
 type FindingDetail struct {
 	Finding
-	Witnesses []Witness `json:"witnesses" doc:"Empty with witnesses=false."`
+	Witnesses []Witness `json:"witnesses,omitzero" doc:"Absent with witnesses=false, as is by_node in its version."`
 	Version   Version   `json:"version,omitzero"`
 	View
 }

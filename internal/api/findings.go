@@ -26,7 +26,7 @@ type findingsParams struct {
 
 type findingParams struct {
 	ID        string `path:"id"`
-	Witnesses bool   `query:"witnesses" default:"true" doc:"false gives the numbers alone, at a cost that does not grow with the count."`
+	Witnesses bool   `query:"witnesses" default:"true" doc:"false gives the numbers alone, which costs little however high the count."`
 }
 
 type evidenceParams struct {

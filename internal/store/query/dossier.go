@@ -58,7 +58,7 @@ func (d *dossier) bytes() int {
 	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode)
 	for _, r := range []*reckoning{d.reckoning, d.past, d.behind} {
 		if r != nil {
-			bytes += r.Bytes() + 96*r.remembered
+			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)
 		}
 	}
 	return bytes

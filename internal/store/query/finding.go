@@ -265,7 +265,7 @@ func (q *Queries) VersionedFinding(id claim.FindingID) (Finding, []Witness, Vers
 	return q.readFinding(id, true)
 }
 
-// FindingNumbers is VersionedFinding without the witnesses, whose cost grows with the count.
+// FindingNumbers is VersionedFinding without the witnesses and the version's ByNode, whose cost grows with the count.
 func (q *Queries) FindingNumbers(id claim.FindingID) (Finding, Version, error) {
 	f, _, version, err := q.readFinding(id, false)
 	return f, version, err
@@ -281,33 +281,39 @@ func (q *Queries) readFinding(id claim.FindingID, withWitnesses bool) (f Finding
 			witnesses, err = v.witnessesOf(&s)
 		}
 		if err == nil {
-			version, err = v.versionAt(&s, v.census)
+			version, err = v.version(&s, v.census, withWitnesses)
 		}
 		return err
 	})
 	return f, witnesses, version, err
 }
 
-// witnessesOf returns each counted origin's standing claim of the lowest id.
-func (v *view) witnessesOf(s *stage) ([]Witness, error) {
-	var seqs map[uint32]uint64
-	if err := v.withReckoning(s, v.census, func(_ *dossier, r *reckoning) error { seqs = r.Witnesses(); return nil }); err != nil {
-		return nil, err
-	}
-	return v.witnesses(seqs)
+// witnessesOf returns each counted origin's standing claim of the lowest id. The caller must not change them.
+func (v *view) witnessesOf(s *stage) (list []Witness, err error) {
+	err = v.withReckoning(s, v.census, func(_ *dossier, r *reckoning) (err error) {
+		if r.witnesses == nil || r.witnessed != r.Settled() {
+			r.witnesses, err = v.witnesses(r.Witnesses())
+			r.witnessed = r.Settled()
+		}
+		list = r.witnesses
+		return err
+	})
+	return list, err
 }
 
 // witnesses lists some origins in order of name, each with the id of its claim.
-func (v *view) witnesses(seqs map[uint32]uint64) (list []Witness, err error) {
-	origins := byName(v, seqs)
-	list = make([]Witness, len(origins))
-	inLogOrder := make([]int, len(origins))
-	for i, origin := range origins {
-		list[i].Origin, inLogOrder[i] = v.census.Name(origin), i
+func (v *view) witnesses(seqs map[uint32]uint64) (_ []Witness, err error) {
+	type placed struct {
+		seq   uint64
+		place int
 	}
-	slices.SortFunc(inLogOrder, func(i, j int) int { return cmp.Compare(seqs[origins[i]], seqs[origins[j]]) })
-	for _, i := range inLogOrder {
-		if list[i].ID, err = v.idOf(seqs[origins[i]]); err != nil {
+	list, inLogOrder := make([]Witness, len(seqs)), make([]placed, len(seqs))
+	for i, origin := range byName(v, seqs) {
+		list[i].Origin, inLogOrder[i] = v.census.Name(origin), placed{seqs[origin], i}
+	}
+	slices.SortFunc(inLogOrder, func(a, b placed) int { return cmp.Compare(a.seq, b.seq) })
+	for _, p := range inLogOrder {
+		if list[p.place].ID, err = v.idOf(p.seq); err != nil {
 			return nil, err
 		}
 	}

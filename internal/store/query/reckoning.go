@@ -21,6 +21,8 @@ type reckoning struct {
 	spanned     uint64
 	fates       []standing.Fate // likewise
 	listed      uint64
+	witnesses   []Witness // likewise
+	witnessed   uint64
 }
 
 // reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.

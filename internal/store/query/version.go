@@ -46,13 +46,22 @@ func (c *clockSpan) cover(claims []standing.Claim, census *standing.Census) {
 }
 
 // versionAt returns a finding's version at a stage.
-func (v *view) versionAt(s *stage, census *standing.Census) (version Version, err error) {
-	if s.Steps == 1 && !s.Conclusions { // most findings
+func (v *view) versionAt(s *stage, census *standing.Census) (Version, error) {
+	return v.version(s, census, true)
+}
+
+// version is versionAt, but may leave out ByNode.
+func (v *view) version(s *stage, census *standing.Census, byNode bool) (version Version, err error) {
+	if byNode && s.Steps == 1 && !s.Conclusions { // most findings
 		return Version{1, s.Clock, s.Clock, census.Heeded(), map[string]Share{census.Node(s.Enrolment): {1, s.Clock}}}, nil
 	}
 	err = v.withDossier(s, func(d *dossier, n int) error {
 		d.clocks.cover(d.claims[:n], census)
-		if version = (Version{n, d.clocks.earliest, d.clocks.latest, census.Heeded(), maps.Clone(d.clocks.byNode)}); !s.Conclusions && !s.head.Thinned() {
+		version = Version{Steps: n, Earliest: d.clocks.earliest, Latest: d.clocks.latest, Records: census.Heeded()}
+		if byNode {
+			version.ByNode = maps.Clone(d.clocks.byNode)
+		}
+		if !s.Conclusions && !s.head.Thinned() {
 			return nil
 		}
 		r, err := d.reckon(v, s, n, census, true)
