@@ -57,7 +57,7 @@ func BenchmarkFeedEvent(b *testing.B) {
 		var box outbox
 		for b.Loop() {
 			box.empty()
-			must(0, encodeFeedEvent(&box, &event, nil))
+			must(0, encodeFeedEvents(&box, []store.FeedEvent{event}, nil))
 		}
 	})
 	b.Run("by-reflection", func(b *testing.B) {

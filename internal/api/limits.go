@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -39,6 +41,9 @@ type limits struct {
 	steps   *turns // of streams, which are short and must not wait behind those
 	disk    *diskTurns
 	signing *turns // of batches
+
+	giveWay     giveWay
+	openStreams atomic.Int64
 }
 
 // newLimits keeps one agent within about half of the connections that the node takes.
@@ -60,6 +65,7 @@ func newLimits(connections, cores int) limits {
 		steps:     newTurns(cores),
 		disk:      newDiskTurns(),
 		signing:   &turns{each: signers, common: semaphore.NewWeighted(signers)},
+		giveWay:   giveWay{cores: cores},
 	}
 }
 
@@ -111,6 +117,20 @@ func (c *call) takeTurn(t *turns) (err error) {
 	return err
 }
 
+// takeReadTurn is takeTurn for work that gives way to ingest.
+func (c *call) takeReadTurn(t *turns, g *giveWay) error {
+	if err := c.takeTurn(t); err != nil {
+		return err
+	}
+	g.wait()
+	began, end := time.Now(), c.turn
+	c.turn = func() {
+		g.worked(began)
+		end()
+	}
+	return nil
+}
+
 func (c *call) endTurn() {
 	if c.turn != nil {
 		c.turn()
@@ -121,7 +141,7 @@ func (c *call) endTurn() {
 // inTurn makes a dear read wait for its agent's turn, at the disk and then at the cores.
 func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
 	return onDisk(s, func(c *call, in *I) (none O, err error) {
-		if err := c.takeTurn(s.limits.turns); err != nil {
+		if err := c.takeReadTurn(s.limits.turns, &s.limits.giveWay); err != nil {
 			return none, err
 		}
 		s.Widen()
@@ -136,7 +156,7 @@ func inTurn[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call,
 // asLookup is for a read that is quick, but whose reply may be large. It waits behind no dear one.
 func asLookup[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
 	return func(c *call, in *I) (none O, err error) {
-		if err := c.takeTurn(s.limits.lookups); err != nil {
+		if err := c.takeReadTurn(s.limits.lookups, &s.limits.giveWay); err != nil {
 			return none, err
 		}
 		return handler(c, in)

@@ -8,6 +8,8 @@ import (
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
 func recycle(b *bytes.Buffer) {
 	if b.Cap() <= chunkBytes {
 		b.Reset()
@@ -34,7 +36,9 @@ func (o *outbox) spare() []byte {
 
 // Write refuses if the share's budget has no room. An outbox with no budget takes anything.
 func (o *outbox) Write(p []byte) (int, error) {
-	o.spare()
+	if o.first == nil {
+		o.spare()
+	}
 	n, _ := o.first.Write(p[:min(len(p), chunkBytes-o.first.Len())])
 	for n < len(p) {
 		if len(o.rest) == 0 || len(o.rest[len(o.rest)-1]) == chunkBytes {
@@ -43,7 +47,7 @@ func (o *outbox) Write(p []byte) (int, error) {
 					return 0, err
 				}
 			}
-			o.rest = append(o.rest, make([]byte, 0, chunkBytes))
+			o.rest = append(o.rest, chunks.Get().(*[chunkBytes]byte)[:0])
 		}
 		last := &o.rest[len(o.rest)-1]
 		part := p[n:min(len(p), n+chunkBytes-len(*last))]
@@ -70,6 +74,9 @@ func (o *outbox) sendTo(w io.Writer) (err error) {
 func (o *outbox) empty() {
 	if o.release(); o.first != nil {
 		recycle(o.first)
+	}
+	for _, chunk := range o.rest {
+		chunks.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
 	}
 	o.first, o.rest, o.bytes = nil, nil, 0
 }

@@ -25,6 +25,9 @@ const (
 	longestHold                   = 160 * time.Millisecond
 	// Once they bring several, those that are not full are stepGap apart. A keeper would take one for each of its groups.
 	several, stepGap = 4, 25 * time.Millisecond
+	// gapForEach is what each open stream adds to the time between two steps of any. It is about three times
+	// what a step costs with its write, so that a crowd takes a third of a core however often the store changes.
+	gapForEach = 80 * time.Microsecond
 	// readyPoll is how often a stream that is held back asks whether the node has caught up.
 	readyPoll = 50 * time.Millisecond
 )
@@ -63,15 +66,18 @@ func (s *server) feed(c *call, params *feedParams) error {
 	if err != nil {
 		return refusalOfPosition(err)
 	}
-	return (&stream[store.FeedEvent]{server: s, call: c, cursor: feed, encode: encodeFeedEvent}).run()
+	return (&stream[store.FeedEvent]{server: s, call: c, cursor: feed, encode: encodeFeedEvents}).run()
 }
 
-// encodeFeedEvent spells client.FeedEvent by hand, because it runs for every claim on every open feed.
-func encodeFeedEvent(out *outbox, e *store.FeedEvent, _ *mesh.Status) error {
-	b := e.AppendEventID(append(out.spare(), "id: "...))
-	b, _ = e.ID.AppendText(append(b, "\ndata: {\"id\":\""...))
-	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
-	_, err := out.Write(append(b, "}\n\n"...))
+// encodeFeedEvents spells client.FeedEvent by hand, because it runs for every claim on every open feed.
+func encodeFeedEvents(out *outbox, events []store.FeedEvent, _ *mesh.Status) (err error) {
+	for i := 0; i < len(events) && err == nil; i++ {
+		e := &events[i]
+		b := e.AppendEventID(append(out.spare(), "id: "...))
+		b, _ = e.ID.AppendText(append(b, "\ndata: {\"id\":\""...))
+		b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
+		_, err = out.Write(append(b, "}\n\n"...))
+	}
 	return err
 }
 
@@ -94,22 +100,7 @@ func (s *server) watch(c *call, params *watchParams) error {
 		return refusalOfPosition(err)
 	}
 	defer watch.Close()
-	return (&stream[store.WatchEvent]{server: s, call: c, cursor: watch, encode: s.encodeWatchEvent}).run()
-}
-
-func (s *server) encodeWatchEvent(out *outbox, e *store.WatchEvent, peers *mesh.Status) error {
-	event := client.WatchEvent{Finding: findingOf(e.Finding), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version), View: viewOf(*peers)}
-	if e.Outdated {
-		event.SyncedAt = nil // its numbers are history, of a moment that is not known
-	}
-	if _, err := io.WriteString(out, "id: "+e.EventID+"\ndata: "); err != nil {
-		return err
-	}
-	if err := writeLine(out, &event); err != nil {
-		return err
-	}
-	_, err := io.WriteString(out, "\n")
-	return err
+	return (&stream[*store.WatchEvent]{server: s, call: c, cursor: watch, encode: s.encodeWatchEvents}).run()
 }
 
 func refusalOfPosition(err error) error {
@@ -132,8 +123,8 @@ type stream[E any] struct {
 	server *server
 	call   *call
 	cursor cursor[E]
-	// encode is given the mesh's status from just before the event was read.
-	encode func(*outbox, *E, *mesh.Status) error
+	// encode is given the mesh's status from just before the events were read.
+	encode func(*outbox, []E, *mesh.Status) error
 	// head is the length of the log at the last step, and usual the most that it has lately gained from one to the next.
 	head, usual uint64
 	steppedAt   time.Time
@@ -145,6 +136,8 @@ type stream[E any] struct {
 func (s *stream[E]) run() (err error) {
 	s.head, s.hold = s.server.Store.Head(), time.NewTimer(heartbeat)
 	defer s.hold.Stop()
+	s.server.limits.openStreams.Add(1)
+	defer s.server.limits.openStreams.Add(-1)
 	s.call.out.share = s.server.limits.events.shareOf(s.call)
 	s.call.writer.Header().Set("Cache-Control", "no-store")
 	s.call.writer.Header().Set("X-Accel-Buffering", "no")       // or nginx holds events back until it has a buffer full
@@ -183,10 +176,7 @@ func (s *stream[E]) runUntilHeartbeat() (err error) {
 
 // sendNext waits for the store to change, and sends the events of one step in one write.
 func (s *stream[E]) sendNext(ctx context.Context) error {
-	if err := s.cursor.Wait(ctx); err != nil {
-		return err
-	}
-	if err := s.awaitWorthwhile(ctx); err != nil {
+	if err := s.awaitStep(ctx); err != nil {
 		return err
 	}
 	out, heldBack := &s.call.out, false
@@ -195,6 +185,8 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 	}
 	defer out.empty()
 	err := s.server.limits.steps.run(ctx, s.call.caller(), func() error {
+		s.server.limits.giveWay.wait()
+		defer s.server.limits.giveWay.worked(time.Now())
 		peers := s.server.Mesh.Status()
 		if heldBack = !peers.Ready && !s.call.stale; heldBack {
 			return nil
@@ -203,10 +195,10 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		s.head, s.usual = head, max(min(head-s.head, fullStep), s.usual*7/8)
 		s.steppedAt = time.Now()
 		events, err := s.cursor.Step()
-		for i := 0; i < len(events) && err == nil; i++ {
-			err = s.encode(out, &events[i], &peers)
+		if err != nil || len(events) == 0 {
+			return err
 		}
-		return err
+		return s.encode(out, events, &peers)
 	})
 	switch {
 	case heldBack:
@@ -219,6 +211,23 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		return err
 	}
 	return s.call.control.Flush()
+}
+
+// awaitStep returns when a step is due. In a crowd a stream rests first, so that a change in the store does not wake them all.
+func (s *stream[E]) awaitStep(ctx context.Context) error {
+	gap := time.Duration(s.server.limits.openStreams.Load()) * gapForEach
+	if gap < stepGap {
+		if err := s.cursor.Wait(ctx); err != nil {
+			return err
+		}
+		return s.awaitWorthwhile(ctx)
+	}
+	if wait := gap - time.Since(s.steppedAt); wait > 0 && s.cursor.Idle() {
+		if err := pause.For(ctx, wait); err != nil {
+			return err
+		}
+	}
+	return s.cursor.Wait(ctx)
 }
 
 // awaitWorthwhile lets the few claims that a busy node takes between two waves go with the next, since

@@ -82,7 +82,7 @@ func TestAWatchThatWasToldOfADropWhichACrashUndidIsGone(t *testing.T) {
 }
 
 // eventsOf reads a watch until it would wait.
-func eventsOf(t *testing.T, watch *Watch) (all []WatchEvent) {
+func eventsOf(t *testing.T, watch *Watch) (all []*WatchEvent) {
 	for events := soon(t, watch.Next); len(events) > 0; events = soon(t, watch.Next) {
 		all = append(all, events...)
 	}
@@ -136,7 +136,7 @@ func TestAResumedWatchGivesTheEventsOfOneThatStayed(t *testing.T) {
 			steady, err := s.Watch(q, "")
 			must(t, err)
 			start := steady.Position()
-			var stayed []WatchEvent
+			var stayed []*WatchEvent
 			for range 6 {
 				ingest(t, s, w.grow(60)...)
 				stayed = append(stayed, eventsOf(t, steady)...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -27,12 +28,17 @@ type WatchEvent struct {
 	Fell        bool
 	// Outdated says that the numbers are those of an earlier moment than the Step's.
 	Outdated bool
+	// Encoded is for the caller to keep what it makes of the event. Several watches may be given the same one, so nothing else may be changed.
+	Encoded atomic.Value
 }
+
+// memory is about the most that an event takes, with its text escaped in Encoded.
+func (e *WatchEvent) memory() int { return 1024 + 7*e.Finding.size() + 256*len(e.Version.ByNode) }
 
 // Watch reports each finding once as it comes to meet a threshold, and once as it falls below.
 // It keeps nothing of what it has reported: it works out how a finding stood before each claim or record.
 type Watch struct {
-	stream[WatchEvent]
+	stream[*WatchEvent]
 	query   WatchQuery
 	wording wording
 	at      watchPosition
@@ -44,7 +50,7 @@ type Watch struct {
 // one from before a drop that open watches have passed. The caller must Close it.
 func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
 	w := &Watch{query: query, wording: newWording("", query.Prefix, query.Verdict), quiet: quiet{}}
-	w.stream = stream[WatchEvent]{queries: q, advance: w.advance}
+	w.stream = stream[*WatchEvent]{queries: q, advance: w.advance}
 	w.note()
 	err := q.read(context.Background(), func(v *view) error { return w.start(v, lastEventID) })
 	if w.note(); err != nil {
@@ -74,20 +80,29 @@ func (w *Watch) Position() string { return w.at.token() }
 
 // batch is the events of one step. It ends early, because the caller holds it for as long as its reader takes.
 type batch struct {
-	events []WatchEvent
-	bytes  int
+	events  []*WatchEvent
+	bytes   int
+	work    int      // the claims and findings that were looked at
+	shares  bool     // the watch may use the others' effects
+	effects *effects // nil while it works alone
 }
 
 func (b *batch) full() bool { return b.bytes > 64<<10 }
 
-func (b *batch) add(e WatchEvent) {
+func (b *batch) add(e *WatchEvent) {
 	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
 }
 
-func (w *Watch) advance(v *view) (events []WatchEvent, idle bool, err error) {
+func (w *Watch) advance(v *view) (events []*WatchEvent, idle bool, err error) {
 	var b batch
 	if w.at.dropped == v.Dropped {
-		idle, err = w.step(v, &b)
+		b.shares = w.queries.recentDrops.several()
+		// A retraction's scan is short, and worth no step of its own.
+		for more := true; more; {
+			scan := w.at.scan
+			idle, err = w.step(v, &b)
+			more = (scan == scanOfRoots || w.at.scan == scanOfRoots) && !idle && err == nil && !b.full() && b.work < readStep
+		}
 		return b.events, idle, err
 	}
 	err = w.crossDrop(v.ctx, &b)
@@ -114,6 +129,9 @@ func (w *Watch) step(v *view, b *batch) (idle bool, err error) {
 		default:
 			end = min(end, next.Claims)
 		}
+	}
+	if b.shares {
+		b.effects = v.sharedEffects(&w.at)
 	}
 	if w.at.scan != noScan {
 		return false, w.scanSome(v, b)
@@ -155,12 +173,9 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 		if !v.Holds(w.at.Claims - 1) {
 			return ErrGone
 		}
-		retraction, rowErr := v.ix.Row(w.at.Claims - 1)
-		shaken, err := v.shakenBy(&retraction)
-		if err = cmp.Or(rowErr, err); err != nil {
+		if candidates, err = b.effects.shakenWith(v, w.at.Claims-1); err != nil {
 			return err
 		}
-		candidates = fallingOf(append(shaken, retraction.Finding))
 	}
 	_, err = w.scan(candidates, b, func(finding uint64) error { return w.examine(v, finding, b) })
 	return err
@@ -176,6 +191,7 @@ func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding ui
 				return false
 			}
 			w.at.below = finding
+			b.work++
 			err = examine(finding)
 			return err == nil
 		})
@@ -188,44 +204,101 @@ func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding ui
 }
 
 // examine adds the event, if any, that the present scan owes for a finding.
-func (w *Watch) examine(v *view, finding uint64, b *batch) error {
-	s, err := v.stageBefore(finding, w.at.Claims)
-	if err != nil || s.dead || !w.query.within(&s.Sum) {
-		return err
+func (w *Watch) examine(v *view, finding uint64, b *batch) (err error) {
+	e := b.effects.ofScan(&w.at)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.hasStage {
+		if e.stage, err = v.stageBefore(finding, w.at.Claims); err != nil {
+			return err
+		}
+		e.hasStage, e.moment = true, v.Head.Claims
 	}
-	var was Finding
+	if e.stage.dead || !w.mayWant(e) {
+		return nil
+	}
+	if !e.hasNumbers {
+		was, err := w.beforeScan(v, e)
+		if err == nil {
+			err = w.measure(v, e, was)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.report(v, e, b)
+}
+
+// beforeScan returns the numbers that a reader knew before the present scan, or nil if it knew none.
+func (w *Watch) beforeScan(v *view, e *effect) (*Finding, error) {
+	if err := e.moveTo(v); err != nil {
+		return nil, err
+	}
 	switch w.at.scan {
 	case scanOfRecords:
-		was, err = v.numbers(&s, v.heeding(w.at.before), false)
+		was, err := v.numbers(&e.stage, v.heeding(w.at.before), false)
+		return &was, err
 	case scanOfRoots:
-		var before stage
-		if before, err = v.stageBefore(finding, w.at.Claims-1); err == nil {
-			was, err = v.numbers(&before, v.heeding(w.at.records), false)
+		before, err := v.stageBefore(e.stage.finding, w.at.Claims-1)
+		if err != nil {
+			return nil, err
 		}
-	default:
-		return w.report(v, nil, &s, b)
+		was, err := v.numbers(&before, v.heeding(w.at.records), false)
+		return &was, err
 	}
-	if err != nil {
-		return err
-	}
-	return w.report(v, &was, &s, b)
+	return nil, nil
+}
+
+// measure fills in an effect's numbers.
+func (w *Watch) measure(v *view, e *effect, was *Finding) error {
+	is, err := v.numbers(&e.stage, v.heeding(w.at.records), false)
+	e.was, e.is, e.hasNumbers = was, &is, err == nil
+	return err
+}
+
+// mayWant tests the query against what is known of an effect, and reads nothing.
+func (w *Watch) mayWant(e *effect) bool {
+	return w.query.within(&e.stage.Sum) && (e.statement == nil || w.wording.admits(e.statement))
 }
 
 // followSome goes on through the claims below a seq, looking for those that make news.
 func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
 	maps.DeleteFunc(w.quiet, func(_, until uint64) bool { return until <= w.at.Claims })
 	last, end := end, min(end, v.Next(w.at.Claims)+4*readStep)
-	rowErr := v.ix.EachRow(w.at.Claims, end, func(r *tally.Row) bool {
-		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < max(w.query.witnesses(), w.query.MinCited) {
+	least := max(w.query.witnesses(), w.query.MinCited)
+	var own effect
+	visit := func(r *tally.Row, e *effect) bool {
+		b.work++
+		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < least {
 			return true
 		}
-		err = w.follow(v, r, last, b)
+		if e == nil {
+			own, e = effect{row: *r}, &own
+		}
+		err = w.follow(v, e, last, b)
 		more := err == nil && !b.full() && w.at.scan == noScan
 		if !more {
 			end = r.Seq + 1
 		}
 		return more
-	})
+	}
+	from := w.at.Claims
+	for ; from < end; from++ {
+		e := b.effects.known(from)
+		if e == nil {
+			break
+		}
+		visit(&e.row, e)
+	}
+	var rowErr error
+	if from < end {
+		rowErr = v.ix.EachRow(from, end, func(r *tally.Row) bool {
+			if b.effects == nil {
+				return visit(r, nil)
+			}
+			return visit(r, b.effects.ofClaim(r))
+		})
+	}
 	if err = cmp.Or(err, rowErr); err == nil {
 		w.at.Mark, err = v.MarkAt(end)
 	}
@@ -233,9 +306,12 @@ func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
 }
 
 // follow adds the event, if any, that a claim makes. If it may change other findings too, it starts a scan instead.
-func (w *Watch) follow(v *view, r *tally.Row, end uint64, b *batch) (err error) {
+func (w *Watch) follow(v *view, e *effect, end uint64, b *batch) (err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r := &e.row
 	if r.Role == standing.Retraction {
-		if shaken, err := v.shakenBy(r); err != nil || len(shaken) > 0 {
+		if shaken, err := b.effects.shakenBy(v, e); err != nil || len(shaken) > 0 {
 			w.at.scan, w.at.below = scanOfRoots, r.Seq
 			return err
 		}
@@ -243,41 +319,60 @@ func (w *Watch) follow(v *view, r *tally.Row, end uint64, b *batch) (err error) 
 	if r.Seq < w.quiet[r.Finding] {
 		return nil
 	}
-	s := stage{finding: r.Finding, end: r.Seq + 1}
-	if s.Step, err = v.ix.StepOf(r); err != nil || !w.query.within(&s.Sum) {
+	if !e.hasStage {
+		e.stage = stage{finding: r.Finding, end: r.Seq + 1}
+		if e.stage.Step, err = v.ix.StepOf(r); err != nil {
+			return err
+		}
+		e.hasStage = true
+	}
+	if !w.mayWant(e) {
+		return nil
+	}
+	first := !e.hasNumbers
+	if first {
+		err = w.measureClaim(v, e)
+	}
+	if err != nil || e.idle {
 		return err
 	}
-	before := v.followed
+	w.at.Mark = ledger.Mark{Claims: r.Seq + 1} // report or followSome fills in the stamp
+	if err := w.report(v, e, b); err != nil || !first {
+		return err
+	}
+	return w.lookAhead(v, &e.stage, end)
+}
+
+// measureClaim fills in the numbers of a claim's effect.
+func (w *Watch) measureClaim(v *view, e *effect) (err error) {
+	r, s, before := &e.row, &e.stage, v.followed
 	if before.end == 0 || before.finding != r.Finding {
 		before = stage{finding: r.Finding}
 		if before.head, err = v.ix.Head(r.Finding); err != nil {
 			return err
 		}
 	}
-	s.head, before.end = before.head, r.Seq
-	v.followed = s
-	var was *Finding
-	if !r.Starts() {
-		if !s.head.Thinned() {
-			if before.Steps == 0 || before.Seq != s.Previous {
-				before.Step, err = v.ix.Step(s.Previous)
-			}
-			if err != nil {
-				return err
-			} else if v.changesNothing(r, &before, &s) {
-				return nil
-			}
+	s.head, e.moment, before.end = before.head, v.Head.Claims, r.Seq
+	v.followed = *s
+	if r.Starts() {
+		return w.measure(v, e, nil)
+	}
+	if !s.head.Thinned() {
+		if before.Steps == 0 || before.Seq != s.Previous {
+			before.Step, err = v.ix.Step(s.Previous)
 		}
-		f, err := v.numbers(&before, v.heeding(w.at.records), false)
-		if was = &f; err != nil {
+		if err != nil {
 			return err
+		} else if v.changesNothing(r, &before, s) {
+			e.idle, e.hasNumbers = true, true
+			return nil
 		}
 	}
-	w.at.Mark = ledger.Mark{Claims: r.Seq + 1} // report or followSome fills in the stamp
-	if err := w.report(v, was, &s, b); err != nil {
+	was, err := v.numbers(&before, v.heeding(w.at.records), false)
+	if err != nil {
 		return err
 	}
-	return w.lookAhead(v, &s, end)
+	return w.measure(v, e, &was)
 }
 
 // changesNothing is true only of a claim that leaves its finding's counts as they were.
@@ -292,21 +387,37 @@ func (w *Watch) isNews(was, is *Finding) bool {
 	return met != meets || meets && w.query.Changes && w.query.countOf(was) != w.query.countOf(is)
 }
 
-// report adds an event for a finding at a stage, if that is news. The position is already past it.
-func (w *Watch) report(v *view, was *Finding, s *stage, b *batch) error {
-	census := v.heeding(w.at.records)
-	is, err := v.numbers(s, census, false)
-	if err != nil || !w.isNews(was, &is) {
+// report adds an event for an effect, if that is news. The position is already past it.
+func (w *Watch) report(v *view, e *effect, b *batch) (err error) {
+	if !w.isNews(e.was, e.is) {
+		return nil
+	}
+	if e.statement == nil {
+		var f Finding
+		if err := v.describe(&f, e.stage.finding); err != nil {
+			return err
+		}
+		e.statement = spellingOf(&f)
+		b.effects.grow(2 * (len(f.Subject) + len(f.Verdict)))
+	}
+	if !w.wording.admits(e.statement) {
+		return nil
+	}
+	if err := e.moveTo(v); err != nil {
 		return err
 	}
-	if err := v.describe(&is, s.finding); err != nil || !w.wording.matches(&is) {
-		return err
+	a := audience{fell: !e.is.Meets(w.query.Threshold)}
+	if e.hasGoneOn() || e.stage.Conclusions || e.stage.head.Thinned() {
+		a.threshold, a.changes = w.query.Threshold, w.query.Changes
 	}
-	e, err := w.event(v, &is, s, census)
-	if err == nil && w.at.scan == noScan {
-		w.at.Mark, err = v.MarkAt(w.at.Claims)
+	event := e.eventFor(a)
+	if event == nil {
+		if event, err = w.event(v, *e.is, &e.stage); err == nil {
+			err = b.effects.keep(v, e, a, event)
+		}
 	}
-	e.EventID = w.Position()
-	b.add(e)
+	if err == nil {
+		b.add(event)
+	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/store/tally"
@@ -29,6 +30,8 @@ type recentDrops struct {
 	// watches has, for each open watch, how many claims had been dropped at its position.
 	watches map[*Watch]uint64
 	drops   []*recentDrop
+	// effects is what those watches have worked out for each other.
+	effects atomic.Pointer[effects]
 }
 
 // ShowDrop calls publish, which must show readers a drop and nothing else.
@@ -89,6 +92,16 @@ func (r *recentDrops) read(dropped uint64, fn func(*recentDrop) error) error {
 func (w *Watch) Close() {
 	r := &w.queries.recentDrops
 	r.change(func() { delete(r.watches, w) })
+	if !r.several() {
+		r.effects.Store(nil)
+	}
+}
+
+// several reports whether more than one watch is open.
+func (r *recentDrops) several() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.watches) > 1
 }
 
 // note tells the store which drops the watch has yet to pass.
@@ -133,7 +146,11 @@ func (w *Watch) examineDropped(before, after *view, finding uint64, b *batch) er
 	if err != nil {
 		return err
 	} else if !now.dead {
-		return w.report(after, &was, &now, b)
+		is, err := after.numbers(&now, after.heeding(w.at.records), false)
+		if err != nil {
+			return err
+		}
+		return w.report(after, &effect{stage: now, moment: after.Head.Claims, was: &was, is: &is}, b)
 	}
 	var gone Finding
 	if !w.isNews(&was, &gone) {
@@ -142,6 +159,6 @@ func (w *Watch) examineDropped(before, after *view, finding uint64, b *batch) er
 	if err := before.describe(&gone, finding); err != nil || !w.wording.matches(&gone) {
 		return err
 	}
-	b.add(WatchEvent{EventID: w.Position(), Finding: gone, Version: Version{Records: after.census.Heeded()}, Fell: true})
+	b.add(&WatchEvent{EventID: w.Position(), Finding: gone, Version: Version{Records: after.census.Heeded()}, Fell: true})
 	return nil
 }

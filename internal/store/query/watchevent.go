@@ -7,13 +7,16 @@ import (
 )
 
 // event tells of a finding that is so at a stage. It has the newest numbers, unless a later event will overtake it.
-func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (e WatchEvent, err error) {
-	newest := *s
+func (w *Watch) event(v *view, is Finding, s *stage) (e *WatchEvent, err error) {
+	if err := v.describe(&is, s.finding); err != nil {
+		return nil, err
+	}
+	e, census, newest := new(WatchEvent), v.heeding(w.at.records), *s
 	if newest.end = v.Head.Claims; s.head.LastStep >= s.end {
 		newest, err = v.latest(s.finding)
 	}
 	if err == nil {
-		e.Outdated, err = w.overtaken(v, is, s, &newest)
+		e.Outdated, err = w.overtaken(v, &is, s, &newest)
 	}
 	if !e.Outdated {
 		s, census = &newest, v.census
@@ -29,7 +32,10 @@ func (w *Watch) event(v *view, is *Finding, s *stage, census *standing.Census) (
 	}
 	f := &e.Finding
 	f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
-	e.Fell = !is.Meets(w.query.Threshold)
+	if err == nil && w.at.scan == noScan {
+		w.at.Mark, err = v.MarkAt(w.at.Claims)
+	}
+	e.EventID, e.Fell = w.Position(), !is.Meets(w.query.Threshold)
 	return e, err
 }
 

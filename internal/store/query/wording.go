@@ -37,6 +37,18 @@ func (w *wording) matches(f *Finding) bool {
 		(strings.HasPrefix(f.Subject, w.typed) || w.starts(claim.NormalSubject(f.Subject)))
 }
 
+// spelling is a finding's subject and verdict, as they were signed and in today's spelling.
+type spelling struct{ signedSubject, subject, signedVerdict, verdict string }
+
+func spellingOf(f *Finding) *spelling {
+	return &spelling{f.Subject, claim.NormalSubject(f.Subject), f.Verdict, claim.NormalVerdict(f.Verdict)}
+}
+
+// admits is matches for a watch, which has no filter on the whole subject. It respells nothing.
+func (w *wording) admits(s *spelling) bool {
+	return (!w.hasVerdict || s.signedVerdict == w.verdict || s.verdict == w.verdict) && (strings.HasPrefix(s.signedSubject, w.typed) || w.starts(s.subject))
+}
+
 // starts reports whether a subject in today's spelling has the prefix, which may end within an id that is signed in upper case.
 func (w *wording) starts(subject string) bool {
 	return strings.HasPrefix(subject, w.spelt) || strings.HasPrefix(subject, w.prefix)
