@@ -38,7 +38,7 @@ func placeOf(t *testing.T, s *Store, eventID string) string {
 		}
 		return err
 	}))
-	return fmt.Sprint(mark.Claims, rest)
+	return fmt.Sprintf("%d %x", mark.Claims, rest)
 }
 
 // watchHistory opens some of the crowd on a seed's history, and returns all that each is told.
@@ -71,10 +71,11 @@ func watchHistory(t *testing.T, seed uint64, open ...int) (told map[int][]string
 		}
 		for round := range 60 {
 			ingest(t, s, pick(w.rng, w.grow, w.deliberate, w.episode)(1+w.rng.IntN(12))...)
-			if round%9 == 4 {
+			switch round % 9 {
+			case 4:
 				w.withdraw()
 				w.stamps[len(w.stamps)-1] = uint64(round) // in place of a random one
-			} else if round%9 == 7 {
+			case 7:
 				w.withhold(pick(w.rng, w.claims[len(w.claims)*9/10:]...))
 			}
 			s.SignersChanged()

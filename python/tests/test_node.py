@@ -43,6 +43,8 @@ class RealNode(unittest.TestCase):
         self.assertEqual([witness.id for witness in self.ann.explain(echo.id).witnesses], [first.id])
         origins = {witness.origin for witness in self.ann.finding(finding.id).witnesses}
         self.assertEqual(origins, {self.ann.status().agent, self.bob.status().agent})
+        brief = self.ann.finding(finding.id, witnesses=False)
+        self.assertEqual((brief.count, brief.witnesses), (2, ()))
         self.assertEqual(self.ann.roots(self.ann.derive([echo.id, second.id], "both", "bad").id).roots, 2)
 
     def test_a_retraction_lowers_the_count_and_a_later_observation_stands(self):
