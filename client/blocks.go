@@ -14,7 +14,7 @@ import (
 // LinesHeader says how many lines the reply to an export or an import has when it is whole.
 const LinesHeader = "Echomem-Lines"
 
-// LostHeader, in the reply to an export, says how many claims the node has lost, and got back from no peer.
+// LostHeader, in the reply to an export, says that the node has lost claims, and so has every peer that it has met.
 const LostHeader = "Echomem-Lost"
 
 // countedLines reads a reply that has LinesHeader, and fails at its end unless it was whole.
@@ -56,9 +56,9 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer discard(resp)
-	if lost := resp.Header.Get(LostHeader); lost != "" && !c.stale {
-		return fmt.Errorf("the node has lost %s of its claims, and no peer has sent them back. Keep your last export, and restore it. "+
-			"If that does not bring them back, start the node once with --assume-ready. Until then, --stale exports what is left", lost)
+	if resp.Header.Get(LostHeader) != "" && !c.stale {
+		return errors.New("the node has lost claims, and no peer with a sound disk has made up for them. Keep your last export, and restore it. " +
+			"To go on without them, run `echomem found --again`. Until then, --stale exports what is left")
 	}
 	if _, err := io.Copy(w, &countedLines{resp: resp}); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)

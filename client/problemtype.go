@@ -21,6 +21,7 @@ const (
 	ProblemWrongMethod     ProblemType = "urn:echomem:wrong-method"
 	ProblemMissingParents  ProblemType = "urn:echomem:missing-parents"
 	ProblemPending         ProblemType = "urn:echomem:pending"
+	ProblemFounded         ProblemType = "urn:echomem:founded"
 	ProblemExpired         ProblemType = "urn:echomem:expired"
 	ProblemHistoryGone     ProblemType = "urn:echomem:history-gone"
 	ProblemTooLarge        ProblemType = "urn:echomem:too-large"
@@ -48,6 +49,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemWrongMethod:     http.StatusMethodNotAllowed,
 	ProblemMissingParents:  http.StatusConflict,
 	ProblemPending:         http.StatusConflict,
+	ProblemFounded:         http.StatusConflict,
 	ProblemExpired:         http.StatusGone,
 	ProblemHistoryGone:     http.StatusGone,
 	ProblemTooLarge:        http.StatusRequestEntityTooLarge,

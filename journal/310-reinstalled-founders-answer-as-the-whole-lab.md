@@ -1,6 +1,6 @@
 # 310. Reinstalled founders answer as the whole lab
 
-Found by a model that tested the core. **It is open** for founders that are cut off, and for a lab that is under 10 minutes old. Its case is in `test/open`.
+Found by a model that tested the core.
 
 ## How it shows
 
@@ -34,10 +34,10 @@ The case, with no split and the founders' clocks an hour on, gave no 404 in 6 ru
 
 **Cost.** Reads are refused for 30 s at the first start of a lab that was made over 10 minutes before. So they are in a lab of one machine after each reboot, and after all of a lab's folders have been moved. `enrol` and `export` fail meanwhile, since they wait only 15 s. No format changed.
 
-A model that read this found two gaps. A pause used up the 30 s; they now start again (`TestAPauseDoesNotCountAsListening`). And nobody dials a founder that has been retired, rekeyed or moved, so that is as if it were cut off, and stays open.
+A model that read this found two gaps. A pause used up the 30 s; they now start again (`TestAPauseDoesNotCountAsListening`). And nobody dials a founder that has been retired, rekeyed or moved, so that is as if it were cut off.
 
 We thought of never ending the wait if the founding is days old, which would cover a split too. We did not build it: a lab that is installed slowly, or whose clocks are wrong, would never start unaided, and a lab that is younger would be no safer.
 
-## What to do
+## Closed
 
-Install a lost founder with `records/` from a running node, or from a new bundle that `enrol node --replace` has made.
+We were wrong that no fix is possible: [empty disks now found no lab](founding-a-lab.md), and the operator's machine remembers the first time. The 30 s remain for a founder on an old image.

@@ -2,7 +2,7 @@
 
 Found by a model that read the fixes and tried to break them. The fix for 302 takes any copied folder for an old disk, and one node of three cannot vouch for it. Retiring the dead node ends it.
 
-**It is open**, because any fix gives a wrong answer. Its case is in `test/open`.
+No rule can mend it without a wrong answer, so the operator now says which it was: `--moved` vouches for the copy of a node that had stopped cleanly (`TestAMovedNodeKeepsTheLabAnsweringWithAnotherDead`).
 
 The best idea was to trust a copy that was made after a clean stop, beside a peer that has run ever since and knows no later epoch. But take these two histories, in both of which C is down and A is stopped and copied:
 

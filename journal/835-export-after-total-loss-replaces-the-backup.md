@@ -1,4 +1,4 @@
-# 835. After every disk was lost, `export` could still replace the backup (open for a pipe)
+# 835. After every disk was lost, `export` could still replace the backup
 
 Found by a model that tested the operator's tools.
 
@@ -8,5 +8,7 @@ Found by a model that tested the operator's tools.
 
 **Fix.** The comparison of [199](199-unflushed-node-exports-nothing.md) keeps the backup in both forms, for `export FILE` and the guide's `archive`. `TestNodesThatKnowOfNoLossDoNotReplaceABackup` shows that.
 
-**What is left.** The cause. An export to a pipe or a new name succeeds without the lost claims, so a script must ask `covers` before it deletes an older file. `test/open` has the case.
+**What was left.** The cause. An export to a pipe or a new name succeeds without the lost claims, so a script must ask `covers` before it deletes an older file.
 We tried no stricter count, for lack of time. By reading, it would refuse for good on a wiped node whose lost claims have expired, or never had a second copy.
+
+**Closed** by deleting the count: [a lab of empty disks answers nothing](founding-a-lab.md) until it is restored or founded again.

@@ -12,5 +12,7 @@ Found by a model that tested the fix for [198](198-a-claim-dated-ahead-locks-the
 
 **Cost.** `flushed` is 9 bytes longer.
 
-**What is left (open).** If most lost claims are still dated ahead when the node catches up, a whole restore leaves `export` refused until a start with `--assume-ready`, as before 198's fix. `test/open` has the case.
+**What was left.** If most lost claims are still dated ahead when the node catches up, a whole restore leaves `export` refused until a start with `--assume-ready`, as before 198's fix.
 By reading, if the latest and half of the rest come back, new claims dated before the latest can make up for the other half. A count cannot tell them apart: that takes the lost ids.
+
+**Closed** by deleting the count: [a finished restore clears one flag](founding-a-lab.md), however its claims are dated.

@@ -194,6 +194,7 @@ func TestExportAndImport(t *testing.T) {
 	l.Stop(0)
 	l.Wipe(0)
 	l.Start(0)
+	l.Found(0, "--again")
 	l.AwaitReady(0)
 	same(t, "an orphan", a.importBlocks(relayBlock)[relay.ID], httpapi.Pending)
 	same(t, "exported while pending", len(a.export()), 0)

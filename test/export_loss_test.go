@@ -14,83 +14,108 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-func TestALoneNodeExportsOnlyOnceItHasWhatItLost(t *testing.T) {
-	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 1})
-	a, backup := agentOf(t, l, 0, 0), filepath.Join(t.TempDir(), "lab.jsonl")
-	export := func(want bool, when string, flags ...string) {
-		t.Helper()
-		out, err := l.Command(l.Nodes[0].As(0), append([]string{"export", backup + ".next"}, flags...)...).CombinedOutput()
-		if (err == nil) != want || !want && !bytes.Contains(out, []byte("has lost")) {
-			t.Fatalf("%s, export gave %v: %s", when, err, out)
+// wantNoExport wants the nodes to refuse an export that no old file would be compared with.
+func wantNoExport(t *testing.T, l *lab.Lab, when, why string, nodes ...int) {
+	t.Helper()
+	for _, node := range nodes {
+		if out, err := l.Command(l.Nodes[node].As(0), "export", "-").CombinedOutput(); err == nil || !bytes.Contains(out, []byte(why)) {
+			t.Fatalf("%s, export on %s gave %v: %.300s", when, l.Nodes[node].Name, err, out)
 		}
 	}
-	restart := func() { l.Kill(0); l.Start(0); l.AwaitReady(0) }
-	lose := func() {
-		l.Stop(0)
-		if err := os.RemoveAll(filepath.Join(l.DataDir(0), "log")); err != nil {
-			t.Fatal(err)
-		}
-		l.Start(0)
-		l.AwaitReady(0)
-	}
-	a.observeMany("before", 20)
-	l.MustRun(l.Nodes[0].As(0), "export", backup)
-
-	lose()
-	export(false, "after the loss")
-	a.observeMany("after", 30)
-	restart()
-	export(false, "after more claims and a restart")
-	export(true, "when asked for what is left", "--stale")
-
-	l.MustRun(l.Nodes[0].As(0), "restore", backup)
-	export(true, "after the restore")
-	restart()
-	export(true, "after another restart")
-
-	lose()
-	export(false, "after a second loss")
-	l.Stop(0)
-	l.Serve = []string{"--assume-ready"}
-	l.Start(0)
-	l.AwaitReady(0)
-	wantKept(t, l, 0, backup+".next", 50, true)
-	if err := os.Remove(backup + ".next"); err != nil {
-		t.Fatal(err)
-	}
-	export(true, "once the loss is accepted")
 }
 
-func TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored(t *testing.T) {
+// damage has every node lose the claim on a subject, and go on answering.
+func damage(t *testing.T, l *lab.Lab, subject string) {
+	t.Helper()
+	l.AwaitAgreed(l.All()...)
+	l.Stop(l.All()...)
+	for node := range l.Nodes {
+		segments, _ := filepath.Glob(filepath.Join(l.DataDir(node), "log", "*.log"))
+		for _, path := range segments {
+			content, err := os.ReadFile(path)
+			must(t, errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(content, []byte(subject), bytes.ToUpper([]byte(subject))), 0o600)))
+		}
+		must(t, os.RemoveAll(filepath.Join(l.DataDir(node), "index")))
+	}
+	l.Start(l.All()...)
+	l.AwaitAgreed(l.All()...)
+}
+
+func TestDamagedDisksExportOnlyOnceTheyHaveWhatTheyLost(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: nodes})
+			a, backup, last := agentOf(t, l, 0, 0), filepath.Join(t.TempDir(), "lab.jsonl"), nodes-1
+			restart := func() {
+				l.Kill(0)
+				l.Start(0)
+				l.AwaitAgreed(l.All()...)
+			}
+			a.publish(observation("damaged"))
+			a.observeMany("before", 20)
+			l.MustRun(a.Client, "export", backup)
+
+			damage(t, l, "damaged")
+			wantNoExport(t, l, "after the loss", "has lost", l.All()...)
+			agentOf(t, l, last, 0).observeMany("after", 30)
+			restart()
+			wantNoExport(t, l, "after more claims and a restart", "has lost", l.All()...)
+			l.MustRun(a.Client, "export", "-", "--stale")
+
+			l.MustRun(a.Client, "restore", backup)
+			l.MustRun(a.Client, "export", backup)
+			eventually(t, "a peer's export", func() bool { return l.Command(l.Nodes[last].As(0), "export", backup).Run() == nil })
+			restart()
+			l.MustRun(a.Client, "export", backup)
+
+			damage(t, l, "damaged")
+			wantNoExport(t, l, "after a second loss", "has lost", 0)
+			l.Stop(0)
+			l.Serve = []string{"--assume-ready"}
+			l.Start(0)
+			l.AwaitReady(0)
+			wantKept(t, l, 0, backup, 1, true)
+		})
+	}
+}
+
+// One machine returns late, agents go on publishing, the lab has a policy, and most of what it lost was dated ahead.
+func TestALabThatLostEveryDiskAnswersOnlyOnceItIsRestored(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 3})
-	backup := filepath.Join(t.TempDir(), "lab.jsonl")
-	agentOf(t, l, 0, 0).observeMany("before", 20)
+	a, backup := agentOf(t, l, 0, 0), filepath.Join(t.TempDir(), "lab.jsonl")
+	a.observeMany("before", 20)
+	a.observeAgo(-2*time.Minute, 30)
+	retain(l, time.Second, "--claims", "1", "--at-least", "30d")
 	lose := func(nodes ...int) {
 		l.AwaitAgreed(l.All()...)
 		l.Stop(l.All()...)
 		for _, node := range nodes {
 			l.Wipe(node)
 		}
-		l.Start(l.All()...)
-		l.AwaitAgreed(l.All()...)
+		l.Start(0, 1)
+		l.Await("listening", listening, 0, 1)
 	}
 	lose(0, 1)
-	l.MustRun(l.Nodes[0].As(0), "export", backup)
+	l.Start(2)
+	l.AwaitReady(0)
+	l.MustRun(a.Client, "export", backup)
 
 	lose(l.All()...)
-	for node := range l.Nodes {
-		agentOf(t, l, node, 0).observeMany(fmt.Sprint("after", node), 30)
-	}
+	agentOf(t, l, 1, 0).observeMany("after", 60)
+	l.Start(2)
+	wantUnfounded(t, l, l.All()...)
+	wantNoExport(t, l, "after the loss", "catching up", 0)
+	whole, err := os.ReadFile(backup)
+	must(t, errors.Join(err, os.WriteFile(backup+".cut", whole[:len(whole)/2], 0o600)))
+	same(t, "half a file restores", l.Command(a.Client, "restore", backup+".cut").Run() == nil, false)
+	wantUnfounded(t, l, l.All()...)
+
+	l.MustRun(a.Client, "restore", backup)
 	l.AwaitAgreed(l.All()...)
-	for _, node := range l.Nodes {
-		if out, err := l.Command(node.As(0), "export", backup).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("has lost 20")) {
-			t.Fatalf("on %s, export gave %v: %s", node.Name, err, out)
-		}
-	}
-	l.MustRun(l.Nodes[0].As(0), "restore", backup)
-	l.AwaitAgreed(l.All()...)
+	same(t, "claims", l.Status(2).Claims, 110)
 	l.MustRun(l.Nodes[2].As(0), "export", backup)
 }
 
@@ -101,7 +126,7 @@ func wantKept(t *testing.T, l *lab.Lab, node int, backup string, lacks int, fail
 	before, _ := os.ReadFile(backup)
 	out, err := l.Command(l.Nodes[node].As(0), "export", backup).CombinedOutput()
 	kept, _ := filepath.Glob(backup + ".kept-*")
-	if (err != nil) != fails || len(kept) != 1 || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claims", lacks)) {
+	if (err != nil) != fails || len(kept) != 1 || !bytes.Contains(out, fmt.Appendf(nil, "holds %d claim", lacks)) {
 		t.Fatalf("export gave %v, and kept %v: %s", err, kept, out)
 	}
 	if after, _ := os.ReadFile(kept[0]); !bytes.Equal(before, after) || os.Rename(kept[0], backup) != nil {
@@ -123,6 +148,7 @@ func TestNodesThatKnowOfNoLossDoNotReplaceABackup(t *testing.T) {
 		}
 	}
 	l.Start(l.All()...)
+	l.Found(0, "--again")
 	l.AwaitAgreed(l.All()...)
 	wantKept(t, l, 1, backup, 20, true)
 	agentOf(t, l, 1, 0).observeMany("after", 30)

@@ -240,6 +240,7 @@ func TestOneOrphanFromEightPeersIsAppliedOnce(t *testing.T) {
 		l.Wipe(node)
 	}
 	l.Start(l.All()...)
+	l.Found(0, "--again")
 	l.AwaitReady(l.All()...)
 
 	feed := a.stream(http.StatusOK, "/v1/feed", "")

@@ -25,9 +25,11 @@ type adminCommand struct {
 	show           func(s *session, args []string) error
 }
 
+const authorityHelp = "the lab's authority.key; it is used here and sent nowhere"
+
 // addTo makes a the body of cmd.
 func (a *adminCommand) addTo(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().StringVar(&a.authority, "authority", "", "the lab's authority.key; it is used here and sent nowhere")
+	cmd.Flags().StringVar(&a.authority, "authority", "", authorityHelp)
 	if a.preview == nil {
 		return withSession(cmd, a.run)
 	}

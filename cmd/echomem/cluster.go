@@ -98,15 +98,23 @@ func (f *labFlags) loadOrFound(cmd *cobra.Command) (*cluster.Cluster, error) {
 
 func newClusterInitCommand() *cobra.Command {
 	var flags labFlags
+	var noFound bool
 	cmd := &cobra.Command{
 		Use:   "init --dir D {--nodes N | --members FILE}",
 		Short: "Make a lab's keys and a folder for each node; start nothing",
-		Args:  arguments(0, 0),
+		Long: "Make a lab's keys and a folder for each node; start nothing.\n\n" +
+			"Nodes that first start within 10 minutes found the lab themselves. Later, they wait\n" +
+			"for `echomem found`.",
+		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := flags.found(cmd.OutOrStdout())
+			lab, err := flags.found(cmd.OutOrStdout())
+			if err == nil && noFound {
+				err = lab.AwaitFound()
+			}
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&noFound, "no-found", false, "have the nodes wait for the found command from the start, so that installing them again can never begin a second lab")
 	flags.addTo(cmd)
 	return cmd
 }

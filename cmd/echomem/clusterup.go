@@ -24,7 +24,8 @@ func newClusterUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "up --dir D [-- SERVE_FLAGS]",
 		Short: "Run `init` if needed, then run each local node as a process",
-		Long: "Run `init` if needed, then run each local node as a process.\n\n" +
+		Long: "Run `init` if needed, then run each local node as a process. The first time, it\n" +
+			"founds the lab too.\n\n" +
 			"This stays in the foreground, and stops the nodes when it is stopped. A node that\n" +
 			"ends is reported and not restarted: `echomem serve --dir` brings it back. Each node\n" +
 			"writes to " + cluster.LogFile + " in its folder. Flags after -- go to each `serve`.",
@@ -49,7 +50,15 @@ func newClusterUpCommand() *cobra.Command {
 				return err
 			}
 			printProcesses(cmd.OutOrStdout(), processes)
-			err = supervise(cmd.Context(), cmd.OutOrStdout(), processes, started)
+			ctx, stop := context.WithCancel(cmd.Context())
+			defer stop()
+			go func() {
+				if err := lab.FoundOnce(ctx, nodes[0]); err != nil && ctx.Err() == nil {
+					terminal.Printf(cmd.ErrOrStderr(), "warning: if the lab is new, run `echomem found`, which failed here: %v", err)
+				}
+			}()
+			err = supervise(ctx, cmd.OutOrStdout(), processes, started)
+			stop()
 			return errors.Join(err, cluster.StopAll(processes))
 		},
 	}

@@ -19,7 +19,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load an export into a node of the same lab",
 		Long: "Load an export (- for standard input) into a node under the same authority key.\n" +
 			"The node verifies every record and claim, and its peers then fetch them. Nothing is\n" +
-			"deleted, and restoring twice changes nothing.",
+			"deleted, and restoring twice changes nothing. Once all of it is in, a lab that had\n" +
+			"lost every disk answers reads again.",
 		Example:           "  echomem restore lab.jsonl\n  gunzip < lab.jsonl.gz | echomem restore -",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,

@@ -48,7 +48,7 @@ func newServeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
 	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "leave the nodes that it cannot reach out of the lab's size until they return; answers may be old")
-	flags.BoolVar(&options.Moved, "moved", false, "say that the machine on which this node last ran is gone; for one start")
+	flags.BoolVar(&options.Moved, "moved", false, "say that this folder is the node's latest, and that it runs nowhere else; for one start")
 	flags.BoolVar(&options.NoTree, "no-tree", false, "spread claims by repair alone, which takes seconds; for measuring")
 	flags.BoolVar(&verbose, "verbose", false, "log each link and exchange")
 	profiles.addTo(cmd)

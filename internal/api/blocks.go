@@ -45,8 +45,8 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
-	if lost := s.Store.Lost(); lost > 0 { // its peers may have lost the same claims
-		c.writer.Header().Set(client.LostHeader, strconv.FormatUint(lost, 10))
+	if c.peers.Lost {
+		c.writer.Header().Set(client.LostHeader, "1")
 	}
 	s.Widen()
 	out := bufio.NewWriterSize(c, chunkBytes)

@@ -77,8 +77,9 @@ func (s *server) getRecords(*call, *struct{}) (client.Records, error) {
 }
 
 // addRecords needs no privilege of the caller: a record proves itself by its signature.
-func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, err error) {
-	body, err := s.openBody(c, maxRecordsBytes, 3) // in pieces, joined, and decoded
+// withJSON decodes a whole body of at most so many bytes, and keeps its share of memory while use runs.
+func withJSON[I, O any](s *server, c *call, most int64, use func(*call, I) (O, error)) (reply O, err error) {
+	body, err := s.openBody(c, most, 3) // in pieces, joined, and decoded
 	if err != nil {
 		return reply, err
 	}
@@ -87,10 +88,18 @@ func (s *server) addRecords(c *call, _ *struct{}) (reply client.RecordsAdded, er
 	if err != nil {
 		return reply, err
 	}
-	var given client.Records
+	var given I
 	if err := decode(request, &given); err != nil {
 		return reply, err
 	}
+	return use(c, given)
+}
+
+func (s *server) addRecords(c *call, _ *struct{}) (client.RecordsAdded, error) {
+	return withJSON(s, c, maxRecordsBytes, s.takeRecords)
+}
+
+func (s *server) takeRecords(c *call, given client.Records) (reply client.RecordsAdded, err error) {
 	if reply.Added, err = s.Registry.Add(given.Records...); err != nil {
 		return reply, err
 	}

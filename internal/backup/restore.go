@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -68,7 +69,19 @@ func Restore(ctx context.Context, node *client.Client, file io.Reader, progress 
 	if err == nil {
 		err = restored.addRecords(ctx, node, merge.Policies)
 	}
+	if err == nil && restored.Refused+restored.Pending == 0 {
+		err = finish(ctx, node)
+	}
 	return restored, err
+}
+
+// finish ends the wait of a node that had lost claims. One of an earlier release needs no such word.
+func finish(ctx context.Context, node *client.Client) error {
+	_, err := node.Restored(ctx)
+	if client.StatusCode(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
 }
 
 // planMerge refuses an export that would end keys which the lab needs. No record can be taken back.

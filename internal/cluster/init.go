@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"tallowreach.example/echomem/internal/identity"
@@ -61,6 +62,7 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 	if err := writeBundles(filepath.Join(dir, NodesDir), bundles, registry); err != nil {
 		return nil, err
 	}
+	_ = os.Remove(filepath.Join(dir, AuthorityFile+foundedSuffix)) // another key's, if there is one
 	if err := writeFile(filepath.Join(dir, AuthorityFile), authority.File()); err != nil {
 		return nil, err
 	}

@@ -130,3 +130,25 @@ func TestUpSaysWhyANodeCannotStart(t *testing.T) {
 		t.Errorf("%v: %s", err, output)
 	}
 }
+
+func TestUpFoundsALabOnlyOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if output, err := echomem(t, "cluster", "init", "--dir", dir, "--nodes", "1", "--port", strconv.Itoa(reservePorts(t, 2)), "--no-found"); err != nil {
+		t.Fatal(err, output)
+	}
+	folder, bundle := filepath.Join(dir, cluster.NodesDir, "n0000"), filepath.Join(dir, "bundle")
+	if err := os.CopyFS(bundle, os.DirFS(folder)); err != nil {
+		t.Fatal(err)
+	}
+	u := startUp(t, "--dir", dir)
+	u.await("1 node ready")
+	becomes(t, "<nil>", func() string {
+		_, err := os.Stat(filepath.Join(dir, cluster.AuthorityFile+".founded"))
+		return fmt.Sprint(err)
+	})
+	if err := errors.Join(u.Cancel(), u.Wait(), os.RemoveAll(folder), os.Rename(bundle, folder)); err != nil {
+		t.Fatal(err)
+	}
+	startUp(t, "--dir", dir).await("Still waiting.*echomem found")
+}

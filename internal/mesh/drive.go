@@ -67,10 +67,6 @@ func (m *Mesh) advance(todo *chores, give func(now time.Duration), first bool) b
 	}
 	out := m.machine.Advance(now)
 	if status := m.machine.Status(); m.status.Load() == nil || status != *m.status.Load() {
-		if status.Ready && status.Roster > 1 && m.store.Lost() > 0 {
-			wall := time.Now()
-			m.store.Refilled(uint64(status.Time.Dating(m.clock.steady(wall), wall).UnixMicro()), m.cut().Horizon != 0)
-		}
 		m.status.Store(new(status))
 	}
 	m.inputAt.Store(int64(now))

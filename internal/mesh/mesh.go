@@ -34,8 +34,8 @@ type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
 	Stats() store.Stats
-	Lost() uint64
-	Refilled(clock uint64, dropped bool)
+	Lost() bool
+	SetLost(bool)
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	Flushed() uint64
@@ -59,7 +59,8 @@ type Config struct {
 	FS           disk.FS
 	// AssumeReady makes the node ready at once, whatever it may be missing.
 	AssumeReady bool
-	// Moved is the operator's word that no earlier process with this node's key still runs.
+	// Moved is the operator's word that no earlier process with this node's key still runs and, if this folder
+	// is a copy of a stopped node's, that the node has not run since.
 	Moved bool
 	// Drained is set once a drain has succeeded. A process gives the same one to each Mesh, since its disk may take no DrainedFile.
 	Drained *atomic.Bool

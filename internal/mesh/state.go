@@ -20,6 +20,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/volume"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // StateFile is the name of the mesh's file in a store's folder, and of its copy in the node's. A store whose file is
@@ -42,6 +43,8 @@ type saved struct {
 	// Mounting is that of the node's folder. Earlier releases noted none.
 	Mounting uint64 `json:"mounting,omitempty"`
 	Unproven bool   `json:"unproven,omitempty"`
+	// Blank counts only while the store is Lost.
+	Blank bool `json:"blank,omitempty"`
 }
 
 const stateVersion = 1
@@ -114,6 +117,8 @@ func (m *Mesh) NoteRecords() {
 type stateFiles struct {
 	Config
 	key, mounting uint64
+	// ranBefore is set if the folder shows that the node has been admitted, on any store.
+	ranBefore bool
 
 	mu      sync.Mutex     // held for a save
 	last    protocol.State // that was saved, or else as at the start
@@ -147,14 +152,26 @@ func openState(c Config) (*stateFiles, protocol.State) {
 			c.Log.Warn("this node's disk is older than it was")
 		}
 	}
-	if doubt := errors.Join(c.Store.Doubt(), CheckRecords(c.FS, c.Dir, c.DataDir, c.Registry.View(), c.Self.Name())); doubt != nil {
+	// The operator's word that the node has moved stands for a copy of one that had stopped, and for no other doubt.
+	doubt, moved := c.Store.Doubt(), c.Moved && outerErr == nil && outer.Past.Place == 0
+	if moved && errors.Is(doubt, store.ErrCopied) {
+		doubt = nil
+	}
+	if doubt := errors.Join(doubt, CheckRecords(c.FS, c.Dir, c.DataDir, c.Registry.View(), c.Self.Name())); doubt != nil {
 		state.Trusted = false
 		c.Log.Warn("this node's disk may be older than it was, so it counts for nothing until it has caught up", "cause", doubt)
 	}
-	state.Unproven = state.Trusted && (inner.Unproven || inner.Mounting != 0 && inner.Mounting != f.mounting)
+	state.Unproven = state.Trusted && (inner.Unproven || !moved && inner.Mounting != 0 && inner.Mounting != f.mounting)
+	neverRan := errors.Is(outerErr, fs.ErrNotExist) && !c.Store.Lost()
+	if empty := head == 0 && (errors.Is(innerErr, fs.ErrNotExist) || inner.Blank); empty && (!neverRan || !foundsItself(c.Dir, c.Registry.View(), self, time.Now())) {
+		c.Store.SetLost(true)
+	}
+	state.Lost = c.Store.Lost()
+	state.Blank = state.Lost && !state.Trusted && (head == 0 || inner.Blank)
 	for key, epoch := range outer.Epochs {
 		state.Epochs[key] = max(state.Epochs[key], epoch)
 	}
+	f.ranBefore = state.Epochs[f.key] > 0
 	if state.Lone > 0 || innerErr != nil {
 		state.Lone = min(state.Lone, head) + c.Store.Stats().Pending
 	}
@@ -215,6 +232,8 @@ func (f *stateFiles) saveLocked(state protocol.State) error {
 		return err
 	}
 	s.Records, s.Mounting, s.Unproven = f.Registry.View().Issued(), f.mounting, state.Unproven
+	state.Lost, state.Blank = state.Lost && f.last.Lost, state.Blank && f.last.Blank // a state from before Found may come after it
+	s.Blank = state.Blank
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err
@@ -226,5 +245,6 @@ func (f *stateFiles) saveLocked(state protocol.State) error {
 	_ = disk.WriteAtomic(disk.OS, filepath.Join(f.Dir, StateFile), content) // a copy that is behind accuses nobody
 	f.last, f.records = state, s.Records
 	f.Store.DoubtRecorded()
+	f.Store.SetLost(state.Lost)
 	return nil
 }

@@ -19,6 +19,8 @@ type Status struct {
 	Unknown bool
 	// Doubted is set while the node may lack claims that it acknowledged before it started.
 	Doubted bool
+	// Lost is set while the node's disk has lost claims, and neither a sound disk nor the operator has made up for that.
+	Lost bool
 	// Connected counts the nodes of the Roster whose acknowledgements from before SyncedAt this node holds, itself included.
 	Connected, Roster int
 	SyncedAt          time.Time
@@ -47,7 +49,7 @@ func (m *Mesh) Status() Status {
 		now, _ = m.clock.read(wall)
 	}
 	status := Status{
-		Ready: s.Ready, Reason: s.Reason, Unknown: s.Unknown, Doubted: s.Doubted, Warnings: *s.Warnings,
+		Ready: s.Ready, Reason: s.Reason, Unknown: s.Unknown, Doubted: s.Doubted, Lost: s.Lost, Warnings: *s.Warnings,
 		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy + m.store.LeftOut(),
 		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
 		Uplink: s.Uplinks[0], SecondUplink: s.Uplinks[1], Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,

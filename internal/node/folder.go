@@ -158,10 +158,3 @@ func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 		Receipt: filepath.Join(f.dir, receiptFile), PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }
-
-// storeOptions adds what only a running node knows. AssumeReady does not vouch for damage that is found later.
-func (n *node) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
-	options := n.folder.storeOptions(fsys, log)
-	options.AcceptLoss = n.AssumeReady && n.reopens == 0
-	return options
-}

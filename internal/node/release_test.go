@@ -150,10 +150,12 @@ func TestAReleasedNodeOpensWithTheSameClaims(t *testing.T) {
 func TestAReleasedExportRestoresTheSameClaims(t *testing.T) {
 	eachRelease(t, func(r release) {
 		r.reinstall()
-		api, stop := r.serve()
+		stop, api := run(r.T, node.Options{Dir: r.nodeDir()}), r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
 		_, err := backup.Restore(r.Context(), api, bytes.NewReader(r.file("export")), func(int64, int64) {}, func(line int, cause string) {
 			r.Errorf("line %d: %s", line, cause)
 		})
+		r.must(err)
+		_, err = api.Findings(r.Context(), client.FindingQuery{}) // which waits until the node answers reads
 		r.must(err)
 		claims := r.sameClaims("claims.json", "")
 		stop()

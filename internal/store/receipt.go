@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
@@ -20,10 +19,12 @@ import (
 var (
 	errLogLost        = errors.New("the log lacks claims that it had flushed")
 	errPoolLost       = errors.New("the pending pool lacks claims that it had flushed")
-	errCopied         = errors.New("the node's folder is a copy, and may be an old one")
 	errReceiptDamaged = errors.New("the note of how far the store had flushed is damaged; the next start writes it again")
 	errDoubted        = errors.New("an earlier start found that the store may lack claims")
 )
+
+// ErrCopied is the Doubt of a store that has no other fault than being a copy.
+var ErrCopied = errors.New("the node's folder is a copy, and may be an old one")
 
 // Doubt returns why the store may lack something that it had flushed, as Open found it, or nil.
 // Every Open says so again until DoubtRecorded is called.
@@ -49,15 +50,8 @@ type receipt struct {
 	// Dropped is how many of the claims before Mark have been.
 	Dropped    uint64
 	Renumbered renumbering
-	// Lost is the store's. If LostBefore is set, no claim from then on is taken for one of those.
-	Lost, LostBefore uint64
-	// Latest is the highest clock that it took while nothing was lost. Undecided counts the claims from LostBefore to that which have come since.
-	Latest, Undecided uint64
-	// Counted, unless it is 0, is one more than the number of the log's claims that Lost allows for.
-	Counted uint64
-	// Unpaired counts the claims from before LostBefore that are back, less the Undecided ones that have counted with them since LatestBack.
-	Unpaired   uint64
-	LatestBack bool
+	// Lost is not 0 while the store's is set. Orphaned is 1 once the log may have claims whose ancestors it has lost.
+	Lost, Orphaned uint64
 }
 
 // renumbering says that the log still had all of its first Former claims when a rebuild lowered their positions, by Shift at most.
@@ -73,8 +67,6 @@ type receipts struct {
 	atOpen  *receipt
 	damaged bool
 	dirty   chan struct{}
-	// Each update copies these to last.
-	lost, lostBefore, latest atomic.Uint64
 
 	mu   sync.Mutex
 	file disk.File // nil until Open has judged the store
@@ -89,7 +81,7 @@ func readReceipts(o *Options) *receipts {
 	var r receipt
 	content, _ := disk.ReadFile(o.FS, o.Receipt)
 	if end := len(content) - crc32.Size; end > 0 && binary.BigEndian.Uint32(content[end:]) == crc32.ChecksumIEEE(content[:end]) {
-		fields := make([]byte, binary.Size(r)) // those that a shorter one lacks are zero
+		fields := make([]byte, binary.Size(r)) // those that a shorter one lacks are zero, and those of a longer one are no longer used
 		copy(fields, content[:end])
 		_, _ = binary.Decode(fields, binary.BigEndian, &r) // it is long enough
 		rs.atOpen = &r
@@ -103,13 +95,17 @@ func (r *receipt) encode() []byte {
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
+func (rs *receipts) read() receipt {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.last
+}
+
 func (rs *receipts) update(change func(*receipt)) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	before := rs.last
 	change(&rs.last)
-	rs.last.Lost, rs.last.LostBefore = rs.lost.Load(), rs.lostBefore.Load()
-	rs.last.Latest = rs.latest.Load()
 	if rs.last != before && rs.file != nil {
 		_, _ = rs.file.WriteAt(rs.last.encode(), 0)
 		signal(rs.dirty)
@@ -175,7 +171,13 @@ func (s *Store) unlessTorn(log *blocklog.Log, report func(problem string)) func(
 // Holds reports whether the log still has all that it had at a position with this Stamp.
 func (s *Store) Holds(position, stamp uint64) bool {
 	_, found := s.Renumbered(position, stamp)
-	return found || s.passes(position, stamp)
+	return found || s.passes(position, stamp) || s.cannotPlace()
+}
+
+// cannotPlace reports whether Verify has rebuilt another release's index, with no receipt, from a sound log that has dropped claims.
+// The rebuild numbers the rest afresh, so a position whose claim has expired cannot be told from one that was lost.
+func (s *Store) cannotPlace() bool {
+	return s.options.verifying && s.receipts.atOpen == nil && s.upgrade.sound.Load() && s.log.Serial() != 0
 }
 
 // passes is Holds, but takes nothing from the receipt.
@@ -219,7 +221,10 @@ func (s *Store) logLoss() error {
 // openReceipt sets Doubt, and replaces the receipt by one of the store as it now is, if that has been flushed.
 func (s *Store) openReceipt(flushed bool) {
 	o, rs := &s.options, s.receipts
-	if s.doubt = errors.Join(s.logLoss(), s.poolLoss); o.Receipt == "" {
+	s.doubt = errors.Join(s.logLoss(), s.poolLoss)
+	lost, orphaned := s.lossAtOpen()
+	rs.update(func(r *receipt) { r.Lost, r.Orphaned = bit(lost), bit(orphaned) })
+	if o.Receipt == "" {
 		return
 	}
 	file, err := o.FS.OpenFile(o.Receipt, true)
@@ -227,14 +232,11 @@ func (s *Store) openReceipt(flushed bool) {
 		o.Log.Warn("the store cannot note how far it has flushed", "cause", err)
 		return
 	}
-	if r := rs.atOpen; r != nil && s.doubt == nil && r.Born != disk.Born(file) {
-		s.doubt = errCopied
-	} else if r != nil && s.doubt == nil && r.Doubted {
+	if r := rs.atOpen; r != nil && s.doubt == nil && r.Doubted {
 		s.doubt = errDoubted
+	} else if r != nil && s.doubt == nil && r.Born != disk.Born(file) {
+		s.doubt = ErrCopied
 	}
-	lost, before := s.lostAtOpen()
-	uncounted, lostAnew := s.uncountedAtOpen(), s.logLoss() != nil
-	defer s.countFrom(uncounted) // once the receipt has its file, and mu is free
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if !flushed && s.doubt == nil && rs.atOpen != nil && !s.upgrade.sound.Load() {
@@ -242,19 +244,7 @@ func (s *Store) openReceipt(flushed bool) {
 	} else if rs.atOpen != nil {
 		rs.last.Renumbered = rs.atOpen.Renumbered
 	}
-	rs.last.Doubted, rs.last.Lost, rs.last.LostBefore = s.doubt != nil, lost, before
-	rs.last.Counted = uncounted + 1
-	rs.lost.Store(lost)
-	rs.lostBefore.Store(before)
-	if r := rs.atOpen; r != nil {
-		rs.last.Latest = r.Latest
-		if !lostAnew {
-			rs.last.Undecided, rs.last.Unpaired, rs.last.LatestBack = r.Undecided, r.Unpaired, r.LatestBack
-		}
-	}
-	if lost > 0 || rs.last.Latest > rs.latest.Load() { // what the replay found is not lost
-		rs.latest.Store(rs.last.Latest)
-	}
+	rs.last.Doubted, rs.last.Lost, rs.last.Orphaned = s.doubt != nil, bit(lost), bit(orphaned)
 	if rs.renew(o) == nil {
 		_ = file.Close()
 	} else {

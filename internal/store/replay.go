@@ -78,9 +78,7 @@ func (s *Store) replay(report func(problem string)) error {
 	if err = cmp.Or(err, s.Err()); err == nil {
 		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
 	}
-	if damaged {
-		s.passedOver = uint64(1 + r.pooled + r.leftOut)
-	}
+	s.passedOver = damaged
 	if r.leftOut > 0 {
 		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
 			"and if no peer has it, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))

@@ -41,10 +41,10 @@ type Options struct {
 	Dir string
 	// Receipt, if set, names a file outside Dir in which the store notes how far it has flushed. See Doubt.
 	Receipt string
-	// AcceptLoss starts Lost again from 0.
-	AcceptLoss bool
-	Signers    Signers
-	Log        *slog.Logger // silent if nil
+	// verifying is set by Verify.
+	verifying bool
+	Signers   Signers
+	Log       *slog.Logger // silent if nil
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
@@ -89,8 +89,8 @@ type Store struct {
 	leftOut atomic.Uint64
 	// marking is held while leftOut and its file change together.
 	marking sync.Mutex
-	// passedOver is at least how many claims the replay lost to damage, descendants included.
-	passedOver uint64
+	// passedOver is set if the replay lost claims to damage.
+	passedOver bool
 
 	readers readers
 	custody sync.Mutex // held to adopt pending claims, or to discard copies

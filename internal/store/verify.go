@@ -35,6 +35,7 @@ var errEnoughProblems = errors.New("too many problems to list")
 // themselves. It recovers from a crash as Open does, but on an overlay, so it changes nothing.
 // progress may be nil. Each of others may find one more problem in the recovered store.
 func Verify(ctx context.Context, o Options, progress func(done, total uint64), others ...func(*Store) error) (_ Report, err error) {
+	o.verifying = true
 	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
 	defer func() { err = errors.Join(err, overlay.Close()) }()
 	a := &audit{signers: o.Signers}

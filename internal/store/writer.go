@@ -174,7 +174,6 @@ func (w *writer) show(p *plan, tallied error) error {
 	} else if err := w.health.err(); err != nil {
 		return err
 	}
-	w.receipts.accept(p.entries, p.batch != nil && p.batch.from == signedHere)
 	w.uncovered.Add(int64(p.bytes))
 	w.runs.add(p, w.publish)
 	if w.pool.Size().Blocks > 0 {

@@ -32,8 +32,8 @@ type Plan struct {
 	Hosts int
 	// Binary is the program to run; empty means the product as it is.
 	Binary string
-	// Serve holds further arguments of `serve`.
-	Serve []string
+	// Init and Serve hold further arguments of `cluster init` and `serve`.
+	Init, Serve []string
 	// Env holds further variables for the nodes, as NAME=VALUE.
 	Env []string
 	// MixedVerifiers hides processor features from two nodes in three, so that each way to check a signature is in use.
@@ -79,7 +79,7 @@ func New(t testing.TB, plan Plan) *Lab {
 	if plan.Agents > 0 {
 		args = append(args, "--agents-per-node", strconv.Itoa(plan.Agents))
 	}
-	l.MustRun(httpapi.Client{}, args...)
+	l.MustRun(httpapi.Client{}, append(args, plan.Init...)...)
 	var err error
 	l.Nodes, err = httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	l.must(err)

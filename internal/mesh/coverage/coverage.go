@@ -49,6 +49,7 @@ type Table struct {
 
 	// trusted is set unless this node's disk is known to be empty or old. One that is trusted may still be unproven.
 	trusted, unproven bool
+	loss
 	// duplicated is set while another process has this node's key. Neither knows what the other has acknowledged.
 	duplicated bool
 	// admitted is set once the node has been level with the lab at a moment after since. metReady is set if it has
@@ -207,7 +208,7 @@ func (t *Table) Duplicate(running bool) {
 
 // Assume admits this node as it is, and excuses all others until they return. The id must be later than any earlier one.
 func (t *Table) Assume(id uint64) {
-	t.assumed, t.trusted, t.unproven, t.admitted = id, true, false, true
+	t.assumed, t.trusted, t.unproven, t.admitted, t.loss = id, true, false, true, loss{}
 	for rank := range t.entries {
 		t.entries[rank].excused = rank != t.roster.Rank
 	}

@@ -62,6 +62,7 @@ func (t *Table) DoubtRoster() { t.listenUntil, t.stale = t.since+foundWithin, tr
 // Admit follows an Earned verdict, once the disk has a record of it.
 func (t *Table) Admit() {
 	t.trusted, t.unproven, t.admitted, t.listenUntil = true, false, true, 0
+	t.blank, t.lost = false, t.Lacking()
 	if t.roster.Rank < len(t.entries) {
 		t.entries[t.roster.Rank].excused = false
 	}
@@ -116,6 +117,9 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
+	case t.blank && n.unmet == 0 && n.level+n.unproven == 0:
+		v.Listening = true
+		v.Reason = "its disk is empty, and it has met none that it can trust; if the lab is new, run `echomem found`, and if it has lost every disk, `echomem restore`"
 	case !t.admitted && n.unmet == 0 && n.sound() == 0 && now < t.listenUntil:
 		v.Listening, v.Until = true, min(v.Until, t.listenUntil)
 		v.Reason = fmt.Sprintf("every disk that it knows of is empty or may be old, so the lab may have nodes that it does not know; it listens for them in its first %.0f s", foundWithin.Seconds())

@@ -83,7 +83,7 @@ func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 	now, heartbeat := h.links.Now(), h.links.NewHeartbeat(l)
 	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
 	heartbeat.Assumed, heartbeat.Excused = h.coverage.Excused()
-	heartbeat.Unproven = h.coverage.AllUnproven()
+	heartbeat.Unproven, heartbeat.Lacking = h.coverage.AllUnproven(), h.coverage.Lacking()
 	heartbeat.Clocks, heartbeat.Health = h.clocks.Tell(l, !h.ready()), h.health.Tell(l)
 	heartbeat.Cuts, heartbeat.Healing = h.cuts.Tell(), h.coverage.Healing(now)
 	if l.Purpose() == wire.Tree {
@@ -152,6 +152,9 @@ func (h host) merge(heartbeat links.Heard) {
 	}
 	if heartbeat.Assumed != 0 {
 		h.coverage.Excuse(h.links.Now(), heartbeat.Assumed, h.links.Roster().Read(heartbeat.Excused, heartbeat.Order))
+	}
+	if !heartbeat.Lacking {
+		h.coverage.MeetSound()
 	}
 	h.coverage.Merge(heartbeat.At, heartbeat.Ages, heartbeat.Unproven, heartbeat.Order, heartbeat.Ready, h.cuts.Marks(heartbeat))
 }

@@ -13,7 +13,9 @@ type Status struct {
 	// Unknown is set while the node is new, and no node of the lab is known to have it on its roster.
 	Unknown bool
 	// Doubted is set while the node's disk is empty or old, or may be.
-	Doubted  bool
+	Doubted bool
+	// Lost is that of package coverage.
+	Lost     bool
 	Roster   int
 	Time     clocks.Median
 	Warnings *health.Warnings
@@ -30,7 +32,7 @@ func (m *Machine) Status() Status {
 	s := Status{
 		Verdict: m.verdict, Unknown: m.coverage.Unknown(), Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		Doubted: !m.coverage.Trusted() || m.coverage.Unproven(), Time: m.clocks.Median(), Warnings: m.health.Warnings(),
-		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(),
+		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(), Lost: m.coverage.Lost(),
 	}
 	for tree, up := range m.tree.Uplinks() {
 		if up != nil {

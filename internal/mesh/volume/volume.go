@@ -28,6 +28,8 @@ type State struct {
 	Trusted bool
 	// Unproven is set on a trusted disk from when it has been unmounted until the node has been level with the lab.
 	Unproven bool
+	// Lost and Blank are as in package coverage. A save can only clear them.
+	Lost, Blank bool
 	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
 	Epochs map[uint64]uint64
 	// Lone is at least the number of acknowledged claims that only this disk held.
@@ -75,11 +77,12 @@ type Disk struct {
 	sent map[*links.Link]int
 	told int
 
-	// working is set while a job writes. The last save began at savedAt, with savedEpochs, savedTrust and savedPlace.
+	// working is set while a job writes. The last save began at savedAt, with savedEpochs, savedTrust, savedLost and savedPlace.
 	working     bool
 	savedAt     time.Duration
 	savedEpochs int
 	savedTrust  bool
+	savedLost   bool
 	savedPlace  uint64
 	// raisedAt is when the epoch last rose, and raisedHead the log's length then.
 	raisedAt   time.Duration
@@ -96,9 +99,13 @@ func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
 	self := roster.Key(t.Roster().Self)
 	d := &Disk{
 		links: t, coverage: cov, config: c, self: self, epochs: newEpochs(self, c.State.Epochs),
-		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, savedPlace: c.State.Past.Place, raisedHead: head,
+		sent: map[*links.Link]int{}, savedTrust: c.State.Trusted, savedLost: c.State.Lost, savedPlace: c.State.Past.Place, raisedHead: head,
 	}
-	if d.savedEpochs = d.epochs.version(); c.AssumeReady {
+	d.savedEpochs = d.epochs.version()
+	if c.State.Lost {
+		cov.Lose(c.State.Blank)
+	}
+	if c.AssumeReady {
 		cov.Assume(uint64(c.Wall().UnixMicro()))
 		d.epochs.settle()
 	}
@@ -183,7 +190,7 @@ func (d *Disk) Advance(v *coverage.Verdict, head, lone uint64) (news bool) {
 		})
 	case d.coverage.Admitted() && (d.raisedAt == 0 || head > d.raisedHead && now > d.raisedAt+raiseEvery):
 		d.raise(head, lone)
-	case (d.savedTrust != d.coverage.Trusted() || d.savedPlace != d.config.Past(false).Place) && d.links.Due(d.savedAt+firstProbe),
+	case (d.savedTrust != d.coverage.Trusted() || d.savedLost != d.coverage.Lost() || d.savedPlace != d.config.Past(false).Place) && d.links.Due(d.savedAt+firstProbe),
 		d.savedEpochs != d.epochs.version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
 		d.save(d.state(lone), func(error) {})
 	}
@@ -201,14 +208,17 @@ func (d *Disk) work(run func() error, done func(error)) {
 
 // state counts at least one lone claim, for a crash may come just after one is acknowledged.
 func (d *Disk) state(lone uint64) State {
-	return State{Trusted: d.coverage.Trusted(), Unproven: d.coverage.Unproven(), Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming()}
+	return State{
+		Trusted: d.coverage.Trusted(), Unproven: d.coverage.Unproven(), Lost: d.coverage.Lost(), Blank: d.coverage.Blank(),
+		Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming(),
+	}
 }
 
 func (d *Disk) save(s State, done func(error)) {
 	d.savedAt, d.savedEpochs = d.links.Now(), d.epochs.version()
 	d.work(func() error { return d.config.Save(s) }, func(err error) {
 		if err == nil {
-			d.savedTrust, d.savedPlace = s.Trusted, s.Past.Place
+			d.savedTrust, d.savedLost, d.savedPlace = s.Trusted, s.Lost, s.Past.Place
 		}
 		done(err)
 	})
@@ -218,6 +228,7 @@ func (d *Disk) save(s State, done func(error)) {
 func (d *Disk) raise(head, lone uint64) {
 	s, restarts := d.state(lone), d.restarts
 	s.Trusted, s.Unproven, s.Epochs[d.self] = true, false, d.epochs.next(uint64(d.config.Wall().Unix()))
+	s.Lost, s.Blank = d.coverage.Lacking(), false
 	d.raisedAt, d.raisedHead = d.links.Now(), head
 	d.save(s, func(err error) {
 		if err == nil {

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"crypto/rand"
+	"errors"
+	"net/http"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
+)
+
+const maxFoundingBytes = 1 << 10
+
+// routeFounding serves the two ways to end the wait of a lab whose disks are all empty or short.
+func (s *server) routeFounding() {
+	challenge := rand.Text()
+	answer(s, route{id: "founding-challenge", method: http.MethodGet, path: "/v1/founding", summary: "Get what the authority signs to found the lab"},
+		func(*call, *struct{}) (client.Challenge, error) { return client.Challenge{Challenge: challenge}, nil })
+	answer(s, route{
+		id: "found", method: http.MethodPost, path: "/v1/founding", summary: "Let empty disks begin the lab",
+		takes: jsonOf[client.Founding](s),
+	}, func(c *call, _ *struct{}) (client.Founded, error) {
+		return withJSON(s, c, maxFoundingBytes, func(_ *call, given client.Founding) (client.Founded, error) { return s.found(given, challenge) })
+	})
+	answer(s, route{
+		id: "restored", method: http.MethodPost, path: "/v1/restored", summary: "Say that a whole backup has been imported",
+		publishes: true,
+	}, func(*call, *struct{}) (client.Founded, error) {
+		waited, err := s.Mesh.Found(true)
+		return client.Founded{Waited: waited}, err
+	})
+}
+
+func (s *server) found(given client.Founding, challenge string) (reply client.Founded, err error) {
+	if !s.Registry.VerifyFounding(challenge, given.Again, given.Signature) {
+		return reply, invalid("signature", "is not that of this lab's authority, for this run of the node")
+	}
+	reply.Waited, err = s.Mesh.Found(given.Again)
+	if errors.Is(err, mesh.ErrFounded) {
+		err = refuse(client.ProblemFounded, "%v", err)
+	}
+	return reply, err
+}

@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
+)
+
+// foundedSuffix, after the name of the authority's key, names the mark that its lab has been founded. A machine that is
+// installed again knows nothing of that, so only the operator's own can refuse a second founding.
+const foundedSuffix = ".founded"
+
+// ErrFounded refuses a second founding that was not asked for as one.
+var ErrFounded = errors.New("this lab has been founded before. If its disks are lost, restore a backup. To begin again without its claims, add --again")
+
+// Begin lets empty disks begin the lab, through one node, and leaves a mark beside the authority's key.
+func Begin(ctx context.Context, authorityFile string, node *client.Client, again bool) (client.Founded, error) {
+	authority, err := identity.ReadAuthority(authorityFile)
+	if err != nil {
+		return client.Founded{}, err
+	}
+	mark := authorityFile + foundedSuffix
+	_, err = os.Lstat(mark)
+	marked := err == nil
+	if marked && !again {
+		return client.Founded{}, ErrFounded
+	}
+	done, err := node.Found(ctx, again, authority.SignFounding)
+	switch {
+	case client.TypeOf(err) == client.ProblemFounded:
+		return done, ErrFounded
+	case err != nil || marked:
+		return done, err
+	}
+	if err := disk.WriteAtomic(disk.OS, mark, nil); err != nil {
+		return done, fmt.Errorf("the lab is founded, but nothing beside the key says so: %w", err)
+	}
+	return done, nil
+}
+
+// AwaitFound has the founders wait for Begin, however soon they are started.
+func (c *Cluster) AwaitFound() error {
+	for _, n := range c.Nodes {
+		if err := writeFile(filepath.Join(c.NodeDir(n), mesh.AwaitFoundFile), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FoundOnce founds the lab through a node that has been started, unless it has been founded, or its key is not in its folder.
+func (c *Cluster) FoundOnce(ctx context.Context, through Node) error {
+	if len(through.Agents) == 0 {
+		return nil
+	}
+	_, err := Begin(ctx, filepath.Join(c.Dir, AuthorityFile), through.Client(0), false)
+	if errors.Is(err, ErrFounded) || errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}

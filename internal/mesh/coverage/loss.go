@@ -1,0 +1,35 @@
+package coverage
+
+// A disk is lost from when it is found empty, or short of what it had flushed, until one of these:
+//
+//   - The node is admitted, and has been in sync with a disk that is not lost, directly or through others.
+//   - The operator founds the lab, finishes a restore, or assumes that the node is ready.
+//
+// A lost disk gives no export that could pass for whole. One that was found empty is blank too: it knows nothing of the
+// lab's past, so blank disks alone admit nobody.
+type loss struct {
+	lost, blank bool
+	// metSound is set once the node has been in sync with a disk that is not lost.
+	metSound bool
+}
+
+// Lose notes that this node starts with a disk that is lost, and perhaps blank.
+func (t *Table) Lose(blank bool) { t.loss, t.stale = loss{lost: true, blank: blank}, true }
+
+// Found takes the operator's word that this node's disk has all that the lab is to begin with.
+func (t *Table) Found() { t.loss, t.listenUntil, t.stale = loss{}, 0, true }
+
+// MeetSound notes that this node holds all that a peer did which was not Lacking.
+func (t *Table) MeetSound() {
+	t.metSound = true
+	t.lost = t.lost && !t.admitted
+}
+
+// Lacking reports whether this node's disk is lost, and so are all that it has been in sync with.
+func (t *Table) Lacking() bool { return t.lost && !t.metSound }
+
+// Lost reports whether this node's disk is.
+func (t *Table) Lost() bool { return t.lost }
+
+// Blank reports whether it was found empty, and has not been admitted or founded since.
+func (t *Table) Blank() bool { return t.blank }
