@@ -123,6 +123,9 @@ func (k *Keeper) NextGroup() time.Duration {
 // Needs returns how long the store will take over the blocks that wait for it.
 func (k *Keeper) Needs() time.Duration { return k.meter.Needs(k.links.Awake()) }
 
+// Stalled is that of their flow.Queue.
+func (k *Keeper) Stalled() bool { return k.meter.Stalled(k.links.Awake()) }
+
 // Busy returns the share of the time that the store has lately spent on them.
 func (k *Keeper) Busy() float64 { return k.meter.Busy(k.links.Awake()) }
 

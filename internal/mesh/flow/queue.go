@@ -57,6 +57,12 @@ func (q *Queue) Needs(now time.Duration) time.Duration {
 	return min(max(0, time.Duration(pace*float64(q.bytes))-elapsed), 10*(now-q.began))
 }
 
+// Stalled reports whether the store has spent over ten times as long on its batch as its pace predicts. Fewer claims would not help it.
+func (q *Queue) Stalled(now time.Duration) bool {
+	expected := time.Duration(float64(q.spent) * float64(q.storing) / float64(1+q.stored))
+	return q.storing > 0 && now > q.storingSince+max(window, 10*expected)
+}
+
 // Busy returns the share of about the last second that the store has spent on batches.
 func (q *Queue) Busy(now time.Duration) float64 {
 	kept := math.Exp((q.busyAt - now).Seconds())

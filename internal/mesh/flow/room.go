@@ -11,7 +11,7 @@ const (
 	// The window holds a span's worth of claims, at the rate at which they have come back over about the last memory.
 	// The span is a wave and a little more, or one and a half of the least trip.
 	leastSpan, memory = 230 * time.Millisecond, 1200 * time.Millisecond
-	// While nothing is refused it holds three times as many, and the node's part of labBurst.
+	// While nothing is refused it holds three times as many, and the node's part of labBurst: an equal one, or as large as its part of the last span's claims.
 	labBurst, leastBurst, mostBurst = 256, 2, 64
 	// A window that has been narrowed opens by a factor of e with each opening, from ajar.
 	opening, ajar, wideOpen = 200 * time.Millisecond, 0.3, 1e6
@@ -19,8 +19,9 @@ const (
 
 // Abroad is how a node's own claims fare on their way through the trees.
 type Abroad struct {
-	// Claims have yet to come back, and Back have just done so. Lab is the live claims of all nodes in a second.
-	Claims, Back, Lab int
+	// Claims have yet to come back, and Back have just done so. Others are the live claims of other nodes that have just come,
+	// and Lab those of all nodes in a second.
+	Claims, Back, Others, Lab int
 	// Trip is how long the last took, less the time since. So a node that has stopped for that will try again.
 	Trip time.Duration
 }
@@ -34,6 +35,8 @@ type room struct {
 	// rate is the claims that come back in a second. abroad and lab are as in Abroad.
 	rate        float64
 	abroad, lab int
+	// ownLately and labLately count the claims of about the last span: this node's that have come back, and all.
+	ownLately, labLately float64
 	// The last trip ended at backAt. least is the shortest of late.
 	trip, least, backAt time.Duration
 	advancedAt          time.Duration
@@ -47,7 +50,10 @@ func (g *Gate) size() float64 {
 	if g.Refusing() || g.share.Refused && g.share.Overloaded {
 		return 0.5 + span*max(g.rate, float64(g.lab)/nodes)
 	}
-	return min(max(leastBurst, labBurst/nodes), mostBurst) + 3*span*g.rate
+	if g.share.Forming { // claims come back quickly through the scraps of a tree, which says nothing of the lab
+		return min(max(leastBurst, labBurst/nodes), mostBurst)
+	}
+	return min(max(leastBurst, labBurst*max(1/nodes, g.ownLately/(1+g.labLately))), mostBurst) + 3*span*g.rate
 }
 
 // follow brings the figures up to date.
@@ -65,6 +71,8 @@ func (g *Gate) follow(share Share, own Abroad) {
 	if own.Back > 0 {
 		g.rate, g.trip, g.backAt = g.rate+float64(own.Back)/memory.Seconds(), own.Trip, now
 	}
+	kept := math.Exp(-elapsed.Seconds() / leastSpan.Seconds())
+	g.ownLately, g.labLately = kept*g.ownLately+float64(own.Back), kept*g.labLately+float64(own.Back+own.Others)
 	g.least = min(g.least+elapsed/20, g.trip)
 }
 

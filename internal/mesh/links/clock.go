@@ -36,6 +36,9 @@ func (t *Table) Awake() time.Duration { return t.now - t.paused }
 // Lost returns how much time the node has lately lost by waking late. An eighth of the time that passes is forgiven.
 func (t *Table) Lost() time.Duration { return min(max(0, t.lost-(t.now-t.stalledAt)/8), 8*maxStall) }
 
+// Starved reports whether the node is short of processor.
+func (t *Table) Starved() bool { return t.Lost() > 2*Grace }
+
 // Now returns the time of the present input. Like every moment in the protocol, it is on this node's monotonic clock,
 // which starts well after zero. So zero means never.
 func (t *Table) Now() time.Duration { return t.now }

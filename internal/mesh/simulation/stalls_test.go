@@ -17,9 +17,7 @@ func TestANodeAgreesSoonAfterItsDiskHasStalled(t *testing.T) {
 					w := running(t, setup{nodes: nodes, rate: 40})
 					w.citesHeld, w.all[rank].thawsAt = true, w.now+stall
 					w.run(stall)
-					if nodes > 2 { // one of two is no minority
-						atMost(t, "publishes refused", w.refusedBeside(w.all[rank]), 0)
-					}
+					atMost(t, "publishes refused", w.refusedBeside(w.all[rank]), 0)
 					w.converge(5 * time.Second)
 				})
 			}

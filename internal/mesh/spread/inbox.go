@@ -53,6 +53,9 @@ type inbox struct {
 // Needs returns how long the store will take over the claims that wait for it, at its recent pace.
 func (s *Spread) Needs() time.Duration { return s.inbox.queue.Needs(s.links.Awake()) }
 
+// Stalled is that of their flow.Queue.
+func (s *Spread) Stalled() bool { return s.inbox.queue.Stalled(s.links.Awake()) }
+
 // Waiting returns about how many bytes they take.
 func (s *Spread) Waiting() int { return s.inbox.queue.Bytes() }
 
