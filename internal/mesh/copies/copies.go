@@ -175,16 +175,16 @@ func (c *Copies) offer(r *Request, blocks []claim.Block) {
 	if size < maxBytes {
 		r.blocks = wire.Pack(make([]byte, 0, size+binary.MaxVarintLen32*len(blocks)), blocks)
 	}
-	sent := 0
+	sent, keepers := 0, c.host.Keepers()
 	for _, p := range c.peers {
-		if p.keeper && p.give(r) && p.link.Open() {
+		if p.keeper && p.give(r) && p.link.Open() && p.isAmong(keepers) { // the links follow the keepers only now and then
 			sent++
 		}
 	}
 	if len(blocks) < len(r.ids) {
 		r.blocks, r.given = nil, nil
 	}
-	if len(blocks) > 0 && sent < max(1, len(c.host.Keepers())) {
+	if len(blocks) > 0 && sent < max(1, len(keepers)) {
 		c.host.Hurry()
 	}
 }

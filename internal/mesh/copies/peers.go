@@ -88,6 +88,10 @@ func (p *peer) patience(least time.Duration) time.Duration {
 	return max(least, 5*max(p.usual, p.link.RoundTrip())/2)
 }
 
+func (p *peer) isAmong(nodes []*identity.Node) bool {
+	return slices.ContainsFunc(nodes, func(n *identity.Node) bool { return n.Name == p.link.Peer().Name })
+}
+
 func (p *peer) has(r *Request) bool {
 	return slices.Contains(p.waiting, r) || slices.ContainsFunc(p.asked, func(q *question) bool { return q.about(r) })
 }
@@ -129,7 +133,7 @@ func (c *Copies) tend() {
 	}
 	wanted := candidates
 	for _, p := range c.peers {
-		p.keeper = slices.ContainsFunc(keepers, func(n *identity.Node) bool { return n.Name == p.link.Peer().Name })
+		p.keeper = p.isAmong(keepers)
 		p.first = gathering && p.keeper && keepers[0].Name == p.link.Peer().Name
 		if p.keeper && !p.leaving && p.link.RoundTrip() < hedge/3 && c.suits(p.link.Peer(), nil) {
 			wanted--

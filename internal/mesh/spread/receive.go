@@ -30,6 +30,8 @@ type inflow struct {
 	// The peer's stream began at peerStart, and its last gap ended at peerGap. busy is as its last heartbeat had it.
 	peerStart, peerGap uint64
 	started, busy      bool
+	// above is the peer's own uplink, as that heartbeat had it.
+	above uint64
 }
 
 // lack is claims that a frame waits for. It is futile once the peer has been asked, and has sent none.
@@ -67,6 +69,10 @@ func (s *Spread) onStream(st *stream, frame *wire.Stream) bool {
 	if frame.Heartbeat != nil {
 		a.heartbeat = s.links.Hear(l, frame.Heartbeat)
 		s.host.Arrived(l, a.heartbeat)
+		if st.up && st.started && frame.Heartbeat.Above != st.above {
+			s.reroute(st.tree)
+		}
+		st.above = frame.Heartbeat.Above
 	}
 	if st.up && st.tree > 0 {
 		s.noteSecond(a)

@@ -85,7 +85,7 @@ func (p *Pair) Count() (changed bool) {
 func (p *Pair) Search(s Standing) {
 	for i, t := range p.trees {
 		other := p.trees[1-i]
-		t.Search(s, other.place() != 0 && other.isOverdue())
+		t.Search(s, other.place() != 0 && t.uplink != nil && t.isOverdue() && other.bringsNothing(t.record.beat))
 	}
 }
 

@@ -19,6 +19,8 @@ type record struct {
 	heardAt, beat time.Duration
 	ready         bool
 	above         uint64
+	// dry is set if that said that the root's word is overdue.
+	dry bool
 	// debt is the time that counts against it, as of heardAt.
 	debt time.Duration
 	poor bool
@@ -41,6 +43,7 @@ func (t *Tree) heardUplink(heartbeat links.Heard) {
 		r.debt = max(0, r.debt-gap)
 	}
 	r.heardAt, r.beat, r.ready, r.above = now, min(heartbeat.Next, poorAfter), heartbeat.Ready, heartbeat.Above
+	r.dry = heartbeat.Overdue > 0
 }
 
 // isOverdue reports whether the uplink has not kept its promise, or there is none.
@@ -48,8 +51,13 @@ func (t *Tree) isOverdue() bool {
 	return t.uplink == nil || t.links.Due(t.record.heardAt+t.record.beat+links.Grace)
 }
 
+// bringsNothing reports whether no waves come down this tree, where the other's uplink has promised one in each beat.
+func (t *Tree) bringsNothing(beat time.Duration) bool {
+	return t.isOverdue() || t.record.dry || t.links.Silent(t.uplink.link, beat+links.Grace)
+}
+
 // judgeUplink reports whether it is poor. It is not to blame for this node's stalls, nor for an overload that came first.
-// Its silence is borne half as long if it is alone, the other tree being silent too.
+// Its silence is borne a third as long if it is alone, the other tree bringing nothing either. It then stays poor until it speaks.
 func (t *Tree) judgeUplink(s Standing, alone bool) bool {
 	r := &t.record
 	if s.Overloaded && !r.poor || t.links.StalledAt() > r.heardAt {
@@ -59,5 +67,5 @@ func (t *Tree) judgeUplink(s Standing, alone bool) bool {
 	if t.links.Now() < t.links.StalledAt()+links.MaxSilence { // where this node stutters, its next uplink is likely to
 		limit += poorAfter
 	}
-	return r.debt > limit || t.isOverdue() && (t.links.Due(r.heardAt+limit-r.debt) || alone && t.links.Due(r.heardAt+limit/2))
+	return r.debt > limit || t.isOverdue() && (r.poor || t.links.Due(r.heardAt+limit-r.debt) || alone && t.links.Due(r.heardAt+limit/3))
 }
