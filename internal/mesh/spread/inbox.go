@@ -31,6 +31,8 @@ type arrival struct {
 	entries []*entry
 	fresh   []bool
 	bytes   int
+	// queuedAt is when it joined the inbox.
+	queuedAt time.Duration
 	// blocks is set if they have been verified.
 	blocks  []claim.Block
 	options store.IngestOptions
@@ -48,6 +50,8 @@ type inbox struct {
 	queue    flow.Queue
 	storing  bool
 	unpacked []claim.Block
+	// stuckUntil is when the last long wait is forgotten.
+	stuckUntil time.Duration
 }
 
 // Needs returns how long the store will take over the claims that wait for it, at its recent pace.
@@ -62,9 +66,11 @@ func (s *Spread) Waiting() int { return s.inbox.queue.Bytes() }
 // Busy returns the share of the time that the store has lately spent on them.
 func (s *Spread) Busy() float64 { return s.inbox.queue.Busy(s.links.Awake()) }
 
-// Stuck reports whether a claim has waited for the store for as long as a wave lasts.
+// Stuck reports whether a claim has waited for the store for as long as a wave lasts. That holds for as long again, up to
+// a beat, or heartbeats would often fall between the stalls of a disk that seldom works.
 func (s *Spread) Stuck() bool {
-	return len(s.inbox.waiting) > 0 && s.links.Now() > s.inbox.waiting[0].at+maxWave
+	in, now := &s.inbox, s.links.Now()
+	return now < in.stuckUntil || len(in.waiting) > 0 && now > in.waiting[0].queuedAt+maxWave
 }
 
 // enqueue has the store take the blocks of a frame that are new, and reports whether it has had room for any blocks.
@@ -89,6 +95,7 @@ func (s *Spread) enqueue(a *arrival) bool {
 		}
 		a.release()
 	} else {
+		a.queuedAt = s.links.Now()
 		a.bytes = 1 + len(frame.Blocks)*(1+fresh)/(1+len(a.entries))
 		in.waiting = append(in.waiting, a)
 		in.queue.Add(s.links.Awake(), a.bytes)
@@ -120,6 +127,9 @@ func (s *Spread) keepStoring() {
 	}, func() {
 		for _, a := range batch {
 			s.ingested(a)
+		}
+		if now := s.links.Now(); now > batch[0].queuedAt+maxWave {
+			in.stuckUntil = now + min(now-batch[0].queuedAt-maxWave, idleBeat)
 		}
 		in.waiting, in.storing = slices.Delete(in.waiting, 0, n), false
 		in.queue.Done(s.links.Awake())
