@@ -205,3 +205,39 @@ func TestAHolderThatComesBackLastKeepsAPendingClaimsCopy(t *testing.T) {
 	awaitExpired(t, l, old.ID, holders...)
 	eventually(t, "the node to fetch its claim back", func() bool { return codeOf(t, l, 6, waiting.ID) == http.StatusAccepted })
 }
+
+// A node that was away still holds a witness that the others have dropped, and a new one has joined its finding. The old one comes back.
+func TestAFeedShowsAClaimOnceThoughItIsDroppedAndComesBack(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	a := agentOf(t, l, 0, 0)
+	early := a.stream(http.StatusOK, "/v1/feed", "")
+	wantNext := func(feed *httpapi.Stream, claims ...httpapi.Claim) {
+		t.Helper()
+		for _, c := range claims {
+			same(t, "the next event", next[httpapi.Claim](t, feed).ID, c.ID)
+		}
+	}
+	first := a.publish(dated(observation("seen twice"), 100*time.Hour))
+	wantNext(early, first, a.publish(observation("young")))
+	awaitWhole(l)
+	l.Stop(2)
+	daily(l, time.Second)
+	awaitExpired(t, l, first.ID, 0, 1)
+	late := a.stream(http.StatusOK, "/v1/feed", "")
+	second := agentOf(t, l, 1, 0).publish(observation("seen twice"))
+	wantNext(early, second)
+	wantNext(late, second)
+	resumeEarly, resumeLate := early.LastID, late.LastID
+	l.Start(2)
+	eventually(t, "the witness to come back", func() bool { return codeOf(t, l, 0, first.ID) == http.StatusOK })
+	last := a.publish(observation("last"))
+	wantNext(early, last)
+	wantNext(late, first, last) // which has never shown it
+
+	l.Stop(0)
+	l.Start(0)
+	l.AwaitReady(0)
+	wantNext(a.stream(http.StatusOK, "/v1/feed", resumeEarly), last)
+	wantNext(a.stream(http.StatusOK, "/v1/feed", resumeLate), first, last)
+}

@@ -55,17 +55,22 @@ func (r *recorded) checkExpiry(outcomes ...string) {
 
 func TestExpiryThroughCrashes(t *testing.T) {
 	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: sized(5, 12)})
-	run := retainLittle(t, l)
-	l.Inflict(*seed, *rounds, lab.Crashes)
-	run.checkExpiry("publish unknown", "level")
+	for name, binary := range map[string]func(testing.TB) string{"as it is": lab.Binary, "with every return shown": lab.SkewableBinary} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Binary: binary(t)})
+			run := retainLittle(t, l)
+			l.Inflict(*seed, *rounds, lab.Crashes)
+			run.checkExpiry("publish unknown", "level")
+		})
+	}
 }
 
 func TestExpiryThroughSplits(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12)})
+		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
 		run := retainLittle(t, l)
 		l.Inflict(*seed, *rounds, lab.Splits)
 		run.checkExpiry("publish local", "publish pending")
@@ -77,7 +82,7 @@ func TestExpiryWithNothingPinned(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12)})
+		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
 		run := retainWith(t, l, func(p *history.Policy) { p.KeepCount = 0 })
 		l.Inflict(*seed, *rounds, lab.Splits)
 		run.checkExpiry("publish local", "publish pending")
@@ -89,7 +94,7 @@ func TestExpiryThroughDrains(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: sized(4, 12)})
+		l := lab.Up(t, lab.Plan{Nodes: sized(4, 12), Binary: lab.SkewableBinary(t)})
 		run := retainLittle(t, l)
 		l.Inflict(*seed, 2**rounds, lab.Drains)
 		run.checkExpiry("publish local", "drained")
@@ -100,7 +105,7 @@ func TestExpiryThroughPowerCuts(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := upOnRealDisks(t, lab.Plan{Nodes: 3})
+		l := upOnRealDisks(t, lab.Plan{Nodes: 3, Binary: lab.SkewableBinary(t)})
 		run := retainLittle(t, l)
 		l.Inflict(*seed, 2**rounds, slices.Concat(lab.PowerCuts, lab.MidCollection))
 		run.checkExpiry("publish unknown")
@@ -130,7 +135,7 @@ func TestExpiryWithinTheGrace(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := upOnRealDisks(t, lab.Plan{Nodes: sized(5, 12)})
+		l := upOnRealDisks(t, lab.Plan{Nodes: sized(5, 12), Binary: lab.SkewableBinary(t)})
 		run := retainWith(t, l, func(p *history.Policy) { p.Grace = 8 * time.Second })
 		l.Inflict(*seed, *rounds, slices.Concat(lab.Splits[:3], lab.Slowdowns))
 		run.checkExpiry("slow")

@@ -100,6 +100,8 @@ func init() {
 
 // SkewableBinary builds the product on a runtime whose clocks Skew and Slew can
 // change. Go reads them without libc, so a preloaded library cannot do it.
+//
+// Its feeds also show a claim again if it is dropped and comes back, so that the checker can ask what needed it.
 func SkewableBinary(t testing.TB) string {
 	goroot, err := goEnv("GOROOT")
 	if err != nil {
@@ -110,7 +112,8 @@ func SkewableBinary(t testing.TB) string {
 		Edit{File: in("runtime/skew.go"), New: skewedRuntime},
 		Edit{in("runtime/time_nofake.go"), "\treturn nanotime1()\n", "\treturn skewedNanotime()\n"},
 		Edit{in("runtime/time.go"), "\treturn time_now()\n", "\treturn skewedNow()\n"},
-		Edit{File: in("time/skew.go"), New: skewedTime})
+		Edit{File: in("time/skew.go"), New: skewedTime},
+		Edit{"internal/store/ledger/drop.go", "if seq >= s.returnsEnd {", "if true {"})
 }
 
 // Skew steps a node's wall clock to be wrong by whole seconds, apart from any slews, running or not. It needs a SkewableBinary.

@@ -74,6 +74,8 @@ type Compactor struct {
 
 	busy sync.Mutex  // held for a commit or a reclaim, and to change owed
 	owed atomic.Bool // there may be room to take back
+	// recent is what the last drops took, the latest first. It is guarded by busy.
+	recent []*seqset.Set
 
 	mu          sync.Mutex // guards the rest
 	prepared    *Drop

@@ -204,6 +204,7 @@ func (d *Drop) take(ctx context.Context, patience time.Duration, note []byte) (*
 		}
 		d.c.Ledger.Drop(d.ledger)
 		d.c.host.ShowDrop()
+		d.c.noteDrop(d.ledger.Seqs)
 	}
 	return &Gone{d.ledger.Seqs, note}, nil
 }

@@ -108,7 +108,7 @@ func (c *Compactor) shrinkTables(ctx context.Context, tracer *tally.Tracer) erro
 			switch table.Name {
 			case ranges.Table.Name:
 			case ledger.IDsTable:
-				sift = index.Unless(p.Ledger.IsDead)
+				sift = index.Unless(p.Ledger.DeadBut(c.remembered(p.Ledger.Tip)))
 			case index.Carried:
 				sift = index.Unless(func(key, _ []byte) bool { return p.Ledger.WasDropped(index.OwnerOf(key)) })
 			default:

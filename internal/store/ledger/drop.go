@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -156,8 +158,37 @@ func (s State) LogBytes(seqs *seqset.Set) (bytes uint64, err error) {
 	return bytes, err
 }
 
-// IsDead reports whether an entry in the table of ids is that of a dropped claim.
-func (t *Tip) IsDead(_, value []byte) bool { return t.WasDropped(seqIn(value)) }
+// DeadBut returns a test of whether an entry in the table of ids is that of a dropped claim, and not of one that is picked to stay.
+func (t *Tip) DeadBut(stays func(seq uint64) bool) func(_, value []byte) bool {
+	return func(_, value []byte) bool {
+		seq := seqIn(value)
+		return t.WasDropped(seq) && !stays(seq)
+	}
+}
+
+// withFormer appends the seq that a claim had, if it has been dropped and the table of ids still knows that.
+func (w *Writer) withFormer(value []byte, id *claim.ID, h *index.Hint) []byte {
+	former, found, known := h.Value()
+	if !known {
+		former, found, _ = w.ids.Get(id[:], nil) // SeqOf has just read it
+	}
+	if !found {
+		return value
+	}
+	w.tip.returnsEnd = w.tip.Head.Claims + 1
+	return binary.AppendUvarint(value, seqIn(former))
+}
+
+// Former returns the seq that a held claim had before it was dropped and accepted again, if that is known.
+func (s State) Former(id claim.ID, seq uint64) (former uint64, returned bool, err error) {
+	if seq >= s.returnsEnd {
+		return 0, false, nil
+	}
+	value, _, err := s.ids.Get(slices.Clone(id[:]), nil)
+	_, n := binary.Uvarint(value)
+	former, n = binary.Uvarint(value[max(n, 0):])
+	return former, n > 0, err
+}
 
 // WasDropped is not Holds, but for seqs beyond the head, which later tips will hold.
 func (t *Tip) WasDropped(seq uint64) bool { return seq < t.Whole && !t.survivors.Contains(seq) }

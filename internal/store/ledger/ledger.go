@@ -19,7 +19,7 @@ import (
 // ErrInconsistent means that the index must be rebuilt.
 var ErrInconsistent = errors.New("the index disagrees with the log")
 
-// IDsTable maps each id to its seq, as a varint.
+// IDsTable maps each id to its seq, as a varint. If the claim has been dropped before, its former seq may follow.
 const IDsTable = "ids"
 
 // The ledger's part of the index. A row of places is a place, and survivors ends in the set of the held seqs below Whole.
@@ -63,6 +63,8 @@ type Tip struct {
 	log       *blocklog.Log
 	recent    recent
 	survivors *seqset.Set
+	// No claim from returnsEnd on has a former seq.
+	returnsEnd uint64
 }
 
 // Writer enters claims.
@@ -76,6 +78,9 @@ type Writer struct {
 // NewWriter returns the writer of an index that was committed with an extent.
 func NewWriter(db *index.DB, log *blocklog.Log, e Extent) (*Writer, error) {
 	tip := Tip{Extent: e, log: log, recent: recent{first: e.Head.Claims}}
+	if e.Dropped > 0 {
+		tip.returnsEnd = e.Head.Claims
+	}
 	w := &Writer{tip, db.Table(IDsTable), db.Column("places"), db.Column("survivors"), nil}
 	return w, w.loadSurvivors()
 }
@@ -104,7 +109,11 @@ func (w *Writer) Holds(seq uint64) bool { return w.tip.Holds(seq) }
 func (w *Writer) Enter(id *claim.ID, h *index.Hint, record *blocklog.Record) {
 	seq := w.tip.Head.Claims
 	var b [placeSize]byte
-	w.ids.PutHinted(id[:], binary.AppendUvarint(b[:0], seq), h)
+	value := binary.AppendUvarint(b[:0], seq)
+	if w.tip.Dropped > 0 {
+		value = w.withFormer(value, id, h)
+	}
+	w.ids.PutHinted(id[:], value, h)
 	binary.LittleEndian.PutUint64(b[:], uint64(record.Position))
 	binary.LittleEndian.PutUint32(b[8:], uint32(record.Size()))
 	binary.LittleEndian.PutUint32(b[12:], record.Stamp)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -13,16 +14,42 @@ import (
 type FeedEvent struct {
 	ID    claim.ID
 	Count int
-	after ledger.Mark
+	after feedPosition
+}
+
+// feedPosition is how far a feed has got, and the seq at which it began.
+type feedPosition struct {
+	ledger.Mark
+	began uint64
+}
+
+// beganTag comes before began in an event id. One without it is of a feed that begins there.
+const beganTag = 'f'
+
+func (p *feedPosition) appendToken(b []byte) []byte {
+	if p.began == p.Claims {
+		return appendToken(b, p.Mark, nil)
+	}
+	rest := [1 + binary.MaxVarintLen64]byte{beganTag}
+	return appendToken(b, p.Mark, binary.AppendUvarint(rest[:1], p.began))
+}
+
+func feedPositionOf(m ledger.Mark, rest []byte) feedPosition {
+	if len(rest) > 1 && rest[0] == beganTag {
+		if began, n := binary.Uvarint(rest[1:]); n == len(rest)-1 {
+			return feedPosition{m, min(began, m.Claims)}
+		}
+	}
+	return feedPosition{m, m.Claims}
 }
 
 // AppendEventID appends the id from which a feed goes on after this event.
-func (e *FeedEvent) AppendEventID(b []byte) []byte { return appendToken(b, e.after, nil) }
+func (e *FeedEvent) AppendEventID(b []byte) []byte { return e.after.appendToken(b) }
 
-// Feed follows the order of acceptance.
+// Feed follows the order of acceptance. It passes over a claim that it has shown, if that is dropped and accepted again.
 type Feed struct {
 	stream[FeedEvent]
-	at ledger.Mark
+	at feedPosition
 }
 
 // Feed starts a feed after an event or, for "", from now. An event of a history
@@ -31,19 +58,21 @@ func (q *Queries) Feed(lastEventID string) (*Feed, error) {
 	f := new(Feed)
 	f.stream = stream[FeedEvent]{queries: q, advance: f.follow}
 	return f, q.read(context.Background(), func(v *view) (err error) {
-		if f.at = v.Head; lastEventID != "" {
-			f.at, _, err = v.resume(lastEventID)
+		mark, rest := v.Head, []byte(nil)
+		if lastEventID != "" {
+			mark, rest, err = v.resume(lastEventID)
 		}
+		f.at = feedPositionOf(mark, rest)
 		return err
 	})
 }
 
 // Position returns the event id from which a feed would go on as this one will.
-func (f *Feed) Position() string { return token(f.at, nil) }
+func (f *Feed) Position() string { return string(f.at.appendToken(nil)) }
 
 func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	const most = 1024
-	if v.hasGapAfter(f.at) {
+	if v.hasGapAfter(f.at.Mark) {
 		return nil, false, ErrGone
 	}
 	end := min(v.Head.Claims, f.at.Claims+most)
@@ -51,10 +80,11 @@ func (f *Feed) follow(v *view) (events []FeedEvent, idle bool, err error) {
 	rowErr := v.ix.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
 		brief, briefErr := v.Brief(r.Seq)
 		count, countErr := v.count(r.Origins, v.census)
-		if f.at = (ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}); briefErr != nil || countErr != nil {
-			err = cmp.Or(briefErr, countErr)
+		former, returned, formerErr := v.Former(brief.ID, r.Seq)
+		f.at.Mark, err = ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}, cmp.Or(briefErr, countErr, formerErr)
+		if !returned || former < f.at.began {
+			events = append(events, FeedEvent{brief.ID, count, f.at})
 		}
-		events = append(events, FeedEvent{brief.ID, count, f.at})
 		return err == nil
 	})
 	return events, end == v.Head.Claims, cmp.Or(err, rowErr)
