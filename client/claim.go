@@ -68,6 +68,7 @@ type Claim struct {
 	Kind        Kind        `json:"kind" enum:"observe,relay,derive,retract,resolve"`
 	Agent       string      `json:"agent"`
 	At          time.Time   `json:"at"`
+	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When this node accepted it, to a thousandth of its age. It differs between nodes, and is absent where it is not known."`
 	Parents     []string    `json:"parents"`
 	Missing     []string    `json:"missing,omitempty" doc:"The ids that a pending claim waits for."`
 	Source      string      `json:"source,omitempty" doc:"The nearest claim at or beneath this one that is no relay."`

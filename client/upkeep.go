@@ -49,11 +49,26 @@ func (c *Client) Agents(ctx context.Context, limit int) (Agents, error) {
 
 // Falls is what a void or a revocation would do, were it signed.
 type Falls struct {
-	Claims   int    `json:"claims" doc:"The observations and derivations that it would cover."`
-	Total    int    `json:"total" doc:"The findings whose count would fall."`
-	Findings []Fall `json:"findings" doc:"Up to 1,000 of them, highest count first."`
-	Raised   int    `json:"raised" doc:"The findings whose count or open count would rise, as when a retraction or a resolve is withdrawn."`
+	Claims   int      `json:"claims" doc:"The observations and derivations that it would cover."`
+	Total    int      `json:"total" doc:"The findings whose count would fall."`
+	Findings []Fall   `json:"findings" doc:"Up to 1,000 of them, highest count first."`
+	Raised   int      `json:"raised" doc:"The findings whose count or open count would rise, as when a retraction or a resolve is withdrawn."`
+	Misdated Misdated `json:"misdated,omitzero" doc:"For a void: what the agent made in the span, but dated outside it. The figures above include its spans."`
 	View
+}
+
+// Misdated is what an agent made in a span of time, but dated outside it. Only the agent's own node can tell.
+type Misdated struct {
+	Claims       int      `json:"claims,omitzero" doc:"The claims that this node signed in the span."`
+	Spans        []Span   `json:"spans,omitempty" doc:"The further voids that cover those, and no other claim."`
+	Uncovered    int      `json:"uncovered,omitzero" doc:"The claims that may have been made in the span, and are not covered."`
+	UncoveredIDs []string `json:"uncovered_ids,omitempty" doc:"Up to 100 of those."`
+}
+
+// Span is the times from Since up to, but not including, Until.
+type Span struct {
+	Since time.Time `json:"since"`
+	Until time.Time `json:"until"`
 }
 
 // Fall is a finding, and the lower count that it would have.
@@ -62,7 +77,7 @@ type Fall struct {
 	CountAfter int `json:"count_after"`
 }
 
-// PreviewVoid says what voiding an agent's claims with at in [since, until) would do. It changes nothing.
+// PreviewVoid says what voiding what an agent dated or made in [since, until) would do. It changes nothing.
 func (c *Client) PreviewVoid(ctx context.Context, agent string, since, until time.Time) (Falls, error) {
 	return read[Falls](ctx, c, "/v1/preview/void", params{}.text("agent", agent).time("since", since).time("until", until))
 }

@@ -1,6 +1,6 @@
 # 215. What escapes a revocation, a void or a retirement
 
-Noted by an earlier reading ([identity.md](identity.md)). It has three parts, of which two are fixed.
+Noted by an earlier reading ([identity.md](identity.md)). It has three parts, all now fixed.
 
 ## An enrolment that the revoker had not seen: fixed
 
@@ -29,7 +29,7 @@ Without the fix, `TestARetiredNodeTakesNoClaims` got 201, also for a request tha
 
 The cost is availability, and it had kept us from this fix. After `retire --unreachable --yes` on the wrong side of a split, the retired machines take no claims until each is rekeyed. The command says so when they are most of the lab. Each publish also reads two maps a few more times, which we did not measure.
 
-## A backdated claim escapes a `void`: open
+## A backdated claim escapes a `void`: fixed later
 
 A void names a span of `at`, which the agent chooses. No rule over today's claims can do better. We ran one node twice from the same empty folder. In one run the agent observed at time T. In the other it observed 20 s later, with `at` set to T. The claim's id and the node's digest were the same in both. Counts are a function of claims and records, so a void of those 20 s that is made from them takes both or neither, and it must leave the honest one.
 
@@ -43,4 +43,6 @@ So a fix needs a second time, from the node that signed. Each place for it that 
 | The signing node notes it, and `void` adds a void of one microsecond for each such claim | The note is lost with that disk, and out of reach when that node is. Records are kept for ever by every node: 100,000 such voids, as for one backdated import, took 11.6 MB, and made each later change of records take 0.17 s before any write. |
 | A second signed block for each backdated claim | This could work. It needs a new kind of block and a feature level, doubles an import of old reports, and leaves a claim counted wherever its second block has not arrived. It cannot cover what is stored already. We did not build it. |
 
-`void` said that it had voided what the agent "signed" in the span, and now says "dated". `void --since` with an early enough time, or `revoke`, takes such a claim, with honest ones. The case stays in `test/open`.
+`void` said that it had voided what the agent "signed" in the span, and now says "dated". `void --since` with an early enough time, or `revoke`, takes such a claim, with honest ones.
+
+The fourth option was built later, with neighbouring dates joined into one void: see [the node's record of arrivals](arrivals.md). The test is `void-misdated.txtar`.

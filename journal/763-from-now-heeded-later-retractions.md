@@ -25,4 +25,6 @@ A first fix gave the right pages and was taken out, as it held them all back. It
 
 **Cost.** The waits above, which grow with the claims since the start and with those of each agent that retracts. And the pager has the rule of runs and roots a second time, in one function: a node counts only the present, so there is no way round that without a new call. The second test keeps the two alike.
 
-**What is left.** A node does not say of a retraction that it is voided. If one from before the start is followed by a true one during the wait, the first is heeded (`test/open/763`). By reading, so is a retraction that comes between the lists and the explanation of a finding that has changed.
+**What is left.** A node does not say of a retraction that it is voided. If one from before the start is followed by a true one during the wait, the first is heeded. By reading, so is a retraction that comes between the lists and the explanation of a finding that has changed.
+
+**Fixed** by [the node's record of arrivals](arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `watch-from-now.txtar`.

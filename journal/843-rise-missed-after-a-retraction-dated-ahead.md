@@ -8,5 +8,7 @@
 
 **Test.** The finding "f retracted ahead" in `TestFromNowKnowsWhatStoodBeforeLaterRetractions`, which was not paged without it.
 
-**What is left.** If the node stays down until that date has passed, the rise is still missed (`test/open/843`). The pager then gets the same answers as for a retraction that was made during the wait, as in [486](486-from-now-skips-a-backdated-finding.md).
+**What is left.** If the node stays down until that date has passed, the rise is still missed. The pager then gets the same answers as for a retraction that was made during the wait, as in [486](486-from-now-skips-a-backdated-finding.md).
 Heeding all that are dated within 5 s after the start was weighed, and not built. It would bring 763 back for those seconds in every lab, while this needs a fast clock as well as a node that is down.
+
+**Fixed** by [the node's record of arrivals](arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `watch-from-now.txtar`.

@@ -149,6 +149,7 @@ func withdrawnText(by client.Withdrawal) string {
 
 func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("kind", fmt.Sprintf("%s by %s at %s", c.Kind, c.Agent, timeText(c.At)))
+	table.Field("accepted", mark(!c.AcceptedAt.IsZero(), "by this node at "+timeText(c.AcceptedAt)))
 	table.Field("revoked", mark(c.Revoked, "its enrolment has been revoked"))
 	table.Field(withdrawnText(c.WithdrawnBy), mark(c.Retracted, "its source counts in no finding: "+c.WithdrawnBy.Meaning()))
 	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))

@@ -27,7 +27,7 @@ func (after afterEach) option() client.Option {
 func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
 	t.Parallel()
 	const many = 100
-	for _, name := range []string{"copies", "chain beneath", "chain and an old retraction", "chain and an old resolve"} {
+	for _, name := range []string{"copies", "chain beneath", "chain and an old retraction", "chain and an old resolve", "withdrawn chain"} {
 		t.Run(name, func(t *testing.T) {
 			_, nodes := startMCPCluster(t, 1)
 			say := func(agent int, r client.Request) string {
@@ -51,18 +51,26 @@ func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
 			case "chain and an old resolve":
 				say(2, client.Request{Kind: client.Resolve, Parents: []string{state(2, client.Observe, "old", "")}})
 			}
-			results := 3 * many // more than the lists of changes are read for
+			results := 3 * many
 			if name == "copies" {
 				results = many
 				report(0, "one", many)
 				report(1, "two", many)
 			} else {
 				state(1, client.Observe, "old", "")
-				last := state(0, client.Observe, "old", "")
+				first := state(0, client.Observe, "old", "")
+				if name == "withdrawn chain" {
+					state(2, client.Observe, "old", "")
+					first = state(0, client.Observe, "premise", "")
+				}
+				last := first
 				for range many {
 					last = state(0, client.Derive, "notes", "", last)
 				}
 				state(0, client.Derive, "old", "", last)
+				if name == "withdrawn chain" {
+					say(0, client.Request{Kind: client.Retract, Parents: []string{first}})
+				}
 			}
 
 			var calls atomic.Int64

@@ -69,7 +69,6 @@ func TestFromNowAgreesWithWhatTheNodeHadSaid(t *testing.T) {
 	grow(8, client.Observe, client.Observe, client.Derive)
 	grow(10, client.Observe, client.Observe, client.Derive, client.Derive, client.Relay, client.Retract, client.Resolve)
 
-	// The narrow watch has too few findings for the lists of changes to be worth reading.
 	watches := []client.Threshold{{MinCount: 2}, {MinCount: 3}, {MinCount: 1, Open: true}, {MinCount: 2, Open: true}, {MinCount: 2, Prefix: "f00"}}
 	dir, stood := t.TempDir(), make([][]string, len(watches))
 	ended, cancel := context.WithCancel(t.Context())

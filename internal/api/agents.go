@@ -80,7 +80,22 @@ func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ 
 	if _, known := view.Agent(params.Agent); !known {
 		return none, notEnrolled("agent", params.Agent)
 	}
-	return s.preview(c, view.IfVoided(params.Agent, since, until-1)) // a void's record includes its end
+	span := identity.Void{Since: since, Until: until - 1} // a void's record includes its end
+	misdated, err := s.Store.Misdated(c, params.Agent, s.Node, span)
+	if err != nil {
+		return none, err
+	}
+	falls, err := s.preview(c, view.IfVoided(params.Agent, append(misdated.Spans, span)...))
+	if misdated.Claims+misdated.Uncovered == 0 {
+		return falls, err
+	}
+	falls.Misdated = client.Misdated{
+		Claims: misdated.Claims, Uncovered: misdated.Uncovered, UncoveredIDs: idStrings(misdated.UncoveredIDs),
+		Spans: mapped(misdated.Spans, func(v identity.Void) client.Span {
+			return client.Span{Since: timeOf(v.Since), Until: timeOf(v.Until + 1)}
+		}),
+	}
+	return falls, err
 }
 
 func (s *server) previewRevoke(c *call, params *revokeParams) (none client.Falls, _ error) {

@@ -18,6 +18,9 @@ func claimOf(r *store.Resolved) client.Claim {
 		Drop: r.Drop.Strings(), Run: r.Run, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
 		Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
 	}
+	if r.AcceptedAt != 0 {
+		c.AcceptedAt = timeOf(r.AcceptedAt)
+	}
 	if r.Confidence != nil {
 		c.Confidence = new(float64(*r.Confidence) / claim.MaxConfidence)
 	}

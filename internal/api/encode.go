@@ -18,6 +18,9 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	o.text("kind", string(c.Kind))
 	o.text("agent", c.Agent)
 	o.time("at", c.At)
+	if !c.AcceptedAt.IsZero() {
+		o.time("accepted_at", c.AcceptedAt)
+	}
 	o.texts("parents", c.Parents)
 	if len(c.Missing) > 0 {
 		o.texts("missing", c.Missing)

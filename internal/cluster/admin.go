@@ -34,6 +34,8 @@ type Change struct {
 	// Agent and KeyFile are what EnrolAgent made.
 	Agent   *Agent `json:"agent,omitempty"`
 	KeyFile string `json:"key_file,omitempty"`
+	// Misdated is what a void found beside its span.
+	Misdated client.Misdated `json:"misdated,omitzero"`
 	// Withheld is the claim that Withhold hid.
 	Withheld string `json:"withheld,omitempty"`
 	// Retired are the nodes that Retire took off the roster.
@@ -151,18 +153,22 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 
 // RevokeAgent takes every observation so far of an agent out of every count, and ends its token.
 func (a *Admin) RevokeAgent(ctx context.Context, name string) (Change, error) {
-	return a.onAgent(ctx, a.authority.RevokeAgent, name)
-}
-
-func (a *Admin) onAgent(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {
-	registry, err := a.records(ctx)
-	if err != nil {
+	if err := a.checkAgent(ctx, name); err != nil {
 		return Change{}, err
 	}
-	if _, ok := registry.View().Agent(name); !ok {
-		return Change{}, fmt.Errorf("the node knows no agent named %q; `echomem roster` lists them", name)
+	return a.issue(ctx, a.authority.RevokeAgent, name)
+}
+
+// checkAgent refuses a name that is not enrolled.
+func (a *Admin) checkAgent(ctx context.Context, name string) error {
+	registry, err := a.records(ctx)
+	if err != nil {
+		return err
 	}
-	return a.issue(ctx, sign, name)
+	if _, ok := registry.View().Agent(name); !ok {
+		return fmt.Errorf("the node knows no agent named %q; `echomem roster` lists them", name)
+	}
+	return nil
 }
 
 // RevokeNode shuts a node out, and revokes the enrolments of the agents that it has held.

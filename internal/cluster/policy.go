@@ -5,20 +5,29 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// Void withdraws an agent's observations and derivations whose at is in [since, until).
-func (a *Admin) Void(ctx context.Context, name string, since, until time.Time) (Change, error) {
-	first, last := max(since.UnixMicro(), 0), until.UnixMicro()-1
-	if last < first {
-		return Change{}, errors.New("no claim can lie in that span of time")
+// Void withdraws the claims that an agent has dated within some spans.
+func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Change, error) {
+	if err := a.checkAgent(ctx, name); err != nil {
+		return Change{}, err
 	}
-	return a.onAgent(ctx, func(name string) ([]byte, error) { return a.authority.Void(name, uint64(first), uint64(last)) }, name)
+	records := make([][]byte, len(spans))
+	for i, span := range spans {
+		first, last := max(span.Since.UnixMicro(), 0), span.Until.UnixMicro()-1
+		if last < first {
+			return Change{}, errors.New("no claim can lie in that span of time")
+		}
+		var err error
+		if records[i], err = a.authority.Void(name, uint64(first), uint64(last)); err != nil {
+			return Change{}, err
+		}
+	}
+	return a.send(ctx, records...)
 }
 
 // Retain replaces the lab's policy. The zero policy keeps everything.

@@ -44,13 +44,21 @@ func (v *View) IfNodeRevoked(name string) *View {
 	return v.assuming(statement{Kind: nodeRevocation, Name: name})
 }
 
-// IfVoided returns the view that a void would give, for a dry run.
-func (v *View) IfVoided(name string, since, until uint64) *View {
-	return v.assuming(statement{Kind: void, Name: name, Since: since, Until: until})
+// IfVoided returns the view that voids of some spans would give, for a dry run. Their positions are not read.
+func (v *View) IfVoided(name string, spans ...Void) *View {
+	voids := make([]statement, len(spans))
+	for i, span := range spans {
+		voids[i] = statement{Kind: void, Name: name, Since: span.Since, Until: span.Until}
+	}
+	return v.assuming(voids...)
 }
 
-// assuming adds a record that nobody has signed, so the result must not reach a peer or a disk.
-func (v *View) assuming(s statement) *View {
-	s.Issued = math.MaxUint64
-	return newView(slices.Concat(v.records, []*record{{statement: s}}))
+// assuming adds records that nobody has signed, so the result must not reach a peer or a disk.
+func (v *View) assuming(statements ...statement) *View {
+	records := slices.Clone(v.records)
+	for _, s := range statements {
+		s.Issued = math.MaxUint64
+		records = append(records, &record{statement: s})
+	}
+	return newView(records)
 }

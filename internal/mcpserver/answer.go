@@ -114,6 +114,7 @@ type shownClaim struct {
 	Agent       string            `json:"agent"`
 	AssertedBy  string            `json:"asserted_by,omitempty" jsonschema:"For a relay, the agent whose statement it passes on."`
 	At          time.Time         `json:"at"`
+	AcceptedAt  time.Time         `json:"accepted_at,omitzero" jsonschema:"When this node got it, if it knows."`
 	Confidence  *float64          `json:"confidence,omitempty"`
 	Revoked     bool              `json:"revoked,omitempty"`
 	Retracted   bool              `json:"retracted,omitempty" jsonschema:"What it says has been withdrawn. Do not rely on it."`
@@ -126,7 +127,7 @@ type shownClaim struct {
 }
 
 func show(c client.Claim, x extent) shownClaim {
-	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, Confidence: c.Confidence,
+	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, AcceptedAt: c.AcceptedAt, Confidence: c.Confidence,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
 		Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
 	if c.Kind == client.Relay {

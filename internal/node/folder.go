@@ -154,7 +154,7 @@ func (f *folder) close() (err error) {
 
 func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 	return store.Options{
-		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Signers: f.registry, Log: log, CompressLog: f.settings.Compress,
+		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Node: f.key.Name(), Signers: f.registry, Log: log, CompressLog: f.settings.Compress,
 		Receipt: filepath.Join(f.dir, receiptFile), PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }

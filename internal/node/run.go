@@ -185,6 +185,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 		n.registry.OnFull(nil)
 		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
 	}
+	s.FollowLab(m)
 	n.gate.open(n.newAPI(s, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))

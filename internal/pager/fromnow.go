@@ -9,47 +9,34 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-var errUnanswered = errors.New("the node did not answer")
+var errUnanswered = errors.New("the node does not say what stood at the start; it may be of an earlier release")
 
-// skipStanding takes the findings that stood at SkipBefore as reported, however much later the node first answers.
+// skipStanding takes the findings that stood on the node at SkipBefore as reported, however much later the node first answers.
 func (r *run) skipStanding(ctx context.Context) error {
-	ahead, err := r.Node.ClockAhead(ctx)
+	start, err := r.startByNode(ctx)
 	if err != nil {
 		return err
 	}
-	s, start := r.Selection, r.SkipBefore.Add(-ahead)
-	query := client.FindingQuery{MinCount: s.MinCount, MinCited: s.MinCited, MinNodes: s.MinNodes, Verdict: s.Verdict, Prefix: s.Prefix, Open: s.Open, Limit: client.MaxLimit}
-	var findings []client.Finding
-	for f, err := range r.Node.AllFindings(ctx, query) {
-		if err != nil {
-			return err
-		}
-		f.Body = ""
-		findings = append(findings, f)
-	}
-	changes, err := changesSince(ctx, r.Node, start, findings)
-	if err != nil {
-		return err
-	}
-	then := newPast(r.Node, start, ahead)
-	for _, f := range findings {
-		how, err := then.confirm(ctx, f.ID, changes[f.ID])
-		// A borrowed derivation, or the retraction of a resolve, leaves LastAt and Count as they are.
-		if err == nil && (f.LastAt.After(start) || how == shaken || how == added && (s.Open || s.MinCited > f.Count)) {
-			f, err = then.asOf(ctx, f, how, s)
-		}
-		switch view, notFound := missing(err); {
-		case view != nil: // it has expired since it was listed
-			continue
-		case notFound:
+	for f, err := range r.Node.AllStanding(ctx, r.Threshold, start) {
+		if _, notFound := missing(err); notFound {
 			return fmt.Errorf("%w: %w", errUnanswered, err)
-		case err != nil:
+		} else if err != nil {
 			return err
 		}
-		if s.reachedBy(f) {
-			r.remember(client.WatchEvent{Finding: f}, r.SkipBefore)
-		}
+		r.remember(client.WatchEvent{Finding: f.Finding, Version: f.Version}, r.SkipBefore)
 	}
 	r.SkipBefore = time.Time{}
 	return r.rewrite()
+}
+
+// startByNode returns SkipBefore by the node's clock. If in doubt it is early, which can only add a page.
+func (r *run) startByNode(ctx context.Context) (time.Time, error) {
+	asked := time.Now()
+	status, err := r.Node.Status(ctx)
+	now := time.Now()
+	waited := max(now.Sub(r.SkipBefore), now.Round(0).Sub(r.SkipBefore)) // the wall clock may have been set back, or the machine suspended
+	if status.LabTime.Before(asked.Truncate(time.Microsecond)) || status.LabTime.After(now) {
+		now = status.LabTime // the two clocks differ
+	}
+	return now.Add(-waited), err
 }

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,32 +165,27 @@ func TestKeysDifferBetweenFilesAndOutlastAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestFromNowSkipsOnlyWhatStoodAtTheFirstStart(t *testing.T) {
+func TestFromNowAsksWhatStoodAtTheFirstStartByTheNodesClock(t *testing.T) {
 	t.Parallel()
+	const ahead = time.Hour
 	p := Pager{Node: client.New("http://127.0.0.1:0", ""), Threshold: client.Threshold{MinCount: 2, FromNow: true}, Limit: 1}
-	path, before := filepath.Join(t.TempDir(), "state"), time.Now().Add(-time.Hour)
+	path := filepath.Join(t.TempDir(), "state")
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
+	before := time.Now()
 	_ = p.Run(ended, path) // it ends before any node has answered
-	since := time.Now().Add(time.Second)
-	seen := map[string][]time.Time{"old": {before, before}, "seen again": {before, before, since}, "rose": {before, since}}
-	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("old", 2), stands("seen again", 3), stands("rose", 2), stands("end", 2)}}
+	after := time.Now()
 	mux := http.NewServeMux()
-	mux.Handle("/v1/watch", node)
-	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "{}") })
-	mux.HandleFunc("/v1/findings", func(w http.ResponseWriter, _ *http.Request) {
-		var page client.FindingPage
-		for id, times := range seen {
-			page.Findings = append(page.Findings, client.Finding{ID: id, Count: len(times), Cited: len(times), LastAt: slices.MaxFunc(times, time.Time.Compare)})
-		}
-		_ = json.NewEncoder(w).Encode(page)
+	mux.Handle("/v1/watch", &fakeNode{name: "A", events: []client.WatchEvent{stands("old", 3), stands("rose", 2)}})
+	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(client.Status{LabTime: time.Now().Add(ahead)})
 	})
-	mux.HandleFunc("/v1/findings/{id}/explain", func(w http.ResponseWriter, r *http.Request) {
-		var e client.Explanation
-		for _, at := range seen[r.PathValue("id")] {
-			e.Witnesses = append(e.Witnesses, client.Testimony{At: at})
+	mux.HandleFunc("/v1/standing", func(w http.ResponseWriter, r *http.Request) {
+		asOf, err := client.ParseTime(r.FormValue("as_of"))
+		if start := asOf.Add(-ahead); err != nil || start.After(after) || start.Before(before.Add(-time.Since(after))) {
+			t.Errorf("it started at %v, and asked about %v: %v", before, start, err)
 		}
-		_ = json.NewEncoder(w).Encode(e)
+		_ = json.NewEncoder(w).Encode(client.StandingPage{Findings: []client.PastFinding{{Finding: stands("old", 2).Finding}}})
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()
@@ -252,20 +246,18 @@ func TestAFindingThatGoesBetweenTwoCallsDoesNotEndThePager(t *testing.T) {
 	}
 }
 
-func TestFromNowOutlastsA404ForAListedFinding(t *testing.T) {
+func TestFromNowOutlastsAProxys404(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int64
 	mux := http.NewServeMux()
 	mux.Handle("/v1/watch", &fakeNode{name: "A", events: []client.WatchEvent{stands("end", 2)}})
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, "{}") })
-	mux.HandleFunc("/v1/findings", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(client.FindingPage{Findings: []client.Finding{{ID: "f", Count: 2, LastAt: time.Now().Add(time.Hour)}}})
-	})
-	mux.HandleFunc("/v1/findings/f/explain", func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) > 1 { // the first is a proxy's
-			w.Header().Set(client.ConnectedHeader, "1/1")
+	mux.HandleFunc("/v1/standing", func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) == 1 {
+			http.NotFound(w, r)
+		} else {
+			_ = json.NewEncoder(w).Encode(client.StandingPage{})
 		}
-		http.NotFound(w, r)
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()

@@ -61,7 +61,7 @@ func beganAgain(state client.WatchEvent, reported known) bool {
 
 func absent(v client.Version) bool { return reflect.ValueOf(v).IsZero() }
 
-// versionOf returns a state's version. A listed finding has none, nor has an older node's or file's event:
+// versionOf returns a state's version. An older node's or file's event has none:
 // its number of claims stands in, beside what is known otherwise, until a watch names it.
 func versionOf(e client.WatchEvent, otherwise client.Version) client.Version {
 	if !absent(e.Version) {

@@ -57,6 +57,7 @@ func (w *world) check(s *Store, delivered []*made) {
 			pending = append(pending, m)
 		default:
 			must(w.t, err)
+			got.AcceptedAt = 0 // which is the node's own
 			w.equal("an accepted claim", got, o.resolve(m))
 		}
 	}

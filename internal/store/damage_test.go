@@ -34,6 +34,7 @@ func TestAFullDiskRefusesServesAndRecovers(t *testing.T) {
 			for m := range acknowledged {
 				r, err := s.Claim(m.id)
 				if must(t, err); !r.Pending {
+					r.AcceptedAt = 0 // which is the node's own
 					w.equal("a claim on a full disk", r, o.resolve(m))
 				}
 			}
@@ -96,6 +97,7 @@ func TestAFlippedBitIsFoundNeverServedAndRepaired(t *testing.T) {
 		// The damaged claim may be a retraction, which the index knew of until it was rebuilt.
 		before, after := w.oracle(claims), w.oracle(w.acceptedBy(s))
 		for m, r := range served {
+			r.AcceptedAt = 0
 			if want := before.resolve(m); r.Retracted == want.Retracted {
 				w.equal("a claim beside damage", r, want)
 			} else {

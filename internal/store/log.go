@@ -101,6 +101,7 @@ func (s *Store) Sync() error {
 		return err
 	}
 	s.noteFlushed(log)
+	s.Arrivals.Save()
 	for old := s.flushed.Load(); old < head && !s.flushed.CompareAndSwap(old, head); {
 		old = s.flushed.Load()
 	}

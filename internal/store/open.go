@@ -41,6 +41,7 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.openArrivals()
 	if unflushed != nil {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}
@@ -64,6 +65,7 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.scrub(ctx) })
 	s.workers.Go(func() { s.health.watchRoom(ctx) })
+	s.workers.Go(func() { s.keepArrivals(ctx) })
 	if o.CompressLog {
 		s.workers.Go(func() { s.compressLog(ctx) })
 	}
@@ -246,6 +248,7 @@ func (s *Store) close() error {
 }
 
 func (s *Store) closeFiles() (err error) {
+	s.closeArrivals()
 	s.receipts.close()
 	if s.db != nil {
 		err = s.db.Close()

@@ -27,6 +27,8 @@ type (
 	Fall           = query.Fall
 	AgentStats     = query.AgentStats
 	FeedEvent      = query.FeedEvent
+	Stood          = query.Stood
+	StoodQuery     = query.StoodQuery
 	Watch          = query.Watch
 	WatchQuery     = query.WatchQuery
 	Version        = query.Version

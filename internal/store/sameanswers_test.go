@@ -29,6 +29,10 @@ func TestRepliesDoNotDependOnTheOrderOfArrival(t *testing.T) {
 				ofFinding, ofFindingErr := s.ExplainFinding(t.Context(), f.ID, limit)
 				ofClaim, ofClaimErr := s.ExplainClaim(t.Context(), m.id, limit)
 				must(t, cmp.Or(findingErr, rootsErr, ofFindingErr, ofClaimErr))
+				ofClaim.Claim.AcceptedAt = 0 // which is the node's own
+				for i := range ofClaim.Testimony {
+					ofClaim.Testimony[i].AcceptedAt = 0
+				}
 				replies[i] = append(replies[i], f, witnesses, roots, ofFinding, ofClaim)
 			}
 		}

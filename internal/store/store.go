@@ -39,6 +39,8 @@ type Signer = identity.Signer
 type Options struct {
 	FS  disk.FS // disk.OS if nil
 	Dir string
+	// Node names the node, whose agents' claims are signed here.
+	Node string
 	// Receipt, if set, names a file outside Dir in which the store notes how far it has flushed. See Doubt.
 	Receipt string
 	// verifying is set by Verify.

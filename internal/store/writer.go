@@ -7,6 +7,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -23,6 +24,8 @@ type writer struct {
 	log        *blocklog.Log
 	pool       *pool.Pool
 	receipts   *receipts
+	arrivals   *arrivals.Timeline // nil until the log has been replayed
+	node       string
 	db         *index.DB
 	ledger     *ledger.Writer
 	tally      *tally.Writer
@@ -82,6 +85,7 @@ func (w *writer) signersChanged() {
 	w.lock()
 	defer w.mu.Unlock()
 	if w.health.err() == nil && w.tally.SignersChanged() {
+		w.arrivals.Note(w.point(), false)
 		w.publish()
 	}
 }
@@ -175,6 +179,7 @@ func (w *writer) show(p *plan, tallied error) error {
 		return err
 	}
 	w.uncovered.Add(int64(p.bytes))
+	w.noteArrival(p)
 	w.runs.add(p, w.publish)
 	if w.pool.Size().Blocks > 0 {
 		for _, e := range p.entries {

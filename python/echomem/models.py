@@ -124,6 +124,7 @@ class Claim(View):
     source: str | None = None
     asserted_by: str | None = None
     observed_at: datetime | None = None
+    accepted_at: datetime | None = None
     confidence: float | None = None
     count: int | None = None
     finding: str | None = None

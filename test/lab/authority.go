@@ -29,7 +29,7 @@ func (l *Lab) Revoke(agent string, through int) {
 	l.record(history.Event{Op: history.Revoked, Node: l.Nodes[through].Name, Agent: agent}, start)
 }
 
-// Void withdraws what an agent signed from since until before, through a node.
+// Void withdraws what an agent dated from since until before, through a node.
 func (l *Lab) Void(agent string, since, before history.Time, through int) {
 	l.t.Helper()
 	start := history.Now()
@@ -39,7 +39,7 @@ func (l *Lab) Void(agent string, since, before history.Time, through int) {
 
 // TryVoid runs the command of Void and records nothing. Any goroutine may call it.
 func (l *Lab) TryVoid(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error {
-	out, err := l.command(ctx, through, "void", "agent", agent, "--since", since.String(), "--until", before.String(),
+	out, err := l.command(ctx, through, "void", "agent", agent, "--since", since.String(), "--until", before.String(), "--dated-only",
 		"--authority", filepath.Join(l.Dir, "authority.key")).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("echomem void: %w: %s", err, out)

@@ -25,6 +25,7 @@ type Resolved struct {
 	Agent, Node string
 	Revoked     bool // it was signed under a revoked enrolment
 	At          uint64
+	AcceptedAt  uint64 // by this node, or 0 if that is not known
 	Parents     []claim.ID
 	Drop        claim.Drop // its own, not the chain's
 
@@ -135,6 +136,7 @@ func (v *view) resolve(seq uint64) (Resolved, error) {
 
 func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	r := v.own(h.ID, h.Record.Block, &h.Claim)
+	r.AcceptedAt = v.Arrivals.Of(h.Record.Position).At()
 	row, inherited, err := v.sourceOf(seq)
 	if err == nil && row.Seq != seq {
 		h, err = v.load(row.Seq)

@@ -19,6 +19,11 @@ func (q *Queries) JustAccepted(seq uint64, id claim.ID, block claim.Block) (Reso
 		if !v.Holds(seq) { // a drop has come between
 			return v.lookUp(&id)
 		}
+		position, err := v.PositionOf(seq)
+		if err != nil {
+			return Resolved{}, err
+		}
+		h.Record.Position = position
 		return v.resolveHeld(seq, h)
 	})
 }

@@ -23,13 +23,13 @@ type Fall struct {
 	CountAfter int
 }
 
-// Preview compares the counts with those that one more record would give, given the records that
+// Preview compares the counts with those that more records would give, given the records that
 // identity.View.IfVoided and its like return. It lists up to limit findings.
 func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int) (Preview, error) {
 	return answer(ctx, q, func(v *view) (p Preview, err error) {
 		after := v.state.CensusOf(records)
 		var touched []uint64
-		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(after.Heeded()-min(after.Heeded(), 1))), &after); err != nil {
+		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(v.census.Heeded())), &after); err != nil {
 			return p, err
 		}
 		falling, countsAfter := map[int][]uint64{}, map[uint64]int{}

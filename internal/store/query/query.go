@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -48,6 +49,9 @@ type Source interface {
 
 // Queries reads a store. It is safe for concurrent use.
 type Queries struct {
+	// Arrivals says when claims were accepted. The store sets it before it serves a read.
+	Arrivals *arrivals.Timeline
+
 	source  Source
 	pool    *pool.Pool
 	signers Signers

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"cmp"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/store"
+)
+
+type standingParams struct {
+	AsOf     string `query:"as_of" required:"true" doc:"RFC 3339, by the status's lab_time."`
+	MinCount int    `query:"min_count" minimum:"0"`
+	MinCited int    `query:"min_cited" minimum:"0"`
+	MinNodes int    `query:"min_nodes" minimum:"0"`
+	Verdict  string `query:"verdict"`
+	Prefix   string `query:"prefix" doc:"The start of the subject."`
+	Open     bool   `query:"open" doc:"min_count, then at least 1, goes by open_count."`
+	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	After    string `query:"after" doc:"The next of the page before."`
+}
+
+func (s *server) listStanding(c *call, params *standingParams) (page client.StandingPage, err error) {
+	query := store.StoodQuery{
+		Threshold: store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, Open: params.Open},
+		Verdict:   params.Verdict, Prefix: params.Prefix, Limit: params.Limit, After: params.After,
+	}
+	if query.Open {
+		query.MinCount = max(query.MinCount, 1)
+	}
+	if query.At, err = client.ParseTime(params.AsOf); err != nil {
+		return page, invalid("as_of", "%v", err)
+	}
+	if err := cmp.Or(refuseBlank("verdict", params.Verdict), refuseBlank("prefix", params.Prefix)); err != nil {
+		return page, err
+	}
+	stood, next, err := s.Store.Stood(c, query)
+	return client.StandingPage{Next: next, Findings: mapped(stood, func(f store.Stood) client.PastFinding {
+		return client.PastFinding{Finding: findingOf(f.Finding), Version: s.versionOf(f.Version)}
+	})}, err
+}

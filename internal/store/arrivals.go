@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/store/arrivals"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+const arrivalsFile = "arrivals"
+
+// FollowLab has the store note when it accepts claims by the lab's time, and tells it when its first fill has ended.
+func (s *Store) FollowLab(lab arrivals.Lab) { s.Arrivals.Follow(lab) }
+
+// openArrivals follows the replay, whose claims came earlier. The record is only an aid, so its errors are passed over.
+func (s *Store) openArrivals() {
+	passes := func(p arrivals.Point) (same bool) {
+		_ = s.readLedger(func(l ledger.Reader) error {
+			mark, err := l.MarkBefore(p.End)
+			same = err == nil && p.End <= l.End && mark.Stamp == p.Stamp
+			return err
+		})
+		return same
+	}
+	s.writer.betweenTurns(func(w *writer) {
+		w.arrivals = arrivals.Open(s.options.FS, filepath.Join(s.options.Dir, arrivalsFile), w.point(), passes)
+		s.Arrivals, w.node = w.arrivals, s.options.Node
+	})
+	_ = s.Arrivals.Tend()
+}
+
+// keepArrivals saves, each second, the arrivals that no Sync has.
+func (s *Store) keepArrivals(ctx context.Context) {
+	for pause.For(ctx, time.Second) == nil {
+		if s.Unwritable() == nil { // or it would take the room that a drop needs
+			_ = s.Arrivals.Tend()
+		}
+	}
+}
+
+func (s *Store) closeArrivals() {
+	if s.Queries != nil && s.Arrivals != nil {
+		_ = s.Arrivals.Close()
+	}
+}
+
+func (w *writer) point() arrivals.Point {
+	tip, state := w.ledger.Tip(), w.tally.State()
+	return arrivals.Point{End: tip.End, Stamp: tip.Head.Stamp, Withdrawals: state.Census.Heeded()}
+}
+
+// noteArrival comes before readers see a plan. A claim of this node's own that it has not just signed, as after
+// a restore or from the pool, was made at some earlier time.
+func (w *writer) noteArrival(p *plan) {
+	if w.arrivals != nil {
+		justSigned := p.batch != nil && p.batch.from == signedHere
+		w.arrivals.Note(w.point(), !justSigned && w.tally.AnySignedOn(w.node, p.entries))
+	}
+}

@@ -1,0 +1,163 @@
+package arrivals
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+// The file is entries of one size, each big-endian and followed by its CRC-32. They are appended with no flush,
+// so they outlive the process, and a power cut may take the last few. The CRC starts from the format's name.
+var (
+	entrySize  = binary.Size(entry{}) + crc32.Size
+	formatSeed = crc32.ChecksumIEEE([]byte("echomem arrivals 1"))
+)
+
+// latestTime, in the year 10,889, keeps sums of times from overflowing.
+const latestTime = 1 << 48 * 1000
+
+type file struct {
+	mu   sync.Mutex // held for I/O, and to thin
+	fs   disk.FS
+	path string
+	open disk.File // nil until it is appended to
+	// saved is how many of the spans the file holds, unless it is outdated and must be replaced.
+	saved    int
+	outdated bool
+	thinAt   int
+}
+
+// Open reads the record of a store that is at a point. passes reports whether the store's log goes through an earlier one.
+// What the record has beyond the log, as after a power cut, is forgotten. What the log has beyond the record, as after
+// a release that keeps none, is noted as vague.
+func Open(fsys disk.FS, path string, now Point, passes func(Point) bool) *Timeline {
+	t := &Timeline{opened: time.Now(), file: file{fs: fsys, path: path}}
+	t.Follow(alone{})
+	content, _ := disk.ReadFile(fsys, path) // without it nothing is known
+	t.spans = parse(content)
+	lost := func(s *span) bool {
+		if s.End == 0 { // which any log passes, so it tells nothing if later ones are lost
+			return s != t.last()
+		}
+		return (s.End != now.End || s.Stamp != now.Stamp) && !passes(s.Point)
+	}
+	kept := len(t.spans)
+	for kept > 0 && lost(&t.spans[kept-1]) {
+		kept--
+	}
+	t.spans = t.spans[:kept]
+	t.file.saved, t.file.outdated, t.file.thinAt = kept, len(content) != kept*entrySize, kept+leastToThin
+	if kept == 0 {
+		t.add(entry{Point: now, Vague: true, Filling: true})
+		t.last().First = 0
+	} else if before := *t.last(); before.Point != now {
+		t.add(entry{Point: now, Vague: true, Filling: before.Filling})
+		t.last().First = min(before.Last, t.last().Last)
+	}
+	return t
+}
+
+// parse returns the sound entries. The one after any damage takes in what was lost.
+func parse(content []byte) (spans []span) {
+	var last entry
+	damaged := false
+	for record := range slices.Chunk(content, entrySize) {
+		e, sound := parseEntry(record)
+		if !sound || e.End < last.End {
+			damaged = true
+			continue
+		}
+		if damaged {
+			e.First, e.Vague = min(last.Last, e.First), true
+		}
+		spans, last, damaged = append(spans, span{entry: e}), e, false
+	}
+	return spans
+}
+
+func parseEntry(record []byte) (e entry, sound bool) {
+	size, err := binary.Decode(record, binary.BigEndian, &e)
+	return e, err == nil && len(record) == entrySize && 0 <= e.First && e.First <= e.Last && e.Last < latestTime &&
+		binary.BigEndian.Uint32(record[size:]) == crc32.Update(formatSeed, crc32.IEEETable, record[:size])
+}
+
+func encode(spans []span) []byte {
+	b := make([]byte, 0, len(spans)*entrySize)
+	for i := range spans {
+		start := len(b)
+		b, _ = binary.Append(b, binary.BigEndian, &spans[i].entry) // its size is fixed
+		b = binary.BigEndian.AppendUint32(b, crc32.Update(formatSeed, crc32.IEEETable, b[start:]))
+	}
+	return b
+}
+
+// Save appends what is new, unless another call is busy with the file. What it fails to write, a later call does.
+func (t *Timeline) Save() {
+	if t != nil && t.file.mu.TryLock() {
+		defer t.file.mu.Unlock()
+		_ = t.file.append(t.snapshot())
+	}
+}
+
+// Tend saves what is new. If thinning is due, it does that first, and replaces the file.
+func (t *Timeline) Tend() error {
+	f := &t.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t.mu.Lock()
+	t.noteFilled()
+	t.mu.Unlock()
+	if old := t.snapshot(); len(old) >= f.thinAt {
+		kept := thinned(old, t.read().now)
+		f.outdated, f.thinAt = true, 2*len(kept)+leastToThin
+		t.mu.Lock()
+		t.spans = append(kept, t.spans[len(old):]...)
+		t.mu.Unlock()
+	}
+	if f.outdated {
+		spans := t.snapshot()
+		if err := errors.Join(f.close(), disk.WriteAtomic(f.fs, f.path, encode(spans))); err != nil {
+			return err
+		}
+		f.saved, f.outdated = len(spans), false
+	}
+	return f.append(t.snapshot())
+}
+
+func (f *file) append(spans []span) (err error) {
+	if f.outdated || f.saved == len(spans) {
+		return nil
+	}
+	if f.open == nil {
+		opened, err := f.fs.OpenFile(f.path, true)
+		if err != nil {
+			return err
+		}
+		f.open = opened
+	}
+	if _, err = f.open.WriteAt(encode(spans[f.saved:]), int64(f.saved*entrySize)); err == nil {
+		f.saved = len(spans)
+	}
+	return err
+}
+
+func (f *file) close() (err error) {
+	if f.open != nil {
+		err, f.open = f.open.Close(), nil
+	}
+	return err
+}
+
+// Close saves what is new.
+func (t *Timeline) Close() error {
+	err := t.Tend()
+	t.file.mu.Lock()
+	defer t.file.mu.Unlock()
+	t.file.outdated = true // so that a late Save writes nothing
+	return errors.Join(err, t.file.close())
+}

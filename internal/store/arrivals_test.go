@@ -1,0 +1,156 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+type inSync struct{}
+
+func (inSync) Now() time.Time { return time.Now() }
+func (inSync) InSync() bool   { return true }
+
+// between returns a time that is later than all so far, and earlier than all to come.
+func between() time.Time {
+	time.Sleep(2 * time.Microsecond)
+	defer time.Sleep(2 * time.Microsecond)
+	return time.Now()
+}
+
+func numbersOf(f Finding) Finding {
+	f.Claims, f.Relays, f.CitedWithdrawn, f.CitedUnchecked = 0, 0, 0, false
+	return f
+}
+
+func stoodAt(t *testing.T, s *Store, threshold Threshold, at time.Time) map[claim.FindingID]Finding {
+	t.Helper()
+	stood := map[claim.FindingID]Finding{}
+	for query := (StoodQuery{Threshold: threshold, At: at, Limit: 3}); ; {
+		page, next, err := s.Stood(t.Context(), query)
+		must(t, err)
+		for _, f := range page {
+			stood[f.ID] = numbersOf(f.Finding)
+		}
+		if query.After = next; next == "" {
+			return stood
+		}
+	}
+}
+
+func TestWhatStoodIsWhatTheStoreHadSaid(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, fs := newWorld(t, seed, 5), disktest.New()
+		s := w.open(fs)
+		threshold := pick(w.rng, Threshold{}, Threshold{MinCount: 2}, Threshold{MinCited: 2}, Threshold{MinCount: 1, Open: true})
+		said := map[time.Time]map[claim.FindingID]Finding{}
+		for range 8 {
+			s.FollowLab(inSync{})
+			ingest(t, s, w.grow(25)...)
+			if w.rng.IntN(2) == 0 {
+				w.withdraw()
+				s.SignersChanged()
+			}
+			findings, _, err := s.Findings(t.Context(), FindingQuery{MinCount: threshold.MinCount, MinCited: threshold.MinCited, Open: threshold.Open, Limit: 1000})
+			must(t, err)
+			now := between()
+			said[now] = map[claim.FindingID]Finding{}
+			for _, f := range findings {
+				said[now][f.ID] = numbersOf(f)
+			}
+			if w.rng.IntN(2) == 0 {
+				must(t, errors.Join(s.Close(), removeIndex(s.options)))
+				s = w.open(fs)
+			}
+		}
+		for then, want := range said {
+			if got := stoodAt(t, s, threshold, then); !maps.Equal(got, want) {
+				t.Fatalf("at %v with %+v:\n got %+v\nwant %+v", then, threshold, got, want)
+			}
+		}
+	})
+}
+
+func TestAnArrivalOutlastsDropsAndRebuildsAndNoCrashMakesItWrong(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w, fs := newWorld(t, seed, 5), disktest.New()
+		s := w.open(fs)
+		var held []*made
+		var times []time.Time
+		came := map[*made]uint64{}
+		acceptedAt := func(m *made) uint64 {
+			r, err := s.Claim(m.id)
+			must(t, err)
+			return r.AcceptedAt
+		}
+		for range 6 {
+			s.FollowLab(inSync{})
+			for range 5 {
+				fresh, before := w.loners(20, 300), between()
+				ingest(t, s, fresh...)
+				times, held = append(times, between()), append(held, fresh...)
+				for _, m := range fresh {
+					if came[m] = acceptedAt(m); int64(came[m]) < before.UnixMicro() || int64(came[m]) > time.Now().UnixMicro() {
+						t.Fatalf("a claim that came after %d is given %d", before.UnixMicro(), came[m])
+					}
+				}
+			}
+			newest := w.loners(1, 300)
+			ingest(t, s, newest...)
+			came[newest[0]] = acceptedAt(newest[0])
+			kept, doomed := w.part(held, w.rng.IntN(len(held)), 3)
+			held = append(kept, newest...)
+			must(t, errors.Join(drop(s, doomed), s.Reclaim(t.Context()), s.Sync()))
+			powerCut := w.rng.IntN(3) == 0
+			if powerCut {
+				ingest(t, s, w.loners(20, 300)...)
+				s.Arrivals.Save()
+				fs = fs.Crash(w.rng)
+			} else if w.rng.IntN(2) == 0 {
+				fs = fs.Kill()
+			} else {
+				must(t, errors.Join(s.Close(), removeIndex(s.options)))
+			}
+			s = w.open(fs)
+			for _, m := range held {
+				got := acceptedAt(m)
+				if got != came[m] && (got != 0 || !powerCut) {
+					t.Fatalf("a claim came at %d, and is now given %d (a power cut: %t)", came[m], got, powerCut)
+				}
+				came[m] = got
+			}
+			for _, then := range times {
+				if stood, now := stoodAt(t, s, Threshold{}, then), s.Stats().Findings; len(stood) > int(now) {
+					t.Fatalf("%d findings stood, of %d", len(stood), now)
+				}
+			}
+		}
+	})
+}
+
+func TestDatesSayWhatStoodBeforeAStoreWasFilled(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	s := w.open(disktest.New())
+	start := between()
+	observe := func(by int, subject string, after time.Duration) {
+		ingest(t, s, w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "v", At: uint64(start.Add(after).UnixMicro())}))
+	}
+	for subject, dates := range map[string][]time.Duration{"old": {-time.Hour, -time.Hour}, "seen again": {time.Second, -time.Hour, -time.Hour}, "rose": {-time.Hour, time.Second}} {
+		for by, after := range dates {
+			observe(by, subject, after)
+		}
+	}
+	s.FollowLab(inSync{})
+	observe(2, "rose", -time.Hour) // after the fill, so its date does not matter
+	var subjects []string
+	for _, f := range stoodAt(t, s, Threshold{MinCount: 2}, start) {
+		subjects = append(subjects, f.Subject)
+	}
+	slices.Sort(subjects)
+	w.equal("what stood", subjects, []string{"old", "seen again"})
+}
