@@ -403,19 +403,7 @@ func (w *Watch) report(v *view, e *effect, b *batch) (err error) {
 	if !w.wording.admits(e.statement) {
 		return nil
 	}
-	if err := e.moveTo(v); err != nil {
-		return err
-	}
-	a := audience{fell: !e.is.Meets(w.query.Threshold)}
-	if e.hasGoneOn() || e.stage.Conclusions || e.stage.head.Thinned() {
-		a.threshold, a.changes = w.query.Threshold, w.query.Changes
-	}
-	event := e.eventFor(a)
-	if event == nil {
-		if event, err = w.event(v, *e.is, &e.stage); err == nil {
-			err = b.effects.keep(v, e, a, event)
-		}
-	}
+	event, err := w.eventOf(v, e, b.effects)
 	if err == nil {
 		b.add(event)
 	}

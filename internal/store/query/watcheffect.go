@@ -28,24 +28,26 @@ type effect struct {
 
 	statement *spelling
 
-	// told is the events that have been made of it, which are right at the moment of stage's head.
-	told    []told
-	moment  uint64 // the store's claims then
-	settled bool   // and so they stay until that head changes, since no other finding bears on this one
+	telling
+	moment uint64 // the store's claims when stage's head was read
 }
 
-// told is an event, and the watches that it is for.
-type told struct {
-	audience
-	event *WatchEvent
+// telling is the part of an effect that depends on what has come since.
+type telling struct {
+	newest *stage // the finding now, but for its end
+	// judged says for some queries whether a later event will overtake this one.
+	judged []judged
+	// events has the event as a rise and as a fall, current and outdated.
+	events [2][2]*WatchEvent
 }
 
-// audience is all that an event depends on in a query. The threshold matters only once the finding has gone on.
-type audience struct {
-	fell      bool
-	threshold Threshold
-	changes   bool
+type judged struct {
+	threshold         Threshold
+	changes, outdated bool
 }
+
+// steady reports whether only a claim of the finding's own can change its numbers.
+func (s *stage) steady() bool { return !s.Conclusions && !s.head.Thinned() }
 
 // effects is what the open watches have worked out lately. It is good for one epoch, and is started
 // afresh once it has grown too large, which costs only the work since the slowest watch's last step.
@@ -70,7 +72,7 @@ const (
 	recentClaims = 8192
 	// effectBytes is about the size of an effect without its text and events.
 	effectBytes, mostEffectBytes = 1024, 16 << 20
-	mostAudiences                = 8
+	mostJudged, judgedBytes      = 32, 80
 )
 
 // sharedEffects returns the effects for a position, or nil if its watch must work alone.
@@ -155,7 +157,7 @@ func (c *effects) shakenWith(v *view, seq uint64) (_ tally.Falling, err error) {
 	return fallingOf(slices.Concat(shaken, []uint64{e.row.Finding})), err
 }
 
-// moveTo brings an effect's head to a reader's moment, and forgets the events that may be wrong there.
+// moveTo brings an effect's head to a reader's moment, and forgets what may be wrong there.
 func (e *effect) moveTo(v *view) error {
 	if e.moment == v.Head.Claims {
 		return nil
@@ -164,36 +166,9 @@ func (e *effect) moveTo(v *view) error {
 	if err != nil {
 		return err
 	}
-	if head != e.stage.head || !e.settled {
-		e.told = nil
+	if head != e.stage.head || e.newest != nil && !e.newest.steady() {
+		e.telling = telling{}
 	}
 	e.stage.head, e.moment = head, v.Head.Claims
 	return nil
 }
-
-// eventFor returns the event that has been made for an audience, or nil.
-func (e *effect) eventFor(a audience) *WatchEvent {
-	if i := slices.IndexFunc(e.told, func(t told) bool { return t.audience == a }); i >= 0 {
-		return e.told[i].event
-	}
-	return nil
-}
-
-// keep saves an event for the rest of its audience.
-func (c *effects) keep(v *view, e *effect, a audience, event *WatchEvent) (err error) {
-	if c == nil || len(e.told) == mostAudiences {
-		return nil
-	}
-	newest := e.stage
-	if e.hasGoneOn() {
-		newest, err = v.latest(e.stage.finding)
-	}
-	if err == nil {
-		e.told, e.settled = append(e.told, told{a, event}), !newest.Conclusions && !newest.head.Thinned()
-		c.grow(event.memory())
-	}
-	return err
-}
-
-// hasGoneOn reports whether the finding has a later claim that can bear on its numbers.
-func (e *effect) hasGoneOn() bool { return e.stage.head.LastStep >= e.stage.end }

@@ -6,21 +6,62 @@ import (
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// event tells of a finding that is so at a stage. It has the newest numbers, unless a later event will overtake it.
-func (w *Watch) event(v *view, is Finding, s *stage) (e *WatchEvent, err error) {
-	if err := v.describe(&is, s.finding); err != nil {
+// eventOf returns the event of an effect that is news, and makes it only if no other watch has.
+func (w *Watch) eventOf(v *view, e *effect, shared *effects) (_ *WatchEvent, err error) {
+	if err := e.moveTo(v); err != nil {
 		return nil, err
 	}
-	e, census, newest := new(WatchEvent), v.heeding(w.at.records), *s
-	if newest.end = v.Head.Claims; s.head.LastStep >= s.end {
-		newest, err = v.latest(s.finding)
+	if e.newest == nil {
+		newest := e.stage
+		if e.stage.head.LastStep >= e.stage.end {
+			if newest, err = v.latest(e.stage.finding); err != nil {
+				return nil, err
+			}
+		}
+		e.newest = &newest
 	}
-	if err == nil {
-		e.Outdated, err = w.overtaken(v, &is, s, &newest)
+	e.newest.end = v.Head.Claims
+	outdated, err := w.isOutdated(v, e, shared)
+	if err != nil {
+		return nil, err
 	}
-	if !e.Outdated {
-		s, census = &newest, v.census
+	slot := &e.events[bit(e.is.Meets(w.query.Threshold))][bit(outdated)]
+	if *slot == nil {
+		event, err := w.event(v, e, outdated)
+		if err != nil {
+			return nil, err
+		}
+		*slot = event
+		shared.grow(event.memory())
 	}
+	return *slot, nil
+}
+
+// isOutdated is overtaken, remembered.
+func (w *Watch) isOutdated(v *view, e *effect, shared *effects) (bool, error) {
+	if e.stage.head.LastStep < e.stage.end && e.stage.steady() && w.at.records.withdrawals == v.census.Heeded() {
+		return false, nil // as for most: nothing has happened since
+	}
+	for _, j := range e.judged {
+		if j.threshold == w.query.Threshold && j.changes == w.query.Changes {
+			return j.outdated, nil
+		}
+	}
+	outdated, err := w.overtaken(v, e.is, &e.stage, e.newest)
+	if err == nil && shared != nil && len(e.judged) < mostJudged {
+		e.judged = append(e.judged, judged{w.query.Threshold, w.query.Changes, outdated})
+		shared.grow(judgedBytes)
+	}
+	return outdated, err
+}
+
+// event tells of an effect. It has the newest numbers, unless a later event will overtake it.
+func (w *Watch) event(v *view, of *effect, outdated bool) (*WatchEvent, error) {
+	e, is, s, census := &WatchEvent{Outdated: outdated}, *of.is, of.newest, v.census
+	if outdated {
+		s, census = &of.stage, v.heeding(w.at.records)
+	}
+	err := v.describe(&is, s.finding)
 	if err == nil {
 		e.Finding, err = v.numbers(s, census, true)
 	}
