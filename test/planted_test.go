@@ -51,7 +51,7 @@ var plantedBugs = []struct {
 	{"one-fresh-root-serves-all-findings", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/store/standing/basis.go", Old: "s, known := f.findings[r.Finding]", New: "if PLANTED { r.Finding = 0 }; s, known := f.findings[r.Finding]"}},
 	{"only-the-first-run-is-used", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/runs.go", Old: "switch run := &r.byNumber[u.run]; {", New: "switch run := &r.byNumber[u.run]; { case PLANTED && u != r.basisOf(i).uses[0]:"}},
+		File: "internal/store/standing/runs.go", Old: "switch run := &r.byNumber[number]; {", New: "switch run := &r.byNumber[number]; { case PLANTED && number != r.basisOf(i).uses[0].Run:"}},
 	{"void-spares-retractions", checker.Counts, "many-falls", lab.Edit{
 		File: "internal/store/standing/census.go", Old: "!c.Voided(r.Enrolment, r.At, r.At) &&", New: "(PLANTED || !c.Voided(r.Enrolment, r.At, r.At)) &&"}},
 	{"a-copy-is-said-to-stand", checker.Counts, "no-fault", lab.Edit{
@@ -59,13 +59,13 @@ var plantedBugs = []struct {
 	{"retracted-resolve-stays", checker.Counts, "many-falls", lab.Edit{
 		File: "internal/store/standing/reckoning.go", Old: "case c.Role == Reopening:", New: "case c.Role == Reopening && !PLANTED:"}},
 	{"old-run-reopens-a-finding", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/resolves.go", Old: "at = max(at, r.byNumber[u.run].reported)", New: "at = max(at, r.byNumber[u.run].reported); if PLANTED { at = max(at, u.at) }"}},
+		File: "internal/store/standing/resolves.go", Old: "for _, u := range b.uses {", New: "for _, u := range b.uses { if PLANTED { at = max(at, u.at) }"}},
 	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/reckoning.go", Old: "o.retraction = retraction", New: "if PLANTED { return }; o.retraction = retraction"}},
+		File: "internal/store/standing/retractions.go", Old: "latest := &o.byID", New: "if PLANTED { return }; latest := &o.byID"}},
 	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"resolve-expires-before-its-finding", checker.Keeps, "expiry", lab.Edit{
-		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed:", New: "case s.Role == standing.Borrowed || PLANTED && s.Role == standing.Resolution:"}},
+		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed && !s.Keyed:", New: "case s.Role == standing.Borrowed && !s.Keyed || PLANTED && s.Role == standing.Resolution:"}},
 	{"two-witnesses-pin-nothing", checker.Survives, "expiry", lab.Edit{
 		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount++ }; m := &Marking{keepCount"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{

@@ -74,11 +74,15 @@ func (a *Admin) Finalize(ctx context.Context) (Change, error) {
 		return Change{}, fmt.Errorf("the lab stays at feature level %d: these nodes last ran a release that does not know level %d: %s; "+
 			"upgrade each, or retire it if it is gone for good", u.Level, u.Next, strings.Join(u.Behind, ", "))
 	}
-	record, err := a.authority.RaiseLevel(u.Next)
-	if err != nil {
-		return Change{}, err
+	var records [][]byte
+	for level := u.Level + 1; level <= u.Next; level++ { // each, so that nodes can tell that the lab did not begin at the last
+		record, err := a.authority.RaiseLevel(level)
+		if err != nil {
+			return Change{}, err
+		}
+		records = append(records, record)
 	}
-	change, err := a.send(ctx, record)
+	change, err := a.send(ctx, records...)
 	change.FeatureLevel = u.Next
 	return change, err
 }

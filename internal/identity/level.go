@@ -20,6 +20,9 @@ import (
 // Level returns the lab's feature level. No node writes or sends anything of a higher one.
 func (v *View) Level() int { return max(1, int(v.level)) }
 
+// WasBelow reports whether the lab is, or once was, at a level from 2 on that is below another.
+func (v *View) WasBelow(level int) bool { return v.began != 0 && int(v.began) < level }
+
 // RaiseLevel returns a record that raises the lab's feature level, for good.
 func (a *Authority) RaiseLevel(level int) ([]byte, error) {
 	return a.issue(statement{Kind: featureLevel, Level: uint16(level)})

@@ -74,7 +74,7 @@ type View struct {
 	withheld         map[claim.ID]bool
 	withheldIDs      []claim.ID
 	withheldFindings []claim.FindingID
-	level            uint16
+	level, began     uint16 // the highest and the lowest that a record gives
 	lastIssued       uint64 // among the authority's records
 	roster, awaited  []Node
 	rekeyed          map[string]bool
@@ -186,7 +186,7 @@ func (v *View) apply(r *record) {
 	case retention:
 		v.retentions = append(v.retentions, r)
 	case featureLevel:
-		v.level = max(v.level, r.Level)
+		v.level, v.began = max(v.level, r.Level), min(cmp.Or(v.began, r.Level), r.Level)
 	case withholding:
 		if r.Finding != (claim.FindingID{}) {
 			v.withheldFindings = append(v.withheldFindings, r.Finding)

@@ -50,9 +50,5 @@ func (s *sealer) isOwnID(e claim.Evidence, c *claim.Claim, asSpelt bool) (bool, 
 	if ours, err := s.Store.HasFinding(finding); ours || err != nil {
 		return ours, err
 	}
-	subject, verdict := c.Subject, c.Verdict
-	if !asSpelt {
-		subject, verdict = claim.NormalSubject(subject), claim.NormalVerdict(verdict)
-	}
-	return s.Store.HasHash(claim.FindingOf(subject, verdict, c.Body), finding)
+	return s.Store.HasHash(statedFinding(*c, asSpelt), finding)
 }

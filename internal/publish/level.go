@@ -1,6 +1,10 @@
 package publish
 
-import "tallowreach.example/echomem/claim"
+import (
+	"context"
+
+	"tallowreach.example/echomem/claim"
+)
 
 // The feature levels from which every node of a lab can read a resolve, and a block of version 6.
 const ResolveLevel, Version6Level = 2, 3
@@ -18,4 +22,73 @@ func (p *Publisher) CheckLevel(c *claim.Claim) error {
 			"(see `echomem upgrade status`), its operator raises the level with `echomem upgrade finalize --authority KEY`", what, needs, level)
 	}
 	return nil
+}
+
+// Below Version6Level a request is signed in its older form: a retraction goes by its id, a key is heeded and
+// left out, and a report is the run of a second claim. One that was made so keeps that form once the level is raised.
+
+func (r *Draft) putInForm(c *claim.Claim) {
+	c.ByOwnTime = c.Kind == claim.Retract && !r.older
+	if r.older {
+		c.Report, c.Key = claim.Digest{}, claim.Digest{}
+	}
+}
+
+// signInItsForm is sign, in the form that an earlier attempt had.
+func (s *sealer) signInItsForm(p *Outcome, r *Draft) error {
+	if err := s.sign(p, r); err != nil {
+		return err
+	}
+	made, err := s.wasMadeOlder(p, r)
+	if !made || err != nil {
+		return err
+	}
+	r.older = true
+	return s.sign(p, r)
+}
+
+// wasMadeOlder is wasMade for the older form of a request that is signed in version 6.
+func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
+	if r.older || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
+		return false, nil
+	}
+	c, _, err := claim.Decode(p.block.Payload)
+	if err != nil {
+		return false, err
+	}
+	attempt, draft := *p, *r
+	draft.older = true
+	draft.putInForm(&c)
+	attempt.ID = c.ID()
+	return s.wasMade(&attempt, &draft)
+}
+
+// observeReports makes the second claims of a request that is stored. A report would count in place of a run that is a copy,
+// so only a run that stands gets one. So does one that its own time puts before a retraction, since the second falls with it.
+func (s *sealer) observeReports(ctx context.Context, r *Request) error {
+	if len(s.reports) == 0 {
+		return nil
+	}
+	var firsts []*Outcome
+	seconds, err := s.Publish(ctx, Request{Agent: r.Agent, Batch: true, Charge: r.Charge, Drafts: func(seal func(Draft) error) error {
+		for _, report := range s.reports {
+			if report.outcome.Err != nil {
+				continue
+			}
+			held, err := s.Store.Claim(report.outcome.ID)
+			if err != nil {
+				return err
+			}
+			if second := report.draft; held.Stands || held.Retracted && second.Dated {
+				second.Run, second.ReportName, second.Report, second.Key = second.ReportName, "", claim.Digest{}, claim.Digest{}
+				firsts = append(firsts, report.outcome)
+				_ = seal(second) // its outcome has the error
+			}
+		}
+		return nil
+	}})
+	for i, second := range seconds {
+		firsts[i].Err, firsts[i].Copied = second.Err, firsts[i].Copied && second.Copied
+	}
+	return err
 }

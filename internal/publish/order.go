@@ -1,12 +1,14 @@
 package publish
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 // To have its effect, a statement must follow its origin's retractions in the finding, and a retraction its origin's
@@ -14,14 +16,6 @@ import (
 // the copy. A claim that is too early for that is given an After, and nothing else in it changes.
 //
 // So the id that a claim has with no After names the request. Invariant: all attempts of a request get one After.
-//
-// Pending claims are followed too, but none that is too far ahead: its clock may come from an id that was mistyped.
-
-// A side is a finding's retractions, or else its observations and derivations.
-type side struct {
-	finding     claim.FindingID
-	retractions bool
-}
 
 // underway has the requests that are sealed and perhaps not yet stored, by name.
 type underway struct {
@@ -72,14 +66,14 @@ func (s *sealer) order(p *Outcome, r *Draft) error {
 	if err != nil {
 		return err
 	}
-	c.After = a.after
+	c.After, r.After = a.after, a.after
 	p.block, p.ID, err = claim.SealAsSpelt(c, s.agent.Key)
 	return err
 }
 
 // afterOf returns the After of a claim that was sealed with none, or 0.
 func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
-	clocks, err := s.clocksToPass(p, r)
+	clocks, guessed, err := s.timesToPass(p, r)
 	if err != nil {
 		return 0, err
 	}
@@ -104,6 +98,9 @@ func (s *sealer) afterOf(p *Outcome, r *Draft) (uint64, error) {
 	if loosened := s.Registry.View().Loosened(r.Now); !r.Dated && r.At < loosened {
 		return 0, &ExpiredError{"default_at", "an earlier attempt of the claim may have expired, since it", loosened}
 	}
+	if guessed && r.Timing != nil { // what it follows may prove to be in another finding, where a retry would not look
+		s.noteLoss(r.Timing.Given)
+	}
 	// A time that the agent chose says where the claim belongs. But a clock in the future was wrong, and says nothing of order.
 	if last := slices.Max(clocks); !r.Dated || r.tooFarAhead(last) {
 		return last, nil
@@ -120,34 +117,6 @@ func (s *sealer) tie(p *Outcome, r *Draft) (uint64, error) {
 		return 0, err
 	}
 	return p.ID.Clock(), nil
-}
-
-// clocksToPass returns the clocks, from p's own on, of its origin's claims on the other side of its finding.
-func (s *sealer) clocksToPass(p *Outcome, r *Draft) ([]uint64, error) {
-	other, from := side{p.finding, p.kind != claim.Retract}, p.ID.Clock()
-	var clocks []uint64
-	if !r.Dated { // first, since a claim leaves the pool only once it is accepted
-		clocks = slices.DeleteFunc(s.Store.PendingClocks(s.agent.Name(), other.finding, other.retractions, from), r.tooFarAhead)
-	}
-	accepted, err := s.acceptedClocks(other, from)
-	for _, clock := range s.clocks[other] {
-		if clock >= from {
-			clocks = append(clocks, clock)
-		}
-	}
-	return append(clocks, accepted...), err
-}
-
-func (s *sealer) acceptedClocks(of side, from uint64) ([]uint64, error) {
-	if of.retractions {
-		return s.Store.RetractionClocks(s.agent.Name(), of.finding, from)
-	}
-	return s.Store.StatementClocks(s.agent.Name(), of.finding, from)
-}
-
-// tooFarAhead reports whether no node with a right clock can have given a claim this one.
-func (r *Draft) tooFarAhead(clock uint64) bool {
-	return clock > uint64(r.Now.Add(MaxAhead).UnixMicro())
 }
 
 // isUnfounded reports whether a claim has a clock that is too far ahead from a parent that may not exist.
@@ -196,13 +165,10 @@ func (s *sealer) mayLackAttempt(r *Draft) bool {
 	return s.doubted && time.Since(time.UnixMicro(int64(given))) > time.Since(s.started)
 }
 
-// checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a
-// retraction whose parent is missing, and for a resolve whose parent the node chose. A time that the agent chose does not
-// say how old the request is, so any such resolve may be a retry.
+// checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a resolve
+// whose parent the node chose. A time that the agent chose does not say how old the request is, so any such resolve may be a retry.
 func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
-	chosen := r.Finding != nil
-	unsure := (chosen || p.kind == claim.Retract) && s.mayLackAttempt(r) || chosen && r.Dated && s.doubted
-	if !unsure {
+	if unsure := r.Finding != nil && (s.mayLackAttempt(r) || r.Dated && s.doubted); !unsure {
 		return nil
 	}
 	if held, err := s.Store.Held([]claim.ID{p.ID}); err != nil || held[0] != 0 {
@@ -212,17 +178,17 @@ func (s *sealer) checkUnordered(p *Outcome, r *Draft) error {
 }
 
 // earlierAttempt looks for the request among the accepted and pending claims. Its After, if any, is one of clocks,
-// unless it followed a claim that has gone. It then shows in the clock of one of its origin's claims on its own side.
+// unless it followed a claim that has gone. It then shows in the own time of one of its origin's claims on its own side.
 func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after uint64, found bool, err error) {
-	if after, found, err = s.heldWith(p, append([]uint64{0}, clocks...)); found || err != nil {
+	if after, found, err = s.heldWith(p, r, append([]uint64{0}, clocks...)); found || err != nil {
 		return after, found, err
 	}
 	if r.Dated || len(clocks) == 0 && !s.mayHaveFollowedLost(r) {
 		return 0, false, nil
 	}
-	own, from := side{p.finding, p.kind == claim.Retract}, p.ID.Clock()+1
-	pending := s.Store.PendingClocks(s.agent.Name(), own.finding, own.retractions, from)
-	afters, err := s.acceptedClocks(own, from)
+	own := pool.Side{Origin: s.agent.Name(), Finding: p.finding, Retractions: p.kind == claim.Retract, OwnTimes: true, From: r.At + 1, Believed: math.MaxUint64}
+	pending := s.Store.PendingTimes(own)
+	afters, err := s.Store.AcceptedTimes(own)
 	if err != nil {
 		return 0, false, err
 	}
@@ -230,15 +196,16 @@ func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after ui
 	for i := range afters {
 		afters[i]--
 	}
-	return s.heldWith(p, afters)
+	return s.heldWith(p, r, afters)
 }
 
 // heldWith returns the least of some Afters with which a claim is accepted or pending.
-func (s *sealer) heldWith(p *Outcome, afters []uint64) (after uint64, found bool, err error) {
+func (s *sealer) heldWith(p *Outcome, r *Draft, afters []uint64) (after uint64, found bool, err error) {
 	c, _, err := claim.Decode(p.block.Payload)
 	if err != nil {
 		return 0, false, err
 	}
+	r.putInForm(&c)
 	slices.Sort(afters)
 	for _, c.After = range slices.Compact(afters) {
 		if held, err := s.Store.Held([]claim.ID{c.ID()}); err != nil || held[0] != 0 {

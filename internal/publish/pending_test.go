@@ -27,7 +27,10 @@ func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Bl
 }
 
 func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
-	lab := identitytest.NewLab(t)
+	return publisherIn(t, identitytest.NewLab(t), peer)
+}
+
+func publisherIn(t *testing.T, lab *identitytest.Lab, peer Mesh) (*Publisher, *identity.AgentKey) {
 	lab.AddNode("n", "127.0.0.1:1")
 	agent := lab.AddAgent("a", "n")
 	registry := lab.Registry()

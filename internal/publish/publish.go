@@ -121,7 +121,7 @@ type Outcome struct {
 // flushes run side by side. Publish waits for the second until ConfirmDeadline, and for its own however long that takes.
 //
 // After an error, any of the claims may be stored or not. Publishing them again is safe.
-func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) {
+func (p *Publisher) Publish(ctx context.Context, r Request) (_ []*Outcome, err error) {
 	if r.Stored == nil {
 		r.Stored = func() {}
 	}
@@ -134,10 +134,15 @@ func (p *Publisher) Publish(ctx context.Context, r Request) ([]*Outcome, error) 
 		return nil, err
 	}
 	if r.Batch || r.RefuseMissing || s.all[0].Err != nil {
-		return s.all, s.publishBatch(ctx, &r)
+		err = s.publishBatch(ctx, &r)
+	} else {
+		s.all[0].stored = r.Stored
+		err = p.publishSingle(ctx, s.all[0])
 	}
-	s.all[0].stored = r.Stored
-	return s.all, p.publishSingle(ctx, s.all[0])
+	if err == nil {
+		err = s.observeReports(ctx, &r)
+	}
+	return s.all, err
 }
 
 // publishSingle shares a write with others, and their wait too unless the claim is pending. A peer may have no room for

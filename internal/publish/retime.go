@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 )
 
@@ -95,7 +94,11 @@ func (s *sealer) retime(r *Draft) error {
 		if attempt.At = at; s.sign(&p, &attempt) != nil {
 			continue
 		}
-		if made, err := s.wasMade(&p, &attempt); made || err != nil {
+		made, err := s.wasMade(&p, &attempt)
+		if !made && err == nil {
+			made, err = s.wasMadeOlder(&p, &attempt)
+		}
+		if made || err != nil {
 			r.At = at
 			return err
 		}
@@ -109,8 +112,11 @@ func (s *sealer) wasMade(p *Outcome, r *Draft) (made bool, err error) {
 	made = s.underway.requests[p.ID] != nil
 	s.underway.mu.Unlock()
 	var clocks []uint64
-	if !made && p.finding != (claim.FindingID{}) {
-		clocks, err = s.clocksToPass(p, r)
+	if !made && r.hasSide(p) {
+		clocks, _, err = s.timesToPass(p, r)
+	}
+	if !made && err == nil && r.Dated && r.Run != "" { // it may have followed a tie
+		clocks = append(clocks, p.ID.Clock())
 	}
 	if !made && err == nil {
 		_, made, err = s.earlierAttempt(p, r, clocks)

@@ -34,8 +34,13 @@ type Draft struct {
 	Dated bool
 	// Timing is set if At comes from a default time that the agent gave.
 	Timing *Timing
+	// ReportName is the text of Report.
+	ReportName string
 	// Err refuses a draft that could not be read.
 	Err error
+
+	// older says that it is signed without what version 6 adds, and orphan that it is a retraction whose parent is unknown.
+	older, orphan bool
 }
 
 // A sealer makes one request's drafts into blocks signed by its agent.
@@ -49,11 +54,14 @@ type sealer struct {
 	bytes int
 	// earlier is what a batch has sealed so far, which the store has yet to see. It is nil for a single claim.
 	earlier map[claim.ID]*Outcome
-	// clocks has the clocks of those, on each side of each finding, but for the unfounded.
-	clocks map[side][]uint64
+	// sides has those that are on each side of each finding.
+	sides  map[side][]sealed
+	looked looked
 	// stated has the first of those that states each finding, and postponed the resolves that wait for one.
 	stated    map[claim.FindingID]*Outcome
 	postponed []postponed
+	// reports has the drafts whose reports could not be signed in them.
+	reports []postponed
 	// entered names the requests that it has entered as underway.
 	entered []claim.ID
 	// doubted is read before the store is, since a refill may end meanwhile.
@@ -65,7 +73,7 @@ var uncitable = []claim.Kind{claim.Retract, claim.Resolve}
 func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 	s := &sealer{Publisher: p, ctx: ctx, agent: r.Agent, hold: r.Hold, doubted: p.Doubted()}
 	if r.Batch {
-		s.earlier, s.clocks = map[claim.ID]*Outcome{}, map[side][]uint64{}
+		s.earlier, s.sides = map[claim.ID]*Outcome{}, map[side][]sealed{}
 		s.stated = map[claim.FindingID]*Outcome{}
 	}
 	return s
@@ -93,15 +101,14 @@ func (s *sealer) seal(r Draft) error {
 	if s.bytes += p.block.Size(); s.earlier != nil {
 		s.earlier[p.ID] = p
 		s.noteStatement(p)
-		if own := (side{p.finding, p.kind == claim.Retract}); p.finding != (claim.FindingID{}) && !p.unfounded {
-			s.clocks[own] = append(s.clocks[own], p.ID.Clock())
-		}
+		s.noteSide(p, &r)
 	}
 	return nil
 }
 
 // sealInto checks and signs a draft, and fills in p.
 func (s *sealer) sealInto(p *Outcome, r *Draft) error {
+	r.older = s.Registry.View().Level() < Version6Level
 	if err := s.retime(r); err != nil {
 		return err
 	}
@@ -110,17 +117,40 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 			return err
 		}
 	}
-	if err := s.sign(p, r); err != nil {
+	if err := s.signInItsForm(p, r); err != nil {
 		return err
-	} else if p.finding == (claim.FindingID{}) {
+	} else if !r.hasSide(p) {
 		return s.checkUnordered(p, r)
 	}
+	if repeats, err := s.answerWithWithdrawn(p, r); repeats || err != nil {
+		return err
+	}
+	if r.older && r.ReportName != "" {
+		s.reports = append(s.reports, postponed{p, *r})
+	}
 	return s.order(p, r)
+}
+
+// answerWithWithdrawn makes p the withdrawn claim that a new request with a key would repeat, if there is one.
+func (s *sealer) answerWithWithdrawn(p *Outcome, r *Draft) (bool, error) {
+	if r.Key.IsZero() {
+		return false, nil
+	}
+	held, found, err := s.Store.Withdrawn(s.agent.Name(), p.finding, r.Key)
+	if !found || err != nil {
+		return false, err
+	}
+	if made, err := s.wasMade(p, r); made || err != nil {
+		return false, err
+	}
+	p.block, p.ID = held.Record.Block, held.ID
+	return true, nil
 }
 
 // sign is sealInto for a claim with no After.
 func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 	c := r.Claim
+	r.putInForm(&c)
 	c.Lab, c.Enrolment, p.kind = s.Registry.Lab(), s.agent.Enrolment(), c.Kind
 	if err := cmp.Or(s.CheckLevel(&c), s.checkSecrets(&c)); err != nil {
 		return err
@@ -147,7 +177,11 @@ func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(&c), s.checkHorizon(&c)); err != nil {
 		return err
 	}
-	p.finding, err = s.findingOf(&c, r.Finding != nil)
+	if c.Kind == claim.Retract {
+		p.finding, r.orphan, err = s.retractedFinding(c.Parents[0])
+	} else if c.Kind.States() {
+		p.finding = statedFinding(c, r.Finding != nil)
+	}
 	return err
 }
 
@@ -207,36 +241,32 @@ func (s *sealer) checkCitations(c *claim.Claim) error {
 	return invalid("parents", "%s is a retraction or a resolve, which cannot be cited; to stand by a statement again, observe it again", parents[i])
 }
 
-// findingOf returns the finding in which a claim makes or withdraws a statement, or zero.
-func (s *sealer) findingOf(c *claim.Claim, asSpelt bool) (claim.FindingID, error) {
-	switch {
-	case c.Kind == claim.Retract:
-		return s.retractedFinding(c.Parents[0])
-	case !c.Kind.States():
-		return claim.FindingID{}, nil
-	case asSpelt:
-		return c.Finding(), nil
+// statedFinding returns the finding of an observation or a derivation, as it is signed.
+func statedFinding(c claim.Claim, asSpelt bool) claim.FindingID {
+	if !asSpelt {
+		c.Subject, c.Verdict = claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict)
 	}
-	return claim.FindingOf(claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict), c.Body), nil
+	return c.Finding()
 }
 
 // retractedFinding checks a retraction's parent, and returns the finding in which it withdraws
-// statements. That is zero if the parent is not held, or is a resolve.
-func (s *sealer) retractedFinding(parent claim.ID) (none claim.FindingID, err error) {
+// statements. That is zero if the parent is unknown, or is a resolve.
+func (s *sealer) retractedFinding(parent claim.ID) (finding claim.FindingID, unknown bool, err error) {
 	held, known, err := s.parentOf(parent)
 	switch {
 	case !known:
-		return none, err
+		return finding, true, err
 	case !held.Kind.States() && held.Kind != claim.Resolve:
-		return none, invalid("parents", "is a claim of the kind %s; only an observation, a derivation or a resolve can be retracted", held.Kind)
+		return finding, false, invalid("parents", "is a claim of the kind %s; only an observation, a derivation or a resolve can be retracted", held.Kind)
 	case held.Agent != s.agent.Name():
-		return none, invalid("parents", "is a claim of %s; an agent can retract only its own", held.Agent)
+		return finding, false, invalid("parents", "is a claim of %s; an agent can retract only its own", held.Agent)
 	case held.Kind == claim.Resolve:
-		return none, nil
+		return finding, false, nil
 	case held.Pending:
-		return s.Store.FindingStatedBy(parent)
+		finding, err = s.Store.FindingStatedBy(parent)
+		return finding, false, err
 	}
-	return held.Finding, nil
+	return held.Finding, false, nil
 }
 
 // parentOf gives at least the kind, agent and finding of a claim in the store, or earlier in the batch.

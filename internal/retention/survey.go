@@ -60,7 +60,7 @@ func (v survey) Steps(finding uint64, among *seqset.Set) (steps []marking.Step, 
 		if r.Role != standing.Bystander && among.Contains(r.Seq) {
 			var step tally.Step
 			step, err = v.StepOf(r)
-			steps = append(steps, marking.Step{Claim: step.Claim, HasRun: step.Text != 0, Root: r.Kind == claim.Observe})
+			steps = append(steps, marking.Step{Claim: step.Claim, HasRun: step.Text != 0, Keyed: step.KeyRef != 0, Root: r.Kind == claim.Observe})
 		}
 		return err == nil
 	})

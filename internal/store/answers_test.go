@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -158,15 +159,21 @@ func (w *world) checkFindings(s *Store, o *oracle) {
 		w.checkEvidence(s, o, f)
 		var stated, retracted []uint64
 		from := like.id.Clock() * uint64(w.rng.IntN(2))
+		side := pool.Side{Origin: like.by.Origin, Finding: f.ID, OwnTimes: w.rng.IntN(2) == 0, From: from}
 		for _, m := range f.members {
-			if own := m.by.Origin == like.by.Origin && m.id.Clock() >= from; own && states(m) {
-				stated = append(stated, m.id.Clock())
+			time := m.id.Clock()
+			if m.ByOwnTime || states(m) && side.OwnTimes {
+				time = ownTime(m)
+			}
+			if own := m.by.Origin == like.by.Origin && time >= from; own && states(m) {
+				stated = append(stated, time)
 			} else if own && m.Kind == claim.Retract && states(m.parents[0]) {
-				retracted = append(retracted, m.id.Clock())
+				retracted = append(retracted, time)
 			}
 		}
-		gotStated, errStated := s.StatementClocks(like.by.Origin, f.ID, from)
-		gotRetracted, errRetracted := s.RetractionClocks(like.by.Origin, f.ID, from)
+		gotStated, errStated := s.AcceptedTimes(side)
+		side.Retractions = true
+		gotRetracted, errRetracted := s.AcceptedTimes(side)
 		for _, clocks := range [][]uint64{stated, retracted, gotStated, gotRetracted} {
 			slices.Sort(clocks)
 		}

@@ -220,7 +220,7 @@ func (w *world) deliberate(n int) []*made {
 				c.After = max(c.At, recent().At)
 			}
 		}
-		w.make(by, c, parents...)
+		w.make(by, w.inVersion6(c, "0", "1", "file", "log", fmt.Sprint(len(w.claims)/25+1)), parents...)
 	}
 	return slices.Clone(w.claims[start:])
 }

@@ -152,7 +152,7 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 }
 
 // deciders adds to a set what decides the counts of its findings: each enrolment's
-// first and last standing claim, and the original of each copy.
+// first and last standing claim, the original of each copy, the claim that each repeat repeats, and all runs where reports tie some.
 func (o *oracle) deciders(kept claimSet) claimSet {
 	for size := -1; size != len(kept); {
 		size = len(kept)
@@ -164,6 +164,16 @@ func (o *oracle) deciders(kept claimSet) claimSet {
 			for _, claims := range ends {
 				slices.SortFunc(claims, func(a, b *made) int { return cmp.Or(cmp.Compare(a.At, b.At), byClaimID(a, b)) })
 				kept[claims[0]], kept[claims[len(claims)-1]] = true, true
+			}
+			if o.withdrawn(m) {
+				kept[o.cause(m)] = true
+			}
+			for name, act := range o.findings[findingOf(m)].acts {
+				for _, other := range o.findings[findingOf(m)].statements {
+					if name != act && walk(other).runs > 0 {
+						kept[other] = true
+					}
+				}
 			}
 			for other := range o.findings[findingOf(m)].standing {
 				if other.id == o.judged[m].original.ID {

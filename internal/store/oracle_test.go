@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +18,7 @@ type oracle struct {
 	findings map[claim.FindingID]*expectedFinding
 	withheld claimSet // sources
 	judged   map[*made]judgement
+	causes   map[*made]*made
 }
 
 type claimSet map[*made]bool
@@ -25,6 +27,7 @@ type expectedFinding struct {
 	Finding
 	members, statements []*made
 	standing            claimSet
+	acts                map[claim.Digest]claim.Digest // of each run and report
 }
 
 func only(set claimSet, keep func(*made) bool) claimSet {
@@ -85,7 +88,7 @@ func findingOf(m *made) claim.FindingID { return statementOf(m).Finding() }
 type walked struct {
 	own   bool
 	roots claimSet // if it is own
-	runs  int      // beneath it
+	runs  int      // beneath it, each once for each of its reports
 	run   string   // the least, if one origin signed them all
 }
 
@@ -94,7 +97,7 @@ func walk(m *made) walked {
 		roots, origins, runs, least := rootsOf(m), map[string]bool{}, map[string]bool{}, ""
 		for root := range roots {
 			if origins[root.by.Origin] = true; root.Run != "" {
-				least, runs[root.Run] = min(cmp.Or(least, root.Run), root.Run), true
+				least, runs[root.Report.String()+" "+root.Run] = min(cmp.Or(least, root.Run), root.Run), true
 			}
 		}
 		if len(origins) == 1 {
@@ -124,17 +127,89 @@ func voided(m *made) bool {
 	return false
 }
 
-// retraction returns the latest retraction that withdraws a statement, or nil.
-func (o *oracle) retraction(m *made) (latest *made) {
-	for _, r := range o.findings[findingOf(m)].members {
-		if honoured(r) && r.by.Origin == m.by.Origin && byClaimID(r, cmp.Or(latest, m)) > 0 {
-			latest = r
-		}
+func ownTime(m *made) uint64 {
+	if m.After == 0 {
+		return m.At
 	}
-	return latest
+	return m.After + 1
 }
 
-func (o *oracle) withdrawn(m *made) bool { return states(m) && (voided(m) || o.retraction(m) != nil) }
+// retraction returns a retraction that withdraws a statement, or nil: the latest that is later by its own time, or
+// else by its id, or else the latest that only names it.
+func (o *oracle) retraction(m *made) *made {
+	var byTime, byID, byName []*made
+	for _, r := range o.findings[findingOf(m)].members {
+		switch {
+		case !honoured(r) || r.by.Origin != m.by.Origin:
+		case r.ByOwnTime && ownTime(r) > ownTime(m):
+			byTime = append(byTime, r)
+		case r.ByOwnTime && r.parents[0] == m:
+			byName = append(byName, r)
+		case !r.ByOwnTime && byClaimID(r, m) > 0:
+			byID = append(byID, r)
+		}
+	}
+	byOwnTime := func(a, b *made) int { return cmp.Or(cmp.Compare(ownTime(a), ownTime(b)), byClaimID(a, b)) }
+	switch {
+	case len(byTime) > 0:
+		return slices.MaxFunc(byTime, byOwnTime)
+	case len(byID) > 0:
+		return slices.MaxFunc(byID, byClaimID)
+	case len(byName) > 0:
+		return slices.MaxFunc(byName, byOwnTime)
+	}
+	return nil
+}
+
+func runOf(m *made) claim.Digest { return claim.DigestOf(m.Run) }
+
+// cause returns a statement if it is voided or retracted, or else the first such claim of its origin that has its key, or nil.
+func (o *oracle) cause(m *made) (first *made) {
+	first, known := o.causes[m]
+	if known {
+		return first
+	}
+	itself := func(m *made) bool { return voided(m) || o.retraction(m) != nil }
+	for _, e := range o.findings[findingOf(m)].statements {
+		if !m.Key.IsZero() && slices.Contains([]claim.Digest{e.Key, runOf(e), e.Report}, m.Key) &&
+			e.by.Origin == m.by.Origin && e.by.RevokedAt == 0 && byClaimID(e, cmp.Or(first, m)) < 0 && itself(e) {
+			first = e
+		}
+	}
+	if itself(m) {
+		first = m
+	}
+	o.causes[m] = first
+	return first
+}
+
+func (o *oracle) withdrawn(m *made) bool { return states(m) && o.cause(m) != nil }
+
+// tie notes the acts of the runs and reports that a finding's next statement, in the order of ids, is the first to have.
+func (f *expectedFinding) tie(m *made) {
+	counts := func(m *made) bool { return m.by.RevokedAt == 0 && !voided(m) }
+	if !canStand(m) || !counts(m) || walk(m).runs > 256 {
+		return
+	}
+	roots := slices.Collect(maps.Keys(only(walk(m).roots, func(root *made) bool { return root.Run != "" && counts(root) })))
+	slices.SortFunc(roots, func(a, b *made) int {
+		return cmp.Or(strings.Compare(runOf(a).String(), runOf(b).String()), strings.Compare(a.Report.String(), b.Report.String()))
+	})
+	for _, root := range roots {
+		f.acts[runOf(root)] = cmp.Or(f.acts[runOf(root)], runOf(root))
+		if !root.Report.IsZero() {
+			f.acts[root.Report] = cmp.Or(f.acts[root.Report], f.acts[runOf(root)])
+		}
+	}
+}
+
+// used returns a root's act, its run, and its report or else its run again.
+func (f *expectedFinding) used(root *made) []claim.Digest {
+	if root.Run == "" {
+		return nil
+	}
+	return []claim.Digest{f.acts[runOf(root)], runOf(root), cmp.Or(root.Report, runOf(root))}
+}
 
 func (o *oracle) live(m *made) bool {
 	return states(m) && (o.judged[m].why == "" || o.judged[m].why == "copied")
@@ -164,13 +239,13 @@ type judgement struct {
 }
 
 // judge takes the next statement of a finding in the order of their ids, given the standing users of each run so far.
-func (o *oracle) judge(m *made, users map[string][]*made) (j judgement) {
+func (o *oracle) judge(m *made, f *expectedFinding, users map[claim.Digest][]*made) (j judgement) {
 	switch {
 	case !canStand(m):
 		return judgement{why: "borrowed"}
 	case m.by.RevokedAt != 0:
 		return judgement{why: "revoked"}
-	case voided(m):
+	case o.withdrawn(m) && voided(o.cause(m)):
 		return judgement{why: "voided"}
 	case o.withdrawn(m):
 		return judgement{why: "retracted"}
@@ -179,19 +254,22 @@ func (o *oracle) judge(m *made, users map[string][]*made) (j judgement) {
 	case len(lacking(m, o.left(m))) > 0:
 		return judgement{why: "roots_withdrawn"}
 	}
-	rival := func(root *made) int {
-		return slices.IndexFunc(users[root.Run], func(user *made) bool { return user.by.Origin != m.by.Origin })
+	rivals := func(root *made) []*made {
+		all := slices.Concat(users[runOf(root)], users[f.acts[runOf(root)]])
+		return slices.DeleteFunc(all, func(user *made) bool { return user.by.Origin == m.by.Origin })
 	}
-	stale := lacking(m, only(o.left(m), func(root *made) bool { return rival(root) < 0 }))
+	stale := lacking(m, only(o.left(m), func(root *made) bool { return len(rivals(root)) == 0 }))
 	for root := range only(o.left(m), func(root *made) bool { return stale[root.Finding()] }) {
-		user := users[root.Run][rival(root)]
+		user := slices.MinFunc(rivals(root), byClaimID)
 		if j.why == "" || cmp.Or(user.id.Compare(j.original.ID), strings.Compare(root.Run, j.original.Run)) < 0 {
 			j = judgement{"copied", Original{Witness: Witness{Origin: user.by.Origin, ID: user.id}, Run: root.Run}}
 		}
 	}
 	for root := range o.left(m) {
-		if j.why == "" && root.Run != "" {
-			users[root.Run] = append(users[root.Run], m)
+		for _, name := range f.used(root) {
+			if j.why == "" {
+				users[name] = append(users[name], m)
+			}
 		}
 	}
 	return j
@@ -202,7 +280,7 @@ func (o *oracle) withdrawnBy(m *made) Withdrawer {
 	switch {
 	case !states(m) && !resolves(m):
 		return ""
-	case voided(m):
+	case voided(m) || o.withdrawn(m) && voided(o.cause(m)):
 		return "void"
 	case o.withdrawn(m) || resolves(m) && slices.ContainsFunc(o.findings[findingOf(m)].members, reopens):
 		return "retraction"
@@ -216,7 +294,7 @@ func (o *oracle) whyNot(m *made) Uncounted {
 	j := o.judged[m]
 	u := Uncounted{Witness: Witness{Origin: m.by.Origin, ID: m.id}, Reason: j.why, By: j.original.ID, CopyOf: j.original.Origin}
 	if j.why == "retracted" {
-		u.By = o.retraction(m).id
+		u.By = o.retraction(o.cause(m)).id
 	}
 	return u
 }
@@ -224,14 +302,16 @@ func (o *oracle) whyNot(m *made) Uncounted {
 // countOpen fills in what a finding's latest resolve leaves open.
 func (o *oracle) countOpen(f *expectedFinding) {
 	var latest *made
-	reported := map[string]uint64{}
+	reported := map[claim.Digest]uint64{}
 	for _, m := range f.members {
 		if resolves(m) && m.by.RevokedAt == 0 && o.withdrawnBy(m) == "" && (latest == nil || cmp.Or(cmp.Compare(m.At, latest.At), byClaimID(m, latest)) > 0) {
 			latest = m
 		}
 		if o.live(m) {
 			for root := range o.left(m) {
-				reported[root.Run] = min(cmp.Or(reported[root.Run], root.At), root.At)
+				for _, name := range f.used(root) {
+					reported[name] = min(cmp.Or(reported[name], root.At), root.At)
+				}
 			}
 		}
 	}
@@ -239,14 +319,17 @@ func (o *oracle) countOpen(f *expectedFinding) {
 		return
 	}
 	isNew := func(root *made) bool {
-		return root.At > latest.At && (root.Run == "" || reported[root.Run] > latest.At)
+		if used := f.used(root); used != nil {
+			return max(reported[used[0]], reported[used[2]]) > latest.At
+		}
+		return root.At > latest.At
 	}
 	f.ResolvedAt, f.ResolvedBy = latest.At, latest.by.Origin
 	f.OpenCount = len(originsOf(only(f.standing, func(m *made) bool { return len(only(o.left(m), isNew)) > 0 })))
 }
 
 func (w *world) oracle(accepted []*made) *oracle {
-	o := &oracle{accepted, map[claim.FindingID]*expectedFinding{}, claimSet{}, map[*made]judgement{}}
+	o := &oracle{accepted, map[claim.FindingID]*expectedFinding{}, claimSet{}, map[*made]judgement{}, map[*made]*made{}}
 	for _, m := range accepted {
 		id, statement := findingOf(m), statementOf(m)
 		if o.findings[id] == nil {
@@ -265,9 +348,11 @@ func (w *world) oracle(accepted []*made) *oracle {
 		}
 	}
 	for _, f := range o.findings {
-		nodes, placed, users := map[string]bool{}, map[string]bool{}, map[string][]*made{}
+		nodes, placed, users := map[string]bool{}, map[string]bool{}, map[claim.Digest][]*made{}
+		f.acts = map[claim.Digest]claim.Digest{}
 		for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
-			if o.judged[m] = o.judge(m, users); o.judged[m].why == "" {
+			f.tie(m)
+			if o.judged[m] = o.judge(m, f, users); o.judged[m].why == "" {
 				if f.standing[m] = true; !placed[m.by.Origin] {
 					placed[m.by.Origin], nodes[m.by.Node] = true, true
 				}

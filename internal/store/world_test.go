@@ -18,6 +18,8 @@ import (
 type world struct {
 	t   testing.TB
 	rng *rand.Rand
+	// older keeps version 6 out of its random claims.
+	older bool
 
 	mu         sync.Mutex
 	enrolments []*enrolment
@@ -48,7 +50,7 @@ type made struct {
 
 // newWorld enrols some origins, every fourth of them twice.
 func newWorld(t testing.TB, seed uint64, origins int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), byID: map[claim.ID]*made{}}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), older: seed%5 == 0, byID: map[claim.ID]*made{}}
 	for i := range origins {
 		w.enrol(fmt.Sprintf("agent-%03d", i))
 	}
@@ -141,7 +143,7 @@ func (w *world) withdraw() {
 func (w *world) make(by *enrolment, c claim.Claim, parents ...*made) *made {
 	c.Lab, c.Enrolment = w.Lab(), by.id
 	if c.At == 0 {
-		c.At = 1_800_000_000_000_000 + uint64(w.elapsed+len(w.claims))*700
+		c.At = w.now()
 	}
 	for _, p := range parents {
 		c.Parents = append(c.Parents, p.id)
@@ -223,9 +225,29 @@ func (w *world) grow(n int) []*made {
 				c.Run = pick(rng, "", "", "run-1", "run-2", "run-10", fmt.Sprint(rng.Uint64()))
 			}
 		}
-		w.make(by, c, parents...)
+		w.make(by, w.inVersion6(c, "run-1", "run-2", "run-10", "file"), parents...)
 	}
 	return slices.Clone(w.claims[start:])
+}
+
+// inVersion6 gives some claims an After, and some what version 6 adds. Runs, reports and keys have names in common.
+func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
+	if w.older {
+		return c
+	}
+	rng := w.rng
+	name := func() claim.Digest { return claim.DigestOf(pick(rng, names...)) }
+	if c.Kind != claim.Relay && rng.IntN(8) == 0 {
+		c.After = max(c.At, w.now()+rng.Uint64N(20_000))
+	}
+	if c.Run != "" && rng.IntN(3) == 0 {
+		c.Report = name()
+	}
+	if c.Kind.States() && rng.IntN(3) == 0 {
+		c.Key = name()
+	}
+	c.ByOwnTime = c.Kind == claim.Retract && rng.IntN(3) > 0
+	return c
 }
 
 func (w *world) phrase(c *claim.Claim, n int) {

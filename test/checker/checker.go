@@ -81,6 +81,8 @@ func (k *checker) judge(e *history.Event) {
 	switch e.Op {
 	case history.Publish:
 		k.judgePublish(v)
+	case history.Repeat:
+		k.judgeRepeated(v)
 	case history.Read:
 		k.judgeRead(v)
 	case history.Voided:

@@ -43,7 +43,7 @@ func (v view) epochOf(f *finding) (e epoch, settled bool) {
 		note(c)
 		young = young || c.sent <= v.End && !v.mayHaveExpired(c) && v.mustHold(c)
 		for _, root := range c.roots {
-			for _, bearing := range append(slices.Clip(root.retractions), root) {
+			for _, bearing := range append(root.withdrawers(), root) {
 				note(bearing)
 			}
 		}

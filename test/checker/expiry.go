@@ -101,7 +101,7 @@ func (m *model) learnWholes() {
 	}
 	ever := view{model: m, Event: &history.Event{Start: never - 1, End: never - 1}}
 	// A retraction that is voided later has still let the finding go meanwhile.
-	neverWithdrawn := func(c *claim) bool { return len(c.retractions) == 0 && ever.mustBeValid(c) }
+	neverWithdrawn := func(c *claim) bool { return len(c.withdrawers()) == 0 && ever.mustBeValid(c) }
 	for _, f := range m.findings {
 		var origins []string
 		for _, c := range f.claims {

@@ -48,8 +48,10 @@ type claim struct {
 	firstHand   bool             // see standing.go
 	roots       []*claim         // if it is first-hand
 	restsOn     [][]*claim       // those roots, by their finding
-	runs        []string         // of those roots
-	retractions []*claim         // that withdraw it
+	runs        []string         // of those roots, each once for each of its reports
+	retractions []*claim         // that can withdraw it
+	surelyBy    []*claim         // those of them that do, whatever their version and whatever its own time
+	repeats     []*claim         // the earlier statements of its origin that have its key as their key, run or report
 	voids       []*history.Event // that withdraw it
 
 	expires history.Time // from when some node's horizon can have passed it
@@ -124,11 +126,13 @@ type model struct {
 	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
 	faults      []*history.Event
 	putBack     []*history.Event
+	began       *history.Event
 	listsOpen   bool // the audit has a list of open findings
 	agreement   *history.Event
-	attempt     int            // the last of the audit
-	pages       map[int][]page // by attempt
-	listed      map[string]int // by node, the length of its whole list
+	attempt     int                      // the last of the audit
+	pages       map[int][]page           // by attempt
+	blocks      map[string]history.Block // by id: those of the audit with an After, or of version 6
+	listed      map[string]int           // by node, the length of its whole list
 }
 
 func newModel() *model {
@@ -148,6 +152,7 @@ func newModel() *model {
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
 		left:        map[string]bool{},
+		blocks:      map[string]history.Block{},
 		pages:       map[int][]page{},
 		listed:      map[string]int{},
 	}
@@ -165,6 +170,14 @@ func (m *model) learn(e *history.Event) {
 			p.claims = append(p.claims, m.sighted(shown.Agent, shown.At, shown.ID))
 		}
 		m.pages[e.Attempt] = append(m.pages[e.Attempt], p)
+	case history.AllBlocks:
+		for _, b := range e.Blocks {
+			if b.After != 0 || b.Version == 6 {
+				m.blocks[b.ID] = b
+			}
+		}
+	case history.Began:
+		m.began = e
 	case history.AllOpen:
 		m.listsOpen = true
 	case history.Level:

@@ -9,6 +9,7 @@ import (
 
 // A finding's open count is the origins with a standing claim that is later than its latest resolve. A claim is as late as
 // its newest root that is not withdrawn, and a root with a run as late as the first such root beneath a live claim of the finding.
+// With a report, it is as late as the later of the first with its act and the first with its report.
 
 // unresolved is the time of no resolve. It is what parseTime gives for none, and before any claim.
 const unresolved = history.Time(-1)
@@ -30,12 +31,14 @@ func (v view) latestResolves(f *finding) (possible []*claim, sure history.Time) 
 }
 
 // firstReports returns the time of each run's first valid root beneath the claims.
-func firstReports(claims []*claim, valid func(*claim) bool) map[string]history.Time {
+func firstReports(claims []*claim, valid func(*claim) bool, tied ties) map[string]history.Time {
 	first := map[string]history.Time{}
 	for _, c := range claims {
 		for _, root := range where(c.roots, valid) {
-			if at, met := first[root.request.Run]; root.request.Run != "" && (!met || root.at < at) {
-				first[root.request.Run] = root.at
+			for _, name := range tied.used(root) {
+				if at, met := first[name]; !met || root.at < at {
+					first[name] = root.at
+				}
 			}
 		}
 	}
@@ -46,8 +49,11 @@ func firstReports(claims []*claim, valid func(*claim) bool) map[string]history.T
 func laterThan(resolved history.Time, claims []*claim, valid func(*claim) bool, first map[string]history.Time) []*claim {
 	return where(claims, func(c *claim) bool {
 		return slices.ContainsFunc(c.roots, func(root *claim) bool {
-			at, met := first[root.request.Run]
-			return valid(root) && root.at > resolved && (!met || at > resolved)
+			isNew := func(name string) bool {
+				at, met := first[name]
+				return !met || at > resolved
+			}
+			return valid(root) && root.at > resolved && (isNew(root.request.Run) || root.request.Report != "" && isNew(root.request.Report))
 		})
 	})
 }
@@ -58,9 +64,10 @@ func (v view) openSince(f *finding, resolved history.Time) span {
 	if resolved == unresolved {
 		return s.count
 	}
+	acts := v.actsOf(f)
 	return span{
-		signers(laterThan(resolved, s.must, v.mustBeValid, firstReports(where(f.claims, v.mayBeLive), v.mayBeValid))),
-		signers(laterThan(resolved, s.may, v.mayBeValid, firstReports(where(f.claims, v.mustBeLive), v.mustBeValid))),
+		signers(laterThan(resolved, s.must, v.mustBeValid, firstReports(where(f.claims, v.mayBeLive), v.mayBeValid, acts.may))),
+		signers(laterThan(resolved, s.may, v.mayBeValid, firstReports(where(f.claims, v.mustBeLive), v.mustBeValid, acts.must))),
 	}
 }
 

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"runtime"
 	"slices"
 	"strconv"
@@ -92,6 +94,7 @@ func resolve(c *claim) httpapi.Claim {
 		ID: c.id, Kind: c.request.Kind, Agent: c.agent, At: c.at.String(), Parents: distinct(c.request.Parents),
 		Source: source.id, AssertedBy: source.agent, ObservedAt: source.at.String(), DerivedFrom: distinct(said.Parents),
 		Subject: said.Subject, Verdict: said.Verdict, Body: said.Body, Confidence: said.Confidence, Run: said.Run, About: distinct(said.About),
+		Report: digestOf(said.Report), Key: digestOf(said.Key),
 	}
 	var dropped []string
 	for _, relay := range slices.Backward(relays) {
@@ -109,6 +112,14 @@ func resolve(c *claim) httpapi.Claim {
 		}
 	}
 	return want
+}
+
+func digestOf(name string) string {
+	if name == "" {
+		return ""
+	}
+	hash := sha256.Sum256([]byte(name))
+	return hex.EncodeToString(hash[:16])
 }
 
 // compare returns what b adds to a, leaving out the origins that are not counted.

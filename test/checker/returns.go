@@ -86,7 +86,7 @@ func (s *stream) cameSince(c *claim, r repeat) bool {
 // mayLoseRoots reports whether some node can have lacked a retraction of one of c's roots, once r could go.
 func (c *claim) mayLoseRoots(r repeat) bool {
 	return slices.ContainsFunc(c.roots, func(root *claim) bool {
-		return slices.ContainsFunc(root.retractions, func(by *claim) bool { return by.sent <= r.seen && by.everywhere >= r.expires })
+		return slices.ContainsFunc(root.withdrawers(), func(by *claim) bool { return by.sent <= r.seen && by.everywhere >= r.expires })
 	})
 }
 

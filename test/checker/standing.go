@@ -12,7 +12,7 @@ import (
 // A claim is first-hand if it is an observation, or a derivation whose roots are all its signer's own. It rests on each
 // finding that its roots are in. Taking a finding's claims in the order of their ids, a first-hand one that is not withdrawn
 // stands if it has a fresh root in each finding that it rests on. A root is fresh if it is not withdrawn, and no
-// earlier standing claim of another origin has used its run. A standing claim uses the runs of its roots that are not withdrawn.
+// earlier standing claim of another origin has used its run or its act. A standing claim uses the acts, runs and reports of its roots that are not withdrawn.
 //
 // While claims and records spread, a node may hold any of several sets. So each question has two forms: whether it is so
 // for all of them (must), and whether it can be so for some (may).
@@ -32,7 +32,7 @@ func (c *claim) learnRoots(roots []*claim) {
 	for _, root := range roots {
 		byFinding[root.finding] = append(byFinding[root.finding], root)
 		if root.request.Run != "" {
-			c.runs = append(c.runs, root.request.Run)
+			c.runs = append(c.runs, root.request.Run+"\n"+root.request.Report)
 		}
 	}
 	c.firstHand, c.roots, c.restsOn, c.runs = true, roots, slices.Collect(maps.Values(byFinding)), distinct(c.runs)
@@ -63,11 +63,57 @@ func (m *model) linkWithdrawals() {
 			if c.request.Kind != httpapi.Relay {
 				c.voids = slices.DeleteFunc(slices.Clone(m.voided[c.agent]), func(e *history.Event) bool { return c.at < e.Since || c.at >= e.Before })
 			}
-			c.retractions = where(retractions, func(r *claim) bool {
-				return r.parents[0] == c || c.states() && r.parents[0].states() && r.agent == c.agent && byID(c, r) < 0
-			})
+			for _, r := range retractions {
+				may, must := r.parents[0] == c, r.parents[0] == c
+				if !must && c.states() && r.parents[0].states() && r.agent == c.agent {
+					later, own, its := byID(c, r) < 0, m.ownTime(c), m.ownTime(r)
+					byTime, byClock := m.sortsOf(r)
+					may = byClock && later || byTime && own.least < its.most
+					must = (!byClock || later) && (!byTime || own.most < its.least)
+				}
+				if may {
+					c.retractions = append(c.retractions, r)
+				}
+				if must {
+					c.surelyBy = append(c.surelyBy, r)
+				}
+			}
+			if key := c.request.Key; key != "" {
+				c.repeats = where(f.claims, func(e *claim) bool {
+					return e.agent == c.agent && byID(e, c) < 0 && slices.Contains([]string{e.request.Key, e.request.Run, e.request.Report}, key)
+				})
+			}
 		}
 	}
+}
+
+// sortsOf reports whether a retraction can go by its own time, and whether it can go by its id. Both are so
+// only for one that was lost, in a lab that was finalized meanwhile.
+func (m *model) sortsOf(r *claim) (byTime, byClock bool) {
+	finalized := func(e *history.Event) bool {
+		return e != nil && slices.ContainsFunc(e.Statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= httpapi.Version6 })
+	}
+	switch {
+	case finalized(m.began) || m.blocks[r.id].Version == 6:
+		return true, false
+	case r.held():
+		return false, true
+	}
+	return finalized(m.agreement), true
+}
+
+// ownTime is c's time, or the clock to which its node has moved it. Where a parent raises its id as far, only its block tells.
+func (m *model) ownTime(c *claim) span {
+	raised := slices.ContainsFunc(c.request.Parents, func(id string) bool { return clockOf(id)+1 == c.clock })
+	switch after := int(m.blocks[c.id].After); {
+	case c.movable && !raised:
+		return span{int(c.clock), int(c.clock)}
+	case c.movable && after != 0:
+		return span{after + 1, after + 1}
+	case c.movable && !c.held():
+		return span{int(c.at), int(c.clock)}
+	}
+	return span{int(c.at), int(c.at)}
 }
 
 // hasRoots reports whether c has a root that passes a test in each finding that it rests on.
@@ -102,34 +148,37 @@ func (u *use) takenByOneOf(origins ...string) {
 // reckoning goes through a finding's claims in the order of their ids.
 type reckoning struct {
 	view
-	uses map[string]*use // by run
+	uses map[string]*use // by run or report
+	acts
 }
 
 func (r reckoning) mustBeFresh(root *claim) bool {
-	u := r.uses[root.request.Run]
-	return r.mustBeValid(root) && (u == nil || !slices.ContainsFunc(u.by, func(origin string) bool { return origin != root.agent }))
+	return r.mustBeValid(root) && !slices.ContainsFunc(r.may.needs(root), func(name string) bool {
+		u := r.uses[name]
+		return u != nil && slices.ContainsFunc(u.by, func(origin string) bool { return origin != root.agent })
+	})
 }
 
 func (r reckoning) mayBeFresh(root *claim) bool {
-	u := r.uses[root.request.Run]
-	return r.mayBeValid(root) && (u == nil || !u.surely || slices.Contains(u.leftFor, root.agent))
+	return r.mayBeValid(root) && !slices.ContainsFunc(r.must.needs(root), func(name string) bool {
+		u := r.uses[name]
+		return u != nil && u.surely && !slices.Contains(u.leftFor, root.agent)
+	})
 }
 
 // useRuns notes the runs of a claim that may stand.
 func (r reckoning) useRuns(c *claim, live, mustStand bool) {
-	for _, root := range c.roots {
-		run := root.request.Run
-		if run == "" || !r.mayBeValid(root) {
-			continue
-		}
-		u := cmp.Or(r.uses[run], &use{})
-		r.uses[run], u.by = u, distinct(append(u.by, c.agent))
-		switch {
-		case !r.mustBeValid(root):
-		case mustStand:
-			u.takenByOneOf(c.agent)
-		case live && len(c.runs) == 1: // it stands, unless another has used this very run
-			u.takenByOneOf(u.by...)
+	for _, root := range where(c.roots, r.mayBeValid) {
+		for _, name := range r.may.used(root) {
+			u := cmp.Or(r.uses[name], &use{})
+			r.uses[name], u.by = u, distinct(append(u.by, c.agent))
+			switch {
+			case !r.mustBeValid(root) || !slices.Contains(r.must.used(root), name):
+			case mustStand:
+				u.takenByOneOf(c.agent)
+			case live && len(c.runs) == 1 && slices.Equal(r.may.needs(root), []string{name}): // it stands, unless another has used this very run
+				u.takenByOneOf(u.by...)
+			}
 		}
 	}
 }
@@ -141,7 +190,7 @@ type standing struct {
 }
 
 func (v view) standing(f *finding) (s standing) {
-	r, anyLive := reckoning{v, map[string]*use{}}, false
+	r, anyLive := reckoning{v, map[string]*use{}, v.actsOf(f)}, false
 	for _, c := range where(f.claims, v.mayBeLive) {
 		live := v.mustBeLive(c)
 		if anyLive = anyLive || live; !c.hasRoots(r.mayBeFresh) {

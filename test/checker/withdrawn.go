@@ -12,20 +12,41 @@ func (v view) mayBeVoided(c *claim) bool  { return slices.ContainsFunc(c.voids, 
 
 // mustBeRetracted reports whether the node has to hold a retraction that withdraws c, and is not withdrawn itself.
 func (v view) mustBeRetracted(c *claim) bool {
-	return slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mustHold(r) && v.mustBeValid(r) })
+	return slices.ContainsFunc(c.surelyBy, func(r *claim) bool { return v.mustHold(r) && v.mustBeValid(r) })
 }
 
 func (v view) mayBeRetracted(c *claim) bool {
 	return slices.ContainsFunc(c.retractions, func(r *claim) bool { return v.mayHold(r) && v.mayBeValid(r) })
 }
 
-// mustBeValid reports whether c, if the node holds it, is surely neither revoked, voided nor retracted.
+// mayRepeat reports whether the node can hold a claim that c repeats, and of which something can be true.
+func (v view) mayRepeat(c *claim, can func(*claim) bool) bool {
+	return slices.ContainsFunc(c.repeats, func(e *claim) bool { return v.mayHold(e) && v.mayCount(e.agent) && can(e) })
+}
+
+// mustRepeatWithdrawn reports whether the node has to hold a voided or retracted claim that c repeats.
+func (v view) mustRepeatWithdrawn(c *claim) bool {
+	return slices.ContainsFunc(c.repeats, func(e *claim) bool {
+		return v.mustHold(e) && v.mustCount(e.agent) && (v.mustBeVoided(e) || v.mustBeRetracted(e))
+	})
+}
+
+// withdrawers returns the claims that can have a part in withdrawing c: its retractions, and those that it repeats with theirs.
+func (c *claim) withdrawers() []*claim {
+	all := slices.Concat(c.retractions, c.repeats)
+	for _, e := range c.repeats {
+		all = append(all, e.retractions...)
+	}
+	return all
+}
+
+// mustBeValid reports whether c, if the node holds it, is surely neither revoked, voided nor retracted, nor a repeat of what is.
 func (v view) mustBeValid(c *claim) bool {
-	return v.mustCount(c.agent) && !v.mayBeVoided(c) && !v.mayBeRetracted(c)
+	return v.mustCount(c.agent) && !v.mayBeVoided(c) && !v.mayBeRetracted(c) && !v.mayRepeat(c, v.mayBeVoided) && !v.mayRepeat(c, v.mayBeRetracted)
 }
 
 func (v view) mayBeValid(c *claim) bool {
-	return v.mayCount(c.agent) && !v.mustBeVoided(c) && !v.mustBeRetracted(c)
+	return v.mayCount(c.agent) && !v.mustBeVoided(c) && !v.mustBeRetracted(c) && !v.mustRepeatWithdrawn(c)
 }
 
 // withdrawals returns the values of withdrawn_by that can be true of c, and whether one has to be.
@@ -33,8 +54,8 @@ func (v view) mayBeValid(c *claim) bool {
 func (v view) withdrawals(c *claim) (causes []string, sure bool) {
 	concludes := c.firstHand && c.request.Kind == httpapi.Derive
 	for cause, possible := range map[string]bool{
-		httpapi.ByRetraction: v.mayBeRetracted(c),
-		httpapi.ByVoid:       v.mayBeVoided(c),
+		httpapi.ByRetraction: v.mayBeRetracted(c) || v.mayRepeat(c, v.mayBeRetracted),
+		httpapi.ByVoid:       v.mayBeVoided(c) || v.mayRepeat(c, v.mayBeVoided),
 		httpapi.ByRoots:      concludes && !c.hasRoots(v.mustBeValid),
 	} {
 		if possible {
@@ -42,7 +63,22 @@ func (v view) withdrawals(c *claim) (causes []string, sure bool) {
 		}
 	}
 	lostRoots := concludes && len(c.runs) <= maxRuns && v.mustCount(c.agent) && !c.hasRoots(v.mayBeValid)
-	return causes, lostRoots || v.mustBeVoided(c) || v.mustBeRetracted(c)
+	return causes, lostRoots || v.mustBeVoided(c) || v.mustBeRetracted(c) || v.mustRepeatWithdrawn(c)
+}
+
+// judgeRepeated judges a publish that was answered with an earlier claim.
+func (k *checker) judgeRepeated(v view) {
+	shown, asked := v.Claims[0], v.Request
+	c := k.sentAs(v, shown)
+	if c == nil {
+		return
+	}
+	said := c.request
+	if c.agent != v.Agent || statementOf(said.Subject, said.Verdict, said.Body) != statementOf(asked.Subject, asked.Verdict, asked.Body) ||
+		!slices.Contains([]string{said.Key, said.Run, said.Report}, asked.Key) || !v.mayBeVoided(c) && !v.mayBeRetracted(c) {
+		k.fail(Survives, v.Event, "answered %s with %s, which is no withdrawn claim of that key", asJSON(asked), c.id)
+	}
+	k.count("repeat of a withdrawn claim")
 }
 
 // judgeWithdrawn judges what a node says of the source of c.

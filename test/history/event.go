@@ -26,6 +26,12 @@ const (
 	Sample  Op = "sample"  // Claims: one page of a list
 )
 
+// Repeat is a publish with a key, which was answered with an earlier claim: Agent, Request, and one of Claims.
+const Repeat Op = "repeat"
+
+// Began has the Statuses of all nodes before the first call.
+const Began Op = "began"
+
 // IsCall reports whether an event of this kind is one request and its reply.
 func (op Op) IsCall() bool {
 	return slices.Contains([]Op{Publish, Read, Subject, Finding, Roots, Compare, Sample}, op)
@@ -124,6 +130,9 @@ type Block struct {
 	ID string `json:"id"`
 	// Hash is the SHA-256 of the payload, taken by the recorder.
 	Hash string `json:"hash"`
+	// Version and After are the payload's.
+	Version uint64 `json:"version,omitempty"`
+	After   Time   `json:"after,omitempty"`
 }
 
 // Time is microseconds since 1970 on the recorder's clock.

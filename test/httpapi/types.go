@@ -25,6 +25,9 @@ const (
 	ByRoots      = "roots"
 )
 
+// Version6 is the feature level from which a claim can have a report and a key, and a retraction goes by its own time.
+const Version6 = 3
+
 // Values of a node's state.
 const (
 	Ready      = "ready"
@@ -48,6 +51,8 @@ type Request struct {
 	Confidence *float64   `json:"confidence,omitempty"`
 	Drop       []string   `json:"drop,omitempty"`
 	Run        string     `json:"run,omitempty"`
+	Report     string     `json:"report,omitempty"`
+	Key        string     `json:"key,omitempty"`
 	About      []string   `json:"about,omitempty"`
 	At         string     `json:"at,omitempty"`
 	DefaultAt  string     `json:"default_at,omitempty"`
@@ -73,6 +78,8 @@ type Claim struct {
 	Evidence    []Evidence `json:"evidence,omitempty"`
 	Confidence  *float64   `json:"confidence,omitempty"`
 	Run         string     `json:"run,omitempty"`
+	Report      string     `json:"report,omitempty"`
+	Key         string     `json:"key,omitempty"`
 	About       []string   `json:"about,omitempty"`
 	Stands      *bool      `json:"stands,omitempty"`
 	Why         string     `json:"why,omitempty"`
@@ -150,6 +157,7 @@ type Status struct {
 	Connected     int    `json:"connected"`
 	Roster        int    `json:"roster"`
 	Horizon       string `json:"horizon,omitempty"`
+	FeatureLevel  int    `json:"feature_level,omitempty"`
 	Uplink        string `json:"uplink,omitempty"`
 	SecondUplink  string `json:"second_uplink,omitempty"`
 	BytesSent     int64  `json:"peer_bytes_sent"`

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
@@ -132,8 +134,7 @@ func (r *Run) export(node httpapi.Node) {
 	r.whole(node, history.AllBlocks, func(ctx context.Context, client httpapi.Client, e history.Event) error {
 		defer func() { r.recorder.Record(e) }()
 		return client.Export(ctx, func(block httpapi.Block) {
-			sum := sha256.Sum256(block.Payload)
-			e.Blocks = append(e.Blocks, history.Block{ID: block.ID, Hash: hex.EncodeToString(sum[:])})
+			e.Blocks = append(e.Blocks, summed(block))
 			if len(e.Blocks) == 1000 {
 				r.recorder.Record(e)
 				e.Blocks = nil
@@ -157,4 +158,19 @@ func (r *Run) sample(node int) {
 	for i := 0; i < rounds && ctx.Err() == nil; i++ {
 		r.read(ctx, t)
 	}
+}
+
+// summed reads a block as docs/formats.md says. The version of one that cannot be read is 0.
+func summed(block httpapi.Block) history.Block {
+	const version, after = 0, 15
+	sum := sha256.Sum256(block.Payload)
+	b := history.Block{ID: block.ID, Hash: hex.EncodeToString(sum[:])}
+	var items []cbor.RawMessage
+	if cbor.Unmarshal(block.Payload, &items) == nil && len(items) > version {
+		_ = cbor.Unmarshal(items[version], &b.Version)
+	}
+	if len(items) > after {
+		_ = cbor.Unmarshal(items[after], &b.After)
+	}
+	return b
 }

@@ -79,6 +79,8 @@ func Start(config Config, recorder *history.Recorder) *Run {
 		r.generator.resolved = append(r.generator.resolved, make([]memory, len(node.Agents)))
 		r.generator.grounds = append(r.generator.grounds, make([]memory, len(node.Agents)))
 	}
+	statuses := Statuses(context.Background(), config.Nodes, 0)
+	recorder.Record(history.Event{Op: history.Began, Start: began, End: history.Now(), Statuses: statuses})
 	followed := without(config.Nodes, config.Unfollowed)
 	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, recorder)
 	var publishing bursts

@@ -10,33 +10,41 @@ import (
 // Step is one of the claims that have a role in a finding's count.
 type Step struct {
 	standing.Claim
-	// HasRun is set if it has a run, or one beneath it, and Root if it has no parents.
-	HasRun, Root bool
+	// HasRun is set if it has a run, or one beneath it, Keyed if it has a key, and Root if it has no parents.
+	HasRun, Keyed, Root bool
 }
 
 // Deciders calls keep for those of a finding's steps that give the same count, nodes and times as they all do, whatever claims
 // and records come later. All nodes choose alike. It overwrites the steps.
 //
 // No claim with a run is ever forgotten, since any may become the run's first report when others are withdrawn, and only that tells
-// a copy from a fresh witness. Nor is a conclusion, which stands or falls with other findings, or a resolve.
-// Of the plain observations, it takes the
-// ends of each stretch that one enrolment has signed between two of its origin's retractions.
+// a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, a conclusion, which stands or falls
+// with other findings, or a resolve. Of the plain observations, it takes the ends of each stretch that one enrolment has signed between two of its origin's retractions.
 func Deciders(steps []Step, census *standing.Census, order standing.Order, keep func(*Step)) {
 	var retractions []standing.Claim
+	var named []uint64 // the parents of those that go by their own time, which may be the earlier
 	plain := steps[:0]
 	for _, s := range steps {
 		switch {
 		case s.Role == standing.Retraction:
 			retractions = append(retractions, s.Claim)
-		case s.Role == standing.Borrowed:
-		case s.HasRun || !s.Root:
+			if s.Timed && s.OwnTime < s.Clock {
+				named = append(named, s.Parent)
+			}
+		case s.Role == standing.Borrowed && !s.Keyed:
+		case s.HasRun || s.Keyed || !s.Root:
 			keep(&s)
 		case census.FateAlone(&s.Claim) == standing.Stands:
 			plain = append(plain, s)
 		}
 	}
+	slices.Sort(named)
+	plain = slices.DeleteFunc(plain, func(s Step) bool {
+		_, found := slices.BinarySearch(named, s.Seq) // it stays, but cannot speak for its stretch
+		return found
+	})
 	byOrigin := func(a, b standing.Claim) int {
-		if n := cmp.Compare(census.Origin(a.Enrolment), census.Origin(b.Enrolment)); n != 0 {
+		if n := cmp.Or(cmp.Compare(census.Origin(a.Enrolment), census.Origin(b.Enrolment)), cmp.Compare(placeOf(&a), placeOf(&b))); n != 0 {
 			return n
 		}
 		return order(&a, &b)
@@ -47,6 +55,14 @@ func Deciders(steps []Step, census *standing.Census, order standing.Order, keep 
 		plain[i].Run = uint32(stretch)
 	}
 	keepEnds(plain, order, keep)
+}
+
+// placeOf orders observations and retractions, but for equal clocks. One that goes by its own time comes before the ids of that clock.
+func placeOf(c *standing.Claim) uint64 {
+	if c.Timed {
+		return 2 * c.OwnTime
+	}
+	return 2*c.Clock + 1
 }
 
 // keepEnds keeps each stretch's earliest and latest, which give the finding's times, and its highest id: a later retraction that leaves any, leaves that.

@@ -153,7 +153,7 @@ func (d *disk) stepOf(b *block) standing.Claim {
 func (d *disk) Steps(number uint64, among *seqset.Set) (steps []Step, err error) {
 	for _, b := range d.numbered(number) {
 		if step := d.stepOf(b); b.kind != claim.Relay && among.Contains(step.Seq) {
-			steps = append(steps, Step{step, step.Run != 0, len(b.parents) == 0})
+			steps = append(steps, Step{step, step.Run != 0, false, len(b.parents) == 0})
 		}
 	}
 	return steps, nil

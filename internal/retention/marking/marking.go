@@ -194,7 +194,7 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 
 // pinShaken judges the findings in which a retraction makes a conclusion fall, since the copies of its runs then stand.
 func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
-	if c.Kind != claim.Retract || m.keepCount == 0 {
+	if c.Kind != claim.Retract && !c.Shakes() || m.keepCount == 0 {
 		return nil
 	}
 	shaken, err := claims.ShakenBy(c)
@@ -235,7 +235,7 @@ func (m *Marking) keepStep(s *Step) {
 
 // decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
 func (m *Marking) decide(claims Claims, steps []Step) (err error) {
-	if slices.ContainsFunc(steps, func(s Step) bool { return s.Role != standing.Borrowed && m.Doomed.Contains(s.Seq) }) {
+	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != standing.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
 		Deciders(steps, claims.Census(), claims.Order(&err), m.keepStep)
 	}
 	return err

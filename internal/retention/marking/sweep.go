@@ -43,12 +43,12 @@ func (s *sweep) pass(c *standing.Linked) {
 	switch {
 	case c.Role == standing.Bystander || c.Finding > s.lastOld:
 	case !old:
-		if s.joined.Add(c.Finding); c.Role != standing.Borrowed && s.keepCount > 0 {
+		if s.joined.Add(c.Finding); (c.Role != standing.Borrowed || c.Keyed) && s.keepCount > 0 {
 			s.recounted.Add(c.Finding)
 		}
 	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
 	case c.Finding != c.Seq || s.keepCount == 1 || s.joined.Contains(c.Finding) || s.gathered.reaches(c.Finding):
-		s.gathered.add(c.Finding, step{Step: Step{c.Claim, c.Text != 0, len(c.Parents) == 0}})
+		s.gathered.add(c.Finding, step{Step: Step{c.Claim, c.Text != 0, c.Keyed, len(c.Parents) == 0}})
 	}
 	if c.Kind == claim.Retract {
 		s.Doomed.Remove(c.Seq)

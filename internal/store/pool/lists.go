@@ -41,6 +41,7 @@ type entry struct {
 	key      poolKey
 	source   uint64
 	clock    uint64
+	own      uint64 // see ownTimeOf
 	parent   uint32 // the missing parent's tag. Parents that share it share a list, and wake it early.
 	next     Slot
 	size     uint32
@@ -105,7 +106,7 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	}
 	e := p.entry(slot)
 	p.free = e.next
-	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, clock: o.ID.Clock(), size: uint32(o.Block.Size()), account: n}
+	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, clock: o.ID.Clock(), own: ownTimeOf(o.Claim), size: uint32(o.Block.Size()), account: n}
 	p.byID.Set(p.byID.Seek(e.key.tag(), p.has(e.key)), uint32(slot))
 	p.book(e, 1)
 	p.file(slot, o)

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"hash/maphash"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/hashtable"
@@ -41,26 +40,50 @@ func (p *lists) file(slot Slot, o *Orphan) {
 	}
 }
 
-// Clocks returns the clocks, from one on, of an origin's derivations in a finding, or else of its retractions of derivations there.
-func (p *Pool) Clocks(origin string, finding claim.FindingID, retractions bool, from uint64) (clocks []uint64) {
+// ownTimeOf is 0 for a retraction that goes by its id.
+func ownTimeOf(c *claim.Claim) uint64 {
+	if c.Kind == claim.Retract && !c.ByOwnTime {
+		return 0
+	}
+	return c.OwnTime()
+}
+
+// Side is some of an origin's claims that a new one may have to follow, each known by one time.
+type Side struct {
+	Origin  string
+	Finding claim.FindingID // or zero, if that is not known
+	// Retractions picks those, each by the time that it goes by. Else it is the
+	// observations and derivations, by their own times or else by their clocks.
+	Retractions, OwnTimes bool
+	// No time is below From. None is above Believed if it may come from a mistyped id, or be of another finding.
+	From, Believed uint64
+}
+
+// Times returns those of the pending claims of a side. A retraction whose parent is unknown may be in any finding.
+func (p *Pool) Times(s Side) (times []uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	t := p.topicOf(&finding)
-	if retractions {
-		t |= retracts
+	sort, anywhere := noTopic, s.Finding == claim.FindingID{}
+	if s.Retractions {
+		sort = retracts
 	}
-	n, known := p.byOrigin[origin]
-	if !known || p.accounts[n].latest[t&retracts] < from {
+	n, known := p.byOrigin[s.Origin]
+	if !known || p.accounts[n].latest[sort] < s.From {
 		return nil
 	}
-	for slot := 0; ; slot++ {
-		skipped := slices.Index(p.topics[slot:], t)
-		if skipped < 0 {
-			return clocks
+	wanted := p.topicOf(&s.Finding) | sort
+	for slot, t := range p.topics {
+		if t != wanted && (t == noTopic || t&retracts != sort || t != retracts && !anywhere) {
+			continue
 		}
-		slot += skipped
-		if e := p.entry(Slot(slot)); e.account == n && e.clock >= from {
-			clocks = append(clocks, e.clock)
+		e := p.entry(Slot(slot))
+		time, sure := e.clock, false
+		if s.Retractions && e.own != 0 || !s.Retractions && s.OwnTimes {
+			time, sure = e.own, t == wanted
+		}
+		if e.account == n && time >= s.From && (sure || time <= s.Believed) {
+			times = append(times, time)
 		}
 	}
+	return times
 }

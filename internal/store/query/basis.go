@@ -3,10 +3,8 @@ package query
 import (
 	"cmp"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/standing"
-	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // walks works out the bases of one finding's conclusions, under one census.
@@ -71,7 +69,7 @@ func (w *walks) basis(v *view, runs *runNames, c *standing.Claim, census *standi
 	} else {
 		w.long[origin], w.remembered = k, w.remembered+k.Len()
 	}
-	return k.Basis(), nil
+	return k.Basis(runs.compare), nil
 }
 
 // take returns a walk that has none but some of the roots beneath an anchor.
@@ -90,75 +88,17 @@ func (w *walks) take(v *view, origin uint32, anchor lineage.Anchor) (k *walk, er
 	return k, nil
 }
 
-// withdrawals tells which observations and derivations are withdrawn, under a census and by the retractions below a seq.
-type withdrawals struct {
-	*view
-	census *standing.Census
-	end    uint64
-
-	// The latest retraction of the origin and the finding that were last asked about.
-	asked  bool
-	origin uint32
-	in     uint64
-	latest claim.ID
-}
-
-func (v *view) withdrawals() *withdrawals {
-	return &withdrawals{view: v, census: v.census, end: v.Head.Claims}
-}
-
-// of says whether a claim is Voided, is Retracted and by what, or else Stands.
-func (w *withdrawals) of(r *tally.Row) (fate standing.Fate, by claim.ID, err error) {
-	if w.census.Voided(r.Signer, r.At, r.At) {
-		return standing.Voided, by, nil
-	}
-	if origin := w.census.Origin(r.Signer); !w.asked || w.origin != origin || w.in != r.Finding {
-		w.latest, err = w.ix.LatestRetraction(w.state, w.census, w.census.Name(r.Signer), r.Finding, w.end)
-		w.asked, w.origin, w.in = err == nil, origin, r.Finding
-	}
-	if err != nil || w.latest == by || w.latest.Clock() < r.At {
-		return standing.Stands, by, err
-	}
-	if id, err := w.idOf(r.Seq); err != nil || id.Compare(w.latest) > 0 {
-		return standing.Stands, by, err
-	}
-	return standing.Retracted, w.latest, nil
-}
-
-func (w *withdrawals) root(seq uint64, runs *runNames) (root standing.Root, err error) {
+func (w *withdrawals) root(seq uint64, names *runNames) (root standing.Root, err error) {
 	r, err := w.ix.Row(seq)
 	if err != nil {
 		return root, err
 	}
-	ref, refErr := w.ix.RunOf(&r)
-	run, runErr := runs.number(w.view, ref)
-	fate, _, err := w.of(&r)
-	withdrawn := fate != standing.Stands || w.census.Revoked(r.Signer)
-	return standing.Root{Finding: r.Finding, At: r.At, Run: run, Withdrawn: withdrawn}, cmp.Or(refErr, runErr, err)
-}
-
-// runNames numbers runs by name, from 1.
-type runNames struct {
-	numbers map[string]uint32
-	names   []string
-}
-
-func (n *runNames) number(v *view, ref tally.RunRef) (uint32, error) {
-	if ref == 0 {
-		return 0, nil
+	var c standing.Claim
+	if r.HasRun() {
+		c, err = names.claimOf(w.view, &r)
 	}
-	var room tally.RunText
-	text, err := v.ix.Run(ref, &room)
-	number, known := n.numbers[string(text)]
-	if !known && err == nil {
-		if n.numbers == nil {
-			n.numbers = map[string]uint32{}
-		}
-		n.names = append(n.names, string(text))
-		number = uint32(len(n.names))
-		n.numbers[n.name(number)] = number
-	}
-	return number, err
+	fate, _, fateErr := w.of(&r)
+	void := w.census.Revoked(r.Signer) || w.census.Voided(r.Signer, r.At, r.At)
+	label := standing.Label{Run: c.Run, Report: c.Report}
+	return standing.Root{Finding: r.Finding, At: r.At, Label: label, Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
 }
-
-func (n *runNames) name(number uint32) string { return n.names[number-1] }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -131,7 +130,7 @@ func (w *withdrawals) outlineOf(root uint64) (o outline, err error) {
 	if fate == standing.Stands {
 		o.newest = r.At
 	}
-	if w.latest != (claim.ID{}) {
+	if w.bars.Any() {
 		o.shaken = []shaken{{r.Finding, fate == standing.Stands}}
 	}
 	return o, err

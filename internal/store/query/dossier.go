@@ -47,6 +47,8 @@ type dossiers struct {
 	weight int
 	// dropped is how many claims the store had dropped when forgetStale last ran.
 	dropped uint64
+
+	bearers keptBearers
 }
 
 const (
@@ -55,7 +57,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	bytes := 1024 + 72*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode)
+	bytes := 1024 + 88*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode)
 	for _, r := range []*reckoning{d.reckoning, d.past, d.behind} {
 		if r != nil {
 			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)
@@ -201,14 +203,11 @@ func (d *dossier) gather(v *view, finding uint64) (err error) {
 }
 
 func (d *dossier) add(v *view, r *tally.Row) error {
-	s, stepErr := v.ix.StepOf(r)
-	run, runErr := d.runs.number(v, s.Text)
-	if err := cmp.Or(stepErr, runErr); err != nil {
-		return err
+	c, err := d.runs.claimOf(v, r)
+	if err == nil {
+		d.claims = append(d.claims, c)
 	}
-	s.Run = run
-	d.claims = append(d.claims, s.Claim)
-	return nil
+	return err
 }
 
 // load goes back from a stage to the steps that it has. It does not give
@@ -223,8 +222,7 @@ func (d *dossier) load(v *view, at *stage) (err error) {
 		if i--; int(s.Steps) != i+1 {
 			err = fmt.Errorf("%w: claim %d is out of step", ledger.ErrInconsistent, s.Seq)
 		} else {
-			claims[i] = s.Claim
-			claims[i].Run, err = d.runs.number(v, s.Text)
+			claims[i], err = d.runs.number(v, s)
 		}
 		return err == nil
 	})

@@ -62,7 +62,7 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 			witnesses = r.Witnesses()
 			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
 				if fates[i] == standing.Retracted {
-					u.By, err = v.idOf(d.claims[r.Retraction(i)].Seq)
+					u.By, err = d.retractionOf(v, r, i)
 					return err
 				}
 				original, err := d.original(v, r, i)

@@ -139,7 +139,7 @@ func (v *view) judgeResolve(r *Resolved, source *tally.Row) error {
 	return v.withDossier(&s, func(d *dossier, n int) error {
 		r.Retracted = slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {
 			c.Target = source.Signer
-			return c.Role == standing.Reopening && c.Reopens == source.Seq && v.census.Honours(&c)
+			return c.Role == standing.Reopening && c.Parent == source.Seq && v.census.Honours(&c)
 		})
 		if r.Retracted {
 			r.WithdrawnBy = ByRetraction

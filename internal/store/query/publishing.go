@@ -3,58 +3,112 @@ package query
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // What a node must know before it signs a claim.
 
-// RetractionClocks returns the clocks, from one on, of an origin's retractions in a finding, withdrawn ones too.
-// It reads only memory if the origin has never retracted anything.
-func (q *Queries) RetractionClocks(origin string, id claim.FindingID, from uint64) (clocks []uint64, err error) {
+// AcceptedTimes returns those of the accepted claims of a side, withdrawn ones too. For retractions, it reads only memory if the
+// origin has never made one. For statements in an unknown finding, it reads all the claims whose clocks are not below From.
+func (q *Queries) AcceptedTimes(side pool.Side) (times []uint64, err error) {
 	err = q.source.Read(func(p tally.Pinned) error {
-		if !p.State.HasRetracted(origin) {
+		if side.Retractions && !p.State.HasRetracted(side.Origin) {
 			return nil
 		}
 		v := q.viewOf(context.Background(), p)
-		finding, found, err := v.ix.Find(&id)
-		if found && err == nil {
-			clocks, err = v.ix.RetractionClocks(p.State, origin, finding, from)
+		if side.Finding == (claim.FindingID{}) && !side.Retractions {
+			times, err = v.timesAnywhere(&side)
+			return err
+		}
+		finding, found, err := v.ix.Find(&side.Finding)
+		switch {
+		case !found || err != nil:
+		case side.Retractions:
+			times, err = v.ix.RetractionTimes(p.State, side.Origin, finding, side.From)
+		default:
+			times, err = v.timesIn(finding, &side)
 		}
 		return err
 	})
-	return clocks, err
+	return times, err
 }
 
-// StatementClocks returns the clocks, from one on, of an origin's observations and derivations in a finding.
-func (q *Queries) StatementClocks(origin string, id claim.FindingID, from uint64) (clocks []uint64, err error) {
-	err = q.read(context.Background(), func(v *view) error {
-		finding, found, err := v.ix.Find(&id)
-		if !found || err != nil {
-			return err
+func (v *view) timesIn(finding uint64, side *pool.Side) (times []uint64, err error) {
+	s, err := v.latest(finding)
+	if err != nil {
+		return nil, err
+	}
+	err = v.withDossier(&s, func(d *dossier, n int) (err error) {
+		for i := 0; i < n && err == nil; i++ {
+			times = v.appendTime(times, &d.claims[i], side, &err)
 		}
-		s, err := v.latest(finding)
-		if err != nil {
-			return err
-		}
-		return v.withDossier(&s, func(d *dossier, n int) error {
-			for _, c := range d.claims[:n] {
-				if c.Clock >= from && c.States() && v.census.Name(c.Enrolment) == origin {
-					clocks = append(clocks, c.Clock)
-				}
-			}
-			return nil
-		})
+		return err
 	})
-	return clocks, err
+	return times, err
 }
 
-// PendingClocks is StatementClocks, or RetractionClocks, for pending claims. It reads only memory.
-func (q *Queries) PendingClocks(origin string, id claim.FindingID, retractions bool, from uint64) []uint64 {
-	return q.pool.Clocks(origin, id, retractions, from)
+func (v *view) timesAnywhere(side *pool.Side) (times []uint64, err error) {
+	from := claim.MakeID(side.From, [sha256.Size]byte{})
+	scanErr := v.Scan(from[:], nil, func(_ []byte, seq uint64) bool {
+		var r tally.Row
+		if r, err = v.ix.Row(seq); err != nil || !r.States() || v.census.Name(r.Signer) != side.Origin {
+			return err == nil
+		}
+		var s tally.Step
+		s, err = v.ix.StepOf(&r)
+		times = v.appendTime(times, &s.Claim, side, &err)
+		return err == nil
+	})
+	return slices.DeleteFunc(times, func(time uint64) bool { return time > side.Believed }), cmp.Or(err, scanErr)
+}
+
+// appendTime appends a claim's, if it is one of a side's statements. It leaves any error in *err.
+func (v *view) appendTime(times []uint64, c *standing.Claim, side *pool.Side, err *error) []uint64 {
+	time := c.Clock
+	if time < side.From || !c.States() || v.census.Name(c.Enrolment) != side.Origin {
+		return times
+	}
+	if side.OwnTimes && time > c.At && !c.Observes() {
+		time = v.ownTime(err)(c)
+	}
+	if time < side.From {
+		return times
+	}
+	return append(times, time)
+}
+
+// PendingTimes is AcceptedTimes for pending claims. It reads only memory.
+func (q *Queries) PendingTimes(side pool.Side) []uint64 { return q.pool.Times(side) }
+
+// Withdrawn returns the first of an origin's claims in a finding that a new one with a key would
+// repeat: one that is voided or retracted, and has that as its key, its run or its report.
+func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest) (held ledger.Held, found bool, err error) {
+	err = q.source.Read(func(p tally.Pinned) error {
+		if !p.State.HasRetracted(origin) && !p.State.Census.HasVoidsOf(origin) {
+			return nil
+		}
+		w := q.viewOf(context.Background(), p).withdrawals()
+		finding, known, err := w.ix.Find(&id)
+		if !known || err != nil {
+			return err
+		}
+		if err := w.turnTo(origin, finding); err != nil {
+			return err
+		}
+		first, err := w.firstToSpend(key)
+		if found = first != nil && err == nil; found {
+			held, err = w.Load(first.Seq)
+		}
+		return err
+	})
+	return held, found, err
 }
 
 // FindingStatedBy returns the finding of an observation or a derivation, pending or not, or else zero.
@@ -122,9 +176,9 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 			return err
 		}
 		return v.withDossier(&s, func(d *dossier, n int) error {
-			number, known := d.runs.numbers[run]
+			number, known := d.runs.numbers[claim.DigestOf(run)]
 			tied = known && slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {
-				return c.Clock == clock && c.Run == number && v.census.Name(c.Enrolment) != origin
+				return c.Clock == clock && (c.Run == number || c.Report == number) && v.census.Name(c.Enrolment) != origin
 			})
 			return nil
 		})

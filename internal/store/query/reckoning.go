@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -118,11 +119,20 @@ func (v *view) retractionsBetween(from, to uint64, most int) (_ []tally.Retracti
 
 // facts answers a reckoning's questions. It leaves any error in *err.
 func (d *dossier) facts(v *view, r *reckoning, census *standing.Census, err *error) standing.Facts {
-	return standing.Facts{Census: census, Order: v.order(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
+	return standing.Facts{Census: census, Order: v.order(err), OwnTime: v.ownTime(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
 		b, walkErr := r.basis(v, &d.runs, c, census, end)
 		*err = cmp.Or(*err, walkErr)
 		return b
 	}}
+}
+
+// retractionOf returns the id of the retraction behind a claim that is Retracted.
+func (d *dossier) retractionOf(v *view, r *reckoning, i int) (id claim.ID, err error) {
+	i = r.Retraction(i, d.facts(v, r, v.census, &err))
+	if err != nil {
+		return id, err
+	}
+	return v.idOf(d.claims[i].Seq)
 }
 
 // span is Span, which goes over every claim, remembered.

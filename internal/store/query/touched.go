@@ -21,9 +21,11 @@ func (v *view) touchedBy(before, after *standing.Census) (findings []uint64, sta
 		listErr := v.ix.EachBy(enrolment, 0, func(seq uint64) bool {
 			r, rowErr := v.ix.Row(seq)
 			read++
-			if r.Role != standing.Bystander && !before.Voided(enrolment, r.At, r.At) && (revoked || after.Voided(enrolment, r.At, r.At)) {
+			// A voided statement still spends its names, until it is revoked.
+			covered := before.Voided(enrolment, r.At, r.At)
+			if r.Role != standing.Bystander && (revoked && (!covered || r.MayHaveKey() || r.HasRun()) || !covered && after.Voided(enrolment, r.At, r.At)) {
 				findings, shaken = append(findings, r.Finding), shaken.Join(standing.TraceOf(r.Finding, false))
-				if r.States() {
+				if r.States() && !covered {
 					statements++
 				}
 			}

@@ -310,7 +310,7 @@ func (w *Watch) follow(v *view, e *effect, end uint64, b *batch) (err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := &e.row
-	if r.Role == standing.Retraction {
+	if r.Shakes() {
 		if shaken, err := b.effects.shakenBy(v, e); err != nil || len(shaken) > 0 {
 			w.at.scan, w.at.below = scanOfRoots, r.Seq
 			return err

@@ -1,14 +1,17 @@
 package standing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
 
 // Basis is what a claim's roots come to. It never changes.
 type Basis struct {
-	// Fate is Inert, Overloaded, Unfounded or else Stands. Only then is the rest set.
+	// Fate is Inert, Overloaded, Unfounded or else Stands. Only then is all the rest set.
 	Fate Fate
+	// ties has the labels of the roots that are not voided or revoked, so no retraction changes it.
+	ties []Label
 	// uses has the runs of the roots that are not withdrawn. Each of needs is those of them in a
 	// finding where every such root has a run, so that the claim stands only if one of them is fresh.
 	uses  []use
@@ -17,10 +20,13 @@ type Basis struct {
 	newest uint64
 }
 
-// use is a run, and the earliest At of the roots that have it.
+// Label is an observation's run and its report, if any. They are numbered as in the finding that is being counted.
+type Label struct{ Run, Report uint32 }
+
+// use is a label, and the earliest At of the roots that have it.
 type use struct {
-	run uint32
-	at  uint64
+	Label
+	at uint64
 }
 
 // runSet is a set of places in a Basis's uses.
@@ -51,20 +57,22 @@ func Unshared(newest uint64, founded bool) *Basis {
 // Root is an observation beneath a conclusion.
 type Root struct {
 	Finding, At uint64
-	Run         uint32 // numbered as the runs of the conclusion's finding are
-	Withdrawn   bool   // retracted, voided or revoked
+	Label
+	Void      bool // voided or revoked
+	Withdrawn bool // in any way
 }
 
 // Footing works out a Basis from roots, which it takes one at a time and in any order. The zero value has none.
 type Footing struct {
-	places   map[uint32]int // for each run, its place in uses, or unused
+	places   map[Label]int // for each label, its place in uses, or else void or unused
+	ties     []Label
 	uses     []use
 	findings map[uint64]support
 	needs    map[runSet]int // how many findings have each
 	newest   uint64
 }
 
-const unused = -1
+const void, unused = -2, -1
 
 // support is a finding's roots that are not withdrawn.
 type support struct {
@@ -77,17 +85,20 @@ func (f *Footing) Reset() {
 	clear(f.places)
 	clear(f.findings)
 	clear(f.needs)
-	f.uses, f.newest = f.uses[:0], 0
+	f.ties, f.uses, f.newest = f.ties[:0], f.uses[:0], 0
 }
 
 // Add takes in a root, and reports whether further ones could change the Basis.
 func (f *Footing) Add(r Root) (more bool) {
 	if f.places == nil {
-		f.places, f.findings, f.needs = map[uint32]int{}, map[uint64]support{}, map[runSet]int{}
+		f.places, f.findings, f.needs = map[Label]int{}, map[uint64]support{}, map[runSet]int{}
 	}
-	place, known := f.places[r.Run]
+	place, known := f.places[r.Label]
 	if r.Run != 0 && !known {
-		place, f.places[r.Run] = unused, unused
+		place, f.places[r.Label] = void, void
+	}
+	if place == void && !r.Void {
+		place, f.places[r.Label], f.ties = unused, unused, append(f.ties, r.Label)
 	}
 	if f.overloaded() {
 		return false
@@ -104,7 +115,7 @@ func (f *Footing) Add(r Root) (more bool) {
 		s.free, f.newest = true, max(f.newest, r.At)
 	case place == unused:
 		s.runs.add(len(f.uses))
-		f.places[r.Run], f.uses = len(f.uses), append(f.uses, use{r.Run, r.At})
+		f.places[r.Label], f.uses = len(f.uses), append(f.uses, use{r.Label, r.At})
 	default:
 		s.runs.add(place)
 		f.uses[place].at = min(f.uses[place].at, r.At)
@@ -117,13 +128,17 @@ func (f *Footing) Add(r Root) (more bool) {
 
 func (f *Footing) overloaded() bool { return len(f.places) > MostRuns }
 
-// Basis returns the basis of the roots so far.
-func (f *Footing) Basis() *Basis {
-	switch {
-	case f.overloaded():
+// Basis returns the basis of the roots so far. byName orders numbers alike on every node, with 0 first.
+func (f *Footing) Basis(byName func(a, b uint32) int) *Basis {
+	if f.overloaded() {
 		return overloaded
-	case f.needs[runSet{}] > 0:
-		return unfounded
 	}
-	return &Basis{Stands, slices.Clone(f.uses), slices.Collect(maps.Keys(f.needs)), f.newest}
+	ties := slices.Clone(f.ties)
+	if slices.ContainsFunc(ties, func(l Label) bool { return l.Report != 0 }) {
+		slices.SortFunc(ties, func(a, b Label) int { return cmp.Or(byName(a.Run, b.Run), byName(a.Report, b.Report)) })
+	}
+	if f.needs[runSet{}] > 0 {
+		return &Basis{Fate: Unfounded, ties: ties}
+	}
+	return &Basis{Stands, ties, slices.Clone(f.uses), slices.Collect(maps.Keys(f.needs)), f.newest}
 }

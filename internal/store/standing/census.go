@@ -149,6 +149,11 @@ func (c *Census) Plain() bool { return len(c.special) == 0 }
 // HasVoids reports whether any enrolment may be voided.
 func (c *Census) HasVoids() bool { return c.voids }
 
+// HasVoidsOf is HasVoids for one origin.
+func (c *Census) HasVoidsOf(name string) bool {
+	return c.voids && slices.ContainsFunc(c.Enrolments(name), func(enrolment uint32) bool { return len(c.members[enrolment].Voids) > 0 })
+}
+
 // HasRevocations reports whether any enrolment may be revoked.
 func (c *Census) HasRevocations() bool { return c.revocations }
 

@@ -26,21 +26,33 @@ type Claim struct {
 	Seq       uint64 // the caller's name for it, which rises in the order of acceptance
 	Clock, At uint64 // of its id, and as it was signed
 	Trace     Trace  // of a conclusion; 0 for any other claim
-	Reopens   uint64 // of a Reopening: the seq of its parent
+	Parent    uint64 // of a Reopening, or a Retraction that is Timed: its parent's seq
+	OwnTime   uint64 // of a Retraction that is Timed
 	Enrolment uint32
-	// Run is its run or the least beneath it, or 0. The caller numbers a finding's runs from 1, by name.
-	Run    uint32
-	Target uint32 // of a Retraction: the enrolment that signed its parent
-	Role   Role
+	// Run is its run or the least beneath it. The caller numbers a finding's runs, reports and keys together, from 1, by name.
+	Run, Report, Key uint32
+	Target           uint32 // of a Retraction: the enrolment that signed its parent
+	Role             Role
+	Timed            bool // of a Retraction: it goes by its own time, and not by its id
 }
 
 // States reports whether the claim is an observation or a derivation.
 func (c *Claim) States() bool { return c.Role == Own || c.Role == Borrowed }
 
-// Linked is a Claim with its finding and its parents' seqs. Its Run is left 0.
+// Observes reports whether the claim is an observation.
+func (c *Claim) Observes() bool { return c.Role == Own && c.Trace == 0 }
+
+// Precedes reports whether an observation's or derivation's own time is below another time.
+// Only where a parent may have raised its clock past that must it ask.
+func (c *Claim) Precedes(time uint64, ownTime func(*Claim) uint64) bool {
+	return c.Clock < time || c.At < time && !c.Observes() && ownTime(c) < time
+}
+
+// Linked is a Claim with its finding and its parents' seqs. Its Run, Report and Key are left 0.
 type Linked struct {
 	Claim
 	Text    uint64 // the caller's reference to its run, or 0. Equal runs may have different ones.
+	Keyed   bool
 	Finding uint64
 	Kind    claim.Kind
 	Parents []uint64
@@ -57,8 +69,8 @@ const (
 	Inert Fate = iota // it is not Own
 	Stands
 	Revoked
-	Voided
-	Retracted
+	Voided     // or it repeats a claim that is: see keys
+	Retracted  // likewise
 	Overloaded // it has more than MostRuns beneath it
 	Unfounded  // all its roots in some finding are withdrawn
 	Copied     // in some finding, earlier standing claims of other origins have used the runs of all its roots that are left

@@ -22,6 +22,8 @@ type Facts struct {
 	Order  Order
 	// Basis returns a conclusion's, heeding the retractions below a seq.
 	Basis func(c *Claim, end uint64) *Basis
+	// OwnTime returns a derivation's.
+	OwnTime func(*Claim) uint64
 }
 
 // Reckoning works out the fates of one finding's claims. It starts from those below some
@@ -38,7 +40,9 @@ type Reckoning struct {
 	nodes    map[uint32]int // witnesses
 	unseated []*origin      // have lost their witnesses since the last note
 	runs
-	resolves []int32 // those that are not withdrawn
+	keys
+	named    map[uint64]int32 // by its parent's seq, the latest Timed retraction that may not be later than that
+	resolves []int32          // those that are not withdrawn
 	numbers  Numbers
 
 	history []change // the first is the start
@@ -57,14 +61,16 @@ type state struct {
 	inOrigin int32  // the next in its origin's list
 	visit    uint32 // see runs
 	fate     Fate
-	open     bool
+	// withdrawn is Voided or Retracted if a void or a retraction covers the claim itself, Own or not.
+	withdrawn Fate
+	open      bool
 }
 
 type origin struct {
 	standing, open int
 	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
 	witness        int32 // its standing claim of the lowest id
-	retraction     int32 // that with the highest id
+	byID, timed    int32 // its latest retraction of each sort
 	trace          Trace // of all its conclusions
 }
 
@@ -108,7 +114,7 @@ func (r *Reckoning) MayRestOn(origin uint32, finding uint64) bool {
 	return o != nil && o.trace.MayRestOn(finding)
 }
 
-// Revise heeds an origin's retraction in a finding of which MayRestOn is true.
+// Revise heeds a claim that may have withdrawn some of an origin's, in a finding of which MayRestOn is true.
 func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
 	defer r.borrow(facts)()
 	var shaken []int32
@@ -146,12 +152,12 @@ func (r *Reckoning) note(end uint64) {
 	}
 }
 
-// take takes in the next claim. Unless it is judged at once, one with runs waits for note.
+// take takes in the next claim.
 func (r *Reckoning) take(end uint64, atOnce bool) {
 	i := int32(len(r.states))
 	r.states = append(r.states, state{inOrigin: None})
 	switch c := &r.claims[i]; {
-	case c.Role == Own:
+	case c.Role == Own, c.Key != 0:
 		r.state(i, end, atOnce)
 	case c.Role == Retraction && r.census.Honours(c):
 		r.retract(i)
@@ -160,13 +166,14 @@ func (r *Reckoning) take(end uint64, atOnce bool) {
 	case c.Role == Reopening:
 		r.reopen(i)
 	}
+	r.withdrawRepeats()
 }
 
 func (r *Reckoning) originOf(i int32) *origin {
 	n := r.census.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
-		o = &origin{claims: None, witness: None, retraction: None}
+		o = &origin{claims: None, witness: None, byID: None, timed: None}
 		r.origins[n] = o
 	}
 	return o
@@ -184,52 +191,59 @@ func (r *Reckoning) basisOf(i int32) *Basis {
 		return b
 	}
 	c, b := &r.claims[i], &r.lone
-	if *b = (Basis{Stands, b.uses[:0], b.needs[:0], c.At}); c.Run != 0 {
-		b.uses, b.needs, b.newest = append(b.uses, use{c.Run, c.At}), append(b.needs, runSet{1}), 0
+	*b = Basis{Stands, b.ties[:0], b.uses[:0], b.needs[:0], c.At}
+	if label := (Label{c.Run, c.Report}); c.Run != 0 {
+		b.ties, b.uses, b.needs, b.newest = append(b.ties, label), append(b.uses, use{label, c.At}), append(b.needs, runSet{1}), 0
 	}
 	return b
 }
 
+// state takes in an observation or a derivation.
 func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
 	c, s, o := &r.claims[i], &r.states[i], r.originOf(i)
 	if c.Trace != 0 {
 		s.basis, o.trace = r.facts.Basis(c, end), o.trace.Join(c.Trace)
-		r.weight += 64 + 24*len(s.basis.uses) + 32*len(s.basis.needs)
+		r.weight += 96 + 8*len(s.basis.ties) + 24*len(s.basis.uses) + 32*len(s.basis.needs)
 	}
-	switch b, fate := r.basisOf(i), r.census.FateAlone(c); {
-	case b.Fate == Inert:
-	case fate != Stands:
-		s.fate = fate
-	case o.retraction != None && r.before(i, o.retraction):
-		s.fate = Retracted
-	case len(b.uses) == 0:
-		s.inOrigin, o.claims = o.claims, i
-		r.settle(i, b.Fate)
-	default:
-		s.inOrigin, o.claims, s.fate = o.claims, i, Copied
-		if changesOthers := r.joinRuns(i); !atOnce || changesOthers || r.isFresh(i) && !r.isLastUser(i) {
-			r.disturb(i)
-		} else {
-			r.judge(i)
+	own := r.isOwn(i)
+	switch {
+	case r.census.Revoked(c.Enrolment):
+		if own {
+			s.fate = Revoked
 		}
+		return
+	case r.census.Voided(c.Enrolment, c.At, c.At):
+		r.withdraw(i, Voided)
+		return
+	case own:
+		r.tie(i)
+	}
+	if r.retractionOf(i) != None {
+		r.withdraw(i, Retracted)
+		return
+	}
+	s.inOrigin, o.claims = o.claims, i
+	if own && !r.repeatsWithdrawn(i) {
+		r.enliven(i, atOnce)
 	}
 }
 
-func (r *Reckoning) retract(retraction int32) {
-	o := r.originOf(retraction)
-	if o.retraction != None && r.before(retraction, o.retraction) {
+// isOwn reports whether a claim is an observation or a conclusion, by its walk too.
+func (r *Reckoning) isOwn(i int32) bool {
+	return r.claims[i].Role == Own && r.basisOf(i).Fate != Inert
+}
+
+// enliven judges a new claim that is not withdrawn. Unless that is done at once, one with runs waits for note.
+func (r *Reckoning) enliven(i int32, atOnce bool) {
+	if b := r.basisOf(i); len(b.uses) == 0 {
+		r.settle(i, b.Fate)
 		return
 	}
-	o.retraction = retraction
-	for link := &o.claims; *link != None; {
-		i := *link
-		if !r.before(i, retraction) {
-			link = &r.states[i].inOrigin
-			continue
-		}
-		*link = r.states[i].inOrigin
-		r.leaveRuns(i)
-		r.settle(i, Retracted)
+	r.states[i].fate = Copied
+	if changesOthers := r.joinRuns(i); !atOnce || changesOthers || r.isFresh(i) && !r.isLastUser(i) {
+		r.disturb(i)
+	} else {
+		r.judge(i)
 	}
 }
 
@@ -277,7 +291,7 @@ func (r *Reckoning) Settled() uint64 { return r.settled }
 
 // Bytes returns about how much memory the reckoning takes.
 func (r *Reckoning) Bytes() int {
-	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 32*len(r.byNumber)
+	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 48*len(r.byNumber) + 64*len(r.byKey)
 }
 
 // Before returns the numbers as they were among the claims below a seq, which is at least Start.
@@ -311,9 +325,6 @@ func (r *Reckoning) Fates() []Fate {
 	}
 	return fates
 }
-
-// Retraction returns the index of the retraction behind a Retracted observation or derivation.
-func (r *Reckoning) Retraction(i int) int { return int(r.originOf(int32(i)).retraction) }
 
 // Span returns the earliest and latest At of the standing claims, or zeros.
 func (r *Reckoning) Span() (first, last uint64) {

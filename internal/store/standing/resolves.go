@@ -18,7 +18,7 @@ func (r *Reckoning) resolve(i int32) {
 // reopen takes in a Reopening.
 func (r *Reckoning) reopen(i int32) {
 	c := r.claims[i]
-	at := slices.IndexFunc(r.resolves, func(resolve int32) bool { return r.claims[resolve].Seq == c.Reopens })
+	at := slices.IndexFunc(r.resolves, func(resolve int32) bool { return r.claims[resolve].Seq == c.Parent })
 	if at < 0 {
 		return
 	}
@@ -53,12 +53,12 @@ func (r *Reckoning) resolveBy(resolve int32) {
 	}
 }
 
-// lateness returns the time of a live claim's newest root. One with a run is as late as that run's first report.
+// lateness returns the time of a live claim's newest root. One with a run is as late as the first sighting of its act, or of its report if that is later.
 func (r *Reckoning) lateness(i int32) uint64 {
 	b := r.basisOf(i)
 	at := b.newest
 	for _, u := range b.uses {
-		at = max(at, r.byNumber[u.run].reported)
+		at = max(at, r.byNumber[r.byNumber[u.Run].act].reported, r.byNumber[cmp.Or(u.Report, u.Run)].reported)
 	}
 	return at
 }

@@ -8,6 +8,8 @@ import (
 // Whether a claim with runs stands depends on the earlier claims that share one, and they on
 // others. So when a change may reach other claims, its runs are marked as disturbed. All the
 // live claims that runs link to those are then judged again, in the order of their ids.
+//
+// A root uses its act, its run and its report, and is fresh if no other origin has used either of the first two.
 
 // runs is a Reckoning's runs.
 type runs struct {
@@ -18,8 +20,9 @@ type runs struct {
 	visit uint32
 }
 
-// run is the claims that use one act of observing.
+// run is the claims that use one run or report, or the act that it began.
 type run struct {
+	belonging
 	// first and last are its standing users of the lowest and highest id, and rival the lowest of another origin than first's.
 	first, rival, last int32
 	members            int32  // a list of all its live users, and perhaps of some former ones
@@ -27,20 +30,17 @@ type run struct {
 	visit              uint32
 }
 
-type membership struct{ claim, next int32 }
+type membership struct{ member, next int32 }
 
 // joinRuns makes a claim a member of its runs, and reports whether that dates one from before the resolve.
 func (r *Reckoning) joinRuns(i int32) (predates bool) {
-	for _, u := range r.basisOf(i).uses {
-		for int(u.run) >= len(r.byNumber) {
-			r.byNumber = append(r.byNumber, run{None, None, None, None, math.MaxUint64, 0})
-		}
-		run := &r.byNumber[u.run]
+	for number, at := range r.used(i) {
+		run := &r.byNumber[number]
 		if resolve := r.numbers.Resolve; resolve != None && run.first != None {
-			predates = predates || u.at <= r.claims[resolve].At && r.claims[resolve].At < run.reported
+			predates = predates || at <= r.claims[resolve].At && r.claims[resolve].At < run.reported
 		}
 		r.members = append(r.members, membership{i, run.members})
-		run.members, run.reported = int32(len(r.members)-1), min(run.reported, u.at)
+		run.members, run.reported = int32(len(r.members)-1), min(run.reported, at)
 	}
 	return predates
 }
@@ -48,17 +48,17 @@ func (r *Reckoning) joinRuns(i int32) (predates bool) {
 // leaveRuns disturbs the runs that will miss a claim which is about to lose some or all of them.
 func (r *Reckoning) leaveRuns(i int32) {
 	if fate := r.states[i].fate; fate.Live() {
-		for _, u := range r.basisOf(i).uses {
-			if fate == Stands || u.at == r.byNumber[u.run].reported {
-				r.disturbRun(u.run)
+		for number, at := range r.used(i) {
+			if fate == Stands || at == r.byNumber[number].reported {
+				r.disturbRun(number)
 			}
 		}
 	}
 }
 
 func (r *Reckoning) disturb(i int32) {
-	for _, u := range r.basisOf(i).uses {
-		r.disturbRun(u.run)
+	for number := range r.used(i) {
+		r.disturbRun(number)
 	}
 }
 
@@ -68,8 +68,18 @@ func (r *Reckoning) disturbRun(number uint32) {
 	}
 }
 
-// user returns the first standing user of a run that is earlier than a claim and of another origin, or None.
+// user returns the first standing user of a run or of its act that is earlier than a claim and of another origin, or None.
 func (r *Reckoning) user(number uint32, i int32) int32 {
+	user := r.userOf(number, i)
+	if act := r.byNumber[number].act; act != number {
+		if other := r.userOf(act, i); other != None && (user == None || r.before(other, user)) {
+			return other
+		}
+	}
+	return user
+}
+
+func (r *Reckoning) userOf(number uint32, i int32) int32 {
 	user := r.byNumber[number].first
 	if user != None && r.sameOrigin(user, i) {
 		user = r.byNumber[number].rival
@@ -85,7 +95,7 @@ func (r *Reckoning) unmet(i int32, fn func(need *runSet)) {
 	var fresh runSet
 	b := r.basisOf(i)
 	for place, u := range b.uses {
-		if len(b.needs) > 0 && r.user(u.run, i) == None {
+		if len(b.needs) > 0 && r.user(u.Run, i) == None {
 			fresh.add(place)
 		}
 	}
@@ -104,10 +114,12 @@ func (r *Reckoning) isFresh(i int32) bool {
 
 // isLastUser reports whether no later claim of another origin can be standing on any of a claim's runs.
 func (r *Reckoning) isLastUser(i int32) bool {
-	return !slices.ContainsFunc(r.basisOf(i).uses, func(u use) bool {
-		run := &r.byNumber[u.run]
-		return run.first != None && (run.rival != None || !r.sameOrigin(run.first, i)) && r.before(i, run.last)
-	})
+	for number := range r.used(i) {
+		if run := &r.byNumber[number]; run.first != None && (run.rival != None || !r.sameOrigin(run.first, i)) && r.before(i, run.last) {
+			return false
+		}
+	}
+	return true
 }
 
 // judge settles a live claim, given all the earlier ones. If it is fresh, isLastUser must be true of it.
@@ -117,8 +129,8 @@ func (r *Reckoning) judge(i int32) {
 		return
 	}
 	r.settle(i, Stands)
-	for _, u := range r.basisOf(i).uses {
-		switch run := &r.byNumber[u.run]; {
+	for number := range r.used(i) {
+		switch run := &r.byNumber[number]; {
 		case run.first == None:
 			run.first, run.last = i, i
 		case r.before(run.last, i):
@@ -139,22 +151,25 @@ func (r *Reckoning) judgeDisturbed() {
 	for n := 0; n < len(r.disturbed); n++ {
 		run := &r.byNumber[r.disturbed[n]]
 		run.first, run.rival, run.last, run.reported = None, None, None, math.MaxUint64
+		for tied := range r.tiedTo(r.disturbed[n]) { // whose users may have come to this act since they joined
+			r.disturbRun(tied)
+		}
 		for link := &run.members; *link != None; {
 			m := &r.members[*link]
-			if s := &r.states[m.claim]; !s.fate.Live() {
+			if s := &r.states[m.member]; !s.fate.Live() {
 				*link = m.next
 				continue
 			} else if s.visit <= r.visit {
-				s.visit, linked = r.visit+1, append(linked, m.claim)
-				r.disturb(m.claim)
+				s.visit, linked = r.visit+1, append(linked, m.member)
+				r.disturb(m.member)
 			}
 			link = &m.next
 		}
 	}
 	r.visit, r.disturbed = r.visit+1, r.disturbed[:0]
 	for _, i := range linked {
-		for _, u := range r.basisOf(i).uses {
-			r.byNumber[u.run].reported = min(r.byNumber[u.run].reported, u.at)
+		for number, at := range r.used(i) {
+			r.byNumber[number].reported = min(r.byNumber[number].reported, at)
 		}
 	}
 	slices.SortFunc(linked, func(i, j int32) int { return r.facts.Order(&r.claims[i], &r.claims[j]) })
@@ -177,10 +192,10 @@ func (r *Reckoning) Original(i int, order Order) (original int, runs []uint32) {
 		if stale[place/64]>>(place%64)&1 == 0 {
 			continue
 		}
-		if user := r.user(u.run, int32(i)); user == first {
-			runs = append(runs, u.run)
+		if user := r.user(u.Run, int32(i)); user == first {
+			runs = append(runs, u.Run)
 		} else if first == None || r.before(user, first) {
-			first, runs = user, append(runs[:0], u.run)
+			first, runs = user, append(runs[:0], u.Run)
 		}
 	}
 	return int(first), runs

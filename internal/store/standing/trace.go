@@ -1,6 +1,6 @@
 package standing
 
-// MostRuns is the most runs that may lie beneath a conclusion that stands.
+// MostRuns is the most runs that may lie beneath a conclusion that stands. A run counts once for each of its reports.
 const MostRuns = 256
 
 // Trace sums up a conclusion's roots in one word, which follows from its parents' without
@@ -15,6 +15,9 @@ const (
 	// Anywhere is the trace of any finding, and of no runs.
 	Anywhere Trace = (1<<filterBits - 1) << runBits
 )
+
+// WithReport returns the trace of a root whose run has a report, which passes for a second run.
+func (t Trace) WithReport() Trace { return t + 1 }
 
 // TraceOf returns the trace of one root.
 func TraceOf(finding uint64, hasRun bool) Trace {

@@ -27,7 +27,7 @@ func (w *Writer) apply(e *Entry) (err error) {
 	switch r.Kind {
 	case claim.Observe:
 		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), standing.Own
-		err = w.state(e, &r, w.storeRun(r.Signer, e.Claim.Run), 0)
+		err = w.state(e, &r, w.store(r.Signer, ofRun, e.Claim.Run), 0)
 	case claim.Derive:
 		err = w.derive(e, &r)
 	case claim.Relay:
@@ -52,14 +52,24 @@ type storedRun struct {
 	ref  RunRef
 }
 
-func (w *Writer) storeRun(signer uint32, text string) RunRef {
+// The places in lastRuns.
+const ofRun, ofReport, ofKey = 0, 1, 2
+
+func (w *Writer) storeDigest(signer uint32, place int, d *claim.Digest) DigestRef {
+	if d.IsZero() {
+		return 0
+	}
+	return DigestRef(w.store(signer, place, string(d[:])))
+}
+
+func (w *Writer) store(signer uint32, place int, text string) RunRef {
 	if text == "" {
 		return 0
 	}
 	for int(signer) >= len(w.lastRuns) {
-		w.lastRuns = append(w.lastRuns, storedRun{})
+		w.lastRuns = append(w.lastRuns, [3]storedRun{})
 	}
-	last := &w.lastRuns[signer]
+	last := &w.lastRuns[signer][place]
 	if string(last.text) != text {
 		last.text, last.ref = append(last.text[:0], text...), w.appendRun(text)
 	}
@@ -162,7 +172,9 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 	}
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock = e.ID.Clock()
-	if s.aimAt(parent); r.Role == standing.Retraction {
+	s.aim(&e.Claim, parent)
+	r.extended = s.hasExtras()
+	if r.Role == standing.Retraction {
 		w.fileRetraction(e.ID, r.Finding, &s.Claim)
 	}
 	return w.addStep(r, &s)
@@ -172,6 +184,8 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace standing.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock, s.Trace, r.hasRun = e.ID.Clock(), trace, run != 0
+	s.ReportRef, s.KeyRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report), w.storeDigest(r.Signer, ofKey, &e.Claim.Key)
+	r.extended = s.hasExtras()
 	var joins bool
 	if r.Finding, joins, err = w.find(&e.finding, &e.read.finding); err != nil {
 		return err
@@ -211,6 +225,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if err := w.heedRun(r.Finding, &h, before, s); err != nil {
 		return err
 	}
+	w.heedKeys(r, &h, before, s)
 	w.heedAge(r.Finding, &h, before, s)
 	r.note, h.LastStep = w.appendStep(s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)

@@ -125,7 +125,7 @@ func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) er
 		a.expect(!card.Whole, "its finding's cards hide that it has lost claims")
 		return nil
 	}
-	head.Last, head.Eldest, head.Start = finding, Eldest{}, 0
+	head.Last, head.Eldest, head.Start, head.Keyed = finding, Eldest{}, 0, 0
 	if head.Claims == 1 {
 		head.Topic = card.Head.Topic
 	}
@@ -212,15 +212,20 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 		return nil
 	}
 	kept, err := a.w.StepOf(r)
+	report, reportErr := a.w.Digest(kept.ReportRef)
+	key, keyErr := a.w.Digest(kept.KeyRef)
+	err = cmp.Or(err, reportErr, keyErr)
+	a.expect(report == h.Report && key == h.Key || err != nil, "its report or its key is not the one that it signed")
 	if a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's"); err != nil || r.Starts() {
 		return err
 	}
 	if head, err := a.w.Head(r.Finding); err != nil || kept.Previous < head.Floor {
 		return err
 	}
-	want := Step{Claim: kept.Claim, Text: kept.Text}
+	want := Step{Claim: kept.Claim, Text: kept.Text, ReportRef: kept.ReportRef, KeyRef: kept.KeyRef}
 	if !r.States() {
-		want.aimAt(&parents[0])
+		want.Timed, want.OwnTime, want.Parent = false, 0, 0
+		want.aim(&h.Claim, &parents[0])
 	}
 	before, err := a.w.Step(kept.Previous)
 	if err != nil {
@@ -248,7 +253,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 
 // checkFinding works a finding's head out again from its claims.
 func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
-	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start}
+	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed}
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq

@@ -34,7 +34,7 @@ type Card struct {
 	Tag     VerdictTag
 	// Subject and Verdict are as they were signed, or both empty.
 	Subject, Verdict string
-	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest and Start are left out.
+	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest, Start and Keyed are left out.
 	Head  Head
 	Step  Step
 	Whole bool
@@ -46,7 +46,8 @@ const (
 
 	hasDetails  = 1 << 3 // else the step's clock is its At, and it has no run or trace
 	hasOrigins  = 1 << 4 // else its signer is its one origin
-	mostVerdict = 48     // a longer one is read from the log
+	hasExtras   = 1 << 5
+	mostVerdict = 48 // a longer one is read from the log
 )
 
 func topicOfFirstCard(_, value []byte) uint64 { return uint64(binary.BigEndian.Uint32(value)) }
@@ -63,6 +64,10 @@ func appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) []byte {
 	if s.Cited != s.Own {
 		b = appendNumbers(b, s.Cited.Ref, uint64(s.Cited.Size))
 		b[start+firstCardHeader-1] |= hasOrigins
+	}
+	if s.hasExtras() {
+		b = s.appendExtras(b)
+		b[start+firstCardHeader-1] |= hasExtras
 	}
 	if f.asSigned() && len(c.Verdict) <= mostVerdict {
 		b = append(b, c.Verdict...)
@@ -86,6 +91,10 @@ func (c *Card) readFirst(filed string, finding uint64, value []byte) (err error)
 	if flags&hasOrigins != 0 && err == nil {
 		rest, err = readNumbers(rest, origins[:])
 	}
+	var extras [extraNumbers]uint64
+	if flags&hasExtras != 0 && err == nil {
+		rest, err = readNumbers(rest, extras[:])
+	}
 	*c = Card{Finding: finding, Tag: VerdictTag(value[4]), Head: firstHead(finding), Whole: true}
 	if c.Head.Topic = Topic(binary.BigEndian.Uint32(value)); len(rest) > 0 {
 		c.Subject, c.Verdict = filed, string(rest)
@@ -93,6 +102,7 @@ func (c *Card) readFirst(filed string, finding uint64, value []byte) (err error)
 	c.Step = Step{Text: RunRef(details[1]), Claim: standing.Claim{
 		Seq: finding, At: at, Clock: at + details[0], Trace: standing.Trace(details[2]), Enrolment: uint32(signer[0]), Role: standing.Role(flags & 7),
 	}}
+	c.Step.setExtras(extras[:])
 	c.Step.start(lineage.Origins{Ref: origins[0], Size: uint32(origins[1])})
 	return err
 }
@@ -145,9 +155,14 @@ func (s *Step) readCard(seq uint64, b []byte) error {
 		return errCutShort
 	}
 	s.Claim = standing.Claim{Seq: seq, At: binary.LittleEndian.Uint64(b), Enrolment: uint32(n[0] >> 3), Role: standing.Role(n[0] & 7)}
-	var numbers [stepNumbers]uint64
-	_, err = readNumbers(b[8:], numbers[:])
-	s.setNumbers(&numbers)
+	var room [stepNumbers + extraNumbers]uint64
+	numbers := room[:stepNumbers]
+	b, err = readNumbers(b[8:], numbers)
+	if len(b) > 0 {
+		numbers = room[:]
+		_, err = readNumbers(b, numbers[stepNumbers:])
+	}
+	s.setNumbers(numbers)
 	return err
 }
 

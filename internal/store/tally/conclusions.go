@@ -61,12 +61,24 @@ func (ix *Index) traceOf(r Row) (_ standing.Trace, err error) {
 	case err != nil:
 		return 0, err
 	case r.Kind == claim.Observe:
-		return standing.TraceOf(r.Finding, r.hasRun), nil
+		return ix.traceOfRoot(&r)
 	case r.Concludes():
 		s, err := ix.StepOf(&r)
 		return s.Trace, err
 	}
 	return standing.Anywhere | standing.Unsure, nil
+}
+
+func (ix *Index) traceOfRoot(r *Row) (standing.Trace, error) {
+	trace := standing.TraceOf(r.Finding, r.hasRun)
+	if !r.extended {
+		return trace, nil
+	}
+	s, err := ix.StepOf(r)
+	if s.ReportRef != 0 {
+		trace = trace.WithReport()
+	}
+	return trace, err
 }
 
 // Concludes reports whether the claim is a derivation from its origin's own roots.

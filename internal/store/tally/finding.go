@@ -75,6 +75,8 @@ type Head struct {
 	// Eldest is left 0 while it has one step, and Start, which is that of its Birth, while it has one observation or derivation.
 	Eldest Eldest
 	Start  uint64
+	// Keyed is 0, or above the clock of each of its observations that has a key. It is left 0 while it has one step.
+	Keyed uint64
 }
 
 // Thinned reports whether the finding may have lost some claims. The links between
@@ -84,10 +86,11 @@ func (h *Head) Thinned() bool { return h.Floor != 0 }
 // Head returns a finding's head.
 func (ix *Index) Head(finding uint64) (Head, error) { return ix.head(finding, &index.Hint{}) }
 
+// A head has one more number if it is Keyed.
 const headNumbers = 11
 
 func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
-	var buffer [8 + headNumbers*binary.MaxVarintLen64]byte
+	var buffer [8 + (headNumbers+1)*binary.MaxVarintLen64]byte
 	value, found, err := ix.heads.GetHinted(seqKey(buffer[:0:8], finding), hint, buffer[8:8])
 	h, parseErr := parseHead(finding, value, found)
 	if err == nil {
@@ -102,8 +105,9 @@ func parseHead(finding uint64, value []byte, found bool) (Head, error) {
 		return firstHead(finding), nil
 	}
 	var n [headNumbers]uint64
-	_, err := readNumbers(value, n[:])
-	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6]), Eldest{n[7], n[8], n[9]}, n[10]}, err
+	rest, err := readNumbers(value, n[:])
+	keyed, _ := binary.Uvarint(rest)
+	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6]), Eldest{n[7], n[8], n[9]}, n[10], keyed}, err
 }
 
 func firstHead(finding uint64) Head {
@@ -113,6 +117,9 @@ func firstHead(finding uint64) Head {
 func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
 	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor, uint64(h.Topic),
 		h.Eldest.Seq, h.Eldest.Clock, h.Eldest.Since, h.Start)
+	if h.Keyed != 0 {
+		w.scratch = appendNumbers(w.scratch, h.Keyed)
+	}
 	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
 

@@ -13,6 +13,7 @@
 //
 //	row       the fixed-size facts of one claim; its note has the rest
 //	step      a claim that can change its finding's count, stored with the Sum of the steps so far
+//	extras    two more numbers of a step whose block has version 6
 //	conclusion  a derivation from its origin's own roots; its trace says roughly which findings they are in
 //	head      the part of a finding that changes: its last claim, its last step, its totals
 //	card      a copy of a head or a step, kept with the others of its subject
@@ -34,7 +35,8 @@ import (
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
-// Version changes with the layout of any table or column.
+// Version changes with the layout of any table or column. What only a block of version 6 adds needs no new one: no release
+// that would misread it opens a store that has such a block.
 const Version = 16
 
 // Tables and Columns are what the index must be opened with.
@@ -73,7 +75,7 @@ type Index struct {
 	subjects    *index.Table // subjectKey → the first card
 	cards       *index.Table // cardKey → a later card
 	postings    *index.Table // postingKey
-	retractions *index.Table // retractionKey → the enrolment that signed its parent, its seq and its At
+	retractions *index.Table // see retractions.go
 	births      *index.Table // a Birth
 	runs        *index.Table // a finding and a run's hash → the enrolment that first had it
 

@@ -16,8 +16,8 @@ func (r noteRef) offset() uint64 { return uint64(r) - 1 }
 // RunRef refers to the text of a run. 0 is none. Equal texts may have different references.
 type RunRef noteRef
 
-// mostNumbers is the most that a note has before its parents.
-const mostNumbers = 16
+// mostNumbers is the most that a note has before its parents' distances.
+const mostNumbers = stepNumbers + extraNumbers + 1
 
 // appendNote stores the note of the claim that is being applied.
 func (w *Writer) appendNote(numbers ...uint64) noteRef {
@@ -69,6 +69,19 @@ func (ix *Index) Run(ref RunRef, buffer *RunText) ([]byte, error) {
 		return b[1:end], nil
 	}
 	return nil, fmt.Errorf("%w: run %d is cut short", ledger.ErrInconsistent, ref)
+}
+
+// DigestRef refers to a report or a key, which is stored as the text of a run is. 0 is none.
+type DigestRef RunRef
+
+// Digest returns a report or a key, or none.
+func (ix *Index) Digest(ref DigestRef) (d claim.Digest, err error) {
+	if ref == 0 {
+		return d, nil
+	}
+	var room [1 + len(d)]byte
+	_, err = ix.noteBytes(noteRef(ref), room[:])
+	return claim.Digest(room[1:]), err
 }
 
 // RunOf returns the least run among a claim's roots, if one origin signed them all.

@@ -61,7 +61,7 @@ func (r *Row) noteNumbers() int {
 	case r.Role == standing.Bystander:
 		return 1
 	case r.Starts():
-		return firstStepNumbers + int(bit(r.Concludes()))
+		return firstStepNumbers + int(bit(r.Concludes())+extraNumbers*bit(r.extended))
 	}
-	return stepNumbers
+	return stepNumbers + int(extraNumbers*bit(r.extended))
 }

@@ -15,7 +15,7 @@ const (
 	listOfMarks       listKind = iota // some of a finding's claims, from which links lead to all the rest
 	listOfSigners                     // the pages in which a group of enrolments has claims
 	listOfConclusions                 // an enrolment's; the value leads to the finding, and has the Trace
-	listOfRetractions                 // all those of an observation or a derivation; the value has the signer, and leads to the finding
+	listOfRetractions                 // all the claims that Shake; the value has the signer, and leads to the finding
 	listOfTags                        // the claims of a large finding: see tagPosting
 	listOfRebirths                    // the epochs at which a finding's birth has moved; the value has the clock that it had before
 

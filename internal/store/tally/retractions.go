@@ -10,11 +10,21 @@ import (
 	"tallowreach.example/echomem/internal/store/standing"
 )
 
-// A retraction's key is its signer, its finding, and its id, highest first.
+// A retraction's key is its shelf and its signer, its finding, its own time if it is Timed, and its id. So the latest comes first.
+// Its value is the enrolment that signed its parent, its seq and its At, and how far back the parent of a Timed one lies.
 const retractionPrefixSize = 4 + 8
 
-func retractionPrefix(key []byte, signer uint32, finding uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, signer), finding)
+// A shelf is a sort of retractions.
+type shelf uint32
+
+const (
+	byID   shelf = 0
+	timed  shelf = 1 << 31
+	naming shelf = 1 << 30 // those of the timed that may not be later than their parents, once more
+)
+
+func retractionPrefix(on shelf, signer uint32, finding uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(on)|signer), finding)
 }
 
 func signerInFinding(key, _ []byte) uint64 { return xxhash.Sum64(key[:retractionPrefixSize]) }
@@ -26,57 +36,107 @@ func inverted(id claim.ID) claim.ID {
 	return id
 }
 
-// fileRetraction lets a reader of one claim find whether it is retracted, without going
-// over its finding, and a reader of conclusions whether any root has been since it last looked.
+// fileRetraction lets a reader of one claim find whether it is retracted, without going over its finding.
 func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *standing.Claim) {
+	w.postShaking(finding, c)
 	id = inverted(id)
-	w.retractions.Put(append(retractionPrefix(nil, c.Enrolment, finding), id[:]...), appendNumbers(nil, uint64(c.Target), c.Seq, c.At))
+	value := appendNumbers(nil, uint64(c.Target), c.Seq, c.At)
+	if !c.Timed {
+		w.retractions.Put(append(retractionPrefix(byID, c.Enrolment, finding), id[:]...), value)
+		return
+	}
+	place := append(binary.BigEndian.AppendUint64(nil, ^c.OwnTime), id[:]...)
+	value = appendNumbers(value, c.Seq-c.Parent)
+	w.retractions.Put(append(retractionPrefix(timed, c.Enrolment, finding), place...), value)
+	if c.OwnTime < c.Clock {
+		w.retractions.Put(append(retractionPrefix(naming, c.Enrolment, finding), place...), value)
+	}
+}
+
+// postShaking lets a reader of conclusions find whether any root may have been withdrawn since it last looked.
+func (w *Writer) postShaking(finding uint64, c *standing.Claim) {
 	w.post(listOfRetractions, 0, c.Seq, appendNumbers(nil, uint64(c.Enrolment), c.Seq-finding))
 	w.retractedBelow = c.Seq + 1
 }
 
-// LatestRetraction returns the highest id among an origin's retractions in a finding that are below
-// a seq, and that a census honours, or the zero id. The origin's claims below it are withdrawn.
-func (ix *Index) LatestRetraction(state *State, census *standing.Census, origin string, finding, end uint64) (latest claim.ID, err error) {
+// Bar is a retraction, and the clock or own time that a statement must pass to be clear of it. The zero value is none.
+type Bar struct {
+	ID   claim.ID
+	Time uint64
+}
+
+// raise makes b the later of itself and another of its sort.
+func (b *Bar) raise(other Bar) {
+	if cmp.Or(cmp.Compare(other.Time, b.Time), other.ID.Compare(b.ID)) > 0 {
+		*b = other
+	}
+}
+
+// eachRetraction calls fn for an origin's retractions on a shelf of a finding. Each of its
+// enrolments' come latest first, until fn returns false. It sets only what Honours needs of c, and the seqs.
+func (ix *Index) eachRetraction(state *State, on shelf, origin string, finding uint64, fn func(b Bar, c *standing.Claim) bool) (err error) {
 	for _, signer := range state.retractorsOf(origin) {
-		low, high := retractionPrefix(nil, signer, finding), retractionPrefix(nil, signer, finding+1)
+		low, high := retractionPrefix(on, signer, finding), retractionPrefix(on, signer, finding+1)
 		scanErr := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, value []byte) bool {
-			var n [3]uint64
-			if _, err = readNumbers(value, n[:]); err != nil {
-				return false
-			} else if n[1] >= end || !census.Honours(&standing.Claim{Enrolment: signer, Target: uint32(n[0]), At: n[2]}) {
-				return true
-			}
-			if id := inverted(claim.ID(key[retractionPrefixSize:])); id.Compare(latest) > 0 {
-				latest = id
-			}
-			return false
+			var n [4]uint64
+			_, err = readNumbers(value, n[:3+bit(on != byID)])
+			b := Bar{inverted(claim.ID(key[len(key)-claim.IDSize:])), ^binary.BigEndian.Uint64(key[retractionPrefixSize:])}
+			return err == nil && fn(b, &standing.Claim{Enrolment: signer, Target: uint32(n[0]), Seq: n[1], At: n[2], Parent: n[1] - n[3]})
 		})
 		if err = cmp.Or(err, scanErr); err != nil {
 			break
 		}
 	}
-	return latest, err
+	return err
 }
 
-// RetractionClocks returns the clocks, from one on, of an origin's retractions in a finding, honoured or not.
-func (ix *Index) RetractionClocks(state *State, origin string, finding, from uint64) (clocks []uint64, err error) {
-	for _, signer := range state.retractorsOf(origin) {
-		low, high := retractionPrefix(nil, signer, finding), retractionPrefix(nil, signer, finding+1)
-		if err := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, _ []byte) bool {
-			clock := inverted(claim.ID(key[retractionPrefixSize:])).Clock()
-			if clock >= from {
-				clocks = append(clocks, clock)
+// Bars is what an origin has retracted in a finding: whatever is below its latest retraction of each sort, and some parents.
+type Bars struct {
+	ByID, Timed Bar
+	Named       map[uint64]Bar // by the parent's seq
+}
+
+// Any reports whether there is a retraction.
+func (b *Bars) Any() bool { return b.ByID != Bar{} || b.Timed != Bar{} }
+
+// Bars returns those of the retractions that are below a seq, and that a census honours.
+func (ix *Index) Bars(state *State, census *standing.Census, origin string, finding, end uint64) (bars Bars, err error) {
+	heeded := func(c *standing.Claim) bool { return c.Seq < end && census.Honours(c) }
+	latest := func(on shelf, latest *Bar) error {
+		return ix.eachRetraction(state, on, origin, finding, func(b Bar, c *standing.Claim) bool {
+			if !heeded(c) {
+				return true
 			}
-			return clock >= from
-		}); err != nil {
-			return nil, err
-		}
+			latest.raise(b)
+			return false
+		})
 	}
-	return clocks, nil
+	if err := cmp.Or(latest(byID, &bars.ByID), latest(timed, &bars.Timed)); err != nil || bars.Timed == (Bar{}) {
+		return bars, err
+	}
+	bars.Named = map[uint64]Bar{}
+	return bars, ix.eachRetraction(state, naming, origin, finding, func(b Bar, c *standing.Claim) bool {
+		if heeded(c) {
+			b.raise(bars.Named[c.Parent])
+			bars.Named[c.Parent] = b
+		}
+		return true
+	})
 }
 
-// Retraction is one of an observation or a derivation.
+// RetractionTimes returns the Times, from one on, of an origin's retractions in a finding, honoured or not.
+func (ix *Index) RetractionTimes(state *State, origin string, finding, from uint64) (times []uint64, err error) {
+	add := func(b Bar, _ *standing.Claim) bool {
+		if b.Time >= from {
+			times = append(times, b.Time)
+		}
+		return b.Time >= from
+	}
+	err = cmp.Or(ix.eachRetraction(state, byID, origin, finding, add), ix.eachRetraction(state, timed, origin, finding, add))
+	return times, err
+}
+
+// Retraction is one of an observation or a derivation, or another claim that Shakes.
 type Retraction struct {
 	Seq, Finding uint64
 	Signer       uint32

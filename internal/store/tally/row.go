@@ -29,6 +29,8 @@ type Row struct {
 	// note is a relay's Inheritance, or the rest of another claim's Step. Either starts with the claim's run.
 	note   noteRef
 	hasRun bool
+	// extended says that its step has extras, and spends that it may have spent the key of an observation that came before it.
+	extended, spends bool
 }
 
 // Starts reports whether the claim is the first of its finding.
@@ -39,6 +41,12 @@ func (r *Row) States() bool { return r.Kind == claim.Observe || r.Kind == claim.
 
 // HasRun reports whether any of the claim's roots has a run, if one origin signed them all.
 func (r *Row) HasRun() bool { return r.hasRun }
+
+// MayHaveKey is true of every claim that has a key or a report.
+func (r *Row) MayHaveKey() bool { return r.extended && r.States() }
+
+// Shakes reports whether the claim may withdraw observations that came before it, and so the conclusions on them.
+func (r *Row) Shakes() bool { return r.Role == standing.Retraction || r.spends }
 
 // Where a row's fields lie. A seq or a reference has 56 bits, which at a million
 // claims a second last for over ten years of a thousand bytes of notes each.
@@ -59,7 +67,7 @@ func (b *rawRow) field(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]
 
 func (b *rawRow) signer() uint32 { return binary.LittleEndian.Uint32(b[atSigner:]) }
 
-func (b *rawRow) kind() claim.Kind { return claim.Kind(b[atFlags] & 15) }
+func (b *rawRow) kind() claim.Kind { return claim.Kind(b[atFlags] & 7) }
 
 func (b *rawRow) finding(seq uint64) uint64 { return seq - b.field(atFinding) }
 
@@ -68,12 +76,13 @@ func (b *rawRow) decode(seq uint64, r *Row) {
 	if !r.Starts() {
 		r.link = seq - r.link
 	}
-	r.At, r.Signer = b.field(atAt)|uint64(b[atTopOfAt])<<56, b.signer()
+	r.At, r.Signer = b.field(atAt)|uint64(b[atTopOfAt]&127)<<56, b.signer()
 	root := lineage.Root(seq, r.Signer)
 	r.Origins = lineage.Origins{Ref: b.field(atOrigins) ^ root.Origins.Ref, Size: binary.LittleEndian.Uint32(b[atSize:]) ^ root.Origins.Size}
 	r.Anchor = root.Anchor ^ lineage.Anchor(b.field(atAnchor))
 	flags := b[atFlags]
 	r.Kind, r.Role, r.hasRun = b.kind(), standing.Role(flags>>4&7), flags>>7 == 1
+	r.extended, r.spends = flags&8 != 0, b[atTopOfAt]>>7 == 1
 }
 
 func (b *rawRow) encode(r *Row) {
@@ -90,7 +99,8 @@ func (b *rawRow) encode(r *Row) {
 	binary.LittleEndian.PutUint64(b[atAt:], r.At)
 	binary.LittleEndian.PutUint32(b[atSigner:], r.Signer)
 	binary.LittleEndian.PutUint32(b[atSize:], r.Origins.Size^root.Origins.Size)
-	b[atFlags], b[atTopOfAt] = byte(r.Kind)|byte(r.Role)<<4|byte(bit(r.hasRun))<<7, byte(r.At>>56)
+	b[atFlags] = byte(r.Kind) | byte(bit(r.extended))<<3 | byte(r.Role)<<4 | byte(bit(r.hasRun))<<7
+	b[atTopOfAt] = byte(r.At>>56) | byte(bit(r.spends))<<7
 }
 
 // Row returns the row of a claim.

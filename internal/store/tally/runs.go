@@ -55,3 +55,24 @@ func (ix *Index) MayHaveRun(finding uint64, h *Head, last *Step, run string) (bo
 	_, found, err := ix.runs.Get(runKey(nil, finding, []byte(run)), nil)
 	return found, err
 }
+
+// heedKeys marks a statement that comes after an observation which may be its origin's later repeat of it.
+// If the statement is voided or retracted already, its coming withdraws that.
+func (w *Writer) heedKeys(r *Row, h *Head, before, s *Step) {
+	if h.LastStep == r.Finding {
+		h.noteKey(before)
+	}
+	named := s.KeyRef != 0 || s.Observes() && s.Text != 0
+	stranger := s.Own.Size > before.Own.Size && !w.signers.Census.Special(s.Enrolment)
+	if named && !stranger && s.Clock < h.Keyed {
+		r.spends = true
+		w.postShaking(r.Finding, &s.Claim)
+	}
+	h.noteKey(s)
+}
+
+func (h *Head) noteKey(s *Step) {
+	if s.KeyRef != 0 && s.Observes() {
+		h.Keyed = max(h.Keyed, s.Clock+1)
+	}
+}

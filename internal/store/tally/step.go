@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/standing"
 )
@@ -9,9 +10,10 @@ import (
 // that claim left it. Steps link back, so a reader can go over a finding without
 // its relays, and tell how it stood at any seq.
 type Step struct {
-	standing.Claim // its Run is left 0
-	Text           RunRef
-	Previous       uint64 // the seq of the step before; 0 in the first
+	standing.Claim    // its Run, Report and Key are left 0
+	Text              RunRef
+	ReportRef, KeyRef DigestRef
+	Previous          uint64 // the seq of the step before; 0 in the first
 	Sum
 
 	topic Topic // of a first step that was read from its row
@@ -29,7 +31,7 @@ type Sum struct {
 	Grown uint64
 	// Whether claims that can stand may share a run with those of another enrolment, and whether any is a conclusion.
 	Shared, Conclusions bool
-	// Irregular says that some step is a retraction, a resolve, or a conclusion that needs a walk.
+	// Irregular says that some step is a retraction, a resolve, a conclusion that needs a walk, or a borrowed derivation with a key.
 	Irregular bool
 }
 
@@ -45,34 +47,68 @@ func (s *Step) start(origins lineage.Origins) {
 	if s.Role == standing.Own {
 		now := Moment{s.At, s.Enrolment}
 		s.Own, s.First, s.Last = lineage.One(s.Enrolment), now, now
-		s.flag()
 	}
+	s.flag()
 }
 
-// flag enters in the sum what kind of claim the step is, which can stand.
+// flag enters in the sum what kind of statement the step is. The runs table has no digests, so a report passes for shared.
 func (s *Step) flag() {
-	s.Shared, s.Conclusions, s.Irregular = s.Shared || s.Trace.SeveralRuns(), s.Conclusions || s.Trace != 0, s.Irregular || s.Trace.NeedsWalk()
+	s.Shared = s.Shared || s.Trace.SeveralRuns() || s.ReportRef != 0
+	s.Conclusions = s.Conclusions || s.Trace != 0
+	s.Irregular = s.Irregular || s.Trace.NeedsWalk() || s.Role == standing.Borrowed && s.KeyRef != 0
 }
 
-// aimAt notes what the step needs of the parent of a retraction or a resolve.
-func (s *Step) aimAt(parent *Row) {
+// aim notes what the step needs of the parent of a retraction or a resolve.
+func (s *Step) aim(c *claim.Claim, parent *Row) {
 	switch s.Role {
 	case standing.Retraction:
 		s.Target = parent.Signer
+		if c.ByOwnTime {
+			s.Timed, s.OwnTime, s.Parent = true, c.OwnTime(), parent.Seq
+		}
 	case standing.Reopening:
-		s.Reopens = parent.Seq
+		s.Parent = parent.Seq
 	}
 }
 
-// detail is whichever of Trace, Target and Reopens the step has.
-func (s *Step) detail() uint64 { return uint64(s.Trace) | uint64(s.Target) | s.Reopens }
+// detail is the one number that the step's role needs.
+func (s *Step) detail() uint64 {
+	if s.Role == standing.Reopening {
+		return s.Parent
+	}
+	return uint64(s.Trace) | uint64(s.Target)
+}
+
+func (s *Step) hasExtras() bool { return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 }
+
+func (s *Step) appendExtras(b []byte) []byte {
+	switch {
+	case s.Timed:
+		return appendNumbers(b, s.OwnTime-s.At, s.Seq-s.Parent)
+	case s.hasExtras():
+		return appendNumbers(b, uint64(s.ReportRef), uint64(s.KeyRef))
+	}
+	return b
+}
+
+// setExtras undoes appendExtras, in a step that has its row's fields. n is empty if it has none.
+func (s *Step) setExtras(n []uint64) {
+	s.ReportRef, s.KeyRef = 0, 0
+	switch {
+	case len(n) == 0:
+	case s.Role == standing.Retraction:
+		s.Timed, s.OwnTime, s.Parent = true, s.At+n[0], s.Seq-n[1]
+	default:
+		s.ReportRef, s.KeyRef = DigestRef(n[0]), DigestRef(n[1])
+	}
+}
 
 func setDetail(s *standing.Claim, n uint64) {
 	switch s.Role {
 	case standing.Own:
 		s.Trace = standing.Trace(n)
 	case standing.Reopening:
-		s.Reopens = n
+		s.Parent = n
 	default:
 		s.Target = uint32(n)
 	}
@@ -86,6 +122,7 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 		s.Irregular = true
 		return nil
 	}
+	s.flag()
 	if s.Cited, err = union(before.Cited, origins); err != nil || s.Role != standing.Own {
 		return err
 	}
@@ -104,25 +141,25 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	if before.Own.Size == 0 || now.At > s.Last.At {
 		s.Last = now
 	}
-	s.flag()
 	return nil
 }
 
-// A finding's first step has one more number if it is a conclusion.
-const firstStepNumbers, stepNumbers = 2, 14
+// A finding's first step has one more number if it is a conclusion. Any extras come after the rest.
+const firstStepNumbers, stepNumbers, extraNumbers = 2, 14, 2
 
 // appendStep stores what the step's row cannot tell. For an observation that starts a finding and has no run, that is nothing.
 func (w *Writer) appendStep(s *Step) noteRef {
 	if s.Steps > 1 {
 		return w.endNote(s.appendNumbers(w.scratch[:0]))
 	}
-	if s.Text == 0 && len(w.entry.Parents) == 0 && s.Clock == s.At {
+	if s.Text == 0 && len(w.entry.Parents) == 0 && s.Clock == s.At && !s.hasExtras() {
 		return 0
 	}
+	b := appendNumbers(w.scratch[:0], uint64(s.Text), s.Clock-s.At)
 	if s.Trace != 0 {
-		return w.appendNote(uint64(s.Text), s.Clock-s.At, s.detail())
+		b = appendNumbers(b, s.detail())
 	}
-	return w.appendNote(uint64(s.Text), s.Clock-s.At)
+	return w.endNote(s.appendExtras(b))
 }
 
 // appendNumbers appends what the row of a later step cannot tell.
@@ -131,15 +168,16 @@ func (s *Step) appendNumbers(b []byte) []byte {
 	if s.Own.Size > 0 { // mostly a few bytes, or 0
 		first, last = first^s.At, last^s.At
 	}
-	return appendNumbers(b,
+	return s.appendExtras(appendNumbers(b,
 		uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, s.detail(), s.Steps<<3|bit(s.Conclusions)<<2|bit(s.Shared)<<1|bit(s.Irregular),
 		s.Own.Ref, uint64(s.Own.Size), s.Cited.Ref^s.Own.Ref, uint64(s.Cited.Size), s.Seq-s.Grown,
 		first, uint64(s.First.By), last, uint64(s.Last.By^s.Enrolment),
-	)
+	))
 }
 
 // setNumbers undoes appendNumbers, in a step that has its row's fields.
-func (s *Step) setNumbers(n *[stepNumbers]uint64) {
+func (s *Step) setNumbers(n []uint64) {
+	s.setExtras(n[stepNumbers:])
 	s.Text, s.Clock, s.Previous = RunRef(n[0]), s.At+n[1], s.Seq-n[2]
 	setDetail(&s.Claim, n[3])
 	s.Sum = Sum{
@@ -158,20 +196,29 @@ func (r *Row) claim() standing.Claim {
 
 // StepOf returns the step of a claim that is no Bystander.
 func (ix *Index) StepOf(r *Row) (s Step, err error) {
-	var n [stepNumbers]uint64
-	if !r.Starts() {
-		err = ix.readNote(r.note, n[:])
-	} else if r.note != 0 {
-		err = ix.readNote(r.note, n[:r.noteNumbers()])
+	var room [stepNumbers + extraNumbers]uint64
+	n := room[:r.noteNumbers()]
+	if r.note != 0 {
+		err = ix.readNote(r.note, n)
 	}
-	if s.Claim = r.claim(); !r.Starts() {
-		s.setNumbers(&n)
-		return s, err
+	s.set(r, n)
+	return s, err
+}
+
+// set makes s the step of a row, given the numbers of its note.
+func (s *Step) set(r *Row, n []uint64) {
+	s.Claim = r.claim()
+	if !r.Starts() {
+		s.setNumbers(n)
+		return
 	}
 	s.Text, s.Clock, s.topic = RunRef(n[0]), s.At+n[1], Topic(r.link)
-	setDetail(&s.Claim, n[2])
+	n = n[firstStepNumbers:]
+	if r.Concludes() {
+		s.Trace, n = standing.Trace(n[0]), n[1:]
+	}
+	s.setExtras(n)
 	s.start(r.Origins)
-	return s, err
 }
 
 // Step is StepOf for a seq.

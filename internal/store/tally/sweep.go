@@ -94,14 +94,21 @@ func (s *stretch) readCarried(ix *Index, from, to uint64) ([]Row, error) {
 
 func link(c *standing.Linked, r *Row, notes []byte) (err error) {
 	c.Finding, c.Kind, c.Claim, c.Text, c.Parents = r.Finding, r.Kind, r.claim(), 0, c.Parents[:0]
+	c.Keyed = false
 	if r.note == 0 {
 		return nil
 	}
-	var n [4]uint64
+	var n [stepNumbers + extraNumbers]uint64
 	note, unread := notes[min(r.note.offset(), uint64(len(notes))):], r.noteNumbers()
-	if r.Role != standing.Bystander {
-		note, err = readNumbers(note, n[:min(unread, len(n))])
-		c.Text, c.Clock, unread = n[0], r.At+n[1], unread-min(unread, len(n))
+	if r.extended {
+		var s Step
+		note, err = readNumbers(note, n[:unread])
+		s.set(r, n[:unread])
+		c.Claim, c.Text, c.Keyed, unread = s.Claim, uint64(s.Text), s.KeyRef != 0, 0
+	} else if r.Role != standing.Bystander {
+		const needed = 4
+		note, err = readNumbers(note, n[:min(unread, needed)])
+		c.Text, c.Clock, unread = n[0], r.At+n[1], unread-min(unread, needed)
 		setDetail(&c.Claim, n[3-bit(r.Starts())])
 	}
 	if err != nil || r.Kind == claim.Observe {

@@ -182,6 +182,17 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 			return err
 		}
 	}
+	if r.MayHaveKey() {
+		s, err := ix.StepOf(&r)
+		if err != nil {
+			return err
+		}
+		for _, ref := range []DigestRef{s.ReportRef, s.KeyRef} {
+			if ref != 0 {
+				keep("notes", noteRef(ref).offset(), uint64(1+len(claim.Digest{})))
+			}
+		}
+	}
 	records := make([]uint64, 0, 4)
 	if r.Kind == claim.Derive {
 		records = append(records, r.Origins.Ref, uint64(r.Anchor))

@@ -41,9 +41,9 @@ type Writer struct {
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
-	// Each enrolment's latest run, since an import gives the same one many times. It
+	// Each enrolment's latest run, report and key, since an import gives the same one many times. It
 	// is forgotten at each commit, so that no claim refers to bytes of an earlier generation.
-	lastRuns []storedRun
+	lastRuns [][3]storedRun
 
 	// Scratch space.
 	entry     *Entry
@@ -97,7 +97,9 @@ func (w *Writer) Meta() []byte {
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
 	for i := range w.lastRuns {
-		w.lastRuns[i].text = w.lastRuns[i].text[:0]
+		for j, last := range w.lastRuns[i] {
+			w.lastRuns[i][j].text = last.text[:0]
+		}
 	}
 	return append(b, w.tail...)
 }

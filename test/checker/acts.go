@@ -1,0 +1,56 @@
+package checker
+
+import "slices"
+
+// A report belongs to the act of its run, if the first of the finding's claims to have its name has it as a report. Retracted
+// claims take part, and voided or revoked ones do not. The workload gives each report to one run only, which is no report itself.
+
+// ties has the run of each report that belongs to the act of that.
+type ties map[string]string
+
+// acts is the ties of a finding that have to hold, and those that can.
+type acts struct{ must, may ties }
+
+// needs returns the names that must be unused for a root to be fresh.
+func (t ties) needs(root *claim) []string {
+	return slices.DeleteFunc([]string{root.request.Run, t[root.request.Run]}, func(name string) bool { return name == "" })
+}
+
+// used returns the names that a root uses.
+func (t ties) used(root *claim) []string {
+	if root.request.Report == "" {
+		return t.needs(root)
+	}
+	return append(t.needs(root), root.request.Report)
+}
+
+func (v view) actsOf(f *finding) acts {
+	a, decided, untied := acts{ties{}, ties{}}, map[string]bool{}, map[string]bool{}
+	may := func(c *claim) bool { return v.mayCount(c.agent) && !v.mustBeVoided(c) }
+	must := func(c *claim) bool { return v.mustCount(c.agent) && !v.mayBeVoided(c) }
+	for _, c := range f.claims {
+		if len(c.runs) == 0 || len(c.runs) > maxRuns || !v.mayHold(c) || !may(c) {
+			continue
+		}
+		roots := where(c.roots, may)
+		for _, root := range roots {
+			if run := root.request.Run; !decided[run] {
+				untied[run] = true
+			}
+			if report := root.request.Report; report != "" && !decided[report] {
+				a.may[report] = root.request.Run
+			}
+		}
+		for _, root := range roots {
+			if v.mustReflect(c) && must(c) && must(root) {
+				decided[root.request.Run], decided[root.request.Report] = true, true
+			}
+		}
+	}
+	for report, run := range a.may {
+		if decided[report] && !untied[report] {
+			a.must[report] = run
+		}
+	}
+	return a
+}
