@@ -13,11 +13,12 @@ import (
 
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // withOneFullDisk starts a lab of three that holds 100 old claims and 20 young ones, and leaves the first node no room.
-func withOneFullDisk(t *testing.T) (l *lab.Lab, free func()) {
-	l = lab.New(t, lab.Plan{Nodes: 3})
+func withOneFullDisk(t *testing.T, binary string) (l *lab.Lab, free func()) {
+	l = lab.New(t, lab.Plan{Nodes: 3, Binary: binary})
 	fill, free := l.SmallDisk(0, 48<<20)
 	l.Start(l.All()...)
 	l.AwaitReady(l.All()...)
@@ -66,7 +67,7 @@ func wantClaimsFor(t *testing.T, l *lab.Lab, d time.Duration, claims int) {
 func TestAFullDiskShortensNoGrace(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, free := withOneFullDisk(t)
+		l, free := withOneFullDisk(t, lab.Binary(t))
 		retain(l, time.Hour, "--claims", "10")
 		wantClaimsFor(t, l, 3*time.Second, 120)
 		free()
@@ -79,7 +80,7 @@ func TestAFullDiskShortensNoGrace(t *testing.T) {
 func TestNowFreesAFullDiskForGood(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, _ := withOneFullDisk(t)
+		l, _ := withOneFullDisk(t, lab.Binary(t))
 		awaitFull(agentOf(t, l, 1, 0), 1)
 		said := string(l.Administer(1, "retain", "--claims", "10", "--step", "1s", "--yes"))
 		if !strings.Contains(said, "full on "+l.Nodes[0].Name+",") || !strings.Contains(said, "--now") {
@@ -104,7 +105,7 @@ func TestNowFreesAFullDiskForGood(t *testing.T) {
 func TestAShorterGraceEndsAWaitThatBeganUnderALongOne(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, _ := withOneFullDisk(t)
+		l, _ := withOneFullDisk(t, lab.Binary(t))
 		retain(l, time.Hour, "--claims", "10")
 		time.Sleep(2 * time.Second)
 		retain(l, 24*time.Hour)
@@ -156,5 +157,44 @@ func TestALabThatItsAgentsHaveFilledAnswersReadsAndNeedsNoGrace(t *testing.T) {
 		awaitClaims(l, 20)
 		awaitFull(agentOf(t, l, 0, 0), 0)
 		agentOf(t, l, 0, 0).publish(observation("after"))
+	})
+}
+
+// The last release cuts at once if a disk is full, and its other nodes follow and hide what they drop.
+func TestAFullNodeOfTheLastReleaseMakesThisOneLoseNothing(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l, free := withOneFullDisk(t, lab.ReleasedBinary(t))
+		released := l.Binary
+		upgrade := func(node int) {
+			l.Stop(node)
+			l.Binary = lab.Binary(t)
+			l.Start(node)
+		}
+		holding := func(claims int) func(httpapi.Status) bool {
+			return func(s httpapi.Status) bool { return s.Claims == claims && s.State == httpapi.Ready }
+		}
+		upgrade(2)
+		l.AwaitReady(2)
+		retain(l, time.Hour, "--claims", "10")
+		l.Await("at the forced cut", holding(20), 0, 1)
+		upgrade(1) // which has hidden claims
+		l.Await("with every claim", holding(120), 1, 2)
+		agentOf(t, l, 2, 0).publish(observation("meanwhile"))
+		time.Sleep(coverageExpires)
+		l.Await("with every claim still", holding(121), 1, 2)
+		free()
+		l.Administer(1, "retain", "--all")
+		awaitClaims(l, 121)
+
+		// The last release takes a policy that is signed with --now, and follows the nodes that know what that means.
+		l.Stop(2)
+		l.Binary = released
+		l.Start(2)
+		l.Binary = lab.Binary(t)
+		awaitWhole(l)
+		retain(l, time.Hour, "--claims", "10", "--now")
+		awaitClaims(l, 21)
 	})
 }
