@@ -27,25 +27,38 @@ const (
 	probeName = "probe.tmp"
 	// probeBytes is more than the writer appends at once.
 	probeBytes = 2 << 20
+	// noRoom is too little for one large claim.
+	noRoom = 64 << 10
 )
 
 // Full reports whether the disk has no room for publishes. It never waits.
 func (s *Store) Full() bool { return s.health.crowded.Load() || s.Unwritable() == ErrFull }
 
-// measureRoom reports whether the disk is crowded. One that cannot say how much is free is not.
+// measureRoom reports whether the disk is crowded.
 func (h *health) measureRoom() (crowded bool) {
-	if reserve := h.reserveWanted(); reserve > 0 {
-		free, err := h.fs.Free(h.dir)
-		crowded = err == nil && free < uint64(reserve+probeBytes)
-	}
+	crowded = h.hasUnder(h.reserveWanted() + probeBytes)
 	h.crowded.Store(crowded)
 	return crowded
 }
 
-// watchRoom keeps Full true to the disk while nothing is published.
+// hasUnder reports whether less than some room is free. It is false for a store that is too small for a reserve, and a disk that cannot say.
+func (h *health) hasUnder(bytes int64) bool {
+	if h.reserveWanted() == 0 {
+		return false
+	}
+	free, err := h.fs.Free(h.dir)
+	return err == nil && free < uint64(bytes)
+}
+
+// watchRoom keeps Full true to the disk while nothing is published here. A lab in which all are Full loses a policy's grace,
+// so a store that takes no claims becomes so only if it has next to no room.
 func (h *health) watchRoom(ctx context.Context) {
-	for pause.For(ctx, time.Second) == nil {
-		h.measureRoom()
+	for was := h.logBytes(); pause.For(ctx, time.Second) == nil; {
+		now := h.logBytes()
+		if now != was || h.crowded.Load() || h.hasUnder(noRoom) {
+			h.measureRoom()
+		}
+		was = now
 	}
 }
 

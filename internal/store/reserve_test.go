@@ -4,6 +4,8 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
@@ -39,4 +41,21 @@ func TestPublishesAreRefusedBeforePeersClaims(t *testing.T) {
 	must(t, s.Sync())
 	fs.SetCapacity(1 << 40)
 	w.equal("with room, a publish and Full", []any{publish(), s.Full()}, []any{nil, false})
+}
+
+func TestAStoreThatTakesNoClaimsIsFullOnlyWithNoRoomAtAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, fs := newWorld(t, 1, 5), disktest.New()
+		s := w.tightStore(fs, 1<<30)
+		fullWith := func(free int64) bool {
+			time.Sleep(2 * time.Second)
+			fs.SetCapacity(fs.Used() + free)
+			time.Sleep(2 * time.Second)
+			return s.Full()
+		}
+		w.equal("with a little room, none, and much", []bool{fullWith(1 << 20), fullWith(0), fullWith(1 << 30)}, []bool{false, true, false})
+		fullWith(1 << 20)
+		ingest(t, s, w.loners(1, 10)...)
+		w.equal("with a little, after a peer's claim", fullWith(1<<20), true)
+	})
 }
