@@ -49,6 +49,8 @@ type Request struct {
 	About      []string   `json:"about,omitempty" doc:"Observations and derivations: up to 16 ids of claims that it concerns but does not rest on. They need not be held, and affect no count."`
 	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join. In a resolve, in place of parents."`
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
+	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
+	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is withdrawn, so is this one."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
 	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict."`
@@ -82,6 +84,8 @@ type Claim struct {
 	Confidence  *float64    `json:"confidence,omitempty"`
 	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
 	Run         string      `json:"run,omitempty" doc:"The source's."`
+	Report      string      `json:"report,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
+	Key         string      `json:"key,omitempty" doc:"The source's, in the same form."`
 	About       []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
 	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn."`
 	WithdrawnBy Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`

@@ -145,7 +145,7 @@ func (r Request) pinned(now time.Time) (Request, *Problem) {
 	if r.At.IsZero() && r.DefaultAt.IsZero() {
 		r.DefaultAt = now.UTC().Truncate(time.Microsecond)
 	}
-	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"run", r.Run}}
+	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"run", r.Run}, {"report", r.Report}, {"key", r.Key}}
 	for _, e := range r.Evidence {
 		texts = append(texts, [2]string{"evidence", e.URI})
 	}

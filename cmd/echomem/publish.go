@@ -43,6 +43,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 	}
 	if kind == client.Observe {
 		flags.StringVar(&p.request.Run, "run", "", "the act of observing that this reports, such as a job's id; copies of one run count once")
+		flags.StringVar(&p.request.Report, "report", "", "with --run: which of its reports this is, such as a file's hash; whoever gives that as a run has a copy")
 	} else {
 		flags.BoolVar(&p.allowPending, "allow-pending", false, "if the node lacks a parent, let the claim wait there for it")
 	}
@@ -53,6 +54,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		cmd.MarkFlagsMutuallyExclusive("body", "body-file")
 	}
 	if states {
+		flags.StringVar(&p.request.Key, "key", "", "a name for what this says; once a claim of yours with that key, run or report is withdrawn, it stays so")
 		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
 		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
 		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")

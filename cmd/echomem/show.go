@@ -154,6 +154,8 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field(withdrawnText(c.WithdrawnBy), mark(c.Retracted, "its source counts in no finding: "+c.WithdrawnBy.Meaning()))
 	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))
 	table.Field("run", c.Run)
+	table.Field("report", c.Report)
+	table.Field("key", c.Key)
 	table.Field("parents", c.Parents...)
 	table.Field("about", c.About...)
 	if c.Kind == client.Relay && c.Source != "" {

@@ -16,7 +16,7 @@ func claimOf(r *store.Resolved) client.Claim {
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
 		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
 		Drop: r.Drop.Strings(), Run: r.Run, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
-		Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
+		Report: r.Report.String(), Key: r.Key.String(), Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
 	}
 	if r.AcceptedAt != 0 {
 		c.AcceptedAt = timeOf(r.AcceptedAt)

@@ -49,6 +49,8 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 		o.texts("drop", c.Drop)
 	}
 	o.textIfAny("run", c.Run)
+	o.textIfAny("report", c.Report)
+	o.textIfAny("key", c.Key)
 	if len(c.About) > 0 {
 		o.texts("about", c.About)
 	}

@@ -19,6 +19,8 @@ type request struct {
 	About      []string          `json:"about"`
 	Finding    *string           `json:"finding"`
 	Run        *string           `json:"run"`
+	Report     string            `json:"report"`
+	Key        string            `json:"key"`
 	Subject    *string           `json:"subject"`
 	Verdict    *string           `json:"verdict"`
 	Body       *string           `json:"body"`
@@ -39,7 +41,7 @@ func draftOf(data []byte, now time.Time) publish.Draft {
 		d.Finding = new(claim.FindingID)
 		*d.Finding, d.Err = parseFindingID("finding", *r.Finding)
 	}
-	d.Dated, d.Timing = r.At != nil, r.timing
+	d.Dated, d.Timing, d.ReportName = r.At != nil, r.timing, r.Report
 	return d
 }
 
@@ -59,6 +61,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 		return c, err
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
+	c.Report, c.Key = claim.DigestOf(r.Report), claim.DigestOf(r.Key)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
 		return c, err
 	}
@@ -99,6 +102,14 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 		return invalid("finding", "stands in place of a resolve's parent, so give one or the other")
 	case r.Finding != nil && (r.Subject != nil || r.Verdict != nil):
 		return invalid("finding", "stands in place of subject and verdict, so leave them out")
+	case r.Report != "" && orEmpty(r.Run) == "":
+		return invalid("report", "names a report of an observation's run, so give run too")
+	case r.Key != "" && !kind.States():
+		return invalid("key", "only an observation or a derivation has one")
+	case len(r.Report) > claim.MaxRun:
+		return invalid("report", "is %d bytes; the limit is %d", len(r.Report), claim.MaxRun)
+	case len(r.Key) > claim.MaxRun:
+		return invalid("key", "is %d bytes; the limit is %d", len(r.Key), claim.MaxRun)
 	case kind != claim.Relay:
 		return nil
 	case r.Subject != nil:

@@ -38,6 +38,8 @@ type observeInput struct {
 	Body       string     `json:"body,omitempty" jsonschema:"What you did and saw."`
 	About      []string   `json:"about,omitempty" jsonschema:"The ids of up to 16 claims that your work concerns, such as the bug that you tested a patch for. They affect no count."`
 	Run        string     `json:"run,omitempty" jsonschema:"If others may report the same job or report: its id or hash. All who give one run count once."`
+	Report     string     `json:"report,omitempty" jsonschema:"With run, if that job made several reports: this one's hash."`
+	Key        string     `json:"key,omitempty" jsonschema:"If you may send this again unchanged, as from a saved file: a name for it. Once you retract it, it then stays retracted."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
 
@@ -55,6 +57,7 @@ type deriveInput struct {
 	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you conclude."`
 	Body       string     `json:"body,omitempty" jsonschema:"Your reasoning. Required if there is no verdict."`
 	Evidence   []evidence `json:"evidence,omitempty"`
+	Key        string     `json:"key,omitempty" jsonschema:"If you may send this again unchanged, as from a saved file: a name for it. Once you retract it, it then stays retracted."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
 
@@ -85,7 +88,7 @@ type publishAnswer struct {
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
-		About: in.About, Finding: in.Finding, Run: in.Run, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Run: in.Run, Report: in.Report, Key: in.Key, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {
@@ -94,7 +97,7 @@ func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error
 
 func (s *server) derive(ctx context.Context, in deriveInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Derive, Parents: in.Parents, Subject: in.Subject, Verdict: in.Verdict,
-		About: in.About, Finding: in.Finding, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Key: in.Key, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) retract(ctx context.Context, in retractInput) (publishAnswer, error) {

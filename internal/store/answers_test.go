@@ -133,7 +133,7 @@ func (w *world) checkRoots(s *Store, o *oracle) {
 		}
 		for root := range rootsB {
 			for other := range rootsA {
-				if !rootsA[root] && root.Run != "" && root.Run == other.Run {
+				if !rootsA[root] && root.Run != "" && (root.Run == other.Run || runOf(root) == other.Report) {
 					want.Copied++
 					break
 				}

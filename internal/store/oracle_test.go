@@ -381,7 +381,7 @@ func (o *oracle) resolve(m *made) Resolved {
 		ID: m.id, Block: m.block, Kind: m.Kind, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
 		Parents: m.Parents, Drop: m.Drop, Source: source.id, Hops: len(relays), AssertedBy: source.by.Origin,
 		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawnBy(source) != "", Subject: f.Subject, Verdict: f.Verdict,
-		Body: source.Body, Run: source.Run, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
+		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
 	}
 	if source != m {

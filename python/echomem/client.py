@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Sequence
+from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import compress, count
 from typing import Any, Literal, Self, TypeVar
@@ -73,6 +74,8 @@ class Client:
         *,
         finding: str | None = None,
         run: str | None = None,
+        report: str | None = None,
+        key: str | None = None,
         about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
@@ -83,10 +86,12 @@ class Client:
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
         `about` names claims that it concerns, such as the bug whose patch was tested.
+        See `Request` for `report` and `key`.
         """
-        return self.publish(
-            Request("observe", subject, verdict, body, (), evidence, confidence, (), at, finding, run, about)
+        request = Request(
+            "observe", subject, verdict, body, (), evidence, confidence, (), at, finding, run, about
         )
+        return self.publish(replace(request, report=report, key=key))
 
     def relay(
         self,
@@ -106,6 +111,7 @@ class Client:
         verdict: str | None = None,
         *,
         finding: str | None = None,
+        key: str | None = None,
         about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
@@ -129,6 +135,7 @@ class Client:
                 at=at,
                 finding=finding,
                 about=about,
+                key=key,
             )
         )
 

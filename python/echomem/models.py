@@ -60,6 +60,10 @@ class Request:
     about: Sequence[str] = ()
     default_at: datetime | None = None
     """Without `at`: the time to take as now. Set it to repeat a publish that failed as the same claim."""
+    report: str | None = None
+    """With `run`: which of its reports this is. Whoever gives that as a run has a copy."""
+    key: str | None = None
+    """If the agent's earlier claim with this key, run or report is withdrawn, so is this one."""
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -82,6 +86,8 @@ class Request:
             "drop": list(self.drop) or None,
             "finding": self.finding,
             "run": self.run,
+            "report": self.report,
+            "key": self.key,
             "about": list(self.about) or None,
             "at" if self.at else "default_at": format_time(self.at or self.default_at or now),
         }
@@ -139,6 +145,8 @@ class Claim(View):
     stands: bool | None = None
     reason: Reason | None = None
     why: str = ""
+    report: str | None = None
+    key: str | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -101,6 +101,14 @@ class RealNode(unittest.TestCase):
             (why.count, why.witnesses[0].run, why.uncounted[0].copy_of), (1, "job-7", first.agent)
         )
 
+    def test_a_report_has_copies_and_a_key_stays_withdrawn(self):
+        first = self.ann.observe(self.subject, "v", run="job-7", report="abc", key="job-7")
+        self.assertEqual(first.report, "ba7816bf8f01cfea414140de5dae2223")
+        self.assertEqual(self.bob.observe(self.subject, "v", run="abc").reason, "copied")
+        self.ann.retract(first.id)
+        again = self.ann.observe(self.subject, "v", key="abc")
+        self.assertEqual((again.id, again.retracted, again.key), (first.id, True, first.key))
+
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
         again = self.bob.observe(self.subject, "old", at=old.at + timedelta(seconds=1))

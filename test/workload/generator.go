@@ -69,8 +69,10 @@ type generator struct {
 	rng    *rand.Rand
 	prefix string // of every subject, so that runs on one lab make separate findings
 	onTime bool   // no more backdating
-	made   int
-	lastAt history.Time
+	// version6 says that the lab takes reports and keys.
+	version6 bool
+	made     int
+	lastAt   history.Time
 
 	recent   memory     // from all nodes, pending claims too
 	held     []memory   // by node: claims that it showed as accepted
@@ -140,6 +142,7 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 	if g.Withdrawals {
 		g.nameRun(&request)
 		g.mention(&request)
+		g.nameReportAndKey(&request)
 	}
 	c.subject, c.verdict = cmp.Or(request.Subject, c.subject), request.Verdict
 	return request, c

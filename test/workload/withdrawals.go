@@ -80,6 +80,24 @@ func (g *generator) nameRun(request *httpapi.Request) {
 	}
 }
 
+// nameReportAndKey makes some runs' claims those of imports: of a job's file under the job's name, or of a copy of that file.
+// It gives those, and some other statements, keys. Each file is of one job only, which the checker relies on.
+func (g *generator) nameReportAndKey(request *httpapi.Request) {
+	if !g.version6 || request.Subject == "" {
+		return
+	}
+	file := request.Run + "/file-" + strconv.Itoa(g.made%2)
+	switch roll := g.made / 2 % 8; {
+	case request.Run == "" && roll < 2:
+		request.Key = "line-" + strconv.Itoa(g.made%2)
+	case request.Run == "":
+	case roll < 2:
+		request.Report, request.Key = file, request.Run
+	case roll < 4:
+		request.Run, request.Key = file, file
+	}
+}
+
 // mention gives some statements ids that they are about, now and then one that nobody has.
 func (g *generator) mention(request *httpapi.Request) {
 	if request.Subject == "" || len(g.old) == 0 || g.rng.IntN(10) > 0 {

@@ -81,6 +81,7 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	}
 	statuses := Statuses(context.Background(), config.Nodes, 0)
 	recorder.Record(history.Event{Op: history.Began, Start: began, End: history.Now(), Statuses: statuses})
+	r.generator.version6 = slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= httpapi.Version6 })
 	followed := without(config.Nodes, config.Unfollowed)
 	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, recorder)
 	var publishing bursts
@@ -189,7 +190,9 @@ func (r *Run) publish(ctx context.Context, t turn) {
 		var shown httpapi.Claim
 		e := r.call(t, history.Event{Op: history.Publish, Request: &request, Defaulted: late}, path, &shown)
 		again := t.rng.IntN(2) == 0 && e.Code != http.StatusForbidden
-		if e.Code/100 == 2 {
+		if e.Code/100 == 2 && request.Key != "" && !sameTime(shown.At, request.At) {
+			e.Op, e.Claims = history.Repeat, []httpapi.Claim{shown}
+		} else if e.Code/100 == 2 {
 			e.Claims, again = []httpapi.Claim{shown}, t.rng.IntN(200) == 0
 			if c.id = shown.ID; c.weight > 0 {
 				r.locked(func(g *generator) { g.acknowledged(c, request.Kind, shown.Status) })
@@ -200,6 +203,12 @@ func (r *Run) publish(ctx context.Context, t turn) {
 			return
 		}
 	}
+}
+
+func sameTime(a, b string) bool {
+	first, _ := time.Parse(time.RFC3339Nano, a)
+	second, _ := time.Parse(time.RFC3339Nano, b)
+	return first.Equal(second)
 }
 
 // call makes the event's call, a POST if it has a request, and fills in the outcome.

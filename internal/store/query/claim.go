@@ -45,6 +45,7 @@ type Resolved struct {
 	CopyOf Original // if it is Copied
 
 	Subject, Verdict, Body, Run string
+	Report, Key                 claim.Digest
 	Evidence                    []claim.Evidence
 	Confidence                  *uint16
 	Withheld                    bool // Body or Evidence is left out
@@ -116,6 +117,7 @@ func (v *view) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
+	r.Report, r.Key = source.Report, source.Key
 	if !h.BodyDropped {
 		r.Body = source.Body
 	}

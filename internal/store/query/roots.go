@@ -55,23 +55,23 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 	})
 }
 
-// copiedRuns counts the roots beneath b alone whose run a root of a has too.
+// copiedRuns counts the roots beneath b alone whose run a root of a has too, as its run or its report.
 func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
-	ofA := map[string]bool{}
-	if err := v.eachRun(sweep.Roots(), func(run []byte) { ofA[string(run)] = true }); err != nil || len(ofA) == 0 {
+	var names runNames
+	ofA := map[uint32]bool{}
+	if err := v.eachRun(sweep.Roots(), &names, func(c *standing.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil || len(ofA) == 0 {
 		return 0, err
 	}
-	err = v.eachRun(sweep.OnlyB(), func(run []byte) {
-		if ofA[string(run)] {
+	err = v.eachRun(sweep.OnlyB(), &names, func(c *standing.Claim) {
+		if ofA[c.Run] {
 			copied++
 		}
 	})
 	return copied, err
 }
 
-// eachRun calls fn with the run of each root that has one.
-func (v *view) eachRun(roots iter.Seq[uint64], fn func(run []byte)) error {
-	var text tally.RunText
+// eachRun calls fn with each root that has a run.
+func (v *view) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*standing.Claim)) error {
 	read := 0
 	for seq := range roots {
 		read++
@@ -79,17 +79,14 @@ func (v *view) eachRun(roots iter.Seq[uint64], fn func(run []byte)) error {
 		if err = cmp.Or(err, v.pace(read)); err != nil {
 			return err
 		}
-		ref, err := v.ix.RunOf(&root)
-		if err != nil {
-			return err
-		} else if ref == 0 {
+		if !root.HasRun() {
 			continue
 		}
-		run, err := v.ix.Run(ref, &text)
+		c, err := names.claimOf(v, &root)
 		if err != nil {
 			return err
 		}
-		fn(run)
+		fn(&c)
 	}
 	return nil
 }

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/publish"
+)
+
+func (n *testNode) atLevel3() *testNode {
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(publish.Version6Level))))
+	return n
+}
+
+func fromFile(run, report string) client.Request {
+	return client.Request{Kind: client.Observe, Subject: "s", Verdict: "bad", Run: run, Report: report, Key: run}
+}
+
+func TestAClaimShowsItsReportAndItsKeyAsDigests(t *testing.T) {
+	n := newTestNode(t).atLevel3()
+	named := n.publish(n.ann, fromFile("job", "abc"))
+	const abc = "ba7816bf8f01cfea414140de5dae2223" // the start of a well-known SHA-256
+	wantFields(t, n.get("/v1/claims/"+n.publish(n.bob, relay(named.ID)).ID), 200, `{"run":"job","report":"`+abc+`"}`)
+	copied := n.publish(n.bob, fromFile("abc", ""))
+	equal(t, "a copy of the report", fmt.Sprint(copied.Key, " ", copied.Reason), abc+" copied")
+
+	must(n.ann.Retract(t.Context(), named.ID, ""))
+	again := n.publish(n.ann, fromFile("abc", ""))
+	equal(t, "a repeat", fmt.Sprint(again.ID, again.Retracted, strings.Contains(again.Why, "new key")), fmt.Sprint(named.ID, true, true))
+}
+
+func TestAReportAndAKeyAreCheckedAlikeAtEachLevel(t *testing.T) {
+	for _, n := range []*testNode{newTestNode(t), newTestNode(t).atLevel3()} {
+		long, passed := strings.Repeat("x", 257), relay(absentID(1))
+		passed.Key = "k"
+		for field, requests := range map[string][]client.Request{"report": {fromFile("", "r"), fromFile("job", long)}, "key": {passed, fromFile(long, "")}} {
+			for _, r := range requests {
+				wantProblem(t, n.post("/v1/claims", toJSON(r)), 422, field)
+			}
+		}
+	}
+}
+
+func TestBelowItsLevelNoBlockOfVersion6IsSignedOrImported(t *testing.T) {
+	n := newTestNode(t)
+	named := n.publish(n.ann, fromFile("job", "abc"))
+	equal(t, "a copy of the report", n.publish(n.bob, fromFile("abc", "")).Reason, client.Copied)
+	must(n.ann.Retract(t.Context(), named.ID, ""))
+	n.atLevel3().publish(n.cat, fromFile("other", ""))
+
+	var statuses []client.ClaimStatus
+	for _, result := range n.restartOn(disktest.New()).importText(strings.Join(n.exportLines(), "\n")) {
+		statuses = append(statuses, result.Status)
+	}
+	equal(t, "an import", fmt.Sprint(statuses), "[accepted accepted accepted accepted refused]")
+}
