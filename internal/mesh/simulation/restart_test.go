@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -45,9 +46,21 @@ func TestAnyMajorityRestartsAndNoFewer(t *testing.T) {
 			w := running(t, setup{nodes: nodes, rate: 10})
 			each(w.all, (*node).kill)
 			majority := w.sample(nodes/2 + 1)
+			var away []int32 // the last claims may have both copies on the nodes that stay stopped
+			for c := w.settled; int(c) < len(w.claims); c++ {
+				if w.claims[c].stored && !slices.ContainsFunc(majority, func(n *node) bool { return n.store.holds(c) }) {
+					away, w.claims[c].stored = append(away, c), false
+				}
+			}
 			each(majority[1:], (*node).start)
 			w.keepRefusing("majority", majority[1:]...)
 			majority[0].start()
+			w.within(10*time.Second, "ready", w.allReady)
+			w.converge(time.Second)
+			for _, c := range away {
+				w.claims[c].stored = true
+			}
+			w.startAll(time.Second)
 			w.within(10*time.Second, "ready", w.allReady)
 			w.converge(time.Second)
 		})
