@@ -50,11 +50,16 @@ func (p *peer) give(r *Request) bool {
 	return slices.Contains(r.given, p)
 }
 
+// justAsked reports whether p's open question is under half its usual time old. Two that went together would share no more than one does.
+func (c *Copies) justAsked(p *peer) bool {
+	return len(p.asked) > 0 && !c.links.Due(p.askedAt+min(p.usual/2, groupGap))
+}
+
 // askWaiting asks about all that is waiting, in one message. The blocks are read from the store if a publish has not
 // brought them, or a peer has lacked them. A handover first asks without, since the peer may have much of it.
 func (c *Copies) askWaiting(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
-	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading {
+	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading || c.justAsked(p) {
 		if len(p.unsent) > 0 && p.link.Open() && !p.reading && !p.link.Writing() {
 			c.links.Send(p.link, &wire.Confirm{Unasked: true, Cut: p.cut, Blocks: p.unsent}, nil)
 			p.unsent = nil
