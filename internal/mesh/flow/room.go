@@ -60,6 +60,9 @@ func (g *Gate) size() float64 {
 func (g *Gate) follow(share Share, own Abroad) {
 	now := g.links.Now()
 	elapsed := now - g.advancedAt
+	if share.Wider > 0 && g.share.Wider == 0 { // a heal has begun, whose long trips must not pass for more of the last overload
+		g.refusedAt = 0
+	}
 	g.advancedAt, g.share, g.abroad, g.lab = now, share, own.Claims, own.Lab
 	g.open = min(max(g.open, ajar)*math.Exp(elapsed.Seconds()/opening.Seconds()), wideOpen)
 	if share.All < 1 {
