@@ -11,7 +11,8 @@ const (
 	// The window holds a span's worth of claims, at the rate at which they have come back over about the last memory.
 	// The span is a wave and a little more, or one and a half of the least trip.
 	leastSpan, memory = 230 * time.Millisecond, 1200 * time.Millisecond
-	// While nothing is refused it holds three times as many, and the node's part of labBurst: an equal one, or as large as its part of the last span's claims.
+	// While nothing is refused it holds three times as many, and the node's equal part of labBurst. A node that has sent far more
+	// than its part of the last span's claims may use the others' parts too.
 	labBurst, leastBurst, mostBurst = 256, 2, 64
 	// A window that has been narrowed opens by a factor of e with each opening, from ajar.
 	opening, ajar, wideOpen = 200 * time.Millisecond, 0.3, 1e6
@@ -50,10 +51,12 @@ func (g *Gate) size() float64 {
 	if g.Refusing() || g.share.Refused && g.share.Overloaded {
 		return 0.5 + span*max(g.rate, float64(g.lab)/nodes)
 	}
+	part := min(max(leastBurst, labBurst/nodes), mostBurst)
 	if g.share.Forming { // claims come back quickly through the scraps of a tree, which says nothing of the lab
-		return min(max(leastBurst, labBurst/nodes), mostBurst)
+		return part
 	}
-	return min(max(leastBurst, labBurst*max(1/nodes, g.ownLately/(1+g.labLately))), mostBurst) + 3*span*g.rate
+	unused := labBurst * max(0, g.ownLately/(1+g.labLately)-2/nodes)
+	return part + unused + 3*span*g.rate
 }
 
 // follow brings the figures up to date.

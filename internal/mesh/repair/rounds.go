@@ -192,5 +192,6 @@ func (r *Rounds) watchForHeal(healing bool) {
 	}
 	if stale > 1 && 4*stale >= t.Roster().Len() {
 		r.repair.seek()
+		r.repair.search.large = !r.repair.options.NoTree
 	}
 }

@@ -230,3 +230,20 @@ func TestSmallBacklogsOfSlowPullersDoNotQueue(t *testing.T) {
 	w.split(func(from, to int) bool { return from != hub.rank && to != hub.rank })
 	w.within(40*time.Second, "agreed", w.agreeOn(claims))
 }
+
+// Each branch takes a frame every 2 s, as on a line of 1 Mbit/s, and needs 33 s by itself.
+func TestLargeBacklogsOfSlowPullersDoNotQueue(t *testing.T) {
+	t.Parallel()
+	const claims = 6000
+	w := running(t, setup{nodes: 12})
+	hub := w.all[0]
+	w.delay = func(int, int) time.Duration { return 100 * time.Millisecond }
+	w.split(func(from, to int) bool { return from != to })
+	w.run(8 * time.Second)
+	w.keep(hub, claims)
+	for _, n := range w.all[1:] {
+		n.perBlock = 33 * time.Second / claims
+	}
+	w.split(func(from, to int) bool { return from != hub.rank && to != hub.rank })
+	w.within(60*time.Second, "agreed", w.agreeOn(claims))
+}
