@@ -2,7 +2,7 @@
 //
 // A call is retried when the node cannot be reached, or refuses for load, state
 // or space. Retrying a publish is safe because the client pins the claim's time
-// first, so every attempt names the same claim. Ids are plain strings.
+// first, by the node's clock, so every attempt names the same claim. Ids are plain strings.
 package client
 
 import (
@@ -43,6 +43,7 @@ type Client struct {
 	stale         bool
 	refuseMissing bool
 	onView        func(View)
+	clock         *lastComparison
 }
 
 // Option changes how a Client behaves.
@@ -94,6 +95,7 @@ func New(api, token string, options ...Option) *Client {
 		authorization: "Bearer " + token,
 		http:          defaultHTTP,
 		retryFor:      DefaultRetryFor,
+		clock:         new(lastComparison),
 	}
 	return c.With(options...)
 }

@@ -18,10 +18,13 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// scripted answers the nth request with the nth handler.
+// scripted answers the nth request with the nth handler. It gives no time.
 func scripted(t *testing.T, script ...http.HandlerFunc) *client.Client {
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/healthz" {
+			return
+		}
 		n := int(calls.Add(1))
 		if n > len(script) {
 			t.Errorf("request %d was not expected", n)

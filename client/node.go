@@ -131,21 +131,6 @@ func (c *Client) StatusBefore(ctx context.Context, before time.Time) (Status, er
 	return get[Status](ctx, c, "/v1/status", params{}.time("before", before))
 }
 
-// clockTolerance is how far a machine's clock may be from the lab's time and still be taken as right.
-const clockTolerance = 5 * time.Second
-
-// ClockAhead returns how far this machine's clock is ahead of the time by which the node dates claims, or 0 if
-// it is within 5 s. Take it off a time that is worked out from this clock, such as "an hour ago".
-func (c *Client) ClockAhead(ctx context.Context) (time.Duration, error) {
-	asked := time.Now()
-	status, err := c.Status(ctx)
-	least, most := asked.Sub(status.LabTime), time.Since(status.LabTime) // the node read its clock in between
-	if status.LabTime.IsZero() || least <= clockTolerance && most >= -clockTolerance {
-		return 0, err
-	}
-	return least, err
-}
-
 // Roster lists the nodes of the lab.
 func (c *Client) Roster(ctx context.Context) (Roster, error) {
 	return get[Roster](ctx, c, "/v1/roster", nil)

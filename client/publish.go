@@ -16,11 +16,17 @@ import (
 
 // Publish signs and publishes one claim. The reply's Status says what is
 // promised: Stored, Local or Pending. After an error the claim may or may not
-// exist; to try again later without making a second one, set DefaultAt yourself.
+// exist; to try again later without making a second one, set DefaultAt yourself, from Now.
 func (c *Client) Publish(ctx context.Context, r Request) (Claim, error) {
-	r, unfit := r.pinned(time.Now())
-	if unfit != nil {
+	if _, unfit := r.pinned(time.Time{}); unfit != nil {
 		return Claim{}, errors.New(unfit.Detail)
+	}
+	if r.undated() {
+		now, err := c.Now(ctx)
+		if err != nil {
+			return Claim{}, err
+		}
+		r.DefaultAt = now.Truncate(time.Microsecond)
 	}
 	return post[Claim](ctx, c, "/v1/claims", c.publishParams(), r)
 }
@@ -43,7 +49,10 @@ func (c *Client) Resolve(ctx context.Context, id, how string) (Claim, error) {
 // PublishBatch publishes up to MaxBatch claims, and answers for each in order.
 // A bad item is refused alone.
 func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result, error) {
-	now := time.Now()
+	now, err := c.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
 	results := make([]Result, len(requests))
 	sent := make([]Request, 0, len(requests))
 	for i, r := range requests {
@@ -71,12 +80,17 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 // PublishBatchJSON is PublishBatch for requests that are already JSON, such as
 // the lines of a file, so that the node judges them as they were written.
 func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
-	return publishBatch(ctx, c, PinJSON(requests))
+	now, err := c.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return publishBatch(ctx, c, pinAll(requests, now))
 }
 
-// PinJSON gives a default_at to each request that has no time. The result names the same claims however often it is published.
-func PinJSON(requests []json.RawMessage) []json.RawMessage {
-	now := time.Now().UTC()
+// PinJSON gives a default_at, by this machine's clock, to each request that has no time. The result names the same claims however often it is published.
+func PinJSON(requests []json.RawMessage) []json.RawMessage { return pinAll(requests, time.Now().UTC()) }
+
+func pinAll(requests []json.RawMessage, now time.Time) []json.RawMessage {
 	pinned := make([]json.RawMessage, len(requests))
 	for i, r := range requests {
 		pinned[i] = PinJSONAt(r, itemTime(now, i))
@@ -139,10 +153,12 @@ func (c *Client) publishParams() params {
 	return nil
 }
 
+func (r Request) undated() bool { return r.At.IsZero() && r.DefaultAt.IsZero() }
+
 // pinned fixes the request's time. It refuses what JSON cannot carry: text that is not
 // UTF-8, which encoding/json would alter without a word, and a confidence that is no number.
 func (r Request) pinned(now time.Time) (Request, *Problem) {
-	if r.At.IsZero() && r.DefaultAt.IsZero() {
+	if r.undated() {
 		r.DefaultAt = now.UTC().Truncate(time.Microsecond)
 	}
 	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"run", r.Run}, {"report", r.Report}, {"key", r.Key}}

@@ -47,9 +47,10 @@ func TestANodeThatFreezesAtAnyStageIsATimeOut(t *testing.T) {
 	}
 	ctx := context.Background()
 	calls := map[string]func(*client.Client) error{
-		"a read": func(c *client.Client) error { _, err := c.Status(ctx); return err },
+		"a read":             func(c *client.Client) error { _, err := c.Status(ctx); return err },
+		"an undated publish": func(c *client.Client) error { _, err := c.Publish(ctx, observation); return err },
 		"a publish": func(c *client.Client) error {
-			_, err := c.Publish(ctx, client.Request{Kind: client.Observe, Body: strings.Repeat("b", 60_000)})
+			_, err := c.Publish(ctx, client.Request{Kind: client.Observe, DefaultAt: time.Now(), Body: strings.Repeat("b", 60_000)})
 			return err
 		},
 		"a stream":  func(c *client.Client) error { _, err := c.Feed(ctx, ""); return err },
@@ -120,7 +121,7 @@ func TestAnUploadThatTheNodeSaysIsArrivingIsNoTimeOut(t *testing.T) {
 			}
 			_, _ = io.WriteString(conn, "HTTP/1.1 201 Created\r\nContent-Length: 2\r\n\r\n{}")
 		})
-		if _, err := c.Publish(t.Context(), client.Request{Kind: client.Observe, Body: strings.Repeat("b", 60_000)}); err != nil {
+		if _, err := c.Publish(t.Context(), client.Request{Kind: client.Observe, DefaultAt: time.Now(), Body: strings.Repeat("b", 60_000)}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -18,4 +18,5 @@ Giving every fault an `at` was not done: one that truly follows a retraction fro
 
 `TestAPipedLogHeedsWhatWasSaidWhileItWasOpen` and `TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits` fail without it. By reading, a fault that has waited for longer than the lab keeps claims, and was resolved or retracted since, is refused as expired.
 
-**What is left.** An import reads its files in turn, so a crash that waits in a second pipe is dated when the first closes, and can still follow a retraction (`test/open/741`). Reading all pipes at once would need room for all that they hold, and was not tried.
+**A third fix.** An import read its files in turn, so a crash that waited in a second pipe was dated when the first closed, and could still follow a retraction. Each later pipe is now read at once into an unlinked temporary file,
+with the time of each part (`importer/spool.go`). `import-second-pipe.txtar` is the test. Lines keep the order of their files, since a correction in the second may answer a retraction in the first.

@@ -98,10 +98,12 @@ type importing struct {
 	options importer.Options
 	take    func(*importer.Source) error
 	waited  sync.Once
+	spools  map[string]*importer.Spool // by path
 }
 
 // files goes on past a file that cannot be read, as it does past a line. A lone file's error is the command's own.
 func (im *importing) files(paths []string) error {
+	im.spoolPipes(paths)
 	for _, path := range paths {
 		switch err := im.file(path); {
 		case err == nil:
@@ -133,7 +135,7 @@ func (im *importing) file(path string) error {
 			im.note("going on at the pace that the node allows: %s", cause)
 		})
 	}
-	file, err := openInput(path)
+	file, err := im.open(path)
 	if err != nil {
 		return cmp.Or(errors.Unwrap(err), err) // without the path, which the caller adds
 	}
@@ -149,8 +151,30 @@ func (im *importing) file(path string) error {
 	return im.take(source)
 }
 
+// spoolPipes starts to read the pipes that must wait their turn, so that what they bring is dated as it comes.
+func (im *importing) spoolPipes(paths []string) {
+	im.spools = map[string]*importer.Spool{}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if path == "-" {
+			info, err = os.Stdin.Stat()
+		}
+		if err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 && path != paths[0] && im.spools[path] == nil {
+			im.spools[path] = importer.NewSpool(func() (*os.File, error) { return openInput(path) })
+		}
+	}
+}
+
+func (im *importing) open(path string) (io.ReadCloser, error) {
+	if spool := im.spools[path]; spool != nil {
+		return spool, nil
+	}
+	return openInput(path)
+}
+
 // expectedItems estimates the whole from the part of the file that gave the items so far. It is 0 for a pipe.
-func expectedItems(source *importer.Source, file *os.File, items int) int64 {
+func expectedItems(source *importer.Source, input io.Reader, items int) int64 {
+	file, _ := input.(*os.File) // whose methods fail if it is nil
 	offset, seekErr := file.Seek(0, io.SeekCurrent)
 	info, statErr := file.Stat()
 	if source.Total > 0 || seekErr != nil || statErr != nil || offset == 0 {

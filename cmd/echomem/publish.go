@@ -85,9 +85,6 @@ func (p *publishFlags) build() (client.Request, error) {
 	if p.cmd.Flags().Changed("confidence") {
 		request.Confidence = &p.confidence
 	}
-	if request.At.IsZero() && request.DefaultAt.IsZero() {
-		request.DefaultAt = time.Now().UTC().Truncate(time.Microsecond)
-	}
 	for _, text := range p.evidence {
 		request.Evidence = append(request.Evidence, parseEvidence(text))
 	}
@@ -109,11 +106,19 @@ func (p *publishFlags) publish(s *session) error {
 	if err != nil {
 		return err
 	}
+	if request.At.IsZero() && request.DefaultAt.IsZero() {
+		var now time.Time
+		now, err = s.node.Now(s.ctx) // if the node is away, the advice below has this machine's time
+		request.DefaultAt = now.Truncate(time.Microsecond)
+	}
 	node := s.node
 	if !p.allowPending {
 		node = node.With(client.RefuseMissing())
 	}
-	published, err := node.Publish(s.ctx, request)
+	var published client.Claim
+	if err == nil {
+		published, err = node.Publish(s.ctx, request)
+	}
 	problem, refused := errors.AsType[*client.Problem](err)
 	switch {
 	case client.Temporary(err):

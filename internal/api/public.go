@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -19,6 +20,8 @@ func (s *server) routePublic() {
 	}
 
 	public("get-health", "/healthz", "Say whether the node is up", jsonOf[client.Health](s), func(c *call) error {
+		c.writer.Header().Set(client.TimeHeader, s.Mesh.Now().UTC().Format(time.RFC3339Nano))
+		c.writer.Header().Set("Cache-Control", "no-store")
 		if err := s.Store.Err(); err != nil {
 			return err
 		}

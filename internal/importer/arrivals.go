@@ -13,7 +13,8 @@ const patience = 200 * time.Millisecond
 // arrivals notes when each part of a pipe was read, which may be long before it is parsed or published.
 type arrivals struct {
 	io.Reader
-	live   bool // it is a pipe, and no file
+	live   bool             // it is a pipe, and no file
+	now    func() time.Time // when the last bytes that were read came
 	length int64
 	parts  []arrival
 	waited time.Duration
@@ -39,7 +40,7 @@ func (a *arrivals) Read(p []byte) (n int, err error) {
 		n, err = a.Reader.Read(p)
 	}
 	if a.length += int64(n); a.live && n > 0 {
-		a.parts = append(a.parts, arrival{a.length, time.Now()})
+		a.parts = append(a.parts, arrival{a.length, a.now()})
 	}
 	return n, err
 }

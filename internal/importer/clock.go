@@ -29,6 +29,7 @@ func (c *clock) begin(now time.Time, live bool) {
 
 // date gives each request of a round its date. What came through a pipe goes by when it did. Lines are a microsecond
 // apart, since their order has a meaning. Results and faults are not, so that agents may list the files in any order.
+// From here on an item's times are by the node's clock.
 func (c *clock) date(ctx context.Context, node *client.Client, round []Item) error {
 	now := time.Now()
 	var order []int
@@ -37,12 +38,22 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 			order = append(order, i)
 		}
 	}
+	if len(order) == 0 {
+		return nil
+	}
+	ahead, err := node.ClockAhead(ctx)
+	if err != nil {
+		return err
+	}
+	now = now.Add(-ahead)
 	slices.SortStableFunc(order, func(a, b int) int { return round[a].read.Compare(round[b].read) })
 	for _, i := range order {
 		item := round[i]
 		if item.read.IsZero() {
 			c.begin(now, false)
 		} else {
+			item.read = item.read.Add(-ahead)
+			round[i].read = item.read
 			if now.Sub(item.read) > oldestDate {
 				item.read = now.Add(-oldestDate)
 			}

@@ -102,9 +102,18 @@ func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
 	}
 }
 
+// timeless is a node that does not say what time it is.
+func timeless(node http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			node(w, r)
+		}
+	}
+}
+
 func TestAByteLimitIsWaitedOut(t *testing.T) {
 	var bodies []string
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		if bodies = append(bodies, string(body)); len(bodies) == 1 {
 			w.WriteHeader(http.StatusTooManyRequests)
@@ -130,7 +139,7 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 }
 
 func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, r *http.Request) {
 		var batch struct{ Claims []any }
 		if _ = json.NewDecoder(r.Body).Decode(&batch); len(batch.Claims) < client.MaxBatch {
 			w.WriteHeader(http.StatusBadGateway)
@@ -153,7 +162,7 @@ func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
 
 func TestAnImportIsNotBackBeforeRetryAfter(t *testing.T) {
 	var came []time.Time
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, _ *http.Request) {
 		if came = append(came, time.Now()); len(came) == 1 {
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusServiceUnavailable)

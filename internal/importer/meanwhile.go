@@ -10,11 +10,10 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// A meanwhile puts the faults of a piped log, which have waited for its end, in order with the claims that were made since they came.
+// A meanwhile puts what has waited in a pipe, for its end or for its turn, in order with the claims that were made since they came.
 type meanwhile struct {
 	node  *client.Client // takes stale answers
 	agent string
-	slow  time.Duration // how far this machine's clock is behind the node's, at least
 }
 
 // placeFaults gives an `at` to each piped fault whose date would put it on the wrong side of a claim that the node holds.
@@ -30,7 +29,7 @@ func placeFaults(ctx context.Context, node *client.Client, round []Item) error {
 			if err != nil {
 				return err
 			}
-			m = &meanwhile{node, status.Agent, max(time.Until(status.LabTime), 0)}
+			m = &meanwhile{node: node, agent: status.Agent}
 		}
 		for _, finding := range findingsOf(item.observed) {
 			at, err := m.place(ctx, item, finding.String())
@@ -48,15 +47,19 @@ func placeFaults(ctx context.Context, node *client.Client, round []Item) error {
 
 // place returns the time that a fault needs, or the zero time if its date will do.
 func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at time.Time, err error) {
-	came, date := item.read.Add(m.slow), item.date.Add(m.slow)
+	now, err := m.node.Now(ctx)
+	if err != nil {
+		return at, err
+	}
+	came, date := item.read, item.date
 	var rivals []string // the origins whose runs it would take
 	query := client.ClaimQuery{Finding: finding, Since: slices.MinFunc([]time.Time{item.read, item.date}, time.Time.Compare), Limit: client.MaxLimit}
 	for c, err := range m.node.AllClaims(ctx, query) {
 		switch {
 		case err != nil:
 			return at, err
-		// The node would move a mere date past the retraction. One that is dated ahead says nothing of when it was made.
-		case c.Kind == client.Retract && c.Agent == m.agent && c.At.After(came) && !c.At.After(time.Now().Add(m.slow)),
+		// The node would move a mere date past the retraction.
+		case c.Kind == client.Retract && c.Agent == m.agent && madeAfter(c, came, now),
 			c.Kind == client.Resolve && c.At.After(came) && c.At.Before(date):
 			return came, nil
 		case !item.named && len(item.fileRuns) > 1 && c.Agent != m.agent && standsOn(c, item.fileRuns) && !slices.Contains(rivals, c.Agent):
@@ -67,6 +70,15 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 		at, err = m.afterRival(ctx, item, finding, rivals[i])
 	}
 	return at, err
+}
+
+// madeAfter reports whether a claim is dated after a time, and was made after it too. Where the node does not know when it
+// came, a date that is still ahead says nothing.
+func madeAfter(c client.Claim, then, now time.Time) bool {
+	if c.AcceptedAt.IsZero() {
+		return c.At.After(then) && !c.At.After(now)
+	}
+	return c.At.After(then) && c.AcceptedAt.After(then)
 }
 
 // afterRival returns a time at which a fault is a copy, if an origin has all its runs and was first with only some. The two would

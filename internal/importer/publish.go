@@ -99,7 +99,7 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 		if err == nil {
 			err = im.clock.date(ctx, withdrawn.node, round)
 		}
-		if err == nil && source.Format == Sanitizer {
+		if err == nil && source.waited {
 			err = placeFaults(ctx, withdrawn.node, round)
 		}
 		if err != nil {

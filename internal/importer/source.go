@@ -66,6 +66,9 @@ type Source struct {
 	Total int
 	// Items may be used once. An error means that the rest cannot be read.
 	Items iter.Seq2[Item, error]
+
+	// waited says that its items, if they come through a pipe, are published some time after. Lines keep the order of their files.
+	waited bool
 }
 
 // Open starts to read a file. It is SARIF if its name or its first object says
@@ -74,7 +77,9 @@ type Source struct {
 func Open(name string, file io.Reader, options Options) (*Source, error) {
 	source, err := open(name, file, options)
 	if err == nil {
+		spool, spooled := file.(*Spool)
 		source.Name = name
+		source.waited = source.Format == Sanitizer || source.Format == SARIF && spooled && time.Since(spool.came) > patience
 	}
 	return source, err
 }
@@ -87,7 +92,10 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
 		return nil, err
 	}
-	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0}
+	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0, now: time.Now}
+	if spool, ok := file.(*Spool); ok {
+		pipe.now = func() time.Time { return spool.came }
+	}
 	text := bufio.NewReaderSize(pipe, 64<<10)
 	head, err := pipe.head(text, func(head []byte) bool { return lineKinds(head).mostlyRequests() })
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 
 func TestALargeReportBringsBackNothingThatWasWithdrawn(t *testing.T) {
 	var lists, sent atomic.Int64
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, r *http.Request) {
 		var batch struct{ Claims []client.Request }
 		switch r.URL.Path {
 		case "/v1/status":
@@ -51,7 +51,7 @@ func TestALargeReportBringsBackNothingThatWasWithdrawn(t *testing.T) {
 }
 
 func TestANodeThatIsCatchingUpTakesAReport(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.Method == http.MethodPost:
 			_, _ = fmt.Fprint(w, `{"results":[{"status":"local"}]}`)
@@ -80,7 +80,7 @@ func TestANodeThatIsCatchingUpTakesAReport(t *testing.T) {
 
 func TestLinesListTheirFindingOnceARound(t *testing.T) {
 	var lists int
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	node := httptest.NewServer(timeless(func(w http.ResponseWriter, _ *http.Request) {
 		lists++
 		const one = `{"id":%q,"kind":"observe","subject":"s","verdict":"v","run":%q,"retracted":true,"withdrawn_by":%q}`
 		const undo = `{"id":%q,"kind":"retract","parents":[%q]}`

@@ -28,12 +28,12 @@ func digestOf(request client.Request) digest {
 }
 
 // take returns a request's pin, which is new if it has none.
-func (p *pins) take(key digest) pin {
+func (p *pins) take(key digest, now time.Time) pin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	taken, ok := p.get(key)
 	if !ok {
-		taken.at = time.Now().UTC()
+		taken.at = now
 	}
 	p.put(key, pin{taken.at, true, taken.answered})
 	return taken

@@ -11,7 +11,11 @@ import (
 // publishOnce gives a repeated call the same claim, unless that is spent: then the agent is saying it anew.
 func (s *server) publishOnce(ctx context.Context, request client.Request) (client.Claim, error) {
 	for key, renewed := digestOf(request), false; ; renewed = true {
-		pin := s.pins.take(key)
+		now, err := s.node.Now(ctx)
+		if err != nil {
+			return client.Claim{}, err
+		}
+		pin := s.pins.take(key, now)
 		request.DefaultAt = pin.at // not At, which the node could not order after the agent's own retraction
 		published, err := s.node.Publish(ctx, request)
 		status, spent := client.StatusCode(err), false

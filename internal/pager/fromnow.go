@@ -31,12 +31,8 @@ func (r *run) skipStanding(ctx context.Context) error {
 
 // startByNode returns SkipBefore by the node's clock. If in doubt it is early, which can only add a page.
 func (r *run) startByNode(ctx context.Context) (time.Time, error) {
-	asked := time.Now()
-	status, err := r.Node.Status(ctx)
+	ahead, err := r.Node.ClockAhead(ctx)
 	now := time.Now()
 	waited := max(now.Sub(r.SkipBefore), now.Round(0).Sub(r.SkipBefore)) // the wall clock may have been set back, or the machine suspended
-	if status.LabTime.Before(asked.Truncate(time.Microsecond)) || status.LabTime.After(now) {
-		now = status.LabTime // the two clocks differ
-	}
-	return now.Add(-waited), err
+	return now.Add(-waited - ahead), err
 }

@@ -177,8 +177,8 @@ func TestFromNowAsksWhatStoodAtTheFirstStartByTheNodesClock(t *testing.T) {
 	after := time.Now()
 	mux := http.NewServeMux()
 	mux.Handle("/v1/watch", &fakeNode{name: "A", events: []client.WatchEvent{stands("old", 3), stands("rose", 2)}})
-	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(client.Status{LabTime: time.Now().Add(ahead)})
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(client.TimeHeader, time.Now().Add(ahead).Format(time.RFC3339Nano))
 	})
 	mux.HandleFunc("/v1/standing", func(w http.ResponseWriter, r *http.Request) {
 		asOf, err := client.ParseTime(r.FormValue("as_of"))

@@ -9,6 +9,7 @@ from itertools import compress, count
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
+from .clock import NodeClock
 from .errors import Problem
 from .models import (
     AgentUsage,
@@ -54,6 +55,7 @@ class Client:
         api = _setting("ECHOMEM_API") if api is None else api
         token = _setting("ECHOMEM_TOKEN") if token is None else token
         self._transport = Transport(api, token, retry_for)
+        self._clock = NodeClock(self._transport)
         self._reading: Query = {"stale": "true"} if stale else {}
         self._publishing: Query = {"missing": "refuse"} if refuse_missing else {}
 
@@ -157,12 +159,20 @@ class Client:
 
         Its time is pinned before the first attempt, so every retry names the same claim.
         """
-        sent = request.to_json(datetime.now(UTC))
+        sent = request.to_json(self._now_for([request]))
         return parse(Claim, self._transport.call("/v1/claims", self._publishing, sent))
+
+    def now(self) -> datetime:
+        """Return the time by which the node dates claims. It is what a `default_at` should be."""
+        return self._clock.now()
+
+    def _now_for(self, requests: Sequence[Request]) -> datetime:
+        undated = any(request.at is None and request.default_at is None for request in requests)
+        return self.now() if undated else datetime.now(UTC)
 
     def publish_batch(self, requests: Sequence[Request]) -> list[Claim | Problem]:
         """Publish up to 1,000 claims. A bad one has a Problem in its place, and the rest go on."""
-        now = datetime.now(UTC)
+        now = self._now_for(requests)
         # A microsecond apart, so that equal requests are distinct claims.
         sent = [request.to_json(now + timedelta(microseconds=i)) for i, request in enumerate(requests)]
         # JSON cannot carry these to the node, for it to refuse.

@@ -100,7 +100,8 @@ class Transport:
             raise
         self._idle.append((os.getpid(), connection))
         try:
-            return _coverage(response) | json.loads(reply)
+            clock = {"node_time": text} if (text := response.getheader("Echomem-Time")) else {}
+            return _coverage(response) | clock | json.loads(reply)
         except ValueError as error:
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 

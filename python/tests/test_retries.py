@@ -1,10 +1,11 @@
 """Retries and resumption, against a server that follows a script."""
 
+import json
 import socket
 import threading
 import time
 import unittest
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest.mock import patch
@@ -18,12 +19,18 @@ RAW = "raw"
 
 
 class Scripted(unittest.TestCase):
-    def client(self, *script, **options):
+    def client(self, *script, behind=timedelta(), **options):
         script, self.seen = list(script), []
         seen = self.seen
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
+                if self.path == "/healthz":
+                    self.send_response_only(200)
+                    self.send_header("Echomem-Time", (datetime.now(UTC) - behind).isoformat())
+                    self.end_headers()
+                    self.wfile.write(b"{}")
+                    return
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 seen.append((self.path, self.headers.get("Last-Event-ID"), body))
                 status, reply, *headers = script.pop(0)
@@ -53,6 +60,16 @@ class Scripted(unittest.TestCase):
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
         self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_claim_is_dated_by_the_nodes_clock(self):
+        behind, began = timedelta(seconds=4), datetime.now(UTC)
+        client = self.client((202, LOCAL), (200, b'{"results":[%b]}' % LOCAL), behind=behind)
+        client.observe("s", "v")
+        client.publish_batch([Request(kind="observe", subject="s")])
+        one, batch = (json.loads(body) for _, _, body in self.seen)
+        for sent in one, batch["claims"][0]:
+            at = datetime.fromisoformat(sent["default_at"])
+            self.assertTrue(began - 2 * behind < at <= datetime.now(UTC) - behind, at)
 
     def test_a_request_with_a_default_time_is_repeated_as_it_was(self):
         client = self.client((202, LOCAL), (202, LOCAL))
@@ -89,7 +106,12 @@ class Scripted(unittest.TestCase):
         self.enterContext(patch("echomem.transport.SILENCE_LIMIT", 0.05))
         for scheme in ("http", "https"):
             with Client(f"{scheme}://127.0.0.1:{frozen.getsockname()[1]}", "token", retry_for=0) as client:
-                for call in (client.status, client.feed, lambda: client.observe("s", body="b" * 20_000_000)):
+                for call in (
+                    client.status,
+                    client.feed,
+                    client.now,
+                    lambda: client.observe("s", body="b" * 20_000_000, at=datetime.now(UTC)),
+                ):
                     self.assertRaisesRegex(Unreachable, "timed out", call)
 
     def test_a_refusal_is_heard_though_the_node_stops_reading(self):
@@ -104,7 +126,7 @@ class Scripted(unittest.TestCase):
         threading.Thread(target=refuse, daemon=True).start()
         client = Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token", retry_for=0)
         with client, self.assertRaises(Problem) as refused:
-            client.observe("s", body="b" * 50_000_000)
+            client.observe("s", body="b" * 50_000_000, at=datetime.now(UTC))
         self.assertEqual(refused.exception.status, 401)
 
     def test_an_upload_that_keeps_moving_has_no_time_limit(self):

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// TimeHeader, in the reply to GET /healthz, is the time by which the node dates claims, in RFC 3339.
+const TimeHeader = "Echomem-Time"
+
+const (
+	// clockLife is how long a comparison of the two clocks is used.
+	clockLife = time.Minute
+	// clockSlack is the longest round trip that is not tried again, and the least step of this clock that is noticed.
+	clockSlack = 250 * time.Millisecond
+)
+
+// A comparison says how far this machine's clock was ahead of the node's at a time.
+type comparison struct {
+	ahead time.Duration
+	at    time.Time
+}
+
+// lastComparison is shared by the copies of a Client.
+type lastComparison = atomic.Pointer[comparison]
+
+func (c *comparison) holds() bool {
+	now := time.Now()
+	age := now.Sub(c.at)
+	return age < clockLife && (now.Round(0).Sub(c.at)-age).Abs() < clockSlack
+}
+
+// Now returns the time by which the node dates claims, as it was when the call began. It is what a DefaultAt should be.
+// With an error it returns this machine's time.
+func (c *Client) Now(ctx context.Context) (time.Time, error) {
+	now := time.Now()
+	ahead, err := c.ClockAhead(ctx)
+	return now.Add(-ahead).UTC(), err
+}
+
+// ClockAhead returns how far this machine's clock is ahead of the time by which the node dates claims, or 0 if a call cannot
+// tell them apart. Take it off a time that is worked out from this clock, such as "an hour ago". It asks the node once a minute.
+func (c *Client) ClockAhead(ctx context.Context) (time.Duration, error) {
+	if last := c.clock.Load(); last != nil && last.holds() {
+		return last.ahead, nil
+	}
+	found, roundTrip, err := c.compareClocks(ctx)
+	if err == nil && roundTrip > clockSlack {
+		found, _, err = c.compareClocks(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	c.clock.Store(&found)
+	return found.ahead, nil
+}
+
+// compareClocks takes an address that answers, but does not give the time, to agree.
+func (c *Client) compareClocks(ctx context.Context) (found comparison, roundTrip time.Duration, err error) {
+	err = c.retry(ctx, func() error {
+		req, err := c.request(ctx, http.MethodGet, "/healthz", nil, nil)
+		if err != nil {
+			return err
+		}
+		asked := time.Now()
+		resp, err := c.send(req)
+		found = comparison{at: time.Now()}
+		if err != nil {
+			return err
+		}
+		defer discard(resp)
+		roundTrip, found.ahead = found.at.Sub(asked), aheadOf(resp.Header.Get(TimeHeader), asked, found.at)
+		if _, err := io.Copy(io.Discard, resp.Body); err != nil { // so that the connection is used again
+			return unreachable{err}
+		}
+		return nil
+	})
+	if StatusCode(err) != 0 && !Temporary(err) {
+		err = nil
+	}
+	return found, roundTrip, err
+}
+
+// aheadOf compares a time that the node read during a call with this clock. It errs so that the node's seems earlier.
+func aheadOf(nodeTime string, asked, answered time.Time) time.Duration {
+	read, err := time.Parse(time.RFC3339, nodeTime)
+	if err != nil || !read.Before(asked) && !read.After(answered) {
+		return 0
+	}
+	return answered.Sub(read)
+}
