@@ -14,9 +14,9 @@ A node that stays behind for those 15 s is not waited for again, and is taken at
 
 **Cost.** Only with `--run` on a node that is catching up: one or two reads for each result, and up to 15 s once.
 
-## Open: the node lacks the first claim
+## What that left: the node lacks the first claim
 
-Across a split, or within the time that a claim takes to spread, both nodes say that the name stands, and the count is 2. The case is `test/open/474-one-named-run-across-a-split.py`.
+Across a split, or within the time that a claim takes to spread, both nodes say that the name stands, and the count is 2.
 
 Ada imports file A under the name N on one side. Her importer cannot see the other side, so it sends the same claims in both of these labs:
 
@@ -31,3 +31,5 @@ An observation has one run, and stands if that is fresh. So the one that the fir
 | Put the file's run in the evidence, and let a later importer look there and adopt the name | It moves the fault to the first lab. Importers of the last release would not look. |
 | A conclusion that rests on the name here and on the file's run in another finding | It is right in both labs, but adds a finding for each file to every list and to the pager. |
 | A claim that stands by its name, and then uses the file's run too | It is the real fix, and changes the signed format and the rule of counting. |
+
+**Fixed** in [version 6 of a block](version-6.md), by one claim that has both the name and the file. `TestWhatCountsInVersion6` has it as "two files of one job", in any order of arrival.

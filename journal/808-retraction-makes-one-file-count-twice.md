@@ -12,5 +12,7 @@
 
 **Cost.** For each result that is a copy under its `--run`: one read of its finding's claims, and a second claim. Such an import of 10,000 results took 11.0 s, where it took 1.3 s (one run each, on a busy machine). Other imports are as before.
 
-**What is left** (`test/open/808`). If Cy imports before Bo, the count still rises. Once Ada has withdrawn, that is the open case of 432: a plain copy, and then the same file under a name. Bo could leave the name out, but another file of that job would then count beside his.
+**What is left**. If Cy imports before Bo, the count still rises. Once Ada has withdrawn, that is the open case of 432: a plain copy, and then the same file under a name. Bo could leave the name out, but another file of that job would then count beside his.
 The same holds if Bo's file differs from Ada's, since no claim but hers ties his name to Cy's file. Across a split, or at the same moment as Ada, Bo does not see her pair and sends no second claim.
+
+**Fixed** in [version 6 of a block](version-6.md), by one claim that has both the name and the file, and ties them even once it is retracted. `import-runs.txtar` has it.

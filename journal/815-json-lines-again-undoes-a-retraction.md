@@ -18,4 +18,6 @@ A file may itself retract and then observe again. So once an import has had a re
 
 **Cost.** Lines with a `run` and no time need the reads that results do: one each, or past 1,000 a listing of the agent's claims. On one node of a busy machine, in one run each, 1,000 lines went from 0.14 s to 1.0 s, and 2,000 lines of an agent with 101,000 claims from 0.25 s to 2.5 s. A line that is meant to bring a run back now needs an `at`.
 
-**Open.** A line with neither `run` nor `at`, which includes an undated derivation, still comes back: `815-line-without-a-run-undoes-a-retraction.py`. It cannot be told from a new observation in the same words, and to skip that would lose it. By reading, a later retraction that names the very claim that the file retracts is taken for the file's own.
+**What that left.** A line with neither `run` nor `at`, which includes an undated derivation, still comes back. It cannot be told from a new observation in the same words, and to skip that would lose it. By reading, a later retraction that names the very claim that the file retracts is taken for the file's own.
+
+**Fixed** in [version 6 of a block](version-6.md), by a key that names the line's place in an unchanged file. `import-lines-again.txtar` has it.

@@ -266,7 +266,7 @@ func saySkipped(say func(format string, args ...any), summary importer.Summary) 
 	}
 	lines := []string{fmt.Sprintf("Skipped %s: %s.", terminal.Plural(summary.Skipped, "result"), strings.Join(reasons, ", "))}
 	if summary.SkippedAs[importer.Withdrawn] > 0 {
-		lines = append(lines, "A withdrawn one was imported before, and then retracted or voided. If you ran the tool again, give a new --run, or in a line a new run.")
+		lines = append(lines, "A withdrawn one was imported before, and then retracted or voided. If you ran the tool again, give a new --run. For a line, give a new run, or if it has none, touch its file.")
 	}
 	if summary.SkippedAs[sarif.Suppressed] > 0 {
 		lines = append(lines, "--suppressed imports the suppressed ones.")

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -82,14 +81,4 @@ func (c *clock) isNews(ctx context.Context, node *client.Client, item Item) (boo
 	}
 	page, err := node.FirstFindings(ctx, client.FindingQuery{Subject: item.observed.Subject, Verdict: item.observed.Verdict, Limit: 1})
 	return err == nil && len(page.Findings) > 0 && !page.Findings[0].ResolvedAt.Before(c.next), err
-}
-
-// dated returns the requests of a round, each with its date unless it has a time.
-func dated(round []Item) (requests []json.RawMessage) {
-	for _, item := range round {
-		if item.Request != nil {
-			requests = append(requests, client.PinJSONAt(item.Request, item.date.UTC()))
-		}
-	}
-	return requests
 }

@@ -46,3 +46,14 @@ func heldRuns(ctx context.Context, node *client.Client, request *client.Request)
 	}
 	return held, nil
 }
+
+// caughtUp waits for a node that is catching up, once in an import, and then reads what it holds.
+func caughtUp[T any](im *Import, node *client.Client, read func(*client.Client) (T, error)) (T, error) {
+	if !im.waited {
+		if answer, err := read(node); !client.IsCatchingUp(err) {
+			return answer, err
+		}
+		im.waited = true
+	}
+	return read(node.With(client.Stale()))
+}

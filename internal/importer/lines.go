@@ -3,23 +3,41 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/claim"
 )
 
 // maxLine is more than a claim at every limit takes with each byte escaped.
 const maxLine = 4 << 20
 
+// changedAt returns when a regular file last changed, and the zero time for anything else.
+func changedAt(file io.Reader) time.Time {
+	if file, ok := file.(fs.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return info.ModTime()
+		}
+	}
+	return time.Time{}
+}
+
 // lines yields every line that is not blank.
-func lines(text *bufio.Reader, pipe *arrivals) iter.Seq2[Item, error] {
+func lines(text *bufio.Reader, pipe *arrivals, changed time.Time) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
+		soFar := sha256.New()
+		soFar.Write(binary.BigEndian.AppendUint64(nil, uint64(changed.UnixNano())))
 		for number := 1; ; number++ {
 			if pipe.live && !lineComes(text, pipe) {
 				if pipe.waited = 0; !yield(Item{pause: true}, nil) {
@@ -33,6 +51,10 @@ func lines(text *bufio.Reader, pipe *arrivals) iter.Seq2[Item, error] {
 				return
 			}
 			item, blank := parseLine(line, where)
+			if !changed.IsZero() {
+				soFar.Write(line)
+				item.place = claim.Digest(soFar.Sum(nil))
+			}
 			if item.read = pipe.of(pipe.length - int64(text.Buffered())); !blank && !yield(item, nil) || err != nil {
 				return
 			}

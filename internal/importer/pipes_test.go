@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,7 +40,7 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		var results []client.Claim
 		for _, request := range batch.Claims {
-			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, At: cmp.Or(request.At, request.DefaultAt), Status: client.Stored}
+			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, Key: request.Key, At: cmp.Or(request.At, request.DefaultAt), Status: client.Stored}
 			if c.Subject, c.Verdict = request.Subject, request.Verdict; !request.At.IsZero() {
 				n.timed++
 			}
@@ -182,13 +183,15 @@ func TestAWholeLogStaysWithdrawnThoughItsStartCameFirst(t *testing.T) {
 	node, whole := &listingNode{}, fmt.Sprintf(start+leak, 8, 4)
 	node.take(t, "ada", "p", strings.NewReader(fmt.Sprintf(start, 8)))
 	node.take(t, "bo", "p", strings.NewReader(whole))
-	for i := range node.claims {
-		node.claims[i].Retracted = true
-	}
 	held := len(node.claims)
 	node.take(t, "bo", "p", strings.NewReader(whole))
-	if again := node.claims[held:]; len(again) > 0 {
-		t.Errorf("published %v", again)
+	for _, again := range node.claims[held:] {
+		if !slices.ContainsFunc(node.claims[:held], func(c client.Claim) bool { return c.Agent == "bo" && c.Run == again.Key }) {
+			t.Errorf("the key %q is no run that bo could have withdrawn", again.Key)
+		}
+	}
+	if len(node.claims) == held {
+		t.Error("the node was not asked")
 	}
 }
 

@@ -74,59 +74,63 @@ type Import struct {
 	OnEnd   func()
 	Summary Summary
 
-	agent string // who imports, once the node has said
 	clock clock
+	keyer keyer
 	// waited says that the node has stayed behind for as long as a read waits.
 	waited bool
-	// retracted has the parents of the lines so far that are retractions.
-	retracted map[string]bool
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
 // an error, Summary covers every item that the node answered, and the error names the first that it did not.
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
-	if im.retracted == nil {
-		im.retracted = map[string]bool{}
-	}
-	withdrawn := withdrawals{node: node.With(client.Stale()), agent: &im.agent, many: source.Total > fewItems, runs: map[findingRun]bool{}}
+	stale := node.With(client.Stale()) // a node that is catching up takes publishes
 	return im.each(source, func(round []Item) error {
 		err := im.followHeldLeaks(ctx, node, round)
 		if source.Format == JSONLines {
-			err = withdrawn.skipLines(ctx, round, im.retracted)
-		} else if err == nil {
-			err = withdrawn.skip(ctx, round)
+			err = im.keyer.key(ctx, stale, round)
 		}
 		if err == nil {
-			err = im.clock.date(ctx, withdrawn.node, round)
+			err = im.clock.date(ctx, stale, round)
 		}
 		if err == nil && source.waited {
-			err = placeFaults(ctx, withdrawn.node, round)
+			err = placeFaults(ctx, stale, round)
 		}
 		if err != nil {
 			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
 		}
-		results, err := im.publishRound(ctx, node, dated(round))
-		unanswered, beyond := -1, 0
-		for i := range round {
-			if round[i].Request == nil {
-				continue
-			}
-			if result := &results[0]; result.Status != "" || err == nil {
-				round[i].claim, round[i].Err = &result.Claim, im.Summary.count(*result)
-				if unanswered >= 0 && round[i].Err == nil {
-					beyond++
-				}
-			} else if unanswered < 0 {
-				unanswered = i
-			}
-			results = results[1:]
-		}
-		if err != nil {
-			return fmt.Errorf("%w at %s, with %d later items published (importing again adds messages, but never raises a count): %w",
-				ErrStopped, round[unanswered].Where, beyond, err)
-		}
-		return im.useFileRuns(ctx, node, round)
+		return im.publishItems(ctx, node, round)
 	})
+}
+
+func (im *Import) publishItems(ctx context.Context, node *client.Client, round []Item) (err error) {
+	var requests []json.RawMessage
+	ends := make([]int, len(round)+1) // of each item's requests
+	for i := range round {
+		if requests, err = round[i].appendRequests(requests); err != nil {
+			return fmt.Errorf("%w at %s: %w", ErrStopped, round[0].Where, err)
+		}
+		ends[i+1] = len(requests)
+	}
+	results, err := im.publishRound(ctx, node, requests)
+	unanswered, beyond := -1, 0
+	for i := range round {
+		own := results[ends[i]:ends[i+1]]
+		switch {
+		case len(own) == 0:
+		case err == nil || !slices.ContainsFunc(own, func(r client.Result) bool { return r.Status == "" }):
+			round[i].conclude(own)
+			if unanswered >= 0 && round[i].claim != nil {
+				beyond++
+			}
+		case unanswered < 0:
+			unanswered = i
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w at %s, with %d later items published (importing again adds messages, but never raises a count): %w",
+			ErrStopped, round[unanswered].Where, beyond, err)
+	}
+	return nil
 }
 
 // publishRound sends batches side by side, so that the node signs on several
@@ -252,28 +256,26 @@ func (im *Import) account(file string, item Item) {
 			s.Errors = append(s.Errors, refusal)
 		}
 		im.OnRefusal(refusal)
-	case item.claim != nil && im.OnClaim != nil:
+	case item.claim != nil:
 		c := item.claim
-		im.OnClaim(Receipt{file, item.Where, c.ID, c.Status, c.Finding, c.Stands, c.Why})
+		s.count(c.Status)
+		if im.OnClaim != nil {
+			im.OnClaim(Receipt{file, item.Where, c.ID, c.Status, c.Finding, c.Stands, c.Why})
+		}
 	}
 }
 
-// count adds a published claim, or returns why it was refused.
-func (s *Summary) count(result client.Result) error {
-	switch {
-	case result.Error != nil:
-		return errors.New(result.Error.Detail)
-	case result.Status == client.Stored:
-		s.Stored++
-	case result.Status == client.Local:
-		s.Local++
-	case result.Status == client.Pending:
-		s.Pending++
-	default:
-		return fmt.Errorf("the node answered %q", result.Status)
-	}
+// count adds a published claim.
+func (s *Summary) count(status client.ClaimStatus) {
 	s.Published++
-	return nil
+	switch status {
+	case client.Stored:
+		s.Stored++
+	case client.Local:
+		s.Local++
+	default:
+		s.Pending++
+	}
 }
 
 // rounds groups items. A read error comes with the items before it.

@@ -51,6 +51,9 @@ type Item struct {
 	named    bool
 	read     time.Time // when it came, if that was through a pipe
 	date     time.Time // which the import's clock has given it
+	// place names a line of a regular file by the file's time of change and its bytes so far. keyed says that a line with no time has a key.
+	place claim.Digest
+	keyed bool
 	// leaks has the fault's Leaks.
 	leaks map[string][]string
 	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
@@ -117,7 +120,7 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
-	return &Source{Format: JSONLines, Items: lines(text, pipe)}, nil
+	return &Source{Format: JSONLines, Items: lines(text, pipe, changedAt(file))}, nil
 }
 
 // kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.

@@ -36,13 +36,14 @@ func TestWhatCountsInVersion6(t *testing.T) {
 		story   func(w *world)
 		counted string // the agents' numbers
 	}{
-		"two files of one job":          {func(w *world) { w.load(1, "F", "job"); w.load(2, "G", "job") }, "1"},
-		"a copy of a job's file":        {func(w *world) { w.load(1, "F", "job"); w.load(2, "F", "") }, "1"},
-		"a copy of a copy's other file": {func(w *world) { w.load(1, "F", "job"); w.load(2, "G", "job"); w.load(3, "G", "") }, "1"},
-		"two jobs give the same file":   {func(w *world) { w.load(1, "F", "job"); w.load(2, "F", "other") }, "1 2"},
-		"a retraction parts no act":     {func(w *world) { m := w.load(1, "F", "job"); w.load(2, "F", ""); w.load(3, "G", "job"); w.undo(m, 0) }, "2"},
-		"a void does":                   {func(w *world) { m := w.load(1, "F", "job"); w.load(2, "F", ""); w.load(3, "G", "job"); w.voidOnly(m) }, "2 3"},
-		"a later name joins no acts":    {func(w *world) { w.load(1, "F", ""); w.load(2, "G", ""); w.load(1, "F", "all"); w.load(1, "G", "all") }, "1 2"},
+		"two files of one job":           {func(w *world) { w.load(1, "F", "job"); w.load(2, "G", "job") }, "1"},
+		"a copy of a job's file":         {func(w *world) { w.load(1, "F", "job"); w.load(2, "F", "") }, "1"},
+		"a copy of a copy's other file":  {func(w *world) { w.load(1, "F", "job"); w.load(2, "G", "job"); w.load(3, "G", "") }, "1"},
+		"two jobs give the same file":    {func(w *world) { w.load(1, "F", "job"); w.load(2, "F", "other") }, "1 2"},
+		"a retraction parts no act":      {func(w *world) { m := w.load(1, "F", "job"); w.load(2, "F", ""); w.load(3, "G", "job"); w.undo(m, 0) }, "2"},
+		"overlapping imports of one job": {func(w *world) { m := w.load(1, "F", "job"); w.load(3, "G", "job"); w.load(2, "F", "job"); w.undo(m, 0) }, "3"},
+		"a void parts one":               {func(w *world) { m := w.load(1, "F", "job"); w.load(2, "F", ""); w.load(3, "G", "job"); w.voidOnly(m) }, "2 3"},
+		"a later name joins no acts":     {func(w *world) { w.load(1, "F", ""); w.load(2, "G", ""); w.load(1, "F", "all"); w.load(1, "G", "all") }, "1 2"},
 		"conclusions from one job's files": {func(w *world) {
 			m := w.infer(1, w.loadAs(1, "crashes", "F", "job"))
 			w.infer(2, w.loadAs(2, "crashes", "F", ""))
