@@ -20,25 +20,27 @@ const (
 
 // Status describes a node.
 type Status struct {
-	Node         string     `json:"node"`
-	Version      string     `json:"version"`
-	FeatureLevel int        `json:"feature_level" doc:"The lab's. No node writes or sends anything of a higher one."`
-	Agent        string     `json:"agent" doc:"The agent whose token made the call."`
-	ReadOnly     bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
-	Retired      bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`
-	State        State      `json:"state" enum:"ready,catching_up"`
-	Reason       string     `json:"reason,omitempty" doc:"Why it is catching up."`
-	Warnings     []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
-	LabTime      time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
-	Horizon      *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
-	Loosened     *time.Time `json:"loosened" doc:"Claims from before it may have expired under a policy that has been loosened since; null if none was."`
-	LoosenedAt   *time.Time `json:"loosened_at" doc:"When the last looser policy was signed; null if none was."`
-	Policy       *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
-	Claims       uint64     `json:"claims" doc:"Accepted claims alone."`
-	Expired      uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`
-	Pending      uint64     `json:"pending"`
-	Findings     uint64     `json:"findings"`
-	Digest       string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	Node          string     `json:"node"`
+	Version       string     `json:"version"`
+	FeatureLevel  int        `json:"feature_level" doc:"The lab's. No node writes or sends anything of a higher one."`
+	Agent         string     `json:"agent" doc:"The agent whose token made the call."`
+	ReadOnly      bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
+	Retired       bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`
+	Zone          string     `json:"zone,omitempty" doc:"The site that it has announced."`
+	ZonesRequired bool       `json:"zones_required,omitzero" doc:"In this lab a 201 means flushed in two zones."`
+	State         State      `json:"state" enum:"ready,catching_up"`
+	Reason        string     `json:"reason,omitempty" doc:"Why it is catching up."`
+	Warnings      []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
+	LabTime       time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
+	Horizon       *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
+	Loosened      *time.Time `json:"loosened" doc:"Claims from before it may have expired under a policy that has been loosened since; null if none was."`
+	LoosenedAt    *time.Time `json:"loosened_at" doc:"When the last looser policy was signed; null if none was."`
+	Policy        *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
+	Claims        uint64     `json:"claims" doc:"Accepted claims alone."`
+	Expired       uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`
+	Pending       uint64     `json:"pending"`
+	Findings      uint64     `json:"findings"`
+	Digest        string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
 	// Digest is made of these two, which tell what it is that differs.
 	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
 	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
@@ -70,6 +72,7 @@ type Member struct {
 	Name         string   `json:"name"`
 	Peer         string   `json:"peer" doc:"The address at which it listens for peers."`
 	Host         string   `json:"host"`
+	Zone         string   `json:"zone,omitempty" doc:"The site that it has announced."`
 	State        string   `json:"state" enum:"member,unannounced,retired,revoked"`
 	Version      string   `json:"version,omitempty" doc:"The release that it last announced."`
 	FeatureLevel int      `json:"feature_level,omitzero" doc:"The highest that its release knows."`

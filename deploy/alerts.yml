@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has met a peer whose release it cannot link with. Its status names both."
 
+      - alert: EchomemZones
+        expr: echomem_warning{kind="zones"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "What is published on {{ $labels.instance }} may not outlast the loss of its site. Its status says why."
+
       - alert: EchomemCertificate
         expr: echomem_warning{kind="certificate"} == 1
         labels: {severity: warning}

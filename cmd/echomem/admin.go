@@ -66,6 +66,9 @@ func (a *adminCommand) run(s *session, args []string) error {
 	if done.Status != client.Stored {
 		defer s.note("No peer has confirmed this yet. It is safe on the disk of %s, and spreads when that node reaches one.", s.node.API())
 	}
+	if done.Warning != "" {
+		defer s.note("warning: %s.", done.Warning)
+	}
 	view := done.Reach
 	if view == (client.View{}) {
 		_, _ = s.node.With(client.RetryFor(0)).Status(s.ctx) // any reply says what the node covers now, which the change may have altered
@@ -82,7 +85,7 @@ func (s *session) saying(format string, args ...any) func() {
 	return func() { s.print(format, args...) }
 }
 
-const membersHelp = "a file with one line for each node: NAME HOST[:PORT] AGENT..."
+const membersHelp = "a file with one line for each node: NAME HOST[:PORT] [zone=ZONE] AGENT..."
 
 func readMembers(path string) ([]cluster.Member, error) {
 	file, err := os.Open(path)

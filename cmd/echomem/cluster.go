@@ -35,6 +35,7 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.Nodes, "nodes", 3, "how many nodes")
 	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "how many agents on each node")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", []string{cluster.DefaultHost}, "the hosts to which the nodes are dealt in turn")
+	flags.StringSliceVar(&f.plan.Zones, "zones", nil, "the zones to which the hosts are dealt in turn; with two or more, the lab requires zones")
 	flags.IntVar(&f.plan.Port, "port", cluster.DefaultPort, "the first port; each node takes two")
 	flags.BoolVar(&f.plan.APIOnHosts, "api-on-hosts", false, "serve each API on its node's host and not on loopback; tokens then cross the network as plain HTTP")
 	flags.StringVar(&f.members, "members", "", "in place of numbered nodes, "+membersHelp)
@@ -45,7 +46,7 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	}
 }
 
-var planFlags = []string{"nodes", "agents-per-node", "hosts", "port", "api-on-hosts"}
+var planFlags = []string{"nodes", "agents-per-node", "hosts", "zones", "port", "api-on-hosts"}
 
 func (f *labFlags) founders() ([]cluster.Member, error) {
 	if f.members != "" {

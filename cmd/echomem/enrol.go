@@ -34,9 +34,9 @@ func (f *enrolFlags) bundlesDir() string {
 
 func newEnrolNodeCommand() *cobra.Command {
 	var (
-		flags             enrolFlags
-		peer, membersFile string
-		agents            []string
+		flags                   enrolFlags
+		peer, zone, membersFile string
+		agents                  []string
 	)
 	cmd := &cobra.Command{
 		Use:   "node {NAME --peer HOST[:PORT] --agents A,B | --members FILE}",
@@ -50,7 +50,7 @@ func newEnrolNodeCommand() *cobra.Command {
 		Args: arguments(0, 1),
 	}
 	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
-		members, err := membersToEnrol(args, peer, agents, membersFile)
+		members, err := membersToEnrol(args, peer, zone, agents, membersFile)
 		if err != nil {
 			return cluster.Change{}, nil, err
 		}
@@ -59,6 +59,7 @@ func newEnrolNodeCommand() *cobra.Command {
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&peer, "peer", "", "where other nodes will dial it (default port 7401); its API is on loopback, one port below")
+	cmd.Flags().StringVar(&zone, "zone", "", "its site; with --replace the default is the zone that it had")
 	cmd.Flags().StringSliceVar(&agents, "agents", nil, "the names of its agents")
 	cmd.Flags().StringVar(&membersFile, "members", "", membersHelp)
 	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write the bundles (default nodes/ beside the authority's key)")
@@ -66,12 +67,13 @@ func newEnrolNodeCommand() *cobra.Command {
 	return cmd
 }
 
-func membersToEnrol(args []string, peer string, agents []string, membersFile string) ([]cluster.Member, error) {
+func membersToEnrol(args []string, peer, zone string, agents []string, membersFile string) ([]cluster.Member, error) {
 	switch {
-	case membersFile != "" && len(args) == 0 && peer == "" && len(agents) == 0:
+	case membersFile != "" && len(args) == 0 && peer == "" && zone == "" && len(agents) == 0:
 		return readMembers(membersFile)
 	case membersFile == "" && len(args) == 1 && peer != "" && len(agents) > 0:
 		member, err := cluster.NewMember(args[0], peer, agents)
+		member.Zone = zone
 		return []cluster.Member{member}, err
 	}
 	return nil, errors.New("give either a NAME with --peer and --agents, or --members alone")

@@ -13,7 +13,7 @@ var helpGroups = []struct {
 }{
 	{"Publish:", []string{"observe", "relay", "derive", "retract", "resolve", "import", "mcp"}},
 	{"Read:", []string{"findings", "explain", "show", "claims", "compare", "watch", "status"}},
-	{"Run a lab:", []string{"demo", "cluster", "serve", "found", "enrol", "drain", "retire", "roster", "upgrade", "agents"}},
+	{"Run a lab:", []string{"demo", "cluster", "serve", "found", "enrol", "drain", "retire", "roster", "zones", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},
 	{"Check and repair:", []string{"verify", "diff", "pending", "export", "covers", "restore", "load"}},
 }

@@ -14,7 +14,7 @@ func init() { commands = append(commands, newPendingCommand) }
 
 func newPendingCommand() *cobra.Command {
 	return commandGroup("pending", "List or purge the claims that wait on this node for missing parents",
-		newPendingListCommand(), newPendingPurgeCommand())
+		newPendingListCommand(), newPendingMissingCommand(), newPendingPurgeCommand())
 }
 
 func newPendingListCommand() *cobra.Command {

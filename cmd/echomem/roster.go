@@ -38,24 +38,38 @@ func newRosterCommand() *cobra.Command {
 		return s.answer(roster, s.view(), func() {
 			slices.SortFunc(roster.Nodes, func(a, b client.Member) int { return strings.Compare(a.Name, b.Name) })
 			var table terminal.Table
-			table.Row("NODE", "STATE", "PEER", "VERSION", "AGENTS")
-			for _, member := range slices.Concat(roster.Nodes, roster.OffRoster) {
-				table.Row(member.Name, member.State, member.Peer, cmp.Or(member.Version, "-"), strings.Join(member.Agents, " "))
+			members := slices.Concat(roster.Nodes, roster.OffRoster)
+			row := zonedRows(&table, members)
+			row("ZONE", "NODE", "STATE", "PEER", "VERSION", "AGENTS")
+			for _, member := range members {
+				row(member.Zone, member.Name, member.State, member.Peer, cmp.Or(member.Version, "-"), strings.Join(member.Agents, " "))
 			}
 			table.Print(s.out)
 		})
 	})
 }
 
+// zonedRows returns a function that adds a row, with the zone as its third cell if any member has one.
+func zonedRows(table *terminal.Table, members []client.Member) func(zone string, cells ...any) {
+	zoned := slices.ContainsFunc(members, func(m client.Member) bool { return m.Zone != "" })
+	return func(zone string, cells ...any) {
+		if zoned {
+			cells = slices.Insert(cells, 2, any(cmp.Or(zone, "-")))
+		}
+		table.Row(cells...)
+	}
+}
+
 func healthTable(members []client.Member) *terminal.Table {
 	table := new(terminal.Table)
-	table.Row("NODE", "HEALTH", "WHY", "SEEN", "PEER", "VERSION", "WARNINGS")
+	row := zonedRows(table, members)
+	row("ZONE", "NODE", "HEALTH", "WHY", "SEEN", "PEER", "VERSION", "WARNINGS")
 	for _, m := range members {
 		seen := "-"
 		if m.SeenAt != nil {
 			seen = timeText(*m.SeenAt)
 		}
-		table.Row(m.Name, m.Health, cmp.Or(m.Why, "-"), seen, m.Peer, cmp.Or(m.Version, "-"), strings.Join(m.Warnings, ". "))
+		row(m.Zone, m.Name, m.Health, cmp.Or(m.Why, "-"), seen, m.Peer, cmp.Or(m.Version, "-"), strings.Join(m.Warnings, ". "))
 	}
 	return table
 }

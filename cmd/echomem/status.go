@@ -33,6 +33,7 @@ func statusTable(status client.Status) *terminal.Table {
 	table := new(terminal.Table)
 	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version))
 	table.Row("feature level", status.FeatureLevel)
+	table.Field("zone", status.Zone+marks(mark(status.ZonesRequired, "the lab requires zones")))
 	table.Field("you are", status.Agent+marks(mark(status.ReadOnly, "read-only")))
 	if status.State == client.CatchingUp {
 		table.Field("state", "catching_up: it answers reads only with --stale")

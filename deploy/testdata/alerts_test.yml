@@ -159,6 +159,8 @@ tests:
       - {series: 'echomem_warning{instance="good", kind="unreachable"}', values: 1x30 0x30}
       - {series: 'echomem_warning{instance="bad", kind="version"}', values: 1x60}
       - {series: 'echomem_warning{instance="good", kind="version"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="zones"}', values: 1x60}
+      - {series: 'echomem_warning{instance="good", kind="zones"}', values: 1x30 0x30}
       - {series: 'echomem_warning{instance="bad", kind="certificate"}', values: 1x60}
       - {series: 'echomem_warning{instance="good", kind="certificate"}', values: 1x30 0x30}
     alert_rule_test:
@@ -182,6 +184,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, kind: version, severity: warning}
             exp_annotations: {summary: "bad has met a peer whose release it cannot link with. Its status names both."}
+      - eval_time: 1h
+        alertname: EchomemZones
+        exp_alerts:
+          - exp_labels: {instance: bad, kind: zones, severity: warning}
+            exp_annotations: {summary: "What is published on bad may not outlast the loss of its site. Its status says why."}
       - eval_time: 1h
         alertname: EchomemCertificate
         exp_alerts:

@@ -33,7 +33,7 @@ func (s *server) getRoster(_ *call, params *rosterParams) (roster client.Roster,
 		if placed, on := members[node.Name]; on && !placed.Retired { // a new key may have only its old one's address
 			node = placed
 		}
-		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
+		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Zone: node.Zone, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
 		list := &roster.OffRoster
 		switch {
 		case node.Revoked:

@@ -84,6 +84,11 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(warning, prometheus.GaugeValue, oneIf(text != ""), health.Kind(kind).String())
 	}
 	out <- prometheus.MustNewConstMetric(verifier, prometheus.GaugeValue, 1, sig.Implementation())
+	view := n.Registry.View()
+	if self, _ := view.Node(n.Node); self.Zone != "" {
+		out <- prometheus.MustNewConstMetric(zone, prometheus.GaugeValue, 1, self.Zone)
+	}
+	gauge("zones_required", "1 if a 201 means flushed in two zones.", oneIf(view.ZonesRequired()))
 	n.collectAgents(out)
 	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold.", float64(peers.OneCopy))
 	if self, err := procfs.Self(); err == nil {
@@ -96,6 +101,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 var (
 	warning        = prometheus.NewDesc("echomem_warning", "1 while the status has a warning of this kind.", []string{"kind"}, nil)
 	verifier       = prometheus.NewDesc("echomem_verifier_info", "Names the code that checks signatures on this processor.", []string{"name"}, nil)
+	zone           = prometheus.NewDesc("echomem_zone_info", "Names the node's zone, if it has one.", []string{"zone"}, nil)
 	agentBytes     = prometheus.NewDesc("echomem_agent_published_bytes_total", "Bytes that each of this node's agents has published.", []string{"agent"}, nil)
 	agentThrottled = prometheus.NewDesc("echomem_agent_throttled_total", "Publishes refused because the agent was past its bytes a second.", []string{"agent"}, nil)
 )

@@ -40,6 +40,8 @@ type Change struct {
 	Withheld string `json:"withheld,omitempty"`
 	// Retired are the nodes that Retire took off the roster.
 	Retired []string `json:"retired,omitempty"`
+	// Warning is what the operator must know of the change.
+	Warning string `json:"warning,omitempty"`
 	// FeatureLevel is the lab's, after Finalize.
 	FeatureLevel int `json:"feature_level,omitzero"`
 }
@@ -204,7 +206,9 @@ func (a *Admin) endNodes(ctx context.Context, sign func(string) ([]byte, error),
 			return Change{}, err
 		}
 	}
-	return a.send(ctx, records...)
+	change, err := a.send(ctx, records...)
+	change.Warning = zonesWithout(registry.View(), names)
+	return change, err
 }
 
 func (a *Admin) issue(ctx context.Context, sign func(string) ([]byte, error), name string) (Change, error) {

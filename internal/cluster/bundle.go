@@ -49,6 +49,10 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 			return nil, nil, err
 		}
 		before, _ := lab.Node(m.Name)
+		if m.Zone, err = zoneFor(m, before, lab); err != nil {
+			return nil, nil, err
+		}
+		key.Zone = m.Zone
 		b := &bundles[i]
 		*b = bundle{Member: m, key: key, before: before}
 		records = append(records, key.Record())
@@ -144,7 +148,7 @@ func writeBundles(parent string, bundles []bundle, registry *identity.Registry) 
 }
 
 func (b bundle) write(dir string) error {
-	settings, err := node.Settings{API: b.API, Peer: b.Peer, Host: b.host()}.File()
+	settings, err := node.Settings{API: b.API, Peer: b.Peer, Host: b.host(), Zone: b.Zone}.File()
 	if err != nil {
 		return err
 	}

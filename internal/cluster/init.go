@@ -54,6 +54,9 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 	if _, err := registry.Add(append(records, level)...); err != nil {
 		return nil, err
 	}
+	if err := foundZones(authority, registry); err != nil {
+		return nil, err
+	}
 	manifest, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return nil, err

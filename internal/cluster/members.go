@@ -37,6 +37,8 @@ type Member struct {
 	// API and Peer are HOST:PORT.
 	API, Peer string
 	Agents    []string
+	// Zone is its site, if it has one.
+	Zone string
 }
 
 // NewMember places a node at HOST or HOST:PORT. Its API is on loopback, one port below.
@@ -68,6 +70,8 @@ type Plan struct {
 	AgentsPerNode int
 	// Hosts get the nodes in turn.
 	Hosts []string
+	// Zones get the hosts in turn or, on one host, the nodes.
+	Zones []string
 	// Port is the first of 2*Nodes ports: each node's API, then its peer port.
 	Port int
 	// APIOnHosts puts each API on its node's host, in place of loopback.
@@ -90,6 +94,8 @@ func (p Plan) Members() ([]Member, error) {
 		return nil, errors.New("a lab needs at least one node, and a node at least one agent")
 	case p.Port < 1 || p.Nodes > (maxPort+1-p.Port)/2:
 		return nil, fmt.Errorf("%d nodes need two ports each, which do not fit between %d and %d", p.Nodes, p.Port, maxPort)
+	case len(p.Hosts) > 1 && len(p.Zones) > len(p.Hosts):
+		return nil, fmt.Errorf("%d hosts cannot be in %d zones", len(p.Hosts), len(p.Zones))
 	case p.AgentsPerNode > maxAgents/p.Nodes:
 		return nil, fmt.Errorf("a plan can have at most %d agents", maxAgents)
 	}
@@ -105,6 +111,7 @@ func (p Plan) Members() ([]Member, error) {
 		if members[i], err = NewMember(name, net.JoinHostPort(host, strconv.Itoa(p.Port+2*i+1)), agents); err != nil {
 			return nil, err
 		}
+		members[i].Zone = p.zoneOf(i)
 		if p.APIOnHosts {
 			members[i].API = net.JoinHostPort(host, strconv.Itoa(p.Port+2*i))
 		}
@@ -112,7 +119,27 @@ func (p Plan) Members() ([]Member, error) {
 	return members, nil
 }
 
-// ParseMembers reads lines of the form "NAME HOST[:PORT] AGENT...". A # starts a comment.
+func (p Plan) zoneOf(node int) string {
+	if len(p.Zones) == 0 {
+		return ""
+	}
+	if len(p.Hosts) > 1 {
+		node %= len(p.Hosts)
+	}
+	return strings.TrimSpace(p.Zones[node%len(p.Zones)])
+}
+
+// cutZone takes the first "zone=NAME" out of a line's fields.
+func cutZone(fields []string) (zone string, rest []string) {
+	for i, field := range fields {
+		if zone, found := strings.CutPrefix(field, "zone="); found && zone != "" {
+			return zone, slices.Delete(fields, i, i+1)
+		}
+	}
+	return "", fields
+}
+
+// ParseMembers reads lines of the form "NAME HOST[:PORT] [zone=ZONE] AGENT...". A # starts a comment.
 func ParseMembers(text io.Reader) ([]Member, error) {
 	var members []Member
 	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
@@ -127,6 +154,7 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 		if len(fields) == 0 {
 			continue
 		}
+		zone, fields := cutZone(fields)
 		if len(fields) < 3 {
 			return nil, fmt.Errorf("line %d: want a node's name, its HOST[:PORT] and at least one agent, with spaces between", number)
 		}
@@ -134,7 +162,8 @@ func ParseMembers(text io.Reader) ([]Member, error) {
 			return nil, headerError(number, fields[1])
 		}
 		member, err := NewMember(fields[0], fields[1], fields[2:])
-		if err != nil {
+		member.Zone = zone
+		if err := cmp.Or(err, identity.CheckZone(zone)); err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 		members, hosts, firstLine = append(members, member), append(hosts, fields[1]), cmp.Or(firstLine, number)

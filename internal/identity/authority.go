@@ -108,7 +108,7 @@ func (a *Authority) EnrolNodeAt(name, hostPort string) (*NodeKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &NodeKey{key}, nil
+	return &NodeKey{enrolledKey: key}, nil
 }
 
 // EnrolAgent makes and enrols a key and a token for an agent on a node. They

@@ -27,7 +27,11 @@ func (k enrolledKey) Enrolment() claim.EnrolmentID { return k.enrolment.id }
 func (k enrolledKey) Record() []byte { return k.enrolment.encoded }
 
 // NodeKey is what a node proves itself to peers with.
-type NodeKey struct{ enrolledKey }
+type NodeKey struct {
+	enrolledKey
+	// Zone goes with each address that the key signs. It is a setting, and no part of the key's file.
+	Zone string
+}
 
 // AgentKey is what a node signs an agent's claims with, when shown Token.
 type AgentKey struct {
@@ -54,7 +58,7 @@ func (k *NodeKey) JoiningAddress(hostPort, host string) ([]byte, error) {
 // address signs s as an address that is issued after s.Issued.
 func (k *NodeKey) address(s statement) ([]byte, error) {
 	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()
-	s.Release, s.Level = release.Version(), release.Level
+	s.Release, s.Level, s.Zone = release.Version(), release.Level, k.Zone
 	return seal(s, k.Key)
 }
 
@@ -119,7 +123,7 @@ func parseAuthority(content []byte) (*Authority, error) {
 
 func parseNodeKey(content []byte) (*NodeKey, error) {
 	_, key, err := parseEnrolledKey(content, nodeRole, nodeEnrolment)
-	return &NodeKey{key}, err
+	return &NodeKey{enrolledKey: key}, err
 }
 
 func parseAgentKey(content []byte) (*AgentKey, error) {

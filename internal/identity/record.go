@@ -50,6 +50,7 @@ const (
 	retention
 	withholding
 	featureLevel
+	zonesRequired
 	endOfKinds
 )
 
@@ -104,6 +105,8 @@ type statement struct {
 	Founder bool `cbor:"24,keyasint,omitempty"`
 	// Earlier is how many retirements a retirement's signer had heard of from the lab.
 	Earlier uint64 `cbor:"26,keyasint,omitempty"`
+	// Zone is the site that an address is in.
+	Zone string `cbor:"27,keyasint,omitempty"`
 }
 
 // follows returns how much an enrolment's signer knew of the revocations of one kind.
@@ -262,9 +265,9 @@ func (s statement) validate() error {
 		err = CheckName(s.Name)
 	case address:
 		allowed.Enrolment, allowed.Address, allowed.Host, allowed.Joining = s.Enrolment, s.Address, s.Host, s.Joining
-		allowed.Release, allowed.Level = s.Release, s.Level
+		allowed.Release, allowed.Level, allowed.Zone = s.Release, s.Level, s.Zone
 		if err = CheckAddress(s.Address); err == nil {
-			err = checkHost(s.Host)
+			err = errors.Join(checkHost(s.Host), CheckZone(s.Zone))
 		}
 	case void:
 		allowed.Name, allowed.Since, allowed.Until = s.Name, s.Since, s.Until

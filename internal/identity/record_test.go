@@ -119,7 +119,7 @@ func TestKeyFilesAreRefusedByCause(t *testing.T) {
 		"version 2 is unknown": bytes.Replace(node.File(), []byte(`"version": 1`), []byte(`"version": 2`), 1),
 		`role is "authority"`:  authority.File(),
 		"not 32 bytes":         []byte(`{"version": 1, "role": "node", "seed": "AAAA"}`),
-		"for another key":      (&NodeKey{enrolledKey{node.Key, other.enrolment}}).File(),
+		"for another key":      (&NodeKey{enrolledKey: enrolledKey{node.Key, other.enrolment}}).File(),
 	} {
 		if _, err := parseNodeKey(content); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %q", err, cause)

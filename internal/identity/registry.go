@@ -204,7 +204,7 @@ func (r *Registry) sift(view *View, sound []*record) (fresh []*record) {
 	return fresh
 }
 
-// tooSoon reports whether an address that would replace another must wait for movePace. A few changes of release may
+// tooSoon reports whether an address that would replace another must wait for movePace. A few changes of release or zone may
 // come ahead of their turn, as when a node is rolled back and forward, and one that holds the next level back never waits.
 func (r *Registry) tooSoon(held, next *record) bool {
 	const aheadOfTurn = 4
@@ -212,13 +212,13 @@ func (r *Registry) tooSoon(held, next *record) bool {
 		return false
 	}
 	wait := max(0, time.Until(r.turn[next.Enrolment]))
-	if next.Level != held.Level || next.Release != held.Release {
+	if next.Level != held.Level || next.Release != held.Release || next.Zone != held.Zone {
 		wait -= aheadOfTurn * movePace
 	}
 	return wait > 0
 }
 
-// Announce adds a node's own address, host and release, unless they are already its latest.
+// Announce adds a node's own address, host, zone and release, unless they are already its latest.
 // A node of which no address is known is Joining until it calls Join.
 func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	r.mu.Lock()
@@ -227,7 +227,7 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	switch {
 	case latest == nil:
 		return r.announce(self, statement{Address: hostPort, Host: host, Joining: true})
-	case latest.Address == hostPort && latest.Host == host && latest.Release == release.Version() && latest.Level == release.Level:
+	case latest.Address == hostPort && latest.Host == host && latest.Zone == self.Zone && latest.Release == release.Version() && latest.Level == release.Level:
 		return nil
 	}
 	return r.announce(self, statement{Issued: latest.Issued, Address: hostPort, Host: host, Joining: latest.Joining})

@@ -62,7 +62,7 @@ func (r *Registry) addOrSetAside(records [][]byte) (waiting bool, err error) {
 // onlyReleases reports whether a record is an address that would leave the roster as it is, and hold no feature level back.
 func (v *View) onlyReleases(next *record) bool {
 	held := v.addresses[next.Enrolment]
-	return next.Kind == address && held != nil && next.Address == held.Address && next.Host == held.Host &&
+	return next.Kind == address && held != nil && next.Address == held.Address && next.Host == held.Host && next.Zone == held.Zone &&
 		next.Joining == held.Joining && (next.Level >= held.Level || !next.supersedes(held))
 }
 

@@ -62,8 +62,8 @@ func TestWhoGetsThroughTheHandshake(t *testing.T) {
 		"superseded":                as(replaced),
 		"revoked before first seen": as(unseenButRevoked),
 		"from another lab":          as(must(NewAuthority().EnrolNode("member"))),
-		"an agent":                  as(&NodeKey{agent.enrolledKey}),
-		"another's enrolment":       as(&NodeKey{enrolledKey{revoked.Key, member.enrolment}}),
+		"an agent":                  as(&NodeKey{enrolledKey: agent.enrolledKey}),
+		"another's enrolment":       as(&NodeKey{enrolledKey: enrolledKey{revoked.Key, member.enrolment}}),
 		"another's certificate":     borrowed,
 	} {
 		heedless := outsider.Client("host")

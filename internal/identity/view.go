@@ -22,6 +22,8 @@ type Node struct {
 	// Address is where peers dial it, and Host names its machine. Host is spelt by
 	// NormalHost. Both are empty until the node has announced them.
 	Address, Host string
+	// Zone is the site that it has announced, if any.
+	Zone string
 	// Expected is where its enrolment says that it will first listen, if that says.
 	Expected string
 	// Release is the version that it announced with its address, if any, and Level the highest feature level that this knows.
@@ -75,6 +77,7 @@ type View struct {
 	withheldIDs      []claim.ID
 	withheldFindings []claim.FindingID
 	level, began     uint16 // the highest and the lowest that a record gives
+	zonesRequired    bool
 	lastIssued       uint64 // among the authority's records
 	roster, awaited  []Node
 	rekeyed          map[string]bool
@@ -187,6 +190,8 @@ func (v *View) apply(r *record) {
 		v.retentions = append(v.retentions, r)
 	case featureLevel:
 		v.level, v.began = max(v.level, r.Level), min(cmp.Or(v.began, r.Level), r.Level)
+	case zonesRequired:
+		v.zonesRequired = true
 	case withholding:
 		if r.Finding != (claim.FindingID{}) {
 			v.withheldFindings = append(v.withheldFindings, r.Finding)
@@ -233,7 +238,7 @@ func (v *View) node(enrolment *record) Node {
 	_, n.Revoked = v.ended(enrolment, nodeRevocation, n.Name)
 	if announced := v.addresses[enrolment.id]; announced != nil {
 		n.Address, n.Host, n.Joining = announced.Address, NormalHost(announced.Host), announced.Joining
-		n.Release, n.Level = announced.Release, int(announced.Level)
+		n.Release, n.Level, n.Zone = announced.Release, int(announced.Level), announced.Zone
 	}
 	return n
 }

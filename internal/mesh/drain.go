@@ -35,7 +35,7 @@ const (
 var ErrNoHolder = errors.New("no other node can take this one's claims")
 
 // Drain returns once this node's records, log and pool are flushed on two other hosts that are staying, or on the only
-// one, and names the nodes that have them.
+// one, and names the nodes that have them. Those are in two zones if the lab has two, and must be if it requires zones.
 //
 // Invariant: the node tells peers that it is leaving from before it looks at what it holds, and after a success for as
 // long as it has its store. So whatever it has vouched for is in its drain.
@@ -129,7 +129,10 @@ func (m *Mesh) handOver(ctx context.Context) (names []string, err error) {
 			return nil, fmt.Errorf("the pools of %s have no room for its pending claims; purge some, or raise the budgets there", strings.Join(slices.Sorted(slices.Values(r.Full)), ", "))
 		}
 		nobodyLeft := r == nil && m.ctx.Err() == nil || complete && r.Holder.Name == ""
-		if nobodyLeft && len(holders) > 0 {
+		if nobodyLeft && len(holders) > 0 && m.registry.View().ZonesRequired() {
+			return nil, fmt.Errorf("%w: %s has taken them, but the lab requires two zones, and no node that stays is outside %s; enrol and start one",
+				ErrNoHolder, holders[0].Name, holders[0].Zone)
+		} else if nobodyLeft && len(holders) > 0 {
 			break
 		} else if nobodyLeft || !complete {
 			return nil, notDrained(names, leaving)

@@ -195,8 +195,8 @@ func (m *Mesh) takeLeftOut(collector cuts.Collector) {
 }
 
 // Confirm sends accepted or pending claims on their way, and reports for each whether a second node has flushed it, with
-// all its ancestors if it is accepted. That node is on another host if the roster has one, and is asked afresh. In a lab
-// of one node every answer is true. Confirm keeps asking until all are confirmed or ctx ends, and the rest count in OneCopy.
+// all its ancestors if it is accepted. That node is on another host and in another zone if the roster has one, and is asked afresh. In a lab
+// of one node every answer is true. Confirm keeps asking until all are confirmed, ctx ends or no other zone answers, and the rest count in OneCopy.
 // The blocks of the accepted ones, if given, need not be read back. It calls meanwhile, unless that is nil, between asking and waiting.
 func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool {
 	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
@@ -210,8 +210,8 @@ func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block
 
 // ConfirmRecords reports whether a second node has stored all of this node's membership records by ctx's end.
 func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
-	_, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
-	return complete
+	r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
+	return complete && !r.CutOff
 }
 
 // await starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.

@@ -86,6 +86,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := n.judgeRecords(); err != nil {
 		return err
 	}
+	if err := n.takeZone(); err != nil {
+		return err
+	}
 	n.gate = newGate(n.registry)
 	n.allowances = api.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
 	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())

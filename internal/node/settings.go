@@ -34,6 +34,8 @@ type Settings struct {
 	Listen string `toml:"listen,omitempty"`
 	// Host names the machine, where Peer's host does not: a claim's second copy goes to another host.
 	Host string `toml:"host,omitempty"`
+	// Zone names the site, or whatever else may be lost at once: a claim's second copy goes to another zone.
+	Zone string `toml:"zone,omitempty"`
 	// Metrics is a second HTTP address, which serves /metrics and /healthz alone.
 	Metrics string `toml:"metrics,omitempty"`
 	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
@@ -143,6 +145,9 @@ func (s Settings) check() error {
 	}
 	if _, _, err := net.SplitHostPort(s.Metrics); err != nil && s.Metrics != "" {
 		return fmt.Errorf("metrics must be HOST:PORT or :PORT, such as :7402, not %q", s.Metrics)
+	}
+	if err := identity.CheckZone(s.Zone); err != nil {
+		return err
 	}
 	if s.PendingBytes < 0 || s.PendingBytesPerAgent < 0 {
 		return errors.New("pending_bytes and pending_bytes_per_agent cannot be negative")

@@ -333,6 +333,9 @@ class NodeStatus(View):
     feature_level: int = 1
     policy: Policy | None = None
     lab_time: datetime | None = None
+    zone: str | None = None
+    zones_required: bool = False
+    """In this lab a 201 means flushed in two zones."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -365,6 +368,8 @@ class Member:
     """What is slow: `disk`, `network` or `cpu`."""
     seen_at: datetime | None = None
     warnings: tuple[str, ...] = ()
+    zone: str | None = None
+    """The site that it has announced."""
 
 
 def format_time(time: datetime) -> str:

@@ -165,6 +165,7 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	if c.noteLeaving(p, msg.Leaving); p.leaving {
 		clear(held)
 	}
+	c.reached(l.Peer())
 	if p.asked = slices.Delete(p.asked, 0, 1); q.answer != nil {
 		return q.answer(held)
 	}

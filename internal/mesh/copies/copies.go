@@ -1,4 +1,4 @@
-// Package copies gets claims flushed on other hosts, and counts the acknowledged claims that only this disk holds.
+// Package copies gets claims flushed on other hosts and in other zones, and counts the acknowledged claims that only this disk holds.
 //
 // A publish sends its claims to both of this node's keepers, which take them to the trees. It asks the quicker to flush
 // them, and the other too if that one is late. It asks by id, which works while the peer is far behind. A handover asks
@@ -40,6 +40,8 @@ type Host interface {
 	Hurry()
 	// Members is that of package tree.
 	Members() roster.Set
+	// Watermark is when the peer is last known, by way of any node, to have been running.
+	Watermark(peer *identity.Node) time.Duration
 	// Listening is that of package coverage.
 	Listening() bool
 	// Own is that of package cuts.
@@ -50,6 +52,8 @@ type Host interface {
 type Request struct {
 	// Held says for each id whether a second node has flushed it. It may change until the request is done or cancelled.
 	Held []bool
+	// CutOff is set if a publish is done without its second copies, because no other zone can be reached.
+	CutOff bool
 	// Holder is the node that has taken a handover, once that is done. It has no name if none was left to ask.
 	Holder identity.Node
 	// Leaving names the nodes that a drain's handover has passed over, because they are drained themselves.
@@ -82,6 +86,8 @@ type Request struct {
 	handover bool
 	process  uint64
 	excluded []identity.Node
+	// anyZone is set once a drain has found all nodes in other zones to be leaving, in a lab that does not require zones.
+	anyZone bool
 	// That of a drain is unlisted until it has the pool's ids, and listing while a job finds them. The peer keeps the first
 	// so many for good, and the rest are mere copies.
 	drain, unlisted, listing bool
@@ -105,9 +111,9 @@ type Copies struct {
 	failedAt map[string]time.Duration
 	// tendedHead is where the log ended at tendedAt.
 	tendedHead uint64
-	// manyHosts is set if the roster of hostsOf has a node on another host.
-	manyHosts bool
-	hostsOf   *roster.Roster
+	// placed is of the last roster that was asked about.
+	placed placement
+	reach  reach
 
 	// With those of the audit, lone is at least the number of acknowledged claims that have only this disk. makingUp is the
 	// handover that will make up for the first of them, and holders has the process of each peer that has confirmed anything.
@@ -154,7 +160,7 @@ func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Req
 	r := &Request{done: done, cut: c.host.Own(), began: c.links.Now()}
 	r.begin(ids, c.host.Head())
 	c.requests = append(c.requests, r)
-	if c.links.Roster().Alone() && !c.host.Listening() {
+	if c.links.Roster().Alone() && !c.host.Listening() && !c.placement().required {
 		for i := range r.Held {
 			r.Held[i] = true
 		}
@@ -204,7 +210,7 @@ func (r *Request) reopen() {
 
 // Possible reports whether the roster has a node that could take a handover after these holders.
 func (c *Copies) Possible(holders []identity.Node) bool {
-	return c.possible(&Request{excluded: holders})
+	return c.possible(&Request{excluded: holders, drain: true})
 }
 
 func (c *Copies) possible(r *Request) bool {
@@ -242,6 +248,7 @@ func (c *Copies) Opened(l *links.Link) {
 		delete(c.holders, name)
 		c.doubtLog()
 	}
+	c.reached(l.Peer())
 	if l.Asks() && !l.Dialled() {
 		c.calledBack(l)
 	}
@@ -257,11 +264,15 @@ func (c *Copies) doubtLog() {
 	c.lone += c.host.Head()
 }
 
-// noteDepartures doubts the whole log when any node leaves the roster, since no node remembers who has which second copy.
+// noteDepartures doubts the whole log when any node leaves the roster, or comes to share this one's zone, since no node
+// remembers who has which second copy.
 func (c *Copies) noteDepartures() {
 	r := c.links.Roster()
 	if r.Hash != c.followed.Hash && slices.Contains(r.OrderOf(c.followed.Keys), -1) {
 		c.doubtLog()
+	} else if r != c.followed && c.placement().narrows(placementOf(c.followed)) {
+		c.doubtLog()
+		c.lone += uint64(c.store.Waiting())
 	}
 	c.followed = r
 }
@@ -276,6 +287,7 @@ func (c *Copies) Advance() {
 	if c.links.Now() >= c.tendedAt+tendEvery {
 		c.tend()
 	}
+	c.advanceReach()
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool { return r.over })
 	for _, r := range c.requests {
 		switch {

@@ -33,6 +33,7 @@ func (c *Copies) passOver(r *Request, p *peer) {
 	if name := p.link.Peer().Name; p.leaving && !slices.Contains(r.Leaving, name) {
 		r.Leaving = append(r.Leaving, name)
 	}
+	r.anyZone = r.anyZone || !c.possible(r) && !c.placement().required
 	if !c.possible(r) {
 		c.complete(r)
 	}

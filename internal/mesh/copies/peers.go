@@ -120,7 +120,7 @@ func (c *Copies) forgetClosed() {
 	})
 }
 
-// tend keeps a link to each keeper. A keeper that is on this host, or far away, is no candidate for a second copy,
+// tend keeps a link to each keeper. A keeper that is on this host, in this zone or far away is no candidate for a second copy,
 // so a spare stands in for it.
 func (c *Copies) tend() {
 	now, keepers, head := c.links.Now(), c.host.Keepers(), c.host.Head()
@@ -139,25 +139,29 @@ func (c *Copies) tend() {
 			wanted--
 		}
 	}
+	c.spanZones()
 	for _, p := range slices.Backward(c.peers) {
 		if c.store.Waiting() == 0 {
 			p.vouched = 0
 		}
-		if !p.keeper && !p.leaving {
+		suits := c.suits(p.link.Peer(), nil)
+		if !p.keeper && !p.leaving && suits {
 			wanted--
 		}
 		switch {
 		case !p.link.Open() || len(p.asked) > 0:
-		case !p.keeper && wanted < 0 && now > p.usedAt+probeEvery && p.vouched == 0 && len(c.audit.open) == 0:
+		case !p.keeper && (wanted < 0 || !suits) && now > p.usedAt+probeEvery && p.vouched == 0 && len(c.audit.open) == 0:
 			c.links.Drop(p.link, "idle")
 		case now > p.askedAt+probeEvery || p.leaving && now > p.askedAt+recheckEvery:
-			c.send(p, new(question), &wire.Confirm{Cut: p.cut})
+			c.probe(p)
 		}
 	}
 	if wanted > 0 {
 		c.dialSpare(nil, member)
 	}
 }
+
+func (c *Copies) probe(p *peer) { c.send(p, new(question), &wire.Confirm{Cut: p.cut}) }
 
 func (c *Copies) linked(n *identity.Node) bool {
 	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.link.Peer().Name == n.Name })
@@ -168,20 +172,6 @@ func (c *Copies) dial(n *identity.Node) { c.add(c.links.Dial(*n, wire.Copy)) }
 func (c *Copies) add(l *links.Link) {
 	now := c.links.Now()
 	c.peers = append(c.peers, &peer{link: l, askedAt: now, usedAt: now})
-}
-
-// suits reports whether a copy on n is worth having beside this node's, and for a request if one is given. Where the
-// whole lab is on one host, any other node will do.
-func (c *Copies) suits(n *identity.Node, request *Request) bool {
-	r := c.links.Roster()
-	if c.hostsOf != r {
-		c.hostsOf, c.manyHosts = r, slices.ContainsFunc(r.Nodes, func(n identity.Node) bool { return n.Host != r.Self.Host })
-	}
-	clashes := func(o identity.Node) bool { return o.Name == n.Name || c.manyHosts && o.Host == n.Host }
-	if request != nil && (slices.ContainsFunc(request.excluded, clashes) || slices.Contains(request.Leaving, n.Name)) {
-		return false
-	}
-	return !n.Retired && n.Address != "" && !clashes(r.Self)
 }
 
 // ask puts r to the best peer that does not have it yet. It dials a spare if all are late, or the best keeps refusing.

@@ -42,6 +42,10 @@ type Config struct {
 	Past  volume.Past
 	// Moved is the operator's word that all of those have ended.
 	Moved bool
+	// Ended has the places of those that held the lock which this process holds.
+	Ended []uint64
+	// CutOff is that of package copies. It may be nil.
+	CutOff func() bool
 }
 
 type entry struct {
@@ -71,6 +75,7 @@ type Table struct {
 	warnings  *Warnings
 	duplicate duplicate
 	dials     dials
+	distances distances
 }
 
 type greeting struct{ digest, serial uint64 }
@@ -81,7 +86,7 @@ func New(t *links.Table, c Config) *Table {
 	table := &Table{
 		links: t, config: c, own: wire.Report{Key: roster.Key(self), Process: t.Process(), Place: c.Place, Address: self.Address},
 		reports: map[uint64]entry{}, sent: map[*links.Link]uint64{}, greeted: map[*links.Link]greeting{},
-		warnings: new(Warnings), duplicate: duplicate{settled: c.Past.Settled},
+		warnings: new(Warnings), distances: distances{}, duplicate: duplicate{settled: c.Past.Settled},
 	}
 	table.suspect(c.Past.Place, c.Past.Address)
 	return table
@@ -112,6 +117,7 @@ func (t *Table) Greeted(l *links.Link) {
 		t.sent[l] = g.serial
 	}
 	t.Probed(l, nil)
+	t.distances.note(l)
 	t.Hear(told)
 }
 

@@ -20,11 +20,12 @@ const (
 	Unreachable
 	Version
 	Certificate
+	Zones
 	kinds
 )
 
 func (k Kind) String() string {
-	return [...]string{"clock", "duplicate", "unreachable", "version", "certificate"}[k]
+	return [...]string{"clock", "duplicate", "unreachable", "version", "certificate", "zones"}[k]
 }
 
 // Warnings holds the text of each Kind, or nothing. A value that has been handed out does not change.
@@ -42,7 +43,7 @@ func (t *Table) Warnings() *Warnings { return t.warnings }
 func (t *Table) review() {
 	next := Warnings{
 		Clock: t.config.Clocks.Warning(), Duplicate: t.duplicate.other.warning(),
-		Unreachable: t.dials.warning(t.links), Version: versions(t.links.Strangers()),
+		Unreachable: t.dials.warning(t.links), Version: versions(t.links.Strangers()), Zones: t.zonesWarning(),
 	}
 	if t.config.Certificate != nil {
 		next[Certificate] = t.config.Certificate(t.config.Clocks.Dating())

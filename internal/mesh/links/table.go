@@ -168,6 +168,7 @@ func (t *Table) Admit(peer identity.Node) ID {
 	if !t.roster.View.Admits(peer.Enrolment) {
 		return 0
 	}
+	peer.Zone = t.roster.View.NodeOf(peer.Enrolment).Zone // the handshake may have read an older view
 	l := t.add(peer)
 	t.Connected(l, 0)
 	return l.id

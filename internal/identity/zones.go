@@ -1,0 +1,40 @@
+package identity
+
+import (
+	"fmt"
+	"slices"
+)
+
+// ZonesLevel is the feature level from which a lab may require zones. An earlier release would pass over the record.
+const ZonesLevel = 3
+
+// CheckZone says why name cannot name a zone. The empty name stands for none.
+func CheckZone(name string) error {
+	if name == "" {
+		return nil
+	}
+	if err := CheckName(name); err != nil {
+		return fmt.Errorf("zone: %w", err)
+	}
+	return nil
+}
+
+// RequireZones returns a record after which, for good, only a copy in another zone is a second copy.
+func (a *Authority) RequireZones() ([]byte, error) { return a.issue(statement{Kind: zonesRequired}) }
+
+// ZonesRequired reports whether the lab has that record.
+func (v *View) ZonesRequired() bool { return v.zonesRequired }
+
+// Zones lists the roster's zones, and its nodes that have none. Both are sorted.
+func (v *View) Zones() (zones, unplaced []string) {
+	for _, n := range v.roster {
+		if n.Zone == "" {
+			unplaced = append(unplaced, n.Name)
+		} else {
+			zones = append(zones, n.Zone)
+		}
+	}
+	slices.Sort(zones)
+	slices.Sort(unplaced)
+	return slices.Compact(zones), unplaced
+}
