@@ -29,6 +29,9 @@ const (
 // ErrNotAdmitted means that a peer is not an enrolled, unrevoked node of this lab.
 var ErrNotAdmitted = errors.New("peer not admitted")
 
+// ErrOtherNode means that the address of one node has led to another of this lab.
+var ErrOtherNode = fmt.Errorf("%w: wrong node", ErrNotAdmitted)
+
 // TLS makes the settings for mutual TLS 1.3 between nodes.
 //
 // A certificate is only an envelope for a node's key and enrolment. The
@@ -98,7 +101,7 @@ func (t *TLS) Client(name string) *tls.Config {
 		}
 		peer, err := t.Peer(state)
 		if err == nil && peer.Name != name {
-			return fmt.Errorf("%w: %s answered in place of %s", ErrNotAdmitted, peer.Name, name)
+			return fmt.Errorf("%w: %s answered in place of %s", ErrOtherNode, peer.Name, name)
 		}
 		return err
 	})

@@ -134,7 +134,7 @@ func Start(c Config) (*Mesh, error) {
 		Name: c.Self.Name(), Enrolment: c.Self.Enrolment(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
-		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
+		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})
 	if files.Drained.Load() {
 		m.log.Warn("this node is drained, so it is no other's second copy; if it is to stay, " + HowToStay)

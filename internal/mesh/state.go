@@ -43,6 +43,8 @@ type saved struct {
 	// Mounting is that of the node's folder. Earlier releases noted none.
 	Mounting uint64 `json:"mounting,omitempty"`
 	Unproven bool   `json:"unproven,omitempty"`
+	// Holders is read from the node's folder alone. Earlier releases noted none.
+	Holders lockHolders `json:"lock_holders,omitzero"`
 	// Blank counts only while the store is Lost.
 	Blank bool `json:"blank,omitempty"`
 }
@@ -117,6 +119,7 @@ func (m *Mesh) NoteRecords() {
 type stateFiles struct {
 	Config
 	key, mounting uint64
+	holders       lockHolders
 	// ranBefore is set if the folder shows that the node has been admitted, on any store.
 	ranBefore bool
 
@@ -132,6 +135,7 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	f := &stateFiles{Config: c, key: roster.Key(self), mounting: disk.Mounting(c.Dir)}
 	inner, innerErr := f.read(c.FS, c.DataDir)
 	outer, outerErr := f.read(disk.OS, c.Dir)
+	f.holders = outer.Holders.succeed(c.Dir, outer.Mounting == f.mounting, place(c))
 	if errors.Is(innerErr, errStateDamaged) {
 		inner, innerErr = outer, outerErr
 	}
@@ -234,6 +238,7 @@ func (f *stateFiles) saveLocked(state protocol.State) error {
 	s.Records, s.Mounting, s.Unproven = f.Registry.View().Issued(), f.mounting, state.Unproven
 	state.Lost, state.Blank = state.Lost && f.last.Lost, state.Blank && f.last.Blank // a state from before Found may come after it
 	s.Blank = state.Blank
+	s.Holders = f.holders
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err

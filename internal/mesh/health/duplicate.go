@@ -3,9 +3,11 @@ package health
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/volume"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -13,8 +15,9 @@ import (
 
 // duplicate is what a process knows of others that have run with its key, as on a copy of its folder.
 //
-// An earlier process in the same place has ended, and so has one that stopped before this folder was last saved. Any
-// other may be cut off and still take claims, so nobody covers the node until its address refuses, or leads to this process.
+// An earlier process in the same place has ended, and so has one that held this folder's lock, or stopped before this folder
+// was last saved. Any other may be cut off and still take claims, so nobody covers the node until its address refuses, or
+// leads to this process or to another node.
 //
 // A process that finds another's report under its key replaces it, and names that process as its rival. A report that
 // names this process was made since this one started, which proves that both run.
@@ -41,7 +44,8 @@ type other struct {
 // suspect notes that a process has run in a place, and is not known to have ended.
 func (t *Table) suspect(place uint64, address string) {
 	d := &t.duplicate
-	if place != 0 && place != t.own.Place && (d.informed || !t.config.Moved) && (d.other == nil || d.other.place != place) {
+	ended := place == 0 || place == t.own.Place || slices.Contains(t.config.Ended, place)
+	if !ended && (d.informed || !t.config.Moved) && (d.other == nil || d.other.place != place) {
 		t.setOther(&other{place: place, address: address})
 	}
 }
@@ -92,7 +96,8 @@ func (t *Table) Probed(l *links.Link, failure error) {
 	if d.other == nil || l != d.other.probe {
 		return
 	}
-	if errors.Is(failure, syscall.ECONNREFUSED) || failure == nil && l.Hello().Process == t.links.Process() && !d.other.proved {
+	vacated := errors.Is(failure, syscall.ECONNREFUSED) || errors.Is(failure, identity.ErrOtherNode)
+	if vacated || failure == nil && l.Hello().Process == t.links.Process() && !d.other.proved {
 		d.settled = max(d.settled, t.reports[t.own.Key].Version)
 		t.setOther(nil)
 		t.review()

@@ -1,0 +1,33 @@
+package mesh
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// mostHolders bounds the places that a folder remembers. One matters only until a later process has been level with the lab.
+const mostHolders = 32
+
+// lockHolders is the part of a StateFile that names the places whose processes have held the lock on one folder.
+//
+// A copy of the folder is another inode, or is under another mounting. So a process that finds the same two holds the very
+// lock that those held, and they have all ended, whatever their addresses and host names were.
+type lockHolders struct {
+	Inode uint64 `json:"inode"`
+	// Places has the latest last.
+	Places []uint64 `json:"places"`
+}
+
+// succeed returns the lockHolders of a process that has locked dir. They go on from the last, if that is known to have ended.
+func (h lockHolders) succeed(dir string, sameMounting bool, place uint64) lockHolders {
+	var folder unix.Stat_t
+	_ = unix.Stat(dir, &folder) // 0 matches nothing
+	sameLock := sameMounting && folder.Ino != 0 && folder.Ino == h.Inode
+	samePlace := len(h.Places) > 0 && h.Places[len(h.Places)-1] == place
+	if !sameLock && !samePlace {
+		h.Places = nil
+	}
+	places := append(slices.DeleteFunc(h.Places, func(p uint64) bool { return p == place }), place)
+	return lockHolders{folder.Ino, places[max(0, len(places)-mostHolders):]}
+}

@@ -1,0 +1,64 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+// readdress gives a stopped node another peer address.
+func readdress(t *testing.T, l *lab.Lab, node int, peer string) {
+	path := filepath.Join(l.NodeDir(node), "settings.toml")
+	settings, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, []byte(strings.Replace(string(settings), l.Nodes[node].Peer, peer, 1)), 0o600))
+	l.Nodes[node].Peer = peer
+}
+
+// Each node crashes twice. Its second process reaches no peer, so the third must know that both have ended.
+func TestNodesThatCrashAndComeBackElsewhereAreCovered(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3})
+		awaitWhole(l)
+		run := record(t, l)
+		for _, node := range l.All() {
+			for move := range 2 {
+				l.Kill(node)
+				l.Silence(l.Nodes[node].Peer)
+				readdress(t, l, node, fmt.Sprintf("127.2.%d.%d:7401", move, 1+node))
+				if move == 0 {
+					l.Silence(l.Nodes[node].Peer)
+				}
+				l.Start(node)
+				l.Await("serving", func(s httpapi.Status) bool { return s.Roster == 3 }, node)
+			}
+			l.Await("covering all", func(s httpapi.Status) bool { return s.Connected == 3 }, l.All()...)
+		}
+		run.check()
+	})
+}
+
+// The folder is a copy, so its lock proves nothing, but the old address has gone to another node.
+func TestAnotherNodeAtTheOldAddressRulesOutTheLastProcess(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 4})
+		awaitWhole(l)
+		l.Kill(0)
+		l.Stop(1)
+		moved := clone(t, l, 0, true)
+		readdress(t, l, 1, l.Nodes[0].Peer)
+		l.Start(1)
+		l.AwaitReady(1)
+		l.Start(moved)
+		l.Await("the whole lab", func(s httpapi.Status) bool { return s.Connected == 4 }, moved, 2)
+	})
+}
