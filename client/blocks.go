@@ -46,7 +46,7 @@ func (r *countedLines) Read(p []byte) (int, error) {
 func (c *Client) Export(ctx context.Context, w io.Writer) error {
 	var resp *http.Response
 	err := c.retry(ctx, func() error {
-		req, err := c.request(ctx, http.MethodGet, "/v1/blocks", params{}.flag("stale", c.stale), nil)
+		req, err := c.request(ctx, http.MethodGet, "/v1/blocks", c.reading(params{}), nil)
 		if err == nil {
 			resp, err = c.send(req)
 		}

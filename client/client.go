@@ -40,7 +40,7 @@ type Client struct {
 	operatorToken string
 	http          *http.Client
 	retryFor      time.Duration
-	stale         bool
+	stale, fresh  bool
 	refuseMissing bool
 	onView        func(View)
 	clock         *lastComparison
@@ -70,8 +70,11 @@ func Operator(token string) Option { return func(c *Client) { c.operatorToken = 
 // OnView calls fn with what each reply covers, refusals included, before the call returns.
 func OnView(fn func(View)) Option { return func(c *Client) { c.onView = fn } }
 
-// Stale lets reads be answered by a node that is catching up. Counts may then be too high or too low.
-func Stale() Option { return func(c *Client) { c.stale = true } }
+// Stale lets reads be answered by a node that is catching up. Counts may then be too high or too low. It undoes Fresh.
+func Stale() Option { return func(c *Client) { c.stale, c.fresh = true, false } }
+
+// Fresh has each read wait until the node has heard from 45% of the lab since it began, or fail with 503. It undoes Stale.
+func Fresh() Option { return func(c *Client) { c.stale, c.fresh = false, true } }
 
 // RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
 func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
@@ -132,7 +135,12 @@ func get[T any](ctx context.Context, c *Client, path string, query params) (T, e
 
 // read is get for the calls that a node refuses while it catches up.
 func read[T any](ctx context.Context, c *Client, path string, query params) (T, error) {
-	return get[T](ctx, c, path, query.flag("stale", c.stale))
+	return get[T](ctx, c, path, c.reading(query))
+}
+
+// reading adds to a query how current the answer must be.
+func (c *Client) reading(query params) params {
+	return query.flag("stale", c.stale).flag("fresh", c.fresh)
 }
 
 func post[T any](ctx context.Context, c *Client, path string, query params, in any) (T, error) {

@@ -30,6 +30,7 @@ const (
 	ProblemOverShare       ProblemType = "urn:echomem:over-share"
 	ProblemInternal        ProblemType = "urn:echomem:internal"
 	ProblemCatchingUp      ProblemType = "urn:echomem:catching-up"
+	ProblemNotFresh        ProblemType = "urn:echomem:not-fresh"
 	ProblemUndecided       ProblemType = "urn:echomem:undecided"
 	ProblemUnavailable     ProblemType = "urn:echomem:unavailable"
 	ProblemTooSlow         ProblemType = "urn:echomem:too-slow"
@@ -58,6 +59,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemOverShare:       http.StatusTooManyRequests,
 	ProblemInternal:        http.StatusInternalServerError,
 	ProblemCatchingUp:      http.StatusServiceUnavailable,
+	ProblemNotFresh:        http.StatusServiceUnavailable,
 	ProblemUndecided:       http.StatusServiceUnavailable,
 	ProblemUnavailable:     http.StatusServiceUnavailable,
 	ProblemTooSlow:         http.StatusServiceUnavailable,

@@ -67,7 +67,7 @@ func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*S
 }
 
 func openStream[T any](ctx context.Context, c *Client, path string, query params, lastID string) (*Stream[T], error) {
-	s := &Stream[T]{ctx: ctx, client: c, path: path, query: query.flag("stale", c.stale), lastID: lastID}
+	s := &Stream[T]{ctx: ctx, client: c, path: path, query: c.reading(query), lastID: lastID}
 	if err := c.retry(ctx, s.connect); err != nil {
 		return nil, err
 	}

@@ -48,12 +48,12 @@ Heartbeats have a new field, which is sent only while some disk is unproven, and
 
 Found by a model that read this fix. One image of a machine rolls back all of its nodes, and a majority allowed for one old disk. It now leaves out all the unproven disks of the host that has most.
 With that switched off, `TestAnImageOfOneMachineWithTwoNodesMakesNoMajority` fails. Nothing changes where each node has its own host. Elsewhere a start after a power cut needs a majority
-beside its fullest machine, so a lab on one or two machines needs all of its nodes. The open case has two hosts on one file system, and still fails.
+beside its fullest machine, so a lab on one or two machines needs all of its nodes.
 
 To allow for any number of images, all 800 machines would have to return after a power cut, and one that did not would stop every read until it was retired. We weighed that again, and left it.
 
 **What is left.** Each of these also needs every peer that saw a later epoch to be away:
 
-- Two or more machines that are rolled back together. **That is open**, and its case is in `test/open`.
+- Two or more machines that are rolled back together. No node can tell that: see [old-views-that-look-the-same.md](old-views-that-look-the-same.md).
 - A rollback that the kernel does not see as a new mount: `zfs rollback`, a copy from the same run that is written over the existing files, or on a file system other than ext4 and XFS an image that is put back within one boot.
 - An image from an earlier release, which noted no mounting. Doubting those would make every upgrade need one more node.

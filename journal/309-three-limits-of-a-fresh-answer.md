@@ -1,6 +1,6 @@
 # 309: Old answers that were stated as limits
 
-**Found by** models, in earlier checks, by reading. Each got a case on real processes. The first and the last are fixed. **The other two are open**, and a second model checked the arguments for that.
+**Found by** models, in earlier checks, by reading. Each got a case on real processes. The first and the last are fixed. The other two are limits that no node can tell: [old-views-that-look-the-same.md](old-views-that-look-the-same.md) has the checks and the remedies.
 
 ## A minority passes for a majority
 

@@ -18,3 +18,5 @@ Only the operator knows which it was. Retiring the dead node says so, and so doe
 
 A second model checked this argument. It looked at one more sign: that B has had its dials to C refused all along, which the second history's cut would have turned into time-outs. That says nothing where C's machine is dead, which is the usual
 case, nor of the moments between two dials. It was not built.
+
+A reboot in place of the move still refuses: see [old-views-that-look-the-same.md](old-views-that-look-the-same.md).

@@ -51,10 +51,15 @@ func withSession(cmd *cobra.Command, run func(s *session, args []string) error) 
 	return cmd
 }
 
-// withReadSession is withSession for commands that read, and adds --stale.
+// withReadSession is withSession for commands that read, and adds --stale and --fresh.
 func withReadSession(cmd *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
 	stale := cmd.Flags().Bool("stale", false, "answer even while the node catches up, when counts may be too high or too low")
+	fresh := cmd.Flags().Bool("fresh", false, "answer only once the node has heard from 45% of the lab since it was asked")
+	cmd.MarkFlagsMutuallyExclusive("stale", "fresh")
 	return withSession(cmd, func(s *session, args []string) error {
+		if *fresh {
+			s.node = s.node.With(client.Fresh())
+		}
 		if *stale {
 			s.node = s.node.With(client.Stale())
 			s.warnOfStale()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
@@ -36,6 +37,21 @@ func (c *call) mayRead() error {
 		"this node is catching up (%s), so its counts may be too high or too low; try again, or pass stale=true", reason)
 	r.Reason = reason
 	return r
+}
+
+// freshWithin allows for a poll of a large, busy lab that has to wait for the one before, and for a change of uplink.
+const freshWithin = 3 * time.Second
+
+// awaitFresh is mayRead for a call that passed fresh=true.
+func (s *server) awaitFresh(c *call) error {
+	ctx, cancel := context.WithTimeout(c, freshWithin)
+	defer cancel()
+	heard := s.Mesh.AwaitFresh(ctx)
+	c.cover(s.Mesh.Status())
+	if !heard && c.peers.Ready {
+		return refuse(client.ProblemNotFresh, "this node has not heard from 45%% of the lab within %v of the call; try again, or ask another node", freshWithin)
+	}
+	return c.mayRead()
 }
 
 // A node that has just been installed is given introductionTakes to reach its lab.

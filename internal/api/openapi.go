@@ -24,6 +24,7 @@ const (
 
 const (
 	staleParameter = "stale"
+	freshParameter = "fresh"
 	tokenScheme    = "token"
 )
 
@@ -91,6 +92,9 @@ func (s *server) operation(r route) huma.Operation {
 		op.Parameters = []*huma.Param{{
 			Name: staleParameter, In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean},
 			Description: "Answer even while the node is catching up.",
+		}, {
+			Name: freshParameter, In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean},
+			Description: "Answer only once the node has heard from 45% of the lab since the call began.",
 		}}
 	}
 	return op

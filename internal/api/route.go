@@ -137,7 +137,8 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		}
 		c.keyring = s.Keyring
 	}
-	if c.stale, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
+	var fresh bool
+	if c.stale, fresh, err = checkQuery(c.request.URL.RawQuery, parameters); err != nil {
 		return err
 	}
 	if r.publishes && c.agent.ReadOnly() {
@@ -150,6 +151,9 @@ func (s *server) admit(c *call, r route, parameters []*huma.Param) (err error) {
 		}
 	}
 	c.stale = c.stale || !r.current
+	if fresh && !c.stale && c.peers.Ready {
+		return s.awaitFresh(c)
+	}
 	return c.mayRead()
 }
 
@@ -186,31 +190,36 @@ func authenticate(keyring *identity.Keyring, r *http.Request) (*identity.AgentKe
 }
 
 // checkQuery refuses a query of which any part would be ignored, because a
-// dropped filter gives a wrong answer. Every route takes stale, so that a
-// client may always send it.
-func checkQuery(raw string, parameters []*huma.Param) (stale bool, err error) {
+// dropped filter gives a wrong answer. Every route takes stale and fresh, so
+// that a client may always send one.
+func checkQuery(raw string, parameters []*huma.Param) (stale, fresh bool, err error) {
 	if raw == "" {
-		return false, nil
+		return false, false, nil
 	}
 	query, err := url.ParseQuery(raw)
 	if err != nil {
-		return false, invalid("query", "must be percent-encoded: %v", err)
+		return false, false, invalid("query", "must be percent-encoded: %v", err)
 	}
+	flags := map[string]*bool{staleParameter: new(false), freshParameter: new(false)}
 	for name, values := range query {
 		switch {
 		case len(values) > 1:
-			return false, invalid(name, "is given more than once")
-		case name == staleParameter:
-			if stale, err = strconv.ParseBool(values[0]); err != nil {
-				return false, invalid(name, "must be true or false")
+			return false, false, invalid(name, "is given more than once")
+		case flags[name] != nil:
+			if *flags[name], err = strconv.ParseBool(values[0]); err != nil {
+				return false, false, invalid(name, "must be true or false")
 			}
 		case !slices.ContainsFunc(parameters, func(p *huma.Param) bool { return p.In == "query" && p.Name == name }):
-			return false, invalid(name, "is not a parameter of this call")
+			return false, false, invalid(name, "is not a parameter of this call")
 		case values[0] == "" && name != "after": // an empty cursor asks for the first page
-			return false, invalid(name, "is empty")
+			return false, false, invalid(name, "is empty")
 		}
 	}
-	return stale, nil
+	stale, fresh = *flags[staleParameter], *flags[freshParameter]
+	if stale && fresh {
+		return false, false, invalid(freshParameter, "cannot go with stale=true")
+	}
+	return stale, fresh, nil
 }
 
 // fail answers a call with the refusal that err amounts to.

@@ -2,6 +2,7 @@ package mcpserver
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ const readPatience = 3 * time.Second
 // staleInput is part of the input of each tool that reads.
 type staleInput struct {
 	Stale bool `json:"stale,omitempty" jsonschema:"Answer even while the node is catching up. Counts may then be too high or too low, so do not escalate on them."`
+	Fresh bool `json:"fresh,omitempty" jsonschema:"First wait to hear from the lab. Slower; use it before an act that cannot be undone."`
 }
 
 // lab says how much of the lab an answer reflects.
@@ -55,7 +57,13 @@ type reading struct {
 
 func (s *server) read(ctx context.Context, in staleInput) (*reading, error) {
 	r := &reading{Client: s.node.With(client.RetryFor(readPatience)), warnings: s.warnings.of(ctx, s.node)}
-	if !in.Stale {
+	switch {
+	case in.Stale && in.Fresh:
+		return nil, errors.New("give stale or fresh, not both")
+	case in.Fresh:
+		r.Client = r.With(client.Fresh())
+		return r, nil
+	case !in.Stale:
 		return r, nil
 	}
 	r.Client = r.With(client.Stale())

@@ -67,6 +67,7 @@ func (m *Mesh) advance(todo *chores, give func(now time.Duration), first bool) b
 	}
 	out := m.machine.Advance(now)
 	if status := m.machine.Status(); m.status.Load() == nil || status != *m.status.Load() {
+		m.notePolled(status.Polled)
 		m.status.Store(new(status))
 	}
 	m.inputAt.Store(int64(now))

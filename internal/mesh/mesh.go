@@ -110,6 +110,8 @@ type Mesh struct {
 	timer   *time.Timer
 	// wake is when timer fires, or zero if it is not set.
 	wake time.Duration
+	// polled is closed, and replaced, when a poll succeeds.
+	polled chan struct{}
 }
 
 // Start listens for peers and joins the lab. The node's address must be in the registry already.

@@ -39,8 +39,9 @@ class Client:
     `api` and `token` default to ECHOMEM_API and ECHOMEM_TOKEN. A call is retried for `retry_for`
     seconds (0: never) while the node cannot be reached, or refuses for load, state or space.
     With `stale`, a node that is catching up answers reads, with counts that may be too high or too
-    low. With `refuse_missing`, a claim whose parents the node lacks is a Problem with status 409
-    instead of pending.
+    low. With `fresh`, a read waits until the node has heard from 45% of the lab since it began.
+    With `refuse_missing`, a claim whose parents the node lacks is a Problem with status 409 instead
+    of pending.
     """
 
     def __init__(
@@ -50,13 +51,16 @@ class Client:
         *,
         retry_for: float = 15,
         stale: bool = False,
+        fresh: bool = False,
         refuse_missing: bool = False,
     ) -> None:
+        if stale and fresh:
+            raise ValueError("give stale or fresh, not both")
         api = _setting("ECHOMEM_API") if api is None else api
         token = _setting("ECHOMEM_TOKEN") if token is None else token
         self._transport = Transport(api, token, retry_for)
         self._clock = NodeClock(self._transport)
-        self._reading: Query = {"stale": "true"} if stale else {}
+        self._reading: Query = {"stale": "true"} if stale else {"fresh": "true"} if fresh else {}
         self._publishing: Query = {"missing": "refuse"} if refuse_missing else {}
 
     def __enter__(self) -> Self:

@@ -201,6 +201,14 @@ class Scripted(unittest.TestCase):
         client.watch(2).close()
         self.assertEqual(["stale=true" in path for path, _, _ in self.seen], [True] * 3)
 
+    def test_fresh_goes_with_reads_and_streams(self):
+        client = self.client((200, LOCAL), (200, b"id: 0\n\n"), fresh=True)
+        client.claim("i")
+        client.watch(2).close()
+        self.assertEqual(["fresh=true" in path for path, _, _ in self.seen], [True] * 2)
+        with self.assertRaises(ValueError):
+            self.client(fresh=True, stale=True)
+
     def test_one_item_in_place_of_a_list_is_named(self):
         client = self.client()
         self.assertRaisesRegex(

@@ -140,7 +140,7 @@ func (t *Table) Ages(now time.Duration) []byte {
 		e := &t.entries[rank]
 		at, untrusted := e.at, e.untrusted
 		if rank == t.roster.Rank {
-			at, untrusted = now, !t.trusted || t.unproven || t.duplicated
+			at, untrusted = now, !t.Believed()
 		}
 		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
 			if t.ages[rank] = byte(age); untrusted {
@@ -150,6 +150,9 @@ func (t *Table) Ages(now time.Duration) []byte {
 	}
 	return t.ages
 }
+
+// Believed reports whether this node's log is known to have all that it has acknowledged.
+func (t *Table) Believed() bool { return t.trusted && !t.unproven && !t.duplicated }
 
 // AllUnproven returns the nodes whose watermarks in Ages are untrusted only for being unproven, or nil if there are none.
 func (t *Table) AllUnproven() (nodes roster.Set) {

@@ -145,6 +145,21 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 
 func enough(some, all int) bool { return 100*some >= readyPercent*all }
 
+// Enough reports whether some nodes are as much of the lab as an answer must cover.
+func (t *Table) Enough(nodes roster.Set) bool {
+	some, all := 0, 0
+	for rank := range t.entries {
+		if !t.entries[rank].counts() {
+			continue
+		}
+		all++
+		if nodes.Has(rank) {
+			some++
+		}
+	}
+	return enough(some, all)
+}
+
 // count fills in what v says of watermarks.
 func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 	unprovenOn := map[string]int{}

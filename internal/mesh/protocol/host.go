@@ -91,6 +91,7 @@ func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 		h.flow.Tell(l, heartbeat)
 		heartbeat.Stuck = h.spread.Stuck() || h.keeper.Needs() > 2*links.Grace
 		heartbeat.Epochs = h.disk.EpochsFor(l)
+		heartbeat.Poll = h.poll.Tell(h.tree.Of(l).Number(), l)
 	}
 	return heartbeat
 }
@@ -104,6 +105,7 @@ func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Ready 
 func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
 	h.tree.Of(l).Hear(l, heartbeat)
 	h.flow.Hear(l, heartbeat)
+	h.poll.Arrived(h.tree.Of(l).Number(), l, heartbeat)
 	h.cuts.Hear(l, heartbeat.Cuts)
 	if heartbeat.Healing > 0 {
 		h.heal(heartbeat.At + min(heartbeat.Healing, coverage.Lifetime))
@@ -120,8 +122,12 @@ func (h host) heal(until time.Duration) {
 
 func (h host) Heard(l *links.Link, heartbeat links.Heard) {
 	h.disk.Learn(heartbeat.Epochs...)
-	if l.Level() {
-		h.merge(heartbeat)
+	if !l.Level() {
+		return
+	}
+	h.merge(heartbeat)
+	if t := h.tree.Of(l); t != nil && cuts.Of(heartbeat.Cuts) == h.cuts.Own() {
+		h.poll.Synced(t.Number(), l, heartbeat)
 	}
 }
 

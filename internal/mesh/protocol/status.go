@@ -25,6 +25,8 @@ type Status struct {
 	Children int
 	// LinkChanges counts the uplinks that this node has taken, and Repaired the claims that pulls have brought.
 	LinkChanges, Repaired uint64
+	// Polled is the latest Poll that has succeeded.
+	Polled uint64
 }
 
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
@@ -32,7 +34,7 @@ func (m *Machine) Status() Status {
 	s := Status{
 		Verdict: m.verdict, Unknown: m.coverage.Unknown(), Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		Doubted: !m.coverage.Trusted() || m.coverage.Unproven(), Time: m.clocks.Median(), Warnings: m.health.Warnings(),
-		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(), Lost: m.coverage.Lost(),
+		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(), Lost: m.coverage.Lost(), Polled: m.poll.Granted(),
 	}
 	for tree, up := range m.tree.Uplinks() {
 		if up != nil {

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,4 +71,45 @@ func TestALabWithOldRecordsStartsOnceNobodyHasCalled(t *testing.T) {
 		w.startAll(time.Second)
 		w.within(3*time.Second, "ready", w.allReady)
 	}
+}
+
+func TestEmptyDisksWaitUntilOneIsFounded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 30})
+	each(w.all, func(n *node) { n.state.Lost, n.state.Blank = true, true })
+	w.startAll(time.Second)
+	w.run(40 * time.Second)
+	w.refuse("echomem found", w.all...)
+	n := w.all[17]
+	n.input(n.machine.Found)
+	w.within(10*time.Second, "ready", w.allReady)
+	if slices.ContainsFunc(w.all, isLost) {
+		t.Error("a node of the new lab takes its disk for lost")
+	}
+}
+
+func isLost(n *node) bool { return n.status().Lost }
+
+// Disks that are admitted are trusted, and must not pass for sound by that.
+func TestDamagedDisksStayLostUntilTheyMeetASoundOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setup{nodes: 30})
+	each(w.all, func(n *node) { n.state.Lost = true })
+	for range 2 {
+		w.startAll(time.Second)
+		w.within(20*time.Second, "ready", w.allReady)
+		w.run(5 * time.Second)
+		if slices.ContainsFunc(w.all, func(n *node) bool { return !isLost(n) }) {
+			t.Fatal("one lost disk has made up for another")
+		}
+		each(w.all[:5], (*node).kill)
+	}
+	w.all[3].state.Lost = false
+	w.startAll(time.Second)
+	w.within(20*time.Second, "whole", func() error {
+		if slices.ContainsFunc(w.all, func(n *node) bool { return isLost(n) || n.state.Lost }) {
+			return errors.New("a disk is still lost")
+		}
+		return nil
+	})
 }
