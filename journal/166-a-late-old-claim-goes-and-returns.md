@@ -1,6 +1,6 @@
 # 166. An old claim that comes while the lab marks can go, and return
 
-Found by the model that fixed [004](004-expired-claims-come-back.md), of which it is what remains. **It is open**, and its cases are in `test/open`. We built a fix for publishes, heals and short restores, and left it out: with it, one flapping node could stop expiry in the whole lab.
+Found by the model that fixed [004](004-expired-claims-come-back.md), of which it is what remains. [Seal, then mark](seal-then-mark.md) has fixed it. Before that we built a fix for publishes, heals and short restores, and left it out: with it, one flapping node could stop expiry in the whole lab.
 
 ## How it shows
 

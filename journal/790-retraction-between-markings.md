@@ -1,6 +1,6 @@
 # 790. A retraction between two nodes' markings brings a claim back
 
-Found by the model that worked on [166](166-a-late-old-claim-goes-and-returns.md), by asking what else can make two markings differ. **It is open**, and its case is in `test/open`.
+Found by the model that worked on [166](166-a-late-old-claim-goes-and-returns.md), by asking what else can make two markings differ. [Seal, then mark](seal-then-mark.md) has fixed it.
 
 ## How it shows
 

@@ -1,6 +1,6 @@
 # 872. A right policy takes nearly full followers out of service for the grace
 
-Open. Found by a model that tested the fix for [188](188-a-drop-fills-a-tight-disk.md), which caused it.
+Found by a model that tested the fix for [188](188-a-drop-fills-a-tight-disk.md), which caused it.
 
 ## How it shows
 
@@ -24,4 +24,4 @@ None of these was built.
 
 The status's reason and the 507 name the remedy: room, or the same `retain` again. The manual says that reads stop too. That is no fix.
 
-The case is `test/open/872-a-right-policy-stops-a-tight-lab.py`.
+[A drop is final](a-drop-is-final.md) has fixed it, by removing the undo.
