@@ -493,3 +493,24 @@ func TestANodeThatIsBehindMarksAgainForWhatTheLabHasDropped(t *testing.T) {
 	sweep.Meanwhile = nil
 	w.equal("the second marking", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2000})
 }
+
+// Retractions come all the time, so they must not each have a marking made again.
+func TestAFindingThatLosesItsCountToAYoungRetractionStaysWholeOnEveryNode(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	first, second := w.observe(0, "seen"), w.observe(1, "seen")
+	echo := w.relay(2, first)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Exact = true
+	retraction := w.retract(1, second)
+	early, late := w.open(disktest.New()), w.open(disktest.New())
+	ingest(t, early, first, second, echo)
+	ingest(t, late, first, second, echo, retraction)
+	collect(t, late, sweep)
+	sweep.Meanwhile = func() { ingest(t, early, retraction) }
+	collect(t, early, sweep)
+	for _, s := range []*Store{early, late} {
+		w.holds(s, "the relay", true, echo)
+		collect(t, s, sweepTo(w.now(), 2))
+		w.holds(s, "the relay, once the retraction is old too", false, echo)
+	}
+}

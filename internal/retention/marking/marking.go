@@ -41,7 +41,8 @@ type Claims interface {
 // Marking works out which of a node's old claims may go. All other claims stay, and so do:
 //
 //   - every retraction;
-//   - every claim of a finding whose count is at least keepCount;
+//   - every claim of a finding whose count is at least keepCount, or which has a young retraction, and so may have had that count
+//     when another node marked;
 //   - the parents of a claim that stays;
 //   - the deciders of a finding of which any claim stays.
 //
@@ -58,8 +59,9 @@ type Marking struct {
 	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
 	// more, the settled have nothing more to keep unless they come to be pinned.
 	several, settled, pinned seqset.Set
-	// fallen is set once a pinned finding has lost the count for that.
-	fallen bool
+	// retracted is the findings that a young retraction pins. fallen is set once any other has lost the count that pinned it.
+	retracted seqset.Set
+	fallen    bool
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
@@ -148,7 +150,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	return m.finishWork(ctx, claims)
 }
 
-// KeepsTooMuch reports whether a retraction since Start has taken away the count for which a finding stays whole.
+// KeepsTooMuch reports whether a finding has lost the count for which it stays whole, by a retraction in another since Start.
 func (m *Marking) KeepsTooMuch() bool { return m.fallen }
 
 // Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
@@ -181,8 +183,9 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, c.Seq)
 	}
-	if c.Kind == claim.Retract && m.pinned.Contains(c.Finding) {
-		return m.pinIfCounted(claims, c.Finding)
+	if c.Role == standing.Retraction && c.Finding <= m.lastOld && m.keepCount > 0 {
+		m.retracted.Add(c.Finding)
+		return m.pin(claims, c.Finding)
 	} else if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
 		return nil
 	}
@@ -209,13 +212,20 @@ func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
 
 // pinIfCounted keeps a finding whole if it has come to have the count for that. One that has lost it stays whole too.
 func (m *Marking) pinIfCounted(claims Claims, finding uint64) error {
-	if m.keepCount == 0 {
+	if m.keepCount == 0 || m.retracted.Contains(finding) {
 		return nil
 	}
 	counted, err := claims.CountAtLeast(finding, m.keepCount)
 	m.fallen = m.fallen || !counted && m.pinned.Contains(finding)
-	if !counted || !m.pinned.Add(finding) {
+	if !counted {
 		return err
+	}
+	return m.pin(claims, finding)
+}
+
+func (m *Marking) pin(claims Claims, finding uint64) error {
+	if !m.pinned.Add(finding) {
+		return nil
 	}
 	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
 		// Only a derivation has parents outside its finding.

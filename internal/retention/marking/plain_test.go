@@ -11,9 +11,12 @@ import (
 func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set {
 	doomed, census, heeded := old.Clone(), d.Census(), map[uint64]bool{}
 	doomed.Subtract(spared)
+	youngRetraction := func(b *block) bool { return b.kind == claim.Retract && !old.Contains(d.seqs[b]) }
+	pinned := func(claims []*block) bool {
+		return keepCount > 0 && (len(d.records.stand(claims).agents) >= keepCount || slices.ContainsFunc(claims, youngRetraction))
+	}
 	for _, b := range d.all() {
-		if old.Contains(d.seqs[b]) &&
-			(b.kind == claim.Retract || keepCount > 0 && len(d.records.stand(d.inFinding(b.finding)).agents) >= keepCount) {
+		if old.Contains(d.seqs[b]) && (b.kind == claim.Retract || pinned(d.inFinding(b.finding))) {
 			doomed.Remove(d.seqs[b])
 		}
 	}

@@ -46,6 +46,9 @@ func (s *sweep) pass(c *standing.Linked) {
 		if s.joined.Add(c.Finding); (c.Role != standing.Borrowed || c.Keyed) && s.keepCount > 0 {
 			s.recounted.Add(c.Finding)
 		}
+		if c.Role == standing.Retraction && s.keepCount > 0 {
+			s.retracted.Add(c.Finding)
+		}
 	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
 	case c.Finding != c.Seq || s.keepCount == 1 || s.joined.Contains(c.Finding) || s.gathered.reaches(c.Finding):
 		s.gathered.add(c.Finding, step{Step: Step{c.Claim, c.Text != 0, c.Keyed, len(c.Parents) == 0}})
@@ -93,8 +96,11 @@ func (s *sweep) judge(finding uint64) (err error) {
 	return err
 }
 
-// pins reports whether the finding in hand has the count that keeps it.
+// pins reports whether the finding in hand stays whole.
 func (s *sweep) pins(finding uint64) (bool, error) {
+	if s.retracted.Contains(finding) {
+		return true, nil
+	}
 	own := 0
 	for i := range s.steps {
 		if s.steps[i].Role == standing.Own {
