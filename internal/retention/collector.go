@@ -131,7 +131,7 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		proposed, err = c.look(task, len(needed.Lone) > 0)
 	case Mark:
 		err = c.mark(ctx, task)
-		if err == nil && task.Exact { // or the node would say that it has marked, and a moment later take that back
+		if err == nil && task.ExactUnder > 0 { // or the node would say that it has marked, and a moment later take that back
 			err = c.tend(ctx, task, Needed{Awaited: needed.Awaited})
 		}
 	case Tend:

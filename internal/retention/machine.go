@@ -21,7 +21,7 @@ const (
 	skew = 5 * time.Second
 	// votingHosts is how many hosts it takes for one wrong clock to be outvoted.
 	votingHosts = 3
-	// mostRemakes is how often a node marks again for one cut to be Exact. A node that keeps coming back with old claims
+	// mostRemakes is how often a node marks again for one cut in order to be exact. A node that keeps coming back with old claims
 	// would otherwise stop expiry.
 	mostRemakes = 3
 )
@@ -81,8 +81,8 @@ type Task struct {
 	Leads bool
 	// Strict is set once the lab has made the cut without this node: it is in force, and the node has never marked for it or is not ready.
 	Strict bool
-	// Exact asks that the marking be just what one made now would be, so that all nodes drop the same claims.
-	Exact bool
+	// ExactUnder asks that a marking which took less than this be just what one made now would be, so that all nodes drop the same claims.
+	ExactUnder time.Duration
 }
 
 // ErrStale ends a Tend or a Drop whose marking must be made again.
@@ -296,9 +296,9 @@ func (m *Machine) choose(f *Facts) Task {
 	if goal != m.remaking {
 		m.remaking, m.remakes = goal, 0
 	}
-	task := Task{
-		Cut: goal, Policy: policyOf(f, goal),
-		Strict: goal == m.told.Front && (m.waitingFor != goal || !f.Ready), Exact: f.Ready && !f.Full && m.remakes < mostRemakes,
+	task := Task{Cut: goal, Policy: policyOf(f, goal), Strict: goal == m.told.Front && (m.waitingFor != goal || !f.Ready)}
+	if f.Ready && !f.Full && m.remakes < mostRemakes { // the new markings together take no longer than a cut waits for anybody
+		task.ExactUnder = max(m.grace(f), Fresh) / time.Duration(m.remakes+1)
 	}
 	switch {
 	case m.unsettled:

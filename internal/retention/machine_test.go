@@ -254,7 +254,7 @@ func TestACutIsSealedBeforeItIsMarkedFor(t *testing.T) {
 		t.Errorf("within the grace it tells %+v, has marked: %t, and has sealed %d", n.Told(), n.Marked(), n.Sealed(&n.facts))
 	}
 	n.facts.Now += time.Second
-	if task, _ := n.Advance(&n.facts); task.Verb != Mark || !task.Exact || n.Sealed(&n.facts) != task.Cut.Horizon {
+	if task, _ := n.Advance(&n.facts); task.Verb != Mark || task.ExactUnder != testGrace || n.Sealed(&n.facts) != task.Cut.Horizon {
 		t.Errorf("after it the task is %+v, and it has sealed %d", task, n.Sealed(&n.facts))
 	}
 }
@@ -277,7 +277,7 @@ func TestOldClaimsThatKeepComingStopNoCut(t *testing.T) {
 			if task.Verb == Mark {
 				markings++
 			}
-			if task.Cut == cut && task.Verb != Settle && (task.Exact || task.Strict) {
+			if task.Cut == cut && task.Verb != Settle && (task.ExactUnder > 0 || task.Strict) {
 				err = ErrStale
 			}
 			n.Done(n.facts.Now, Cut{}, err)

@@ -163,6 +163,7 @@ func (c *Collector) heed(ctx context.Context, p *pending, needed Needed) (err er
 func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 	p := c.pending.Load()
 	p.strict = p.strict || task.Strict
+	exact := p.took < task.ExactUnder
 	if err := c.heed(ctx, p, needed); err != nil {
 		return err
 	}
@@ -173,7 +174,7 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 	if err != nil {
 		return err
 	}
-	if p.missed*missedShare > p.judged || (p.strict || task.Exact) && p.missed > 0 && !c.restores.running(task.Policy) {
+	if p.missed*missedShare > p.judged || (p.strict || exact) && p.missed > 0 && !c.restores.running(task.Policy) {
 		return ErrStale
 	}
 	for _, lone := range needed.Lone {
@@ -182,7 +183,7 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 		}
 	}
 	err = p.drop.CatchUp(ctx)
-	if err == nil && task.Exact && (p.recounted || p.marking.KeepsTooMuch()) {
+	if err == nil && exact && (p.recounted || p.marking.KeepsTooMuch()) {
 		return ErrStale
 	}
 	return err

@@ -30,8 +30,9 @@ type Sweep struct {
 	Lone, Awaited []Prefix
 	// Meanwhile runs between the marking and the drop.
 	Meanwhile func()
-	// Strict and Exact are those of retention.Task.
-	Strict, Exact bool
+	// Strict and ExactUnder are those of retention.Task.
+	Strict     bool
+	ExactUnder time.Duration
 }
 
 // These are set in retention_test.go.
@@ -377,7 +378,7 @@ func TestExactMarkingsAgreeWheneverTheyBegin(t *testing.T) {
 		for round := range 20 {
 			publish(w.episode(60)...)
 			old, sweep := w.observe(1, fmt.Sprint("late ", round)), sweepTo(w.now(), uint32(seed%4))
-			sweep.Exact = true
+			sweep.ExactUnder = time.Hour
 			sweep.Meanwhile = func() {
 				publish(w.episode(10)...)
 				switch round % 5 {
@@ -500,7 +501,7 @@ func TestAFindingThatLosesItsCountToAYoungRetractionStaysWholeOnEveryNode(t *tes
 	first, second := w.observe(0, "seen"), w.observe(1, "seen")
 	echo := w.relay(2, first)
 	sweep := sweepTo(w.now(), 2)
-	sweep.Exact = true
+	sweep.ExactUnder = time.Hour
 	retraction := w.retract(1, second)
 	early, late := w.open(disktest.New()), w.open(disktest.New())
 	ingest(t, early, first, second, echo)
@@ -512,5 +513,16 @@ func TestAFindingThatLosesItsCountToAYoungRetractionStaysWholeOnEveryNode(t *tes
 		w.holds(s, "the relay", true, echo)
 		collect(t, s, sweepTo(w.now(), 2))
 		w.holds(s, "the relay, once the retraction is old too", false, echo)
+	}
+}
+
+func TestAMarkingThatIsSlowIsNotMadeAgainToBeExact(t *testing.T) {
+	for under, want := range map[time.Duration]error{time.Hour: ErrStale, time.Nanosecond: nil} {
+		w := newWorld(t, 1, 4)
+		s, old := w.open(disktest.New()), w.loners(100, 10)
+		ingest(t, s, old[1:]...)
+		sweep := sweepTo(w.now(), 2)
+		sweep.ExactUnder, sweep.Meanwhile = under, func() { ingest(t, s, old[0]) }
+		w.equal("the outcome", Collect(t.Context(), s, sweep), want)
 	}
 }

@@ -18,7 +18,7 @@ func init() {
 		policy := identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}
 		c := collector(s, policy)
 		for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
-			task := retention.Task{Verb: verb, Cut: retention.Cut{Policy: 1, Horizon: sweep.Horizon}, Policy: policy, Leads: true, Strict: sweep.Strict, Exact: sweep.Exact}
+			task := retention.Task{Verb: verb, Cut: retention.Cut{Policy: 1, Horizon: sweep.Horizon}, Policy: policy, Leads: true, Strict: sweep.Strict, ExactUnder: sweep.ExactUnder}
 			if _, err := c.Do(ctx, task, retention.Needed{Lone: sweep.Lone, Awaited: retention.Awaited{}.With(sweep.Awaited...)}); err != nil {
 				return err
 			} else if verb == retention.Mark && sweep.Meanwhile != nil {
