@@ -13,10 +13,13 @@ We recorded six more labs of 0.3.0, of five nodes for 60 s, and set each repeat 
 | All | 3 | 9, 0, 0 |
 
 Every one of the 13 claims had been held for 20 to 50 s, was dropped, and came back. Five came within 0.2 s of the lab's first drop, and the rest 1.5 to 8 s later, as a node that was late or had been down followed the cut.
-New claims had joined their findings in the seconds around the drop. We did not trace which one each came back for.
 
-So no node had made a mistake. A node that has yet to drop keeps whatever a new claim needs: its parents, and what decides its finding's count. The others then take that back, as they must, and it gets a new place in their order of acceptance.
-The feed showed it as new. Our first guess was a race in the moment of the move alone. The later returns rule that out.
+We first took all 13 for one cause, from a script that wrongly matched every claim to every finding. Traced properly there are two.
+
+- **Nine had a retraction in their finding** in the five seconds before the drop. That is [790](790-retraction-between-markings.md), which is far more common than we had thought: a node that restarts marks again, after the count has fallen. [Seal, then mark](seal-then-mark.md) ends it.
+- **Four were cited or joined by a new claim** on a node that had yet to drop. No node made a mistake. It must keep what the new claim needs, the others must take that back, and it gets a new place in their order of acceptance. The feed showed it as new.
+
+The rest of this page is about the second.
 
 ## Options
 

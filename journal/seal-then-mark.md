@@ -10,7 +10,9 @@ The second dropped the difference, and took it back from the first.
 ## The choice
 
 - **Seal.** A node refuses publishes from before the next cut, and only then marks. In a policy's grace it does neither.
-- **Mark again** if a marking made now would drop more, but three times at most for one cut. The earlier fix had no such bound, and a flapping node stopped all expiry.
+- **A young retraction keeps its finding whole**, so early and late markings agree on it.
+- **Mark again** if anything else means that a marking made now may drop more: an old claim, a void, or a conclusion that has fallen. That is done three times at most for one cut, and only while it adds under a grace.
+  The earlier fix had no such bound, and a flapping node stopped all expiry.
 - **Join no spans** of awaited parents once a cut is in force.
 
 No timer says when the last old claims have come. A node's mark already travels with its watermark, so a leader that sees every mark holds every old claim that was published before a seal. It checks its own
@@ -21,8 +23,9 @@ marking then, and each follower does once it has pulled from the leader. No fram
 | Seal, wait 1 s and mark, as the prototype did | A slower link breaks it, and so does a heal between two markings. |
 | A second set of bits, for who has sealed | It saves one marking if an old claim is on its way, but misses the heal too. Nodes of 0.3.0 would not pass it on. |
 | Name no cut during the grace, as the prototype did | With a node down the first drop then waits two graces. Naming it at once and sealing later lets the two waits overlap. |
-| Keep a finding whole while it has a young retraction, as the prototype did | It changes what a policy keeps, so 0.3.0 would disagree at every cut. Voids and fallen conclusions would each need a rule of their own. |
-| Bound the new markings by time | A flapping node would keep every node marking for an hour. |
+| Mark again for a retraction too, and so keep no more than 0.3.0 does | We built that first. But retractions caused most of [1012](1012-feeds-repeated-claims.md), and come far too often for three markings. |
+| Bound the new markings by time alone | A flapping node would keep every node marking for an hour. |
+| Bound them by number alone | We built that too. `TestExpiryThroughAllFaults` voids agents every few seconds, and with 16 nodes on three crowded cores a marking took over 5 s. It failed, with no cut in 60 s. |
 
 ## Figures
 
@@ -38,7 +41,7 @@ The feed's [own fix](1012-feeds-repeated-claims.md) was in those runs too, so th
 `TestNodesThatMarkAtDifferentTimesDropTheSameClaims` does. On 0.3.0 the node that restarts drops 101, 101 and 103 claims where the others drop 100, and now all drop the same.
 
 The costs: a first drop comes one marking after the grace, where the two used to overlap. A backdated publish gets 410 one marking sooner, or a grace sooner with a node down.
-A cut can take four markings. After those, nodes may differ as they did before, so in a lab where old findings lose their count more often than once in a marking, a claim can still read 410 for a moment and return.
+A cut can take four markings. After those, nodes may differ as they did before, and a claim can read 410 for a moment and return. So it can in a lab that still has nodes of 0.3.0, which keep less for a young retraction.
 
 ## What no program can tell
 
