@@ -23,6 +23,7 @@ Two neighbours are joined once their span is under a thousandth of its age. So a
 In a test that crowds ten years as much as that rule allows, 97,837 arrivals took 1.55 MB at most.
 
 An entry is appended, with no flush, by the flush that acknowledges its claims, or else within a second. To note and append one took 1.5 µs, and a step holds up to 400 claims.
+In a profile of `BenchmarkHandlers`, where a step is often one claim, the package had 0.08 s of the 6 s of publishing. It had no sample in `BenchmarkIngestADay`. No whole lab was timed with and without it.
 
 ## What makes it unsure, and what it then says
 
@@ -62,4 +63,4 @@ Neighbouring dates share one void, unless another claim of the agent lies betwee
 - A claim is covered only if its whole entry lies in the span. Past 1,000 further voids none is signed, since 100,000 took 11.6 MB on every node.
 - The fault tests pass `--dated-only`, since their checker knows a void by its span, and a retry after a pause can arrive more than 5 s after its date.
 
-**What is left.** A void misses what is still pending, and what is backdated after it is signed. A further void also takes any later claim with such a date.
+**What is left.** A void only warns of what is or was pending, and cannot cover what is backdated after it is signed. A further void also takes any later claim with such a date.

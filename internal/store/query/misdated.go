@@ -33,6 +33,10 @@ type Misdated struct {
 // Misdated finds the claims that a void of a span would miss. Only the node that signed a claim knows when it was made: another may
 // have had it long after, as from a split. So self is this node's name.
 func (q *Queries) Misdated(ctx context.Context, origin, self string, span identity.Void) (Misdated, error) {
+	pending, err := q.pendingOutside(ctx, origin, span)
+	if err != nil {
+		return Misdated{}, err
+	}
 	return answer(ctx, q, func(v *view) (m Misdated, err error) {
 		made, unsure, err := v.misdated(origin, self, span)
 		if err == nil && len(made) > 0 {
@@ -41,14 +45,30 @@ func (q *Queries) Misdated(ctx context.Context, origin, self string, span identi
 		if len(m.Spans) > mostMisdatedSpans {
 			m.Spans, made, unsure = nil, nil, append(made, unsure...)
 		}
-		m.Claims, m.Uncovered = len(made), len(unsure)
-		for i := 0; i < min(len(unsure), mostUncoveredIDs) && err == nil; i++ {
+		m.Claims, m.Uncovered = len(made), len(pending)+len(unsure)
+		m.UncoveredIDs = pending[:min(len(pending), mostUncoveredIDs)]
+		for i := 0; i < len(unsure) && len(m.UncoveredIDs) < mostUncoveredIDs && err == nil; i++ {
 			var id claim.ID
 			id, err = v.idOf(unsure[i].seq)
 			m.UncoveredIDs = append(m.UncoveredIDs, id)
 		}
 		return m, err
 	})
+}
+
+// pendingOutside returns an origin's pending claims that are dated outside a span. No node notes when those came.
+func (q *Queries) pendingOutside(ctx context.Context, origin string, span identity.Void) (ids []claim.ID, err error) {
+	for query := (ClaimQuery{Agent: origin, Pending: true}); ; {
+		page, next, err := q.Claims(ctx, query)
+		for i := range page {
+			if r := &page[i]; r.Kind != claim.Relay && !r.Revoked && !span.Covers(r.At) {
+				ids = append(ids, r.ID)
+			}
+		}
+		if query.After = next; next == "" || err != nil {
+			return ids, err
+		}
+	}
 }
 
 type datedClaim struct{ seq, at uint64 }
