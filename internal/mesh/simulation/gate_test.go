@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,6 +15,9 @@ type gateLab struct {
 	table  *links.Table
 	gate   *flow.Gate
 	abroad int
+	// While instant is set, claims come back at once. behind is that of flow.Share.
+	instant, behind bool
+	rand            *rand.Rand
 	// stored counts each agent's claims, and refused its publishes. longest is its longest wait.
 	stored, refused map[string]int
 	longest         map[string]time.Duration
@@ -22,7 +26,10 @@ type gateLab struct {
 
 func newGateLab(t *testing.T) *gateLab {
 	table, _ := flowOfALeaf(t, 0)
-	return &gateLab{table: table, gate: flow.NewGate(table), stored: map[string]int{}, refused: map[string]int{}, longest: map[string]time.Duration{}}
+	return &gateLab{
+		table: table, rand: rand.New(rand.NewPCG(1, 1)), gate: flow.NewGate(table),
+		stored: map[string]int{}, refused: map[string]int{}, longest: map[string]time.Duration{},
+	}
 }
 
 // run calls offer each millisecond.
@@ -36,8 +43,11 @@ func (l *gateLab) run(d time.Duration, offer func(ms int)) {
 			do()
 		}
 		back := min(l.abroad, 1)
+		if l.instant {
+			back = l.abroad
+		}
 		l.abroad -= back
-		l.gate.Advance(flow.Share{All: 1, Queues: 1, Lab: 1, Overloaded: true}, flow.Abroad{Claims: l.abroad, Back: back, Lab: 2000})
+		l.gate.Advance(flow.Share{All: 1, Queues: 1, Lab: 1, Overloaded: true, Behind: l.behind}, flow.Abroad{Claims: l.abroad, Back: back, Lab: 2000})
 	}
 }
 
@@ -63,7 +73,7 @@ func (l *gateLab) publish(agent string, claims int) {
 		store(nil)
 		return
 	}
-	whole = l.gate.Offer(agent, min(claims, 1000), 0.5, func(admitted bool) {
+	whole = l.gate.Offer(agent, min(claims, 1000), l.rand.Float64(), func(admitted bool) {
 		if !admitted {
 			l.refused[agent]++
 			return
@@ -128,4 +138,43 @@ func TestAVastBatchPassesInPiecesAndKeepsNobodyOut(t *testing.T) {
 	atMost(t, "claims of the batch that were not stored", 20_000-l.stored["vast"], 0)
 	atMost(t, "the other's publishes refused", l.refused["other"], 0)
 	atMost(t, "the other's longest wait", l.longest["other"], 2*time.Second)
+}
+
+// So it is where lines are narrow: the second tree names claims that the first has yet to carry.
+func TestAVastBatchIsPacedThoughItsClaimsComeBackAtOnce(t *testing.T) {
+	l := newGateLab(t)
+	l.instant = true
+	l.publish("vast", 120_000)
+	l.run(time.Second, func(int) {})
+	atMost(t, "claims in the first second", l.stored["vast"], 4500)
+	l.behind = true
+	l.run(3*time.Second, func(int) {})
+	atMost(t, "claims once the lab has fallen behind", l.stored["vast"], 5000)
+	l.behind = false
+	l.run(12*time.Second, func(int) {})
+	atMost(t, "claims left once it has caught up", 120_000-l.stored["vast"], 0)
+}
+
+// The lab has just caught up, so the window opens, and every other node is being offered as many.
+func TestBatchesLargerThanTheWindowStartByLotWhileTheLabRefuses(t *testing.T) {
+	table, _ := flowOfALeaf(t, 0)
+	random, started := rand.New(rand.NewPCG(1, 1)), 0
+	const nodes = 200
+	gates := make([]*flow.Gate, nodes)
+	for i := range gates {
+		gates[i] = flow.NewGate(table)
+		gates[i].Advance(flow.Share{Refused: true, Overloaded: true}, flow.Abroad{})
+	}
+	for range 100 {
+		table.Tick(table.Now() + 10*time.Millisecond)
+		for _, gate := range gates {
+			gate.Advance(flow.Share{All: 1, Queues: 1, Lab: 1, Refused: true, Overloaded: true}, flow.Abroad{Lab: 60})
+			gate.Leave(gate.Offer("flood", 100, random.Float64(), func(admitted bool) {
+				if admitted {
+					started++
+				}
+			}))
+		}
+	}
+	atMost(t, "batches started in a second on each node, whose part is 0.3", float64(started)/nodes, 0.6)
 }
