@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
@@ -25,7 +24,9 @@ func (s *server) encodeWatchEvents(out *outbox, events []*store.WatchEvent, peer
 	for i := 0; i < len(events) && err == nil; i++ {
 		e, end := events[i], current
 		if e.Outdated && outdated == nil {
-			outdated, err = endOfEvent(view)
+			if outdated, err = endOfEvent(view); err != nil {
+				return err
+			}
 		}
 		if e.Outdated {
 			end = outdated
@@ -39,9 +40,9 @@ func (s *server) encodeWatchEvents(out *outbox, events []*store.WatchEvent, peer
 			encoded = &encodedEvent{text, expiry}
 			e.Encoded.Store(encoded)
 		}
-		_, errStart := out.Write(encoded.text)
-		_, errEnd := out.Write(end)
-		err = cmp.Or(err, errStart, errEnd)
+		if _, err = out.Write(encoded.text); err == nil {
+			_, err = out.Write(end)
+		}
 	}
 	return err
 }

@@ -152,3 +152,33 @@ func TestASharedEventIsNotGivenOnceARetractionElsewhereHasOvertakenIt(t *testing
 	must(t, errors.Join(errEarly, errLate))
 	w.equal("the rise is outdated", []bool{before[0].Outdated, after[0].Outdated}, []bool{false, true})
 }
+
+func TestWatchesThatAreFarBehindShareRecentWorkAndForgetTheRest(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	var watches []*Watch
+	for range 20 {
+		watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1}, FromNow: true}, "")
+		must(t, err)
+		watches = append(watches, watch)
+	}
+	for i := range 10_000 {
+		w.observe(0, fmt.Sprint("crash ", i))
+	}
+	ingest(t, s, w.claims...)
+	var all []*WatchEvent
+	for !watches[0].Idle() {
+		ahead, errAhead := watches[0].Step()
+		behind, errBehind := watches[1].Step()
+		must(t, errors.Join(errAhead, errBehind))
+		if !slices.Equal(ahead, behind) {
+			t.Fatalf("two watches at %s were given events of their own", watches[0].Position())
+		}
+		all = append(all, ahead...)
+	}
+	w.equal("the events", len(all), len(w.claims))
+	first := all[0]
+	late, err := watches[2].Step()
+	must(t, err)
+	w.equal("the first event is the same, and was kept", []bool{late[0].EventID == first.EventID, late[0] == first}, []bool{true, false})
+}

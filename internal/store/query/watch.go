@@ -80,28 +80,38 @@ func (w *Watch) Position() string { return w.at.token() }
 
 // batch is the events of one step. It ends early, because the caller holds it for as long as its reader takes.
 type batch struct {
-	events  []*WatchEvent
-	bytes   int
-	work    int      // the claims and findings that were looked at
-	shares  bool     // the watch may use the others' effects
-	effects *effects // nil while it works alone
+	events   []*WatchEvent
+	bytes    int
+	examined int    // findings, by scans
+	stride   uint64 // the most claims to follow
+	effectSource
 }
 
 func (b *batch) full() bool { return b.bytes > 64<<10 }
 
 func (b *batch) add(e *WatchEvent) {
+	if b.events == nil {
+		b.events = make([]*WatchEvent, 0, 32)
+	}
 	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.size()+256
 }
 
 func (w *Watch) advance(v *view) (events []*WatchEvent, idle bool, err error) {
-	var b batch
+	b := batch{stride: 4 * readStep}
 	if w.at.dropped == v.Dropped {
-		b.shares = w.queries.recentDrops.several()
+		open := w.queries.recentDrops.open()
+		if open > 1 {
+			b.effects = &w.queries.recentDrops.effects
+		}
+		if open >= leastCrowd {
+			b.stride = crowdStride
+		}
 		// A retraction's scan is short, and worth no step of its own.
 		for more := true; more; {
-			scan := w.at.scan
+			scan, from := w.at.scan, w.at.Claims
 			idle, err = w.step(v, &b)
-			more = (scan == scanOfRoots || w.at.scan == scanOfRoots) && !idle && err == nil && !b.full() && b.work < readStep
+			b.stride -= min(b.stride, w.at.Claims-from)
+			more = (scan == scanOfRoots || w.at.scan == scanOfRoots) && !idle && err == nil && !b.full() && b.stride > 0 && b.examined < readStep
 		}
 		return b.events, idle, err
 	}
@@ -130,9 +140,7 @@ func (w *Watch) step(v *view, b *batch) (idle bool, err error) {
 			end = min(end, next.Claims)
 		}
 	}
-	if b.shares {
-		b.effects = v.sharedEffects(&w.at)
-	}
+	b.enter(v, &w.at)
 	if w.at.scan != noScan {
 		return false, w.scanSome(v, b)
 	}
@@ -173,7 +181,11 @@ func (w *Watch) scanSome(v *view, b *batch) (err error) {
 		if !v.Holds(w.at.Claims - 1) {
 			return ErrGone
 		}
-		if candidates, err = b.effects.shakenWith(v, w.at.Claims-1); err != nil {
+		retraction, err := v.ix.Row(w.at.Claims - 1)
+		if err == nil {
+			candidates, err = b.ofClaim(&retraction).shakenWith(v)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -191,7 +203,7 @@ func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding ui
 				return false
 			}
 			w.at.below = finding
-			b.work++
+			b.examined++
 			err = examine(finding)
 			return err == nil
 		})
@@ -205,7 +217,7 @@ func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding ui
 
 // examine adds the event, if any, that the present scan owes for a finding.
 func (w *Watch) examine(v *view, finding uint64, b *batch) (err error) {
-	e := b.effects.ofScan(&w.at)
+	e := b.ofScan(w.at)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.hasStage {
@@ -264,41 +276,19 @@ func (w *Watch) mayWant(e *effect) bool {
 // followSome goes on through the claims below a seq, looking for those that make news.
 func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
 	maps.DeleteFunc(w.quiet, func(_, until uint64) bool { return until <= w.at.Claims })
-	last, end := end, min(end, v.Next(w.at.Claims)+4*readStep)
+	last, end := end, min(end, v.Next(w.at.Claims)+b.stride)
 	least := max(w.query.witnesses(), w.query.MinCited)
-	var own effect
-	visit := func(r *tally.Row, e *effect) bool {
-		b.work++
+	rowErr := b.eachRow(v, w.at.Claims, end, func(r *tally.Row) bool {
 		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < least {
 			return true
 		}
-		if e == nil {
-			own, e = effect{row: *r}, &own
-		}
-		err = w.follow(v, e, last, b)
+		err = w.follow(v, b.ofClaim(r), last, b)
 		more := err == nil && !b.full() && w.at.scan == noScan
 		if !more {
 			end = r.Seq + 1
 		}
 		return more
-	}
-	from := w.at.Claims
-	for ; from < end; from++ {
-		e := b.effects.known(from)
-		if e == nil {
-			break
-		}
-		visit(&e.row, e)
-	}
-	var rowErr error
-	if from < end {
-		rowErr = v.ix.EachRow(from, end, func(r *tally.Row) bool {
-			if b.effects == nil {
-				return visit(r, nil)
-			}
-			return visit(r, b.effects.ofClaim(r))
-		})
-	}
+	})
 	if err = cmp.Or(err, rowErr); err == nil {
 		w.at.Mark, err = v.MarkAt(end)
 	}
@@ -311,7 +301,7 @@ func (w *Watch) follow(v *view, e *effect, end uint64, b *batch) (err error) {
 	defer e.mu.Unlock()
 	r := &e.row
 	if r.Shakes() {
-		if shaken, err := b.effects.shakenBy(v, e); err != nil || len(shaken) > 0 {
+		if shaken, err := e.shakenBy(v); err != nil || len(shaken) > 0 {
 			w.at.scan, w.at.below = scanOfRoots, r.Seq
 			return err
 		}
@@ -398,12 +388,12 @@ func (w *Watch) report(v *view, e *effect, b *batch) (err error) {
 			return err
 		}
 		e.statement = spellingOf(&f)
-		b.effects.grow(2 * (len(f.Subject) + len(f.Verdict)))
+		e.page.grow(2 * (len(f.Subject) + len(f.Verdict)))
 	}
 	if !w.wording.admits(e.statement) {
 		return nil
 	}
-	event, err := w.eventOf(v, e, b.effects)
+	event, err := w.eventOf(v, e)
 	if err == nil {
 		b.add(event)
 	}

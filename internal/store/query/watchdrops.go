@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/store/tally"
@@ -31,7 +30,7 @@ type recentDrops struct {
 	watches map[*Watch]uint64
 	drops   []*recentDrop
 	// effects is what those watches have worked out for each other.
-	effects atomic.Pointer[effects]
+	effects effects
 }
 
 // ShowDrop calls publish, which must show readers a drop and nothing else.
@@ -92,16 +91,16 @@ func (r *recentDrops) read(dropped uint64, fn func(*recentDrop) error) error {
 func (w *Watch) Close() {
 	r := &w.queries.recentDrops
 	r.change(func() { delete(r.watches, w) })
-	if !r.several() {
-		r.effects.Store(nil)
+	if r.open() < 2 {
+		r.effects.forget()
 	}
 }
 
-// several reports whether more than one watch is open.
-func (r *recentDrops) several() bool {
+// open returns how many watches are open.
+func (r *recentDrops) open() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.watches) > 1
+	return len(r.watches)
 }
 
 // note tells the store which drops the watch has yet to pass.

@@ -7,7 +7,7 @@ import (
 )
 
 // eventOf returns the event of an effect that is news, and makes it only if no other watch has.
-func (w *Watch) eventOf(v *view, e *effect, shared *effects) (_ *WatchEvent, err error) {
+func (w *Watch) eventOf(v *view, e *effect) (_ *WatchEvent, err error) {
 	if err := e.moveTo(v); err != nil {
 		return nil, err
 	}
@@ -21,7 +21,7 @@ func (w *Watch) eventOf(v *view, e *effect, shared *effects) (_ *WatchEvent, err
 		e.newest = &newest
 	}
 	e.newest.end = v.Head.Claims
-	outdated, err := w.isOutdated(v, e, shared)
+	outdated, err := w.isOutdated(v, e)
 	if err != nil {
 		return nil, err
 	}
@@ -32,13 +32,13 @@ func (w *Watch) eventOf(v *view, e *effect, shared *effects) (_ *WatchEvent, err
 			return nil, err
 		}
 		*slot = event
-		shared.grow(event.memory())
+		e.page.grow(event.memory())
 	}
 	return *slot, nil
 }
 
 // isOutdated is overtaken, remembered.
-func (w *Watch) isOutdated(v *view, e *effect, shared *effects) (bool, error) {
+func (w *Watch) isOutdated(v *view, e *effect) (bool, error) {
 	if e.stage.head.LastStep < e.stage.end && e.stage.steady() && w.at.records.withdrawals == v.census.Heeded() {
 		return false, nil // as for most: nothing has happened since
 	}
@@ -48,9 +48,9 @@ func (w *Watch) isOutdated(v *view, e *effect, shared *effects) (bool, error) {
 		}
 	}
 	outdated, err := w.overtaken(v, e.is, &e.stage, e.newest)
-	if err == nil && shared != nil && len(e.judged) < mostJudged {
+	if err == nil && e.page != nil && len(e.judged) < mostJudged {
 		e.judged = append(e.judged, judged{w.query.Threshold, w.query.Changes, outdated})
-		shared.grow(judgedBytes)
+		e.page.grow(judgedBytes)
 	}
 	return outdated, err
 }
