@@ -36,4 +36,8 @@ It costs nothing where `cited` equals `count`, or where no cited origin has ever
 such origin is seen to have one left. A list must not fail because of one vast ancestry, so past 10,000 derivations, or merges and roots, the finding says
 `cited_unchecked`, and `explain CLAIM` gives the exact answer. A watch's events lack it: nothing would tell the reader when it changes.
 
+What it costs, in `BenchmarkReads` with 2% retractions, where most busy findings have derivations and most agents have retracted something: reading a
+finding went from 92 to 250 µs, and a page of the newest from 0.9 to 1.0 ms. At first an explanation's rivals had it too, which took an explanation from 0.8 to 4.5 ms, so
+they do not. Nothing is cached: a retraction in any other finding could change the answer.
+
 The oracle checks it in every seeded history, and `grounds.txtar` in each command.

@@ -20,6 +20,13 @@ func (o *oracle) lostGrounds(f *expectedFinding, unrevoked []*made) (lost int) {
 	return lost
 }
 
+// unchecked is the finding as it is listed beside another.
+func (f *expectedFinding) unchecked() Finding {
+	listed := f.Finding
+	listed.CitedWithdrawn = 0
+	return listed
+}
+
 // concludedFrom reports whether a standing claim of an origin in one finding has an ancestor in another.
 func concludedFrom(origin string, f, from *expectedFinding) bool {
 	seen := claimSet{}

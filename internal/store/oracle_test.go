@@ -477,9 +477,9 @@ func (o *oracle) kin(f *expectedFinding) (rivals, similar map[claim.FindingID]Fi
 		a, b := claim.NormalSubject(f.Subject), claim.NormalSubject(other.Subject)
 		alike := claim.NormalVerdict(f.Verdict) == claim.NormalVerdict(other.Verdict) && f.Body == other.Body && !f.Withheld && !other.Withheld
 		if id != f.ID && alike && strings.EqualFold(a, b) {
-			similar[id] = other.Finding
+			similar[id] = other.unchecked()
 		} else if id != f.ID && a == b {
-			rivals[id] = other.Finding
+			rivals[id] = other.unchecked()
 		}
 	}
 	return rivals, similar

@@ -33,7 +33,7 @@ type Finding struct {
 	ResolvedBy string // its origin
 
 	// CitedWithdrawn is the origins that are not counted, and have withdrawn all their roots beneath its derivations.
-	// CitedUnchecked says that there were too many of those to read. A watch fills in neither.
+	// CitedUnchecked says that there were too many of those to read. Neither is in a watch's event, or in an explanation's other findings.
 	CitedWithdrawn int
 	CitedUnchecked bool
 }
@@ -243,7 +243,7 @@ func (v *view) whole(s *stage) (Finding, error) {
 		err = v.describe(&f, s.finding)
 	}
 	if err == nil {
-		err = v.checkGrounds(&f)
+		err = v.checkGroundsAt(&f, s)
 	}
 	return f, err
 }

@@ -29,7 +29,7 @@ func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []
 		if findings, next, err = v.findings(query); err != nil {
 			return err
 		}
-		return v.checkGrounds(pointersTo(findings)...)
+		return v.checkGrounds(findings)
 	})
 	return findings, next, err
 }

@@ -10,10 +10,11 @@ import (
 // mostGrounds bounds the derivations, merges and roots that are read for one finding, so that no ancestry can stall a list.
 const mostGrounds = 10_000
 
-// checkGrounds fills in CitedWithdrawn, or else CitedUnchecked, for findings of this moment.
-func (v *view) checkGrounds(findings ...*Finding) error {
-	for _, f := range findings {
-		if f.Cited == f.Count { // as in most
+// checkGrounds is checkGroundsAt for a page of findings.
+func (v *view) checkGrounds(findings []Finding) error {
+	for i := range findings {
+		f := &findings[i]
+		if f.Cited == f.Count {
 			continue
 		}
 		s, err := v.find(&f.ID)
@@ -27,15 +28,11 @@ func (v *view) checkGrounds(findings ...*Finding) error {
 	return nil
 }
 
-func pointersTo(findings []Finding) []*Finding {
-	pointers := make([]*Finding, len(findings))
-	for i := range findings {
-		pointers[i] = &findings[i]
-	}
-	return pointers
-}
-
+// checkGroundsAt fills in CitedWithdrawn, or else CitedUnchecked, for a finding as it stands.
 func (v *view) checkGroundsAt(f *Finding, s *stage) error {
+	if f.Cited == f.Count { // as in most
+		return nil
+	}
 	doubted := map[uint32]bool{}
 	if !s.head.Thinned() {
 		if err := v.doubt(s.Cited, nil, doubted); err != nil || len(doubted) == 0 {

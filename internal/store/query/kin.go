@@ -98,9 +98,6 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 		return nil
 	})
 	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
-	if err == nil {
-		err = v.checkGrounds(slices.Concat(pointersTo(e.Rivals), pointersTo(e.Similar))...)
-	}
 	if err == nil && len(latest) > 0 {
 		err = e.findChanged(v, s, latest, limit)
 	}
