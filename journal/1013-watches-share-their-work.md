@@ -34,7 +34,7 @@ works it out. Later ones test their threshold and wording on it and read nothing
 - One pinned moment for each round of all watches was considered, and not built. It needs a timer to unpin, and holds up drops. Effects instead last across moments, and only the event is checked
   against the finding's head. A finding with conclusions can change through a retraction elsewhere, so its current event is good for one moment.
 - Events were first kept for each threshold, up to eight. *Mixed* has 20, and spent a sixth of the core remaking them. Only whether an event is outdated depends on the query, so now there are four at most:
-  544 µs of CPU a claim became 449 and 490, and a p99 of 177 and 406 ms became 122 and 123.
+  544 µs of CPU a claim became 449 and 490, and a p99 of 177 and 406 ms became 122 and 123. The final code gave 153.
 - The encoded event stops before its `connected`, `roster` and `synced_at`, which each step adds.
 
 **A wrong guess: that only watches near the head need share.** Those over 8,192 claims behind worked alone, so as not to displace the others' effects. But alone, 1,000 watches are slower than
