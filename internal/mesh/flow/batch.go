@@ -53,7 +53,7 @@ func (g *Gate) sizeOf(t *Ticket) int {
 // mayGoOn reports whether a piece may be let in. The longer it waits, the less of it must fit.
 func (g *Gate) mayGoOn(t *Ticket) bool {
 	luck := 1 / (1 + (g.links.Now()-t.since).Seconds()/shortWait.Seconds())
-	return g.keepsPace(t) && g.fits(&Ticket{claims: g.sizeOf(t), piece: true, luck: luck, since: t.since})
+	return g.fits(&Ticket{claims: g.sizeOf(t), piece: true, luck: luck, since: t.since})
 }
 
 // mayStart reports whether a publish may be let in. A batch that is larger than the window is a promise that the window

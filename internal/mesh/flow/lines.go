@@ -89,18 +89,19 @@ func (q *lines) remove(t *Ticket) {
 func (t *Ticket) turn() int { return t.line.served + min(t.claims, largePiece) }
 
 // next returns the ticket whose turn it is, and the piece that comes first, which may be the same. Either may be nil.
-func (q *lines) next() (first, piece *Ticket) {
-	sooner := func(best *Ticket, list []*Ticket) *Ticket {
-		if len(list) > 0 && (best == nil || list[0].turn() < best.turn()) {
-			return list[0]
+// It passes over the pieces that are not ready.
+func (q *lines) next(ready func(piece *Ticket) bool) (first, piece *Ticket) {
+	sooner := func(best, t *Ticket) *Ticket {
+		if best == nil || t.turn() < best.turn() {
+			return t
 		}
 		return best
 	}
 	for _, l := range q.active {
-		if len(l.pieces) > 0 {
-			first, piece = sooner(first, l.pieces), sooner(piece, l.pieces)
-		} else {
-			first = sooner(first, l.fresh)
+		if i := slices.IndexFunc(l.pieces, ready); i >= 0 {
+			first, piece = sooner(first, l.pieces[i]), sooner(piece, l.pieces[i])
+		} else if len(l.fresh) > 0 {
+			first = sooner(first, l.fresh[0])
 		}
 	}
 	return first, piece

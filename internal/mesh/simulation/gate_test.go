@@ -178,3 +178,17 @@ func TestBatchesLargerThanTheWindowStartByLotWhileTheLabRefuses(t *testing.T) {
 	}
 	atMost(t, "batches started in a second on each node, whose part is 0.3", float64(started)/nodes, 0.6)
 }
+
+func TestAPieceThatWaitsForItsPaceHoldsUpNothingElse(t *testing.T) {
+	l := newGateLab(t)
+	l.instant, l.behind = true, true
+	l.publish("vast", 120_000)
+	l.run(4*time.Second, func(ms int) {
+		if ms%100 == 0 {
+			l.publish("vast", 500)
+			l.publish("other", 500)
+		}
+	})
+	atMost(t, "publishes refused", l.refused["vast"]+l.refused["other"], 0)
+	atMost(t, "the longest wait", max(l.longest["vast"], l.longest["other"]), 50*time.Millisecond)
+}
