@@ -18,4 +18,6 @@ nothing to have arrived, but counts 1 for two agents that exchange their files, 
 **Cost.** An observation with both `at` and `run` looks up its finding before it is signed. If its time lies within that of other origins' claims there, it goes over the finding's steps in memory.
 Other publishes do no new work. A copy's block is of version 4.
 
-**What is left.** If the original has not reached the copier's node, the hashes still decide. Two files with one line of equal bytes, signed apart, do not say who wrote it. The case in `test/open` shows this.
+**What is left.** If the original has not reached the copier's node, the hashes still decide. Two files with one line of equal bytes, signed apart, do not say who wrote it.
+
+**A stated limit.** Ada ran jobs 1 and 2, and Bo copies job 1 across a split: 1. Or Bo ran job 1, and Ada copied it and ran job 2: 2. Every node gets the same requests. When a node accepted each claim does not tell them apart either, since each side had its own first. To give 1 always would dismiss reproductions. `TestHashesDecideBetweenEqualTimesUntilOneIsVoided` holds the answer and the remedy, a void of the copy.

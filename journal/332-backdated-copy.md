@@ -1,4 +1,4 @@
-# 332. A backdated copy of one of two runs adds to the count (open)
+# 332. A backdated copy of one of two runs adds to the count
 
 Found by a model that tested the counts. Ada reports `job-1` and `job-2`, for a count of 1. Bo copies `job-1`, dated a second before hers. He takes that run, she
 still stands on `job-2`, and the count is 2.
@@ -38,3 +38,5 @@ the same order, at the same times. Moving Bo's claim would dismiss a real second
 A rule that saw only these sets would chase a ghost or miss a witness in each row. Only the order tells the columns apart, so the fixes for 331 and [466](466-one-folder-imported-at-once.md) make the order true.
 
 The count never exceeds the distinct runs, and `explain` shows both claims' runs.
+
+**A stated limit.** `accepted_at` changes nothing: in both histories Bo's claim comes last. The node believes `at`, and the count is 2. `cannot-tell.txtar` holds that answer, and its remedy, a void of the copy's time.

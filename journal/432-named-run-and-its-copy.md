@@ -29,10 +29,12 @@ the same bytes.
 A second reader, also a model, found one more: two agents that give one `--run` to files that differ, on nodes that have not yet heard of each other's claim, both
 send the second, and count 2. A retraction withdraws both claims of a pair, which `import-runs.txtar` now checks.
 
-## Why the copy that comes first stays open
+## Why the copy that comes first is a stated limit
 
 Take two labs. In one, Bo imports Ada's report, and she then imports it with `--run job-17`. In the other, Bo runs Cppcheck and imports its report, and Ada runs it too, gets the same bytes, and says so with
 `--run job-17`. The files, commands, order and times are equal, and the right counts are 1 and 2. So neither the importer, the signing node nor a rule of counting can be right in both.
 
 We weighed ignoring `--run` where the file looks unique, by a GUID, a time or a process id. But containers repeat process ids and addresses, and reproducible builds fix times and GUIDs. There `--run` is an
 agent's only way to be counted, and the last release promised that it names the run.
+
+A claim's `report` does not help, since both labs sign the same one. The count is 2. `cannot-tell.txtar` holds that answer, and its remedy: the copier retracts.

@@ -4,7 +4,7 @@ Found by a model that read the importer. An agent imports a SARIF report with `-
 
 **Cause.** A result is also observed under its file's own run, so that copies add nothing. That run is new, and its claim is dated now.
 
-**Open**, with the case `824-second-report-of-an-old-run-reopens.py`. No fix was built. These were considered:
+These were considered:
 
 | Way | Why not |
 | --- | --- |
@@ -12,3 +12,5 @@ Found by a model that read the importer. An agent imports a SARIF report with `-
 | Date the file's run by the name's first report | A backdated claim can escape a void, take another's credit, or be born expired. And a log that grows under one name must reopen its finding when the crash comes back. |
 
 The error shows a fixed bug as open, and hides none. To avoid it, give all the files of a job to one import.
+
+**A stated limit.** The second file may be from before the fix, or the job may have crashed again after it. The requests are the same, and a log has no time that can be trusted. With a `report` the rule could go by the run alone, but that would hide the regression, so the finding opens. `cannot-tell.txtar` holds that answer, and its remedy, a second resolve.

@@ -62,6 +62,10 @@ var plantedBugs = []struct {
 		File: "internal/store/standing/resolves.go", Old: "for _, u := range b.uses {", New: "for _, u := range b.uses { if PLANTED { at = max(at, u.at) }"}},
 	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/store/standing/retractions.go", Old: "latest := &o.byID", New: "if PLANTED { return }; latest := &o.byID"}},
+	{"copy-of-a-report-counts", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/query/runnames.go", Old: "n.of(report), n.of(key)", New: "n.of(report), n.of(key); if PLANTED { c.Report = 0 }"}},
+	{"retraction-goes-by-its-id", checker.Counts, "many-falls", lab.Edit{
+		File: "internal/store/tally/step.go", Old: "if c.ByOwnTime {", New: "if c.ByOwnTime && !PLANTED {"}},
 	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"resolve-expires-before-its-finding", checker.Keeps, "expiry", lab.Edit{

@@ -44,6 +44,18 @@ func TestAReportAndAKeyAreCheckedAlikeAtEachLevel(t *testing.T) {
 	}
 }
 
+func TestOneFileOfOneJobCountsOnceWhenItsFirstImporterRetracts(t *testing.T) {
+	for _, n := range []*testNode{newTestNode(t), newTestNode(t).atLevel3()} {
+		first := n.publish(n.ann, fromFile("job", "file"))
+		n.publish(n.bob, fromFile("job", "file"))
+		n.publish(n.cat, fromFile("file", ""))
+		n.publish(n.cat, fromFile("job", "another file"))
+		wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
+		must(n.ann.Retract(t.Context(), first.ID, ""))
+		wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
+	}
+}
+
 func TestBelowItsLevelNoBlockOfVersion6IsSignedOrImported(t *testing.T) {
 	n := newTestNode(t)
 	named := n.publish(n.ann, fromFile("job", "abc"))

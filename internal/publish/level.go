@@ -63,8 +63,17 @@ func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
 	return s.wasMade(&attempt, &draft)
 }
 
-// observeReports makes the second claims of a request that is stored. A report would count in place of a run that is a copy,
-// so only a run that stands gets one. So does one that its own time puts before a retraction, since the second falls with it.
+// needsSecond reports whether a stored claim's report can be the run of a second claim, without counting in place of a run that is a copy.
+// That is so if the run stands, if the second would be retracted with it, or if it would be a copy for as long as the run is.
+func (s *sealer) needsSecond(id claim.ID, r *Draft) (bool, error) {
+	held, err := s.Store.Claim(id)
+	if err != nil || held.Stands || held.Retracted {
+		return held.Stands || held.Retracted && r.Dated, err
+	}
+	return s.Store.ShareReport(id, r.Report)
+}
+
+// observeReports makes the second claims of a request that is stored.
 func (s *sealer) observeReports(ctx context.Context, r *Request) error {
 	if len(s.reports) == 0 {
 		return nil
@@ -75,11 +84,11 @@ func (s *sealer) observeReports(ctx context.Context, r *Request) error {
 			if report.outcome.Err != nil {
 				continue
 			}
-			held, err := s.Store.Claim(report.outcome.ID)
+			second := report.draft
+			needed, err := s.needsSecond(report.outcome.ID, &second)
 			if err != nil {
 				return err
-			}
-			if second := report.draft; held.Stands || held.Retracted && second.Dated {
+			} else if needed {
 				second.Run, second.ReportName, second.Report, second.Key = second.ReportName, "", claim.Digest{}, claim.Digest{}
 				firsts = append(firsts, report.outcome)
 				_ = seal(second) // its outcome has the error

@@ -126,6 +126,9 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 		return err
 	}
 	if r.older && r.ReportName != "" {
+		if s.doubted { // whether it gets a second claim depends on what the disk may lack
+			return ErrRefilling
+		}
 		s.reports = append(s.reports, postponed{p, *r})
 	}
 	return s.order(p, r)

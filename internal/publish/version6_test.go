@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -215,4 +216,13 @@ func TestARepeatOfAWithdrawnClaimIsAnsweredWithIt(t *testing.T) {
 		d.say(imported("file", "a new run"))
 		d.wantCount(1)
 	}
+}
+
+func TestBelowItsLevelAReportWaitsForARefill(t *testing.T) {
+	d := newDesk(t)
+	d.Doubted = func() bool { return true }
+	if o := send(t, d.Publisher, d.agent, imported("file", "job"))[0]; !errors.Is(o.Err, ErrRefilling) {
+		t.Errorf("it gave %v, %v", o.ID, o.Err)
+	}
+	d.finalized().say(imported("file", "job"))
 }

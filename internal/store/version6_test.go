@@ -98,3 +98,24 @@ func TestAWatchIsToldWhenALateClaimSpendsTheKeyOfARoot(t *testing.T) {
 		w.equal("the fall", len(events) == 1 && events[0].Fell, true)
 	})
 }
+
+// Signed apart, a copy and its original with one time are also a first run and its copy by an agent who then ran it again.
+func TestHashesDecideBetweenEqualTimesUntilOneIsVoided(t *testing.T) {
+	counts := map[string]int{}
+	for at := uint64(1); at <= 16; at++ {
+		w := newWorld(t, 1, 4)
+		original, copied := w.report(1, "job-1", at), w.report(2, "job-1", at)
+		w.report(1, "job-2", 100)
+		counted := "1"
+		if byClaimID(copied, original) < 0 {
+			counted = "1 2"
+		}
+		counts[counted]++
+		w.countsInAnyOrder(counted)
+		w.voidOnly(copied)
+		w.countsInAnyOrder("1")
+	}
+	if len(counts) != 2 {
+		t.Errorf("the hashes always fell one way: %v", counts)
+	}
+}

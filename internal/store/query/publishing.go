@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/standing"
@@ -184,6 +185,36 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 		})
 	})
 	return tied, err
+}
+
+// ShareReport reports whether some origins gave an observation's run before it, and all of them gave a report as a run too.
+func (q *Queries) ShareReport(id claim.ID, report claim.Digest) (shared bool, err error) {
+	err = q.read(context.Background(), func(v *view) error {
+		row, err := v.rowOf(&id)
+		if err != nil {
+			return err
+		}
+		s, err := v.latest(row.Finding)
+		if err != nil {
+			return err
+		}
+		return v.withFateOf(&s, row.Seq, func(v *view, d *dossier, r *reckoning, i int) (err error) {
+			var named, reported lineage.Set
+			order := v.order(&err)
+			for j := range r.Len() {
+				switch c := &d.claims[j]; {
+				case !c.Observes() || c.Run == 0 || !r.Fate(j).Live() || order(c, &d.claims[i]) >= 0:
+				case c.Run == d.claims[i].Run:
+					named.Add(v.census.Origin(c.Enrolment))
+				case c.Run == d.runs.numbers[report]:
+					reported.Add(v.census.Origin(c.Enrolment))
+				}
+			}
+			shared = named.Len() > 0 && !slices.ContainsFunc(slices.Collect(named.All()), func(origin uint32) bool { return !reported.Has(origin) })
+			return err
+		})
+	})
+	return shared, err
 }
 
 // AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.
