@@ -32,10 +32,10 @@ func TestNodesThatCrashAndComeBackElsewhereAreCovered(t *testing.T) {
 		for _, node := range l.All() {
 			for move := range 2 {
 				l.Kill(node)
-				l.Silence(l.Nodes[node].Peer)
+				l.Silence(node)
 				readdress(t, l, node, fmt.Sprintf("127.2.%d.%d:7401", move, 1+node))
 				if move == 0 {
-					l.Silence(l.Nodes[node].Peer)
+					l.Silence(node)
 				}
 				l.Start(node)
 				l.Await("serving", func(s httpapi.Status) bool { return s.Roster == 3 }, node)
@@ -60,5 +60,22 @@ func TestAnotherNodeAtTheOldAddressRulesOutTheLastProcess(t *testing.T) {
 		l.AwaitReady(1)
 		l.Start(moved)
 		l.Await("the whole lab", func(s httpapi.Status) bool { return s.Connected == 4 }, moved, 2)
+	})
+}
+
+// Nor does the lock prove anything here, as after a reboot. The peers' calls show where the address leads.
+func TestANodeThatCannotDialItselfIsCoveredAtItsOldAddress(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3})
+		awaitWhole(l)
+		for _, node := range l.All() {
+			l.Kill(node)
+			l.HideFromItself(node)
+			must(t, os.CopyFS(l.NodeDir(node)+"-copy", os.DirFS(l.NodeDir(node))))
+			l.Nodes[node].Dir += "-copy"
+			l.Start(node)
+			awaitWhole(l)
+		}
 	})
 }

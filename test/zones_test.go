@@ -167,3 +167,19 @@ func TestZonesAreAnnouncedBesideTheLastRelease(t *testing.T) {
 		same(t, "a complaint in the log", strings.Contains(logOf(t, l, node), "bad record"), false)
 	}
 }
+
+func TestAnImportCountsAsOneCopyUntilAnotherZoneHasIt(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := upInZones(t, 4, 2)
+		l.Split(0, 2)
+		other := agentOf(t, l, 1, 0)
+		seen := other.publishAs(httpapi.Local, observation("libfoo"))
+		agentOf(t, l, 0, 0).importBlocks(other.export()...)
+		eventually(t, "the zone's other node to hold it", func() bool { return l.Status(2).Claims == 1 })
+		time.Sleep(2 * time.Second) // in which a handover to that node would end
+		same(t, "it counts as one copy", l.OneCopyClaims(0) > 0, true)
+		l.Heal()
+		eventually(t, "a second copy of "+seen.ID, func() bool { return l.OneCopyClaims(0) == 0 })
+	})
+}

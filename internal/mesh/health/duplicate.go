@@ -98,10 +98,22 @@ func (t *Table) Probed(l *links.Link, failure error) {
 	}
 	vacated := errors.Is(failure, syscall.ECONNREFUSED) || errors.Is(failure, identity.ErrOtherNode)
 	if vacated || failure == nil && l.Hello().Process == t.links.Process() && !d.other.proved {
-		d.settled = max(d.settled, t.reports[t.own.Key].Version)
-		t.setOther(nil)
-		t.review()
+		t.ruleOutOther()
 	}
+}
+
+// called takes a link that has opened. One that another node has dialled shows that this process's address leads to it,
+// which a probe cannot behind a NAT that lets no machine dial itself.
+func (t *Table) called(l *links.Link) {
+	if o := t.duplicate.other; o != nil && !o.proved && o.address == t.own.Address && !l.Dialled() && l.Peer().Name != t.links.Name {
+		t.ruleOutOther()
+	}
+}
+
+func (t *Table) ruleOutOther() {
+	t.duplicate.settled = max(t.duplicate.settled, t.reports[t.own.Key].Version)
+	t.setOther(nil)
+	t.review()
 }
 
 // Past returns what the node's folder must remember. A process that is stopping leaves out itself.

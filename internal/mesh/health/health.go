@@ -119,6 +119,7 @@ func (t *Table) Greeted(l *links.Link) {
 	t.Probed(l, nil)
 	t.distances.note(l)
 	t.Hear(told)
+	t.called(l)
 }
 
 // Tell returns the reports that l has yet to be sent, if its peer has no better way to get them.

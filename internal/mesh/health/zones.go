@@ -4,18 +4,39 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/roster"
 )
 
 // farTrip is the longest round trip between two machines of one site.
 const farTrip = 8 * time.Millisecond
 
-// distances has the least round trip to each address that this node has dialled. One slow handshake proves nothing.
-type distances map[string]time.Duration
+// distances has, by name, the least round trip to each peer that this node has dialled.
+type distances map[string]distance
+
+type distance struct {
+	address   string
+	roundTrip time.Duration
+}
 
 func (d distances) note(l *links.Link) {
-	if least, known := d[l.Peer().Address]; l.RoundTrip() > 0 && (!known || l.RoundTrip() < least) {
-		d[l.Peer().Address] = l.RoundTrip()
+	peer := l.Peer()
+	if least := d[peer.Name]; l.RoundTrip() > 0 && (least.address != peer.Address || l.RoundTrip() < least.roundTrip) {
+		d[peer.Name] = distance{peer.Address, l.RoundTrip()}
 	}
+}
+
+// far reports whether a tenth of those on the roster are far away. In a large lab one slow handshake may be the only one for hours.
+func (d distances) far(r *roster.Roster) bool {
+	timed, far := 0, 0
+	for rank := range r.Nodes {
+		if least := d[r.Nodes[rank].Name]; least.address == r.Nodes[rank].Address {
+			timed++
+			if least.roundTrip > farTrip {
+				far++
+			}
+		}
+	}
+	return far > 0 && 10*far >= timed
 }
 
 // zonesWarning says why a 201 may not outlast a site, or why this node can give none.
@@ -26,14 +47,9 @@ func (t *Table) zonesWarning() string {
 		return "the lab requires zones and this node has none, so its publishes get 202; set zone in its settings, and restart it"
 	case t.config.CutOff != nil && t.config.CutOff():
 		return "no node in another zone answers, so publishes get 202, and are lost if this zone is; if the other zones are gone, enrol a node in a new one"
-	case required:
-		return ""
-	}
-	for rank := range r.Nodes {
-		if t.distances[r.Nodes[rank].Address] > farTrip {
-			return "some peers are over " + farTrip.String() + " away and the lab does not require zones, so both copies of a 201 may be in one site; " +
-				"set each node's zone, and run `echomem zones require`"
-		}
+	case !required && t.distances.far(r):
+		return "some peers are over " + farTrip.String() + " away and the lab does not require zones, so both copies of a 201 may be in one site; " +
+			"set each node's zone, and run `echomem zones require`"
 	}
 	return ""
 }
