@@ -114,6 +114,8 @@ type Copies struct {
 	// placed is of the last roster that was asked about.
 	placed placement
 	reach  reach
+	// spanning spaces the dials to a zone that has no link.
+	spanning backoff
 
 	// With those of the audit, lone is at least the number of acknowledged claims that have only this disk. makingUp is the
 	// handover that will make up for the first of them, and holders has the process of each peer that has confirmed anything.

@@ -36,6 +36,8 @@ type peer struct {
 	link *links.Link
 	// first is set for the keeper in the first tree, in a lab that is large and busy enough for keepers to gather.
 	keeper, first bool
+	// spans is set if it is the link that is kept to its zone.
+	spans bool
 	// unsent is the blocks for the next Confirm, which were held at cut, and waiting the requests. reading is set while a job reads more blocks.
 	unsent  wire.Blocks
 	cut     retention.Cut
@@ -221,7 +223,7 @@ func (c *Copies) late(p *peer, least time.Duration) bool {
 	return len(p.asked) > 0 && c.links.Now() >= p.asked[0].at+p.patience(least)
 }
 
-// cost prefers a peer that is not late, then one that has not refused, then the one that a handover has begun with, and
+// cost prefers a peer that is not late, nor in a zone with one that is, then one that has not refused, then the one that a handover has begun with, and
 // then the quickest. A keeper has the claims of a publish anyway, and is allowed its wait for a group. The first counts as
 // the quickest while it is well within the hedge: if all nodes ask that, the second need not flush, and can gather for longer.
 //
@@ -233,6 +235,8 @@ func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	}
 	if cost += time.Duration(p.refused) * 2 * time.Minute; c.late(p, least) {
 		cost += time.Hour
+	} else if !r.drain && c.zoneLate(p, least) {
+		cost += 30 * time.Minute
 	}
 	if r.drain && c.behind(p) && !c.late(p, least) {
 		return time.Hour - min(c.links.Now()-p.usedAt, time.Minute)
@@ -284,8 +288,8 @@ func (c *Copies) dialSpare(r *Request, least int) {
 	if choice == nil {
 		return
 	}
-	// A dial that has yet to open is left alone, for its name may be slow to look up. So is one that holds pending claims.
-	spares := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.keeper || !p.link.Open() || p.vouched > 0 })
+	// A dial that has yet to open is left alone, for its name may be slow to look up. So is one that holds pending claims, or spans a zone.
+	spares := slices.DeleteFunc(slices.Clone(c.peers), func(p *peer) bool { return p.keeper || p.spans || !p.link.Open() || p.vouched > 0 })
 	if len(spares) >= maxSpares {
 		c.links.Drop(spares[0].link, "it has confirmed nothing")
 	}

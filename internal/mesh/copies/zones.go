@@ -34,25 +34,43 @@ func (c *Copies) reached(n *identity.Node) {
 	}
 }
 
-// spanZones keeps one link to each of a few zones from being closed as idle, and dials another zone if there are fewer.
+// spanZones keeps one link to each of a few zones, and dials another zone if there are fewer. All of its nodes may have
+// failed lately, as when it starts after this one, so those are tried too, less and less often.
 func (c *Copies) spanZones() {
 	if !c.zoned() {
 		return
 	}
-	linked := new(Request)
+	linked, open := new(Request), 0
 	for _, p := range c.peers {
 		n := p.link.Peer()
-		if len(linked.excluded) < linkedZones && !p.leaving && n.Zone != "" && c.suits(n, linked) {
+		p.spans = len(linked.excluded) < linkedZones && !p.leaving && n.Zone != "" && c.suits(n, linked)
+		if p.spans {
 			linked.excluded, p.usedAt = append(linked.excluded, *n), c.links.Now()
+		}
+		if p.spans && p.link.Open() {
+			open++
 		}
 	}
 	elsewhere := len(c.placed.zones)
 	if c.placed.zones[c.links.Roster().Self.Zone] {
 		elsewhere--
 	}
-	if len(linked.excluded) < min(linkedZones, elsewhere) {
+	switch wanted := min(linkedZones, elsewhere); {
+	case open >= wanted:
+		c.spanning = backoff{}
+	case len(linked.excluded) >= wanted:
+	case c.links.Now() >= c.spanning.until:
+		c.spanning.fail(c.links.Now())
+		c.dialSpare(linked, failed)
+	default:
 		c.dialSpare(linked, member)
 	}
+}
+
+// zoneLate reports whether any peer in p's zone is late. A zone fails as one, so its links are not tried one after another.
+func (c *Copies) zoneLate(p *peer, least time.Duration) bool {
+	zone := p.link.Peer().Zone
+	return zone != "" && slices.ContainsFunc(c.peers, func(o *peer) bool { return o.link.Peer().Zone == zone && c.late(o, least) })
 }
 
 // advanceReach finds out whether the node is cut off. No publish then waits for a second copy, which a handover makes later.

@@ -22,10 +22,23 @@ func (w *world) requireZones() {
 	w.must(err)
 }
 
-// apart gives the sites' round trips: 30 ms from the first to the second, and 140 ms to any other.
-func apart(sites int) func(from, to int) time.Duration {
-	return func(from, to int) time.Duration {
-		switch a, b := from%sites, to%sites; {
+// inZones is running for a lab whose ranks are dealt in turn to distant zones.
+func inZones(t *testing.T, s setup, zones int, required bool) *world {
+	t.Helper()
+	zoneOf := make([]int, s.nodes)
+	for rank := range zoneOf {
+		zoneOf[rank] = rank % zones
+	}
+	return placedIn(t, s, required, zoneOf...)
+}
+
+// placedIn is given each rank's zone. The round trip is 30 ms between the first two zones, and 140 ms between any others.
+func placedIn(t *testing.T, s setup, required bool, zoneOf ...int) *world {
+	t.Helper()
+	s.nodes = len(zoneOf)
+	w := newWorld(t, s)
+	w.delay = func(from, to int) time.Duration {
+		switch a, b := zoneOf[from], zoneOf[to]; {
 		case a == b:
 			return 500 * time.Microsecond
 		case a+b == 1:
@@ -33,15 +46,8 @@ func apart(sites int) func(from, to int) time.Duration {
 		}
 		return 70 * time.Millisecond
 	}
-}
-
-// inZones is running for a lab whose ranks are dealt in turn to distant zones.
-func inZones(t *testing.T, s setup, zones int, required bool) *world {
-	t.Helper()
-	w := newWorld(t, s)
-	w.delay = apart(zones)
 	for _, n := range w.all {
-		n.moveTo(fmt.Sprint("zone", n.rank%zones))
+		n.moveTo(fmt.Sprint("zone", zoneOf[n.rank]))
 	}
 	if required {
 		w.requireZones()
@@ -135,13 +141,35 @@ func TestTheNearestZoneConfirms(t *testing.T) {
 	}
 }
 
-func TestZonesWithNoTreeAreNotTakenForLost(t *testing.T) {
+// With no tree, a node hears of the others only as often as it compares with one.
+func TestQuietZonesAreNotTakenForLost(t *testing.T) {
 	t.Parallel()
-	w := inZones(t, setup{nodes: 6, noTree: true}, 2, true)
-	for range 10 {
-		w.run(w.upTo(10 * time.Second))
-		w.must(w.onlyWarned(health.Zones, "", func(*node) bool { return false }))
-		w.storedWithin(time.Second, w.sample(1)[0].publish())
+	for _, s := range []setup{{nodes: 30}, {nodes: 30, noTree: true}} {
+		w := inZones(t, s, 2, true)
+		for _, n := range w.all[3:] { // so that most comparisons are within one zone
+			n.moveTo("zone0")
+		}
+		for range 10 {
+			w.run(5*time.Second + w.upTo(time.Second))
+			w.must(w.onlyWarned(health.Zones, "", func(*node) bool { return false }))
+			w.storedWithin(time.Second, w.sample(1)[0].publish())
+		}
+	}
+}
+
+func TestAZoneThatStartsLateIsLinked(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"zone1", "zone2"} {
+		w := placedIn(t, setup{}, true, 0, 0, 0, 1, 2)
+		w.all[3].kill()
+		w.all[4].kill()
+		w.run(5 * time.Second)
+		w.startAll(time.Second)
+		w.run(15 * time.Second)
+		w.split(w.isolate(w.zone(lost)))
+		for _, n := range w.zone("zone0") {
+			w.storedWithin(550*time.Millisecond, n.publish())
+		}
 	}
 }
 
@@ -187,22 +215,20 @@ func TestTheLastZoneOfALabThatRequiresTwoGivesNo201(t *testing.T) {
 
 func TestADrainLeavesTwoZonesWithEveryClaim(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []int{2, 3} {
-		t.Run(fmt.Sprint(zones, " zones"), func(t *testing.T) {
+	for rank := range 8 {
+		zones := 2 + rank/4
+		t.Run(fmt.Sprint("rank ", rank, " in ", zones, " zones"), func(t *testing.T) {
 			t.Parallel()
 			w := inZones(t, setup{nodes: 12}, zones, true)
-			n := w.all[6]
-			c := w.orphans(n, 1)[0]
-			n.machine.LeaveUntil(math.MaxInt64)
-			w.drain(n, 20*time.Second)
-			n.kill()
-			adopted := map[string]bool{}
-			for _, o := range w.awake() {
-				if o.store.adopted[c] {
-					adopted[o.key.Zone] = true
-				}
+			n := w.all[rank]
+			c := n.publish()
+			if rank%2 == 0 { // a drain begins with whoever has the pool, which is in another zone
+				c = w.orphans(n, 1)[0]
 			}
-			w.must(unless(len(adopted) > 1))
+			n.machine.LeaveUntil(math.MaxInt64)
+			holders := w.drain(n, 20*time.Second)
+			n.kill()
+			w.must(unless(holders[0].Zone != holders[1].Zone && w.zonesHolding(c) > 1))
 		})
 	}
 }
@@ -230,4 +256,12 @@ func TestNodesThatAreFarApartWarnUntilZonesAreRequired(t *testing.T) {
 	w.requireZones()
 	w.run(2 * time.Second)
 	w.must(w.onlyWarned(health.Zones, "", nobody))
+}
+
+// Both roots, which are the keepers, are in the zone that is lost.
+func TestALostZoneIsPassedOverAsOne(t *testing.T) {
+	t.Parallel()
+	w := placedIn(t, setup{}, true, 0, 0, 1, 1, 2)
+	w.split(w.isolate(w.zone("zone0")))
+	w.storedWithin(650*time.Millisecond, w.all[4].publish())
 }
