@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -98,6 +100,33 @@ func TestALargeBatchMayEndWithTheParentOfItsFirstClaim(t *testing.T) {
 			results := reply.json["results"].([]any)
 			equal[any](t, "the first result", results[0].(map[string]any)["kind"], "relay")
 			equal[any](t, "the last", results[len(results)-1].(map[string]any)["id"], id)
+		})
+	}
+}
+
+func TestARetryOfALargeBatchGoesOnFromWhatIsHeld(t *testing.T) {
+	for _, status := range []string{"stored", "pending"} {
+		withPipedNode(t, func(t *testing.T, n *pipedNode) {
+			item, items := largeItem, make([]client.Request, largeItems)
+			if status == "pending" {
+				item.Kind, item.Parents = client.Derive, []string{n.idElsewhere(earlierObservation())}
+			}
+			for i := range items {
+				item.At = time.Now().Add(time.Duration(i) * time.Microsecond)
+				items[i] = item
+			}
+			body := toJSON(batchRequest{items})
+			for range 5 {
+				conn := n.send("ann", "POST /v1/claims/batch", body)
+				must(0, conn.SetReadDeadline(time.Now().Add(time.Second)))
+				if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+					equal(t, status, strings.Count(replyOf(reply).text, `"status":"`+status+`"`), largeItems)
+					return
+				}
+				_ = conn.Close()
+				synctest.Wait()
+			}
+			t.Errorf("five tries at a batch of %s claims had no answer", status)
 		})
 	}
 }

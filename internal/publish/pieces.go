@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/flow"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -20,7 +21,16 @@ func (s *sealer) publishBatch(ctx context.Context, r *Request) (err error) {
 	if r.RefuseMissing { // a parent must not be in a later piece
 		slices.SortStableFunc(left, func(a, b *Outcome) int { return cmp.Compare(a.ID.Clock(), b.ID.Clock()) })
 	}
-	var taken, pending []*Outcome
+	var pending []*Outcome
+	held, err := s.alreadyHeld(left)
+	if err != nil {
+		return err
+	}
+	taken, err := s.ingest(r, left[:held])
+	if err != nil {
+		return err
+	}
+	left = left[held:]
 	for len(left) > 0 {
 		pending = append(pending, s.flushAccepted(ctx, taken, &flushes)...)
 		n, err := r.nextPiece(left)
@@ -42,6 +52,23 @@ func (s *sealer) publishBatch(ctx context.Context, r *Request) (err error) {
 		return err
 	}
 	return s.flush(ctx, slices.DeleteFunc(slices.Concat(pending, taken, late), func(o *Outcome) bool { return o.Err != nil }), r.Stored)
+}
+
+// alreadyHeld returns how many claims at the start of a vast batch an earlier attempt has stored. They need no room, so
+// a caller that gave up on the batch gets further with each retry.
+func (p *Publisher) alreadyHeld(claims []*Outcome) (int, error) {
+	if _, weight := weigh(claims, -1); weight <= flow.VastBatch {
+		return 0, nil
+	}
+	ids := make([]claim.ID, len(claims))
+	for i, o := range claims {
+		ids[i] = o.ID
+	}
+	held, err := p.Store.Held(ids)
+	if first := slices.Index(held, 0); first >= 0 {
+		return first, err
+	}
+	return len(held), err
 }
 
 // nextPiece waits for room, and returns how many of the claims that are left may be stored. That is at least one.

@@ -13,8 +13,10 @@ const (
 	smallPiece, largePiece, pieceGrowth = 32, 256, 4
 	// The lot starts batches at the rate that the window stands for. That doubles once the window has opened to lotOpen.
 	lotOpen = 120
-	// A batch of over vastBatch has a pace too. That grows by a factor each second, and is cut whenever the lab falls behind.
-	vastBatch, firstPace, paceGrowth, paceCut = 4096, 3072, 1.4, 0.7
+	// VastBatch is the Weight past which a batch has a pace too.
+	VastBatch = 4096
+	// That grows by a factor each second, and is cut whenever the lab falls behind.
+	firstPace, paceGrowth, paceCut = 3072, 1.4, 0.7
 )
 
 // Piece returns the ticket for the next piece of a batch that was let in or spared, and still has so many claims to store.
@@ -22,7 +24,7 @@ const (
 func (g *Gate) Piece(agent string, last *Ticket, left int, admitted func()) *Ticket {
 	t := &Ticket{line: g.waiting.lineOf(agent), piece: true, left: left, since: g.links.Now(), answer: func(bool) { admitted() }}
 	if last == nil {
-		if left > vastBatch {
+		if left > VastBatch {
 			t.pace.rate = firstPace
 		}
 		g.admit(t)
