@@ -49,7 +49,7 @@ These figures are from a prototype: a model of four nodes, run on 3,000 invented
 
 ## Tests
 
-The store's oracle learnt the rules first, and shares no code with the store. The two agreed after each claim in crowded findings on 100 seeds, in any order of arrival, and through collections. The fault tests' checker judges reports, keys and own times, and catches two new planted bugs. At first it allowed either sort of retraction in a lab that is finalized midway, which its exact audit then refused. It now reads the version from the exported blocks.
+The store's oracle learnt the rules first, and shares no code with the store. The two agreed after each claim in crowded findings on 100 seeds, in any order of arrival, and through collections. The fault tests' checker judges reports, keys and own times, and catches two new planted bugs. At first it allowed either sort of retraction in a lab that is finalized midway, which its exact audit then refused. It now reads the version from the exported blocks. It also left open which of a conclusion's roots comes first, and so once failed a lab that was right. The judge in `echomem load` still goes by id. We expected backdated traffic to tell the two rules apart there, but no count differed in 8 s of it: its retractions are never backdated, and its parents always are.
 
 ## Cost
 

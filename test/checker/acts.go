@@ -1,6 +1,9 @@
 package checker
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A report belongs to the act of its run, if the first of the finding's claims to have its name has it as a report. Retracted
 // claims take part, and voided or revoked ones do not. The workload gives each report to one run only, which is no report itself.
@@ -24,6 +27,11 @@ func (t ties) used(root *claim) []string {
 	return append(t.needs(root), root.request.Report)
 }
 
+// byDigests is the order in which a conclusion has its roots' names.
+func byDigests(a, b *claim) int {
+	return cmp.Or(cmp.Compare(digestOf(a.request.Run), digestOf(b.request.Run)), cmp.Compare(digestOf(a.request.Report), digestOf(b.request.Report)))
+}
+
 func (v view) actsOf(f *finding) acts {
 	a, decided, untied := acts{ties{}, ties{}}, map[string]bool{}, map[string]bool{}
 	may := func(c *claim) bool { return v.mayCount(c.agent) && !v.mustBeVoided(c) }
@@ -32,16 +40,13 @@ func (v view) actsOf(f *finding) acts {
 		if len(c.runs) == 0 || len(c.runs) > maxRuns || !v.mayHold(c) || !may(c) {
 			continue
 		}
-		roots := where(c.roots, may)
-		for _, root := range roots {
+		for _, root := range slices.SortedFunc(slices.Values(where(c.roots, may)), byDigests) {
 			if run := root.request.Run; !decided[run] {
 				untied[run] = true
 			}
 			if report := root.request.Report; report != "" && !decided[report] {
 				a.may[report] = root.request.Run
 			}
-		}
-		for _, root := range roots {
 			if v.mustReflect(c) && must(c) && must(root) {
 				decided[root.request.Run], decided[root.request.Report] = true, true
 			}

@@ -11,7 +11,7 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// step is one claim of a case. Its time is its place in the case, from 1, and parents go by that too.
+// step is one claim of a case. Its time is its place in the case, from 1, and parents go by that too. Its run may be RUN,REPORT,KEY.
 type step struct {
 	agent, kind, subject, run string
 	parents                   []int
@@ -36,6 +36,9 @@ func allowedBy(t *testing.T, steps []step, records []history.Event, number strin
 		h, list := events{}, &history.Event{Op: history.AllClaims, Node: "n", Code: 200, Final: true}
 		for i, s := range steps {
 			request := &httpapi.Request{Kind: s.kind, Subject: s.subject, Verdict: "v", Run: s.run, At: history.Time(i + 1).String()}
+			if names := strings.Split(s.run, ","); len(names) == 3 {
+				request.Run, request.Report, request.Key = names[0], names[1], names[2]
+			}
 			for _, parent := range s.parents {
 				request.Parents = append(request.Parents, id(parent))
 			}
@@ -155,5 +158,31 @@ func TestWhatIsOpen(t *testing.T) {
 				t.Errorf("the checker allows the open counts %v, want only %d", allowed, c.open)
 			}
 		})
+	}
+}
+
+// Once a node holds everything, just one count is allowed. By their digests, the run "job" comes before "file-1" and after "file-0".
+func TestWhatStandsWithReportsAndKeys(t *testing.T) {
+	named, both := observe("ann", "s", "job,file,"), func(file string) []step {
+		return []step{
+			observe("ann", "t", file), observe("ann", "t", "job,"+file+","), derive("ann", "s", 1, 2), retract("ann", 3),
+			observe("bob", "s", "job"), observe("cat", "s", file),
+		}
+	}
+	for name, c := range map[string]struct {
+		steps []step
+		count int
+	}{
+		"a copy of a job's file":        {[]step{named, observe("bob", "s", "file")}, 1},
+		"a copy before the job's name":  {[]step{observe("bob", "s", "file"), named}, 2},
+		"a retraction parts no act":     {[]step{named, observe("bob", "s", "file"), observe("cat", "s", "job"), retract("ann", 1)}, 1},
+		"a conclusion ties a file":      {both("file-1"), 1},
+		"or has it as a run first":      {both("file-0"), 2},
+		"a repeat of a retracted claim": {[]step{named, retract("ann", 1), observe("ann", "s", ",,file")}, 0},
+		"another key":                   {[]step{named, retract("ann", 1), observe("ann", "s", ",,other")}, 1},
+	} {
+		if allowed := countsAllowed(t, c.steps, nil); !slices.Equal(allowed, []int{c.count}) {
+			t.Errorf("%s: the checker allows %v, want %d", name, allowed, c.count)
+		}
 	}
 }
