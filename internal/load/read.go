@@ -14,8 +14,9 @@ import (
 // An outcome in the ledger starts with the call that it is the outcome of.
 const (
 	publishing      = "publish: "
-	readingClaim    = "read claim: "
-	readingFindings = "read findings: "
+	reading         = "read "
+	readingClaim    = reading + "claim: "
+	readingFindings = reading + "findings: "
 )
 
 // readAll reads stored claims, and their subjects' findings, on random nodes.

@@ -69,23 +69,28 @@ func (r *Report) String() string {
 func Curve(reports []*Report) string {
 	var out strings.Builder
 	table := tabwriter.NewWriter(&out, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, "Offered/s\tUnsent/s\tStored/s\tDelay, ms\tQuiet: not stored\tp99 to 201, ms\tdelay, ms\tReads failed\tMiB\tAgreed in, s")
+	_, _ = fmt.Fprintln(table, "Offered/s\tUnsent/s\tStored/s\tDelay, ms\tQuiet: failed\tp99 to 201, ms\tdelay, ms\tReads failed\tMiB\tAgreed in, s")
 	for _, r := range reports {
-		reads, failed := 0, 0
-		for outcome, took := range r.Calls {
-			if strings.HasPrefix(outcome, publishing) {
-				continue
-			}
-			reads += took.N
-			if strings.Contains(outcome, refused) || strings.HasSuffix(outcome, unanswered) {
-				failed += took.N
-			}
-		}
 		f := r.Flood
-		_, _ = fmt.Fprintf(table, "%.0f\t%.0f\t%.0f\t%.0f\t%d of %d\t%.0f\t%.0f\t%d of %d\t%.0f\t%.1f\n",
+		_, _ = fmt.Fprintf(table, "%.0f\t%.0f\t%.0f\t%.0f\t%s\t%.0f\t%.0f\t%s\t%.0f\t%.1f\n",
 			f.Rate+float64(r.Offered())/r.Seconds, float64(f.Calls[unsent].N)/r.Seconds, f.Goodput+r.StoredRate, f.NodeP99.Worst,
-			r.Offered()-r.Stored().N, r.Offered(), r.Stored().P99, r.Counted.NodeP99.Worst, failed, reads, r.Memory.Worst, r.Agreement.Seconds)
+			r.failed(publishing), r.Stored().P99, r.Counted.NodeP99.Worst, r.failed(reading), r.Memory.Worst, r.Agreement.Seconds)
 	}
 	_ = table.Flush() // a strings.Builder takes everything
 	return out.String()
+}
+
+// failed says how many calls of a kind were refused or not answered.
+func (r *Report) failed(call string) string {
+	failed, all := 0, 0
+	for outcome, took := range r.Calls {
+		if !strings.HasPrefix(outcome, call) {
+			continue
+		}
+		all += took.N
+		if strings.Contains(outcome, refused) || strings.HasSuffix(outcome, unanswered) {
+			failed += took.N
+		}
+	}
+	return fmt.Sprint(failed, " of ", all)
 }
