@@ -12,4 +12,6 @@ Passing each piece through the window was not tried: it counts claims, allows tw
 
 **Cost.** The largest batch takes at least 8 s, and holds its memory meanwhile. A lab of one is exempt.
 
-**It is still open,** and its case is in `test/open`. We did not find the cause of that third run, but this is the likely one. Python's client gives up after 45 s of silence, so after 38 s the rest is stored at once, as before. A lab that cannot carry the batch in that time, as the case's only just can, is still overloaded by the rest. Refusing the items that are left would end that, and has not been tried. Many batches of under 4 MiB at once are an ordinary overload.
+**What that left.** We did not find the cause of that third run, but this is the likely one. Python's client gives up after 45 s of silence, so after 38 s the rest is stored at once, as before. A lab that cannot carry the batch in that time, as the case's only just can, is still overloaded by the rest. Refusing the items that are left would end that, and has not been tried. Many batches of under 4 MiB at once are an ordinary overload.
+
+**Fixed** by [passing batches through the window in pieces](serving-agents-in-turn.md). The pace is now the gate's, and has no time limit, since the reply begins early. `TestAClientWaitsForABatchThatTakesMinutes` holds that.

@@ -10,3 +10,5 @@ Without it, `TestARetryOfALargeBatchGoesOnFromWhatIsHeld` printed "five tries at
 **A try that failed.** The store's `Admit` hook tells of new blocks with no lookup, but it is also asked about those in the pool. A retry of pending claims was paced as before, and the test has that case.
 
 **Cost.** One more lookup for each claim of a batch of over 4 MiB, and a read of those that are held. The first try is as slow as before, so a caller that waits 5 s needs several.
+
+The lookup is now `alreadyHeld` in `publish/pieces.go`, once for the batch.
