@@ -13,6 +13,8 @@ import (
 const (
 	// maxAsked caps the unanswered Confirms on a link. Later requests share the next one, and its flush.
 	maxAsked = 2
+	// maxAskedFar is the cap on a link to a distant zone, where two would add almost half a round trip to a publish.
+	maxAskedFar = 8
 	// maxIDs and maxBytes bound the ids and blocks of one Confirm.
 	maxIDs   = 4096
 	maxBytes = 2 << 20
@@ -55,11 +57,19 @@ func (c *Copies) justAsked(p *peer) bool {
 	return len(p.asked) > 0 && !c.links.Due(p.askedAt+min(p.usual/2, groupGap))
 }
 
+// mostAsked is the cap for p. Releases from before zones allow only maxAsked, and a lab that requires zones has none of those.
+func (c *Copies) mostAsked(p *peer) int {
+	if c.placement().required && p.link.RoundTrip() > hedge/3 {
+		return maxAskedFar
+	}
+	return maxAsked
+}
+
 // askWaiting asks about all that is waiting, in one message. The blocks are read from the store if a publish has not
 // brought them, or a peer has lacked them. A handover first asks without, since the peer may have much of it.
 func (c *Copies) askWaiting(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
-	if len(p.waiting) == 0 || len(p.asked) >= maxAsked || p.reading || c.justAsked(p) {
+	if len(p.waiting) == 0 || len(p.asked) >= c.mostAsked(p) || p.reading || c.justAsked(p) {
 		if len(p.unsent) > 0 && p.link.Open() && !p.reading && !p.link.Writing() {
 			c.links.Send(p.link, &wire.Confirm{Unasked: true, Cut: p.cut, Blocks: p.unsent}, nil)
 			p.unsent = nil

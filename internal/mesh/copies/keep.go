@@ -82,7 +82,7 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 	}
 	msg.Blocks = slices.Clone(msg.Blocks) // the frame's buffer is the reader's
 	blocks, err := msg.Blocks.Unpack(nil)
-	if err != nil || len(msg.IDs) > maxIDs || k.unanswered[l] > maxAsked {
+	if err != nil || len(msg.IDs) > maxIDs || k.unanswered[l] > maxAskedFar {
 		return false
 	}
 	if msg.Unasked && len(blocks) == 0 {

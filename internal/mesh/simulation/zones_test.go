@@ -265,3 +265,19 @@ func TestALostZoneIsPassedOverAsOne(t *testing.T) {
 	w.split(w.isolate(w.zone("zone0")))
 	w.storedWithin(650*time.Millisecond, w.all[4].publish())
 }
+
+func TestABusyNodeWaitsOneTripToAnotherZone(t *testing.T) {
+	t.Parallel()
+	w := placedIn(t, setup{}, true, 0, 0, 2, 2)
+	var claims []int32
+	for range 8 {
+		claims = append(claims, w.all[3].publish())
+		w.run(10 * time.Millisecond)
+	}
+	w.run(time.Second)
+	for _, c := range claims {
+		if sc := w.claims[c]; !sc.stored || sc.confirmedIn > 170*time.Millisecond {
+			t.Errorf("claim %d took %v, with a round trip of 140 ms", c, sc.confirmedIn)
+		}
+	}
+}
