@@ -117,7 +117,7 @@ type Outcome struct {
 //
 // When it returns with no error, every claim whose Err is nil is flushed to this node's disk, and so are all its
 // ancestors unless it is Pending. It then survives any crash or power cut. One that is Copied is flushed in the same way
-// on a second node too, which is on another host if the lab has one, and so survives the loss of either disk. The two
+// on a second node too, which is on another host and in another zone if the lab has one, and so survives the loss of either. The two
 // flushes run side by side. Publish waits for the second until ConfirmDeadline, and for its own however long that takes.
 //
 // After an error, any of the claims may be stored or not. Publishing them again is safe.
