@@ -25,7 +25,7 @@ marking then, and each follower does once it has pulled from the leader. No fram
 | Name no cut during the grace, as the prototype did | With a node down the first drop then waits two graces. Naming it at once and sealing later lets the two waits overlap. |
 | Mark again for a retraction too, and so keep no more than 0.3.0 does | We built that first. But retractions caused most of [1012](1012-feeds-repeated-claims.md), and come far too often for three markings. |
 | Bound the new markings by time alone | A flapping node would keep every node marking for an hour. |
-| Bound them by number alone | We built that too. `TestExpiryThroughAllFaults` voids agents every few seconds, and with 16 nodes on three crowded cores a marking took over 5 s. It failed, with no cut in 60 s. |
+| Bound them by number alone | We built that too. `TestExpiryThroughAllFaults` voids agents every few seconds, and with 16 nodes on three crowded cores a marking took over 5 s. It failed, with no cut in 60 s, and failed in CI too, where a cut took 50 s and a marking 8 s. With the second bound it still fails on those three cores, where one marking takes 17 to 33 s. |
 
 ## Figures
 
@@ -39,6 +39,14 @@ One run each, on three shared cores. The first column of the first two rows is f
 
 The feed's [own fix](1012-feeds-repeated-claims.md) was in those runs too, so the zeros do not show what this change gains by itself.
 `TestNodesThatMarkAtDifferentTimesDropTheSameClaims` does. On 0.3.0 the node that restarts drops 101, 101 and 103 claims where the others drop 100, and now all drop the same.
+
+With the feed's fix taken out, one lab each was recorded side by side under kills, as in 1012. These are too few to rank, but marking again alone showed no gain there.
+
+| | Claims that came back | Repeats |
+| --- | --- | --- |
+| 0.3.0 | 2 | 6 |
+| Seal, and mark again for a retraction too | 5 | 20 |
+| Seal, and a young retraction keeps its finding whole | 1 | 3 |
 
 The costs: a first drop comes one marking after the grace, where the two used to overlap. A backdated publish gets 410 one marking sooner, or a grace sooner with a node down.
 A cut can take four markings. After those, nodes may differ as they did before, and a claim can read 410 for a moment and return. So it can in a lab that still has nodes of 0.3.0, which keep less for a young retraction.
