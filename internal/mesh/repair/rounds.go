@@ -127,6 +127,10 @@ func (r *Rounds) visit(s Standing) {
 			gap /= 2
 		}
 	}
+	// When a crowded lab starts, handshakes take the processor that its trees need.
+	if !s.Ready {
+		gap += t.Lost() / 2
+	}
 	r.nextVisit = min(max(r.nextVisit, t.Now()-slack), t.Now()+gap)
 	for looks := t.Roster().Len(); looks > 0 && r.nextVisit <= t.Now(); looks-- {
 		if len(r.pass) == 0 {

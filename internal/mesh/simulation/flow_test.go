@@ -62,3 +62,41 @@ func TestALoneWaiterIsRefusedSoonOnlyWhileOthersAre(t *testing.T) {
 		}
 	}
 }
+
+// fill offers a gate single claims until one is not let in, and returns how many were.
+func fill(gate *flow.Gate) (taken int) {
+	for admitted := true; admitted; taken++ {
+		admitted = false
+		ticket := gate.Offer("agent", 1, 0, func(yes bool) { admitted = yes })
+		defer gate.Leave(ticket)
+	}
+	return taken - 1
+}
+
+// All that wait in the lab would otherwise go at once, before any news of them could come back.
+func TestANarrowedWindowReopensSlowly(t *testing.T) {
+	table, _ := flowOfALeaf(t, 0)
+	gate, open := flow.NewGate(table), flow.Share{All: 1, Queues: 1, Lab: 1}
+	whole := fill(gate)
+	gate.Advance(flow.Share{}, flow.Abroad{})
+	table.Tick(flowStart + 50*time.Millisecond)
+	gate.Advance(open, flow.Abroad{})
+	atMost(t, "claims taken at once", fill(gate), whole/2)
+	table.Tick(flowStart + 500*time.Millisecond)
+	gate.Advance(open, flow.Abroad{})
+	atMost(t, "room that is still closed", whole-fill(gate), 0)
+}
+
+func TestAHealEndsTheRefusalsOfAnEarlierOverload(t *testing.T) {
+	table, _ := flowOfALeaf(t, 0)
+	gate := flow.NewGate(table)
+	gate.Advance(flow.Share{}, flow.Abroad{Claims: 1})
+	gate.Offer("agent", 1, 0, func(bool) {})
+	table.Tick(flowStart + 7*time.Second)
+	gate.Advance(flow.Share{}, flow.Abroad{Claims: 1})
+	before := gate.Refusing()
+	gate.Advance(flow.Share{All: 1, Queues: 1, Lab: 1, Wider: time.Second}, flow.Abroad{})
+	if !before || gate.Refusing() {
+		t.Errorf("it refuses before the heal: %v, and in it: %v", before, gate.Refusing())
+	}
+}

@@ -341,3 +341,35 @@ func TestAShortBreaksClaimsArePulledByFewNodes(t *testing.T) {
 	w.within(3*time.Second, "agreed", w.agreeOn(len(w.claims)))
 	atMost(t, "claims pulled", w.repaired()-repaired, 4000)
 }
+
+// It lacks those claims because it has dropped them, and this node cannot follow it until they have compared.
+func TestAPeerAtALaterCutIsNotSpared(t *testing.T) {
+	t.Parallel()
+	w, peer, n := justAfterABacklog(t)
+	n.tamper, peer.tamper = hideGaps, func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compared); ok && m.Heartbeat != nil {
+			m.Heartbeat.Cuts = new(wire.Cuts)
+			m.Heartbeat.Cuts.Cut.Round = 1
+		}
+		return message
+	}
+	w.keep(n, 2000)
+	w.keep(peer, 1)
+	w.within(2*time.Second, "pulled", n.has(22_201))
+}
+
+// The first backlog shows the hub that its store is slow.
+func TestSmallBacklogsTakeTurnsAtASlowPeer(t *testing.T) {
+	t.Parallel()
+	const claims = 1000
+	w := running(t, setup{nodes: 8})
+	hub := w.all[0]
+	hub.perBlock = 4 * time.Millisecond
+	w.keep(hub, claims)
+	w.within(20*time.Second, "agreed", w.agreeOn(claims))
+	w.run(4 * time.Second)
+	sent := w.countTraffic()
+	w.keep(hub, claims)
+	w.within(20*time.Second, "agreed", w.agreeOn(2*claims))
+	atMost(t, "blocks that the hub has sent for each", float64(sent[hub.rank].blocks)/claims, 4)
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -246,4 +247,24 @@ func TestLargeBacklogsOfSlowPullersDoNotQueue(t *testing.T) {
 	}
 	w.split(func(from, to int) bool { return from != hub.rank && to != hub.rank })
 	w.within(60*time.Second, "agreed", w.agreeOn(claims))
+}
+
+// Each node has just dialled the other side in vain, and those dials would take 1.5 s to fail.
+func TestASearchDialsAfreshAfterASplit(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	n := w.all[29]
+	w.split(w.isolate(w.all[:14]))
+	w.run(10 * time.Second)
+	pending := func() (dials []*end) {
+		return slices.DeleteFunc(slices.Collect(maps.Values(n.ends)), func(e *end) bool { return e.other != nil || e.purpose != wire.Repair })
+	}
+	w.within(10*time.Second, "dialling", func() error { return unless(len(pending()) > 0) })
+	stale := pending()
+	w.run(300 * time.Millisecond)
+	n.input(n.machine.Released)
+	w.run(time.Millisecond)
+	if slices.ContainsFunc(stale, func(e *end) bool { return !e.closed }) {
+		t.Error("a dial from before the search is still awaited")
+	}
 }

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 )
@@ -39,11 +41,12 @@ func TestAStarvedNodeKeepsItsWindowUntilTheLabHasFormed(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 16})
 	each(w.all, (*node).kill)
-	n := w.all[3]
+	n, isOpen := w.all[3], func(e *end) bool { return e.other != nil }
 	for _, o := range w.all[:5] {
 		o.apart = true
 		o.start()
 	}
+	w.within(20*time.Second, "linked", func() error { return unless(slices.ContainsFunc(slices.Collect(maps.Values(n.ends)), isOpen)) })
 	n.stutter()
 	w.every(10*time.Millisecond, func() {
 		if n.awake() {
