@@ -34,8 +34,8 @@ const (
 // peer is a copy link on which this node asks: to a keeper, or else to a spare.
 type peer struct {
 	link *links.Link
-	// first is set for the keeper in the first tree, in a lab that is large and busy enough for keepers to gather.
-	keeper, first bool
+	// first is set for the keeper in the first tree, and gathers if the lab is large and busy enough for keepers to gather.
+	keeper, first, gathers bool
 	// spans is set if it is the link that is kept to its zone.
 	spans bool
 	// unsent is the blocks for the next Confirm, which were held at cut, and waiting the requests. reading is set while a job reads more blocks.
@@ -136,7 +136,7 @@ func (c *Copies) tend() {
 	wanted := candidates
 	for _, p := range c.peers {
 		p.keeper = p.isAmong(keepers)
-		p.first = gathering && p.keeper && keepers[0].Name == p.link.Peer().Name
+		p.first, p.gathers = p.keeper && keepers[0].Name == p.link.Peer().Name, gathering
 		if p.keeper && !p.leaving && p.link.RoundTrip() < hedge/3 && c.suits(p.link.Peer(), nil) {
 			wanted--
 		}
@@ -230,7 +230,8 @@ func (c *Copies) late(p *peer, least time.Duration) bool {
 // A drain is asked for again and again, so it goes on with whoever has most of the pool. Peers that are behind take turns, last.
 func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	cost := max(p.usual, p.link.RoundTrip())
-	if p.first && cost < hedge*2/3 && p.link.RoundTrip() < hedge/3 {
+	alone := r.blocks == nil && !r.handover // only the peer that is asked gets its blocks, and by the second tree they would miss a wave
+	if p.first && (p.gathers || alone) && cost < hedge*2/3 && p.link.RoundTrip() < hedge/3 {
 		cost = 0
 	}
 	if cost += time.Duration(p.refused) * 2 * time.Minute; c.late(p, least) {

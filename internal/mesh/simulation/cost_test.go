@@ -65,7 +65,6 @@ func TestADeepTreeSpreadsWithinAWaveAndAPush(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 250, rate: 100})
 	w.run(5 * time.Second) // until every makeshift uplink is left
-	w.citesHeld = true
 	spread, _ := w.measure(4 * time.Second)
 	atMost(t, "p99 to spread", spread, 200*time.Millisecond)
 }
