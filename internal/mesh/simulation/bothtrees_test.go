@@ -266,3 +266,20 @@ func TestNodesThatHaveCutStayReadyWhileMostStillMark(t *testing.T) {
 	w.run(3 * grace)
 	w.noLapses(slow...)
 }
+
+// The leaf keeps both of its uplinks, and no other node has its claim.
+func TestALeafSendsItsClaimAgainWhenItsUplinkMoves(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 42, hosts: 42})
+	w.run(5 * time.Second)
+	leaf, sent := w.all[20], false
+	each(w.roots(), (*node).pause)
+	w.batch(leaf, 1)
+	leaf.lie(func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Stream); ok {
+			sent, m.Listed = sent || blocksIn(m) > 0, nil // so nobody asks for it
+		}
+		return message
+	})
+	w.within(2*time.Second, "sent", func() error { return unless(sent) })
+}

@@ -100,3 +100,21 @@ func TestAHealEndsTheRefusalsOfAnEarlierOverload(t *testing.T) {
 		t.Errorf("it refuses before the heal: %v, and in it: %v", before, gate.Refusing())
 	}
 }
+
+func TestAfterAnOverloadTheWindowShrinksSooner(t *testing.T) {
+	table, window := flowOfALeaf(t, 0)
+	slow := flow.Standing{Trip: 700 * time.Millisecond}
+	atMost(t, "the window closed before an overload", 1-window.Share(slow).All, 0)
+	window.Share(flow.Standing{Needs: 5 * time.Second})
+	table.Tick(flowStart + time.Second)
+	atMost(t, "the window open after one", window.Share(slow).All, 0.7)
+}
+
+func TestANodeThatHearsNoTreeGoesByItsOwnStore(t *testing.T) {
+	table, _ := flowOfALeaf(t, 0)
+	peer, _ := table.Roster().View.Node("up")
+	window, child := flow.New(table, medianAge(0)), table.Dial(peer, wire.Tree)
+	window.Add(child, 0, false)
+	window.Hear(child, links.Heard{Heartbeat: &wire.Heartbeat{Behind: []wire.Behind{{Steps: 100, Nodes: 5}}}})
+	atMost(t, "the window closed", 1-window.Share(flow.Standing{Leads: [...]bool{true, true}}).All, 0)
+}

@@ -268,3 +268,27 @@ func TestASearchDialsAfreshAfterASplit(t *testing.T) {
 		t.Error("a dial from before the search is still awaited")
 	}
 }
+
+// Two pullers that lie could otherwise hold a peer's turns for ever.
+func TestALongWaitEarnsAThirdTurn(t *testing.T) {
+	t.Parallel()
+	const claims = 10_000
+	w := running(t, setup{nodes: 2})
+	w.fill(w.all[0], claims)
+	n, share := w.all[1], uint8(0)
+	n.wipe()
+	n.tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Compare); ok {
+			share = m.Share
+		}
+		return message
+	}
+	w.all[0].lie(func(message wire.Message) wire.Message {
+		if _, ok := message.(*wire.Compared); ok && share > 0 && share < 3 {
+			return new(wire.Compared)
+		}
+		return message
+	})
+	n.start()
+	w.within(20*time.Second, "filled", n.has(claims))
+}
