@@ -55,8 +55,17 @@ func (g *Gate) size() float64 {
 	if g.share.Forming { // claims come back quickly through the scraps of a tree, which says nothing of the lab
 		return part
 	}
-	unused := labBurst * max(0, g.ownLately/(1+g.labLately)-2/nodes)
-	return part + unused + 3*span*g.rate
+	return part + g.unused(nodes) + 3*span*g.rate
+}
+
+// unused returns what this node may have of the others' parts. When waves stall, every node seems to be the main sender,
+// so it goes by the lab's last second too, and takes none after a slow trip.
+func (g *Gate) unused(nodes float64) float64 {
+	if g.trip > max(leastSpan, g.least*3/2) || g.links.Starved() {
+		return 0
+	}
+	all := 1 + max(g.labLately, float64(g.lab)*leastSpan.Seconds())
+	return labBurst * max(0, g.ownLately/all-2/nodes)
 }
 
 // follow brings the figures up to date.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -21,7 +22,14 @@ func (a medianAge) MedianAge() time.Duration { return time.Duration(a) }
 
 // flowOfALeaf returns the window of a node with one uplink.
 func flowOfALeaf(t *testing.T, watermarks time.Duration) (*links.Table, *flow.Window) {
+	return flowAmong(t, 2, watermarks)
+}
+
+func flowAmong(t *testing.T, nodes int, watermarks time.Duration) (*links.Table, *flow.Window) {
 	lab := identitytest.NewLab(t)
+	for i := 2; i < nodes; i++ {
+		lab.AddNode(fmt.Sprint("n", i), fmt.Sprint("127.0.0.3:", i))
+	}
 	lab.AddNode("up", "127.0.0.1:1")
 	self := lab.AddNode("leaf", "127.0.0.2:1")
 	table := links.New(flowStart, links.Config{Name: "leaf", Enrolment: self.Enrolment(), Registry: lab.Registry(), Rand: rand.New(rand.NewPCG(1, 1))})
@@ -117,4 +125,12 @@ func TestANodeThatHearsNoTreeGoesByItsOwnStore(t *testing.T) {
 	window.Add(child, 0, false)
 	window.Hear(child, links.Heard{Heartbeat: &wire.Heartbeat{Behind: []wire.Behind{{Steps: 100, Nodes: 5}}}})
 	atMost(t, "the window closed", 1-window.Share(flow.Standing{Leads: [...]bool{true, true}}).All, 0)
+}
+
+// Its own claims have come back, and the others' that the same wave named have yet to be stored.
+func TestANodeOfABusyLabIsNotTakenForItsMainSender(t *testing.T) {
+	table, _ := flowAmong(t, 60, 0)
+	gate := flow.NewGate(table)
+	gate.Advance(flow.Share{All: 1, Queues: 1, Lab: 1}, flow.Abroad{Back: 4, Lab: 1000})
+	atMost(t, "claims taken", fill(gate), 10)
 }
