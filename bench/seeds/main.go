@@ -1,17 +1,19 @@
 // Command seeds runs the mesh's simulated tests on many seeds. It lists the runs that fail, and the checks whose worst seed
-// is near its limit, since those are the next to fail. Run it at the top of the checkout:
+// is near its limit, since those are the next to fail. Ctrl-C ends it early, with the results so far. Run it at the top of the checkout:
 //
 //	go run ./bench/seeds -run 'Overload|Heal' -first 101 -count 100
 package main
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"log"
 	"maps"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -19,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -73,12 +76,14 @@ func run() error {
 		return err
 	}
 	s := &sweep{uses: map[string][]use{}}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	var group errgroup.Group
 	group.SetLimit(*workers)
-	for seed := *first; seed < *first+*count; seed++ {
+	for seed := *first; seed < *first+*count && ctx.Err() == nil; seed++ {
 		for _, test := range tests {
 			group.Go(func() error {
-				s.try(program, test, seed)
+				s.try(ctx, program, test, seed)
 				return nil
 			})
 		}
@@ -114,10 +119,13 @@ func list(program string) ([]string, error) {
 }
 
 // try runs one test on one seed, and says at once if it fails.
-func (s *sweep) try(program, test string, seed int) {
-	command := exec.Command(program, "-test.run", "^"+test+"$", "-test.timeout", "30m", "-seed", strconv.Itoa(seed), "-margins")
+func (s *sweep) try(ctx context.Context, program, test string, seed int) {
+	command := exec.CommandContext(ctx, program, "-test.run", "^"+test+"$", "-test.timeout", "30m", "-seed", strconv.Itoa(seed), "-margins")
 	command.Dir, command.Env = "internal/mesh/simulation", append(os.Environ(), "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()
+	if ctx.Err() != nil {
+		return
+	}
 	most := map[string]float64{}
 	for _, line := range marginLine.FindAllStringSubmatch(string(output), -1) {
 		if share, err := strconv.ParseFloat(line[2], 64); err == nil {
