@@ -14,6 +14,8 @@ const (
 	// While nothing is refused it holds three times as many, and the node's equal part of labBurst. A node that has sent far more
 	// than its part of the last span's claims may use the others' parts too.
 	labBurst, leastBurst, mostBurst = 256, 2, 64
+	// Below a share of steep, the lab is so far behind that the window is as narrow as if it refused.
+	steep = 0.5
 	// A window that has been narrowed opens by a factor of e with each opening, from ajar.
 	opening, ajar, wideOpen = 200 * time.Millisecond, 0.3, 1e6
 )
@@ -48,11 +50,13 @@ func newRoom() room { return room{open: wideOpen, share: Share{All: 1, Queues: 1
 // size returns the window of a lab that keeps up. It is narrow on every node of an overloaded one, or those with the shortest trips would take all.
 func (g *Gate) size() float64 {
 	nodes, span := float64(max(1, g.links.Roster().Len())), (max(leastSpan, g.least*3/2) + g.share.Wider).Seconds()
-	if g.Refusing() || g.share.Refused && g.share.Overloaded {
-		return 0.5 + span*max(g.rate, float64(g.lab)/nodes)
-	}
-	part := min(max(leastBurst, labBurst/nodes), mostBurst)
-	if g.share.Forming { // claims come back quickly through the scraps of a tree, which says nothing of the lab
+	narrow, part := 0.5+span*max(g.rate, float64(g.lab)/nodes), min(max(leastBurst, labBurst/nodes), mostBurst)
+	switch {
+	case g.Refusing(): // it widens as the last refusal recedes, or chance bunches of publishes would be refused and renew that
+		return narrow + part*max(0, (g.links.Now()-g.refusedAt-window).Seconds())/2
+	case g.share.Refused && g.share.Overloaded, g.share.Lab < steep:
+		return narrow
+	case g.share.Forming: // claims come back quickly through the scraps of a tree, which says nothing of the lab
 		return part
 	}
 	return part + g.unused(nodes) + 3*span*g.rate

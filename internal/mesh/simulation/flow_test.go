@@ -115,7 +115,7 @@ func TestAfterAnOverloadTheWindowShrinksSooner(t *testing.T) {
 	atMost(t, "the window closed before an overload", 1-window.Share(slow).All, 0)
 	window.Share(flow.Standing{Needs: 5 * time.Second})
 	table.Tick(flowStart + time.Second)
-	atMost(t, "the window open after one", window.Share(slow).All, 0.7)
+	atMost(t, "the window open after one", window.Share(slow).All, 0.8)
 }
 
 func TestANodeThatHearsNoTreeGoesByItsOwnStore(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // flood offers n so many single claims at once.
@@ -134,4 +136,41 @@ func TestFarSitesAreNotHeldBack(t *testing.T) {
 	spread, _ := w.measure(3 * time.Second)
 	atMost(t, "p99 to spread", spread, 400*time.Millisecond)
 	atMost(t, "publishes refused", w.refused, 0)
+}
+
+func TestRefusalsEndSoonAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	w.slowTo(time.Second, 1000)
+	w.rate, w.citesHeld = 5000, true
+	w.run(4 * time.Second)
+	w.rate = 600
+	w.run(3 * time.Second)
+	refused := w.refused
+	w.run(5 * time.Second)
+	atMost(t, "publishes refused", w.refused-refused, 0)
+}
+
+// The next wave is up to 175 ms away.
+func TestARootTellsAtOnceThatItIsFarBehind(t *testing.T) {
+	t.Parallel()
+	w := busyLab(t, 10)
+	root, toldAt := w.all[0], time.Duration(0)
+	waveAt := time.Duration(0)
+	root.tamper = func(message wire.Message) wire.Message {
+		if m, ok := message.(*wire.Stream); ok && m.Heartbeat != nil && m.Heartbeat.Next > 0 {
+			waveAt = w.now
+			if toldAt == 0 && m.Heartbeat.Lab > 200*time.Millisecond {
+				toldAt = w.now
+			}
+		}
+		return message
+	}
+	for waveAt == 0 {
+		w.run(time.Millisecond)
+	}
+	start := w.now
+	root.thawsAt = start + time.Second
+	w.run(time.Second)
+	atMost(t, "the time until it told", orNever(toldAt-start, toldAt != 0), 150*time.Millisecond)
 }
