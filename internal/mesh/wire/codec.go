@@ -223,8 +223,12 @@ func list[T any](c *codec, t tag, rows *[]T, rowBytes int, row func(*T)) {
 		} else if c.decoding && count > 0 {
 			*rows = make([]T, count)
 		}
+		left := len(c.buf)
 		for i := range *rows {
 			row(&(*rows)[i])
+		}
+		if c.decoding && left-len(c.buf) < len(*rows)*rowBytes {
+			c.fail("a list's rows are too short")
 		}
 	})
 }
