@@ -87,15 +87,24 @@ func TestFromNowAgreesWithWhatTheNodeHadSaid(t *testing.T) {
 	observeByAll("f00 new")
 	for i, w := range watches {
 		// The last finding is made once the pager has begun to report, and so comes after all that stood.
-		want := slices.DeleteFunc(standing(w), func(subject string) bool { return slices.Contains(stood[i], subject) })
+		stands := standing(w)
+		want := slices.DeleteFunc(slices.Clone(stands), func(subject string) bool { return slices.Contains(stood[i], subject) })
 		var got []string
 		last := fmt.Sprint("f00 last ", i)
 		ctx, cancel := context.WithCancel(t.Context())
 		_ = pager.Pager{Node: node, Threshold: w, Waiting: func(error) {}, Deliver: func(r pager.Report) error {
-			if r.Subject == last {
+			switch {
+			case r.Fell: // which may come before the last finding, or after it
+				if !slices.Contains(stood[i], r.Subject) || slices.Contains(stands, r.Subject) {
+					t.Errorf("%+v: a fall of %q, which did not fall", w, r.Subject)
+				}
+			case r.Subject == last:
 				cancel()
-			} else if got = append(got, r.Subject); len(got) == 1 {
-				observeByAll(last)
+			default:
+				got = append(got, r.Subject)
+				if len(got) == 1 {
+					observeByAll(last)
+				}
 			}
 			return nil
 		}}.Run(ctx, filepath.Join(dir, fmt.Sprint(i)))
