@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -41,6 +43,9 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64), o
 	a := &audit{signers: o.Signers}
 	defer a.frequent.Forget()
 	o.FS, o.Abort = overlay, ctx.Done()
+	if problem := arrivals.Check(overlay, filepath.Join(o.Dir, arrivalsFile)); problem != nil {
+		a.problem(nil, problem.Error())
+	}
 	s, _, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
 		return a.Report, err

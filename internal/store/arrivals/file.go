@@ -3,7 +3,9 @@ package arrivals
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +19,9 @@ var (
 	entrySize  = binary.Size(entry{}) + crc32.Size
 	formatSeed = crc32.ChecksumIEEE([]byte("echomem arrivals 1"))
 )
+
+// unflushedSuffix names an empty file beside it, which exists from the first append until it is closed.
+const unflushedSuffix = ".unflushed"
 
 // latestTime, in the year 10,889, keeps sums of times from overflowing.
 const latestTime = 1 << 48 * 1000
@@ -80,6 +85,21 @@ func parse(content []byte) (spans []span) {
 	return spans
 }
 
+// Check reports damage to a file that was closed. In any other it cannot be told from what a power cut leaves.
+func Check(fsys disk.FS, path string) error {
+	if _, err := disk.ReadFile(fsys, path+unflushedSuffix); err == nil {
+		return nil
+	}
+	content, err := disk.ReadFile(fsys, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && len(parse(content))*entrySize != len(content) {
+		return fmt.Errorf("%s is damaged, so some claims have lost their accepted_at; a start mends the file", path)
+	}
+	return err
+}
+
 func parseEntry(record []byte) (e entry, sound bool) {
 	size, err := binary.Decode(record, binary.BigEndian, &e)
 	return e, err == nil && len(record) == entrySize && 0 <= e.First && e.First <= e.Last && e.Last < latestTime &&
@@ -134,6 +154,9 @@ func (f *file) append(spans []span) (err error) {
 		return nil
 	}
 	if f.open == nil {
+		if err := disk.WriteAtomic(f.fs, f.path+unflushedSuffix, nil); err != nil {
+			return err
+		}
 		opened, err := f.fs.OpenFile(f.path, true)
 		if err != nil {
 			return err
@@ -153,11 +176,28 @@ func (f *file) close() (err error) {
 	return err
 }
 
-// Close saves what is new.
+// Close saves what is new, and flushes it.
 func (t *Timeline) Close() error {
 	err := t.Tend()
 	t.file.mu.Lock()
 	defer t.file.mu.Unlock()
 	t.file.outdated = true // so that a late Save writes nothing
+	if err == nil {
+		err = t.file.flush()
+	}
 	return errors.Join(err, t.file.close())
+}
+
+func (f *file) flush() error {
+	file, err := f.fs.OpenFile(f.path, true)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Remove(f.path + unflushedSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
