@@ -35,6 +35,14 @@ These figures are from a prototype: a model of four nodes, run on 3,000 invented
 
 **Acts are kept as a forest.** A late claim with an early id can take a report from one act to another. Working all acts out again would cost a sort of the finding each time. Each name instead remembers its first sighting and the run that it hangs from, and a change disturbs the two acts alone.
 
+A job links all its reports, so a claim out of order has far more claims judged again than a plain run does. These are the seconds spent reading a finding while twenty imports of one log of 256 reports arrive latest first, in one run each:
+
+| | Copies, and last their named original | Each under a name of its own |
+| --- | --- | --- |
+| At first | 3.6 | over 16, and stopped |
+| The dossier remembers the hashes that break ties of clocks | 0.7 | 13 |
+| A report disturbs nothing until some claim gives it as a run | 0.7 | 0.05 |
+
 **One number for a run and for its act.** The model kept them apart, which would double the work in findings with no report. They differ only where one name is both a run with reports and a report. Joined, a log that was first seen plainly, and then under a name, reopens nothing when it comes a third time.
 
 **A conclusion ties its roots' reports too,** in the order of their digests. Without that, 808 came back one step up, for agents who each conclude from their import. The order of ids would have meant reading the log for every root of an import, since those share a clock. A run counts once for each of its reports towards the limit of 256.

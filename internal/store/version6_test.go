@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -117,5 +119,35 @@ func TestHashesDecideBetweenEqualTimesUntilOneIsVoided(t *testing.T) {
 	}
 	if len(counts) != 2 {
 		t.Errorf("the hashes always fell one way: %v", counts)
+	}
+}
+
+// Twenty agents' imports of one log of 256 reports arrive latest first, as in a heal, and the finding is read after each.
+func BenchmarkImportsOutOfOrder(b *testing.B) {
+	for name, jobOf := range map[string]func(agent int) string{
+		"one job":      func(int) string { return "job" },
+		"a job each":   func(agent int) string { return fmt.Sprint("job ", agent) },
+		"plain copies": func(agent int) string { return map[int]string{0: "job"}[agent] },
+	} {
+		b.Run(name, func(b *testing.B) {
+			w, imports := newWorld(b, 1, 20), make([][]*made, 20)
+			for agent := range imports {
+				for _, file := range numbered("report ", 256) {
+					c := claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "exploitable", Run: file, At: uint64(1 + agent)}
+					if job := jobOf(agent); job != "" {
+						c.Run, c.Report = job, claim.DigestOf(file)
+					}
+					imports[agent] = append(imports[agent], w.make(w.enrolments[agent], c))
+				}
+			}
+			for b.Loop() {
+				s := w.open(disktest.New())
+				for _, claims := range slices.Backward(imports) {
+					ingest(b, s, claims...)
+					_, _, err := s.Finding(exploitableX)
+					must(b, err)
+				}
+			}
+		})
 	}
 }

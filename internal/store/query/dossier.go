@@ -22,6 +22,7 @@ type dossier struct {
 	claims []standing.Claim
 	runs   runNames
 	clocks clockSpan
+	hashes map[uint64]uint64 // see order
 	// Each of these is nil, or of the first so many claims. The others are for watches that are
 	// behind: past is under fewer records, and behind has the fates of an earlier moment.
 	reckoning, past, behind *reckoning
@@ -57,7 +58,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	bytes := 1024 + 88*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode)
+	bytes := 1024 + 88*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode) + 32*len(d.hashes)
 	for _, r := range []*reckoning{d.reckoning, d.past, d.behind} {
 		if r != nil {
 			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
@@ -119,7 +120,7 @@ func (v *view) retractionsBetween(from, to uint64, most int) (_ []tally.Retracti
 
 // facts answers a reckoning's questions. It leaves any error in *err.
 func (d *dossier) facts(v *view, r *reckoning, census *standing.Census, err *error) standing.Facts {
-	return standing.Facts{Census: census, Order: v.order(err), OwnTime: v.ownTime(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
+	return standing.Facts{Census: census, Order: d.order(v, err), OwnTime: v.ownTime(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
 		b, walkErr := r.basis(v, &d.runs, c, census, end)
 		*err = cmp.Or(*err, walkErr)
 		return b
@@ -161,6 +162,35 @@ func (v *view) withReckoning(s *stage, census *standing.Census, fn func(*dossier
 		}
 		return fn(d, r)
 	})
+}
+
+// order is view.order, which remembers the start of each hash that it reads. All the claims of one import have one clock, and may be judged many times.
+func (d *dossier) order(v *view, err *error) standing.Order {
+	byID := v.order(err)
+	start := func(seq uint64) uint64 {
+		start, known := d.hashes[seq]
+		if known {
+			return start
+		}
+		id, readErr := v.idOf(seq)
+		hash := id.Hash()
+		if d.hashes == nil {
+			d.hashes = map[uint64]uint64{}
+		}
+		*err = cmp.Or(*err, readErr)
+		if readErr == nil {
+			d.hashes[seq] = binary.BigEndian.Uint64(hash[:])
+		}
+		return d.hashes[seq]
+	}
+	return func(a, b *standing.Claim) int {
+		if a.Clock == b.Clock && a.Seq != b.Seq {
+			if n := cmp.Compare(start(a.Seq), start(b.Seq)); n != 0 {
+				return n
+			}
+		}
+		return byID(a, b)
+	}
 }
 
 // order compares claims by id. Only where their clocks are equal must it read them. It leaves any error in *err.

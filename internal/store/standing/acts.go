@@ -15,14 +15,20 @@ type belonging struct {
 	sightedBy int32  // the claim of the lowest id that has it, or None
 	tiedTo    uint32 // the run whose report it is there, or 0
 	tied      int32  // a list of all that are tied to it, and perhaps of some that were
+	// isRun says that some claim has it as a run. Until then no fate depends on its act or its users, which are not kept in order.
+	isRun bool
 }
 
 // tie takes in the runs and reports of a new claim, which may come before those that had them first.
 func (r *Reckoning) tie(i int32) {
 	for _, label := range r.basisOf(i).ties {
 		for int(max(label.Run, label.Report)) >= len(r.byNumber) {
-			r.byNumber = append(r.byNumber, run{belonging{0, None, 0, None}, None, None, None, None, math.MaxUint64, 0})
+			r.byNumber = append(r.byNumber, run{belonging{0, None, 0, None, false}, None, None, None, None, math.MaxUint64, 0})
 		}
+		if run := &r.byNumber[label.Run]; !run.isRun && run.members != None {
+			r.disturbRun(label.Run)
+		}
+		r.byNumber[label.Run].isRun = true
 		r.sight(i, label.Run, 0)
 		if label.Report != 0 {
 			r.sight(i, label.Report, label.Run)
@@ -51,7 +57,7 @@ func (r *Reckoning) sight(i int32, number, tiedTo uint32) {
 func (r *Reckoning) assign(number, act uint32) {
 	was := r.byNumber[number].act
 	r.byNumber[number].act = act
-	if was == 0 || was == act {
+	if was == 0 || was == act || !r.byNumber[number].isRun {
 		return
 	}
 	r.disturbRun(was)

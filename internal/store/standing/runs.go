@@ -115,7 +115,7 @@ func (r *Reckoning) isFresh(i int32) bool {
 // isLastUser reports whether no later claim of another origin can be standing on any of a claim's runs.
 func (r *Reckoning) isLastUser(i int32) bool {
 	for number := range r.used(i) {
-		if run := &r.byNumber[number]; run.first != None && (run.rival != None || !r.sameOrigin(run.first, i)) && r.before(i, run.last) {
+		if run := &r.byNumber[number]; run.isRun && run.first != None && (run.rival != None || !r.sameOrigin(run.first, i)) && r.before(i, run.last) {
 			return false
 		}
 	}
