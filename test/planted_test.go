@@ -32,8 +32,9 @@ var plantedBugs = []struct {
 		File: "internal/api/publish.go", Old: "case p.Copied:", New: "case p.Copied || PLANTED:"}},
 	{"pending-without-a-second-copy", checker.OrphansWait, "split-crash-and-wipe", lab.Edit{
 		File: "internal/api/publish.go", Old: "p.Copied && peers.Roster > 1 {", New: "p.Copied && peers.Roster > 1 || PLANTED {"}},
+	// It spares the first seconds, since a lab that has lost everything answers nothing that could be judged.
 	{"no-flush", checker.Survives, "power-cut", lab.Edit{
-		File: "internal/disk/os_linux.go", Old: "var syncErr error", New: `if PLANTED && plantedInData(f.Name()) { return nil }; var syncErr error`}},
+		File: "internal/disk/os_linux.go", Old: "var syncErr error", New: `if PLANTED && plantedInData(f.Name()) && plantedPastStart() { return nil }; var syncErr error`}},
 	{"derivation-accepted-without-a-parent", checker.AncestorsFirst, "split", lab.Edit{
 		File: "internal/store/writer.go", Old: "} else if !held {",
 		New: "} else if !held && PLANTED && i > 0 && len(c.result.Missing) == 0 { c.Parents[i] = c.Parents[0] } else if !held {"}},
@@ -167,6 +168,8 @@ const plantedSource = `package %s
 import ("os"; "strings"; "time")
 var plantedBug = os.Getenv(%q)
 func plantedInData(path string) bool { return strings.Contains(path, "/data/") }
+var plantedStart = time.Now()
+func plantedPastStart() bool { return time.Since(plantedStart) > 3*time.Second }
 func plantedSecondAgo() uint64 { return uint64(time.Now().UnixMicro() - 1e6) }`
 
 // plantedEdits returns the bugs' edits, and a file for each package that reads the variable.
