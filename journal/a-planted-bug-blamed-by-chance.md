@@ -14,3 +14,11 @@ A wrong fall needs more than the loss does: the finding must have no claim with 
 The third is the promise that the bug names, and was the first guess, but at under three a run it would miss about one run in sixteen.
 The row now wants the first, which is what the bug does to a user, and which the failed run did report. Its workload, timing and seed are unchanged.
 The run without a wrong fall was not seen again, so its cause is inferred and not shown. `watch-tells-no-fall` still holds the checker to the watch's promise.
+
+## A second model's verdict
+
+**The old row was wrong, and by chance.** Three watches report each wrong fall, which is why every figure in that row is a multiple of three. So those runs had only 2 to 6 such findings, 3.8 on average, and about one run in 45 has none.
+
+**The new row was looser in one way.** `watch-tells-no-fall` is caught by another check, of what a watch ends with. No run of real nodes still showed that the checker sees a fall with no cause under a policy.
+So `witnesses-pin-nothing` now lets expiry drop findings of any count, in the same scenario, and wants the watch's promise blamed. In eight runs it had 6 to 20 such findings, 12 on average.
+The old bug had 4 to 14 in eight more runs, and 7 to 18 lost claims.

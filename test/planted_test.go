@@ -73,6 +73,8 @@ var plantedBugs = []struct {
 		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed && !s.Keyed:", New: "case s.Role == standing.Borrowed && !s.Keyed || PLANTED && s.Role == standing.Resolution:"}},
 	{"two-witnesses-pin-nothing", checker.Survives, "expiry", lab.Edit{
 		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount++ }; m := &Marking{keepCount"}},
+	{"witnesses-pin-nothing", checker.Falls, "expiry", lab.Edit{
+		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount += 100 }; m := &Marking{keepCount"}},
 	{"pool-forgotten-at-restart", checker.OrphansWait, "power-cut", lab.Edit{
 		File: "internal/store/replay.go", Old: "s.pool.Restore(", New: "if PLANTED { return err }; s.pool.Restore("}},
 	{"repair-sees-only-the-last-second", checker.Converges, "split", lab.Edit{
