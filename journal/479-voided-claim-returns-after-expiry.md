@@ -1,4 +1,4 @@
-# 479: A voided result comes back once its claim has expired
+# 479: A voided result comes back once its claim has expired (open)
 
 **Found by** a model that read the importer. We then showed it on a real node.
 
@@ -7,7 +7,9 @@
 **Cause.** The importer learns what was withdrawn from the agent's claims ([431](431-importing-again-undoes-a-retraction.md)). A retraction is kept for ever, with what it cites. A void
 names only an agent and a span, so once the claim has gone, nothing says which findings and runs were in it.
 
-**Why it is a stated limit.** A lab in which the agent imported this log during the span, and one in which it imported another, then hold the same claims and records. The next import should be skipped in
+**It stays open**, with a case in `test/open`: [a second model](two-histories.md) found that what follows holds only for a flood.
+
+**Why it was taken for a limit.** A lab in which the agent imported this log during the span, and one in which it imported another, then hold the same claims and records. The next import should be skipped in
 the first and count in the second, so no importer can be right in both. The lab would have to keep more, and none of these was built:
 
 | Way | Why not |

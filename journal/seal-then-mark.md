@@ -62,4 +62,4 @@ A node is silent for longer than the grace, and an old claim is due.
 
 The others see the same silence in both. So they drop it, and it comes back in the heal. We tried to refute that by having a cut-off node refuse to cite what may be due.
 But it would then refuse held claims older than `--at-least` in every split, and a claim that it took just before it noticed the split would bring the parent back all the same.
-`TestAClaimThatACutOffNodeCitesComesBack` holds the answer.
+`TestAClaimThatACutOffNodeCitesComesBack` holds the answer. [A second model](two-histories.md) could not refute it either.
