@@ -48,7 +48,7 @@ A run was a hash of the name and the report's numbers. The plan was to take the 
 `runname.go` has the old spelling, for the hash alone. It heeds no flag, so the published name is out of the run all the same: a log has one run under any `--own` or `--library`. Naming twice costs 2 to 8% (38 MB of reports in 6.1 to 6.7 s, against 5.9 to 6.2 s).
 
 **Leaks are the exception** ([740](740-part-of-a-log-imported-first.md)). All that a process leaks at one place has one run: a hash of its id, and of the megabyte at which its code was loaded, if that was drawn by lot. That avoids 752, where containers share an id.
-Only for those does the import ask whether the finding has a report's earlier run, and then takes that. Other faults that one process repeats are [1200](1200-excerpts-of-a-recovering-process.md).
+Only for those does the import ask whether the finding has a report's earlier run, and then takes that. [1200](1200-excerpts-of-a-recovering-process.md) later did so for other faults, and mended the order in which the old program imports second.
 
 We imported those logs, the saved ones and 34 reports, 777 claims, with 1a5a7f9 and then with this build as another agent. Of 282 findings, 280 stayed at 1. Two rose to 2, since the new name put another true run in them: gcc's `operator new` met clang's, and `Writer::get` met `Reader::get`.
 55 findings began under new names. In the other order, only two leaks rose, since the old program does not know a process's run.

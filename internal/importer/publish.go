@@ -78,6 +78,8 @@ type Import struct {
 	keyer keyer
 	// waited says that the node has stayed behind for as long as a read waits.
 	waited bool
+	// level is the lab's feature level, once it has been asked for.
+	level int
 }
 
 // Publish sends every good item to the node. A bad item is refused alone. After
@@ -85,7 +87,7 @@ type Import struct {
 func (im *Import) Publish(ctx context.Context, node *client.Client, source *Source) error {
 	stale := node.With(client.Stale()) // a node that is catching up takes publishes
 	return im.each(source, func(round []Item) error {
-		err := im.followHeldLeaks(ctx, node, round)
+		err := im.tieProcesses(ctx, node, round)
 		if source.Format == JSONLines {
 			err = im.keyer.key(ctx, stale, round)
 		}

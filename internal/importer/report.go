@@ -24,7 +24,7 @@ const maxReport = 1 << 30
 
 const (
 	reported  = "reported" // the verdict of every result and fault
-	logScheme = "log:"     // starts a fault's evidence, which is its first run
+	logScheme = "log:"     // starts a fault's evidence, which is its first report's run
 )
 
 // Options are what a user adds to a report or a log. JSON Lines takes none.
@@ -119,25 +119,30 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		if fault.Err != nil {
 			return item
 		}
-		runs := runNames(fault.Runs...)
-		item.fileRuns, item.leaks = runs[1:], map[string][]string{}
-		for process, reports := range fault.Leaks {
-			item.leaks[runNames(process)[0]] = runNames(reports...)
+		item.fileRuns, item.aliases, item.ended = runNames(fault.Runs), map[string][]string{}, map[string]string{}
+		for process, reports := range fault.Reports {
+			item.aliases[runName(process)] = runNames(reports)
 		}
+		for report, process := range fault.Ended {
+			item.ended[runName(report)] = runName(process)
+		}
+		first := runName(fault.FirstReport())
 		if options.NoMessages {
 			fault.Text = ""
 		}
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
-			Run: runs[0], Evidence: []client.Evidence{{URI: logScheme + runs[0]}},
+			Run: first, Evidence: []client.Evidence{{URI: logScheme + first}},
 		}, options.Run)
 	}), nil
 }
 
-func runNames(runs ...sanitizer.Run) []string {
+func runName(run sanitizer.Run) string { return fmt.Sprintf("sha256:%x", run) }
+
+func runNames(runs []sanitizer.Run) []string {
 	names := make([]string, len(runs))
 	for i, run := range runs {
-		names[i] = fmt.Sprintf("sha256:%x", run)
+		names[i] = runName(run)
 	}
 	return names
 }
@@ -171,7 +176,9 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 func (item Item) observing(request client.Request, namedRun string) Item {
 	if item.Skip == "" && item.Err == nil {
 		request.Kind, request.Verdict = client.Observe, reported
-		item.observed, item.fileRuns = &request, slices.Insert(item.fileRuns, 0, request.Run)
+		if item.observed = &request; item.fileRuns == nil {
+			item.fileRuns = []string{request.Run}
+		}
 		if item.named = namedRun != "" && namedRun != request.Run; item.named {
 			request.Run = namedRun
 		}

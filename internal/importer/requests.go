@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -17,7 +18,7 @@ const Withdrawn sarif.Skip = "withdrawn"
 // appendRequests appends what is sent for an item, with its date unless it has a time. A result or fault is
 // observed once for each of its reports, all at one time, so that no other agent's claim comes between them.
 //
-// The run is the report's own, or else the name that the user gave. It is the key too, since a file that is imported again says nothing new.
+// The run is the key too, since a file that is imported again says nothing new.
 func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage, error) {
 	switch {
 	case item.Request == nil:
@@ -29,12 +30,7 @@ func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage,
 	if request.At.IsZero() {
 		request.DefaultAt = item.date.UTC()
 	}
-	for _, report := range item.fileRuns {
-		if item.named {
-			request.Report = report
-		} else {
-			request.Run = report
-		}
+	for request.Run, request.Report = range item.labels {
 		request.Key = request.Run
 		text, err := json.Marshal(request)
 		if err != nil {
@@ -43,6 +39,23 @@ func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage,
 		requests = append(requests, text)
 	}
 	return requests, nil
+}
+
+// labels yields the run and the report of each of a result's or fault's claims. The run is the user's name, or else the file's own.
+func (item *Item) labels(yield func(run, report string) bool) {
+	for _, run := range item.fileRuns {
+		reports := item.aliases[run]
+		if item.named {
+			run, reports = item.observed.Run, slices.Concat([]string{run}, reports)
+		} else if reports == nil {
+			reports = []string{""}
+		}
+		for _, report := range reports {
+			if !yield(run, report) {
+				return
+			}
+		}
+	}
 }
 
 // conclude takes the results of an item's requests. Its claim is the first that stands, and is stored only if all are.

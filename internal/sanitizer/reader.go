@@ -50,6 +50,9 @@ func (r *reader) take(number int, raw []byte) {
 	}
 	r.noteGoroutine(number, raw)
 	r.noteRustAbort(number, raw)
+	if r.open != nil && r.open.pid != "" {
+		r.open.noteAbort(raw)
+	}
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)
@@ -200,7 +203,7 @@ func (r *reader) emit(report *report) {
 		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text()})
 	}
 	r.log.Faults[at].Arrived = report.arrived
-	if r.log.Faults[at].add(run, report.process(hashed)) {
+	if r.log.Faults[at].add(run, report.process(hashed), report.fatal) {
 		r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRuns))
 	}
 	if known {

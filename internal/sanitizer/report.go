@@ -43,8 +43,9 @@ type report struct {
 
 	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
 	values string
-	// pid is that of the process which leaked.
-	pid string
+	// pid is that of the process, if one can report this kind of fault twice. fatal says that it ended here.
+	pid   string
+	fatal bool
 	// before is the program's last line before a report of UBSan.
 	before string
 

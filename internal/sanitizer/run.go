@@ -1,6 +1,7 @@
 package sanitizer
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"strings"
 
@@ -29,14 +30,18 @@ var (
 	unrandomised  = pattern.Lazy(`^(55555|7ffff|aaaaa|fffff)`)
 )
 
-// process returns the one run of all that a process has leaked at one place, or zeros. A process id alone would not
+// process returns the one run of all of a process's reports of a fault, or zeros. A process id alone would not
 // do, since containers give many processes the same. With an address that was drawn by lot, it names one.
 func (r *report) process(name name) (run Run) {
-	if r.kind != leaked {
-		return run
-	}
 	if m := randomAddress().FindStringSubmatch(name.addresses); m != nil && !unrandomised().MatchString(m[1]) && r.pid != "" {
 		return sha256.Sum256([]byte(r.pid + " " + m[1]))
 	}
 	return run
+}
+
+// noteAbort takes a line that follows the report's heading.
+func (r *report) noteAbort(line []byte) {
+	if before, _, found := bytes.Cut(line, []byte("==ABORTING")); found && bytes.HasSuffix(before, []byte("=="+r.pid)) {
+		r.fatal = true
+	}
 }

@@ -11,10 +11,7 @@ import (
 // reportRuns returns the run of each fault's first report, apart from its process.
 func reportRuns(log *Log) (runs []string) {
 	for _, fault := range log.Faults {
-		run := fault.Runs[0]
-		if reports := fault.Leaks[run]; reports != nil {
-			run = reports[0]
-		}
+		run := fault.FirstReport()
 		runs = append(runs, fmt.Sprintf("%x", run[:4]))
 	}
 	return runs
@@ -51,6 +48,27 @@ func TestTheLeaksOfOneProcessAreOneRun(t *testing.T) {
 	for _, address := range []string{"0x555555555010", "0x7ffff7a01010", "0xaaaaaaaa1010", "0x401010"} {
 		if run(1, 64, address) == run(1, 32, address) {
 			t.Errorf("two leaks at the fixed address %s are one run", address)
+		}
+	}
+}
+
+func TestOnlyAProcessThatMayHaveGoneOnGivesItsRun(t *testing.T) {
+	for heading, goesOn := range map[string]bool{
+		"AddressSanitizer: heap-buffer-overflow on address 0x60": true,
+		"MemorySanitizer: use-of-uninitialized-value":            true,
+		"AddressSanitizer: SEGV on unknown address 0x0":          false,
+		"libFuzzer: deadly signal":                               false,
+	} {
+		read := func(end string) Fault {
+			log, _ := mustRead(t, "==7==ERROR: "+heading+"\n    #0 0x55aa00001010 in main png.c:3\n\n"+end)
+			return log.Faults[0]
+		}
+		cut, ended, neighbour := read(""), read("==7==ABORTING\n"), read("==77==ABORTING\n")
+		if cut.FirstReport() != ended.Runs[0] || (cut.Runs[0] != ended.Runs[0]) != goesOn || neighbour.Runs[0] != cut.Runs[0] {
+			t.Errorf("%s has the runs %x, %x with its end and %x with another's", heading, cut.Runs, ended.Runs, neighbour.Runs)
+		}
+		if goesOn && ended.Ended[ended.Runs[0]] != cut.Runs[0] {
+			t.Errorf("%s does not know the run of its cut copy", heading)
 		}
 	}
 }

@@ -9,7 +9,6 @@ package sanitizer
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -31,40 +30,58 @@ type Fault struct {
 	Name string // the kind of fault and its top frames
 	Text string // what the tool said, and the start of the stack
 	// Runs has one for each report of the fault, which its copies have too. The start of a log has none that the whole log lacks.
+	// The reports of a process that may have gone on share that process's.
 	Runs []Run
-	// Leaks has, for the run of a process that lists this leak, the runs that its reports would have alone.
-	Leaks map[Run][]Run
+	// Reports has, for such a process's run, the runs that its reports would have alone.
+	Reports map[Run][]Run
+	// Ended has, for the run of a report that ended its process, the run that it has in a copy which is cut before the end.
+	Ended map[Run]Run
 	// Arrived is when the last of its reports did, for ReadLive.
 	Arrived time.Time
 	Err     error
 
-	overfull bool // a run found no room in Runs
+	reports  int  // that have found room
+	overfull bool // one has found none
 }
 
 // A Run says which act of running a program a report is from.
 type Run [sha256.Size]byte
 
-// maxRuns bounds the claims that one fault becomes. A fuzzer's log may have it a million times.
+// maxRuns bounds the reports of one fault that become claims. A fuzzer's log may have it a million times.
 const maxRuns = 256
 
-// add takes in a report's run or, unless that is zero, its process's. It reports whether that is the first to find no room.
-func (f *Fault) add(run, process Run) bool {
-	own := cmp.Or(process, run)
-	if !slices.Contains(f.Runs, own) {
-		if len(f.Runs) == maxRuns {
-			first := !f.overfull
-			f.overfull = true
-			return first
-		}
-		f.Runs = append(f.Runs, own)
+// add takes in a report's run, and its process's unless that is zero. It reports whether the report is the first to find no room.
+func (f *Fault) add(run, process Run, fatal bool) bool {
+	if slices.Contains(f.Runs, run) || slices.Contains(f.Reports[process], run) {
+		return false
 	}
-	if own != run && len(f.Leaks[own]) < maxRuns {
-		if f.Leaks == nil {
-			f.Leaks = map[Run][]Run{}
-		}
-		f.Leaks[own] = append(f.Leaks[own], run)
+	if f.reports == maxRuns {
+		first := !f.overfull
+		f.overfull = true
+		return first
+	}
+	if f.reports++; f.Reports == nil {
+		f.Reports, f.Ended = map[Run][]Run{}, map[Run]Run{}
+	}
+	switch {
+	case process == Run{}:
+		f.Runs = append(f.Runs, run)
+	case f.Reports[process] != nil:
+		f.Reports[process] = append(f.Reports[process], run)
+	case fatal:
+		f.Runs, f.Ended[run] = append(f.Runs, run), process
+	default:
+		f.Runs, f.Reports[process] = append(f.Runs, process), []Run{run}
 	}
 	return false
+}
+
+// FirstReport returns the run that the fault's first report has alone.
+func (f *Fault) FirstReport() Run {
+	if reports := f.Reports[f.Runs[0]]; reports != nil {
+		return reports[0]
+	}
+	return f.Runs[0]
 }
 
 // A Log is what a log holds.

@@ -1,0 +1,56 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tallowreach.example/echomem/test/lab"
+)
+
+// The last release knows a report only by its own run. Each history is of one process, and must count 1 at either feature level.
+func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	older, newer, dir := lab.ReleasedBinary(t), lab.Binary(t), t.TempDir()
+	const report = "==7==ERROR: AddressSanitizer: heap-buffer-overflow on address 0x60%[1]d\n#0 0x55aa000010%[1]d in main a.c:%[1]d\nSUMMARY: AddressSanitizer: heap-buffer-overflow\n"
+	first, second := fmt.Sprintf(report, 14), fmt.Sprintf(report, 15)
+	for name, text := range map[string]string{"first": first, "second": second, "whole": first + second, "fatal": first + "==7==ABORTING\n"} {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	l := lab.Up(t, lab.Plan{Nodes: 1, Binary: older})
+	l.Stop(0)
+	l.Binary = newer
+	l.Start(0)
+	l.AwaitReady(0)
+	agents := []agent{agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)}
+	type step struct{ program, file string }
+	countsOnce := func(level int) {
+		eventually(t, "the level", func() bool { return levelOf(agents[0]) == level })
+		for n, history := range [][]step{
+			{{newer, "first"}, {newer, "second"}},
+			{{older, "first"}, {newer, "whole"}},
+			{{older, "whole"}, {newer, "second"}},
+			{{newer, "whole"}, {older, "second"}},
+			{{older, "fatal"}, {newer, "first"}},
+			{{newer, "first"}, {older, "fatal"}},
+			{{newer, "fatal"}, {newer, "first"}},
+			{{newer, "first"}, {newer, "fatal"}},
+		} {
+			for _, run := range []string{"", "job"} { // which the first importer gives
+				project := fmt.Sprintf("level%d-history%d-%s.", level, n, run)
+				for i, s := range history {
+					l.Binary = s.program
+					l.MustRun(agents[i].Client, "import", filepath.Join(dir, s.file), "--project", project, "--run="+run)
+					run = ""
+				}
+				same(t, "the count of "+project, agents[0].list("/v1/findings", "prefix", project).Findings[0].Count, 1)
+			}
+		}
+	}
+	countsOnce(2)
+	l.Administer(0, "upgrade", "finalize")
+	countsOnce(level(t))
+}
