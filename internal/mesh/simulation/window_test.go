@@ -151,12 +151,13 @@ func TestRefusalsEndSoonAfterAnOverload(t *testing.T) {
 	atMost(t, "publishes refused", w.refused-refused, 0)
 }
 
-// The next wave is up to 175 ms away.
+// The next wave is 450 ms away, since the root stores nothing to send.
 func TestARootTellsAtOnceThatItIsFarBehind(t *testing.T) {
 	t.Parallel()
-	w := busyLab(t, 10)
-	root, toldAt := w.all[0], time.Duration(0)
-	waveAt := time.Duration(0)
+	w := running(t, setup{nodes: 10})
+	w.run(3 * time.Second)
+	root := w.all[0]
+	var waveAt, toldAt time.Duration
 	root.tamper = func(message wire.Message) wire.Message {
 		if m, ok := message.(*wire.Stream); ok && m.Heartbeat != nil && m.Heartbeat.Next > 0 {
 			waveAt = w.now
@@ -171,6 +172,7 @@ func TestARootTellsAtOnceThatItIsFarBehind(t *testing.T) {
 	}
 	start := w.now
 	root.thawsAt = start + time.Second
+	w.every(2*time.Millisecond, func() { w.all[5].publish() })
 	w.run(time.Second)
 	atMost(t, "the time until it told", orNever(toldAt-start, toldAt != 0), 150*time.Millisecond)
 }
