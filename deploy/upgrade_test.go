@@ -45,8 +45,9 @@ func TestEarlierReleases(t *testing.T) {
 // changelog's steps then take the place of that guide's upgrade, and the rest of
 // it runs on the new program, with the checks that it was released with.
 func upgrade(t *testing.T, version, source, oldArchive string) {
-	newestEntry := strings.Split(read(t, "../CHANGELOG.md"), "\n## ")[1]
-	steps := strings.Join(shellBlock.FindAllString(newestEntry, -1), "\n")
+	_, entry, _ := strings.Cut(read(t, "../CHANGELOG.md"), "\n## 0.3.0") // whose steps hold for any later release
+	entry, _, _ = strings.Cut(entry, "\n## ")
+	steps := strings.Join(shellBlock.FindAllString(entry, -1), "\n")
 	before, rest, _ := strings.Cut(read(t, filepath.Join(source, "docs/operations.md")), "\n## Upgrade\n")
 	_, after, found := strings.Cut(rest, "\n## ")
 	if steps == "" || !found {

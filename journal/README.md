@@ -11,6 +11,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [A default time that follows a retraction](default-time.md)
 - [The lab's time](the-labs-time.md)
 - [Checking signatures eight at a time](vector-verifier.md)
+- [Version 6 of a block: reports, keys and own time](version-6.md)
 
 ## Counting
 
@@ -19,6 +20,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Conclusions that rest on their roots](conclusions-rest-on-roots.md)
 - [A finding with more evidence than memory](vast-evidence.md)
 - [Offering `about`, `stands` and `resolve`](offering-about-and-resolve.md)
+- [Two histories: a second look](two-histories.md)
 
 ## The store
 
@@ -35,6 +37,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [A full store](full-store.md)
 - [One pipeline for every way in](one-way-in.md)
 - [Reads on a store far larger than memory](cold-reads.md)
+- [The node's record of when it accepted claims](arrivals.md)
 
 ## Publishing and load
 
@@ -48,6 +51,8 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Slow readers, frozen nodes and an import's answers](slow-and-frozen-callers.md)
 - [A cheaper way in for publishes](a-lane-for-publishes.md)
 - [Second copies at keepers](keepers.md)
+- [Serving agents in turn](serving-agents-in-turn.md)
+- [Zones: a 201 that outlasts its site (bug 1022)](zones.md)
 
 ## Spreading claims
 
@@ -80,6 +85,9 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Answering throughout a heal](answering-in-a-heal.md)
 - [Why a short heal stalled](giving-up-on-the-wrong-peer.md)
 - [The tail of a heal, and covering one's own side](the-tail-of-a-heal.md)
+- [Empty disks found no lab, and a loss is one flag](founding-a-lab.md)
+- [A read that first hears from the lab](fresh-reads.md)
+- [Four old views that no node can tell](old-views-that-look-the-same.md)
 
 ## Expiry
 
@@ -96,6 +104,9 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Cheaper collections](cheaper-collections.md), before cuts
 - [Late copies of a run](late-copies-of-a-run.md)
 - [Taking old claims back](taking-old-claims-back.md), before cuts
+- [A drop is final](a-drop-is-final.md)
+- [Expiry leaves the pool alone](expiry-leaves-the-pool-alone.md)
+- [Seal, then mark](seal-then-mark.md)
 
 ## Running a lab
 
@@ -106,6 +117,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Two processes with one key](copied-nodes.md)
 - [Draining a large pool](draining-a-large-pool.md)
 - [A pager that can be killed and moved](paging.md)
+- [When an export may replace the last one](replacing-an-export.md)
 
 ## Importers, agents and the page
 
@@ -117,6 +129,9 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Keeping a live page honest](live-page.md)
 - [Gaps between the interfaces](interface-gaps.md)
 - [Three commands that misled](what-a-user-was-not-told.md)
+- [A crash's name depends on the log alone](names-from-the-log-alone.md)
+- [Publishing only what is listed](publishing-only-what-is-listed.md)
+- [What a log or a report cannot say](what-a-log-cannot-say.md)
 
 ## Tests
 
@@ -127,6 +142,8 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Tests that fail now and then](tests-that-fail-now-and-then.md)
 - [Keeping the tests within ten minutes](ten-minutes-of-tests.md)
 - [Rules that the second tree hid](rules-behind-two-trees.md)
+- [A planted bug that was blamed by chance](a-planted-bug-blamed-by-chance.md)
+- [Two replaced checks of the simulation](two-replaced-checks.md)
 
 ## Reviews and whole-lab checks
 
@@ -280,7 +297,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [329. Three faults in the fixes for retries](329-faults-in-the-fixes-for-retries.md)
 - [330. Conclusions miscounted](330-conclusions.md)
 - [331. A copy with an equal `at` raised half of the findings](331-copy-with-an-equal-time.md)
-- [332. A backdated copy of one of two runs adds to the count (open)](332-backdated-copy.md)
+- [332. A backdated copy of one of two runs adds to the count](332-backdated-copy.md)
 - [333. One claim from a fast clock tainted a healthy agent's](333-a-claim-from-next-year.md)
 - [334. What a revoked key signed raised `cited` and lowered `own_evidence`](334-revoked-claims-moved-numbers.md)
 - [335. One moved agent made `nodes` 2](335-moved-agent-raised-nodes.md)
@@ -388,7 +405,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [483. A pager that was moved in a split paged again at the heal](483-pager-pages-again-at-a-heal.md)
 - [484. Under a policy, a pager believed a side that lacked a fresh claim](484-pager-believes-a-side-that-lacks-a-claim.md)
 - [485. A 404 from `explain` ended the pager](485-a-404-ended-the-pager.md)
-- [486. `--from now` skips a backdated finding that comes while its node is down (open)](486-from-now-skips-a-backdated-finding.md)
+- [486. `--from now` skips a backdated finding that comes while its node is down](486-from-now-skips-a-backdated-finding.md)
 - [488: The summary said `stored` whatever became of a fault's later reports](488-summary-ignored-later-reports.md)
 - [490. Two bugs that clang names apart became one finding](490-two-static-functions-under-one-name.md)
 - [491. A crash from a pipe was dated before its fix](491-piped-crash-dated-before-its-fix.md)
@@ -491,7 +508,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [645. A clean Rust backtrace was refused as torn](645-rare-rust-symbols.md)
 - [646. Two tests failed by chance in one run of CI](646-two-failures-by-chance.md)
 - [650. Four steps of the guide could not be run again](650-steps-that-could-not-be-run-again.md)
-- [651. `verify` says that a sound store of 0.2.0 has lost claims (open)](651-verify-doubts-a-collected-store-of-the-release.md)
+- [651. `verify` says that a sound store of 0.2.0 has lost claims](651-verify-doubts-a-collected-store-of-the-release.md)
 - [652. A node whose network flaps gives 429 (open)](652-flapping-link-gives-429.md)
 - [653. Publishes got `local` beside a healthy peer](653-a-slow-peer-takes-a-publish-alone.md)
 - [700. A copy of a C++ log, imported across a split, can count in another finding](700-a-copy-across-a-split.md)
@@ -501,11 +518,11 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [711. One wiped node stood for a retired lab that was partly rekeyed](711-wiped-node-of-a-partly-rekeyed-lab.md)
 - [712. Small backlogs queued for turns at an idle peer](712-small-backlogs-queue-for-turns.md)
 - [713. Large backlogs queue for turns on narrow lines](713-large-backlogs-queue-on-narrow-lines.md)
-- [720. A pending retraction that is over 10 minutes ahead withdraws a later observation (open)](720-pending-retraction-far-ahead.md)
+- [720. A pending retraction that is over 10 minutes ahead withdraws a later observation](720-pending-retraction-far-ahead.md)
 - [721. A mistyped parent dated the rest of its batch in the far future](721-mistyped-parent-in-a-batch.md)
 - [730. A late retry on a node that was refilling made a second claim](730-late-retry-during-a-refill.md)
-- [731. In a refill, a late retry from a fast clock makes a second claim (open)](731-late-retry-from-a-fast-clock.md)
-- [740. One process counts twice if a part of its log is imported first (open)](740-part-of-a-log-imported-first.md)
+- [731. In a refill, a late retry from a fast clock makes a second claim](731-late-retry-from-a-fast-clock.md)
+- [740. One process counts twice if a part of its log is imported first](740-part-of-a-log-imported-first.md)
 - [741. What came through a pipe was dated when the pipe closed](741-piped-lines-dated-at-the-close.md)
 - [742. A program's own impl of a library's trait was left out of a crash's name](742-own-impls-taken-for-the-library.md)
 - [743. A copy of a UBSan log counted again if its prefix had no space](743-a-prefix-that-touches-its-line.md)
@@ -531,7 +548,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [771. Two conversions to a type with a scope were one fault in one log](771-conversions-to-a-scoped-type-in-one-log.md)
 - [772. gcc's crashes in static functions of `Png` and `Gif` can be one finding, though clang has named both](772-static-functions-in-capital-namespaces-join.md)
 - [780. A node that waited to undo a drop answered without the hidden claims](780-a-node-that-waited-to-undo-answered.md)
-- [785. Once the horizon has passed a partial loss, an export replaces the backup (open)](785-rolled-back-lab-replaces-a-backup.md)
+- [785. Once the horizon has passed a partial loss, an export replaces the backup](785-rolled-back-lab-replaces-a-backup.md)
 - [790. A retraction between two nodes' markings brings a claim back](790-retraction-between-markings.md)
 - [800. A finding that reached `--keep-count` by a retraction elsewhere was deleted](800-a-retraction-elsewhere-did-not-pin.md)
 - [801. A kill during a refill locked `export`](801-a-kill-in-a-refill-locked-the-export.md)
@@ -540,7 +557,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [804. A panic with no stack at a fetched crate's line joined bugs](804-stackless-panic-in-a-crate-joins-bugs.md)
 - [805. A crate fetched by git was taken for the program](805-git-crate-joins-and-splits.md)
 - [806. A program checked out below `vendor` was taken for a library](806-checkout-below-vendor-is-a-library.md)
-- [807. The Python client gave up on an upload that kept moving (part open)](807-python-gave-up-on-a-slow-upload.md)
+- [807. The Python client gave up on an upload that kept moving](807-python-gave-up-on-a-slow-upload.md)
 - [808. A retraction made one file count twice](808-retraction-makes-one-file-count-twice.md)
 - [809. A URL kept its password if its slashes were escaped, or it had no scheme](809-password-in-an-escaped-url.md)
 - [815. Importing JSON Lines again undid a retraction](815-json-lines-again-undoes-a-retraction.md)
@@ -550,26 +567,26 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [821. MCP took a pending claim for a failed publish](821-mcp-took-a-pending-claim-for-a-failed-publish.md)
 - [822. A blank search listed everything](822-a-blank-search-listed-everything.md)
 - [823. A line cannot name the finding of an earlier line](823-a-line-could-not-name-an-earlier-lines-finding.md)
-- [824. A second report of an old run reopens a finding](824-second-report-of-an-old-run-reopens.md)
+- [824. A second report of an old run reopens a finding (open)](824-second-report-of-an-old-run-reopens.md)
 - [830. A node that missed its peers' rekeying came back as a lab of one](830-node-that-missed-a-rekey.md)
 - [831. A drain left behind the claims that a drop could still undo](831-a-drain-skipped-what-could-be-undone.md)
-- [835. After every disk was lost, `export` could still replace the backup (open for a pipe)](835-export-after-total-loss-replaces-the-backup.md)
+- [835. After every disk was lost, `export` could still replace the backup](835-export-after-total-loss-replaces-the-backup.md)
 - [840. A pager's first start explained each finding that got a copy](840-first-start-explained-each-copied-finding.md)
 - [841. A pager's first start walked the ancestry of untouched findings](841-first-start-walked-untouched-ancestry.md)
 - [842. A piped crash is lost to a retraction that was dated ahead](842-piped-crash-lost-to-a-retraction-dated-ahead.md)
 - [843. `--from now` missed a rise after a retraction that was dated ahead](843-rise-missed-after-a-retraction-dated-ahead.md)
 - [844. A retracted crash from a pipe with `--run` came back, if its node was catching up](844-named-pipe-on-a-catching-up-node-came-back.md)
 - [845. `--open --from now` paged a finding whose resolve was retracted twice](845-resolve-retracted-twice-paged.md)
-- [850. A healthy lab's backups stopped for good (part open)](850-healthy-lab-stops-its-backups.md)
+- [850. A healthy lab's backups stopped for good](850-healthy-lab-stops-its-backups.md)
 - [851. A damaged backup was never replaced](851-damaged-backup-is-never-replaced.md)
 - [852. One retry let new claims make up for lost ones](852-one-retry-clears-the-lost-count.md)
-- [853. After an upgrade from 0.2.0, exports were refused until the next drop (part open)](853-upgraded-lab-refuses-its-first-export.md)
+- [853. After an upgrade from 0.2.0, exports were refused until the next drop](853-upgraded-lab-refuses-its-first-export.md)
 - [854. After `retain --all`, an empty lab replaced the backup](854-retain-all-lets-a-backup-go.md)
 - [855. `covers` passed files that it had not understood](855-covers-passes-what-it-cannot-read.md)
 - [856. A large lab's export had no `top_count`](856-top-count-missing-in-a-large-lab.md)
 - [860. A statement that was withheld while pending showed again](860-withheld-while-pending.md)
 - [862. One lost disk took a pending claim whose node was down as the horizon passed](862-old-pending-claim-of-a-node-that-is-down.md)
-- [863. A retry of a tied run during a refill makes a second claim (open)](863-dated-retry-during-a-refill.md)
+- [863. A retry of a tied run during a refill makes a second claim](863-dated-retry-during-a-refill.md)
 - [864. An item that had followed a refused one got a second id](864-batch-item-followed-a-refused-one.md)
 - [865. A cursor from before a rebuild skipped claims](865-old-cursor-after-a-rebuild.md)
 - [866. A retry of a dated resolve during a refill closed a finding again](866-dated-resolve-during-a-refill.md)
@@ -586,14 +603,14 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [892. A vendored build split a dependency's panic again](892-vendored-goroutine-splits-again.md)
 - [893. An inlined crate made the program's own crate a library](893-inlined-crate-makes-the-program-a-library.md)
 - [894. Panics in two crates were one finding](894-two-crates-share-a-site.md)
-- [895. Static and shared builds split one crash (open)](895-static-and-shared-split-one-crash.md)
-- [896. Overlapping imports of one job count twice after a retraction (open)](896-overlapping-import-of-one-job-counts-twice.md)
+- [895. Static and shared builds split one crash](895-static-and-shared-split-one-crash.md)
+- [896. Overlapping imports of one job count twice after a retraction](896-overlapping-import-of-one-job-counts-twice.md)
 - [900. Open piped logs used up their agent's reads](900-each-look-scanned-all-the-agents-claims.md)
 - [901. A piped crash undid a retraction, if its node had just restarted](901-failed-look-undid-a-retraction.md)
 - [902. A pager's first start walks a long chain that was withdrawn before it](902-first-start-walks-a-long-withdrawn-chain.md)
-- [903. After a restart, a drain is refused for a drop that took nothing (open)](903-a-restart-refuses-a-drain-for-an-empty-drop.md)
+- [903. After a restart, a drain is refused for a drop that took nothing](903-a-restart-refuses-a-drain-for-an-empty-drop.md)
 - [904. A longer grace did not hold on a node that was not ready](904-a-longer-grace-was-lost-on-an-unready-node.md)
-- [905. After a longer grace, a policy as tight as the first frees no disk (open)](905-a-tight-policy-frees-nothing-after-a-longer-grace.md)
+- [905. After a longer grace, a policy as tight as the first frees no disk](905-a-tight-policy-frees-nothing-after-a-longer-grace.md)
 - [906. The first grace again did not end a lengthened wait](906-the-first-grace-again-ended-no-wait.md)
 - [907. Secrets in URLs were published again](907-url-secrets-published-again.md)
 - [908. A late drop's wait was lengthened by the wrong amount](908-a-late-drop-was-timed-by-the-wrong-grace.md)
@@ -601,4 +618,18 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [910. Adopting an absent node's copies filled two disks](910-adopting-copies-filled-the-disk.md)
 - [911. After a split, an expired claim stayed pending for good](911-an-expired-claim-was-pending-for-good.md)
 - [912. An adopted copy brought expired claims back](912-an-adopted-copy-brought-expired-claims-back.md)
-- [913. A holder that returns can discard a pending claim's last copy (open)](913-a-returning-holder-discards-the-last-copy.md)
+- [913. A holder that returns can discard a pending claim's last copy](913-a-returning-holder-discards-the-last-copy.md)
+- [914. A password was published after a masked word](914-password-after-a-masked-word.md)
+- [915. Masking a message of 1 MB took 17 s or more](915-masking-a-long-message.md)
+- [1001. Delay on links was taken for a wrong clock](1001-delay-taken-for-a-wrong-clock.md)
+- [1002. Clients take the node's clock](1002-clients-take-the-nodes-clock.md)
+- [1003, 1005. A page is delivered, refused for good, or retried](1003-a-page-is-delivered-refused-or-retried.md)
+- [1004. Past 1.28 million records, an export could not be restored](1004-an-export-that-cannot-be-restored.md)
+- [1006, 1007: a conclusion and what it rests on](1006-verdicts-and-their-grounds.md)
+- [1008. A retraction whose parent was unknown was out of order](1008-retraction-of-an-unknown-parent.md)
+- [1009. One item refused a whole batch](1009-one-item-refused-a-whole-batch.md)
+- [1010, 1011: the page showed what was no longer so](1010-the-page-after-back-and-beside-a-banner.md)
+- [1012. Under a policy, feeds repeated claims](1012-feeds-repeated-claims.md)
+- [1013: watches share their work, and readers give way](1013-watches-share-their-work.md)
+- [1020. A crash and a new address left a node uncovered](1020-a-crash-and-a-new-address.md)
+- [1200. Excerpts of a process that goes on after an error counted twice](1200-excerpts-of-a-recovering-process.md)
