@@ -128,3 +128,40 @@ func TestAMovedNodeKeepsTheLabAnsweringWithAnotherDead(t *testing.T) {
 		})
 	}
 }
+
+// An operator learns that the word is needed by starting the copy without it.
+func TestACopyCanBeVouchedForAfterItsFirstStart(t *testing.T) {
+	t.Parallel()
+	for name, ranOn := range map[string]bool{"the latest": false, "one that a peer has shown to be old": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 3})
+			a := agentOf(t, l, 0, 0)
+			stored := a.observeMany("s", 1)
+			awaitWhole(l)
+			l.Stop(0)
+			putBack := copyAside(t, l.NodeDir(0))
+			if ranOn {
+				l.Start(0)
+				l.AwaitReady(0)
+				awaitWhole(l)
+				l.Stop(0)
+			}
+			l.Kill(2)
+			putBack()
+			for _, end := range []func(...int){l.Stop, l.Kill} {
+				l.Start(0)
+				wantRefusalsFor(t, l, 2*time.Second, 0)
+				end(0)
+			}
+			l.Serve = []string{"--moved"}
+			l.Start(0)
+			if ranOn {
+				wantRefusalsFor(t, l, 3*time.Second, 0)
+				administer(l, "retire", l.Nodes[2].Name)
+			}
+			l.AwaitReady(0, 1)
+			wantHeld(a, a.name, stored)
+		})
+	}
+}

@@ -47,6 +47,8 @@ type saved struct {
 	Holders lockHolders `json:"lock_holders,omitzero"`
 	// Blank counts only while the store is Lost.
 	Blank bool `json:"blank,omitempty"`
+	// Copied is the node's own epoch, if the disk is untrusted only as the copy of one that had stopped. A later epoch ends that.
+	Copied uint64 `json:"copied,omitempty"`
 }
 
 const stateVersion = 1
@@ -122,6 +124,7 @@ type stateFiles struct {
 	holders       lockHolders
 	// ranBefore is set if the folder shows that the node has been admitted, on any store.
 	ranBefore bool
+	copied    uint64 // as in saved
 
 	mu      sync.Mutex     // held for a save
 	last    protocol.State // that was saved, or else as at the start
@@ -148,20 +151,29 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	}
 	head := c.Store.Head()
 	state := protocol.State{Epochs: inner.Epochs, Lone: inner.Lone + head - min(head, inner.Position), Past: outer.Past}
+	wasCopied := inner.Copied != 0 && inner.Copied == inner.Epochs[f.key]
 	switch {
 	case errors.Is(innerErr, fs.ErrNotExist) && errors.Is(outerErr, fs.ErrNotExist):
 		state.Trusted = head > 0 // the first release kept no such file
-	case innerErr == nil && inner.Trusted:
+	case innerErr == nil && (inner.Trusted || wasCopied):
 		if state.Trusted = inner.Epochs[f.key] >= outer.Epochs[f.key] && f.holds(inner) && f.holds(outer); !state.Trusted {
 			c.Log.Warn("this node's disk is older than it was")
 		}
 	}
 	// The operator's word that the node has moved stands for a copy of one that had stopped, and for no other doubt.
-	doubt, moved := c.Store.Doubt(), c.Moved && outerErr == nil && outer.Past.Place == 0
-	if moved && errors.Is(doubt, store.ErrCopied) {
+	doubt, stopped := c.Store.Doubt(), outerErr == nil && outer.Past.Place == 0
+	copied := stopped && errors.Is(doubt, store.ErrCopied) || wasCopied && doubt == nil
+	moved := c.Moved && (stopped || copied)
+	recordsErr := CheckRecords(c.FS, c.Dir, c.DataDir, c.Registry.View(), c.Self.Name())
+	if copied && moved {
 		doubt = nil
+	} else if copied {
+		doubt = store.ErrCopied
+		if state.Trusted && !inner.Unproven && recordsErr == nil {
+			f.copied = inner.Epochs[f.key]
+		}
 	}
-	if doubt := errors.Join(doubt, CheckRecords(c.FS, c.Dir, c.DataDir, c.Registry.View(), c.Self.Name())); doubt != nil {
+	if doubt := errors.Join(doubt, recordsErr); doubt != nil {
 		state.Trusted = false
 		c.Log.Warn("this node's disk may be older than it was, so it counts for nothing until it has caught up", "cause", doubt)
 	}
@@ -238,7 +250,7 @@ func (f *stateFiles) saveLocked(state protocol.State) error {
 	s.Records, s.Mounting, s.Unproven = f.Registry.View().Issued(), f.mounting, state.Unproven
 	state.Lost, state.Blank = state.Lost && f.last.Lost, state.Blank && f.last.Blank // a state from before Found may come after it
 	s.Blank = state.Blank
-	s.Holders = f.holders
+	s.Holders, s.Copied = f.holders, f.copied
 	content, err := json.Marshal(s)
 	if err != nil {
 		return err
