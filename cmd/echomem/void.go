@@ -95,7 +95,7 @@ func (s *session) warnOfUncovered(m client.Misdated) {
 	const mostNamed = 5
 	if m.Uncovered > 0 {
 		s.note("warning: the void leaves %s that the agent dated outside the span, and may have published in it: %s%s. "+
-			"Only the agent's own node can tell, if it has a record of that time and up to 1,000 voids cover them. "+
+			"Only the agent's own node covers them, if it has a record of that time, the agent's other work has none of their dates, and up to 1,000 voids suffice. "+
 			"Run this there, or give a span that holds their dates.", terminal.Plural(m.Uncovered, "claim"),
 			strings.Join(m.UncoveredIDs[:min(len(m.UncoveredIDs), mostNamed)], ", "), mark(m.Uncovered > mostNamed, ", ..."))
 	}

@@ -40,6 +40,9 @@ func (q *Queries) Misdated(ctx context.Context, origin, self string, span identi
 	return answer(ctx, q, func(v *view) (m Misdated, err error) {
 		made, unsure, err := v.misdated(origin, self, span)
 		if err == nil && len(made) > 0 {
+			made, unsure, err = v.leaveSharedDates(origin, made, unsure)
+		}
+		if err == nil && len(made) > 0 {
 			m.Spans, err = v.spansOf(origin, made, span)
 		}
 		if len(m.Spans) > mostMisdatedSpans {
@@ -94,6 +97,28 @@ func (v *view) misdated(origin, self string, span identity.Void) (made, unsure [
 		return err
 	})
 	return made, unsure, err
+}
+
+// leaveSharedDates moves from made to unsure each claim whose date another of its origin's has, since a void would take both.
+func (v *view) leaveSharedDates(origin string, made, unsure []datedClaim) (alone, left []datedClaim, err error) {
+	others := map[uint64]int{}
+	for _, c := range made {
+		others[c.at]--
+	}
+	err = v.eachVoidable(origin, 0, func(r *tally.Row) error {
+		if _, among := others[r.At]; among {
+			others[r.At]++
+		}
+		return nil
+	})
+	for _, c := range made {
+		if others[c.at] > 0 {
+			unsure = append(unsure, c)
+		} else {
+			alone = append(alone, c)
+		}
+	}
+	return alone, unsure, err
 }
 
 // spansOf returns the fewest spans that hold the dates of some claims, no other date of their origin, and no part of a given span.
