@@ -12,9 +12,10 @@ import (
 
 var (
 	// Token and key count only as words of their own: api_key and apiKey, but not monkey or keyword.
-	secretWord = pattern.Lazy(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b)` +
+	secretWord = pattern.Lazy(`(?i:passw(or)?d|passphrase|secret|credential|cwe-(259|321|798)\b` +
+		`|bearer|cookie|jwt|session[ _-]?id|entropy|authorization:|_(pass|auth) ?[=:])` +
 		`|(^|[^A-Za-z]|(?i:api|auth|access|private))(?i:tokens?|keys?|pwd)($|[^A-Za-z])|[a-z](Tokens?|Keys?)($|[^A-Za-z])`)
-	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd"}
+	secretStems = []string{"pass", "secret", "credential", "cwe-", "token", "key", "pwd", "bearer", "cookie", "jwt", "session", "entropy", "auth"}
 	wordStart   = pattern.Lazy(`([a-z0-9])([A-Z])`)
 	// noSecret matches the tokens and keys of programming that open nothing, and any that is written as a type.
 	noSecret = pattern.Lazy(`\b(?i:(cancel(l?ation)?|change|stop|syntax|lexer|lexical|parser|type|injection)[ _-]?tokens?|(foreign|composite|surrogate` +
@@ -81,7 +82,7 @@ var (
 var (
 	pemBlock = pattern.Lazy(`(?s)-----BEGIN .*?(-----END [^-]*-----|$)`)
 	// labelled is what follows "=", or a label such as "Password found:".
-	labelled = pattern.Lazy(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
+	labelled = pattern.Lazy(`(?i)((?:(?:pass|secret|credential|token|key|pwd|value|match|auth|cookie)[^:=\n]{0,40}:[ \t]|(?:password|passwd|secret|token|key):|=)[ \t]*)[^\s'"` + "`" + `‘“«][^\n]*`)
 	// introduced is the word after "password", which is the value unless it is prose.
 	introduced = pattern.Lazy(`(?i)(\b(?:password|passphrase|secret) (?:is |was |of )?)(\pL[-\pL]{3,})\b`)
 	prose      = pattern.Lazy(`(?i)(ed|ing|ly|ion|[ai]ble)$|^(from|with|that|which|should|must|does|found|value|string|literal|field|hash|policy|token|access|weak|empty)$`)

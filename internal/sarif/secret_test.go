@@ -24,6 +24,16 @@ func TestSecretsAreMasked(t *testing.T) {
 		`Connects to db://ann:plum@host/x`:                          `Connects to db://***@host/***`,
 		`Connects to db://host/x?token=pear&n=1`:                    `Connects to ***`,
 
+		`Sent Authorization: Basic YW5uOnBsdW0=`:            `Sent Authorization: ***`,
+		`Bearer Zq81xK7391 is accepted.`:                    `Bearer *** is accepted.`,
+		`Set-Cookie: sid=plum`:                              `Set-Cookie: ***`,
+		`The JWT eyJhbGci.eyJzdWIi.Zq81xK is not verified.`: `The JWT *** is not verified.`,
+		`JSESSIONID=plum is reused.`:                        `JSESSIONID=***`,
+		`ENV DB_PASS=plum`:                                  `ENV DB_PASS=***`,
+		`ENV SLACK_AUTH=plum`:                               `ENV SLACK_AUTH=***`,
+		`High entropy in ghp_Zq81xKa7Lm2P`:                  `High entropy in ***`,
+		`The second pass reads 'x9' before authorization.`:  "",
+
 		`The ExchangeToken 'plum' is fixed.`:       `The ExchangeToken '***' is fixed.`,
 		`The 'ApiKey mine' is 'plum'.`:             `The '***'.`,
 		`Hard-coded npm registry token 'plum'.`:    `Hard-coded npm registry token '***'.`,
