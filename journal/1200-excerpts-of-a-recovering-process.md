@@ -37,7 +37,7 @@ In the other six the old program imports a report that the other agent's file la
 
 ## Costs
 
-- A log that may have gone on counts again if 1a5a7f9 imported it and that claim has not yet reached the node. It used to count once. So upgrade the agents that import together.
+- A log that may have gone on counts again if 1a5a7f9 imported it and that claim has not yet reached the node. It used to count once ([1280](1280-copy-of-an-old-import-across-a-split.md)). So upgrade the agents that import together.
 - The import of such a log waits once for a node that is catching up, as that of a leak did.
 - Below level 3 a copy's further names are not signed. If its agent retracts it, and then imports another excerpt alone, that is not skipped.
 - A retraction covers the process: its later reports of that fault are skipped as withdrawn, as under one `--run`.
