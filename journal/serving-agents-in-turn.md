@@ -1,6 +1,6 @@
 # Serving agents in turn
 
-This closes 549, 551 and 1014. Figures are from real processes on tmpfs, on six cores of a 2.1 GHz Xeon that other work kept busy. One program's runs
+This closes 549 and 551, and ends the refusals and the waits of seconds in 1014. Figures are from real processes on tmpfs, on six cores of a 2.1 GHz Xeon that other work kept busy. One program's runs
 differed by up to twice, so each figure is one run unless it is a range, and only large differences mean anything. They come from an outside load generator, unless they name `echomem load`.
 
 | Load | What it is |
@@ -93,9 +93,24 @@ Refusing a batch's remaining items was not built: a program that follows the rel
 An import of 200,000 claims into three nodes took 9.1 and 9.2 s, against 10.1 and 11.3 s at 1a5a7f9. Restoring them took 3.0 and 4.0 s, against 3.1 and 3.6 s. Nothing was refused.
 With all three nodes and the command on two cores, imports took 18 to 26 s against 14 to 34 s. Far sites were not timed.
 
-A batch on an idle node takes up to three trips longer. One whose caller leaves may be stored in part, as only those of over 4 MiB could be before.
+A batch that is larger than the window takes up to three trips longer. With 60 nodes at 1,060 claims a second in batches of 100, the delay rose from 240 to 377 ms, and just past capacity from 1.3 to 3.3 s.
+A first piece that grows with the lab's rate would win that back. It was not built, since whole batches are what had reads refused at the onset of an overload.
+A batch whose caller leaves may be stored in part, as only those of over 4 MiB could be before.
 
 Nothing warns a node that all others are starting batches too. So the first second of an overload commits the lab to ten seconds' work, or to one batch for each node if that is less. Those batches are slow, but reads and quiet agents are served.
+
+## Where it ended
+
+At c76af9b, in alternate runs with 1a5a7f9:
+
+| Load | Stored a second | A quiet agent's share | Its p99, ms |
+| --- | --- | --- | --- |
+| Flood, 5 nodes | 35,500 and 34,100 (23,700 and 28,000) | 100% (17% and 13%) | 303 and 421 (2,391 and 1,818) |
+| Signing | 15,300 twice (10,800 and 9,800) | 100% (100%) | 59 and 66 (3,111 and 3,887) |
+
+[The performance page](../docs/performance.md#overload) has the curves. Two targets are missed: 250 ms where every core is full, and the crowd at ten times its capacity.
+For five minutes that stored about 55% of its capacity, and refused 0.3 to 1.3% of reads. In a profile of single claims there, calls took a third of the processor, nearly all of them refused, and handshakes a ninth.
+Short runs with single claims fall into two groups, near 200 a second and near 500. The smaller window alone, without these changes, gave both too.
 
 ## The load tool
 
