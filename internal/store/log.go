@@ -13,7 +13,7 @@ import (
 type Mark = ledger.Mark
 
 // ErrNoSuchPosition means that a position lies beyond Head, or among claims that have expired.
-var ErrNoSuchPosition = errors.New("the log has no such position")
+var ErrNoSuchPosition = ledger.ErrNoSuchPosition
 
 // Head returns the position after the last accepted claim. A position is the number of claims accepted before it.
 func (s *Store) Head() uint64 { return s.Mark().Claims }
@@ -75,9 +75,6 @@ func (s *Store) findAfterUpgrade(position, stamp uint64) (now uint64, found bool
 // in a varint, its payload and its signature.
 func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
 	err := s.Read(func(p tally.Pinned) error {
-		if to > p.Ledger.Head.Claims {
-			return ErrNoSuchPosition
-		}
 		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
 			dst = r.Pack(dst)
 			return nil

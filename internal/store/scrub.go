@@ -51,8 +51,9 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	if err != nil {
 		return err
 	}
-	end := s.Head()
-	start := end - rand.Uint64N(s.now().ledger.Held()+1)
+	extent := s.now().ledger.Extent // once, since a later moment may hold more claims than this one has had
+	end := extent.Head.Claims
+	start := end - rand.Uint64N(extent.Held()+1)
 	for _, part := range [][2]uint64{{start, end}, {0, start}} {
 		for seq := part[0]; seq < part[1]; {
 			if err := pause.For(ctx, tick); err != nil {

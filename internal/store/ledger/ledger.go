@@ -19,6 +19,9 @@ import (
 // ErrInconsistent means that the index must be rebuilt.
 var ErrInconsistent = errors.New("the index disagrees with the log")
 
+// ErrNoSuchPosition means that a position lies beyond the head, or among claims that have expired.
+var ErrNoSuchPosition = errors.New("the log has no such position")
+
 // IDsTable maps each id to its seq, as a varint. If the claim has been dropped before, its former seq may follow.
 const IDsTable = "ids"
 
@@ -237,7 +240,11 @@ func (r Reader) Block(id *claim.ID) (block claim.Block, held bool, err error) {
 }
 
 // Each calls fn with the held records from one seq up to another. A payload is valid during the call only.
+// An end beyond the head is ErrNoSuchPosition: it is the caller's, and no sign of damage.
 func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
+	if to > s.Head.Claims {
+		return ErrNoSuchPosition
+	}
 	const most = 256
 	var rows [most * placeSize]byte
 	var positions [most]blocklog.Position
