@@ -40,7 +40,7 @@ Then a pause between the two lines, until the head had moved, gave the same erro
 - A tip published with another moment's column. They are one atomic value, and `Freeze` runs in a turn of the writer.
 - A piece's mapped view, reused by another store while a worker still had it. The writer waits for `done`, which the worker closes last.
 - That the race detector would show it. Both loads are atomic.
-- That the index was small, 142 claims, because the fault came early. It came after two seconds, and the machine was that slow.
+- That the index was small, 142 claims, because the fault came early. It cannot come before two seconds have passed, so the machine must have been that slow.
 
 ## The fix
 
@@ -49,4 +49,4 @@ The scrubber reads one moment. No other function in the store works out a bound 
 `Each` now checks its end itself, as `ReadLog` did for it, and returns `ErrNoSuchPosition`. A caller's wrong bound can then cost a pass of the scrubber, but no rebuild.
 Cutting the end to the head in silence was the other option. The old scrubber would then have looped for ever, with a snapshot pinned.
 
-`TestAWalkPastTheHeadIsNoDamage` fails on the old code with the very message. No test holds the scrubber's own two lines, since nothing can be put between them without editing the source.
+`TestAWalkPastTheHeadIsNoDamage` fails on the old code with the same error. No test holds the scrubber's own two lines, since nothing can be put between them without editing the source.

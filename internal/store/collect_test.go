@@ -238,6 +238,8 @@ func TestACutLeavesThePoolAlone(t *testing.T) {
 	settle(t, s)
 	w.holds(s, "what waited", true, own, retraction, recent)
 	w.holds(s, "another's copy", false, others)
+	collect(t, s, sweep)
+	w.holds(s, "the copy of a waiting claim's child, after the next cut", false, returned)
 }
 
 func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
