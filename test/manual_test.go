@@ -51,7 +51,7 @@ func (a agent) raw(method, path, body string) httpapi.Reply {
 
 func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 	t.Parallel()
-	l := lab.New(t, lab.Plan{Nodes: 2})
+	l := lab.New(t, lab.Plan{Nodes: 2, Init: []string{"--zones", "east,west"}})
 	port := fmt.Sprint("127.0.0.1:", lab.FreePorts(t, 1))
 	l.Set(0, "metrics = '"+port+"'")
 	l.Start(l.All()...)
