@@ -56,12 +56,18 @@ func TestWhatStoodIsWhatTheStoreHadSaid(t *testing.T) {
 				w.withdraw()
 				s.SignersChanged()
 			}
-			findings, _, err := s.Findings(t.Context(), FindingQuery{MinCount: threshold.MinCount, MinCited: threshold.MinCited, Open: threshold.Open, Limit: 1000})
-			must(t, err)
 			now := between()
 			said[now] = map[claim.FindingID]Finding{}
-			for _, f := range findings {
-				said[now][f.ID] = numbersOf(f)
+			for query := (FindingQuery{MinCount: threshold.MinCount, MinCited: threshold.MinCited, Open: threshold.Open, Limit: 1000}); ; {
+				findings, next, err := s.Findings(t.Context(), query) // a slow page ends early
+				must(t, err)
+				for _, f := range findings {
+					said[now][f.ID] = numbersOf(f)
+				}
+				query.After = next
+				if next == "" {
+					break
+				}
 			}
 			if w.rng.IntN(2) == 0 {
 				must(t, errors.Join(s.Close(), removeIndex(s.options)))
