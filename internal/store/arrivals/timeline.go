@@ -82,8 +82,15 @@ type reading struct {
 	uptime time.Duration
 }
 
+// read tries again if it was held up between the two clocks, which would pass for a step of one.
 func (t *Timeline) read() reading {
-	return reading{max((*t.lab.Load()).Now().UnixMicro(), 0), max(time.Since(t.opened), 1)}
+	for {
+		before := time.Since(t.opened)
+		r := reading{max((*t.lab.Load()).Now().UnixMicro(), 0), max(time.Since(t.opened), 1)}
+		if r.uptime-before < time.Millisecond {
+			return r
+		}
+	}
 }
 
 // age returns how long ago a span ended, whatever steps the clock has made since Open.

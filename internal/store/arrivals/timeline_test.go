@@ -22,10 +22,18 @@ type node struct {
 	stamps  []uint32
 	step    time.Duration
 	filling bool
+	// stall holds up the next caller of Now, after the clock is read.
+	stall time.Duration
 }
 
-func (n *node) Now() time.Time { return time.Now().Add(n.step) }
-func (n *node) InSync() bool   { return !n.filling }
+func (n *node) Now() time.Time {
+	now := time.Now().Add(n.step)
+	time.Sleep(n.stall)
+	n.stall = 0
+	return now
+}
+
+func (n *node) InSync() bool { return !n.filling }
 
 func (n *node) point() Point {
 	if len(n.stamps) == 0 {
@@ -90,6 +98,15 @@ func withNode(t *testing.T, test func(*node)) {
 		n := &node{t: t, fs: disktest.New()}
 		n.open()
 		test(n)
+	})
+}
+
+func TestAStallIsNoStepOfTheClock(t *testing.T) {
+	withNode(t, func(n *node) {
+		first := n.accept()
+		n.accept()
+		n.stall = 5 * time.Second
+		n.wantAround(first.at, 1, 1)
 	})
 }
 
