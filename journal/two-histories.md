@@ -10,7 +10,7 @@ It allowed whatever a node has or could cheaply record, as long as nodes with th
 | 432 | Bo imports Ada's file before she does with `--run`: 1. | Both ran a tool that gave the same bytes: 2. | Stands. It is 2. | The copier retracts. |
 | 166 | A silent node is dead: drop the old claim. | It is cut off, and has acknowledged a relay of it: keep it. | Stands. It goes, and comes back. | A feed's reader skips ids that it has seen. |
 | 824 | A job's second file is from before the resolve: closed. | The job failed again after it: open. | Stands for a file with no time, which opens. **Open** for one with a time. | Resolve again. |
-| 479 | The voided claim that expired was of this log: 0. | It was of another: 1. | **Open.** It stands only for a flood. | Retract it. |
+| 479 | The voided claim that expired was of this log: 0. | It was of another: 1. | It stands only for a flood. [Fixed](479-voided-claim-returns-after-expiry.md) for the rest. | Retract it. |
 
 ## Those that stand
 
@@ -48,4 +48,4 @@ and a retraction already keeps its claims for good.
 | Expiry keeps, for each void, the 10,000 lowest ids with a key. | All nodes choose alike, and only level 3 has keys, so no release disagrees. A late claim changes which those are, so the marking and the checker must both learn the rule. |
 | Each node keeps the keys of the last voided claims of its agents that it dropped, and signs no repeat. | No count reads them, so no nodes differ. It takes a new file, and is lost with the disk or when the agent moves. |
 
-The first is the better. Past its number the argument does stand.
+The first is the better, and [a simpler form of it](479-voided-claim-returns-after-expiry.md) was built. Past its number the argument does stand.

@@ -116,5 +116,7 @@ func (c *claim) mayBeLone(by history.Time) bool {
 	})
 }
 
-// mayComeBack reports whether any claim can ever need c.
-func (c *claim) mayComeBack() bool { return len(c.children) > 0 || len(c.finding.claims) > 1 }
+// mayComeBack reports whether any claim can ever need c, or a void keep it.
+func (c *claim) mayComeBack() bool {
+	return len(c.children) > 0 || len(c.finding.claims) > 1 || c.request.Key != "" && len(c.voids) > 0
+}

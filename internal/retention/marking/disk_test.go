@@ -21,6 +21,7 @@ type block struct {
 	agent, run                 uint32
 	parents                    []*block
 	own                        bool // its agent signed all of its roots
+	keyed                      bool // with a key that no other has
 }
 
 func compareIDs(a, b *block) int {
@@ -31,7 +32,8 @@ func (b *block) states() bool { return b.kind == claim.Observe || b.kind == clai
 
 // records is what the authority has said. It never changes.
 type records struct {
-	signers []identity.Signer
+	signers     []identity.Signer
+	withdrawals uint64
 }
 
 // disk is a node's claims, as plainly as they can be kept. It implements Claims.
@@ -83,12 +85,16 @@ func (d *disk) inFinding(finding uint64) []*block {
 func (d *disk) Claims() uint64 { return uint64(len(d.log)) }
 
 func (d *disk) Row(seq uint64) (tally.Row, error) {
-	return tally.Row{Seq: seq, Finding: d.numbers[d.log[seq].finding], Kind: d.log[seq].kind}, nil
+	b := d.log[seq]
+	return tally.Row{Seq: seq, Finding: d.numbers[b.finding], Kind: b.kind, At: b.at, Signer: b.agent}, nil
 }
 
 func (d *disk) list(blocks []*block, fn func(*tally.Row) bool) error {
 	for _, b := range blocks {
-		if b != nil && !fn(&tally.Row{Seq: d.seqs[b], Finding: d.numbers[b.finding], Kind: b.kind}) {
+		if b == nil {
+			continue
+		}
+		if row, _ := d.Row(d.seqs[b]); !fn(&row) {
 			break
 		}
 	}
@@ -104,7 +110,7 @@ func (d *disk) EachBack(reach uint64, fn func(*standing.Linked) bool) error {
 		if b == nil {
 			continue
 		}
-		c := standing.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b)}
+		c := standing.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b), Keyed: b.keyed}
 		c.Text, c.Run = uint64(c.Run), 0
 		if c.Parents, _ = d.Parents(nil, uint64(seq)); slices.Min(append(c.Parents, c.Finding)) <= reach && !fn(&c) {
 			break
@@ -153,14 +159,14 @@ func (d *disk) stepOf(b *block) standing.Claim {
 func (d *disk) Steps(number uint64, among *seqset.Set) (steps []Step, err error) {
 	for _, b := range d.numbered(number) {
 		if step := d.stepOf(b); b.kind != claim.Relay && among.Contains(step.Seq) {
-			steps = append(steps, Step{step, step.Run != 0, false, len(b.parents) == 0})
+			steps = append(steps, Step{step, step.Run != 0, b.keyed, len(b.parents) == 0})
 		}
 	}
 	return steps, nil
 }
 
 func (d *disk) Census() *standing.Census {
-	e := standing.NewEnroller(1)
+	e := standing.NewEnroller(d.records.withdrawals)
 	for _, s := range d.records.signers {
 		e.Add(s)
 	}

@@ -17,6 +17,9 @@ var seeds = flag.Uint64("seeds", 60, "how many histories the model runs")
 
 const agents = 6
 
+// The model's voids cover a few claims each, so this makes floods of some.
+func init() { mostOfAVoid = 3 }
+
 // lab is one node that drops claims, beside a disk that has kept them all. A tick is a second.
 type lab struct {
 	*testing.T
@@ -63,7 +66,9 @@ func (l *lab) publish() {
 			b.run = p.run
 		}
 	}
-	if !b.states() {
+	if b.states() {
+		b.keyed = b.number%3 == 0
+	} else {
 		b.finding = b.parents[0].finding
 	}
 	l.add(b)
@@ -72,10 +77,11 @@ func (l *lab) publish() {
 
 func (l *lab) withdraw() {
 	l.records.signers = slices.Clone(l.records.signers)
+	l.records.withdrawals++
 	if s, since := &l.records.signers[l.rng.IntN(agents)], l.now-l.rng.Uint64N(60*second); l.rng.IntN(8) == 0 {
 		s.RevokedAt = 1
 	} else {
-		s.Voids = append(slices.Clip(s.Voids), identity.Void{Since: since, Until: since + l.rng.Uint64N(15*second), Position: 1})
+		s.Voids = append(slices.Clip(s.Voids), identity.Void{Since: since, Until: since + l.rng.Uint64N(15*second), Position: l.records.withdrawals})
 	}
 }
 
@@ -102,6 +108,9 @@ func (l *lab) collect() {
 	}
 	if err := m.Follow(l.Context(), l.disk); err != nil {
 		l.Fatal(err)
+	}
+	if slices.ContainsFunc(l.keptByVoids(old), func(b *block) bool { return m.Doomed.Contains(l.seqs[b]) }) {
+		l.Fatal("a claim that a late void keeps is doomed")
 	}
 	l.horizon = horizon
 	l.drop(m.Doomed)

@@ -12,8 +12,8 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Claims is a node's claims at one moment. Of a row, marking reads the seq, which is above its parents', the kind, and the
-// finding, whose number does not change and is above none of its claims' seqs.
+// Claims is a node's claims at one moment. Of a row, marking reads the seq, which is above its parents', the kind, the signer, the
+// at, and the finding, whose number does not change and is above none of its claims' seqs.
 type Claims interface {
 	// Claims returns a seq above every claim's.
 	Claims() uint64
@@ -43,6 +43,7 @@ type Claims interface {
 //   - every retraction;
 //   - every claim of a finding whose count is at least keepCount, or which has a young retraction, and so may have had that count
 //     when another node marked;
+//   - the claims with a key that a void covers, unless they are revoked or it covers more than mostOfAVoid old ones;
 //   - the parents of a claim that stays;
 //   - the deciders of a finding of which any claim stays.
 //
@@ -63,6 +64,10 @@ type Marking struct {
 	retracted seqset.Set
 	fallen    bool
 
+	// keyed is the old claims with a key. Those that the first so many withdrawals keep have been kept.
+	keyed       seqset.Set
+	withdrawals uint64
+
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
 	// unchecked is the findings that are to be judged again, under new records.
@@ -78,7 +83,8 @@ func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCoun
 	if old.Len() == 0 {
 		return m, nil
 	}
-	s := sweep{Marking: m, claims: claims}
+	s := sweep{Marking: m, claims: claims, voided: newVoided(claims.Census())}
+	m.withdrawals = claims.Census().Heeded()
 	if err := s.run(ctx); err != nil || m.pinned.Len() == 0 {
 		return m, err
 	}
@@ -143,6 +149,9 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 			m.undecided = append(m.undecided, finding)
 		}
 		err = cmp.Or(m.pinIfCounted(claims, finding), ctx.Err())
+	}
+	if err == nil {
+		err = m.heedLateVoids(ctx, claims)
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
-// plainlyDoomed applies Marking's four rules to every claim, again and again until they keep no more.
+// plainlyDoomed applies Marking's five rules to every claim, again and again until they keep no more.
 func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set {
 	doomed, census, heeded := old.Clone(), d.Census(), map[uint64]bool{}
 	doomed.Subtract(spared)
@@ -19,6 +19,9 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set
 		if old.Contains(d.seqs[b]) && (b.kind == claim.Retract || pinned(d.inFinding(b.finding))) {
 			doomed.Remove(d.seqs[b])
 		}
+	}
+	for _, b := range d.keptByVoids(old) {
+		doomed.Remove(d.seqs[b])
 	}
 	for size := uint64(0); size != doomed.Len(); clear(heeded) {
 		size = doomed.Len()
@@ -38,4 +41,19 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set
 		}
 	}
 	return doomed
+}
+
+// keptByVoids returns the old claims with a key that a void covers, but for floods and for what is revoked.
+func (d *disk) keptByVoids(old *seqset.Set) (kept []*block) {
+	for agent, signer := range d.records.signers {
+		for _, void := range signer.Voids {
+			covered := d.where(func(b *block) bool {
+				return b.keyed && int(b.agent) == agent && void.Covers(b.at) && old.Contains(d.seqs[b])
+			})
+			if len(covered) <= mostOfAVoid && signer.RevokedAt == 0 {
+				kept = append(kept, covered...)
+			}
+		}
+	}
+	return kept
 }

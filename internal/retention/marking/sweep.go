@@ -18,6 +18,7 @@ type sweep struct {
 	// joined is the findings with a step that is not old, and recounted those where such a step can change the count.
 	joined, recounted seqset.Set
 	gathered          gathered
+	voided            voided
 
 	// steps is those of the finding in hand.
 	steps []Step
@@ -32,10 +33,13 @@ func (s *sweep) run(ctx context.Context) error {
 		s.pass(c)
 		return nil
 	})
+	if err == nil {
+		err = s.judgeFrom(ctx, 0)
+	}
 	if err != nil {
 		return err
 	}
-	return s.judgeFrom(ctx, 0)
+	return s.keepVoided(ctx, s.claims, s.voided)
 }
 
 func (s *sweep) pass(c *standing.Linked) {
@@ -52,6 +56,10 @@ func (s *sweep) pass(c *standing.Linked) {
 	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
 	case c.Finding != c.Seq || s.keepCount == 1 || s.joined.Contains(c.Finding) || s.gathered.reaches(c.Finding):
 		s.gathered.add(c.Finding, step{Step: Step{c.Claim, c.Text != 0, c.Keyed, len(c.Parents) == 0}})
+	}
+	if old && c.Keyed {
+		s.keyed.Add(c.Seq)
+		s.voided.add(c.Seq, c.Enrolment, c.At)
 	}
 	if c.Kind == claim.Retract {
 		s.Doomed.Remove(c.Seq)

@@ -1,0 +1,80 @@
+package marking
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// mostOfAVoid is how many old claims with a key a void can cover, and still keep them. More are a flood, of which it keeps
+// none: any that stayed would keep all the others of its finding. Only tests change it.
+var mostOfAVoid = 10_000
+
+// voided sorts old claims with a key by the voids that cover them. Only such a claim can tell a node that a new one repeats what was voided.
+type voided struct {
+	census *standing.Census
+	byVoid map[originsVoid]covered
+}
+
+type originsVoid struct {
+	origin uint32
+	identity.Void
+}
+
+// covered is how many claims a void covers, and those of them that it keeps. What is revoked keeps out no repeat.
+type covered struct {
+	claims int
+	kept   []uint64
+}
+
+func newVoided(census *standing.Census) voided { return voided{census, map[originsVoid]covered{}} }
+
+func (v voided) add(seq uint64, enrolment uint32, at uint64) {
+	for void := range v.census.VoidsAt(enrolment, at) {
+		key := originsVoid{v.census.Origin(enrolment), void}
+		c := v.byVoid[key]
+		c.claims++
+		if c.claims > mostOfAVoid {
+			c.kept = nil
+		} else if !v.census.Revoked(enrolment) {
+			c.kept = append(c.kept, seq)
+		}
+		v.byVoid[key] = c
+	}
+}
+
+// keepVoided keeps what the voids keep, once all the old claims with a key have been added.
+func (m *Marking) keepVoided(ctx context.Context, claims Claims, v voided) error {
+	for _, c := range v.byVoid {
+		for _, seq := range c.kept {
+			if err := m.Keep(claims, seq); err != nil {
+				return err
+			}
+		}
+		if err := m.finishWork(ctx, claims); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// heedLateVoids keeps what any voids keep that have come since the last were heeded.
+func (m *Marking) heedLateVoids(ctx context.Context, claims Claims) error {
+	v := newVoided(claims.Census())
+	if v.census.Heeded() == m.withdrawals || m.keyed.Len() == 0 {
+		return nil
+	}
+	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(&m.keyed, fn) }, func(c *tally.Row) error {
+		v.add(c.Seq, c.Signer, c.At)
+		return nil
+	})
+	if err == nil {
+		err = m.keepVoided(ctx, claims, v)
+	}
+	if err == nil {
+		m.withdrawals = v.census.Heeded()
+	}
+	return err
+}
