@@ -53,27 +53,37 @@ func (r *recorded) checkExpiry(outcomes ...string) {
 	}
 }
 
-func TestExpiryThroughCrashes(t *testing.T) {
-	t.Parallel()
+// onBothFeeds runs a test on the product, whose feeds pass over a claim that comes back, and on a build that shows it.
+// Only the first can pass over too much, and only in the second does the checker see a return that nothing needs.
+func onBothFeeds(t *testing.T, test func(t *testing.T, binary func(testing.TB) string)) {
 	for name, binary := range map[string]func(testing.TB) string{"as it is": lab.Binary, "with every return shown": lab.SkewableBinary} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Binary: binary(t)})
-			run := retainLittle(t, l)
-			l.Inflict(*seed, *rounds, lab.Crashes)
-			run.checkExpiry("publish unknown", "level")
+			test(t, binary)
 		})
 	}
+}
+
+func TestExpiryThroughCrashes(t *testing.T) {
+	t.Parallel()
+	onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
+		l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Binary: binary(t)})
+		run := retainLittle(t, l)
+		l.Inflict(*seed, *rounds, lab.Crashes)
+		run.checkExpiry("publish unknown", "level")
+	})
 }
 
 func TestExpiryThroughSplits(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
-		run := retainLittle(t, l)
-		l.Inflict(*seed, *rounds, lab.Splits)
-		run.checkExpiry("publish local", "publish pending")
+	onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
+		lab.Isolate(t, func() {
+			l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: binary(t)})
+			run := retainLittle(t, l)
+			l.Inflict(*seed, *rounds, lab.Splits)
+			run.checkExpiry("publish local", "publish pending")
+		})
 	})
 }
 
@@ -143,11 +153,16 @@ func TestExpiryWithinTheGrace(t *testing.T) {
 }
 
 // A power cut soon after a disk is put back leaves such empty files. The rebuild then finds dropped claims whose parents have gone.
+// It fails for now, on one check: journal/1341-damage-leaves-an-expired-claim-pending.md.
 func TestExpiryThroughDamagedLogs(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	l := lab.Up(t, lab.Plan{Nodes: 4})
+	onBothFeeds(t, damageLogs)
+}
+
+func damageLogs(t *testing.T, binary func(testing.TB) string) {
+	l := lab.Up(t, lab.Plan{Nodes: 4, Binary: binary(t)})
 	run := retainLittle(t, l)
 	for node := range 3 {
 		time.Sleep(12 * time.Second)
