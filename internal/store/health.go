@@ -75,8 +75,9 @@ type health struct {
 	logBytes  func() int64
 	reserving sync.Mutex
 	reserved  atomic.Int64 // bytes
-	// crowded is set while the disk has too little room for publishes.
-	crowded atomic.Bool
+	// crowded is set while the disk has too little room for publishes. It changes under crowding.
+	crowded  atomic.Bool
+	crowding sync.Mutex
 
 	probing sync.Mutex
 }

@@ -42,6 +42,7 @@ func Open(o Options) (*Store, error) {
 		return nil, err
 	}
 	s.openArrivals()
+	s.health.recallCrowded()
 	if unflushed != nil {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
 	}

@@ -24,6 +24,9 @@ const (
 	reserveBytes, logPerReserve = 2 << 20, 128
 	leastReserved               = 1 << 20 // bytes of log
 
+	// crowdedName is an empty file that exists while the store is crowded, so that a restart does not hide that.
+	crowdedName = "crowded"
+
 	probeName = "probe.tmp"
 	// probeBytes is more than the writer appends at once.
 	probeBytes = 2 << 20
@@ -37,8 +40,30 @@ func (s *Store) Full() bool { return s.health.crowded.Load() || s.Unwritable() =
 // measureRoom reports whether the disk is crowded.
 func (h *health) measureRoom() (crowded bool) {
 	crowded = h.hasUnder(h.reserveWanted() + probeBytes)
-	h.crowded.Store(crowded)
+	if crowded != h.crowded.Load() {
+		h.setCrowded(crowded)
+	}
 	return crowded
+}
+
+// setCrowded passes over errors: a disk with no room for an empty file is full anyway, and one that is left costs a measurement.
+func (h *health) setCrowded(crowded bool) {
+	h.crowding.Lock()
+	defer h.crowding.Unlock()
+	h.crowded.Store(crowded)
+	if path := filepath.Join(h.dir, crowdedName); crowded {
+		_ = disk.WriteAtomic(h.fs, path, nil)
+	} else {
+		_ = h.fs.Remove(path)
+	}
+}
+
+// recallCrowded measures the room of a store that was crowded when it last ran.
+func (h *health) recallCrowded() {
+	if names, _ := h.fs.List(h.dir); slices.Contains(names, crowdedName) {
+		h.crowded.Store(true)
+		h.measureRoom()
+	}
 }
 
 // hasUnder reports whether less than some room is free. It is false for a store that is too small for a reserve, and a disk that cannot say.

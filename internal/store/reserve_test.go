@@ -59,3 +59,23 @@ func TestAStoreThatTakesNoClaimsIsFullOnlyWithNoRoomAtAll(t *testing.T) {
 		w.equal("with a little, after a peer's claim", fullWith(1<<20), true)
 	})
 }
+
+func TestAStoreIsFullAfterARestartOnlyIfItWasBefore(t *testing.T) {
+	w, fs := newWorld(t, 1, 5), disktest.New()
+	s := w.tightStore(fs, 3<<20)
+	fullAfterRestart := func() bool {
+		must(t, s.Close())
+		s = open(t, Options{FS: fs, Dir: "data", Signers: w})
+		return s.Full()
+	}
+	publish := func() error {
+		_, err := s.Ingest(blocksOf(w.loners(1, 10)...), IngestOptions{SignedHere: true})
+		return err
+	}
+	w.equal("Full, having refused nothing", fullAfterRestart(), false)
+	w.equal("a publish, and Full twice", []any{publish(), fullAfterRestart(), fullAfterRestart()}, []any{ErrFull, true, true})
+	fs.SetCapacity(1 << 40)
+	w.equal("Full, with room", fullAfterRestart(), false)
+	fs.SetCapacity(fs.Used() + 3<<20)
+	w.equal("Full, having refused nothing since", fullAfterRestart(), false)
+}
