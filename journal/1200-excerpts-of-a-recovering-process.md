@@ -6,6 +6,8 @@ Found by the model that fixed 740, as what that fix left, and fixed by another. 
 
 **Fix.** A claim now has both names: the process's (P), and the report's own (R), which is 1a5a7f9's. Leaks go the same way, so the old program no longer counts their copy when it imports second.
 
+The read, these forms and the first four costs below lasted until [1280](1280-copy-of-an-old-import-across-a-split.md), which changed the count instead, and left this fix to level 3.
+
 ## Which name is the run
 
 A claim whose `run` is new counts, whatever its `report`. That is what `--run` needs, and it means that no one form serves. These were reasoned, and the last was built.

@@ -11,7 +11,8 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-// The last release knows a report only by its own run. Each history is of one process, and must count 1 at either feature level.
+// The last release knows a report only by its own run. Each history is of one process. It must count 1 at the latest
+// feature level, and below that what the last release alone would count.
 func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
 	t.Parallel()
 	older, newer, dir := lab.ReleasedBinary(t), lab.Binary(t), t.TempDir()
@@ -46,11 +47,36 @@ func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
 					l.MustRun(agents[i].Client, "import", filepath.Join(dir, s.file), "--project", project, "--run="+run)
 					run = ""
 				}
-				same(t, "the count of "+project, agents[0].list("/v1/findings", "prefix", project).Findings[0].Count, 1)
+				want := 1
+				if level < 3 && n < 2 { // the second file has a report that the first lacks
+					want = 2
+				}
+				same(t, "the count of "+project, agents[0].list("/v1/findings", "prefix", project).Findings[0].Count, want)
 			}
 		}
 	}
 	countsOnce(2)
+	importResolved := func(program string) {
+		l.Binary = program
+		for _, file := range []string{"whole", "fatal"} {
+			for _, run := range []string{"", "job"} {
+				l.MustRun(agents[0].Client, "import", filepath.Join(dir, file), "--project", "resolved-"+file+run, "--run="+run)
+			}
+		}
+	}
+	importResolved(older)
+	for _, f := range agents[0].list("/v1/findings", "prefix", "resolved").Findings {
+		l.MustRun(agents[0].Client, "resolve", f.ID)
+	}
+	l.Binary = newer
 	l.Administer(0, "upgrade", "finalize")
 	countsOnce(level(t))
+
+	// The same logs now have more names, but are no news.
+	importResolved(newer)
+	resolved := agents[0].list("/v1/findings", "prefix", "resolved").Findings
+	same(t, "the resolved findings", len(resolved), 4)
+	for _, f := range resolved {
+		same(t, "the open count of "+f.Subject, *f.OpenCount, 0)
+	}
 }

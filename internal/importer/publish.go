@@ -76,8 +76,6 @@ type Import struct {
 
 	clock clock
 	keyer keyer
-	// waited says that the node has stayed behind for as long as a read waits.
-	waited bool
 	// level is the lab's feature level, once it has been asked for.
 	level int
 }

@@ -119,12 +119,9 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		if fault.Err != nil {
 			return item
 		}
-		item.fileRuns, item.aliases, item.ended = runNames(fault.Runs), map[string][]string{}, map[string]string{}
+		item.fileRuns, item.reports = runNames(fault.Runs), map[string][]string{}
 		for process, reports := range fault.Reports {
-			item.aliases[runName(process)] = runNames(reports)
-		}
-		for report, process := range fault.Ended {
-			item.ended[runName(report)] = runName(process)
+			item.reports[runName(process)] = runNames(reports)
 		}
 		first := runName(fault.FirstReport())
 		if options.NoMessages {

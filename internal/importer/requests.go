@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -17,8 +16,6 @@ const Withdrawn sarif.Skip = "withdrawn"
 
 // appendRequests appends what is sent for an item, with its date unless it has a time. A result or fault is
 // observed once for each of its reports, all at one time, so that no other agent's claim comes between them.
-//
-// The run is the key too, since a file that is imported again says nothing new.
 func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage, error) {
 	switch {
 	case item.Request == nil:
@@ -26,12 +23,14 @@ func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage,
 	case item.observed == nil:
 		return append(requests, client.PinJSONAt(item.Request, item.date.UTC())), nil
 	}
-	request := *item.observed
-	if request.At.IsZero() {
-		request.DefaultAt = item.date.UTC()
-	}
-	for request.Run, request.Report = range item.labels {
-		request.Key = request.Run
+	for l := range item.labels {
+		request := *item.observed
+		request.Run, request.Report, request.Key = l.run, l.report, l.key
+		if request.At.IsZero() {
+			request.DefaultAt = item.date.UTC().Add(l.delay)
+		} else {
+			request.At = request.At.Add(l.delay)
+		}
 		text, err := json.Marshal(request)
 		if err != nil {
 			return requests, err
@@ -41,17 +40,37 @@ func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage,
 	return requests, nil
 }
 
-// labels yields the run and the report of each of a result's or fault's claims. The run is the user's name, or else the file's own.
-func (item *Item) labels(yield func(run, report string) bool) {
+// A label is what differs between the claims of a result or fault. Each has a key, since a file that is imported again says nothing new.
+type label struct {
+	run, report, key string
+	delay            time.Duration
+}
+
+// laterReport is the delay of all but a process's first report. That one is the likeliest to be known already, and must tie the process.
+const laterReport = time.Microsecond
+
+// labels yields those of a result or fault. The run is the user's name, or else the file's own.
+func (item *Item) labels(yield func(label) bool) {
 	for _, run := range item.fileRuns {
-		reports := item.aliases[run]
-		if item.named {
-			run, reports = item.observed.Run, slices.Concat([]string{run}, reports)
-		} else if reports == nil {
-			reports = []string{""}
+		var labels []label
+		switch reports, job := item.reports[run], item.observed.Run; {
+		case reports == nil && item.named:
+			labels = []label{{job, run, job, 0}}
+		case reports == nil:
+			labels = []label{{run, "", run, 0}}
+		case item.named:
+			for _, report := range reports {
+				labels = append(labels, label{job, report, job, 0})
+			}
+			// The process is another name for the job. As a report it would be news, if an earlier release had imported the log.
+			labels = append(labels, label{run, job, job, 0})
+		default:
+			for n, report := range reports {
+				labels = append(labels, label{run, report, report, time.Duration(min(n, 1)) * laterReport})
+			}
 		}
-		for _, report := range reports {
-			if !yield(run, report) {
+		for _, l := range labels {
+			if !yield(l) {
 				return
 			}
 		}
@@ -94,7 +113,9 @@ func (item *Item) repeats(c client.Claim) bool {
 	if item.observed != nil && !item.observed.At.IsZero() {
 		at = item.observed.At
 	}
-	return (item.observed != nil || item.keyed) && c.Retracted && !c.At.Equal(at.Truncate(time.Microsecond))
+	delay := c.At.Sub(at.Truncate(time.Microsecond))
+	isOwn := delay == 0 || delay == laterReport && len(item.reports) > 0
+	return (item.observed != nil || item.keyed) && c.Retracted && !isOwn
 }
 
 func fails(c client.Claim) bool { return c.Stands != nil && !*c.Stands }

@@ -54,9 +54,8 @@ type Item struct {
 	// place names a line of a regular file by the file's time of change and its bytes so far. keyed says that a line with no time has a key.
 	place claim.Digest
 	keyed bool
-	// aliases has the other names of each of fileRuns, by which a copy may know it. ended has the fault's Ended.
-	aliases map[string][]string
-	ended   map[string]string
+	// reports has the runs of the reports of each of fileRuns that is a process's.
+	reports map[string][]string
 	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
 	pause bool
 }

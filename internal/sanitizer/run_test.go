@@ -67,8 +67,5 @@ func TestOnlyAProcessThatMayHaveGoneOnGivesItsRun(t *testing.T) {
 		if cut.FirstReport() != ended.Runs[0] || (cut.Runs[0] != ended.Runs[0]) != goesOn || neighbour.Runs[0] != cut.Runs[0] {
 			t.Errorf("%s has the runs %x, %x with its end and %x with another's", heading, cut.Runs, ended.Runs, neighbour.Runs)
 		}
-		if goesOn && ended.Ended[ended.Runs[0]] != cut.Runs[0] {
-			t.Errorf("%s does not know the run of its cut copy", heading)
-		}
 	}
 }

@@ -34,8 +34,6 @@ type Fault struct {
 	Runs []Run
 	// Reports has, for such a process's run, the runs that its reports would have alone.
 	Reports map[Run][]Run
-	// Ended has, for the run of a report that ended its process, the run that it has in a copy which is cut before the end.
-	Ended map[Run]Run
 	// Arrived is when the last of its reports did, for ReadLive.
 	Arrived time.Time
 	Err     error
@@ -61,15 +59,13 @@ func (f *Fault) add(run, process Run, fatal bool) bool {
 		return first
 	}
 	if f.reports++; f.Reports == nil {
-		f.Reports, f.Ended = map[Run][]Run{}, map[Run]Run{}
+		f.Reports = map[Run][]Run{}
 	}
 	switch {
-	case process == Run{}:
-		f.Runs = append(f.Runs, run)
 	case f.Reports[process] != nil:
 		f.Reports[process] = append(f.Reports[process], run)
-	case fatal:
-		f.Runs, f.Ended[run] = append(f.Runs, run), process
+	case fatal || process == Run{}:
+		f.Runs = append(f.Runs, run)
 	default:
 		f.Runs, f.Reports[process] = append(f.Runs, process), []Run{run}
 	}

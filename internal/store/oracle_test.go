@@ -97,7 +97,7 @@ func walk(m *made) walked {
 		roots, origins, runs, least := rootsOf(m), map[string]bool{}, map[string]bool{}, ""
 		for root := range roots {
 			if origins[root.by.Origin] = true; root.Run != "" {
-				least, runs[root.Report.String()+" "+root.Run] = min(cmp.Or(least, root.Run), root.Run), true
+				least, runs[fmt.Sprint(root.Report, " ", root.Run, " ", keyedByReport(root))] = min(cmp.Or(least, root.Run), root.Run), true
 			}
 		}
 		if len(origins) == 1 {
@@ -163,6 +163,8 @@ func (o *oracle) retraction(m *made) *made {
 
 func runOf(m *made) claim.Digest { return claim.DigestOf(m.Run) }
 
+func keyedByReport(m *made) bool { return !m.Report.IsZero() && m.Key == m.Report }
+
 // cause returns a statement if it is voided or retracted, or else the first such claim of its origin that has its key, or nil.
 func (o *oracle) cause(m *made) (first *made) {
 	first, known := o.causes[m]
@@ -193,9 +195,14 @@ func (f *expectedFinding) tie(m *made) {
 	}
 	roots := slices.Collect(maps.Keys(only(walk(m).roots, func(root *made) bool { return root.Run != "" && counts(root) })))
 	slices.SortFunc(roots, func(a, b *made) int {
-		return cmp.Or(strings.Compare(runOf(a).String(), runOf(b).String()), strings.Compare(a.Report.String(), b.Report.String()))
+		return cmp.Or(strings.Compare(runOf(a).String(), runOf(b).String()), strings.Compare(a.Report.String(), b.Report.String()),
+			strings.Compare(fmt.Sprint(keyedByReport(a)), fmt.Sprint(keyedByReport(b))))
 	})
 	for _, root := range roots {
+		if keyedByReport(root) {
+			f.acts[root.Report] = cmp.Or(f.acts[root.Report], root.Report)
+			f.acts[runOf(root)] = cmp.Or(f.acts[runOf(root)], f.acts[root.Report])
+		}
 		f.acts[runOf(root)] = cmp.Or(f.acts[runOf(root)], runOf(root))
 		if !root.Report.IsZero() {
 			f.acts[root.Report] = cmp.Or(f.acts[root.Report], f.acts[runOf(root)])
@@ -203,10 +210,12 @@ func (f *expectedFinding) tie(m *made) {
 	}
 }
 
-// used returns a root's act, its run, and its report or else its run again.
+// used returns a root's act, its run, and its report or else its run again. One that is keyed by its report has that one's act first, and its run's last.
 func (f *expectedFinding) used(root *made) []claim.Digest {
 	if root.Run == "" {
 		return nil
+	} else if keyedByReport(root) {
+		return []claim.Digest{f.acts[root.Report], runOf(root), root.Report, f.acts[runOf(root)]}
 	}
 	return []claim.Digest{f.acts[runOf(root)], runOf(root), cmp.Or(root.Report, runOf(root))}
 }
@@ -256,6 +265,9 @@ func (o *oracle) judge(m *made, f *expectedFinding, users map[claim.Digest][]*ma
 	}
 	rivals := func(root *made) []*made {
 		all := slices.Concat(users[runOf(root)], users[f.acts[runOf(root)]])
+		if keyedByReport(root) {
+			all = slices.Concat(all, users[root.Report], users[f.acts[root.Report]])
+		}
 		return slices.DeleteFunc(all, func(user *made) bool { return user.by.Origin == m.by.Origin })
 	}
 	stale := lacking(m, only(o.left(m), func(root *made) bool { return len(rivals(root)) == 0 }))

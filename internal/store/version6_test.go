@@ -21,6 +21,12 @@ func (w *world) loadAs(by int, verdict, file, job string) *made {
 	return w.make(w.enrolments[by], c)
 }
 
+// excerpt is load for one report of a process that may have made more.
+func (w *world) excerpt(by int, report, process string) *made {
+	name := claim.DigestOf(report)
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "exploitable", Run: process, Report: name, Key: name})
+}
+
 // undo retracts a claim by its own time, which is now if at is 0.
 func (w *world) undo(m *made, at uint64) *made {
 	return w.make(m.by, claim.Claim{Kind: claim.Retract, At: at, ByOwnTime: true}, m)
@@ -52,6 +58,16 @@ func TestWhatCountsInVersion6(t *testing.T) {
 			w.infer(3, w.loadAs(3, "crashes", "F", "job"))
 			w.undo(m, 0)
 		}, "2"},
+
+		"two excerpts of one process":      {func(w *world) { w.excerpt(1, "F", "P"); w.excerpt(2, "G", "P") }, "1"},
+		"excerpts of two processes":        {func(w *world) { w.excerpt(1, "F", "P"); w.excerpt(2, "G", "Q") }, "1 2"},
+		"an excerpt after its plain run":   {func(w *world) { w.report(1, "F", 0); w.excerpt(2, "F", "P"); w.excerpt(3, "G", "P") }, "1"},
+		"an excerpt before its plain run":  {func(w *world) { w.excerpt(1, "F", "P"); w.report(2, "F", 0) }, "1"},
+		"an excerpt of a job's file":       {func(w *world) { w.load(1, "F", "job"); w.excerpt(2, "F", "P") }, "1"},
+		"a job with an excerpt's bytes":    {func(w *world) { w.excerpt(1, "F", "P"); w.load(2, "F", "job") }, "1 2"},
+		"an excerpt of a retracted run":    {func(w *world) { w.retract(1, w.report(1, "F", 0)); w.excerpt(1, "F", "P") }, ""},
+		"a retracted excerpt still ties":   {func(w *world) { w.report(1, "F", 0); w.undo(w.excerpt(2, "F", "P"), 0); w.excerpt(3, "G", "P") }, "1"},
+		"an excerpt joins no earlier acts": {func(w *world) { w.report(1, "F", 0); w.excerpt(2, "G", "P"); w.excerpt(3, "F", "P") }, "1 2"},
 
 		"a retracted file again":            {func(w *world) { w.undo(w.load(1, "F", ""), 0); w.load(1, "F", "") }, ""},
 		"a file again, after its job":       {func(w *world) { w.undo(w.load(1, "F", "job"), 0); w.load(1, "F", "") }, ""},

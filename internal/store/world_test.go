@@ -245,6 +245,8 @@ func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
 	}
 	if c.Kind.States() && rng.IntN(3) == 0 {
 		c.Key = name()
+	} else if !c.Report.IsZero() && rng.IntN(3) == 0 {
+		c.Key = c.Report
 	}
 	c.ByOwnTime = c.Kind == claim.Retract && rng.IntN(3) > 0
 	return c

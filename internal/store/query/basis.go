@@ -99,6 +99,5 @@ func (w *withdrawals) root(seq uint64, names *runNames) (root standing.Root, err
 	}
 	fate, _, fateErr := w.of(&r)
 	void := w.census.Revoked(r.Signer) || w.census.Voided(r.Signer, r.At, r.At)
-	label := standing.Label{Run: c.Run, Report: c.Report}
-	return standing.Root{Finding: r.Finding, At: r.At, Label: label, Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
+	return standing.Root{Finding: r.Finding, At: r.At, Label: c.Label(), Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
 }

@@ -55,7 +55,7 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 	})
 }
 
-// copiedRuns counts the roots beneath b alone whose run a root of a has too, as its run or its report.
+// copiedRuns counts the roots beneath b alone whose run, or the report that is their key, a root of a has too, as its run or its report.
 func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 	var names runNames
 	ofA := map[uint32]bool{}
@@ -63,7 +63,7 @@ func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 		return 0, err
 	}
 	err = v.eachRun(sweep.OnlyB(), &names, func(c *standing.Claim) {
-		if ofA[c.Run] {
+		if ofA[c.Run] || c.Label().ByReport && ofA[c.Report] {
 			copied++
 		}
 	})

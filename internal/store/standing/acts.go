@@ -6,16 +6,16 @@ import (
 )
 
 // Each run and report belongs to one act of observing, which the first claim to have it decides: a run is then an act of its
-// own, and a report belongs to the act of that claim's run. Retracted claims decide too, and voided or revoked ones do not.
-// So a later claim never joins two acts, and a retraction never parts one.
+// own, and a report belongs to the act of that claim's run, or the reverse if its key is its report. Retracted claims
+// decide too, and voided or revoked ones do not. So a later claim never joins two acts, and a retraction never parts one.
 
 // belonging is where a run or a report belongs. An act is known by the number of the run that began it.
 type belonging struct {
 	act       uint32
 	sightedBy int32  // the claim of the lowest id that has it, or None
-	tiedTo    uint32 // the run whose report it is there, or 0
+	tiedTo    uint32 // the name that it is tied to there, or 0
 	tied      int32  // a list of all that are tied to it, and perhaps of some that were
-	// isRun says that some claim has it as a run. Until then no fate depends on its act or its users, which are not kept in order.
+	// isRun says that some label has it among its runs. Until then no fate depends on its act or its users, which are not kept in order.
 	isRun bool
 }
 
@@ -25,13 +25,16 @@ func (r *Reckoning) tie(i int32) {
 		for int(max(label.Run, label.Report)) >= len(r.byNumber) {
 			r.byNumber = append(r.byNumber, run{belonging{0, None, 0, None, false}, None, None, None, None, math.MaxUint64, 0})
 		}
-		if run := &r.byNumber[label.Run]; !run.isRun && run.members != None {
-			r.disturbRun(label.Run)
+		for number := range label.runs {
+			if run := &r.byNumber[number]; !run.isRun && run.members != None {
+				r.disturbRun(number)
+			}
+			r.byNumber[number].isRun = true
 		}
-		r.byNumber[label.Run].isRun = true
-		r.sight(i, label.Run, 0)
-		if label.Report != 0 {
-			r.sight(i, label.Report, label.Run)
+		lead, tied := label.names()
+		r.sight(i, lead, 0)
+		if tied != 0 {
+			r.sight(i, tied, lead)
 		}
 	}
 }
@@ -77,12 +80,16 @@ func (r *Reckoning) tiedTo(number uint32) iter.Seq[uint32] {
 	}
 }
 
-// used yields the act, the run and the report of each of a live claim's roots, with the root's time.
+// used yields the acts, the run and the report of each of a live claim's roots, with the root's time.
 func (r *Reckoning) used(i int32) iter.Seq2[uint32, uint64] {
 	return func(yield func(number uint32, at uint64) bool) {
 		for _, u := range r.basisOf(i).uses {
-			act := r.byNumber[u.Run].act
-			if !yield(u.Run, u.at) || act != u.Run && !yield(act, u.at) || u.Report != 0 && !yield(u.Report, u.at) {
+			for number := range u.runs {
+				if act := r.byNumber[number].act; !yield(number, u.at) || act != number && !yield(act, u.at) {
+					return
+				}
+			}
+			if u.Report != 0 && !u.ByReport && !yield(u.Report, u.at) {
 				return
 			}
 		}

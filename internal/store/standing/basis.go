@@ -21,7 +21,26 @@ type Basis struct {
 }
 
 // Label is an observation's run and its report, if any. They are numbered as in the finding that is being counted.
-type Label struct{ Run, Report uint32 }
+type Label struct {
+	Run, Report uint32
+	// ByReport says that its key is its report. That is then the name of its act, and its run only another.
+	ByReport bool
+}
+
+// names returns the name that begins the label's act, and the one that is tied to that, or 0.
+func (l Label) names() (lead, tied uint32) {
+	if l.ByReport {
+		return l.Report, l.Run
+	}
+	return l.Run, l.Report
+}
+
+// runs yields the names that make the label a copy if they are used.
+func (l Label) runs(yield func(number uint32) bool) {
+	if yield(l.Run) && l.ByReport {
+		yield(l.Report)
+	}
+}
 
 // use is a label, and the earliest At of the roots that have it.
 type use struct {
@@ -126,6 +145,14 @@ func (f *Footing) Add(r Root) (more bool) {
 	return true
 }
 
+// rank orders labels that have the same names.
+func rank(l Label) int {
+	if l.ByReport {
+		return 1
+	}
+	return 0
+}
+
 func (f *Footing) overloaded() bool { return len(f.places) > MostRuns }
 
 // Basis returns the basis of the roots so far. byName orders numbers alike on every node, with 0 first.
@@ -135,7 +162,9 @@ func (f *Footing) Basis(byName func(a, b uint32) int) *Basis {
 	}
 	ties := slices.Clone(f.ties)
 	if slices.ContainsFunc(ties, func(l Label) bool { return l.Report != 0 }) {
-		slices.SortFunc(ties, func(a, b Label) int { return cmp.Or(byName(a.Run, b.Run), byName(a.Report, b.Report)) })
+		slices.SortFunc(ties, func(a, b Label) int {
+			return cmp.Or(byName(a.Run, b.Run), byName(a.Report, b.Report), rank(a)-rank(b))
+		})
 	}
 	if f.needs[runSet{}] > 0 {
 		return &Basis{Fate: Unfounded, ties: ties}

@@ -42,6 +42,9 @@ func (c *Claim) States() bool { return c.Role == Own || c.Role == Borrowed }
 // Observes reports whether the claim is an observation.
 func (c *Claim) Observes() bool { return c.Role == Own && c.Trace == 0 }
 
+// Label returns an observation's.
+func (c *Claim) Label() Label { return Label{c.Run, c.Report, c.Report != 0 && c.Key == c.Report} }
+
 // Precedes reports whether an observation's or derivation's own time is below another time.
 // Only where a parent may have raised its clock past that must it ask.
 func (c *Claim) Precedes(time uint64, ownTime func(*Claim) uint64) bool {

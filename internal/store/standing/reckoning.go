@@ -192,7 +192,8 @@ func (r *Reckoning) basisOf(i int32) *Basis {
 	}
 	c, b := &r.claims[i], &r.lone
 	*b = Basis{Stands, b.ties[:0], b.uses[:0], b.needs[:0], c.At}
-	if label := (Label{c.Run, c.Report}); c.Run != 0 {
+	if c.Run != 0 {
+		label := c.Label()
 		b.ties, b.uses, b.needs, b.newest = append(b.ties, label), append(b.uses, use{label, c.At}), append(b.needs, runSet{1}), 0
 	}
 	return b
@@ -203,7 +204,7 @@ func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
 	c, s, o := &r.claims[i], &r.states[i], r.originOf(i)
 	if c.Trace != 0 {
 		s.basis, o.trace = r.facts.Basis(c, end), o.trace.Join(c.Trace)
-		r.weight += 96 + 8*len(s.basis.ties) + 24*len(s.basis.uses) + 32*len(s.basis.needs)
+		r.weight += 96 + 12*len(s.basis.ties) + 24*len(s.basis.uses) + 32*len(s.basis.needs)
 	}
 	own := r.isOwn(i)
 	switch {

@@ -58,7 +58,8 @@ func (r *Reckoning) lateness(i int32) uint64 {
 	b := r.basisOf(i)
 	at := b.newest
 	for _, u := range b.uses {
-		at = max(at, r.byNumber[r.byNumber[u.Run].act].reported, r.byNumber[cmp.Or(u.Report, u.Run)].reported)
+		lead, _ := u.names()
+		at = max(at, r.byNumber[r.byNumber[lead].act].reported, r.byNumber[cmp.Or(u.Report, u.Run)].reported)
 	}
 	return at
 }

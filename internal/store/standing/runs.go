@@ -10,6 +10,7 @@ import (
 // live claims that runs link to those are then judged again, in the order of their ids.
 //
 // A root uses its act, its run and its report, and is fresh if no other origin has used either of the first two.
+// If its key is its report, that is judged as a run too.
 
 // runs is a Reckoning's runs.
 type runs struct {
@@ -68,15 +69,24 @@ func (r *Reckoning) disturbRun(number uint32) {
 	}
 }
 
-// user returns the first standing user of a run or of its act that is earlier than a claim and of another origin, or None.
-func (r *Reckoning) user(number uint32, i int32) int32 {
-	user := r.userOf(number, i)
-	if act := r.byNumber[number].act; act != number {
-		if other := r.userOf(act, i); other != None && (user == None || r.before(other, user)) {
-			return other
+// user returns the first standing user of a label's runs or of their acts that is earlier than a claim and of another origin, or None.
+func (r *Reckoning) user(label Label, i int32) int32 {
+	user := int32(None)
+	for number := range label.runs {
+		user = r.earlier(user, r.userOf(number, i))
+		if act := r.byNumber[number].act; act != number {
+			user = r.earlier(user, r.userOf(act, i))
 		}
 	}
 	return user
+}
+
+// earlier returns the claim of the lower id. Either may be None.
+func (r *Reckoning) earlier(i, j int32) int32 {
+	if i == None || j != None && r.before(j, i) {
+		return j
+	}
+	return i
 }
 
 func (r *Reckoning) userOf(number uint32, i int32) int32 {
@@ -95,7 +105,7 @@ func (r *Reckoning) unmet(i int32, fn func(need *runSet)) {
 	var fresh runSet
 	b := r.basisOf(i)
 	for place, u := range b.uses {
-		if len(b.needs) > 0 && r.user(u.Run, i) == None {
+		if len(b.needs) > 0 && r.user(u.Label, i) == None {
 			fresh.add(place)
 		}
 	}
@@ -192,7 +202,7 @@ func (r *Reckoning) Original(i int, order Order) (original int, runs []uint32) {
 		if stale[place/64]>>(place%64)&1 == 0 {
 			continue
 		}
-		if user := r.user(u.Run, int32(i)); user == first {
+		if user := r.user(u.Label, int32(i)); user == first {
 			runs = append(runs, u.Run)
 		} else if first == None || r.before(user, first) {
 			first, runs = user, append(runs[:0], u.Run)
