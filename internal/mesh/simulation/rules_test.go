@@ -12,9 +12,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 )
 
-var rulesFlag = flag.Bool("rules", false, "switch off each of the protocol's rules, and see its scenario fail")
+var (
+	rulesFlag = flag.Bool("rules", false, "switch off each of the protocol's rules, and see its scenario fail")
+	traceFlag = flag.Uint64("trace", 0, "the product's trace, which -rules gives to the build with switches")
+)
 
 // rule is one rule of the protocol. Replacing old by off in file, where OFF is true, switches it off.
 type rule struct{ name, scenario, file, old, off string }
@@ -27,6 +31,10 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayOfRules(t, dir), "-o", dir+"/", ".", "..")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
+	}
+	control := exec.Command(filepath.Join(dir, "simulation.test"), "-test.run", "^TestSwitchesChangeNothing", "-trace", fmt.Sprint(controlTrace(t)))
+	if output, err := control.CombinedOutput(); err != nil {
+		t.Fatalf("an edit changes the protocol while its rule is on, so any scenario may fail for that: %v\n%s", err, output)
 	}
 	for _, r := range rules {
 		t.Run(r.name, func(t *testing.T) {
@@ -45,6 +53,21 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 			t.Errorf("Test%s passes without it", r.scenario)
 		})
 	}
+}
+
+func TestSwitchesChangeNothingWhileAllAreOn(t *testing.T) {
+	if *traceFlag == 0 {
+		t.Skip("-rules runs it")
+	}
+	if trace := controlTrace(t); trace != *traceFlag {
+		t.Errorf("the trace is %x, and the product's is %x", trace, *traceFlag)
+	}
+}
+
+func controlTrace(t *testing.T) uint64 {
+	w := running(t, setup{nodes: 21, rate: 20, seed: 1})
+	w.randomFaults(time.Minute)
+	return w.trace
 }
 
 func TestEachRuleMatchesTheSource(t *testing.T) {
