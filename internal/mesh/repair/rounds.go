@@ -196,6 +196,5 @@ func (r *Rounds) watchForHeal(healing bool) {
 	}
 	if stale > 1 && 4*stale >= t.Roster().Len() {
 		r.repair.seek()
-		r.repair.search.large = !r.repair.options.NoTree
 	}
 }
