@@ -1,6 +1,6 @@
 # 517. After a heal, the healed nodes can crowd a slow one with comparisons
 
-**Open.** The first of its two causes is mended. The fix for the second was taken out, since it caused [bug 712](712-small-backlogs-queue-for-turns.md).
+The first of its two causes was mended first. The first fix for the second was taken out, since it caused [bug 712](712-small-backlogs-queue-for-turns.md).
 
 Found by a model, when a draft of the fix for [bug 503](503-backlog-on-a-one-way-link.md) shifted the simulation's random draws and `TestNodesThatHaveHealedWaitForASlowOnesLiveClaims` failed on seed 2.
 It is older than that: without the draft it fails on seeds 9 and 10 of the first ten, with 1.0 and 2.5 MB of requests against a limit of 0.58. With the draft, seed 6 had not agreed after 60 s.
@@ -16,7 +16,7 @@ A second cause showed once that was mended. When the slow node had finished, eac
 
 **Tried and taken out.** A backlog of over 64 claims needed a turn if its comparison had taken 0.5 s. That time does not show whose fault the delay is, so nodes on narrow lines of their own queued at an idle peer.
 It is the second change in the table. What is left is the first alone: seed 32 has not agreed after 60 s.
-A fix would need the peer to say that it is itself the bottleneck. That has not been tried.
+A fix would need the peer to say that it is itself the bottleneck.
 
 | In the simulation | Seeds | Too many requests | Not agreed in 60 s | Usual time to agree |
 | --- | --- | --- | --- | --- |
@@ -27,8 +27,10 @@ A fix would need the peer to say that it is itself the bottleneck. That has not 
 
 A turn for every backlog of over 64, 512 or 1,024 claims did as well on twelve seeds. We did not keep that, since it would hold up the small backlogs of quick peers too.
 
-**Test.** `TestASlowNodeIsNotCrowdedWithComparisons` fails without the first change. `test/open/long/517-healed-nodes-crowd-a-slow-one.py` shows what is still open.
+**Test.** `TestASlowNodeIsNotCrowdedWithComparisons` fails without the first change.
 `TestASlowNodeIsNotCrowdedForItsOwnClaims`, which needed both changes, went with the second.
 With both, the older scenarios failed on only five seeds of eight when the rule that spares a busy peer was switched off. So that rule now has its own, `TestABusyPeerIsSparedAnExpensiveComparison`: 30 KB of requests with it, and 328 without, on each of six seeds.
 
 **Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds.
+
+**Fixed** that way: a peer whose store takes 200 ms over a job says so, and small backlogs then take turns at it. `TestSmallBacklogsTakeTurnsAtASlowPeer` fails without that. [On 60 seeds](the-simulation-on-any-seed.md) the lab agreed within 48 s.
