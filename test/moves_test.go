@@ -4,13 +4,16 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // readdress gives a stopped node another peer address.
@@ -77,5 +80,27 @@ func TestANodeThatCannotDialItselfIsCoveredAtItsOldAddress(t *testing.T) {
 			l.Start(node)
 			awaitWhole(l)
 		}
+	})
+}
+
+// The folder is on the same mounting as before, and is no fresh copy. But the process that it remembers is not its own last one.
+func TestAnUpgradeDoesNotRuleOutTheOriginalOfACopy(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 4, Binary: lab.ReleasedBinary(t)})
+		awaitWhole(l)
+		copied := cloneRunning(t, l, 0, true)
+		l.Split(0)
+		alone := agentOf(t, l, 0, 0).publishAs(httpapi.Local, observation("libfoo"))
+		l.Start(copied)
+		l.AwaitReady(copied)
+		l.Kill(copied)
+		l.Binary = lab.Binary(t)
+		l.Start(copied)
+		l.AwaitReady(copied)
+		time.Sleep(coverageExpires)
+		reply := agentOf(t, l, copied, 0).call(http.StatusNotFound, http.MethodGet, "/v1/claims/"+alone.ID, nil, nil)
+		same(t, "what the 404 covers", reply.Header.Get("Echomem-Connected"), "3/4")
 	})
 }
