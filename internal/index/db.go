@@ -83,6 +83,9 @@ func (g geometry) young() geometry {
 
 // DB is a set of tables and columns that are committed together.
 type DB struct {
+	// KeepFree returns how much of the disk routine merges must leave alone. It may be set before the first commit.
+	KeepFree func() int64
+
 	fs       disk.FS
 	dir      string
 	geometry geometry
@@ -127,6 +130,7 @@ func Open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec) (*DB
 func open(fs disk.FS, dir string, tables []TableSpec, columns []ColumnSpec, g geometry) (*DB, error) {
 	tables = append(slices.Clip(tables), TableSpec{Name: Carried})
 	db := &DB{fs: fs, dir: dir, geometry: g, specs: tables, cache: new(cache), files: map[uint64]*file{}, committed: make([]columnState, len(columns))}
+	db.KeepFree = func() int64 { return 0 }
 	db.open, db.close = context.WithCancel(context.Background())
 	for i, spec := range tables {
 		db.tables = append(db.tables, Table{db: db, number: i, spec: &spec, active: newMemtable(1)})

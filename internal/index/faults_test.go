@@ -208,3 +208,23 @@ func TestReadsBesideCommitsAndMerges(t *testing.T) {
 	}
 	must(t, db.Close())
 }
+
+func TestMergesLeaveTheRoomThatIsKeptFree(t *testing.T) {
+	fs, live, rng := disktest.New(), newModel(), rand.New(rand.NewPCG(1, 1))
+	fs.SetCapacity(1 << 30)
+	db := openTest(t, fs)
+	runsAfter := func(commits int, keepFree int64) (most int) {
+		db.KeepFree = func() int64 { return keepFree }
+		live.commitRounds(t, rng, db, commits, 20)
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		for _, table := range db.version().tables {
+			most = max(most, len(table.runs))
+		}
+		return most
+	}
+	if without, with := runsAfter(10, 1<<30), runsAfter(1, 0); without != 10 || with >= 10 {
+		t.Errorf("a table has %d runs with no room to spare, and then %d with room", without, with)
+	}
+	must(t, db.Close())
+}

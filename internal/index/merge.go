@@ -42,6 +42,8 @@ type merge struct {
 	// A Sieve's merge leaves out what is dead, which takes about deadBytes.
 	sift      Sifter
 	deadBytes int64
+	// keepFree is room that it may not take. A merge's inputs can stay on the disk, in files that other runs share.
+	keepFree int64
 }
 
 // startMerges starts the lanes that have work. Commits and merges call it; an
@@ -76,6 +78,7 @@ func (db *DB) AwaitMerges(ctx context.Context) error {
 func (db *DB) runLane(l lane, m *merge) {
 	var err error
 	for m != nil && err == nil {
+		m.keepFree = db.KeepFree()
 		err = db.merge(db.open, m)
 		if m = nil; err == nil && l == smallLane {
 			db.mu.Lock()
@@ -192,7 +195,7 @@ func (db *DB) writeMerged(ctx context.Context, m *merge) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if free/2 < uint64(totalSize(m.runs)-m.deadBytes) {
+	if size := totalSize(m.runs) - m.deadBytes; free < uint64(size+max(size, m.keepFree)) {
 		return nil, syscall.ENOSPC
 	}
 	cursors := make([]cursor, len(m.runs))

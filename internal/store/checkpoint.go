@@ -41,7 +41,7 @@ func (w *writer) freeze(folded, logSerial uint64) (commit func() error, err erro
 	w.generation = w.compactor.EndGeneration(w.generation)
 	meta, err := binary.Append(nil, binary.BigEndian, head{indexVersion, tally.Version, w.ledger.Tip().Extent, folded, w.generation, logSerial})
 	w.ledger.KeepBriefs(folded)
-	w.unflushed.Store(0)
+	w.frozen.Add(w.unflushed.Swap(0))
 	w.uncovered.Store(0)
 	return w.db.Freeze(append(meta, w.tally.Meta()...)), err
 }
@@ -162,6 +162,7 @@ func (c *checkpoints) takeLocked() error {
 		err = c.health.judgeWrite(commit())
 	}
 	if err == nil {
+		c.writer.frozen.Store(0)
 		c.committed.Store(folded)
 		err = c.logDrop()
 	}

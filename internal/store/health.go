@@ -72,9 +72,11 @@ type health struct {
 	lostFlush atomic.Pointer[error]
 	wantProbe chan struct{}
 
-	logBytes  func() int64
-	reserving sync.Mutex
-	reserved  atomic.Int64 // bytes
+	logBytes func() int64
+	// indexBytes returns the index's size on the disk, and about what its next commits will add.
+	indexBytes func() (written, owed int64)
+	reserving  sync.Mutex
+	reserved   atomic.Int64 // bytes
 	// crowded is set while the disk has too little room for publishes. It changes under crowding.
 	crowded  atomic.Bool
 	crowding sync.Mutex
@@ -82,8 +84,11 @@ type health struct {
 	probing sync.Mutex
 }
 
-func newHealth(o Options, changed func(), logBytes func() int64) *health {
-	return &health{fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, logBytes: logBytes, failed: make(chan struct{}), wantProbe: make(chan struct{}, 1)}
+func newHealth(o Options, changed func(), logBytes func() int64, indexBytes func() (written, owed int64)) *health {
+	return &health{
+		fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, logBytes: logBytes, indexBytes: indexBytes,
+		failed: make(chan struct{}), wantProbe: make(chan struct{}, 1),
+	}
 }
 
 func (h *health) err() error {

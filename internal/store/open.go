@@ -174,12 +174,13 @@ func (s *Store) assemble() error {
 	if err != nil {
 		return err
 	}
-	s.health = newHealth(*o, s.changes.signal, func() int64 { return s.log.Bytes() + s.poolLog.Bytes() })
+	s.health = newHealth(*o, s.changes.signal, func() int64 { return s.log.Bytes() + s.poolLog.Bytes() }, s.indexBytes)
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
 		generation: h.Generation, leaveOut: s.leaveOut, receipts: s.receipts,
 	}
+	s.db.KeepFree = s.health.headroom
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
 		return err
 	}

@@ -16,13 +16,16 @@ import (
 // fills. It then takes no claims until it has the reserve back, so the room serves
 // for the records that end the trouble, and for collecting.
 //
-// It refuses its own node's publishes while there is still about as much room again, and goes on taking its peers' claims.
+// It refuses its own node's publishes while it still has headroom, and goes on taking its peers' claims.
 // So a lab whose disks fill together stays in step, and answers reads.
 const (
 	reserveName = "reserve"
 	// The reserve grows in pieces, by one for each so many of log. The list of dropped records takes less than that.
 	reserveBytes, logPerReserve = 2 << 20, 128
 	leastReserved               = 1 << 20 // bytes of log
+
+	// mostInFlight is more than the claims that a lab has accepted and a node in step has yet to take, with their index.
+	mostInFlight = 64 << 20
 
 	// crowdedName is an empty file that exists while the store is crowded, so that a restart does not hide that.
 	crowdedName = "crowded"
@@ -37,9 +40,17 @@ const (
 // Full reports whether the disk has no room for publishes. It never waits.
 func (s *Store) Full() bool { return s.health.crowded.Load() || s.Unwritable() == ErrFull }
 
+// headroom is the room that neither publishes nor the index's routine merges may take. It is for the index that is still in memory,
+// for claims that peers have accepted, and for those that they will accept since their indexes, merged at other moments, are smaller.
+func (h *health) headroom() int64 {
+	written, owed := h.indexBytes()
+	index := written + owed
+	return h.reserveWanted() + probeBytes + owed + min((h.logBytes()+index)/4, mostInFlight) + index/20
+}
+
 // measureRoom reports whether the disk is crowded.
 func (h *health) measureRoom() (crowded bool) {
-	crowded = h.hasUnder(h.reserveWanted() + probeBytes)
+	crowded = h.hasUnder(h.headroom())
 	if crowded != h.crowded.Load() {
 		h.setCrowded(crowded)
 	}
@@ -142,4 +153,8 @@ func (h *health) tryDisk() error {
 		return err
 	}
 	return errors.Join(h.keepReserve(), h.fs.Remove(path))
+}
+
+func (s *Store) indexBytes() (written, owed int64) {
+	return s.db.DiskBytes(), s.writer.unflushed.Load() + s.writer.frozen.Load()
 }

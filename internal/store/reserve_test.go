@@ -1,6 +1,8 @@
 package store
 
 import (
+	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"syscall"
 	"testing"
@@ -78,4 +80,28 @@ func TestAStoreIsFullAfterARestartOnlyIfItWasBefore(t *testing.T) {
 	w.equal("Full, with room", fullAfterRestart(), false)
 	fs.SetCapacity(fs.Used() + 3<<20)
 	w.equal("Full, having refused nothing since", fullAfterRestart(), false)
+}
+
+// The subjects are long, so that the index outgrows the log.
+func TestAStoreThatRefusesPublishesHasRoomForItsIndexAndItsPeersBatches(t *testing.T) {
+	for _, mib := range []int64{24, 32, 40} {
+		w, fs := newWorld(t, 1, 5), disktest.New()
+		s := w.tightStore(fs, mib<<20)
+		take := func(o IngestOptions) error {
+			batch := w.loners(0, 0)
+			for range 1000 {
+				subject := make([]byte, 300)
+				_, _ = rand.Read(subject) // it never fails
+				batch = append(batch, w.observe(0, hex.EncodeToString(subject)))
+			}
+			_, err := s.Ingest(blocksOf(batch...), o)
+			return err
+		}
+		var err error
+		for err == nil {
+			err = take(IngestOptions{SignedHere: true})
+		}
+		w.equal("the refusal", err, ErrFull)
+		must(t, errors.Join(take(IngestOptions{}), take(IngestOptions{}), s.checkpoints.take(), s.db.AwaitMerges(t.Context()), s.Unwritable()))
+	}
 }

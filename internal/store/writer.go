@@ -45,6 +45,8 @@ type writer struct {
 	replaying atomic.Bool
 	// What has gathered since the last freeze: the index's memory, and the bytes of log that no checkpoint covers.
 	unflushed, uncovered atomic.Int64
+	// frozen is what was unflushed at each freeze since the last commit.
+	frozen atomic.Int64
 }
 
 func (w *writer) lock() {
