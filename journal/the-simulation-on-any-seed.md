@@ -21,7 +21,7 @@ Shares are of the test's limit, on the worst of 20 to 100 seeds.
 
 | Test | Cause | Fix | Before | After |
 | --- | --- | --- | --- | --- |
-| Three of overload | [The window](the-size-of-the-window.md) was too large. | A smaller one | 144% | 88% |
+| Three of overload | [The window](the-size-of-the-window.md) was too large. | A smaller one | 144%, on 4 seeds of 28 | 136%, on 1 of 100 |
 | `ATenthOfTheNodesFail` | One seed in eleven loses both roots. | Four, below | 165% | 86%, with both lost on every seed |
 | `ManySlowNodes` | Heartbeats fell between the stalls of a slow disk, so its children took 3 to 13 s to leave. | `Stuck` outlasts the stall. | 207% | 38% |
 | `ALongHeal`, `AnOverloadDuringASplit`, `NoNodeServesMany`, `AHealGoesOn` | One node served two. The seeker had spent its 0.8 s on the scraps of peers that had just begun, or a dial into the split still kept it from the one free peer. | It holds out for a turn, and dials afresh. | Over 100% | 88 to 97% |
@@ -30,7 +30,7 @@ Shares are of the test's limit, on the worst of 20 to 100 seeds.
 | `ConfirmsShareAFlush` | A link's two Confirms left together. | The second waits half the usual answer, up to 4 ms. | 102% | 83% |
 | `AFirstStart` | News waited 175 ms at each of six or seven hops. | 125 ms | Over 100% | 82%, and its frames rose from 80 to 92% |
 | `WatermarksAreYoung` | An inner node held a child's watermarks for 250 ms. | 190 ms | 99% | 85% |
-| `TenTimesItsCapacity` | News of the onset waited for a wave. | [It goes at once.](the-size-of-the-window.md#the-onset-and-the-end) | 127% | 90% |
+| `TenTimesItsCapacity` | News of the onset waited for a wave. | [It goes at once.](the-size-of-the-window.md#the-onset-and-the-end) | 127% | 99% |
 | `ANodeAmongFrozenPeers` | Open repair links escaped the bound on dials. | They count. | 121% | Passes |
 | `ALargeLabTakesTurns` | The two roots lengthened their waves at different seconds. | The rate slides. | 1 seed in 76 | Passes |
 
@@ -70,4 +70,5 @@ Six switched rules also passed their scenarios by luck. Each now has a direct te
 **We wanted the whole simulation on 30 fresh seeds, and the flow and heal scenarios on 100. That has not been run:** a seed takes 7 minutes of processor, and the machine was full.
 All but the test of 1,000 nodes passed on seeds 1 to 6 just before the last change, and on 301 and 302 before the last two. The figures above come from sweeps of single tests, each made as its fix went in.
 
-The least slack is now in `ALongHeal` (97%), `ALongOverload` (93%) and `AFirstStart` (92%). Sweep those first.
+At the end, the scenarios of heals and splits passed on about 20 seeds, and ten variants with unused draws failed neither of the two tests. Four tests of overload ran on 100 fresh seeds, and one run failed ([818](818-overload-tests-fail-on-some-seeds.md)).
+The least slack beside that is in `TenTimesItsCapacity` (99%), `ALongHeal` (97%) and `AFirstStart` (92%).
