@@ -1,4 +1,4 @@
-# 1341. Damage leaves an expired claim pending for good (open)
+# 1341. Damage leaves an expired claim pending for good
 
 Found by a second model that [read the changed tests](tests-changed-with-their-rules.md), and ran `TestExpiryThroughDamagedLogs`. That needs `-long`, and CI does not run it.
 
@@ -13,6 +13,28 @@ One run each. A rebuild puts a record whose parent is missing in the pool, as a 
 No claim is lost and no count changes. `pending purge` ends it, but takes true pending claims too.
 
 That entry names this as a cost. But it is not one of two histories that look the same: the rebuild knows that the claim was accepted here, and so is nobody's last copy of a pending one.
-So the checker's rule stays, and the test fails until this is fixed. The case in test/open takes seconds, and passes on 1a5a7f9.
+So the checker's rule stays.
 
-Not tried: to mark such a copy, have a cut discard it once it is old, and keep it out of handovers. The mark must outlast a restart, and 1a5a7f9 takes any stamp in the pool's log but 0 for a claim that stays for good.
+## The fix
+
+The log is the mark: a rebuild never rewrites it, so a copy in the pool that the log has too was accepted here. Such a *stranded* record leaves the pool once it is
+before the horizon and the disk is no longer lost, which means that the node has been in sync with a sound one and the ancestor did not come. That is checked at each cut, and before a drain.
+
+Nothing is deleted. The record stays in the log, and the file `stranded` lists the ancestors that it lacks. If a cut finds one of them held, as after a restore or an absent
+node's return, the log's left-out records are tried again. 0.3.0 ignores that file.
+
+| Other option | What is against it |
+| --- | --- |
+| A stamp in the pool's log | 0.3.0 takes any stamp but 0 for a claim that stays for good. |
+| A file of the ids, written by the rebuild | It must be durable before each checkpoint of the replay, and misses what 0.3.0 stranded. |
+| Discard every old copy | That is 913. |
+| Leave the pool by age alone | A claim that the policy keeps is old too, and its ancestor may be a sync away. |
+
+Only the chosen one was built. It costs one read of the whole log in each run of a node that starts with a copy in its pool which is or becomes old, and a drain waits for that. We did not time it on a large store.
+
+## What is left
+
+- A drain does not hand over what has left the pool, as in 0.3.0. That matters only if a node that is away has the last copy of the ancestor, and this one the last of its descendant.
+- A node that is drained while its disk is still lost hands the records over as copies, and its peers cannot tell. A stranded retraction stays pending, as in 0.3.0.
+
+`TestWhatDamageStrandedLeavesThePoolWhenItIsOld` takes the place of the case in test/open, and of `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged`, which held the bug as a rule.

@@ -32,8 +32,8 @@ A drain used to leave old copies out, which could lose the last one. It now hand
 
 ## Cost
 
-A holder that slept through a claim's whole life answers 202 for it until a purge, if the parent has expired too. So does a node for a record that damage has left without its expired
-parent. The pool's budget bounds both. A wiped node fetches such a copy back as its own, since it may be the last.
+A holder that slept through a claim's whole life answers 202 for it until a purge, if the parent has expired too. The pool's budget bounds that. (A record that damage has left without its expired
+parent did too, [until that was fixed](1341-damage-leaves-an-expired-claim-pending.md).) A wiped node fetches such a copy back as its own, since it may be the last.
 
 ## Tests
 

@@ -7,7 +7,7 @@ It ran only what is said to have been run. **No seed was changed. Three checks a
 
 | Test | What it had lost | Now |
 | --- | --- | --- |
-| `TestExpiryThroughDamagedLogs` | It ran only on the product, whose feeds now hide the needless returns that it exists to find | It runs on both builds. No return was needless, but both fail on another check: [1341](1341-damage-leaves-an-expired-claim-pending.md). |
+| `TestExpiryThroughDamagedLogs` | It ran only on the product, whose feeds now hide the needless returns that it exists to find | It runs on both builds. No return was needless, but both failed on another check, since fixed: [1341](1341-damage-leaves-an-expired-claim-pending.md). |
 | `TestExpiryThroughSplits` | It ran only on the build that shows returns. So the product's own feed, which could pass over too much, met no split. | It runs on both, and both passed |
 | `TestACutLeavesThePoolAlone` | It no longer asked what becomes of the copy of a waiting claim's child | It wants that gone at the next cut |
 
@@ -17,7 +17,7 @@ It ran only what is said to have been run. **No seed was changed. Three checks a
 | --- | --- |
 | `TestNoPublishWaitsLongWhileOthersAreRefused` | A refusal must come as soon as before. A batch that is let in now has no limit, since it goes at the lab's pace. The old check passes on 15 seeds of 16. On seed 8 the batch is let in and takes 174 s, in a lab that stores about 10 claims a second. |
 | `TestALargeBatchIsStoredOnlyAsFastAsTheLabKeepsUp` | Its limit of 40 s for a lab that stays behind went with that rule. The other limits are the same. |
-| `TestADrainPassesOnAnOldCopyAsACopy`, and the store's tests of old copies | They are turned round, and as exact. `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged` now holds 1341's answer, and must be turned back with its fix. |
+| `TestADrainPassesOnAnOldCopyAsACopy`, and the store's tests of old copies | They are turned round, and as exact. `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged` held 1341's answer, and went with its fix. |
 | The tests of the undo, of a crash's twins, and of guesses at secrets | They went with their code. Only their names were read, but for the undo's power cut, which lives on with the same world and a wider choice of moments. |
 
 ## As strict

@@ -153,7 +153,6 @@ func TestExpiryWithinTheGrace(t *testing.T) {
 }
 
 // A power cut soon after a disk is put back leaves such empty files. The rebuild then finds dropped claims whose parents have gone.
-// It fails for now, on one check: journal/1341-damage-leaves-an-expired-claim-pending.md.
 func TestExpiryThroughDamagedLogs(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")

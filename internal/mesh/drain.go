@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	drainHosts = 2
 	// betweenDrains is how long a node is still leaving after a drain has failed, since its caller may be about to ask again.
 	betweenDrains = 2 * time.Second
+	// saveWait is how long a drain waits for a save of the state, which a disk may refuse.
+	saveWait = 2 * time.Second
 )
 
 const (
@@ -47,6 +50,11 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 	if err := m.checkHolders(); err != nil {
 		return nil, err
 	}
+	// A peer could not tell a stranded record from a pending claim. The store hears that its loss is made up for with the next save.
+	for began := time.Now(); m.store.Lost() && !m.Status().Lost && time.Since(began) < saveWait && ctx.Err() == nil; {
+		_ = pause.For(ctx, 10*time.Millisecond)
+	}
+	m.store.ExpireStranded(ctx)
 	if m.store.LeftOut() > 0 {
 		return nil, errors.New("its log has claims that descend from a damaged one, and are not in the pending pool; " +
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")

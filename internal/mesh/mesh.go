@@ -38,6 +38,7 @@ type Store interface {
 	SetLost(bool)
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
+	ExpireStranded(ctx context.Context)
 	Flushed() uint64
 	Stamp(position uint64) (uint64, error)
 	Renumbered(position, stamp uint64) (now uint64, found bool)

@@ -56,6 +56,7 @@ func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logge
 	}
 	c.spared.Store(new(awaitedIn(s.Note())))
 	s.SetExpired(c.expired)
+	s.SetLapsed(c.lapsed)
 	return c
 }
 

@@ -10,12 +10,18 @@ import (
 // that is left of a claim that is still pending. Nothing tells the two apart, but the policy gives both one answer, so it is asked now.
 // In any doubt the claim is accepted, and the next cut judges it.
 func (c *Collector) expired(w *pool.Waiting, parents []uint64, clock uint64) bool {
-	cut, policy := c.Cut(), c.policy()
-	if cut.Policy != policy.Issued || !c.lapsesAt(cut)(clock) || c.spared.Load().Covers(store.Prefix(w.ID[:])) {
+	policy := c.policy()
+	if !c.lapsed(clock) || c.spared.Load().Covers(store.Prefix(w.ID[:])) {
 		return false
 	}
 	kept, err := c.wouldKeep(&w.Claim, parents, int(policy.KeepCount))
 	return !kept && err == nil
+}
+
+// lapsed reports whether a clock is before the horizon of a cut that the latest policy made, while no restore runs.
+func (c *Collector) lapsed(clock uint64) bool {
+	cut := c.Cut()
+	return cut.Policy == c.policy().Issued && c.lapsesAt(cut)(clock)
 }
 
 // wouldKeep reports whether a marking might keep an old claim that nothing cites, whose parents are held.

@@ -328,24 +328,6 @@ func TestAFindingThatWasReadDoesNotKeepItsMomentInMemory(t *testing.T) {
 	eventually(t, func() bool { runtime.GC(); return then.Value() == nil })
 }
 
-// Its agent was told that it is stored, not that it is pending, and its parent will never come again.
-func TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged(t *testing.T) {
-	w, fs := newWorld(t, 1, 4), disktest.New()
-	s, root := w.open(fs), w.observe(0, "x")
-	ingest(t, s, root, w.relay(0, root))
-	must(t, errors.Join(s.Close(), removeIndex(s.options), fs.FlipBit(fs.Files("data/" + logDir)[0], 8*100)))
-	must(t, w.open(fs).Close())
-	s = w.open(fs)
-	w.equal("pending after the damage", s.Stats().Pending, uint64(1))
-	sweep := sweepTo(w.now(), 2)
-	ingest(t, s, w.observe(1, "y"))
-	collect(t, s, sweep)
-	w.equal("pending after a collection", s.Stats().Pending, uint64(1))
-	_, err := s.PurgePending("")
-	must(t, errors.Join(err, s.Close()))
-	w.equal("pending after a restart", w.open(fs).Stats().Pending, uint64(0))
-}
-
 func TestAnOrphanThatComesAfterTheMarkingKeepsItsParent(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	s, held, absent := w.open(disktest.New()), w.observe(1, "held"), w.observe(1, "absent")

@@ -23,6 +23,7 @@ type (
 // PrepareDrop is compact's Prepare.
 func (s *Store) PrepareDrop(ctx context.Context, doomed *seqset.Set, old func(clock uint64) bool, spare Spare) (*Drop, error) {
 	s.options.Widen()
+	signal(s.stranded.wanted)
 	return s.compactor.Prepare(ctx, doomed, old, spare)
 }
 
@@ -41,6 +42,7 @@ func (s *Store) SetNote(note []byte) error { return cmp.Or(s.compactor.SetNote(n
 
 // Settle makes the last Commit of a Drop durable. A disk that cannot be written gives an error, and the store does it once it can.
 func (s *Store) Settle() error {
+	defer signal(s.stranded.wanted)
 	c := s.checkpoints
 	c.mu.Lock()
 	defer c.mu.Unlock()

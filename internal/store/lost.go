@@ -11,6 +11,7 @@ func (s *Store) SetLost(lost bool) {
 	}
 	s.receipts.update(func(r *receipt) { r.Lost = bit(lost) })
 	s.receipts.flush()
+	signal(s.stranded.wanted)
 }
 
 // lossAtOpen returns the receipt's Lost and Orphaned for a log that has been replayed.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
@@ -42,6 +44,7 @@ func Open(o Options) (*Store, error) {
 		return nil, err
 	}
 	s.openArrivals()
+	s.stranded.known = s.Waiting() == 0
 	s.health.recallCrowded()
 	if unflushed != nil {
 		_ = s.health.judgeWrite(fmt.Errorf("%w: %w", blocklog.ErrSync, unflushed)) // Sync has the outcome
@@ -64,6 +67,7 @@ func Open(o Options) (*Store, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
+	s.workers.Go(func() { s.work(ctx, s.stranded.wanted, func() error { s.ExpireStranded(ctx); return nil }) })
 	s.workers.Go(func() { s.scrub(ctx) })
 	s.workers.Go(func() { s.health.watchRoom(ctx) })
 	s.workers.Go(func() { s.keepArrivals(ctx) })
@@ -108,6 +112,7 @@ func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.
 
 func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
 	s := &Store{options: o, upgrade: u, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+	s.stranded.busy, s.stranded.wanted = semaphore.NewWeighted(1), make(chan struct{}, 1)
 	s.pulled, s.receipts = s.Stream(), readReceipts(&o)
 	defer func() {
 		if err != nil {

@@ -90,7 +90,8 @@ type Store struct {
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
 	// marking is held while leftOut and its file change together.
-	marking sync.Mutex
+	marking  sync.Mutex
+	stranded stranded
 	// passedOver is set if the replay lost claims to damage.
 	passedOver bool
 

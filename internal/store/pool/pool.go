@@ -215,6 +215,18 @@ func (p *Pool) Drop(origin string) int {
 	return p.drop(func(e *entry) bool { return origin == "" || p.accounts[e.account].origin == origin })
 }
 
+// Discard is Drop for the blocks with some ids.
+func (p *Pool) Discard(ids map[claim.ID]bool) {
+	keys := make(map[poolKey]bool, len(ids))
+	for id := range ids {
+		keys[p.key(&id)] = true
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.shrink()
+	p.drop(func(e *entry) bool { return keys[e.key] })
+}
+
 // Size is how much waits.
 type Size struct {
 	Blocks          int

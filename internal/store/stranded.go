@@ -1,0 +1,172 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+)
+
+// A record is stranded if it was accepted here, and a rebuild has put it in the pool since damage took an ancestor. The log still has
+// it, which tells it from a copy of a pending claim. It leaves the pool once it is old and the loss has been made up for without
+// that ancestor, which has then expired. It stays in the log, and is left out like any other if the ancestor comes after all.
+//
+// Invariant: strandedFile lists the missing ancestors from before such a record leaves the pool until leftOutFile stands for it.
+const strandedFile = "stranded"
+
+type stranded struct {
+	lapsed atomic.Pointer[func(clock uint64) bool]
+	wanted chan struct{}
+	busy   *semaphore.Weighted // guards the rest
+	// ids is those in the pool, if known. Only a replay adds any.
+	ids   map[claim.ID]bool
+	known bool
+}
+
+// SetLapsed says which clocks are too old for a stranded record to wait in the pool.
+func (s *Store) SetLapsed(fn func(clock uint64) bool) {
+	s.stranded.lapsed.Store(&fn)
+	signal(s.stranded.wanted)
+}
+
+// ExpireStranded takes the old stranded records out of the pool, which the store also does unasked at each cut. What fails is tried again then.
+func (s *Store) ExpireStranded(ctx context.Context) {
+	if s.stranded.busy.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer s.stranded.busy.Release(1)
+	err := errors.Join(s.shedStranded(ctx), s.recallStranded())
+	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnwritable) {
+		s.options.Log.Warn("old claims that descend from a damaged one are still pending", "cause", err)
+	}
+}
+
+func (s *Store) shedStranded(ctx context.Context) error {
+	lapsed := s.stranded.lapsed.Load()
+	if lapsed == nil || s.Lost() {
+		return nil
+	}
+	if err := s.findStranded(ctx, *lapsed); err != nil || len(s.stranded.ids) == 0 {
+		return err
+	}
+	s.custody.Lock()
+	defer s.custody.Unlock()
+	old, waiting, parents := map[claim.ID]bool{}, map[claim.ID]bool{}, []claim.ID(nil)
+	err := s.eachOrphan(func(w *pool.Waiting) error {
+		if !w.Mere() || !s.stranded.ids[w.ID] {
+			return nil
+		}
+		waiting[w.ID] = true
+		if !(*lapsed)(w.ID.Clock()) {
+			return nil
+		}
+		return s.readLedger(func(accepted ledger.Reader) error {
+			missing, err := accepted.Missing(w.Claim.Parents)
+			if len(missing) > 0 { // or it is about to be released
+				old[w.ID], parents = true, append(parents, missing...)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	if s.stranded.ids = waiting; len(old) == 0 {
+		return nil
+	}
+	earlier, err := s.strandedAncestors()
+	if err == nil {
+		err = s.setStrandedAncestors(append(earlier, slices.DeleteFunc(parents, func(id claim.ID) bool { return old[id] })...))
+	}
+	if err == nil {
+		err = s.writer.turn(func(*writer) error { s.pool.Discard(old); return nil })
+	}
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(s.stranded.ids, func(id claim.ID, _ bool) bool { return old[id] })
+	s.changes.signal()
+	return errors.Join(s.compactPool(ctx), s.checkpoints.take()) // or a replay would put them back
+}
+
+// findStranded reads the whole log, once, when the pool first has a mere copy that is old.
+func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool) error {
+	if s.stranded.known {
+		return nil
+	}
+	copies, err := s.mereCopies()
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id claim.ID) bool { return lapsed(id.Clock()) }) {
+		s.stranded.known = err == nil && len(copies) == 0
+		return err
+	}
+	found := map[claim.ID]bool{}
+	err = s.scanRecords(s.log, 0, func(string, blocklog.Position) {}, func(r blocklog.Record) error {
+		_, id, err := claim.DecodeInPlace(r.Payload)
+		if copies[id] {
+			found[id] = true
+		}
+		return errors.Join(err, ctx.Err())
+	})
+	s.stranded.ids, s.stranded.known = found, err == nil
+	return err
+}
+
+func (s *Store) mereCopies() (map[claim.ID]bool, error) {
+	_, mere, err := s.PendingIDs()
+	copies := make(map[claim.ID]bool, len(mere))
+	for _, id := range mere {
+		copies[id] = true
+	}
+	return copies, err
+}
+
+// recallStranded has TakeLeftOut try the records that have left the pool, if an ancestor is back.
+func (s *Store) recallStranded() error {
+	ancestors, err := s.strandedAncestors()
+	if err != nil || len(ancestors) == 0 {
+		return err
+	}
+	var missing []claim.ID
+	err = s.readLedger(func(accepted ledger.Reader) (err error) { missing, err = accepted.Missing(ancestors); return err })
+	if err != nil || len(missing) == len(ancestors) {
+		return err
+	}
+	if err := errors.Join(s.Sync(), s.leaveOut()); err != nil {
+		return err
+	}
+	return s.setStrandedAncestors(missing)
+}
+
+func (s *Store) strandedPath() string { return filepath.Join(s.options.Dir, strandedFile) }
+
+func (s *Store) strandedAncestors() (ids []claim.ID, err error) {
+	content, err := disk.ReadFile(s.options.FS, s.strandedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for ; len(content) >= claim.IDSize; content = content[claim.IDSize:] {
+		ids = append(ids, claim.ID(content))
+	}
+	return ids, err
+}
+
+func (s *Store) setStrandedAncestors(ids []claim.ID) error {
+	slices.SortFunc(ids, claim.ID.Compare)
+	var content bytes.Buffer
+	for _, id := range slices.Compact(ids) {
+		content.Write(id[:])
+	}
+	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.strandedPath(), content.Bytes()))
+}
