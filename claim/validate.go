@@ -111,8 +111,8 @@ func (c *Claim) validateVersion6() error {
 		return fieldErrorf("method", tooLong, len(c.Method), MaxMethod)
 	case c.BuiltAt != 0 && c.Kind != Observe:
 		return fieldErrorf("built_at", observationsOnly)
-	case c.BuiltAt > MaxAt:
-		return fieldErrorf("built_at", "must lie between 1970 and 9999")
+	case c.BuiltAt > c.At:
+		return fieldErrorf("built_at", "must not be later than at, since the code was there to be tested")
 	case c.SameAs == "":
 		return nil
 	case c.Kind != Observe:

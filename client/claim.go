@@ -58,6 +58,7 @@ type Request struct {
 	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"Kept to four places."`
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N."`
 	At         time.Time  `json:"at,omitzero" doc:"When the agent observed, relayed or derived it. Default now."`
+	BuiltAt    time.Time  `json:"built_at,omitzero" doc:"Observations only: the time of the code under test, no later than at. Code from before a resolve reopens nothing."`
 	// DefaultAt is set to the present by the client if both times are zero, so that a retry gives the same id.
 	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike with at, the claim then follows its origin's retractions, or all that it retracts."`
 }
@@ -86,6 +87,7 @@ type Claim struct {
 	Run         string      `json:"run,omitempty" doc:"The source's."`
 	Report      string      `json:"report,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
 	Key         string      `json:"key,omitempty" doc:"The source's, in the same form."`
+	BuiltAt     time.Time   `json:"built_at,omitzero" doc:"The source's."`
 	About       []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
 	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn."`
 	WithdrawnBy Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`

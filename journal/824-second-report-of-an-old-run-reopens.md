@@ -13,6 +13,6 @@ These were considered:
 
 The error shows a fixed bug as open, and hides none. To avoid it, give all the files of a job to one import.
 
-**Open for a report that says when it ended**, with a case in `test/open`: see [the second look](two-histories.md).
+**Open for a report that says when it ended**, with a case in `test/open`: see [the second look](two-histories.md). `import --built-at` now prevents it, but [the import does not trust the report's own time](built-at.md).
 
 **A stated limit for any other.** The second file may be from before the fix, or the job may have crashed again after it. The requests are the same, and a log has no time that can be trusted. With a `report` the rule could go by the run alone, but that would hide the regression, so the finding opens. `cannot-tell.txtar` holds that answer, and its remedy, a second resolve.

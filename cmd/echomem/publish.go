@@ -44,6 +44,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 	if kind == client.Observe {
 		flags.StringVar(&p.request.Run, "run", "", "the act of observing that this reports, such as a job's id; copies of one run count once")
 		flags.StringVar(&p.request.Report, "report", "", "with --run: which of its reports this is, such as a file's hash; whoever gives that as a run has a copy")
+		builtAtFlag(cmd, &p.request.BuiltAt)
 	} else {
 		flags.BoolVar(&p.allowPending, "allow-pending", false, "if the node lacks a parent, let the claim wait there for it")
 	}
@@ -60,6 +61,13 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
 	}
 	return p
+}
+
+func builtAtFlag(cmd *cobra.Command, builtAt *time.Time) {
+	cmd.Flags().Func("built-at", "the `time` of the code under test, in RFC 3339; code from before a resolve reopens nothing", func(text string) (err error) {
+		*builtAt, err = client.ParseTime(text)
+		return err
+	})
 }
 
 // publishStatement publishes with the arguments SUBJECT [VERDICT], or with --finding.

@@ -156,6 +156,7 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("run", c.Run)
 	table.Field("report", c.Report)
 	table.Field("key", c.Key)
+	table.Field("built at", mark(!c.BuiltAt.IsZero(), timeText(c.BuiltAt)))
 	table.Field("parents", c.Parents...)
 	table.Field("about", c.About...)
 	if c.Kind == client.Relay && c.Source != "" {

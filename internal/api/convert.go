@@ -21,6 +21,9 @@ func claimOf(r *store.Resolved) client.Claim {
 	if r.AcceptedAt != 0 {
 		c.AcceptedAt = timeOf(r.AcceptedAt)
 	}
+	if r.BuiltAt != 0 {
+		c.BuiltAt = timeOf(r.BuiltAt)
+	}
 	if r.Confidence != nil {
 		c.Confidence = new(float64(*r.Confidence) / claim.MaxConfidence)
 	}

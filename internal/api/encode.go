@@ -51,6 +51,9 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	o.textIfAny("run", c.Run)
 	o.textIfAny("report", c.Report)
 	o.textIfAny("key", c.Key)
+	if !c.BuiltAt.IsZero() {
+		o.time("built_at", c.BuiltAt)
+	}
 	if len(c.About) > 0 {
 		o.texts("about", c.About)
 	}

@@ -29,6 +29,7 @@ type request struct {
 	Drop       []string          `json:"drop"`
 	At         *string           `json:"at"`
 	DefaultAt  *string           `json:"default_at"`
+	BuiltAt    *string           `json:"built_at"`
 
 	timing *publish.Timing // of DefaultAt, if that was used
 }
@@ -75,6 +76,9 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 		return c, err
 	}
 	if c.Drop, err = claim.ParseDrop(r.Drop); err != nil {
+		return c, err
+	}
+	if c.BuiltAt, err = r.builtAt(); err != nil {
 		return c, err
 	}
 	c.At, err = r.at(now)
@@ -155,6 +159,17 @@ func (r *request) confidence() (*uint16, error) {
 		return nil, invalid("confidence", "must lie between 0 and 1")
 	}
 	return new(uint16(math.Round(*r.Confidence * claim.MaxConfidence))), nil
+}
+
+func (r *request) builtAt() (uint64, error) {
+	if r.BuiltAt == nil {
+		return 0, nil
+	}
+	built, err := parseTime("built_at", *r.BuiltAt)
+	if err == nil && built.UnixMicro() <= 0 {
+		err = invalid("built_at", "must lie after the start of 1970; leave it out if the time is not known")
+	}
+	return uint64(built.UnixMicro()), err
 }
 
 func (r *request) at(now time.Time) (uint64, error) {

@@ -69,3 +69,20 @@ func TestBelowItsLevelNoBlockOfVersion6IsSignedOrImported(t *testing.T) {
 	}
 	equal(t, "an import", fmt.Sprint(statuses), "[accepted accepted accepted accepted refused]")
 }
+
+func TestBuiltAtNeedsItsLevelAndAnObservationThatIsNoEarlier(t *testing.T) {
+	const observation = `{"kind":"observe","subject":"s","verdict":"bad","at":"2026-03-04T12:00:00Z","built_at":"%s"}`
+	const noon = "2026-03-04T12:00:00Z"
+	n := newTestNode(t)
+	wantProblem(t, n.post("/v1/claims", fmt.Sprintf(observation, noon)), 422, "built_at")
+	n.atLevel3()
+	for _, bad := range []string{"2026-03-04T12:00:01Z", "1970-01-01T00:00:00Z", "1969-01-01T00:00:00Z", "yesterday"} {
+		wantProblem(t, n.post("/v1/claims", fmt.Sprintf(observation, bad)), 422, "built_at")
+	}
+	request := fromFile("job", "")
+	request.BuiltAt = must(client.ParseTime(noon))
+	passed := relay(n.publish(n.ann, request).ID)
+	equal(t, "a relay's built_at", n.publish(n.bob, passed).BuiltAt.Equal(request.BuiltAt), true)
+	passed.BuiltAt = request.BuiltAt
+	wantProblem(t, n.post("/v1/claims", toJSON(passed)), 422, "built_at")
+}

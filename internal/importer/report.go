@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -31,6 +32,7 @@ const (
 type Options struct {
 	Project    string
 	Run        string // the user's name for this run of the tool
+	BuiltAt    time.Time
 	NoMessages bool
 	Roots      []string // the project's root, in each form in which a tool may have it
 
@@ -98,7 +100,7 @@ func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*So
 		for i, place := range result.Places {
 			evidence[i] = client.Evidence(place)
 		}
-		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence}, options.Run)
+		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence}, &options)
 	}), nil
 }
 
@@ -130,7 +132,7 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
 			Run: first, Evidence: []client.Evidence{{URI: logScheme + first}},
-		}, options.Run)
+		}, &options)
 	}), nil
 }
 
@@ -170,14 +172,14 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 
 // observing gives the item its request, unless it is skipped or refused. The verdict
 // says only that a tool reported the thing, and keeps the body out of the finding.
-func (item Item) observing(request client.Request, namedRun string) Item {
+func (item Item) observing(request client.Request, options *Options) Item {
 	if item.Skip == "" && item.Err == nil {
-		request.Kind, request.Verdict = client.Observe, reported
+		request.Kind, request.Verdict, request.BuiltAt = client.Observe, reported, options.BuiltAt
 		if item.observed = &request; item.fileRuns == nil {
 			item.fileRuns = []string{request.Run}
 		}
-		if item.named = namedRun != "" && namedRun != request.Run; item.named {
-			request.Run = namedRun
+		if item.named = options.Run != "" && options.Run != request.Run; item.named {
+			request.Run = options.Run
 		}
 		item.Request, item.Err = json.Marshal(request)
 	}

@@ -124,6 +124,7 @@ type shownClaim struct {
 	About       []string          `json:"about,omitempty" jsonschema:"Claims that it concerns but does not rest on."`
 	Report      string            `json:"report,omitempty" jsonschema:"A hash of the name of its report."`
 	Key         string            `json:"key,omitempty" jsonschema:"A hash of its key."`
+	BuiltAt     time.Time         `json:"built_at,omitzero" jsonschema:"The time of the code that was tested."`
 	Withheld    bool              `json:"withheld,omitempty" jsonschema:"The lab has withheld its body and evidence."`
 	Untrusted   statement         `json:"untrusted"`
 }
@@ -131,7 +132,7 @@ type shownClaim struct {
 func show(c client.Claim, x extent) shownClaim {
 	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, AcceptedAt: c.AcceptedAt, Confidence: c.Confidence,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
-		Report: c.Report, Key: c.Key, Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
+		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -39,6 +40,7 @@ type observeInput struct {
 	About      []string   `json:"about,omitempty" jsonschema:"The ids of up to 16 claims that your work concerns, such as the bug that you tested a patch for. They affect no count."`
 	Run        string     `json:"run,omitempty" jsonschema:"If others may report the same job or report: its id or hash. All who give one run count once."`
 	Report     string     `json:"report,omitempty" jsonschema:"With run, if that job made several reports: this one's hash."`
+	BuiltAt    time.Time  `json:"built_at,omitzero" jsonschema:"When the code that you tested was checked out, in RFC 3339, if you know. Code from before a resolve reopens nothing."`
 	Key        string     `json:"key,omitempty" jsonschema:"If you may send this again unchanged, as from a saved file: a name for it. Once you retract it, it then stays retracted."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
 }
@@ -88,7 +90,7 @@ type publishAnswer struct {
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
-		About: in.About, Finding: in.Finding, Run: in.Run, Report: in.Report, Key: in.Key, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Run: in.Run, Report: in.Report, Key: in.Key, BuiltAt: in.BuiltAt, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {

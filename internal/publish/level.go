@@ -12,7 +12,9 @@ const ResolveLevel, Version6Level = 2, 3
 // CheckLevel refuses a claim that some node of the lab may not be able to read yet.
 func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	field, what, needs := "kind", "resolve", ResolveLevel
-	if c.Version() == 6 {
+	if c.BuiltAt != 0 {
+		field, what, needs = "built_at", "it", Version6Level
+	} else if c.Version() == 6 {
 		field, what, needs = "payload", "version 6", Version6Level
 	} else if c.Kind != claim.Resolve {
 		return nil
@@ -49,7 +51,7 @@ func (s *sealer) signInItsForm(p *Outcome, r *Draft) error {
 
 // wasMadeOlder is wasMade for the older form of a request that is signed in version 6.
 func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
-	if r.older || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
+	if r.older || r.BuiltAt != 0 || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
 		return false, nil
 	}
 	c, _, err := claim.Decode(p.block.Payload)

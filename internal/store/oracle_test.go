@@ -311,6 +311,8 @@ func (o *oracle) whyNot(m *made) Uncounted {
 	return u
 }
 
+func tested(root *made) uint64 { return cmp.Or(root.BuiltAt, root.At) }
+
 // countOpen fills in what a finding's latest resolve leaves open.
 func (o *oracle) countOpen(f *expectedFinding) {
 	var latest *made
@@ -322,7 +324,7 @@ func (o *oracle) countOpen(f *expectedFinding) {
 		if o.live(m) {
 			for root := range o.left(m) {
 				for _, name := range f.used(root) {
-					reported[name] = min(cmp.Or(reported[name], root.At), root.At)
+					reported[name] = min(cmp.Or(reported[name], tested(root)), tested(root))
 				}
 			}
 		}
@@ -334,7 +336,7 @@ func (o *oracle) countOpen(f *expectedFinding) {
 		if used := f.used(root); used != nil {
 			return max(reported[used[0]], reported[used[2]]) > latest.At
 		}
-		return root.At > latest.At
+		return tested(root) > latest.At
 	}
 	f.ResolvedAt, f.ResolvedBy = latest.At, latest.by.Origin
 	f.OpenCount = len(originsOf(only(f.standing, func(m *made) bool { return len(only(o.left(m), isNew)) > 0 })))
@@ -393,7 +395,7 @@ func (o *oracle) resolve(m *made) Resolved {
 		ID: m.id, Block: m.block, Kind: m.Kind, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
 		Parents: m.Parents, Drop: m.Drop, Source: source.id, Hops: len(relays), AssertedBy: source.by.Origin,
 		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawnBy(source) != "", Subject: f.Subject, Verdict: f.Verdict,
-		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
+		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, BuiltAt: source.BuiltAt, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
 	}
 	if source != m {

@@ -13,6 +13,26 @@ func (w *world) resolve(by int, parent *made) *made {
 	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Resolve, Body: "patched"}, parent)
 }
 
+// built observes x now, in code of another time.
+func (w *world) built(by int, verdict, run string, builtAt uint64) *made {
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: verdict, Run: run, BuiltAt: builtAt})
+}
+
+// The one crash of a new build is neither its origin's first claim nor its last.
+func TestExpiryKeepsTheBuildThatReopenedAFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fix := w.resolve(3, w.built(1, "exploitable", "", 1))
+	w.built(1, "exploitable", "", fix.At+1)
+	last := w.built(1, "exploitable", "", fix.At)
+	sweep := sweepTo(w.now(), 0)
+	w.make(w.enrolments[2], claim.Claim{Kind: claim.Relay}, last)
+	s := w.open(disktest.New())
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	f, _, err := s.Finding(exploitableX)
+	w.equal("the open count", []any{f.OpenCount, err}, []any{1, nil})
+}
+
 // In each story agents 1 and 2 have reported x, in the runs "one" and "two", and agent 3 has resolved it. Enrolment 9 is agent 4's second key.
 func TestWhatAResolveLeavesOpen(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -23,6 +43,10 @@ func TestWhatAResolveLeavesOpen(t *testing.T) {
 		"both see it again":               {func(w *world, _ *made) { w.report(1, "", 0); w.report(2, "three", 0) }, "2 2 agent-003"},
 		"an old report is imported again": {func(w *world, _ *made) { w.report(1, "one", 0); w.report(4, "two", 0) }, "2 0 agent-003"},
 		"a late claim of an early time":   {func(w *world, r *made) { w.report(4, "", r.At) }, "3 0 agent-003"},
+		"a crash of an old build":         {func(w *world, r *made) { w.built(4, "exploitable", "", r.At) }, "3 0 agent-003"},
+		"a crash of a new build":          {func(w *world, r *made) { w.built(4, "exploitable", "", r.At+1) }, "3 1 agent-003"},
+		"an old build's log again":        {func(w *world, r *made) { w.built(4, "exploitable", "three", r.At); w.report(4, "three", 0) }, "3 0 agent-003"},
+		"a conclusion from an old build":  {func(w *world, r *made) { w.infer(4, w.built(4, "crashes", "", r.At)) }, "3 0 agent-003"},
 		"a run proves to be old":          {func(w *world, r *made) { w.report(4, "three", 0); w.report(4, "three", r.At-1) }, "3 0 agent-003"},
 		"a conclusion from an old crash": {func(w *world, _ *made) {
 			crash := w.saw(4, "x", "")

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -247,6 +248,10 @@ func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
 		c.Key = name()
 	} else if !c.Report.IsZero() && rng.IntN(3) == 0 {
 		c.Key = c.Report
+	}
+	if c.Kind == claim.Observe && len(w.claims) > 0 && rng.IntN(4) == 0 {
+		c.At = cmp.Or(c.At, w.now())
+		c.BuiltAt = min(pick(rng, w.claims...).At, c.At)
 	}
 	c.ByOwnTime = c.Kind == claim.Retract && rng.IntN(3) > 0
 	return c

@@ -82,6 +82,7 @@ class Client:
         run: str | None = None,
         report: str | None = None,
         key: str | None = None,
+        built_at: datetime | None = None,
         about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
@@ -92,12 +93,12 @@ class Client:
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
         `about` names claims that it concerns, such as the bug whose patch was tested.
-        See `Request` for `report` and `key`.
+        See `Request` for `report`, `key` and `built_at`.
         """
         request = Request(
             "observe", subject, verdict, body, (), evidence, confidence, (), at, finding, run, about
         )
-        return self.publish(replace(request, report=report, key=key))
+        return self.publish(replace(request, report=report, key=key, built_at=built_at))
 
     def relay(
         self,

@@ -64,6 +64,8 @@ class Request:
     """With `run`: which of its reports this is. Whoever gives that as a run has a copy."""
     key: str | None = None
     """If the agent's earlier claim with this key, run or report is withdrawn, so is this one."""
+    built_at: datetime | None = None
+    """In an observation: the time of the code under test. Code from before a resolve reopens nothing."""
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -88,6 +90,7 @@ class Request:
             "run": self.run,
             "report": self.report,
             "key": self.key,
+            "built_at": format_time(self.built_at) if self.built_at else None,
             "about": list(self.about) or None,
             "at" if self.at else "default_at": format_time(self.at or self.default_at or now),
         }
@@ -147,6 +150,7 @@ class Claim(View):
     why: str = ""
     report: str | None = None
     key: str | None = None
+    built_at: datetime | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -109,6 +109,14 @@ class RealNode(unittest.TestCase):
         again = self.ann.observe(self.subject, "v", key="abc")
         self.assertEqual((again.id, again.retracted, again.key), (first.id, True, first.key))
 
+    def test_a_crash_of_an_old_build_reopens_nothing(self):
+        built = datetime.now(UTC) - timedelta(hours=1)
+        finding = self.ann.observe(self.subject, "v").finding
+        self.ann.resolve(finding)
+        self.assertEqual(self.bob.observe(self.subject, "v", built_at=built).built_at, built)
+        now = self.ann.finding(finding)
+        self.assertEqual((now.count, now.open_count), (2, 0))
+
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
         again = self.bob.observe(self.subject, "old", at=old.at + timedelta(seconds=1))

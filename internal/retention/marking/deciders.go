@@ -18,8 +18,9 @@ type Step struct {
 // and records come later. All nodes choose alike. It overwrites the steps.
 //
 // No claim with a run is ever forgotten, since any may become the run's first report when others are withdrawn, and only that tells
-// a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, a conclusion, which stands or falls
-// with other findings, or a resolve. Of the plain observations, it takes the ends of each stretch that one enrolment has signed between two of its origin's retractions.
+// a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, one with a BuiltAt, which may have
+// the newest code that a retraction leaves, a conclusion, which stands or falls with other findings, or a resolve.
+// Of the plain observations, it takes the ends of each stretch that one enrolment has signed between two of its origin's retractions.
 func Deciders(steps []Step, census *standing.Census, order standing.Order, keep func(*Step)) {
 	var retractions []standing.Claim
 	var named []uint64 // the parents of those that go by their own time, which may be the earlier
@@ -32,7 +33,7 @@ func Deciders(steps []Step, census *standing.Census, order standing.Order, keep 
 				named = append(named, s.Parent)
 			}
 		case s.Role == standing.Borrowed && !s.Keyed:
-		case s.HasRun || s.Keyed || !s.Root:
+		case s.HasRun || s.Keyed || s.BuiltAt != 0 || !s.Root:
 			keep(&s)
 		case census.FateAlone(&s.Claim) == standing.Stands:
 			plain = append(plain, s)

@@ -93,11 +93,11 @@ func (w *withdrawals) root(seq uint64, names *runNames) (root standing.Root, err
 	if err != nil {
 		return root, err
 	}
-	var c standing.Claim
-	if r.HasRun() {
+	c := standing.Claim{At: r.At}
+	if r.HasRun() || r.MayHaveBuiltAt() {
 		c, err = names.claimOf(w.view, &r)
 	}
 	fate, _, fateErr := w.of(&r)
 	void := w.census.Revoked(r.Signer) || w.census.Voided(r.Signer, r.At, r.At)
-	return standing.Root{Finding: r.Finding, At: r.At, Label: c.Label(), Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
+	return standing.Root{Finding: r.Finding, Tested: c.Tested(), Label: c.Label(), Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
 }

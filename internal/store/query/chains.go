@@ -17,7 +17,7 @@ import (
 
 // outline is the roots beneath an anchor. It never changes.
 type outline struct {
-	newest uint64   // the latest At of those that are not withdrawn
+	newest uint64   // the latest Tested of those that are not withdrawn
 	shaken []shaken // in order
 }
 
@@ -127,8 +127,8 @@ func (w *withdrawals) outlineOf(root uint64) (o outline, err error) {
 		return o, err
 	}
 	fate, _, err := w.of(&r)
-	if fate == standing.Stands {
-		o.newest = r.At
+	if fate == standing.Stands && err == nil {
+		o.newest, err = w.ix.Tested(&r)
 	}
 	if w.bars.Any() {
 		o.shaken = []shaken{{r.Finding, fate == standing.Stands}}

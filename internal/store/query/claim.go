@@ -46,6 +46,7 @@ type Resolved struct {
 
 	Subject, Verdict, Body, Run string
 	Report, Key                 claim.Digest
+	BuiltAt                     uint64
 	Evidence                    []claim.Evidence
 	Confidence                  *uint16
 	Withheld                    bool // Body or Evidence is left out
@@ -117,7 +118,7 @@ func (v *view) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
-	r.Report, r.Key = source.Report, source.Key
+	r.Report, r.Key, r.BuiltAt = source.Report, source.Key, source.BuiltAt
 	if !h.BodyDropped {
 		r.Body = source.Body
 	}

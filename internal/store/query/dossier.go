@@ -58,7 +58,7 @@ const (
 )
 
 func (d *dossier) bytes() int {
-	bytes := 1024 + 88*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode) + 32*len(d.hashes)
+	bytes := 1024 + 96*len(d.claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode) + 32*len(d.hashes)
 	for _, r := range []*reckoning{d.reckoning, d.past, d.behind} {
 		if r != nil {
 			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)

@@ -16,7 +16,7 @@ type Basis struct {
 	// finding where every such root has a run, so that the claim stands only if one of them is fresh.
 	uses  []use
 	needs []runSet
-	// newest is the latest At of the roots that are not withdrawn and have no run.
+	// newest is the latest Tested of the roots that are not withdrawn and have no run.
 	newest uint64
 }
 
@@ -42,7 +42,7 @@ func (l Label) runs(yield func(number uint32) bool) {
 	}
 }
 
-// use is a label, and the earliest At of the roots that have it.
+// use is a label, and the earliest Tested of the roots that have it.
 type use struct {
 	Label
 	at uint64
@@ -64,7 +64,7 @@ var (
 	unfounded  = &Basis{Fate: Unfounded}
 )
 
-// Unshared returns the basis of roots that have no run, given the latest At of those that
+// Unshared returns the basis of roots that have no run, given the latest Tested of those that
 // are not withdrawn, and whether each finding that they are in has one of those.
 func Unshared(newest uint64, founded bool) *Basis {
 	if !founded {
@@ -75,7 +75,7 @@ func Unshared(newest uint64, founded bool) *Basis {
 
 // Root is an observation beneath a conclusion.
 type Root struct {
-	Finding, At uint64
+	Finding, Tested uint64
 	Label
 	Void      bool // voided or revoked
 	Withdrawn bool // in any way
@@ -131,13 +131,13 @@ func (f *Footing) Add(r Root) (more bool) {
 	switch {
 	case r.Withdrawn:
 	case r.Run == 0:
-		s.free, f.newest = true, max(f.newest, r.At)
+		s.free, f.newest = true, max(f.newest, r.Tested)
 	case place == unused:
 		s.runs.add(len(f.uses))
-		f.places[r.Label], f.uses = len(f.uses), append(f.uses, use{r.Label, r.At})
+		f.places[r.Label], f.uses = len(f.uses), append(f.uses, use{r.Label, r.Tested})
 	default:
 		s.runs.add(place)
-		f.uses[place].at = min(f.uses[place].at, r.At)
+		f.uses[place].at = min(f.uses[place].at, r.Tested)
 	}
 	if f.findings[r.Finding] = s; !s.free {
 		f.needs[s.runs]++

@@ -1,6 +1,10 @@
 package standing
 
-import "tallowreach.example/echomem/claim"
+import (
+	"cmp"
+
+	"tallowreach.example/echomem/claim"
+)
 
 // Role is what a claim can do to the numbers of its finding.
 type Role uint8
@@ -28,6 +32,7 @@ type Claim struct {
 	Trace     Trace  // of a conclusion; 0 for any other claim
 	Parent    uint64 // of a Reopening, or a Retraction that is Timed: its parent's seq
 	OwnTime   uint64 // of a Retraction that is Timed
+	BuiltAt   uint64 // of an observation, or 0
 	Enrolment uint32
 	// Run is its run or the least beneath it. The caller numbers a finding's runs, reports and keys together, from 1, by name.
 	Run, Report, Key uint32
@@ -41,6 +46,9 @@ func (c *Claim) States() bool { return c.Role == Own || c.Role == Borrowed }
 
 // Observes reports whether the claim is an observation.
 func (c *Claim) Observes() bool { return c.Role == Own && c.Trace == 0 }
+
+// Tested returns the time by which an observation is compared with a resolve: that of its code, or else its own.
+func (c *Claim) Tested() uint64 { return cmp.Or(c.BuiltAt, c.At) }
 
 // Label returns an observation's.
 func (c *Claim) Label() Label { return Label{c.Run, c.Report, c.Report != 0 && c.Key == c.Report} }

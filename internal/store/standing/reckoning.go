@@ -191,10 +191,10 @@ func (r *Reckoning) basisOf(i int32) *Basis {
 		return b
 	}
 	c, b := &r.claims[i], &r.lone
-	*b = Basis{Stands, b.ties[:0], b.uses[:0], b.needs[:0], c.At}
+	*b = Basis{Stands, b.ties[:0], b.uses[:0], b.needs[:0], c.Tested()}
 	if c.Run != 0 {
 		label := c.Label()
-		b.ties, b.uses, b.needs, b.newest = append(b.ties, label), append(b.uses, use{label, c.At}), append(b.needs, runSet{1}), 0
+		b.ties, b.uses, b.needs, b.newest = append(b.ties, label), append(b.uses, use{label, c.Tested()}), append(b.needs, runSet{1}), 0
 	}
 	return b
 }

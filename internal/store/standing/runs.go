@@ -27,7 +27,7 @@ type run struct {
 	// first and last are its standing users of the lowest and highest id, and rival the lowest of another origin than first's.
 	first, rival, last int32
 	members            int32  // a list of all its live users, and perhaps of some former ones
-	reported           uint64 // the earliest At of their roots that have it
+	reported           uint64 // the earliest Tested of their roots that have it
 	visit              uint32
 }
 

@@ -183,7 +183,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 // state puts an observation or derivation in its finding, which it may start.
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace standing.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
-	s.Clock, s.Trace, r.hasRun = e.ID.Clock(), trace, run != 0
+	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.BuiltAt, run != 0
 	s.ReportRef, s.KeyRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report), w.storeDigest(r.Signer, ofKey, &e.Claim.Key)
 	r.extended = s.hasExtras()
 	var joins bool

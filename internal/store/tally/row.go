@@ -45,6 +45,9 @@ func (r *Row) HasRun() bool { return r.hasRun }
 // MayHaveKey is true of every claim that has a key or a report.
 func (r *Row) MayHaveKey() bool { return r.extended && r.States() }
 
+// MayHaveBuiltAt is true of every observation that has one.
+func (r *Row) MayHaveBuiltAt() bool { return r.extended && r.Kind == claim.Observe }
+
 // Shakes reports whether the claim may withdraw observations that came before it, and so the conclusions on them.
 func (r *Row) Shakes() bool { return r.Role == standing.Retraction || r.spends }
 

@@ -79,14 +79,16 @@ func (s *Step) detail() uint64 {
 	return uint64(s.Trace) | uint64(s.Target)
 }
 
-func (s *Step) hasExtras() bool { return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 }
+func (s *Step) hasExtras() bool {
+	return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 || s.BuiltAt != 0
+}
 
 func (s *Step) appendExtras(b []byte) []byte {
 	switch {
 	case s.Timed:
-		return appendNumbers(b, s.OwnTime-s.At, s.Seq-s.Parent)
+		return appendNumbers(b, s.OwnTime-s.At, s.Seq-s.Parent, 0)
 	case s.hasExtras():
-		return appendNumbers(b, uint64(s.ReportRef), uint64(s.KeyRef))
+		return appendNumbers(b, uint64(s.ReportRef), uint64(s.KeyRef), s.BuiltAt)
 	}
 	return b
 }
@@ -99,7 +101,7 @@ func (s *Step) setExtras(n []uint64) {
 	case s.Role == standing.Retraction:
 		s.Timed, s.OwnTime, s.Parent = true, s.At+n[0], s.Seq-n[1]
 	default:
-		s.ReportRef, s.KeyRef = DigestRef(n[0]), DigestRef(n[1])
+		s.ReportRef, s.KeyRef, s.BuiltAt = DigestRef(n[0]), DigestRef(n[1]), n[2]
 	}
 }
 
@@ -145,7 +147,7 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 }
 
 // A finding's first step has one more number if it is a conclusion. Any extras come after the rest.
-const firstStepNumbers, stepNumbers, extraNumbers = 2, 14, 2
+const firstStepNumbers, stepNumbers, extraNumbers = 2, 14, 3
 
 // appendStep stores what the step's row cannot tell. For an observation that starts a finding and has no run, that is nothing.
 func (w *Writer) appendStep(s *Step) noteRef {
@@ -203,6 +205,15 @@ func (ix *Index) StepOf(r *Row) (s Step, err error) {
 	}
 	s.set(r, n)
 	return s, err
+}
+
+// Tested returns an observation's.
+func (ix *Index) Tested(r *Row) (uint64, error) {
+	if !r.MayHaveBuiltAt() {
+		return r.At, nil
+	}
+	s, err := ix.StepOf(r)
+	return s.Tested(), err
 }
 
 // set makes s the step of a row, given the numbers of its note.
