@@ -64,3 +64,9 @@ Neighbouring dates share one void, unless another claim of the agent lies betwee
 - The fault tests pass `--dated-only`, since their checker knows a void by its span, and a retry after a pause can arrive more than 5 s after its date.
 
 **What is left.** A void only warns of what is or was pending, and cannot cover what is backdated after it is signed. A further void also takes any later claim with such a date.
+
+## Three faults that the whole suite found
+
+- **`verify` missed damage to the file.** Our first fix took any bad entry for damage, and failed the test of power cuts, since appends are not flushed. An empty marker now exists from the first append until a clean close, and `verify` checks only a file without it.
+- **A stall passed for a step of the clock.** The wall clock and the monotonic one were read one after the other, so a pause between them placed a past time too late. We found it while chasing a failed test, whose true cause was another: it took a page that had ended early for a whole list.
+- **A save gave way to the timer's append**, so a kill just after a 201 could lose that claim's time. It now waits, except while the file is being replaced.

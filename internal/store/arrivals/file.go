@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
@@ -35,6 +36,8 @@ type file struct {
 	saved    int
 	outdated bool
 	thinAt   int
+	// replacing is set during that, since it takes two flushes.
+	replacing atomic.Bool
 }
 
 // Open reads the record of a store that is at a point. passes reports whether the store's log goes through an earlier one.
@@ -116,9 +119,10 @@ func encode(spans []span) []byte {
 	return b
 }
 
-// Save appends what is new, unless another call is busy with the file. What it fails to write, a later call does.
+// Save appends what is new. It does not wait while the file is being replaced. What it fails to write, a later call does.
 func (t *Timeline) Save() {
-	if t != nil && t.file.mu.TryLock() {
+	if t != nil && !t.file.replacing.Load() {
+		t.file.mu.Lock()
 		defer t.file.mu.Unlock()
 		_ = t.file.append(t.snapshot())
 	}
@@ -140,6 +144,8 @@ func (t *Timeline) Tend() error {
 		t.mu.Unlock()
 	}
 	if f.outdated {
+		f.replacing.Store(true)
+		defer f.replacing.Store(false)
 		spans := t.snapshot()
 		if err := errors.Join(f.close(), disk.WriteAtomic(f.fs, f.path, encode(spans))); err != nil {
 			return err

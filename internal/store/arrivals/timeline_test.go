@@ -110,6 +110,20 @@ func TestAStallIsNoStepOfTheClock(t *testing.T) {
 	})
 }
 
+func TestASaveWaitsForAnAppendThatIsUnderWay(t *testing.T) {
+	n := &node{t: t, fs: disktest.New(), stamps: []uint32{7}}
+	n.open()
+	n.stamps = append(n.stamps, 8)
+	n.Note(n.point(), false)
+	n.file.mu.Lock()
+	time.AfterFunc(10*time.Millisecond, n.file.mu.Unlock)
+	n.Save()
+	n.open() // as after a kill
+	if !n.Of(2).Known {
+		t.Error("a saved arrival is lost")
+	}
+}
+
 func TestTimesOutlastARestart(t *testing.T) {
 	withNode(t, func(n *node) {
 		start := time.Now()
