@@ -21,6 +21,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [A finding with more evidence than memory](vast-evidence.md)
 - [Offering `about`, `stands` and `resolve`](offering-about-and-resolve.md)
 - [Two histories: a second look](two-histories.md)
+- [The time of the code under test](built-at.md)
 
 ## The store
 
@@ -69,6 +70,7 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [An idle second tree, and what made a claim cheaper instead](an-idle-second-tree.md)
 - [A wire that can grow](a-wire-that-grows.md)
 - [Watermarks under a slewed clock](slewed-clocks.md)
+- [The size of the window](the-size-of-the-window.md)
 
 ## Repair and readiness
 
@@ -144,6 +146,9 @@ later entry may reverse it. [docs/](../README.md#documentation) describes the pr
 - [Rules that the second tree hid](rules-behind-two-trees.md)
 - [A planted bug that was blamed by chance](a-planted-bug-blamed-by-chance.md)
 - [Two replaced checks of the simulation](two-replaced-checks.md)
+- [A switch that broke every run of `-rules`](a-switch-that-broke-every-run.md)
+- [Tests that changed with their rules](tests-changed-with-their-rules.md)
+- [The simulation on any seed](the-simulation-on-any-seed.md)
 
 ## Reviews and whole-lab checks
 
@@ -398,7 +403,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [476: `--suppressed` made one report count twice](476-suppressed-flag-renamed-a-run.md)
 - [477: A receipt named the copy, and not the agent's own report](477-receipt-named-the-copy.md)
 - [478: Rust's short and full backtraces split a panic](478-short-and-full-backtraces.md)
-- [479: A voided result comes back once its claim has expired (open)](479-voided-claim-returns-after-expiry.md)
+- [479: A voided result comes back once its claim has expired](479-voided-claim-returns-after-expiry.md)
 - [480. The pager had no one way to tell which of two states was later](480-one-order-for-a-findings-states.md)
 - [481. A stopped pager missed an expiry and the return after it](481-pager-misses-an-expiry-and-return.md)
 - [482. A moved pager reported one fall twice](482-pager-reports-one-fall-twice.md)
@@ -509,7 +514,7 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [646. Two tests failed by chance in one run of CI](646-two-failures-by-chance.md)
 - [650. Four steps of the guide could not be run again](650-steps-that-could-not-be-run-again.md)
 - [651. `verify` says that a sound store of 0.2.0 has lost claims](651-verify-doubts-a-collected-store-of-the-release.md)
-- [652. A node whose network flaps gives 429 (open)](652-flapping-link-gives-429.md)
+- [652. A node whose network flaps gives 429](652-flapping-link-gives-429.md)
 - [653. Publishes got `local` beside a healthy peer](653-a-slow-peer-takes-a-publish-alone.md)
 - [700. A copy of a C++ log, imported across a split, can count in another finding](700-a-copy-across-a-split.md)
 - [701. Some Rust frames had two names, or lost their file](701-rust-frames-with-two-names.md)
@@ -632,4 +637,17 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [1012. Under a policy, feeds repeated claims](1012-feeds-repeated-claims.md)
 - [1013: watches share their work, and readers give way](1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](1020-a-crash-and-a-new-address.md)
+- [1120. A crowded lab stores half of its capacity in a heavy overload (open)](1120-a-crowded-lab-stores-half-in-an-overload.md)
+- [1121. A quiet publish waits where every core is full (open)](1121-a-quiet-publish-waits-on-full-cores.md)
 - [1200. Excerpts of a process that goes on after an error counted twice](1200-excerpts-of-a-recovering-process.md)
+- [1280. A copy counted again if the old program's import had not arrived](1280-copy-of-an-old-import-across-a-split.md)
+- [1300. `--moved` did nothing once the copy had been started without it](1300-moved-came-too-late.md)
+- [1301. A restart hid a full disk until the next publish](1301-a-restart-hides-a-full-disk.md)
+- [1302. A killed node of 1a5a7f9 that is upgraded at a new address is not covered (open)](1302-killed-release-at-a-new-address.md)
+- [1303. Disks that filled together could still stop reads](1303-disks-that-fill-together-stop-reads.md)
+- [1304. A lab that loses every disk in the middle of an upgrade begins again (open)](1304-total-loss-in-a-mixed-lab.md)
+- [1320. A void took honest claims of the same date](1320-a-void-took-honest-claims-of-the-same-date.md)
+- [1321. Bearer tokens and cookies were published](1321-bearer-tokens-and-cookies.md)
+- [1340. The scrubber read past the head, and took a sound index for corrupt](1340-the-scrubber-read-past-the-head.md)
+- [1341. Damage leaves an expired claim pending for good](1341-damage-leaves-an-expired-claim-pending.md)
+- [1390. `--from now` beside a wiped node skips a backdated finding (open)](1390-from-now-beside-a-wiped-node.md)

@@ -73,3 +73,19 @@ The fixes for [361](361-newest-first.md), [560](560-watch-on-rerun-findings.md) 
 So the index is 8% larger, and the writer about a sixth slower. A sparse list of some thousands is the worst hit, since it is sorted whole for each page. The other reads did not move.
 
 Not timed: stores of over 5 million claims, the soft limit on a node's memory, and the watch's new `version`.
+
+## Version 6, final drops, zones and the smaller window, beside 0.3.0
+
+`echomem load --nodes 60 --duration 15s --seed 9137 --retractions 0.02 --runs 0.1`, three times each and by turns, on 32 quiet AMD EPYC cores. The last row is a dry run of `retain` on one node with 400,000 claims of `load`, 5% of them retractions.
+
+| | 1a5a7f9 | 4d573f1 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 46.2, 38.7, 39.0 | 39.4, 36.0, 40.1 |
+| The same on the busiest node | 181, 172, 174 | 180, 158, 182 |
+| Worst node's p99 to counted, ms | 186, 184, 184 | 184, 184, 184 |
+| Median to a 201, ms | 7.5, 7.1, 6.9 | 7.3, 6.9, 7.9 |
+| p99 to a 201, ms | 51, 68, 29 | 28, 28, 46 |
+| Bytes received for a block's byte | 1.16 in each | 1.16 in each |
+| A marking, ms | 1,231, 1,044, 1,214 | 1,156, 1,119, 1,087 |
+
+No difference shows below capacity. That marking kept about 4% more claims, probably for its young retractions. This traffic has no `report` or `key`.
