@@ -22,3 +22,8 @@ The run without a wrong fall was not seen again, so its cause is inferred and no
 **The new row was looser in one way.** `watch-tells-no-fall` is caught by another check, of what a watch ends with. No run of real nodes still showed that the checker sees a fall with no cause under a policy.
 So `witnesses-pin-nothing` now lets expiry drop findings of any count, in the same scenario, and wants the watch's promise blamed. In eight runs it had 6 to 20 such findings, 12 on average.
 The old bug had 4 to 14 in eight more runs, and 7 to 18 lost claims.
+
+## Another, which the load seldom met
+
+`retraction-goes-by-its-id` changes a count only where a backdated retraction has a standing claim between it and its parent. The usual load backdates one claim in a hundred, and the checker saw 14, 18, 38, 0 and 0 wrong answers in five runs.
+The bug now has a scenario of its own, which backdates one in ten: 122, 187, 231 and 326. With the bug off, that scenario kept every promise in the same four runs. No other scenario has changed.

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/test/checker"
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/workload"
 )
 
 var planted = flag.Bool("planted", false, "plant bugs in the product, and see that the checker catches each")
@@ -65,7 +66,7 @@ var plantedBugs = []struct {
 		File: "internal/store/standing/retractions.go", Old: "latest := &o.byID", New: "if PLANTED { return }; latest := &o.byID"}},
 	{"copy-of-a-report-counts", checker.Counts, "many-falls", lab.Edit{
 		File: "internal/store/query/runnames.go", Old: "n.of(report), n.of(key)", New: "n.of(report), n.of(key); if PLANTED { c.Report = 0 }"}},
-	{"retraction-goes-by-its-id", checker.Counts, "many-falls", lab.Edit{
+	{"retraction-goes-by-its-id", checker.Counts, "backdated", lab.Edit{
 		File: "internal/store/tally/step.go", Old: "if c.ByOwnTime {", New: "if c.ByOwnTime && !PLANTED {"}},
 	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
@@ -98,6 +99,12 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	// A finding falls about once in 600 claims, so the usual load can bring none.
 	"many-falls": func(t *testing.T, plan lab.Plan) *recorded {
 		run := recordAt(t, lab.Up(t, plan), 1000)
+		time.Sleep(12 * time.Second)
+		return run
+	},
+	// Only a backdated retraction has an own time far from its id's, and the usual load can bring none that changes a count.
+	"backdated": func(t *testing.T, plan lab.Plan) *recorded {
+		run := recordWith(t, lab.Up(t, plan), func(c *workload.Config) { c.Rate, c.SteadyBackdating = 1000, true })
 		time.Sleep(12 * time.Second)
 		return run
 	},

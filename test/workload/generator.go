@@ -127,7 +127,7 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 	request := httpapi.Request{Kind: httpapi.Observe, At: g.lastAt.String()}
 	// Backdating comes in bursts, between which digests of older ids can settle.
 	// Whole days keep `at` unique.
-	if !g.onTime && g.made%3000 < 300 && g.rng.IntN(10) == 0 {
+	if !g.onTime && (g.SteadyBackdating || g.made%3000 < 300) && g.rng.IntN(10) == 0 {
 		request.At = (g.lastAt - history.Time(1+g.rng.IntN(5000))*86_400e6).String()
 	}
 	c := known{node: node, agent: agent, weight: 1, soleOrigin: &g.grounds[node][agent]}

@@ -34,6 +34,8 @@ type Config struct {
 	Void func(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error
 	// Bursts makes publishes come at four times their mean rate for seconds at a time, and gives bodies a long tail.
 	Bursts bool
+	// SteadyBackdating backdates a tenth of the claims throughout, and not only in bursts.
+	SteadyBackdating bool
 	// Late, if set, has some requests give `default_at`, and each attempt of those wait up to this long.
 	Late time.Duration
 	// Feeds and Watches are how many nodes have their /v1/feed and their /v1/watch followed.
