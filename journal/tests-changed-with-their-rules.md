@@ -41,3 +41,20 @@ Two simulated tests are stricter: the stalled disk, and the deep tree.
 
 - No planted bug shows that the checker would catch a wrong key, and the workload seldom signs a repeat.
 - Drains, power cuts, wrong clocks and slow disks under a policy run only on the build that shows returns.
+
+## The last changes
+
+A third model, which had written none of them, read these and ran none.
+
+| Change | Verdict |
+| --- | --- |
+| `TestAnyMajorityRestartsAndNoFewer` | The old test was wrong, and the new one also wants every claim once all have started. It does not ask that the claims it excuses are few, or had two copies. |
+| `TestARootTellsAtOnceThatItIsFarBehind` | Its workload changed, and its limit did not. It is stricter about its rule: the next wave is 450 ms away, not up to 175, so none can pass for the alarm. It no longer tries a busy root, and its commit does not say how the old test failed. |
+| The checker's `mayComeBack` | Looser, as the rule is, and only for a voided claim with a key. No run needed it, and it does not ask when the void came. Nothing in the checker demands that such a claim stays. |
+| `TestAVoidedLogCountsOnceItsClaimHasExpiredUntilItIsRetracted`, removed | It held 479 as a rule. Its last step was right, and was lost: no test of real processes imports a retracted log again after expiry. The store's oracle does keep every retraction. |
+| `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged`, removed | It held 1341 as a rule. Its successor is stricter, and `TestClaimsThatArePurgedBehindDamageComeBack` has the purge. |
+| `TestOneProcessCountsOnceBesideImportsOfTheLastRelease` | **Weaker at level 2, because the product is.** The old test was right, and two histories of one process now count 2 there, as in 1a5a7f9. The README says so. Level 3 is stricter. |
+| The planted `no-flush` | As strict. The bug does less harm, and the checker must still catch it. |
+| `TestFromNowAgreesWithWhatTheNodeHadSaid` | The old test was wrong to take a fall for a page. Rises are checked as before, and a false fall fails. A missing one does not, as before. |
+| `TestWhatStoodIsWhatTheStoreHadSaid` | The old test was wrong to take a page for the list. The comparison is the same. |
+| [633](633-tests-of-delay-on-other-seeds.md) | **Half fixed, and not closed.** The load is back, and 243 ms fell to 178. But its case wanted 6bb436f's 165 ms, and was removed while it would still fail. The limit is 200, and 8 seeds were run of 55. The rest is the price of longer waves, and should be listed as that. |
