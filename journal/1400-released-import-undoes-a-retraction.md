@@ -1,0 +1,11 @@
+# 1400. The last release's import undoes a retraction (open)
+
+Found by a model that imported one log twice in 384 ways: with either program, before and after `upgrade finalize`, with and without `--run`, and with a retraction, a void, a resolve or nothing between.
+Four went wrong, all alike. This version imports the log of a process that goes on after an error, at level 3 and with no `--run`. The claim is retracted or voided. The same agent imports the log with 1a5a7f9, and the count is 1 again.
+Either program alone keeps it at 0, and so does the other order.
+
+**Cause.** Since [1200](1200-excerpts-of-a-recovering-process.md) such a claim has the process as its run. 1a5a7f9 looks for a withdrawn claim with the report's own run, finds none, and sends no key by which the node could know the repeat.
+
+It needs an old command after the upgrade's last step, as in a job whose image was not rebuilt. A second retraction ends it.
+
+**Not tried.** To take an observation's run for its key, where a withdrawn claim of its origin has that as both its report and its key.
