@@ -38,3 +38,5 @@ Only the chosen one was built. It costs one read of the whole log in each run of
 - A node that is drained while its disk is still lost hands the records over as copies, and its peers cannot tell. A stranded retraction stays pending, as in 0.3.0.
 
 `TestWhatDamageStrandedLeavesThePoolWhenItIsOld` takes the place of the case in test/open, and of `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged`, which held the bug as a rule.
+
+A model that tested the fix from outside saw one more corner, which has no case. After `retain --all` and a restore of the missing parent, its descendants still read 404 on the damaged node 5 s later. They came back at its next start.
