@@ -652,3 +652,4 @@ The hundreds give the kind: lost data (1), security (2), wrong answers from a no
 - [1341. Damage leaves an expired claim pending for good](1341-damage-leaves-an-expired-claim-pending.md)
 - [1390. `--from now` beside a wiped node skips a backdated finding (open)](1390-from-now-beside-a-wiped-node.md)
 - [1400. The last release's import undoes a retraction (open)](1400-released-import-undoes-a-retraction.md)
+- [1410. A node kept its first reason for not writing](1410-the-first-reason-hid-the-lasting-one.md)

@@ -44,6 +44,9 @@ func (t *Table) Restart(now time.Duration, failure error) {
 	}
 }
 
+// StillFailing gives the latest reason why the node cannot write. The first may have been only a write that was cut short.
+func (t *Table) StillFailing(failure error) { t.failure, t.stale = failure, true }
+
 // Distrust notes that this node's disk has proved to be older than it was.
 func (t *Table) Distrust(now time.Duration) {
 	t.Restart(now, t.failure)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -36,6 +37,8 @@ type memStore struct {
 	// cut is the node's, and adopted the pending claims that it keeps for good.
 	cut     retention.Cut
 	adopted map[int32]bool
+	// laterErr, if set, is what a full store gives when it is tried again.
+	laterErr error
 	// listErr, if set, fails the next call of PendingIDs or ScanPool.
 	listErr error
 }
@@ -149,7 +152,7 @@ func (s *memStore) Sync() error {
 
 func (s *memStore) Writable() error {
 	if s.full {
-		return store.ErrFull
+		return cmp.Or(s.laterErr, store.ErrFull)
 	}
 	return nil
 }

@@ -254,12 +254,14 @@ func (d *Disk) probe(lone uint64) {
 		return d.config.Save(s)
 	}, func(err error) {
 		d.probeGap = min(2*d.probeGap, lastProbe)
-		if d.probeAt = d.links.After(d.probeGap); err == nil {
-			d.links.Log.Info("this node can write again")
-			d.links.DropAll("this node can write again")
-			d.failure = nil
-			d.Restart()
+		d.probeAt, d.failure = d.links.After(d.probeGap), err
+		if err != nil {
+			d.coverage.StillFailing(err)
+			return
 		}
+		d.links.Log.Info("this node can write again")
+		d.links.DropAll("this node can write again")
+		d.Restart()
 	})
 }
 
