@@ -18,7 +18,8 @@ const module = "tallowreach.example/echomem/"
 // folder, imports only from earlier layers.
 var layers = [][]string{
 	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
-	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/sarif", "internal/sanitizer", "internal/pasted"},
+	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
+	{"internal/counting"},
 	{"internal/store"},
 	{"internal/retention"},
 	{"internal/mesh"},
@@ -27,8 +28,7 @@ var layers = [][]string{
 	{"internal/api"},
 	{"internal/node"},
 	{"internal/cluster"},
-	{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/pager", "internal/load"},
-	{"internal/demo"},
+	{"internal/tools"},
 	{"cmd", "test", "bench"},
 }
 
@@ -52,9 +52,9 @@ var bans = []struct {
 		reason:  "validity, counts and reconciliation depend on their inputs alone",
 	},
 	{
-		packages: []string{"internal/backup", "internal/importer", "internal/mcpserver", "internal/nodediff", "internal/pager"},
-		imports:  []string{module + "internal/store", module + "internal/mesh", module + "internal/api", module + "internal/node"},
-		reason:   "tools go through the HTTP API, and hold no second copy of the logic",
+		packages: []string{"internal/tools"}, except: []string{"internal/tools/load", "internal/tools/demo"},
+		imports: []string{module + "internal/store", module + "internal/mesh", module + "internal/api", module + "internal/node"},
+		reason:  "tools go through the HTTP API, and hold no second copy of the logic",
 	},
 	{
 		packages: []string{"client", "claim"}, imports: []string{module + "internal"},

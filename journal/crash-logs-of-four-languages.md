@@ -12,7 +12,7 @@ At 6bb436f six Rust bugs made two findings, because the top three frames were th
 ClusterFuzz's and CASR's lists of ignored frames were read for the kinds of frame that they drop. Both match by prefix (`^free`, `^new`, `.*assert`),
 which also drops a program's `free_rows`. Ours match whole names, scopes, source folders and modules.
 
-Four programs (`internal/sanitizer/testdata/programs`) were each built twice, with other compilers, optimisation and folders. Of the 31 faults kept as
+Four programs (`internal/tools/importer/crashlog/testdata/programs`) were each built twice, with other compilers, optimisation and folders. Of the 31 faults kept as
 tests, 29 get one name from both builds, and no two share a name. The expected names are model-labelled. The two that split:
 
 | Fault | Why | Why it stays |

@@ -9,7 +9,7 @@ That was 490 lines, and a name then depended on what had arrived: across a split
 
 **By file and bare name.** Whatever one compiler may leave out is left out for both: the namespace of a function that may be static, the class of one in an anonymous namespace, and the package and inliners of a closure.
 
-We built `urn.cc`, `jar/`, `reel.go` and `spindle.rs` of `internal/sanitizer/testdata/programs`: C++ with gcc 12 and clang 14 at `-O0` and `-O1`, Go plain and with `-N -l`, and Rust plain and with `-O`. Then we built them again with three blank lines on top.
+We built `urn.cc`, `jar/`, `reel.go` and `spindle.rs` of `internal/tools/importer/crashlog/testdata/programs`: C++ with gcc 12 and clang 14 at `-O0` and `-O1`, Go plain and with `-N -l`, and Rust plain and with `-O`. Then we built them again with three blank lines on top.
 That gave 446 logs of 64 bugs. A model wrote the last three programs to be hard for both candidates, so the counts compare them and are no rates.
 
 | Naming | Bugs split by build | Split by the edit | Split by either | Pairs of bugs joined |

@@ -8,7 +8,7 @@ run: process ids, addresses, thread ids, sizes. It also differs by checkout and 
 ## Evidence
 
 One faulty program was built by gcc 12 and clang 22, in two folders, and run in 12 ways with different inputs. The logs are in
-`internal/sanitizer/testdata`. All 12 get the same names from both. These are the differences that had to go.
+`internal/tools/importer/crashlog/testdata`. All 12 get the same names from both. These are the differences that had to go.
 
 | gcc | clang |
 | --- | --- |

@@ -19,7 +19,7 @@ tool's letter case, and by gcc's dialect. Forty agents that imported one file co
 
 ## What real tools do
 
-Seven were run on one small program in two checkouts; their reports are in `internal/importer/testdata`. Each gave the same subjects in
+Seven were run on one small program in two checkouts; their reports are in `internal/tools/importer/testdata`. Each gave the same subjects in
 both checkouts and none in common under two projects: 18 findings in all. Eleven public reports were read as well.
 
 | Tool | Names its project | Paths | Same bytes in two checkouts |

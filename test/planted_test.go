@@ -47,23 +47,23 @@ var plantedBugs = []struct {
 		File: "internal/store/tally/apply.go", Old: "if r.Summary, err = w.Graph.Merge(",
 		New: "if PLANTED { w.summaries = w.summaries[:min(3, len(w.summaries))] }; if r.Summary, err = w.Graph.Merge("}},
 	{"copy-of-a-run-counts", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/runs.go", Old: "if !r.isFresh(i) {", New: "if !r.isFresh(i) && !PLANTED {"}},
+		File: "internal/counting/runs.go", Old: "if !r.isFresh(i) {", New: "if !r.isFresh(i) && !PLANTED {"}},
 	{"conclusion-outlives-its-roots", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/basis.go", Old: "case r.Withdrawn:", New: "case r.Withdrawn && !PLANTED:"}},
+		File: "internal/counting/basis.go", Old: "case r.Withdrawn:", New: "case r.Withdrawn && !PLANTED:"}},
 	{"one-fresh-root-serves-all-findings", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/basis.go", Old: "s, known := f.findings[r.Finding]", New: "if PLANTED { r.Finding = 0 }; s, known := f.findings[r.Finding]"}},
+		File: "internal/counting/basis.go", Old: "s, known := f.findings[r.Finding]", New: "if PLANTED { r.Finding = 0 }; s, known := f.findings[r.Finding]"}},
 	{"only-the-first-run-is-used", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/runs.go", Old: "switch run := &r.byNumber[number]; {", New: "switch run := &r.byNumber[number]; { case PLANTED && number != r.basisOf(i).uses[0].Run:"}},
+		File: "internal/counting/runs.go", Old: "switch run := &r.byNumber[number]; {", New: "switch run := &r.byNumber[number]; { case PLANTED && number != r.basisOf(i).uses[0].Run:"}},
 	{"void-spares-retractions", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/census.go", Old: "!c.Voided(r.Enrolment, r.At, r.At) &&", New: "(PLANTED || !c.Voided(r.Enrolment, r.At, r.At)) &&"}},
+		File: "internal/counting/census.go", Old: "!c.Voided(r.Enrolment, r.At, r.At) &&", New: "(PLANTED || !c.Voided(r.Enrolment, r.At, r.At)) &&"}},
 	{"a-copy-is-said-to-stand", checker.Counts, "no-fault", lab.Edit{
 		File: "internal/api/convert.go", Old: "new(r.Stands),", New: "new(r.Stands || PLANTED && r.Why == \"copied\"),"}},
 	{"retracted-resolve-stays", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/reckoning.go", Old: "case c.Role == Reopening:", New: "case c.Role == Reopening && !PLANTED:"}},
+		File: "internal/counting/reckoning.go", Old: "case c.Role == Reopening:", New: "case c.Role == Reopening && !PLANTED:"}},
 	{"old-run-reopens-a-finding", checker.Counts, "many-falls", lab.Edit{
-		File: "internal/store/standing/resolves.go", Old: "for _, u := range b.uses {", New: "for _, u := range b.uses { if PLANTED { at = max(at, u.at) }"}},
+		File: "internal/counting/resolves.go", Old: "for _, u := range b.uses {", New: "for _, u := range b.uses { if PLANTED { at = max(at, u.at) }"}},
 	{"retraction-withdraws-nothing", checker.Counts, "no-fault", lab.Edit{
-		File: "internal/store/standing/retractions.go", Old: "latest := &o.byID", New: "if PLANTED { return }; latest := &o.byID"}},
+		File: "internal/counting/retractions.go", Old: "latest := &o.byID", New: "if PLANTED { return }; latest := &o.byID"}},
 	{"copy-of-a-report-counts", checker.Counts, "many-falls", lab.Edit{
 		File: "internal/store/query/runnames.go", Old: "n.of(report), n.of(key)", New: "n.of(report), n.of(key); if PLANTED { c.Report = 0 }"}},
 	{"retraction-goes-by-its-id", checker.Counts, "backdated", lab.Edit{

@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var (

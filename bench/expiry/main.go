@@ -26,8 +26,8 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var topics = flag.Int("topics", 1, "how many sets of subjects the traffic goes through; with one, the hottest findings never end")

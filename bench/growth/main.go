@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 func main() {

@@ -24,7 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var (

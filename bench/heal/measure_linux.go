@@ -15,7 +15,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 // lead is how long the load has run when the split ends. So live claims cite some that are in the backlog.

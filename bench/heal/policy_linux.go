@@ -15,7 +15,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var (

@@ -21,8 +21,8 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
-	"tallowreach.example/echomem/internal/load"
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 const (

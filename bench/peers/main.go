@@ -20,7 +20,7 @@ import (
 	"syscall"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 const (

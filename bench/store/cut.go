@@ -15,9 +15,9 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/load"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var (

@@ -23,9 +23,9 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // The store runs in a child process, so that the CPU and memory measured are its

@@ -15,9 +15,9 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // lab is one that `echomem cluster init` would make, and `echomem serve` can run afterwards. The store is its first node's.

@@ -25,7 +25,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 var (

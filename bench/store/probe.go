@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 const pageLimit = 100

@@ -11,9 +11,9 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // probeReconcile times a pull by a peer that lacks a few claims, each of whose

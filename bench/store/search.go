@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // timeSearches times the first pages of the queries that no index leads straight

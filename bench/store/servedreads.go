@@ -15,7 +15,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 var explainLimit = flag.Int("explain-limit", 20, "with -serve, the most items in each list of an explanation")

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallowreach.example/echomem/internal/backup"
+	"tallowreach.example/echomem/internal/tools/backup"
 )
 
 func init() { commands = append(commands, newCoversCommand) }

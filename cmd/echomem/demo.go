@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"tallowreach.example/echomem/internal/demo"
+	"tallowreach.example/echomem/internal/tools/demo"
 )
 
 func init() { commands = append(commands, newDemoCommand) }

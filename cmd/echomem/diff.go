@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/nodediff"
 	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/diff"
 )
 
 func init() { commands = append(commands, newDiffCommand) }
@@ -24,7 +24,7 @@ func newDiffCommand() *cobra.Command {
 		Example: "  ECHOMEM_OTHER_TOKEN=... echomem diff http://127.0.0.1:7402 --before 10s",
 		Args:    arguments(1, 1),
 	}
-	var options nodediff.Options
+	var options diff.Options
 	timeFlag(cmd, "before", &options.Before, "compare only older claims")
 	cmd.Flags().IntVar(&options.Limit, "limit", 1000, "list at most this many ids")
 	return withReadSession(cmd, func(s *session, args []string) error {
@@ -38,7 +38,7 @@ func newDiffCommand() *cobra.Command {
 		progress := terminal.NewProgress(s.notes, "ids compared")
 		options.OnProgress = func(ids int64) { progress.Set(ids, 0) }
 		other := client.New(args[0], token, client.Stale(), client.RetryFor(patience))
-		d, err := nodediff.Compare(s.ctx, s.node.With(client.Stale()), other, options)
+		d, err := diff.Compare(s.ctx, s.node.With(client.Stale()), other, options)
 		progress.Clear()
 		if err == nil {
 			err = s.answer(d, d.A.View, func() { s.printDifference(d) })
@@ -50,7 +50,7 @@ func newDiffCommand() *cobra.Command {
 	})
 }
 
-func (s *session) printDifference(d nodediff.Difference) {
+func (s *session) printDifference(d diff.Difference) {
 	for _, id := range d.OnlyA {
 		s.print("< %s", id)
 	}

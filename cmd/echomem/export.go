@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/backup"
 )
 
 func init() { commands = append(commands, newExportCommand) }

@@ -20,9 +20,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/importer"
-	"tallowreach.example/echomem/internal/sarif"
 	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/importer"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
 )
 
 func init() { commands = append(commands, newImportCommand) }

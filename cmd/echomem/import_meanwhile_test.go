@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/importer"
+	"tallowreach.example/echomem/internal/tools/importer"
 )
 
 func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/importer"
+	"tallowreach.example/echomem/internal/tools/importer"
 )
 
 func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/load"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 func init() { commands = append(commands, newLoadCommand) }

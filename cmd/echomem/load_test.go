@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 func startLoadLab(t *testing.T) *load.Lab {

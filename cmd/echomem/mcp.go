@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/mcpserver"
+	"tallowreach.example/echomem/internal/tools/mcp"
 )
 
 func init() { commands = append(commands, newMCPCommand) }
@@ -29,7 +29,7 @@ func newMCPCommand() *cobra.Command {
 			// collecting a tiny heap every few calls, would take two thirds of the server's CPU.
 			runtime.GOMAXPROCS(1)
 			debug.SetGCPercent(400)
-			if err := mcpserver.New(node, version()).Run(cmd.Context(), mcpserver.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}); cmd.Context().Err() == nil {
+			if err := mcp.New(node, version()).Run(cmd.Context(), mcp.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}); cmd.Context().Err() == nil {
 				return err
 			}
 			return nil

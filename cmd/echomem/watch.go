@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/pager"
 	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 func init() { commands = append(commands, newWatchCommand) }
@@ -87,10 +87,10 @@ func (f *watchFlags) watch(s *session) error {
 			s.print(watchRow, "SEEN", "", cmp.Or(mark(f.threshold.Open, "OPEN"), "COUNT"), "CITED", "MESSAGES", "VERDICT", "SUBJECT")
 		}
 	})
-	p := pager.Pager{
+	p := notify.Pager{
 		Node: s.node, Threshold: f.threshold, Limit: f.limit, Careful: f.command != "",
 		Waiting: func(err error) { s.note("warning: waiting for the node: %s", withFlagNames(err)) },
-		Deliver: func(report pager.Report) error {
+		Deliver: func(report notify.Report) error {
 			if err := s.runFor(report, f.command); err != nil {
 				return err
 			}
@@ -109,7 +109,7 @@ func (f *watchFlags) watch(s *session) error {
 }
 
 // watchOnce passes on the node's events as they are, and remembers nothing.
-func watchOnce(ctx context.Context, p pager.Pager, after string, opened func()) error {
+func watchOnce(ctx context.Context, p notify.Pager, after string, opened func()) error {
 	stream, err := p.Node.Watch(ctx, p.Threshold, after)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func watchOnce(ctx context.Context, p pager.Pager, after string, opened func()) 
 		case err != nil:
 			return err
 		}
-		if err := p.Deliver(pager.Report{WatchEvent: event, EventID: stream.LastEventID()}); err != nil {
+		if err := p.Deliver(notify.Report{WatchEvent: event, EventID: stream.LastEventID()}); err != nil {
 			return err
 		}
 		seen++
@@ -136,7 +136,7 @@ func watchOnce(ctx context.Context, p pager.Pager, after string, opened func()) 
 const watchRow = "%-8s  %-4s  %-5v  %-5v  %-8v  %-16s  %s"
 
 // printReport fails if the report could not be written, so that it is not remembered as delivered.
-func (s *session) printReport(r pager.Report, t client.Threshold) error {
+func (s *session) printReport(r notify.Report, t client.Threshold) error {
 	if s.json {
 		return terminal.JSON(s.out, r)
 	}
@@ -148,7 +148,7 @@ func (s *session) printReport(r pager.Report, t client.Threshold) error {
 
 // runFor runs a shell command, if there is one, until it has taken the report or refused it for good.
 // No text of a claim reaches the command but through its standard input.
-func (s *session) runFor(report pager.Report, command string) error {
+func (s *session) runFor(report notify.Report, command string) error {
 	const longestWait = 30 * time.Second
 	if command == "" {
 		return nil
@@ -168,7 +168,7 @@ func (s *session) runFor(report pager.Report, command string) error {
 		if cmd.ProcessState.ExitCode() == exitSetAside {
 			s.note("warning: --exec refused report %d, which is set aside in the state and not sent again: %s %s",
 				report.Number, report.ID, terminal.Line(report.Subject))
-			return pager.ErrSetAside
+			return notify.ErrSetAside
 		}
 		s.note("warning: --exec failed, and runs again in %v: %v", wait, err)
 		select {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 // An afterEach is a transport that is called with each request once its answer has begun.
@@ -75,7 +75,7 @@ func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
 
 			var calls atomic.Int64
 			node := nodes[0].Node.Client(0).With(afterEach(func(*http.Request) { calls.Add(1) }).option())
-			p := pager.Pager{Node: node, Threshold: client.Threshold{MinCount: 2, Open: name == "chain and an old resolve", FromNow: true}, Waiting: func(error) {}}
+			p := notify.Pager{Node: node, Threshold: client.Threshold{MinCount: 2, Open: name == "chain and an old resolve", FromNow: true}, Waiting: func(error) {}}
 			file := filepath.Join(t.TempDir(), "state")
 			ended, cancel := context.WithCancel(t.Context())
 			cancel()
@@ -86,7 +86,7 @@ func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
 
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			p.Deliver = func(r pager.Report) error {
+			p.Deliver = func(r notify.Report) error {
 				if cancel(); r.Subject != "new" || calls.Load() > many/5 {
 					t.Errorf("it paged %q after %d calls", r.Subject, calls.Load())
 				}

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 func TestFromNowKnowsWhatWasCitedAndOpenAtItsFirstStart(t *testing.T) {
@@ -50,7 +50,7 @@ func TestFromNowKnowsWhatWasCitedAndOpenAtItsFirstStart(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, w := range watches { // each ends before its node has answered
-		_ = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: w.threshold}.Run(ended, filepath.Join(dir, w.threshold.Prefix))
+		_ = notify.Pager{Node: nodes[0].Node.Client(0), Threshold: w.threshold}.Run(ended, filepath.Join(dir, w.threshold.Prefix))
 	}
 
 	for _, subject := range []string{"cited old", "cited grown", "cited new"} {
@@ -68,7 +68,7 @@ func TestFromNowKnowsWhatWasCitedAndOpenAtItsFirstStart(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		observe(0, w.threshold.Prefix+" first", "")
 		observe(1, w.threshold.Prefix+" first", "")
-		_ = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: w.threshold, Waiting: func(error) {}, Deliver: func(r pager.Report) error {
+		_ = notify.Pager{Node: nodes[0].Node.Client(0), Threshold: w.threshold, Waiting: func(error) {}, Deliver: func(r notify.Report) error {
 			switch r.Subject {
 			case w.threshold.Prefix + " first":
 				observe(0, last, "")

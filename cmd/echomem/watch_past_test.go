@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 // A story is random claims in three findings, which rest on each other.
@@ -75,7 +75,7 @@ func TestFromNowAgreesWithWhatTheNodeHadSaid(t *testing.T) {
 	cancel()
 	for i := range watches { // each ends before its node has answered
 		watches[i].FromNow, stood[i] = true, standing(watches[i])
-		_ = pager.Pager{Node: node, Threshold: watches[i]}.Run(ended, filepath.Join(dir, fmt.Sprint(i)))
+		_ = notify.Pager{Node: node, Threshold: watches[i]}.Run(ended, filepath.Join(dir, fmt.Sprint(i)))
 	}
 	grow(5, client.Observe, client.Observe, client.Derive, client.Retract, client.Retract)
 	observeByAll := func(subject string) {
@@ -92,7 +92,7 @@ func TestFromNowAgreesWithWhatTheNodeHadSaid(t *testing.T) {
 		var got []string
 		last := fmt.Sprint("f00 last ", i)
 		ctx, cancel := context.WithCancel(t.Context())
-		_ = pager.Pager{Node: node, Threshold: w, Waiting: func(error) {}, Deliver: func(r pager.Report) error {
+		_ = notify.Pager{Node: node, Threshold: w, Waiting: func(error) {}, Deliver: func(r notify.Report) error {
 			switch {
 			case r.Fell: // which may come before the last finding, or after it
 				if !slices.Contains(stood[i], r.Subject) || slices.Contains(stands, r.Subject) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
@@ -51,11 +51,11 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 	observe(2, "f copies freed", "two")
 
 	dir := t.TempDir()
-	pagers := map[string]pager.Pager{}
+	pagers := map[string]notify.Pager{}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for name, open := range map[string]bool{"count": false, "open": true} { // each ends before its node has answered
-		pagers[name] = pager.Pager{Node: nodes[0].Node.Client(0), Threshold: client.Threshold{Prefix: "f ", MinCount: 2, MinNodes: 1, Open: open, FromNow: true}, Waiting: func(error) {}}
+		pagers[name] = notify.Pager{Node: nodes[0].Node.Client(0), Threshold: client.Threshold{Prefix: "f ", MinCount: 2, MinNodes: 1, Open: open, FromNow: true}, Waiting: func(error) {}}
 		_ = pagers[name].Run(ended, filepath.Join(dir, name))
 	}
 	for _, id := range []string{replaced, root, original, borrowed, runs, resolve} {
@@ -70,7 +70,7 @@ func TestFromNowKnowsWhatStoodBeforeLaterRetractions(t *testing.T) {
 		var got []string
 		last := "f last " + name
 		ctx, cancel := context.WithCancel(t.Context())
-		p.Deliver = func(r pager.Report) error {
+		p.Deliver = func(r notify.Report) error {
 			if r.Subject == last {
 				cancel()
 			} else if !strings.HasPrefix(r.Subject, "f last") {

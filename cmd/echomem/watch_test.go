@@ -13,8 +13,8 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/load"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/load"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 // pagerLog is what someone who reads every report of a pager knows.
@@ -33,7 +33,7 @@ func readPagerLog(t *testing.T, path string) pagerLog {
 	log := pagerLog{counts: map[string]int{}}
 	var last []byte
 	for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
-		var r pager.Report
+		var r notify.Report
 		if err := json.Unmarshal(line, &r); err != nil {
 			t.Fatalf("%v: %s", err, line)
 		}

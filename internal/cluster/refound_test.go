@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/tools/backup"
 )
 
 // foundAgain makes a lab of the first node's names under the same authority, and starts nothing.

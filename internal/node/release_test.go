@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/tools/backup"
 )
 
 // release is a copy of what testdata/record-release.sh recorded of one release.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/backup"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/node"
-	"tallowreach.example/echomem/internal/pager"
+	"tallowreach.example/echomem/internal/tools/backup"
+	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 // These open what testdata/record-undo.sh recorded.
@@ -63,12 +63,12 @@ func TestAReleasedPagerReportsOnlyWhatIsNew(t *testing.T) {
 			_, err := r.lab.Nodes[0].Client(agent).Publish(r.Context(), client.Request{Kind: client.Observe, Subject: "new", Verdict: "crashes"})
 			r.must(err)
 		}
-		var got pager.Report
-		keep := func(report pager.Report) error {
+		var got notify.Report
+		keep := func(report notify.Report) error {
 			got = report
 			return nil
 		}
-		p := pager.Pager{Node: api, Threshold: client.Threshold{MinCount: 2}, Limit: 1, Deliver: keep, Waiting: func(error) {}}
+		p := notify.Pager{Node: api, Threshold: client.Threshold{MinCount: 2}, Limit: 1, Deliver: keep, Waiting: func(error) {}}
 		r.must(p.Run(r.Context(), filepath.Join(r.dir, "pager.state")))
 		if got.Subject != "new" || got.Number != 4 {
 			r.Errorf("after the three reports of the release came %+v", got)

@@ -6,11 +6,11 @@ import (
 	"encoding/binary"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -57,7 +57,7 @@ func (v survey) before(ctx context.Context, clock uint64) (*seqset.Set, error) {
 
 func (v survey) Steps(finding uint64, among *seqset.Set) (steps []marking.Step, err error) {
 	listErr := v.EachInFinding(finding, 0, func(r *tally.Row) bool {
-		if r.Role != standing.Bystander && among.Contains(r.Seq) {
+		if r.Role != counting.Bystander && among.Contains(r.Seq) {
 			var step tally.Step
 			step, err = v.StepOf(r)
 			steps = append(steps, marking.Step{Claim: step.Claim, HasRun: step.Text != 0, Keyed: step.KeyRef != 0, Root: r.Kind == claim.Observe})

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -123,9 +123,9 @@ func TestAnswersAfterADropAreThoseOfTheClaimsThatStay(t *testing.T) {
 
 func (w *world) checkSurvey(t *testing.T, s *Store) {
 	must(t, s.Read(func(p tally.Pinned) error {
-		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]standing.Linked{}
-		must(t, survey.EachBack(math.MaxUint64, func(c *standing.Linked) bool {
-			swept[c.Seq] = standing.Linked{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Text: c.Text, Parents: append([]uint64(nil), c.Parents...)}
+		survey, o, swept := s.Survey(p), w.oracle(w.claims), map[uint64]counting.Linked{}
+		must(t, survey.EachBack(math.MaxUint64, func(c *counting.Linked) bool {
+			swept[c.Seq] = counting.Linked{Finding: c.Finding, Kind: c.Kind, Claim: c.Claim, Text: c.Text, Parents: append([]uint64(nil), c.Parents...)}
 			return true
 		}))
 		w.equal("the claims swept", len(swept), len(w.claims))
@@ -141,7 +141,7 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 			atLeast, countErr := survey.CountAtLeast(row.Finding, 2)
 			must(t, errors.Join(rowErr, countErr))
 			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
-			if w.equal("a step", !states(m) || row.Role != standing.Bystander, true); row.Role != standing.Bystander {
+			if w.equal("a step", !states(m) || row.Role != counting.Bystander, true); row.Role != counting.Bystander {
 				step, err := survey.StepOf(&row)
 				w.equal("a swept step's run", []any{swept[seq].Text, m.Run == "" || step.Text != 0, err}, []any{uint64(step.Text), true, nil})
 				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, step.Clock}, []any{step.Claim, row.Finding, m.id.Clock()})

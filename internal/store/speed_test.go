@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // day is some of a lab's traffic, signed.

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // Step is one of the claims that have a role in a finding's count.
 type Step struct {
-	standing.Claim
+	counting.Claim
 	// HasRun is set if it has a run, or one beneath it, Keyed if it has a key, and Root if it has no parents.
 	HasRun, Keyed, Root bool
 }
@@ -21,21 +21,21 @@ type Step struct {
 // a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, one with a BuiltAt, which may have
 // the newest code that a retraction leaves, a conclusion, which stands or falls with other findings, or a resolve.
 // Of the plain observations, it takes the ends of each stretch that one enrolment has signed between two of its origin's retractions.
-func Deciders(steps []Step, census *standing.Census, order standing.Order, keep func(*Step)) {
-	var retractions []standing.Claim
+func Deciders(steps []Step, census *counting.Census, order counting.Order, keep func(*Step)) {
+	var retractions []counting.Claim
 	var named []uint64 // the parents of those that go by their own time, which may be the earlier
 	plain := steps[:0]
 	for _, s := range steps {
 		switch {
-		case s.Role == standing.Retraction:
+		case s.Role == counting.Retraction:
 			retractions = append(retractions, s.Claim)
 			if s.Timed && s.OwnTime < s.Clock {
 				named = append(named, s.Parent)
 			}
-		case s.Role == standing.Borrowed && !s.Keyed:
+		case s.Role == counting.Borrowed && !s.Keyed:
 		case s.HasRun || s.Keyed || s.BuiltAt != 0 || !s.Root:
 			keep(&s)
-		case census.FateAlone(&s.Claim) == standing.Stands:
+		case census.FateAlone(&s.Claim) == counting.Stands:
 			plain = append(plain, s)
 		}
 	}
@@ -44,7 +44,7 @@ func Deciders(steps []Step, census *standing.Census, order standing.Order, keep 
 		_, found := slices.BinarySearch(named, s.Seq) // it stays, but cannot speak for its stretch
 		return found
 	})
-	byOrigin := func(a, b standing.Claim) int {
+	byOrigin := func(a, b counting.Claim) int {
 		if n := cmp.Or(cmp.Compare(census.Origin(a.Enrolment), census.Origin(b.Enrolment)), cmp.Compare(placeOf(&a), placeOf(&b))); n != 0 {
 			return n
 		}
@@ -59,7 +59,7 @@ func Deciders(steps []Step, census *standing.Census, order standing.Order, keep 
 }
 
 // placeOf orders observations and retractions, but for equal clocks. One that goes by its own time comes before the ids of that clock.
-func placeOf(c *standing.Claim) uint64 {
+func placeOf(c *counting.Claim) uint64 {
 	if c.Timed {
 		return 2 * c.OwnTime
 	}
@@ -67,7 +67,7 @@ func placeOf(c *standing.Claim) uint64 {
 }
 
 // keepEnds keeps each stretch's earliest and latest, which give the finding's times, and its highest id: a later retraction that leaves any, leaves that.
-func keepEnds(steps []Step, order standing.Order, keep func(*Step)) {
+func keepEnds(steps []Step, order counting.Order, keep func(*Step)) {
 	byStretch := func(a, b Step) int {
 		return cmp.Compare(uint64(a.Enrolment)<<32|uint64(a.Run), uint64(b.Enrolment)<<32|uint64(b.Run))
 	}

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -105,12 +105,12 @@ func (d *disk) EachRow(from, to uint64, fn func(*tally.Row) bool) error {
 	return d.list(d.log[from:to], fn)
 }
 
-func (d *disk) EachBack(reach uint64, fn func(*standing.Linked) bool) error {
+func (d *disk) EachBack(reach uint64, fn func(*counting.Linked) bool) error {
 	for seq, b := range slices.Backward(d.log) {
 		if b == nil {
 			continue
 		}
-		c := standing.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b), Keyed: b.keyed}
+		c := counting.Linked{Finding: d.numbers[b.finding], Kind: b.kind, Claim: d.stepOf(b), Keyed: b.keyed}
 		c.Text, c.Run = uint64(c.Run), 0
 		if c.Parents, _ = d.Parents(nil, uint64(seq)); slices.Min(append(c.Parents, c.Finding)) <= reach && !fn(&c) {
 			break
@@ -143,15 +143,15 @@ func (d *disk) EachInFinding(number, _ uint64, fn func(*tally.Row) bool) error {
 	return d.list(d.numbered(number), fn)
 }
 
-func (d *disk) stepOf(b *block) standing.Claim {
-	step := standing.Claim{Seq: d.seqs[b], Clock: b.clock, At: b.at, Enrolment: b.agent, Role: standing.Borrowed}
+func (d *disk) stepOf(b *block) counting.Claim {
+	step := counting.Claim{Seq: d.seqs[b], Clock: b.clock, At: b.at, Enrolment: b.agent, Role: counting.Borrowed}
 	switch {
 	case b.kind == claim.Relay:
-		step.Role = standing.Bystander
+		step.Role = counting.Bystander
 	case b.kind == claim.Retract:
-		step.Role, step.Target = standing.Retraction, b.parents[0].agent
+		step.Role, step.Target = counting.Retraction, b.parents[0].agent
 	case b.own:
-		step.Role, step.Run = standing.Own, b.run
+		step.Role, step.Run = counting.Own, b.run
 	}
 	return step
 }
@@ -165,16 +165,16 @@ func (d *disk) Steps(number uint64, among *seqset.Set) (steps []Step, err error)
 	return steps, nil
 }
 
-func (d *disk) Census() *standing.Census {
-	e := standing.NewEnroller(d.records.withdrawals)
+func (d *disk) Census() *counting.Census {
+	e := counting.NewEnroller(d.records.withdrawals)
 	for _, s := range d.records.signers {
 		e.Add(s)
 	}
 	return new(e.Census())
 }
 
-func (d *disk) Order(*error) standing.Order {
-	return func(a, b *standing.Claim) int { return compareIDs(d.log[a.Seq], d.log[b.Seq]) }
+func (d *disk) Order(*error) counting.Order {
+	return func(a, b *counting.Claim) int { return compareIDs(d.log[a.Seq], d.log[b.Seq]) }
 }
 
 // numbers is how a finding stands.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // Holder is a claim that stays, and how many old claims stay because of it.
@@ -36,10 +36,10 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 		rank(h)
 		return err
 	}
-	back := func(fn func(*standing.Linked) bool) error { return claims.EachBack(m.lastOld, fn) }
+	back := func(fn func(*counting.Linked) bool) error { return claims.EachBack(m.lastOld, fn) }
 	runs := map[uint64]uint64{} // by finding
-	err = each(ctx, back, func(c *standing.Linked) error {
-		if c.Text != 0 && c.Role == standing.Own && unclaimed.Contains(c.Seq) && !m.pinned.Contains(c.Finding) {
+	err = each(ctx, back, func(c *counting.Linked) error {
+		if c.Text != 0 && c.Role == counting.Own && unclaimed.Contains(c.Seq) && !m.pinned.Contains(c.Finding) {
 			runs[c.Finding]++
 		}
 		if slices.ContainsFunc(c.Parents, unclaimed.Contains) && (!m.old.Contains(c.Seq) || c.Kind == claim.Derive && unclaimed.Contains(c.Seq)) {
@@ -50,7 +50,7 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 	if err != nil || len(runs) == 0 {
 		return holders, err
 	}
-	err = each(ctx, back, func(c *standing.Linked) error {
+	err = each(ctx, back, func(c *counting.Linked) error {
 		if !m.old.Contains(c.Seq) {
 			rank(Holder{c.Seq, runs[c.Finding]})
 			delete(runs, c.Finding)

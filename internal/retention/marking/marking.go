@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -19,7 +19,7 @@ type Claims interface {
 	Claims() uint64
 	// EachBack calls fn for the claims, last first, until it returns false. It may pass over one whose
 	// finding and parents are all above reach. It is far cheaper, for a claim, than the rest.
-	EachBack(reach uint64, fn func(*standing.Linked) bool) error
+	EachBack(reach uint64, fn func(*counting.Linked) bool) error
 	// EachRow calls fn for the claims with seqs in [from, to), in order, until it returns false.
 	EachRow(from, to uint64, fn func(*tally.Row) bool) error
 	// EachRowIn is EachRow for the claims in a set.
@@ -33,9 +33,9 @@ type Claims interface {
 	EachInFinding(finding, from uint64, fn func(*tally.Row) bool) error
 	// Steps returns those of a finding's steps that are in a set.
 	Steps(finding uint64, among *seqset.Set) ([]Step, error)
-	Census() *standing.Census
+	Census() *counting.Census
 	// Order leaves any error in *err.
-	Order(err *error) standing.Order
+	Order(err *error) counting.Order
 }
 
 // Marking works out which of a node's old claims may go. All other claims stay, and so do:
@@ -192,7 +192,7 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 	if c.Kind != claim.Observe {
 		m.children = append(m.children, c.Seq)
 	}
-	if c.Role == standing.Retraction && c.Finding <= m.lastOld && m.keepCount > 0 {
+	if c.Role == counting.Retraction && c.Finding <= m.lastOld && m.keepCount > 0 {
 		m.retracted.Add(c.Finding)
 		return m.pin(claims, c.Finding)
 	} else if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
@@ -254,7 +254,7 @@ func (m *Marking) keepStep(s *Step) {
 
 // decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
 func (m *Marking) decide(claims Claims, steps []Step) (err error) {
-	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != standing.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
+	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != counting.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
 		Deciders(steps, claims.Census(), claims.Order(&err), m.keepStep)
 	}
 	return err

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // sweep goes once over the claims, last first, so that it knows whether one stays when it comes to it. It gathers a
@@ -26,7 +26,7 @@ type sweep struct {
 
 func (s *sweep) run(ctx context.Context) error {
 	s.gathered.lists = map[uint64]place{}
-	err := each(ctx, func(fn func(*standing.Linked) bool) error { return s.claims.EachBack(s.lastOld, fn) }, func(c *standing.Linked) error {
+	err := each(ctx, func(fn func(*counting.Linked) bool) error { return s.claims.EachBack(s.lastOld, fn) }, func(c *counting.Linked) error {
 		if err := s.judgeFrom(ctx, c.Seq+1); err != nil {
 			return err
 		}
@@ -42,15 +42,15 @@ func (s *sweep) run(ctx context.Context) error {
 	return s.keepVoided(ctx, s.claims, s.voided)
 }
 
-func (s *sweep) pass(c *standing.Linked) {
+func (s *sweep) pass(c *counting.Linked) {
 	old := s.old.Contains(c.Seq)
 	switch {
-	case c.Role == standing.Bystander || c.Finding > s.lastOld:
+	case c.Role == counting.Bystander || c.Finding > s.lastOld:
 	case !old:
-		if s.joined.Add(c.Finding); (c.Role != standing.Borrowed || c.Keyed) && s.keepCount > 0 {
+		if s.joined.Add(c.Finding); (c.Role != counting.Borrowed || c.Keyed) && s.keepCount > 0 {
 			s.recounted.Add(c.Finding)
 		}
-		if c.Role == standing.Retraction && s.keepCount > 0 {
+		if c.Role == counting.Retraction && s.keepCount > 0 {
 			s.retracted.Add(c.Finding)
 		}
 	// A finding's first claim matters to others only if it has some, or a count of 1 pins it.
@@ -111,7 +111,7 @@ func (s *sweep) pins(finding uint64) (bool, error) {
 	}
 	own := 0
 	for i := range s.steps {
-		if s.steps[i].Role == standing.Own {
+		if s.steps[i].Role == counting.Own {
 			own++
 		}
 	}

@@ -3,8 +3,8 @@ package marking
 import (
 	"context"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -14,7 +14,7 @@ var mostOfAVoid = 10_000
 
 // voided sorts old claims with a key by the voids that cover them. Only such a claim can tell a node that a new one repeats what was voided.
 type voided struct {
-	census *standing.Census
+	census *counting.Census
 	byVoid map[originsVoid]covered
 }
 
@@ -29,7 +29,7 @@ type covered struct {
 	kept   []uint64
 }
 
-func newVoided(census *standing.Census) voided { return voided{census, map[originsVoid]covered{}} }
+func newVoided(census *counting.Census) voided { return voided{census, map[originsVoid]covered{}} }
 
 func (v voided) add(seq uint64, enrolment uint32, at uint64) {
 	for void := range v.census.VoidsAt(enrolment, at) {

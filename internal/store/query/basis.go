@@ -3,8 +3,8 @@ package query
 import (
 	"cmp"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // walks works out the bases of one finding's conclusions, under one census.
@@ -19,7 +19,7 @@ type walks struct {
 // walk is the roots beneath one conclusion.
 type walk struct {
 	lineage.Walk
-	standing.Footing
+	counting.Footing
 }
 
 // longWalk is the fewest anchors and roots that are worth remembering.
@@ -34,33 +34,33 @@ func (w *walks) forget(origin uint32) {
 }
 
 // basis goes over a conclusion's roots, heeding the retractions below a seq. Like a dossier's load, it does not give up with its caller.
-func (w *walks) basis(v *view, runs *runNames, c *standing.Claim, census *standing.Census, end uint64) (_ *standing.Basis, err error) {
+func (w *walks) basis(v *view, runs *runNames, c *counting.Claim, census *counting.Census, end uint64) (_ *counting.Basis, err error) {
 	w.concludes = true
 	row, err := v.ix.Row(c.Seq)
 	if err != nil {
-		return standing.NotOwn, err
+		return counting.NotOwn, err
 	}
 	if c.Trace.NeedsWalk() {
 		if members, err := v.ix.Graph.Members(row.Origins); err != nil || !census.AllOf(members, c.Enrolment) {
-			return standing.NotOwn, err
+			return counting.NotOwn, err
 		}
 	}
 	withdrawals := withdrawals{view: v, census: census, end: end}
 	if b, err := withdrawals.outlinedBasis(c, row.Anchor); b != nil || err != nil {
-		return cmp.Or(b, standing.NotOwn), err
+		return cmp.Or(b, counting.NotOwn), err
 	}
 	origin := census.Origin(c.Enrolment)
 	k, err := w.take(v, origin, row.Anchor)
 	if err != nil {
-		return standing.NotOwn, err
+		return counting.NotOwn, err
 	}
 	walkErr := k.To(&v.ix.Graph, row.Anchor, func(seq uint64) bool {
-		var root standing.Root
+		var root counting.Root
 		root, err = withdrawals.root(seq, runs)
 		return err == nil && k.Add(root)
 	})
 	if err = cmp.Or(err, walkErr); err != nil {
-		return standing.NotOwn, err
+		return counting.NotOwn, err
 	}
 	if k.Len() < longWalk {
 		w.spare = k
@@ -88,16 +88,16 @@ func (w *walks) take(v *view, origin uint32, anchor lineage.Anchor) (k *walk, er
 	return k, nil
 }
 
-func (w *withdrawals) root(seq uint64, names *runNames) (root standing.Root, err error) {
+func (w *withdrawals) root(seq uint64, names *runNames) (root counting.Root, err error) {
 	r, err := w.ix.Row(seq)
 	if err != nil {
 		return root, err
 	}
-	c := standing.Claim{At: r.At}
+	c := counting.Claim{At: r.At}
 	if r.HasRun() || r.MayHaveBuiltAt() {
 		c, err = names.claimOf(w.view, &r)
 	}
 	fate, _, fateErr := w.of(&r)
 	void := w.census.Revoked(r.Signer) || w.census.Voided(r.Signer, r.At, r.At)
-	return standing.Root{Finding: r.Finding, Tested: c.Tested(), Label: c.Label(), Void: void, Withdrawn: void || fate != standing.Stands}, cmp.Or(err, fateErr)
+	return counting.Root{Finding: r.Finding, Tested: c.Tested(), Label: c.Label(), Void: void, Withdrawn: void || fate != counting.Stands}, cmp.Or(err, fateErr)
 }

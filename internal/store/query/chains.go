@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -83,8 +83,8 @@ func (c *chains) keep(enrolment uint32, k *chain, gained int) {
 }
 
 // outlinedBasis returns the basis of a conclusion, or nil if that takes a walk.
-func (w *withdrawals) outlinedBasis(c *standing.Claim, anchor lineage.Anchor) (_ *standing.Basis, err error) {
-	if c.Trace&standing.Unsure != 0 || w.census.Special(c.Enrolment) {
+func (w *withdrawals) outlinedBasis(c *counting.Claim, anchor lineage.Anchor) (_ *counting.Basis, err error) {
+	if c.Trace&counting.Unsure != 0 || w.census.Special(c.Enrolment) {
 		return nil, nil
 	}
 	k := w.chains.get(c.Enrolment)
@@ -101,7 +101,7 @@ func (w *withdrawals) outlinedBasis(c *standing.Claim, anchor lineage.Anchor) (_
 	if err != nil || len(o.shaken) > mostShaken {
 		return nil, err
 	}
-	return standing.Unshared(o.newest, !slices.ContainsFunc(o.shaken, func(s shaken) bool { return !s.left })), nil
+	return counting.Unshared(o.newest, !slices.ContainsFunc(o.shaken, func(s shaken) bool { return !s.left })), nil
 }
 
 // moveTo makes the chain good for a reader, if need be by forgetting its outlines.
@@ -127,11 +127,11 @@ func (w *withdrawals) outlineOf(root uint64) (o outline, err error) {
 		return o, err
 	}
 	fate, _, err := w.of(&r)
-	if fate == standing.Stands && err == nil {
+	if fate == counting.Stands && err == nil {
 		o.newest, err = w.ix.Tested(&r)
 	}
 	if w.bars.Any() {
-		o.shaken = []shaken{{r.Finding, fate == standing.Stands}}
+		o.shaken = []shaken{{r.Finding, fate == counting.Stands}}
 	}
 	return o, err
 }

@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // word is what one origin stands by in one finding.
 type word struct {
-	last        standing.Claim
+	last        counting.Claim
 	conclusions []uint64 // their seqs
 	finding     uint64
 	id          claim.FindingID // of a rival
@@ -23,7 +23,7 @@ func (v *view) wordsIn(s *stage) (map[string]word, error) {
 	return words, v.withReckoning(s, v.census, func(d *dossier, r *reckoning) (err error) {
 		order := v.order(&err)
 		for i, c := range d.claims[:r.Len()] {
-			if r.Fate(i) != standing.Stands {
+			if r.Fate(i) != counting.Stands {
 				continue
 			}
 			name := v.census.Name(c.Enrolment)

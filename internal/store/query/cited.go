@@ -3,8 +3,8 @@ package query
 import (
 	"slices"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // citing is what a dossier knows of the enrolments beneath its unrevoked observations and derivations.
@@ -22,11 +22,11 @@ type citing struct {
 // citation is an enrolment, and the index of the first claim that cites it.
 type citation struct{ enrolment, claim uint32 }
 
-func derives(c *standing.Claim) bool { return c.Role == standing.Borrowed || c.Trace != 0 }
+func derives(c *counting.Claim) bool { return c.Role == counting.Borrowed || c.Trace != 0 }
 
 // cited counts the unrevoked origins at or beneath a finding's unrevoked observations and derivations.
 // The stage's sum tells that, unless the finding is thinned or a revoked enrolment has derived it.
-func (v *view) cited(s *stage, census *standing.Census) (count int, err error) {
+func (v *view) cited(s *stage, census *counting.Census) (count int, err error) {
 	thinned := s.head.Thinned()
 	if !thinned && (!census.HasRevocations() || s.Cited.Size == s.Own.Size && !s.Conclusions) {
 		return v.count(s.Cited, census)
@@ -43,7 +43,7 @@ func (v *view) cited(s *stage, census *standing.Census) (count int, err error) {
 	return count, err
 }
 
-func (c *citing) revokedDerivers(claims []standing.Claim, census *standing.Census) (revoked []uint32) {
+func (c *citing) revokedDerivers(claims []counting.Claim, census *counting.Census) (revoked []uint32) {
 	for ; c.seen < len(claims); c.seen++ {
 		if derives(&claims[c.seen]) {
 			c.derivers.Add(claims[c.seen].Enrolment)
@@ -58,7 +58,7 @@ func (c *citing) revokedDerivers(claims []standing.Claim, census *standing.Censu
 }
 
 // beneath returns the enrolments at or beneath some claims, but for those that some enrolments signed.
-func (c *citing) beneath(v *view, claims []standing.Claim, without []uint32) (cited lineage.Set, err error) {
+func (c *citing) beneath(v *view, claims []counting.Claim, without []uint32) (cited lineage.Set, err error) {
 	if !slices.Equal(c.without, without) {
 		c.read, c.without, c.cited, c.citations = 0, without, nil, nil
 	}

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -19,7 +19,7 @@ import (
 // readers of any moment, and one that is kept costs a reader only the new steps.
 type dossier struct {
 	mu     sync.Mutex
-	claims []standing.Claim
+	claims []counting.Claim
 	runs   runNames
 	clocks clockSpan
 	hashes map[uint64]uint64 // see order
@@ -190,7 +190,7 @@ func (d *dossier) gather(v *view, finding uint64) (err error) {
 		return nil
 	}
 	listErr := v.ix.EachInFinding(finding, d.next, func(r *tally.Row) bool {
-		if r.Role != standing.Bystander {
+		if r.Role != counting.Bystander {
 			err = d.add(v, r)
 		}
 		if err == nil {

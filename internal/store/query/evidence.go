@@ -13,9 +13,9 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Two pieces of evidence are the same if their hashes are. Where one has no hash,
@@ -55,14 +55,14 @@ const mostPieces = 1 << 20
 type weighing struct {
 	*evidence
 	v      *view
-	census *standing.Census
-	claims []standing.Claim
+	census *counting.Census
+	claims []counting.Claim
 	// fates names the fates of the claims: the reckoning's Settled, the edition of the census and the withdrawals that it heeds.
 	fates [3]uint64
 }
 
 // weighing needs the dossier's lock, and what it returns does not.
-func (d *dossier) weighing(v *view, n int, settled uint64, census *standing.Census) *weighing {
+func (d *dossier) weighing(v *view, n int, settled uint64, census *counting.Census) *weighing {
 	return &weighing{&d.evidence, v, census, d.claims[:n], [3]uint64{settled, v.state.Edition, census.Heeded()}}
 }
 
@@ -156,7 +156,7 @@ type pieceReader struct {
 	claim   claim.Claim
 }
 
-func (r *pieceReader) appendPieces(pieces []piece, claims []standing.Claim, i int32, among *giverSearch) ([]piece, error) {
+func (r *pieceReader) appendPieces(pieces []piece, claims []counting.Claim, i int32, among *giverSearch) ([]piece, error) {
 	if among != nil && claims[i].Clock > among.latest {
 		return pieces, nil
 	}

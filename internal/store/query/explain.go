@@ -6,8 +6,8 @@ import (
 	"maps"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Explanation says why a finding or a claim has its count. That of a claim is about
@@ -56,12 +56,12 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 		}
 		var w *weighing
 		var witnesses map[uint32]uint64
-		var fates []standing.Fate
+		var fates []counting.Fate
 		err = v.withReckoning(&s, v.census, func(d *dossier, r *reckoning) error {
 			w, fates = d.weighing(v, r.Len(), r.Settled(), v.census), r.allFates()
 			witnesses = r.Witnesses()
 			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
-				if fates[i] == standing.Retracted {
+				if fates[i] == counting.Retracted {
 					u.By, err = d.retractionOf(v, r, i)
 					return err
 				}
@@ -74,7 +74,7 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 			err = e.hear(v, witnesses, limit, v.statement)
 		}
 		if err == nil {
-			err = e.weigh(w, s.finding, fates, func(i int) bool { return fates[i] == standing.Stands }, limit)
+			err = e.weigh(w, s.finding, fates, func(i int) bool { return fates[i] == counting.Stands }, limit)
 		}
 		if err == nil {
 			err = e.compare(v, &s, limit)
@@ -104,7 +104,7 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 		if err != nil {
 			return e, err
 		}
-		counts := func(i int) bool { return fates[i] != standing.Revoked }
+		counts := func(i int) bool { return fates[i] != counting.Revoked }
 		err = e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) error { u.By = retractions[i]; return nil })
 		if err == nil {
 			err = e.weigh(d.weighing(v, len(fates), 0, v.census), row.Finding, fates, counts, limit)
@@ -142,7 +142,7 @@ func (e *Explanation) hear(v *view, seqs map[uint32]uint64, limit int, quote fun
 }
 
 // dossierOfRoots gathers roots as if they were one finding's, with their fates and retractions.
-func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standing.Fate, retractions map[int]claim.ID, err error) {
+func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []counting.Fate, retractions map[int]claim.ID, err error) {
 	d, retractions = new(dossier), map[int]claim.ID{}
 	withdrawals := v.withdrawals()
 	for seq := range sweep.Roots() {
@@ -155,8 +155,8 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 			return nil, nil, nil, err
 		}
 		if v.census.Revoked(row.Signer) {
-			fate = standing.Revoked
-		} else if fate == standing.Retracted {
+			fate = counting.Revoked
+		} else if fate == counting.Retracted {
 			retractions[len(fates)] = by
 		}
 		fates = append(fates, fate)
@@ -165,12 +165,12 @@ func (v *view) dossierOfRoots(sweep *lineage.Sweep) (d *dossier, fates []standin
 }
 
 // findUncounted fills in the uncounted, from some claims and their fates. cause fills in what lies behind one that is Retracted or Copied.
-func (e *Explanation) findUncounted(v *view, d *dossier, fates []standing.Fate, limit int, cause func(i int, u *Uncounted) error) (err error) {
+func (e *Explanation) findUncounted(v *view, d *dossier, fates []counting.Fate, limit int, cause func(i int, u *Uncounted) error) (err error) {
 	var stands lineage.Set
 	latest, order := map[uint32]int{}, v.order(&err)
 	for i, fate := range fates {
 		origin := v.census.Origin(d.claims[i].Enrolment)
-		if fate == standing.Stands {
+		if fate == counting.Stands {
 			stands.Add(origin)
 		} else if !d.claims[i].States() {
 			continue
@@ -185,7 +185,7 @@ func (e *Explanation) findUncounted(v *view, d *dossier, fates []standing.Fate, 
 		if err == nil {
 			u.ID, err = v.idOf(d.claims[i].Seq)
 		}
-		if err == nil && (fates[i] == standing.Retracted || fates[i] == standing.Copied) {
+		if err == nil && (fates[i] == counting.Retracted || fates[i] == counting.Copied) {
 			err = cause(i, &u)
 		}
 		e.Uncounted = append(e.Uncounted, u)
@@ -194,7 +194,7 @@ func (e *Explanation) findUncounted(v *view, d *dossier, fates []standing.Fate, 
 }
 
 // weigh fills in what is said of the evidence.
-func (e *Explanation) weigh(w *weighing, finding uint64, fates []standing.Fate, counts func(i int) bool, limit int) error {
+func (e *Explanation) weigh(w *weighing, finding uint64, fates []counting.Fate, counts func(i int) bool, limit int) error {
 	var counted lineage.Set
 	for i := range fates {
 		if counts(i) {
@@ -206,7 +206,7 @@ func (e *Explanation) weigh(w *weighing, finding uint64, fates []standing.Fate, 
 			return err
 		}
 		var more bool
-		e.Shared, more, err = w.sharedEvidence(limit, func(i int) bool { return fates[i] != standing.Inert && counted.Has(w.originOf(int32(i))) })
+		e.Shared, more, err = w.sharedEvidence(limit, func(i int) bool { return fates[i] != counting.Inert && counted.Has(w.originOf(int32(i))) })
 		e.More = e.More || more
 		return err
 	})

@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // judge fills in whether a claim's source is withdrawn and, if the claim is its own source, whether it stands.
 // It goes over the finding only for a resolve, or where the claim could be a copy.
 func (v *view) judge(r *Resolved, source *tally.Row) error {
-	if source.Role == standing.Resolution {
+	if source.Role == counting.Resolution {
 		return v.judgeResolve(r, source)
 	} else if !source.States() {
 		return nil
@@ -26,36 +26,36 @@ func (v *view) judge(r *Resolved, source *tally.Row) error {
 	if err != nil {
 		return err
 	}
-	if j, known := v.judged[r.ID]; known && fate == standing.Stands {
+	if j, known := v.judged[r.ID]; known && fate == counting.Stands {
 		fate, r.CopyOf = j.fate, j.original
-	} else if r.Hops == 0 && fate == standing.Stands && source.HasRun() {
+	} else if r.Hops == 0 && fate == counting.Stands && source.HasRun() {
 		fate, r.CopyOf, err = v.fateAmongOthers(source)
 	}
 	if r.WithdrawnBy = cmp.Or(withdrawers[withdrawal], withdrawers[fate]); r.WithdrawnBy != "" {
 		r.Retracted = true
 	}
 	if r.Hops == 0 {
-		r.Stands, r.Why = fate == standing.Stands, reasons[fate]
+		r.Stands, r.Why = fate == counting.Stands, reasons[fate]
 	}
 	return err
 }
 
 // fateAlone returns the fate of an observation or derivation, but for other origins' claims.
-func (v *view) fateAlone(r *tally.Row, withdrawal standing.Fate) (fate standing.Fate, err error) {
-	if r.Role != standing.Own {
-		return standing.Inert, nil
+func (v *view) fateAlone(r *tally.Row, withdrawal counting.Fate) (fate counting.Fate, err error) {
+	if r.Role != counting.Own {
+		return counting.Inert, nil
 	} else if fate = withdrawal; v.census.Revoked(r.Signer) {
-		fate = standing.Revoked
+		fate = counting.Revoked
 	}
 	if !r.Concludes() {
 		return fate, nil
 	}
 	s, err := v.ix.StepOf(r)
-	if err != nil || !s.Trace.NeedsWalk() && (fate != standing.Stands || !v.state.MayHaveWithdrawn(v.census, r.Signer)) {
+	if err != nil || !s.Trace.NeedsWalk() && (fate != counting.Stands || !v.state.MayHaveWithdrawn(v.census, r.Signer)) {
 		return fate, err
 	}
 	b, err := new(walks).basis(v, new(runNames), &s.Claim, v.census, v.Head.Claims)
-	if fate == standing.Stands || b.Fate == standing.Inert {
+	if fate == counting.Stands || b.Fate == counting.Inert {
 		fate = b.Fate
 	}
 	return fate, err
@@ -63,13 +63,13 @@ func (v *view) fateAlone(r *tally.Row, withdrawal standing.Fate) (fate standing.
 
 // fateAmongOthers returns the fate of a claim that would stand alone, and what it is a copy of, if anything.
 // Both may be of a later moment, by which it has been withdrawn.
-func (v *view) fateAmongOthers(r *tally.Row) (fate standing.Fate, o Original, err error) {
+func (v *view) fateAmongOthers(r *tally.Row) (fate counting.Fate, o Original, err error) {
 	s, err := v.latest(r.Finding)
 	if err != nil || s.Own.Size <= 1 || !s.Shared && !s.head.Thinned() {
-		return standing.Stands, o, err
+		return counting.Stands, o, err
 	}
 	err = v.withFateOf(&s, r.Seq, func(v *view, d *dossier, reckoned *reckoning, i int) (err error) {
-		if fate = reckoned.Fate(i); fate == standing.Copied {
+		if fate = reckoned.Fate(i); fate == counting.Copied {
 			o, err = d.original(v, reckoned, i)
 		}
 		return err
@@ -79,7 +79,7 @@ func (v *view) fateAmongOthers(r *tally.Row) (fate standing.Fate, o Original, er
 
 // judgement is what fateAmongOthers gives.
 type judgement struct {
-	fate     standing.Fate
+	fate     counting.Fate
 	original Original
 }
 
@@ -98,7 +98,7 @@ func (v *view) judgeRuns(ids []claim.ID) (map[claim.ID]judgement, error) {
 		}
 		if err != nil {
 			return nil, err
-		} else if r.Role == standing.Own && r.HasRun() {
+		} else if r.Role == counting.Own && r.HasRun() {
 			rows = append(rows, withRun{r, id})
 		}
 	}
@@ -137,9 +137,9 @@ func (v *view) judgeResolve(r *Resolved, source *tally.Row) error {
 		return err
 	}
 	return v.withDossier(&s, func(d *dossier, n int) error {
-		r.Retracted = slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {
+		r.Retracted = slices.ContainsFunc(d.claims[:n], func(c counting.Claim) bool {
 			c.Target = source.Signer
-			return c.Role == standing.Reopening && c.Parent == source.Seq && v.census.Honours(&c)
+			return c.Role == counting.Reopening && c.Parent == source.Seq && v.census.Honours(&c)
 		})
 		if r.Retracted {
 			r.WithdrawnBy = ByRetraction

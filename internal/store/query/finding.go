@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -132,7 +132,7 @@ func (v *view) find(id *claim.FindingID) (stage, error) {
 
 // summed fills in Count and Nodes if the stage's sum tells them. It does where every
 // claim that can stand does, unless it is revoked.
-func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, err error) {
+func (v *view) summed(f *Finding, s *stage, census *counting.Census) (ok bool, err error) {
 	if s.head.Thinned() || s.Irregular || s.Shared && s.Own.Size > 1 {
 		return false, nil
 	}
@@ -157,7 +157,7 @@ func (v *view) summed(f *Finding, s *stage, census *standing.Census) (ok bool, e
 }
 
 // numbers returns a finding's numbers at a stage. Without span, it may leave FirstAt and LastAt out.
-func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding, err error) {
+func (v *view) numbers(s *stage, census *counting.Census, span bool) (f Finding, err error) {
 	if !s.head.Thinned() {
 		f.Claims, f.Relays = int(s.head.Claims), int(s.head.Relays)
 	}
@@ -190,9 +190,9 @@ func (v *view) numbers(s *stage, census *standing.Census, span bool) (f Finding,
 }
 
 // take fills in the numbers that a reckoning of a dossier gives.
-func (f *Finding) take(n standing.Numbers, d *dossier, census *standing.Census) {
+func (f *Finding) take(n counting.Numbers, d *dossier, census *counting.Census) {
 	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
-	if f.ResolvedAt, f.ResolvedBy = 0, ""; n.Resolve != standing.None {
+	if f.ResolvedAt, f.ResolvedBy = 0, ""; n.Resolve != counting.None {
 		resolve := &d.claims[n.Resolve]
 		f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
 	}

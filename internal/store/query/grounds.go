@@ -3,8 +3,8 @@ package query
 import (
 	"cmp"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // mostGrounds bounds the derivations, merges and roots that are read for one finding, so that no ancestry can stall a list.
@@ -81,7 +81,7 @@ func (v *view) checkGroundsAt(f *Finding, s *stage) error {
 func (v *view) uncountedDerivations(s *stage) (seqs []uint64, counted lineage.Set, err error) {
 	err = v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
 		for i, fate := range r.allFates() {
-			if c := &d.claims[i]; fate == standing.Stands {
+			if c := &d.claims[i]; fate == counting.Stands {
 				counted.Add(v.census.Origin(c.Enrolment))
 			} else if derives(c) && !v.census.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
 				seqs = append(seqs, c.Seq)
@@ -110,7 +110,7 @@ func (w *withdrawals) clear(seq uint64, doubted map[uint32]bool) error {
 		return err
 	}
 	fate, _, err := w.of(&root)
-	if fate == standing.Stands {
+	if fate == counting.Stands {
 		delete(doubted, w.census.Origin(root.Signer))
 	}
 	return err

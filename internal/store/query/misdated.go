@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -155,7 +155,7 @@ func (v *view) eachVoidable(origin string, from uint64, fn func(*tally.Row) erro
 		listErr := v.ix.EachBy(enrolment, from, func(seq uint64) bool {
 			var r tally.Row
 			r, err = v.ix.Row(seq)
-			if err == nil && r.Role != standing.Bystander && !v.census.Voided(enrolment, r.At, r.At) {
+			if err == nil && r.Role != counting.Bystander && !v.census.Voided(enrolment, r.At, r.At) {
 				err = fn(&r)
 			}
 			read++

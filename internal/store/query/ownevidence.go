@@ -1,8 +1,8 @@
 package query
 
 import (
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // givers is, for each likeness among the first so many pieces, the unrevoked claim of the lowest id that gave it.
@@ -17,7 +17,7 @@ func (g *givers) firstWith(l likeness) int32 {
 	if first, ok := g.first[l]; ok {
 		return first
 	}
-	return standing.None
+	return counting.None
 }
 
 // ownEvidence counts the origins that have, in a claim that counts, a piece which no other origin gave before.
@@ -80,10 +80,10 @@ func (d *weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 }
 
 // isOwn reports whether a piece's origin was the first to give it, given the first claim with each likeness that is repeated.
-func (d *weighing) isOwn(p *piece, firstWith func(likeness) int32, order standing.Order) bool {
+func (d *weighing) isOwn(p *piece, firstWith func(likeness) int32, order counting.Order) bool {
 	giver := p.claim
 	p.eachSame(d.claims[p.claim].Run, func(l likeness) {
-		if other := firstWith(l); other != standing.None && order(&d.claims[other], &d.claims[giver]) < 0 {
+		if other := firstWith(l); other != counting.None && order(&d.claims[other], &d.claims[giver]) < 0 {
 			giver = other
 		}
 	})
@@ -91,7 +91,7 @@ func (d *weighing) isOwn(p *piece, firstWith func(likeness) int32, order standin
 }
 
 // ownEvidenceAt is ownEvidence for a finding at a stage.
-func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err error) {
+func (v *view) ownEvidenceAt(s *stage, census *counting.Census) (own int, err error) {
 	var f Finding
 	if summed, err := v.summed(&f, s, census); err != nil || summed && f.Count == 0 {
 		return 0, err
@@ -100,7 +100,7 @@ func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err er
 		return min(len(h.Evidence), 1), err
 	}
 	var w *weighing
-	var fates []standing.Fate
+	var fates []counting.Fate
 	err = v.withReckoning(s, census, func(d *dossier, r *reckoning) error {
 		w, fates = d.weighing(v, r.Len(), r.Settled(), census), r.allFates()
 		return nil
@@ -109,7 +109,7 @@ func (v *view) ownEvidenceAt(s *stage, census *standing.Census) (own int, err er
 		return 0, err
 	}
 	err = w.do(s.finding, func() (err error) {
-		own, err = w.ownEvidence(func(i int) bool { return fates[i] == standing.Stands })
+		own, err = w.ownEvidence(func(i int) bool { return fates[i] == counting.Stands })
 		return err
 	})
 	return own, err

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -71,7 +71,7 @@ func (v *view) timesAnywhere(side *pool.Side) (times []uint64, err error) {
 }
 
 // appendTime appends a claim's, if it is one of a side's statements. It leaves any error in *err.
-func (v *view) appendTime(times []uint64, c *standing.Claim, side *pool.Side, err *error) []uint64 {
+func (v *view) appendTime(times []uint64, c *counting.Claim, side *pool.Side, err *error) []uint64 {
 	time := c.Clock
 	if time < side.From || !c.States() || v.census.Name(c.Enrolment) != side.Origin {
 		return times
@@ -145,7 +145,7 @@ func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64, bo
 		}
 		err = v.withDossier(&s, func(d *dossier, n int) (err error) {
 			for _, c := range d.claims[:n] {
-				if c.Role != standing.Resolution || c.At != at || v.census.Name(c.Enrolment) != origin {
+				if c.Role != counting.Resolution || c.At != at || v.census.Name(c.Enrolment) != origin {
 					continue
 				}
 				if h, err := v.Load(c.Seq); err != nil {
@@ -178,7 +178,7 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 		}
 		return v.withDossier(&s, func(d *dossier, n int) error {
 			number, known := d.runs.numbers[claim.DigestOf(run)]
-			tied = known && slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool {
+			tied = known && slices.ContainsFunc(d.claims[:n], func(c counting.Claim) bool {
 				return c.Clock == clock && (c.Run == number || c.Report == number) && v.census.Name(c.Enrolment) != origin
 			})
 			return nil

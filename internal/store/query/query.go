@@ -10,11 +10,11 @@ import (
 	"math/rand/v2"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -79,8 +79,8 @@ type view struct {
 	ctx    context.Context
 	ix     tally.Index
 	state  *tally.State
-	census *standing.Census            // the state's
-	past   map[uint64]*standing.Census // the same, as it was after so many withdrawals
+	census *counting.Census            // the state's
+	past   map[uint64]*counting.Census // the same, as it was after so many withdrawals
 	stale  <-chan struct{}
 
 	loaded    ledger.Held // the last that load read
@@ -121,7 +121,7 @@ func (v *view) pace(i int) error {
 }
 
 // count returns the distinct, unrevoked origins in a set.
-func (v *view) count(set lineage.Origins, census *standing.Census) (int, error) {
+func (v *view) count(set lineage.Origins, census *counting.Census) (int, error) {
 	if census.Plain() {
 		return int(set.Size), nil
 	}

@@ -1,6 +1,6 @@
 package query
 
-import "tallowreach.example/echomem/internal/store/standing"
+import "tallowreach.example/echomem/internal/counting"
 
 // Reason says why a claim does not stand.
 type Reason string
@@ -16,9 +16,9 @@ const (
 	Copied         Reason = "copied"          // in some finding it has only roots whose runs another origin used first
 )
 
-var reasons = map[standing.Fate]Reason{
-	standing.Retracted: Retracted, standing.Voided: Voided, standing.Revoked: Revoked, standing.Copied: Copied,
-	standing.Inert: Borrowed, standing.Overloaded: TooManyRuns, standing.Unfounded: RootsWithdrawn,
+var reasons = map[counting.Fate]Reason{
+	counting.Retracted: Retracted, counting.Voided: Voided, counting.Revoked: Revoked, counting.Copied: Copied,
+	counting.Inert: Borrowed, counting.Overloaded: TooManyRuns, counting.Unfounded: RootsWithdrawn,
 }
 
 // Withdrawer says what has withdrawn a claim.
@@ -31,7 +31,7 @@ const (
 	ByRoots      Withdrawer = "roots"
 )
 
-var withdrawers = map[standing.Fate]Withdrawer{standing.Voided: ByVoid, standing.Retracted: ByRetraction, standing.Unfounded: ByRoots}
+var withdrawers = map[counting.Fate]Withdrawer{counting.Voided: ByVoid, counting.Retracted: ByRetraction, counting.Unfounded: ByRoots}
 
 // Original is the earlier standing claim that makes another a copy, and the run that both use.
 type Original struct {

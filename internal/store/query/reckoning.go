@@ -8,27 +8,27 @@ import (
 	"sort"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // reckoning is the fates of a dossier's claims under one edition of the census.
 type reckoning struct {
-	*standing.Reckoning
+	*counting.Reckoning
 	edition, heeded uint64
 	end             uint64 // it has heeded the claims below this seq, in its finding or not
 	walks
 
 	first, last uint64 // its Span, as of a Settled
 	spanned     uint64
-	fates       []standing.Fate // likewise
+	fates       []counting.Fate // likewise
 	listed      uint64
 	witnesses   []Witness // likewise
 	witnessed   uint64
 }
 
 // reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.
-func (d *dossier) reckon(v *view, s *stage, n int, census *standing.Census, exact bool) (r *reckoning, err error) {
+func (d *dossier) reckon(v *view, s *stage, n int, census *counting.Census, exact bool) (r *reckoning, err error) {
 	kept := &d.reckoning
 	if census != v.census {
 		kept = &d.past
@@ -44,17 +44,17 @@ func (d *dossier) reckon(v *view, s *stage, n int, census *standing.Census, exac
 		}
 	}
 	r = &reckoning{edition: v.state.Edition, heeded: census.Heeded(), end: s.end}
-	if n > 0 && !slices.ContainsFunc(d.claims[:n], func(c standing.Claim) bool { return c.Trace != 0 }) {
+	if n > 0 && !slices.ContainsFunc(d.claims[:n], func(c counting.Claim) bool { return c.Trace != 0 }) {
 		r.end = d.claims[n-1].Seq + 1 // so that it serves the readers of earlier moments too
 	}
-	if r.Reckoning = standing.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err)); keep && err == nil {
+	if r.Reckoning = counting.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err)); keep && err == nil {
 		*kept = r
 	}
 	return r, err
 }
 
 // reckonOnwards returns a reckoning that knows every change from a stage up to a seq, below which are the first n claims.
-func (d *dossier) reckonOnwards(v *view, s *stage, n int, end uint64, census *standing.Census) (*reckoning, error) {
+func (d *dossier) reckonOnwards(v *view, s *stage, n int, end uint64, census *counting.Census) (*reckoning, error) {
 	r, err := d.reckon(v, s, d.below(s.end), census, false)
 	if err == nil {
 		_, err = d.extend(v, r, census, n, end, math.MaxInt32)
@@ -63,7 +63,7 @@ func (d *dossier) reckonOnwards(v *view, s *stage, n int, end uint64, census *st
 }
 
 // extend brings a reckoning up to a seq, unless that means heeding more than so many retractions.
-func (d *dossier) extend(v *view, r *reckoning, census *standing.Census, n int, end uint64, most int) (extended bool, err error) {
+func (d *dossier) extend(v *view, r *reckoning, census *counting.Census, n int, end uint64, most int) (extended bool, err error) {
 	defer func() {
 		if err != nil {
 			d.reckoning, d.past, d.behind = nil, nil, nil // it may have been told wrong facts
@@ -73,7 +73,7 @@ func (d *dossier) extend(v *view, r *reckoning, census *standing.Census, n int, 
 		return true, nil
 	}
 	facts, from := d.facts(v, r, census, &err), r.end
-	if !r.concludes && !slices.ContainsFunc(d.claims[r.Len():n], func(c standing.Claim) bool { return c.Trace != 0 }) {
+	if !r.concludes && !slices.ContainsFunc(d.claims[r.Len():n], func(c counting.Claim) bool { return c.Trace != 0 }) {
 		from = end
 	}
 	retractions, all, err := v.retractionsBetween(from, end, most)
@@ -119,8 +119,8 @@ func (v *view) retractionsBetween(from, to uint64, most int) (_ []tally.Retracti
 }
 
 // facts answers a reckoning's questions. It leaves any error in *err.
-func (d *dossier) facts(v *view, r *reckoning, census *standing.Census, err *error) standing.Facts {
-	return standing.Facts{Census: census, Order: d.order(v, err), OwnTime: v.ownTime(err), Basis: func(c *standing.Claim, end uint64) *standing.Basis {
+func (d *dossier) facts(v *view, r *reckoning, census *counting.Census, err *error) counting.Facts {
+	return counting.Facts{Census: census, Order: d.order(v, err), OwnTime: v.ownTime(err), Basis: func(c *counting.Claim, end uint64) *counting.Basis {
 		b, walkErr := r.basis(v, &d.runs, c, census, end)
 		*err = cmp.Or(*err, walkErr)
 		return b
@@ -146,7 +146,7 @@ func (r *reckoning) span() (first, last uint64) {
 }
 
 // allFates is Fates, remembered. The caller must not change them.
-func (r *reckoning) allFates() []standing.Fate {
+func (r *reckoning) allFates() []counting.Fate {
 	if r.listed != r.Settled() {
 		r.fates, r.listed = r.Fates(), r.Settled()
 	}
@@ -154,7 +154,7 @@ func (r *reckoning) allFates() []standing.Fate {
 }
 
 // withReckoning calls fn with the fates of a finding's claims at a stage.
-func (v *view) withReckoning(s *stage, census *standing.Census, fn func(*dossier, *reckoning) error) error {
+func (v *view) withReckoning(s *stage, census *counting.Census, fn func(*dossier, *reckoning) error) error {
 	return v.withDossier(s, func(d *dossier, n int) error {
 		r, err := d.reckon(v, s, n, census, true)
 		if err != nil {
@@ -165,7 +165,7 @@ func (v *view) withReckoning(s *stage, census *standing.Census, fn func(*dossier
 }
 
 // order is view.order, which remembers the start of each hash that it reads. All the claims of one import have one clock, and may be judged many times.
-func (d *dossier) order(v *view, err *error) standing.Order {
+func (d *dossier) order(v *view, err *error) counting.Order {
 	byID := v.order(err)
 	start := func(seq uint64) uint64 {
 		start, known := d.hashes[seq]
@@ -183,7 +183,7 @@ func (d *dossier) order(v *view, err *error) standing.Order {
 		}
 		return d.hashes[seq]
 	}
-	return func(a, b *standing.Claim) int {
+	return func(a, b *counting.Claim) int {
 		if a.Clock == b.Clock && a.Seq != b.Seq {
 			if n := cmp.Compare(start(a.Seq), start(b.Seq)); n != 0 {
 				return n
@@ -194,8 +194,8 @@ func (d *dossier) order(v *view, err *error) standing.Order {
 }
 
 // order compares claims by id. Only where their clocks are equal must it read them. It leaves any error in *err.
-func (v *view) order(err *error) standing.Order {
-	return func(a, b *standing.Claim) int {
+func (v *view) order(err *error) counting.Order {
+	return func(a, b *counting.Claim) int {
 		if a.Clock != b.Clock || a.Seq == b.Seq {
 			return cmp.Compare(a.Clock, b.Clock)
 		}

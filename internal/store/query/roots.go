@@ -6,8 +6,8 @@ import (
 	"iter"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -59,10 +59,10 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 	var names runNames
 	ofA := map[uint32]bool{}
-	if err := v.eachRun(sweep.Roots(), &names, func(c *standing.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil || len(ofA) == 0 {
+	if err := v.eachRun(sweep.Roots(), &names, func(c *counting.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil || len(ofA) == 0 {
 		return 0, err
 	}
-	err = v.eachRun(sweep.OnlyB(), &names, func(c *standing.Claim) {
+	err = v.eachRun(sweep.OnlyB(), &names, func(c *counting.Claim) {
 		if ofA[c.Run] || c.Label().ByReport && ofA[c.Report] {
 			copied++
 		}
@@ -71,7 +71,7 @@ func (v *view) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 }
 
 // eachRun calls fn with each root that has a run.
-func (v *view) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*standing.Claim)) error {
+func (v *view) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*counting.Claim)) error {
 	read := 0
 	for seq := range roots {
 		read++
@@ -115,7 +115,7 @@ func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep
 		return r, nil, nil, err
 	}
 	r.Roots = sweep.Compare().Shared
-	first, read := make(map[uint32]standing.Claim, r.Count), 0
+	first, read := make(map[uint32]counting.Claim, r.Count), 0
 	var stands lineage.Set
 	withdrawals, order := v.withdrawals(), v.order(&err)
 	for seq := range sweep.Roots() {
@@ -124,14 +124,14 @@ func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep
 		if err = cmp.Or(err, rowErr, v.pace(read)); err != nil {
 			return r, nil, nil, err
 		}
-		origin, c := v.census.Origin(root.Signer), standing.Claim{Seq: seq, Clock: root.At}
+		origin, c := v.census.Origin(root.Signer), counting.Claim{Seq: seq, Clock: root.At}
 		held, seen := first[origin]
 		earlier := !seen || order(&c, &held) < 0
 		if stands.Has(origin) && !earlier || v.census.Revoked(root.Signer) {
 			continue
 		}
 		fate, _, fateErr := withdrawals.of(&root)
-		if err = cmp.Or(err, fateErr); fate == standing.Stands {
+		if err = cmp.Or(err, fateErr); fate == counting.Stands {
 			stands.Add(origin)
 			first[origin] = c
 		} else if earlier && !stands.Has(origin) {

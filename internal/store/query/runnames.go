@@ -5,7 +5,7 @@ import (
 	"cmp"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -24,7 +24,7 @@ type runName struct {
 }
 
 // claimOf is number for a row.
-func (n *runNames) claimOf(v *view, r *tally.Row) (standing.Claim, error) {
+func (n *runNames) claimOf(v *view, r *tally.Row) (counting.Claim, error) {
 	s, err := v.ix.StepOf(r)
 	if err != nil {
 		return s.Claim, err
@@ -33,7 +33,7 @@ func (n *runNames) claimOf(v *view, r *tally.Row) (standing.Claim, error) {
 }
 
 // number returns a step's claim with the numbers of its run, its report and its key.
-func (n *runNames) number(v *view, s *tally.Step) (c standing.Claim, err error) {
+func (n *runNames) number(v *view, s *tally.Step) (c counting.Claim, err error) {
 	c = s.Claim
 	c.Run, err = n.ofRun(v, s.Text)
 	report, reportErr := v.ix.Digest(s.ReportRef)

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/arrivals"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // StoodQuery asks which findings met a threshold at a past time. Text is given as it was typed.
@@ -27,7 +27,7 @@ type Stood struct {
 // earlier is the store at a past point, less what has expired since.
 type earlier struct {
 	claims uint64
-	census *standing.Census
+	census *counting.Census
 }
 
 // Stood returns a page of the findings that met a threshold among the claims and records that this node had

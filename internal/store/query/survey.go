@@ -3,7 +3,7 @@ package query
 import (
 	"context"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -21,10 +21,10 @@ func (q *Queries) Survey(p tally.Pinned) *Survey {
 }
 
 // Census returns what the records say of the enrolments.
-func (s *Survey) Census() *standing.Census { return s.v.census }
+func (s *Survey) Census() *counting.Census { return s.v.census }
 
 // Order compares claims by id. It leaves any error in *err.
-func (s *Survey) Order(err *error) standing.Order { return s.v.order(err) }
+func (s *Survey) Order(err *error) counting.Order { return s.v.order(err) }
 
 // ShakenBy returns the findings of the conclusions that may rest on what a retraction withdraws, in no order.
 func (s *Survey) ShakenBy(retraction *tally.Row) ([]uint64, error) { return s.v.shakenBy(retraction) }

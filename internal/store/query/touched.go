@@ -5,26 +5,26 @@ import (
 	"slices"
 	"sync"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // touchedBy returns, in order, the findings of the claims that a later census covers and an earlier one does not, and
 // those of the conclusions that may rest on them. It also returns how many of the claims are observations or derivations.
-func (v *view) touchedBy(before, after *standing.Census) (findings []uint64, statements int, err error) {
+func (v *view) touchedBy(before, after *counting.Census) (findings []uint64, statements int, err error) {
 	for enrolment := range uint32(after.Len()) {
 		if before.Revoked(enrolment) || !before.Differs(after, enrolment) {
 			continue
 		}
 		revoked, read := after.Revoked(enrolment), 0
-		var shaken standing.Trace
+		var shaken counting.Trace
 		listErr := v.ix.EachBy(enrolment, 0, func(seq uint64) bool {
 			r, rowErr := v.ix.Row(seq)
 			read++
 			// A voided statement still spends its names, until it is revoked.
 			covered := before.Voided(enrolment, r.At, r.At)
-			if r.Role != standing.Bystander && (revoked && (!covered || r.MayHaveKey() || r.HasRun()) || !covered && after.Voided(enrolment, r.At, r.At)) {
-				findings, shaken = append(findings, r.Finding), shaken.Join(standing.TraceOf(r.Finding, false))
+			if r.Role != counting.Bystander && (revoked && (!covered || r.MayHaveKey() || r.HasRun()) || !covered && after.Voided(enrolment, r.At, r.At)) {
+				findings, shaken = append(findings, r.Finding), shaken.Join(counting.TraceOf(r.Finding, false))
 				if r.States() && !covered {
 					statements++
 				}
@@ -49,7 +49,7 @@ func (v *view) shakenBy(retraction *tally.Row) ([]uint64, error) {
 	if v.census.Special(retraction.Signer) {
 		enrolments = v.census.Enrolments(v.census.Name(retraction.Signer))
 	}
-	return v.ix.AppendResting(nil, enrolments, retraction.Finding, retraction.Seq, func(t standing.Trace) bool { return t.MayRestOn(retraction.Finding) })
+	return v.ix.AppendResting(nil, enrolments, retraction.Finding, retraction.Seq, func(t counting.Trace) bool { return t.MayRestOn(retraction.Finding) })
 }
 
 // touched is the findings that the latest records touch, which every watch asks for.

@@ -3,9 +3,9 @@ package query
 import (
 	"slices"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // A finding with more than mostPieces of evidence keeps none in memory. Its own evidence is still exact, for
@@ -56,7 +56,7 @@ func (d *weighing) knownCopiers() *copiers {
 	if c.among > len(d.claims) || c.edition > edition || d.census != d.v.census {
 		c = new(copiers)
 	}
-	if c.edition != edition || slices.ContainsFunc(d.claims[c.among:], func(later standing.Claim) bool {
+	if c.edition != edition || slices.ContainsFunc(d.claims[c.among:], func(later counting.Claim) bool {
 		clock, copies := c.clocks[d.v.census.Origin(later.Enrolment)]
 		return copies && later.Clock <= clock
 	}) {
@@ -83,14 +83,14 @@ func (s *giverSearch) start(d *weighing, asked []piece) {
 	clear(s.digests[:])
 	s.table.Clear()
 	s.latest, s.givers = 0, s.givers[:0]
-	runs := slices.ContainsFunc(d.claims, func(c standing.Claim) bool { return c.Run != 0 })
+	runs := slices.ContainsFunc(d.claims, func(c counting.Claim) bool { return c.Run != 0 })
 	for _, p := range asked {
 		s.latest = max(s.latest, d.claims[p.claim].Clock)
 		p.eachSame(d.claims[p.claim].Run, func(l likeness) {
 			if word, bits := s.locate(l.digest); l.run == 0 || runs {
 				*word |= bits
 				if place := s.table.Seek(l.tag(), s.has(l)); place.Number == 0 {
-					s.givers = append(s.givers, giver{l, standing.None})
+					s.givers = append(s.givers, giver{l, counting.None})
 					s.table.Set(place, uint32(len(s.givers)))
 				}
 			}
@@ -125,7 +125,7 @@ func (s *giverSearch) firstWith(l likeness) int32 {
 	if g := s.find(l); g != nil {
 		return g.first
 	}
-	return standing.None
+	return counting.None
 }
 
 // searchOwnEvidence takes some pieces of each origin that is not yet known to have any
@@ -143,7 +143,7 @@ func (d *weighing) searchOwnEvidence(counts func(i int) bool) (_ int, err error)
 		readErr = d.eachBatch(0, search, func(pieces []piece, _ int) bool {
 			for _, p := range pieces {
 				p.eachLikeness(d.claims[p.claim].Run, func(l likeness) {
-					if g := search.find(l); g != nil && d.gives(p.claim) && (g.first == standing.None || order(&d.claims[p.claim], &d.claims[g.first]) < 0) {
+					if g := search.find(l); g != nil && d.gives(p.claim) && (g.first == counting.None || order(&d.claims[p.claim], &d.claims[g.first]) < 0) {
 						g.first = p.claim
 					}
 				})

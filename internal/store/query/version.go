@@ -3,7 +3,7 @@ package query
 import (
 	"maps"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // Version sums up what a finding's numbers rest on. Nodes that hold the same give the same,
@@ -32,7 +32,7 @@ type clockSpan struct {
 	byNode           map[string]Share
 }
 
-func (c *clockSpan) cover(claims []standing.Claim, census *standing.Census) {
+func (c *clockSpan) cover(claims []counting.Claim, census *counting.Census) {
 	if _, unknown := c.byNode[""]; unknown || c.claims == 0 || c.claims > len(claims) { // an enrolment may be known by now
 		*c = clockSpan{byNode: map[string]Share{}}
 	}
@@ -46,12 +46,12 @@ func (c *clockSpan) cover(claims []standing.Claim, census *standing.Census) {
 }
 
 // versionAt returns a finding's version at a stage.
-func (v *view) versionAt(s *stage, census *standing.Census) (Version, error) {
+func (v *view) versionAt(s *stage, census *counting.Census) (Version, error) {
 	return v.version(s, census, true)
 }
 
 // version is versionAt, but may leave out ByNode.
-func (v *view) version(s *stage, census *standing.Census, byNode bool) (version Version, err error) {
+func (v *view) version(s *stage, census *counting.Census, byNode bool) (version Version, err error) {
 	if byNode && s.Steps == 1 && !s.Conclusions { // most findings
 		return Version{1, s.Clock, s.Clock, census.Heeded(), map[string]Share{census.Node(s.Enrolment): {1, s.Clock}}}, nil
 	}

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/standing"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -149,11 +149,11 @@ func (w *Watch) step(v *view, b *batch) (idle bool, err error) {
 }
 
 // heeding returns the census under the first so many withdrawals.
-func (v *view) heeding(m recordsMark) *standing.Census {
+func (v *view) heeding(m recordsMark) *counting.Census {
 	if m.withdrawals == v.census.Heeded() {
 		return v.census
 	} else if v.past == nil {
-		v.past = map[uint64]*standing.Census{}
+		v.past = map[uint64]*counting.Census{}
 	}
 	if v.past[m.withdrawals] == nil {
 		v.past[m.withdrawals] = new(v.census.Heeding(m.withdrawals))
@@ -279,7 +279,7 @@ func (w *Watch) followSome(v *view, end uint64, b *batch) (err error) {
 	last, end := end, min(end, v.Next(w.at.Claims)+b.stride)
 	least := max(w.query.witnesses(), w.query.MinCited)
 	rowErr := b.eachRow(v, w.at.Claims, end, func(r *tally.Row) bool {
-		if r.Role == standing.Bystander || r.Starts() && int(r.Origins.Size) < least {
+		if r.Role == counting.Bystander || r.Starts() && int(r.Origins.Size) < least {
 			return true
 		}
 		err = w.follow(v, b.ofClaim(r), last, b)
@@ -368,7 +368,7 @@ func (w *Watch) measureClaim(v *view, e *effect) (err error) {
 // changesNothing is true only of a claim that leaves its finding's counts as they were.
 func (v *view) changesNothing(r *tally.Row, before, after *stage) bool {
 	return before.Own == after.Own && before.Cited == after.Cited && !after.Irregular && !after.Shared && !after.Conclusions &&
-		!v.census.HasVoids() && !v.census.HasMoves() && (r.Role == standing.Own || !v.census.HasRevocations())
+		!v.census.HasVoids() && !v.census.HasMoves() && (r.Role == counting.Own || !v.census.HasRevocations())
 }
 
 // isNews reports whether a reader who knows one state of a finding, or none, is to be told of another.

@@ -3,7 +3,7 @@ package query
 import (
 	"cmp"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // eventOf returns the event of an effect that is news, and makes it only if no other watch has.
@@ -97,7 +97,7 @@ func (w *Watch) overtaken(v *view, is *Finding, s, newest *stage) (bool, error) 
 }
 
 // newsBetween reports whether, under one census, a finding is at any time from one stage to another news to a reader who knows it as it is.
-func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *standing.Census) (news bool, err error) {
+func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *counting.Census) (news bool, err error) {
 	for _, at := range []*stage{from, to} {
 		if then, err := v.numbers(at, census, false); err != nil || w.isNews(is, &then) {
 			return true, err
@@ -109,7 +109,7 @@ func (w *Watch) newsBetween(v *view, is *Finding, from, to *stage, census *stand
 
 // newsWithin returns the seq of the first claim between two stages by which a finding's counts become news, if any does.
 // It finds none where the sum tells the numbers, which have then only risen, so that the ends say all.
-func (w *Watch) newsWithin(v *view, is *Finding, from, to *stage, census *standing.Census) (seq uint64, news bool, err error) {
+func (w *Watch) newsWithin(v *view, is *Finding, from, to *stage, census *counting.Census) (seq uint64, news bool, err error) {
 	if summed, err := v.summed(new(Finding), to, census); err != nil || summed || from.end == to.end {
 		return 0, false, err
 	}

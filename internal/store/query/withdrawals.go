@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -13,7 +13,7 @@ import (
 // It is for one claim what a standing.Reckoning is for a finding.
 type withdrawals struct {
 	*view
-	census *standing.Census
+	census *counting.Census
 	end    uint64
 
 	// The retractions of the origin and the finding that were last asked about.
@@ -36,37 +36,37 @@ func (w *withdrawals) turnTo(origin string, finding uint64) (err error) {
 }
 
 // of says whether a claim is Voided, is Retracted and by what, or else Stands.
-func (w *withdrawals) of(r *tally.Row) (fate standing.Fate, by claim.ID, err error) {
+func (w *withdrawals) of(r *tally.Row) (fate counting.Fate, by claim.ID, err error) {
 	if w.census.Voided(r.Signer, r.At, r.At) {
-		return standing.Voided, by, nil
+		return counting.Voided, by, nil
 	}
 	err = w.turnTo(w.census.Name(r.Signer), r.Finding)
 	if err != nil || !w.bars.Any() && (!r.MayHaveKey() || !w.census.Special(r.Signer)) {
-		return standing.Stands, by, err
+		return counting.Stands, by, err
 	}
 	s, err := w.ix.StepOf(r)
 	if err == nil {
 		fate, by, err = w.ofItself(&s.Claim)
 	}
-	if err != nil || fate != standing.Stands || s.KeyRef == 0 {
+	if err != nil || fate != counting.Stands || s.KeyRef == 0 {
 		return fate, by, err
 	}
 	key, err := w.ix.Digest(s.KeyRef)
 	first, firstErr := w.firstToSpend(key)
 	if err = cmp.Or(err, firstErr); err != nil || first == nil || w.order(&err)(first, &s.Claim) > 0 || err != nil {
-		return standing.Stands, by, err
+		return counting.Stands, by, err
 	}
 	return w.ofItself(first)
 }
 
 // ofItself leaves keys out. The claim must be of the origin and the finding in hand.
-func (w *withdrawals) ofItself(c *standing.Claim) (fate standing.Fate, by claim.ID, err error) {
+func (w *withdrawals) ofItself(c *counting.Claim) (fate counting.Fate, by claim.ID, err error) {
 	if w.census.Voided(c.Enrolment, c.At, c.At) {
-		return standing.Voided, by, nil
+		return counting.Voided, by, nil
 	}
 	bars := &w.bars
 	if c.Precedes(bars.Timed.Time, w.ownTime(&err)) || err != nil {
-		return standing.Retracted, bars.Timed.ID, err
+		return counting.Retracted, bars.Timed.ID, err
 	}
 	below := c.Clock < bars.ByID.Time
 	if c.Clock == bars.ByID.Time {
@@ -75,17 +75,17 @@ func (w *withdrawals) ofItself(c *standing.Claim) (fate standing.Fate, by claim.
 		below = id.Compare(bars.ByID.ID) < 0
 	}
 	if below {
-		return standing.Retracted, bars.ByID.ID, err
+		return counting.Retracted, bars.ByID.ID, err
 	}
 	if bar, named := bars.Named[c.Seq]; named {
-		return standing.Retracted, bar.ID, err
+		return counting.Retracted, bar.ID, err
 	}
-	return standing.Stands, by, err
+	return counting.Stands, by, err
 }
 
 // ownTime reads a claim's from its block, since the index has only its clock. It leaves any error in *err.
-func (v *view) ownTime(err *error) func(*standing.Claim) uint64 {
-	return func(c *standing.Claim) uint64 {
+func (v *view) ownTime(err *error) func(*counting.Claim) uint64 {
+	return func(c *counting.Claim) uint64 {
 		h, loadErr := v.load(c.Seq)
 		*err = cmp.Or(*err, loadErr)
 		return h.OwnTime()
@@ -94,7 +94,7 @@ func (v *view) ownTime(err *error) func(*standing.Claim) uint64 {
 
 // firstToSpend returns the first claim of the origin and the finding in hand that is voided or
 // retracted, is not revoked, and has a name as its key, run or report. It is nil if there is none.
-func (w *withdrawals) firstToSpend(name claim.Digest) (first *standing.Claim, err error) {
+func (w *withdrawals) firstToSpend(name claim.Digest) (first *counting.Claim, err error) {
 	if !w.bars.Any() && !w.census.HasVoidsOf(w.origin) {
 		return nil, nil
 	}
@@ -106,7 +106,7 @@ func (w *withdrawals) firstToSpend(name claim.Digest) (first *standing.Claim, er
 			continue
 		}
 		fate, _, fateErr := w.ofItself(c)
-		if err = cmp.Or(err, fateErr); fate != standing.Stands {
+		if err = cmp.Or(err, fateErr); fate != counting.Stands {
 			first = c
 		}
 	}
@@ -117,7 +117,7 @@ func (w *withdrawals) firstToSpend(name claim.Digest) (first *standing.Claim, er
 // the finding's dossier, since a reader who holds one dossier may need it for roots in any finding.
 type bearers struct {
 	mu     sync.Mutex
-	byName map[claim.Digest][]standing.Claim
+	byName map[claim.Digest][]counting.Claim
 	next   uint64
 }
 
@@ -153,19 +153,19 @@ func (k *keptBearers) grow(claims int) {
 }
 
 // bearersOf returns a finding's statements that have a name, some of which may be of a later moment.
-func (v *view) bearersOf(finding uint64, name claim.Digest) (_ []standing.Claim, err error) {
+func (v *view) bearersOf(finding uint64, name claim.Digest) (_ []counting.Claim, err error) {
 	b := v.dossiers.bearers.get(finding, v.Dropped)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.next >= v.Head.Claims {
 		return b.byName[name], nil
 	} else if b.byName == nil {
-		b.byName = map[claim.Digest][]standing.Claim{}
+		b.byName = map[claim.Digest][]counting.Claim{}
 	}
 	var names runNames
 	added := 0
 	listErr := v.ix.EachInFinding(finding, b.next, func(r *tally.Row) bool {
-		var c standing.Claim
+		var c counting.Claim
 		if r.MayHaveKey() || r.Kind == claim.Observe && r.HasRun() {
 			c, err = names.claimOf(v, r)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/load/traffic"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 // contents returns a hash of each table and column.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // apply indexes one claim, in time linear in the number of its parents.
@@ -26,7 +26,7 @@ func (w *Writer) apply(e *Entry) (err error) {
 	r := Row{Seq: e.Seq, At: e.Claim.At, Signer: e.signer, Kind: e.Claim.Kind}
 	switch r.Kind {
 	case claim.Observe:
-		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), standing.Own
+		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), counting.Own
 		err = w.state(e, &r, w.store(r.Signer, ofRun, e.Claim.Run), 0)
 	case claim.Derive:
 		err = w.derive(e, &r)
@@ -89,25 +89,25 @@ func (w *Writer) derive(e *Entry, r *Row) (err error) {
 	if r.Role = d.role; err == nil {
 		err = w.state(e, r, d.run, d.trace)
 	}
-	if err == nil && r.Role == standing.Own {
+	if err == nil && r.Role == counting.Own {
 		w.postConclusion(r, d.trace)
 	}
 	return err
 }
 
 // roleOf returns the role of a claim that is no derivation.
-func roleOf(kind claim.Kind, parents []Row) standing.Role {
+func roleOf(kind claim.Kind, parents []Row) counting.Role {
 	switch {
 	case kind == claim.Observe:
-		return standing.Own
+		return counting.Own
 	case kind == claim.Retract && parents[0].States():
-		return standing.Retraction
+		return counting.Retraction
 	case kind == claim.Resolve && parents[0].States():
-		return standing.Resolution
-	case kind == claim.Retract && parents[0].Role == standing.Resolution:
-		return standing.Reopening
+		return counting.Resolution
+	case kind == claim.Retract && parents[0].Role == counting.Resolution:
+		return counting.Reopening
 	}
-	return standing.Bystander
+	return counting.Bystander
 }
 
 // leastRun returns the least run among the roots of some parents, which are of one origin.
@@ -166,7 +166,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 	}
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
 	w.signers.retracts(r.Signer)
-	if r.Role = roleOf(r.Kind, e.read.parents); r.Role == standing.Bystander {
+	if r.Role = roleOf(r.Kind, e.read.parents); r.Role == counting.Bystander {
 		r.note = w.appendNote(uint64(run))
 		return w.standBy(r)
 	}
@@ -174,14 +174,14 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 	s.Clock = e.ID.Clock()
 	s.aim(&e.Claim, parent)
 	r.extended = s.hasExtras()
-	if r.Role == standing.Retraction {
+	if r.Role == counting.Retraction {
 		w.fileRetraction(e.ID, r.Finding, &s.Claim)
 	}
 	return w.addStep(r, &s)
 }
 
 // state puts an observation or derivation in its finding, which it may start.
-func (w *Writer) state(e *Entry, r *Row, run RunRef, trace standing.Trace) (err error) {
+func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.BuiltAt, run != 0
 	s.ReportRef, s.KeyRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report), w.storeDigest(r.Signer, ofKey, &e.Claim.Key)

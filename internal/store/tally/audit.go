@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Audit checks what is noted of each claim against its parents, and against the
@@ -91,7 +91,7 @@ func (a *Auditor) checkRuns(finding uint64, head Head) (err error) {
 	}
 	users, room := map[string]uint32{}, new(RunText)
 	listErr := a.w.EachStep(finding, &head, last, int(last.Steps), func(s *Step) bool {
-		if s.Role == standing.Own && s.Text != 0 {
+		if s.Role == counting.Own && s.Text != 0 {
 			var text []byte
 			text, err = a.w.Run(s.Text, room)
 			user, used := users[string(text)]
@@ -181,7 +181,7 @@ func (a *Auditor) checkDescent(r *Row, parents []Row) error {
 		return err
 	}
 	kept, err := a.w.StepOf(r)
-	if err != nil || want.guessed || kept.Trace&standing.Unsure == standing.Unsure {
+	if err != nil || want.guessed || kept.Trace&counting.Unsure == counting.Unsure {
 		return err
 	}
 	a.expect(kept.Role == want.role && kept.Trace == want.trace, "its role or its trace does not follow from its parents")
@@ -208,7 +208,7 @@ func (a *Auditor) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
 }
 
 func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
-	if r.Role == standing.Bystander {
+	if r.Role == counting.Bystander {
 		return nil
 	}
 	kept, err := a.w.StepOf(r)
@@ -258,7 +258,7 @@ func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq
-		if r.Role != standing.Bystander && !r.Starts() && !kept.Thinned() {
+		if r.Role != counting.Bystander && !r.Starts() && !kept.Thinned() {
 			var s Step
 			s, err = a.w.StepOf(r)
 			a.expect(s.Previous == want.LastStep || err != nil, "its finding's steps leave one out")

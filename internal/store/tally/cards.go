@@ -10,8 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Rows and notes lie in the order of acceptance, so in a store that is larger than memory each
@@ -99,8 +99,8 @@ func (c *Card) readFirst(filed string, finding uint64, value []byte) (err error)
 	if c.Head.Topic = Topic(binary.BigEndian.Uint32(value)); len(rest) > 0 {
 		c.Subject, c.Verdict = filed, string(rest)
 	}
-	c.Step = Step{Text: RunRef(details[1]), Claim: standing.Claim{
-		Seq: finding, At: at, Clock: at + details[0], Trace: standing.Trace(details[2]), Enrolment: uint32(signer[0]), Role: standing.Role(flags & 7),
+	c.Step = Step{Text: RunRef(details[1]), Claim: counting.Claim{
+		Seq: finding, At: at, Clock: at + details[0], Trace: counting.Trace(details[2]), Enrolment: uint32(signer[0]), Role: counting.Role(flags & 7),
 	}}
 	c.Step.setExtras(extras[:])
 	c.Step.start(lineage.Origins{Ref: origins[0], Size: uint32(origins[1])})
@@ -154,7 +154,7 @@ func (s *Step) readCard(seq uint64, b []byte) error {
 	if err != nil || len(b) < 8 {
 		return errCutShort
 	}
-	s.Claim = standing.Claim{Seq: seq, At: binary.LittleEndian.Uint64(b), Enrolment: uint32(n[0] >> 3), Role: standing.Role(n[0] & 7)}
+	s.Claim = counting.Claim{Seq: seq, At: binary.LittleEndian.Uint64(b), Enrolment: uint32(n[0] >> 3), Role: counting.Role(n[0] & 7)}
 	var room [stepNumbers + extraNumbers]uint64
 	numbers := room[:stepNumbers]
 	b, err = readNumbers(b[8:], numbers)

@@ -4,43 +4,43 @@ import (
 	"cmp"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // descent is what a derivation's parents say of its roots.
 type descent struct {
-	role  standing.Role
+	role  counting.Role
 	run   RunRef // the least of their runs, if they may all be of one origin
-	trace standing.Trace
+	trace counting.Trace
 	// guessed says that this took an enrolment whose record is missing for one of that origin. Readers check.
 	guessed bool
 }
 
 // descentOf needs the row's Summary. It reads nothing for most derivations, whose roots are of too many enrolments.
 func (w *Writer) descentOf(r *Row, parents []Row) (d descent, err error) {
-	d.role = standing.Borrowed
+	d.role = counting.Borrowed
 	census := &w.signers.Census
 	if int(r.Origins.Size) > census.MostKeys() {
 		return d, nil
 	}
 	group := census.NewGroup()
 	if enrolment, one := r.Origins.Only(); one && enrolment == r.Signer {
-		d.role = standing.Own
+		d.role = counting.Own
 	} else if one && !census.Special(enrolment) && !census.Special(r.Signer) {
 		group.Several = true
 	} else if err := w.Graph.EachMember(r.Origins, group.Add); err != nil || group.Several {
 		return d, err
 	} else if group.Add(r.Signer); !group.Several {
-		d.role = standing.Own
+		d.role = counting.Own
 	}
 	d.guessed = group.Guessed
-	if d.run, err = w.leastRun(parents); d.role != standing.Own {
+	if d.run, err = w.leastRun(parents); d.role != counting.Own {
 		return d, err
 	} else if d.guessed {
-		d.trace = standing.Unsure
+		d.trace = counting.Unsure
 	}
 	for i := 0; i < len(parents) && err == nil; i++ {
-		var trace standing.Trace
+		var trace counting.Trace
 		trace, err = w.traceOf(parents[i])
 		d.trace = d.trace.Join(trace)
 	}
@@ -48,7 +48,7 @@ func (w *Writer) descentOf(r *Row, parents []Row) (d descent, err error) {
 }
 
 // traceOf returns a trace of the roots of a claim, which are of one origin.
-func (ix *Index) traceOf(r Row) (_ standing.Trace, err error) {
+func (ix *Index) traceOf(r Row) (_ counting.Trace, err error) {
 	if root, one := r.Anchor.OnlyRoot(); one && r.Kind != claim.Observe {
 		r, err = ix.Row(root)
 	} else if r.Kind == claim.Relay {
@@ -66,11 +66,11 @@ func (ix *Index) traceOf(r Row) (_ standing.Trace, err error) {
 		s, err := ix.StepOf(&r)
 		return s.Trace, err
 	}
-	return standing.Anywhere | standing.Unsure, nil
+	return counting.Anywhere | counting.Unsure, nil
 }
 
-func (ix *Index) traceOfRoot(r *Row) (standing.Trace, error) {
-	trace := standing.TraceOf(r.Finding, r.hasRun)
+func (ix *Index) traceOfRoot(r *Row) (counting.Trace, error) {
+	trace := counting.TraceOf(r.Finding, r.hasRun)
 	if !r.extended {
 		return trace, nil
 	}
@@ -82,20 +82,20 @@ func (ix *Index) traceOfRoot(r *Row) (standing.Trace, error) {
 }
 
 // Concludes reports whether the claim is a derivation from its origin's own roots.
-func (r *Row) Concludes() bool { return r.Kind == claim.Derive && r.Role == standing.Own }
+func (r *Row) Concludes() bool { return r.Kind == claim.Derive && r.Role == counting.Own }
 
 // postConclusion lets a reader find the findings that a withdrawn root may change.
-func (w *Writer) postConclusion(r *Row, trace standing.Trace) {
+func (w *Writer) postConclusion(r *Row, trace counting.Trace) {
 	var value [20]byte
 	w.post(listOfConclusions, uint64(r.Signer), r.Seq, appendNumbers(value[:0], r.Seq-r.Finding, uint64(trace)))
 }
 
 // AppendResting appends the findings of those of an origin's conclusions in [from, to) whose traces are wanted.
-func (ix *Index) AppendResting(findings []uint64, enrolments []uint32, from, to uint64, wanted func(standing.Trace) bool) (_ []uint64, err error) {
+func (ix *Index) AppendResting(findings []uint64, enrolments []uint32, from, to uint64, wanted func(counting.Trace) bool) (_ []uint64, err error) {
 	for i := 0; i < len(enrolments) && err == nil; i++ {
 		listErr := ix.eachPosting(listOfConclusions, uint64(enrolments[i]), from, func(seq uint64, value []byte) bool {
 			var n [2]uint64
-			if _, err = readNumbers(value, n[:]); err == nil && seq < to && wanted(standing.Trace(n[1])) && ix.held.Holds(seq) {
+			if _, err = readNumbers(value, n[:]); err == nil && seq < to && wanted(counting.Trace(n[1])) && ix.held.Holds(seq) {
 				findings = append(findings, seq-n[0])
 			}
 			return err == nil && seq < to

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // A claim's note ends with its parents: how many, and how far back each lies. Only a collector reads them.
@@ -58,7 +58,7 @@ func (r *Row) noteNumbers() int {
 	switch {
 	case r.Kind == claim.Relay:
 		return inheritanceNumbers
-	case r.Role == standing.Bystander:
+	case r.Role == counting.Bystander:
 		return 1
 	case r.Starts():
 		return firstStepNumbers + int(bit(r.Concludes())+extraNumbers*bit(r.extended))

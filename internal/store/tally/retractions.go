@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // A retraction's key is its shelf and its signer, its finding, its own time if it is Timed, and its id. So the latest comes first.
@@ -37,7 +37,7 @@ func inverted(id claim.ID) claim.ID {
 }
 
 // fileRetraction lets a reader of one claim find whether it is retracted, without going over its finding.
-func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *standing.Claim) {
+func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *counting.Claim) {
 	w.postShaking(finding, c)
 	id = inverted(id)
 	value := appendNumbers(nil, uint64(c.Target), c.Seq, c.At)
@@ -54,7 +54,7 @@ func (w *Writer) fileRetraction(id claim.ID, finding uint64, c *standing.Claim) 
 }
 
 // postShaking lets a reader of conclusions find whether any root may have been withdrawn since it last looked.
-func (w *Writer) postShaking(finding uint64, c *standing.Claim) {
+func (w *Writer) postShaking(finding uint64, c *counting.Claim) {
 	w.post(listOfRetractions, 0, c.Seq, appendNumbers(nil, uint64(c.Enrolment), c.Seq-finding))
 	w.retractedBelow = c.Seq + 1
 }
@@ -74,14 +74,14 @@ func (b *Bar) raise(other Bar) {
 
 // eachRetraction calls fn for an origin's retractions on a shelf of a finding. Each of its
 // enrolments' come latest first, until fn returns false. It sets only what Honours needs of c, and the seqs.
-func (ix *Index) eachRetraction(state *State, on shelf, origin string, finding uint64, fn func(b Bar, c *standing.Claim) bool) (err error) {
+func (ix *Index) eachRetraction(state *State, on shelf, origin string, finding uint64, fn func(b Bar, c *counting.Claim) bool) (err error) {
 	for _, signer := range state.retractorsOf(origin) {
 		low, high := retractionPrefix(on, signer, finding), retractionPrefix(on, signer, finding+1)
 		scanErr := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, value []byte) bool {
 			var n [4]uint64
 			_, err = readNumbers(value, n[:3+bit(on != byID)])
 			b := Bar{inverted(claim.ID(key[len(key)-claim.IDSize:])), ^binary.BigEndian.Uint64(key[retractionPrefixSize:])}
-			return err == nil && fn(b, &standing.Claim{Enrolment: signer, Target: uint32(n[0]), Seq: n[1], At: n[2], Parent: n[1] - n[3]})
+			return err == nil && fn(b, &counting.Claim{Enrolment: signer, Target: uint32(n[0]), Seq: n[1], At: n[2], Parent: n[1] - n[3]})
 		})
 		if err = cmp.Or(err, scanErr); err != nil {
 			break
@@ -100,10 +100,10 @@ type Bars struct {
 func (b *Bars) Any() bool { return b.ByID != Bar{} || b.Timed != Bar{} }
 
 // Bars returns those of the retractions that are below a seq, and that a census honours.
-func (ix *Index) Bars(state *State, census *standing.Census, origin string, finding, end uint64) (bars Bars, err error) {
-	heeded := func(c *standing.Claim) bool { return c.Seq < end && census.Honours(c) }
+func (ix *Index) Bars(state *State, census *counting.Census, origin string, finding, end uint64) (bars Bars, err error) {
+	heeded := func(c *counting.Claim) bool { return c.Seq < end && census.Honours(c) }
 	latest := func(on shelf, latest *Bar) error {
-		return ix.eachRetraction(state, on, origin, finding, func(b Bar, c *standing.Claim) bool {
+		return ix.eachRetraction(state, on, origin, finding, func(b Bar, c *counting.Claim) bool {
 			if !heeded(c) {
 				return true
 			}
@@ -115,7 +115,7 @@ func (ix *Index) Bars(state *State, census *standing.Census, origin string, find
 		return bars, err
 	}
 	bars.Named = map[uint64]Bar{}
-	return bars, ix.eachRetraction(state, naming, origin, finding, func(b Bar, c *standing.Claim) bool {
+	return bars, ix.eachRetraction(state, naming, origin, finding, func(b Bar, c *counting.Claim) bool {
 		if heeded(c) {
 			b.raise(bars.Named[c.Parent])
 			bars.Named[c.Parent] = b
@@ -126,7 +126,7 @@ func (ix *Index) Bars(state *State, census *standing.Census, origin string, find
 
 // RetractionTimes returns the Times, from one on, of an origin's retractions in a finding, honoured or not.
 func (ix *Index) RetractionTimes(state *State, origin string, finding, from uint64) (times []uint64, err error) {
-	add := func(b Bar, _ *standing.Claim) bool {
+	add := func(b Bar, _ *counting.Claim) bool {
 		if b.Time >= from {
 			times = append(times, b.Time)
 		}

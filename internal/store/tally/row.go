@@ -7,11 +7,11 @@ import (
 	"sync"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Row is what the index keeps of every claim.
@@ -22,7 +22,7 @@ type Row struct {
 	At      uint64
 	Signer  uint32
 	Kind    claim.Kind
-	Role    standing.Role
+	Role    counting.Role
 
 	// link is the seq of the finding's claim before this one. The first has the finding's Topic there.
 	link uint64
@@ -49,7 +49,7 @@ func (r *Row) MayHaveKey() bool { return r.extended && r.States() }
 func (r *Row) MayHaveBuiltAt() bool { return r.extended && r.Kind == claim.Observe }
 
 // Shakes reports whether the claim may withdraw observations that came before it, and so the conclusions on them.
-func (r *Row) Shakes() bool { return r.Role == standing.Retraction || r.spends }
+func (r *Row) Shakes() bool { return r.Role == counting.Retraction || r.spends }
 
 // Where a row's fields lie. A seq or a reference has 56 bits, which at a million
 // claims a second last for over ten years of a thousand bytes of notes each.
@@ -84,7 +84,7 @@ func (b *rawRow) decode(seq uint64, r *Row) {
 	r.Origins = lineage.Origins{Ref: b.field(atOrigins) ^ root.Origins.Ref, Size: binary.LittleEndian.Uint32(b[atSize:]) ^ root.Origins.Size}
 	r.Anchor = root.Anchor ^ lineage.Anchor(b.field(atAnchor))
 	flags := b[atFlags]
-	r.Kind, r.Role, r.hasRun = b.kind(), standing.Role(flags>>4&7), flags>>7 == 1
+	r.Kind, r.Role, r.hasRun = b.kind(), counting.Role(flags>>4&7), flags>>7 == 1
 	r.extended, r.spends = flags&8 != 0, b[atTopOfAt]>>7 == 1
 }
 

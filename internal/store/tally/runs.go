@@ -5,7 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"tallowreach.example/echomem/internal/store/standing"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // Most runs are reported once, and then change no count. The runs table tells the writer when one is reported
@@ -26,7 +26,7 @@ func (w *Writer) heedRun(finding uint64, h *Head, before, s *Step) (err error) {
 }
 
 func (w *Writer) enterRun(finding uint64, s *Step) (shared bool, err error) {
-	if s.Role != standing.Own || s.Text == 0 {
+	if s.Role != counting.Own || s.Text == 0 {
 		return false, nil
 	}
 	text, err := w.Run(s.Text, &w.runText)

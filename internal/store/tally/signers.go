@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Records is what the lab's records say of enrolments. See identity.View.
@@ -27,7 +27,7 @@ type State struct {
 
 // Signing is what is known of the enrolments that have signed a claim.
 type Signing struct {
-	Census standing.Census
+	Census counting.Census
 	// Edition changes whenever the Census comes to say something else of an enrolment that it had.
 	Edition uint64
 	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
@@ -58,12 +58,12 @@ func (s *Signing) HasRetracted(origin string) bool { return s.retractorsOf(origi
 func (s *Signing) AnyRetracted() bool { return len(s.retracted) > 0 }
 
 // MayHaveWithdrawn is false if, under a census, nothing of an enrolment's origin can be retracted, voided or revoked.
-func (s *Signing) MayHaveWithdrawn(census *standing.Census, enrolment uint32) bool {
+func (s *Signing) MayHaveWithdrawn(census *counting.Census, enrolment uint32) bool {
 	return census.Special(enrolment) || s.retracted.Has(enrolment)
 }
 
 // CensusOf returns what other records would say of the same enrolments.
-func (s *Signing) CensusOf(records Records) standing.Census {
+func (s *Signing) CensusOf(records Records) counting.Census {
 	t := signerTable{Signing: Signing{ids: s.ids}, records: records}
 	t.refresh()
 	return t.Census
@@ -77,7 +77,7 @@ type signerTable struct {
 	column   *index.Column
 	numbers  map[claim.EnrolmentID]uint32
 	guesses  [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
-	enroller *standing.Enroller
+	enroller *counting.Enroller
 }
 
 func (t *signerTable) load() error {
@@ -96,7 +96,7 @@ func (t *signerTable) load() error {
 
 // refresh reads the records again.
 func (t *signerTable) refresh() {
-	t.enroller, t.Unknown = standing.NewEnroller(t.records.Withdrawals()), 0
+	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals()), 0
 	for _, id := range t.ids {
 		t.enter(id)
 	}

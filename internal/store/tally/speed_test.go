@@ -13,8 +13,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 type everyone struct{}

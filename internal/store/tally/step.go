@@ -2,15 +2,15 @@ package tally
 
 import (
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Step is a claim that has a role in its finding's count, with the finding as
 // that claim left it. Steps link back, so a reader can go over a finding without
 // its relays, and tell how it stood at any seq.
 type Step struct {
-	standing.Claim    // its Run, Report and Key are left 0
+	counting.Claim    // its Run, Report and Key are left 0
 	Text              RunRef
 	ReportRef, KeyRef DigestRef
 	Previous          uint64 // the seq of the step before; 0 in the first
@@ -44,7 +44,7 @@ type Moment struct {
 // start makes s the first step of a finding.
 func (s *Step) start(origins lineage.Origins) {
 	s.Sum = Sum{Steps: 1, Cited: origins, Grown: s.Seq}
-	if s.Role == standing.Own {
+	if s.Role == counting.Own {
 		now := Moment{s.At, s.Enrolment}
 		s.Own, s.First, s.Last = lineage.One(s.Enrolment), now, now
 	}
@@ -55,25 +55,25 @@ func (s *Step) start(origins lineage.Origins) {
 func (s *Step) flag() {
 	s.Shared = s.Shared || s.Trace.SeveralRuns() || s.ReportRef != 0
 	s.Conclusions = s.Conclusions || s.Trace != 0
-	s.Irregular = s.Irregular || s.Trace.NeedsWalk() || s.Role == standing.Borrowed && s.KeyRef != 0
+	s.Irregular = s.Irregular || s.Trace.NeedsWalk() || s.Role == counting.Borrowed && s.KeyRef != 0
 }
 
 // aim notes what the step needs of the parent of a retraction or a resolve.
 func (s *Step) aim(c *claim.Claim, parent *Row) {
 	switch s.Role {
-	case standing.Retraction:
+	case counting.Retraction:
 		s.Target = parent.Signer
 		if c.ByOwnTime {
 			s.Timed, s.OwnTime, s.Parent = true, c.OwnTime(), parent.Seq
 		}
-	case standing.Reopening:
+	case counting.Reopening:
 		s.Parent = parent.Seq
 	}
 }
 
 // detail is the one number that the step's role needs.
 func (s *Step) detail() uint64 {
-	if s.Role == standing.Reopening {
+	if s.Role == counting.Reopening {
 		return s.Parent
 	}
 	return uint64(s.Trace) | uint64(s.Target)
@@ -98,18 +98,18 @@ func (s *Step) setExtras(n []uint64) {
 	s.ReportRef, s.KeyRef = 0, 0
 	switch {
 	case len(n) == 0:
-	case s.Role == standing.Retraction:
+	case s.Role == counting.Retraction:
 		s.Timed, s.OwnTime, s.Parent = true, s.At+n[0], s.Seq-n[1]
 	default:
 		s.ReportRef, s.KeyRef, s.BuiltAt = DigestRef(n[0]), DigestRef(n[1]), n[2]
 	}
 }
 
-func setDetail(s *standing.Claim, n uint64) {
+func setDetail(s *counting.Claim, n uint64) {
 	switch s.Role {
-	case standing.Own:
-		s.Trace = standing.Trace(n)
-	case standing.Reopening:
+	case counting.Own:
+		s.Trace = counting.Trace(n)
+	case counting.Reopening:
 		s.Parent = n
 	default:
 		s.Target = uint32(n)
@@ -125,7 +125,7 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 		return nil
 	}
 	s.flag()
-	if s.Cited, err = union(before.Cited, origins); err != nil || s.Role != standing.Own {
+	if s.Cited, err = union(before.Cited, origins); err != nil || s.Role != counting.Own {
 		return err
 	}
 	if signer := lineage.One(s.Enrolment); before.Own == before.Cited && origins == signer {
@@ -192,8 +192,8 @@ func (s *Step) setNumbers(n []uint64) {
 	}
 }
 
-func (r *Row) claim() standing.Claim {
-	return standing.Claim{Seq: r.Seq, Clock: r.At, At: r.At, Enrolment: r.Signer, Role: r.Role}
+func (r *Row) claim() counting.Claim {
+	return counting.Claim{Seq: r.Seq, Clock: r.At, At: r.At, Enrolment: r.Signer, Role: r.Role}
 }
 
 // StepOf returns the step of a claim that is no Bystander.
@@ -226,7 +226,7 @@ func (s *Step) set(r *Row, n []uint64) {
 	s.Text, s.Clock, s.topic = RunRef(n[0]), s.At+n[1], Topic(r.link)
 	n = n[firstStepNumbers:]
 	if r.Concludes() {
-		s.Trace, n = standing.Trace(n[0]), n[1:]
+		s.Trace, n = counting.Trace(n[0]), n[1:]
 	}
 	s.setExtras(n)
 	s.start(r.Origins)

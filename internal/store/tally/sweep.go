@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // sweptAtOnce is how many claims' rows, and notes, EachBack reads at a time.
@@ -15,8 +15,8 @@ const sweptAtOnce = 2 << 10
 
 // EachBack calls fn, last first, for the held claims whose finding or any parent may be at or below a seq, until it returns false.
 // It reads the columns in bulk, and so costs little more for old survivors than for the rest.
-func (ix *Index) EachBack(reach uint64, fn func(*standing.Linked) bool) (err error) {
-	var c standing.Linked
+func (ix *Index) EachBack(reach uint64, fn func(*counting.Linked) bool) (err error) {
+	var c counting.Linked
 	s, cuts := stretch{rows: make([]Row, 0, sweptAtOnce)}, ix.held.Cuts(sweptAtOnce)
 	for i := len(cuts) - 1; i > 0 && err == nil; i-- {
 		err = s.read(ix, cuts[i-1], cuts[i], reach)
@@ -92,7 +92,7 @@ func (s *stretch) readCarried(ix *Index, from, to uint64) ([]Row, error) {
 	return rest, err
 }
 
-func link(c *standing.Linked, r *Row, notes []byte) (err error) {
+func link(c *counting.Linked, r *Row, notes []byte) (err error) {
 	c.Finding, c.Kind, c.Claim, c.Text, c.Parents = r.Finding, r.Kind, r.claim(), 0, c.Parents[:0]
 	c.Keyed = false
 	if r.note == 0 {
@@ -105,7 +105,7 @@ func link(c *standing.Linked, r *Row, notes []byte) (err error) {
 		note, err = readNumbers(note, n[:unread])
 		s.set(r, n[:unread])
 		c.Claim, c.Text, c.Keyed, unread = s.Claim, uint64(s.Text), s.KeyRef != 0, 0
-	} else if r.Role != standing.Bystander {
+	} else if r.Role != counting.Bystander {
 		const needed = 4
 		note, err = readNumbers(note, n[:min(unread, needed)])
 		c.Text, c.Clock, unread = n[0], r.At+n[1], unread-min(unread, needed)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/store/seqset"
-	"tallowreach.example/echomem/internal/store/standing"
 )
 
 // Tracer says what the index keeps for whom, so that the room of dropped claims can be taken back.
@@ -217,7 +217,7 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 
 // keepsSum reports whether a claim is a step whose sum has sets of its own, and may still be read.
 func (t *Tracer) keepsSum(ix *Index, r *Row) (bool, error) {
-	if err := t.survey(ix); err != nil || r.Role == standing.Bystander || r.Starts() || r.Seq < ix.held.Whole && t.loose.Contains(r.Finding) {
+	if err := t.survey(ix); err != nil || r.Role == counting.Bystander || r.Starts() || r.Seq < ix.held.Whole && t.loose.Contains(r.Finding) {
 		return false, err
 	} else if !t.thinned.Contains(r.Finding) {
 		return true, nil

@@ -1,0 +1,173 @@
+package counting
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Basis is what a claim's roots come to. It never changes.
+type Basis struct {
+	// Fate is Inert, Overloaded, Unfounded or else Stands. Only then is all the rest set.
+	Fate Fate
+	// ties has the labels of the roots that are not voided or revoked, so no retraction changes it.
+	ties []Label
+	// uses has the runs of the roots that are not withdrawn. Each of needs is those of them in a
+	// finding where every such root has a run, so that the claim stands only if one of them is fresh.
+	uses  []use
+	needs []runSet
+	// newest is the latest Tested of the roots that are not withdrawn and have no run.
+	newest uint64
+}
+
+// Label is an observation's run and its report, if any. They are numbered as in the finding that is being counted.
+type Label struct {
+	Run, Report uint32
+	// ByReport says that its key is its report. That is then the name of its act, and its run only another.
+	ByReport bool
+}
+
+// names returns the name that begins the label's act, and the one that is tied to that, or 0.
+func (l Label) names() (lead, tied uint32) {
+	if l.ByReport {
+		return l.Report, l.Run
+	}
+	return l.Run, l.Report
+}
+
+// runs yields the names that make the label a copy if they are used.
+func (l Label) runs(yield func(number uint32) bool) {
+	if yield(l.Run) && l.ByReport {
+		yield(l.Report)
+	}
+}
+
+// use is a label, and the earliest Tested of the roots that have it.
+type use struct {
+	Label
+	at uint64
+}
+
+// runSet is a set of places in a Basis's uses.
+type runSet [MostRuns / 64]uint64
+
+func (s *runSet) add(i int) { s[i/64] |= 1 << (i % 64) }
+
+func (s *runSet) meets(other *runSet) bool {
+	return s[0]&other[0]|s[1]&other[1]|s[2]&other[2]|s[3]&other[3] != 0
+}
+
+// The bases that say only why a claim does not stand.
+var (
+	NotOwn     = &Basis{Fate: Inert}
+	overloaded = &Basis{Fate: Overloaded}
+	unfounded  = &Basis{Fate: Unfounded}
+)
+
+// Unshared returns the basis of roots that have no run, given the latest Tested of those that
+// are not withdrawn, and whether each finding that they are in has one of those.
+func Unshared(newest uint64, founded bool) *Basis {
+	if !founded {
+		return unfounded
+	}
+	return &Basis{Fate: Stands, newest: newest}
+}
+
+// Root is an observation beneath a conclusion.
+type Root struct {
+	Finding, Tested uint64
+	Label
+	Void      bool // voided or revoked
+	Withdrawn bool // in any way
+}
+
+// Footing works out a Basis from roots, which it takes one at a time and in any order. The zero value has none.
+type Footing struct {
+	places   map[Label]int // for each label, its place in uses, or else void or unused
+	ties     []Label
+	uses     []use
+	findings map[uint64]support
+	needs    map[runSet]int // how many findings have each
+	newest   uint64
+}
+
+const void, unused = -2, -1
+
+// support is a finding's roots that are not withdrawn.
+type support struct {
+	runs runSet
+	free bool // one has no run
+}
+
+// Reset takes away all the roots.
+func (f *Footing) Reset() {
+	clear(f.places)
+	clear(f.findings)
+	clear(f.needs)
+	f.ties, f.uses, f.newest = f.ties[:0], f.uses[:0], 0
+}
+
+// Add takes in a root, and reports whether further ones could change the Basis.
+func (f *Footing) Add(r Root) (more bool) {
+	if f.places == nil {
+		f.places, f.findings, f.needs = map[Label]int{}, map[uint64]support{}, map[runSet]int{}
+	}
+	place, known := f.places[r.Label]
+	if r.Run != 0 && !known {
+		place, f.places[r.Label] = void, void
+	}
+	if place == void && !r.Void {
+		place, f.places[r.Label], f.ties = unused, unused, append(f.ties, r.Label)
+	}
+	if f.overloaded() {
+		return false
+	}
+	s, known := f.findings[r.Finding]
+	if known && !s.free {
+		if f.needs[s.runs]--; f.needs[s.runs] == 0 {
+			delete(f.needs, s.runs)
+		}
+	}
+	switch {
+	case r.Withdrawn:
+	case r.Run == 0:
+		s.free, f.newest = true, max(f.newest, r.Tested)
+	case place == unused:
+		s.runs.add(len(f.uses))
+		f.places[r.Label], f.uses = len(f.uses), append(f.uses, use{r.Label, r.Tested})
+	default:
+		s.runs.add(place)
+		f.uses[place].at = min(f.uses[place].at, r.Tested)
+	}
+	if f.findings[r.Finding] = s; !s.free {
+		f.needs[s.runs]++
+	}
+	return true
+}
+
+// rank orders labels that have the same names.
+func rank(l Label) int {
+	if l.ByReport {
+		return 1
+	}
+	return 0
+}
+
+func (f *Footing) overloaded() bool { return len(f.places) > MostRuns }
+
+// Basis returns the basis of the roots so far. byName orders numbers alike on every node, with 0 first.
+func (f *Footing) Basis(byName func(a, b uint32) int) *Basis {
+	if f.overloaded() {
+		return overloaded
+	}
+	ties := slices.Clone(f.ties)
+	if slices.ContainsFunc(ties, func(l Label) bool { return l.Report != 0 }) {
+		slices.SortFunc(ties, func(a, b Label) int {
+			return cmp.Or(byName(a.Run, b.Run), byName(a.Report, b.Report), rank(a)-rank(b))
+		})
+	}
+	if f.needs[runSet{}] > 0 {
+		return &Basis{Fate: Unfounded, ties: ties}
+	}
+	return &Basis{Stands, ties, slices.Clone(f.uses), slices.Collect(maps.Keys(f.needs)), f.newest}
+}

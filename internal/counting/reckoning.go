@@ -1,0 +1,341 @@
+package counting
+
+import (
+	"iter"
+	"slices"
+	"sort"
+)
+
+// Numbers is what a finding's standing claims come to.
+type Numbers struct {
+	Count, Nodes int32 // their origins, and the nodes that those origins' witnesses were signed on
+	Open         int32 // the origins of those that are later than the resolve
+	Resolve      int32 // the index of the latest resolve that is not withdrawn, or None
+}
+
+// None is the index of no claim.
+const None = -1
+
+// Facts is what a Reckoning asks about its claims.
+type Facts struct {
+	Census *Census
+	Order  Order
+	// Basis returns a conclusion's, heeding the retractions below a seq.
+	Basis func(c *Claim, end uint64) *Basis
+	// OwnTime returns a derivation's.
+	OwnTime func(*Claim) uint64
+}
+
+// Reckoning works out the fates of one finding's claims. It starts from those below some
+// seq, and then follows the order of acceptance, remembering the numbers as they change.
+//
+// A claim that comes after all those that it shares a run with costs a constant. Another, or
+// a retraction, costs as much as its origin's claims and those that runs link to them.
+//
+// Invariant: a claim that is not Live never becomes so. Only a record could do that, and
+// each edition of the records has a Reckoning of its own.
+type Reckoning struct {
+	states   []state
+	origins  map[uint32]*origin
+	nodes    map[uint32]int // witnesses
+	unseated []*origin      // have lost their witnesses since the last note
+	runs
+	keys
+	named    map[uint64]int32 // by its parent's seq, the latest Timed retraction that may not be later than that
+	resolves []int32          // those that are not withdrawn
+	numbers  Numbers
+
+	history []change // the first is the start
+	settled uint64   // nothing has changed from this seq on
+	weight  int      // of the bases, in bytes
+
+	claims []Claim
+	// facts holds a copy of the census, since the caller's may lie in something large, and the rest only during a call.
+	facts  Facts
+	census Census
+	lone   Basis // see basisOf
+}
+
+type state struct {
+	basis    *Basis // of a conclusion
+	inOrigin int32  // the next in its origin's list
+	visit    uint32 // see runs
+	fate     Fate
+	// withdrawn is Voided or Retracted if a void or a retraction covers the claim itself, Own or not.
+	withdrawn Fate
+	open      bool
+}
+
+type origin struct {
+	standing, open int
+	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
+	witness        int32 // its standing claim of the lowest id
+	byID, timed    int32 // its latest retraction of each sort
+	trace          Trace // of all its conclusions
+}
+
+// change is the numbers among the claims below a seq, and until the next change.
+type change struct {
+	end uint64
+	Numbers
+}
+
+// Reckon returns the reckoning of some claims, which are all of a finding's below a seq, in order of acceptance.
+func Reckon(claims []Claim, end uint64, facts Facts) *Reckoning {
+	r := &Reckoning{
+		states: make([]state, 0, len(claims)), origins: map[uint32]*origin{}, nodes: map[uint32]int{}, numbers: Numbers{Resolve: None},
+	}
+	defer r.borrow(facts)()
+	for r.claims = claims; len(r.states) < len(claims); {
+		r.take(end, false)
+	}
+	r.note(end)
+	return r
+}
+
+// Extend takes in the claims beyond those that it has, which must come first. The census
+// may have more enrolments than before, but must heed the same records. Any retraction that
+// was accepted between two of them must be given to Revise between them.
+func (r *Reckoning) Extend(claims []Claim, facts Facts) {
+	if len(claims) <= len(r.states) {
+		return
+	}
+	defer r.borrow(facts)()
+	for r.claims = claims; len(r.states) < len(claims); {
+		end := claims[len(r.states)].Seq + 1
+		r.take(end, true)
+		r.note(end)
+	}
+}
+
+// MayRestOn reports whether any conclusion of an origin may rest on a finding.
+func (r *Reckoning) MayRestOn(origin uint32, finding uint64) bool {
+	o := r.origins[origin]
+	return o != nil && o.trace.MayRestOn(finding)
+}
+
+// Revise heeds a claim that may have withdrawn some of an origin's, in a finding of which MayRestOn is true.
+func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
+	defer r.borrow(facts)()
+	var shaken []int32
+	for i := r.origins[origin].claims; i != None; i = r.states[i].inOrigin {
+		if r.states[i].fate.Live() && r.claims[i].Trace.MayRestOn(finding) {
+			shaken = append(shaken, i)
+		}
+	}
+	for _, i := range slices.Backward(shaken) { // each is then most likely to build on the last
+		r.leaveRuns(i)
+		b := facts.Basis(&r.claims[i], seq+1)
+		if r.states[i].basis = b; len(b.uses) == 0 {
+			r.settle(i, b.Fate)
+		} else {
+			r.disturb(i)
+		}
+	}
+	r.note(seq + 1)
+}
+
+func (r *Reckoning) borrow(facts Facts) (giveBack func()) {
+	r.facts, r.census = facts, *facts.Census
+	return func() { r.facts = Facts{} }
+}
+
+// note finishes the work that is due, and records the numbers.
+func (r *Reckoning) note(end uint64) {
+	r.judgeDisturbed()
+	r.reseat()
+	if r.numbers.Resolve == None {
+		r.numbers.Open = r.numbers.Count
+	}
+	if r.settled = end; len(r.history) == 0 || r.history[len(r.history)-1].Numbers != r.numbers {
+		r.history = append(r.history, change{end, r.numbers})
+	}
+}
+
+// take takes in the next claim.
+func (r *Reckoning) take(end uint64, atOnce bool) {
+	i := int32(len(r.states))
+	r.states = append(r.states, state{inOrigin: None})
+	switch c := &r.claims[i]; {
+	case c.Role == Own, c.Key != 0:
+		r.state(i, end, atOnce)
+	case c.Role == Retraction && r.census.Honours(c):
+		r.retract(i)
+	case c.Role == Resolution:
+		r.resolve(i)
+	case c.Role == Reopening:
+		r.reopen(i)
+	}
+	r.withdrawRepeats()
+}
+
+func (r *Reckoning) originOf(i int32) *origin {
+	n := r.census.Origin(r.claims[i].Enrolment)
+	o := r.origins[n]
+	if o == nil {
+		o = &origin{claims: None, witness: None, byID: None, timed: None}
+		r.origins[n] = o
+	}
+	return o
+}
+
+func (r *Reckoning) before(i, j int32) bool { return r.facts.Order(&r.claims[i], &r.claims[j]) < 0 }
+
+func (r *Reckoning) sameOrigin(i, j int32) bool {
+	return r.census.Origin(r.claims[i].Enrolment) == r.census.Origin(r.claims[j].Enrolment)
+}
+
+// basisOf returns an Own claim's basis. That of an observation is good until the next call.
+func (r *Reckoning) basisOf(i int32) *Basis {
+	if b := r.states[i].basis; b != nil {
+		return b
+	}
+	c, b := &r.claims[i], &r.lone
+	*b = Basis{Stands, b.ties[:0], b.uses[:0], b.needs[:0], c.Tested()}
+	if c.Run != 0 {
+		label := c.Label()
+		b.ties, b.uses, b.needs, b.newest = append(b.ties, label), append(b.uses, use{label, c.Tested()}), append(b.needs, runSet{1}), 0
+	}
+	return b
+}
+
+// state takes in an observation or a derivation.
+func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
+	c, s, o := &r.claims[i], &r.states[i], r.originOf(i)
+	if c.Trace != 0 {
+		s.basis, o.trace = r.facts.Basis(c, end), o.trace.Join(c.Trace)
+		r.weight += 96 + 12*len(s.basis.ties) + 24*len(s.basis.uses) + 32*len(s.basis.needs)
+	}
+	own := r.isOwn(i)
+	switch {
+	case r.census.Revoked(c.Enrolment):
+		if own {
+			s.fate = Revoked
+		}
+		return
+	case r.census.Voided(c.Enrolment, c.At, c.At):
+		r.withdraw(i, Voided)
+		return
+	case own:
+		r.tie(i)
+	}
+	if r.retractionOf(i) != None {
+		r.withdraw(i, Retracted)
+		return
+	}
+	s.inOrigin, o.claims = o.claims, i
+	if own && !r.repeatsWithdrawn(i) {
+		r.enliven(i, atOnce)
+	}
+}
+
+// isOwn reports whether a claim is an observation or a conclusion, by its walk too.
+func (r *Reckoning) isOwn(i int32) bool {
+	return r.claims[i].Role == Own && r.basisOf(i).Fate != Inert
+}
+
+// enliven judges a new claim that is not withdrawn. Unless that is done at once, one with runs waits for note.
+func (r *Reckoning) enliven(i int32, atOnce bool) {
+	if b := r.basisOf(i); len(b.uses) == 0 {
+		r.settle(i, b.Fate)
+		return
+	}
+	r.states[i].fate = Copied
+	if changesOthers := r.joinRuns(i); !atOnce || changesOthers || r.isFresh(i) && !r.isLastUser(i) {
+		r.disturb(i)
+	} else {
+		r.judge(i)
+	}
+}
+
+// settle gives an Own claim a fate, and keeps the numbers in step.
+func (r *Reckoning) settle(i int32, fate Fate) {
+	s, o := &r.states[i], r.originOf(i)
+	stood, stands := s.fate == Stands, fate == Stands
+	open := stands && r.numbers.Resolve != None && r.lateness(i) > r.claims[r.numbers.Resolve].At
+	if stood != stands {
+		o.standing = tick(o.standing, stands, &r.numbers.Count)
+		if stands {
+			r.propose(o, i)
+		} else if o.witness == i {
+			r.seat(o, None)
+			r.unseated = append(r.unseated, o)
+		}
+	}
+	if s.open != open {
+		o.open = tick(o.open, open, &r.numbers.Open)
+	}
+	s.fate, s.open = fate, open
+}
+
+// tick returns one more or fewer claims of a group, and keeps a count of the groups that have any.
+func tick(claims int, up bool, groups *int32) int {
+	if up && claims == 0 {
+		*groups++
+	} else if !up && claims == 1 {
+		*groups--
+	}
+	if up {
+		return claims + 1
+	}
+	return claims - 1
+}
+
+// Len returns how many claims have been taken in.
+func (r *Reckoning) Len() int { return len(r.states) }
+
+// Start returns the seq that Reckon was given.
+func (r *Reckoning) Start() uint64 { return r.history[0].end }
+
+// Settled returns the seq from which on no fate has changed.
+func (r *Reckoning) Settled() uint64 { return r.settled }
+
+// Bytes returns about how much memory the reckoning takes.
+func (r *Reckoning) Bytes() int {
+	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 48*len(r.byNumber) + 64*len(r.byKey)
+}
+
+// Before returns the numbers as they were among the claims below a seq, which is at least Start.
+func (r *Reckoning) Before(end uint64) Numbers {
+	return r.history[r.changesBefore(end)-1].Numbers
+}
+
+// Between yields each change that the claims of [from, to) made: the seq from which it holds, and the numbers. from is at least Start.
+func (r *Reckoning) Between(from, to uint64) iter.Seq2[uint64, Numbers] {
+	return func(yield func(uint64, Numbers) bool) {
+		for i := r.changesBefore(from); i < len(r.history) && r.history[i].end <= to; i++ {
+			if last := i+1 == len(r.history) || r.history[i+1].end > r.history[i].end; last && !yield(r.history[i].end, r.history[i].Numbers) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Reckoning) changesBefore(end uint64) int {
+	return sort.Search(len(r.history), func(i int) bool { return r.history[i].end > end })
+}
+
+// Fate returns the fate of the claim at an index.
+func (r *Reckoning) Fate(i int) Fate { return r.states[i].fate }
+
+// Fates returns every claim's fate.
+func (r *Reckoning) Fates() []Fate {
+	fates := make([]Fate, len(r.states))
+	for i := range fates {
+		fates[i] = r.states[i].fate
+	}
+	return fates
+}
+
+// Span returns the earliest and latest At of the standing claims, or zeros.
+func (r *Reckoning) Span() (first, last uint64) {
+	found := false
+	for i := range r.states {
+		if at := r.claims[i].At; r.states[i].fate == Stands && !found {
+			first, last, found = at, at, true
+		} else if r.states[i].fate == Stands {
+			first, last = min(first, at), max(last, at)
+		}
+	}
+	return first, last
+}

@@ -1,0 +1,65 @@
+package counting
+
+import (
+	"cmp"
+	"slices"
+)
+
+// resolve takes in a Resolution.
+func (r *Reckoning) resolve(i int32) {
+	if c := &r.claims[i]; !r.census.Revoked(c.Enrolment) && !r.census.Voided(c.Enrolment, c.At, c.At) {
+		r.resolves = append(r.resolves, i)
+		if latest := r.numbers.Resolve; latest == None || r.byTime(i, latest) > 0 {
+			r.resolveBy(i)
+		}
+	}
+}
+
+// reopen takes in a Reopening.
+func (r *Reckoning) reopen(i int32) {
+	c := r.claims[i]
+	at := slices.IndexFunc(r.resolves, func(resolve int32) bool { return r.claims[resolve].Seq == c.Parent })
+	if at < 0 {
+		return
+	}
+	resolve := r.resolves[at]
+	if c.Target = r.claims[resolve].Enrolment; !r.census.Honours(&c) {
+		return
+	}
+	if r.resolves = slices.Delete(r.resolves, at, at+1); len(r.resolves) == 0 {
+		r.resolveBy(None)
+	} else if resolve == r.numbers.Resolve {
+		r.resolveBy(slices.MaxFunc(r.resolves, r.byTime))
+	}
+}
+
+func (r *Reckoning) byTime(i, j int32) int {
+	if a, b := &r.claims[i], &r.claims[j]; a.At == b.At {
+		return r.facts.Order(a, b)
+	}
+	return cmp.Compare(r.claims[i].At, r.claims[j].At)
+}
+
+// resolveBy makes a resolve the latest, or None, and finds which claims that leaves open.
+func (r *Reckoning) resolveBy(resolve int32) {
+	if r.numbers.Resolve == None {
+		r.numbers.Open = 0 // it was only a copy of Count
+	}
+	r.numbers.Resolve = resolve
+	for i := range r.states {
+		if r.states[i].fate == Stands {
+			r.settle(int32(i), Stands)
+		}
+	}
+}
+
+// lateness returns the time of a live claim's newest root. One with a run is as late as the first sighting of its act, or of its report if that is later.
+func (r *Reckoning) lateness(i int32) uint64 {
+	b := r.basisOf(i)
+	at := b.newest
+	for _, u := range b.uses {
+		lead, _ := u.names()
+		at = max(at, r.byNumber[r.byNumber[lead].act].reported, r.byNumber[cmp.Or(u.Report, u.Run)].reported)
+	}
+	return at
+}

@@ -1,0 +1,48 @@
+package counting
+
+// An origin's witness is its standing claim of the lowest id. The origin counts towards that claim's
+// node alone, so to repeat itself from another machine raises nothing.
+
+// propose makes a standing claim its origin's witness, unless that has a lower id.
+func (r *Reckoning) propose(o *origin, i int32) {
+	if o.witness == None || r.before(i, o.witness) {
+		r.seat(o, i)
+	}
+}
+
+// seat makes a claim, or None, an origin's witness.
+func (r *Reckoning) seat(o *origin, i int32) {
+	r.countNode(o.witness, false)
+	r.countNode(i, true)
+	o.witness = i
+}
+
+func (r *Reckoning) countNode(witness int32, up bool) {
+	if witness != None {
+		node := r.census.nodes[r.claims[witness].Enrolment]
+		r.nodes[node] = tick(r.nodes[node], up, &r.numbers.Nodes)
+	}
+}
+
+// reseat finds the witnesses of the origins that have lost theirs.
+func (r *Reckoning) reseat() {
+	for _, o := range r.unseated {
+		for i := o.claims; i != None && o.standing > 0; i = r.states[i].inOrigin {
+			if r.states[i].fate == Stands {
+				r.propose(o, i)
+			}
+		}
+	}
+	r.unseated = r.unseated[:0]
+}
+
+// Witnesses returns the seq of each counted origin's witness.
+func (r *Reckoning) Witnesses() map[uint32]uint64 {
+	seqs := make(map[uint32]uint64, r.numbers.Count)
+	for number, o := range r.origins {
+		if o.witness != None {
+			seqs[number] = r.claims[o.witness].Seq
+		}
+	}
+	return seqs
+}

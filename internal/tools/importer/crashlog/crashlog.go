@@ -1,0 +1,163 @@
+// Package crashlog reads crash logs, and names each fault in them: the reports of the
+// sanitizers and of libFuzzer, and the panics and data races of Go and Rust.
+//
+// A fault's name holds nothing that changes from one run, checkout or compiler to
+// the next, so two agents that hit one bug give it one name. It is a function of the
+// log and the user's Options alone.
+package crashlog
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// maxLine is the most of a line that is read as one. A program's own output may have no line ends.
+const maxLine = 1 << 20
+
+// A Fault is one report in a log. With Err set, only Line is too.
+type Fault struct {
+	Line int    // on which the report starts
+	Name string // the kind of fault and its top frames
+	Text string // what the tool said, and the start of the stack
+	// Runs has one for each report of the fault, which its copies have too. The start of a log has none that the whole log lacks.
+	// The reports of a process that may have gone on share that process's.
+	Runs []Run
+	// Reports has, for such a process's run, the runs that its reports would have alone.
+	Reports map[Run][]Run
+	// Arrived is when the last of its reports did, for ReadLive.
+	Arrived time.Time
+	Err     error
+
+	reports  int  // that have found room
+	overfull bool // one has found none
+}
+
+// A Run says which act of running a program a report is from.
+type Run [sha256.Size]byte
+
+// maxRuns bounds the reports of one fault that become claims. A fuzzer's log may have it a million times.
+const maxRuns = 256
+
+// add takes in a report's run, and its process's unless that is zero. It reports whether the report is the first to find no room.
+func (f *Fault) add(run, process Run, fatal bool) bool {
+	if slices.Contains(f.Runs, run) || slices.Contains(f.Reports[process], run) {
+		return false
+	}
+	if f.reports == maxRuns {
+		first := !f.overfull
+		f.overfull = true
+		return first
+	}
+	if f.reports++; f.Reports == nil {
+		f.Reports = map[Run][]Run{}
+	}
+	switch {
+	case f.Reports[process] != nil:
+		f.Reports[process] = append(f.Reports[process], run)
+	case fatal || process == Run{}:
+		f.Runs = append(f.Runs, run)
+	default:
+		f.Runs, f.Reports[process] = append(f.Runs, process), []Run{run}
+	}
+	return false
+}
+
+// FirstReport returns the run that the fault's first report has alone.
+func (f *Fault) FirstReport() Run {
+	if reports := f.Reports[f.Runs[0]]; reports != nil {
+		return reports[0]
+	}
+	return f.Runs[0]
+}
+
+// A Log is what a log holds.
+type Log struct {
+	// Faults has each name once, in order of first appearance.
+	Faults   []Fault
+	Warnings []string
+}
+
+// ErrNoReport is Read's answer to a file in which no fault is reported.
+var ErrNoReport = errors.New("it holds no report of a sanitizer or libFuzzer, and no panic of Go or Rust")
+
+// Read reads a whole log. Lines that are the program's own may hold any bytes.
+func Read(log io.Reader, options Options) (*Log, error) {
+	return ReadLive(log, options, func(int64) time.Time { return time.Time{} })
+}
+
+// ReadLive reads a log that may still be written. arrived says when so many of its bytes had come, and is asked in order.
+func ReadLive(log io.Reader, options Options, arrived func(length int64) time.Time) (*Log, error) {
+	lines := bufio.NewScanner(log)
+	lines.Buffer(make([]byte, 64<<10), 2*maxLine)
+	var length int64
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := splitLines(data, atEOF)
+		length += int64(advance)
+		return advance, line, err
+	})
+	r := newReader(options)
+	for number := 1; lines.Scan(); number++ {
+		r.arrived = arrived(length)
+		r.take(number, withoutEscapes(lines.Bytes()))
+	}
+	if err := lines.Err(); err != nil {
+		return nil, err
+	}
+	if r.finish(); len(r.log.Faults) == 0 {
+		return nil, ErrNoReport
+	}
+	return &r.log, nil
+}
+
+// Starts reports whether a line starts a report.
+func Starts(line []byte) bool {
+	line = withoutEscapes(line)
+	if !mayStart(line) {
+		return false
+	}
+	text := plain(line)
+	return !isObject(text) && started(text) != nil
+}
+
+// escape matches what a terminal does not show: colours, links, and the times that CI systems hide in a line.
+var escape = pattern.Lazy(`\x1b(?:\[[0-?]*[ -/]*[@-~]|[\]_P^X][^\x07\x1b]*(?:\x07|\x1b\\)|[()][0-9A-Z])`)
+
+func withoutEscapes(line []byte) []byte {
+	if bytes.IndexByte(line, '\x1b') < 0 {
+		return line
+	}
+	return escape().ReplaceAll(line, nil)
+}
+
+// plain gives a line one spelling, with single spaces between its words.
+func plain(line []byte) string {
+	return strings.Join(strings.Fields(string(norm.NFC.Bytes(line))), " ")
+}
+
+// isObject reports a line of JSON, which can only quote a report.
+func isObject(line string) bool { return strings.HasPrefix(line, "{") && strings.HasSuffix(line, "}") }
+
+// splitLines ends a line at LF, CRLF or CR.
+func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	end := bytes.IndexAny(data[:min(len(data), maxLine)], "\r\n")
+	switch {
+	case end < 0 && (len(data) >= maxLine || atEOF && len(data) > 0):
+		end = min(len(data), maxLine)
+		return end, data[:end], nil
+	case end < 0 || data[end] == '\r' && end+1 == len(data) && !atEOF:
+		return 0, nil, nil
+	case bytes.HasPrefix(data[end:], []byte("\r\n")):
+		return end + 2, data[:end], nil
+	}
+	return end + 1, data[:end], nil
+}

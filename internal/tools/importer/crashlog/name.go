@@ -1,0 +1,287 @@
+package crashlog
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+const (
+	// namedFrames is how many frames name a fault. One would join all callers of
+	// a helper that copies, and many would split a bug by each way of reaching it.
+	namedFrames = 3
+	// maxHelpers is how many frames of the program's own helpers may come on top of those.
+	maxHelpers = 5
+	// maxLibraryFrames bounds the name of a stack that has only libraries, since a subject has a limit.
+	maxLibraryFrames = 3 * namedFrames
+)
+
+// A name is what makes a report one fault and not another.
+type name struct {
+	text      string
+	addresses string // of the frames in text
+	byOffset  bool   // the top frame has no symbol
+}
+
+var (
+	errNoFrame  = errors.New("the report has no frame of the program's own to name the fault by; build it with -g -fno-omit-frame-pointer, and keep the whole log")
+	errNoCaller = errors.New("the leak's stack ends inside a library, before any frame of the program's own; run it with ASAN_OPTIONS=fast_unwind_on_malloc=0:malloc_context_size=100")
+	errNoStack  = errors.New("the report has no stack, and no line of the program's own; run it with UBSAN_OPTIONS=print_stacktrace=1 or RUST_BACKTRACE=1")
+)
+
+// name is the kind and then, for each stack, the top frame's file and the top functions. Lines move
+// with every edit, so it has one only where a report may have no stack. It has no column, on which
+// compilers differ.
+func (r *report) name(by naming) (n name, err error) {
+	if r.err != nil {
+		return n, r.err
+	}
+	if r.needsSummary && len(r.stacks) > 0 {
+		return n, errMixed
+	}
+	if r.syntax == sanitizerSyntax && !slices.ContainsFunc(r.first(), r.atSite) && !passes(r.first(), r.site) {
+		r.stacks = nil // printed by something else
+	}
+	if err := r.checkSite(by.HasFile); err != nil {
+		return n, err
+	}
+	kind := r.exactKind()
+	var sides []string
+	for _, s := range r.stacks {
+		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
+		if kind == leaked && endsInLibrary(own, s.frames) {
+			return n, errNoCaller
+		}
+		top := by.topFrames(kind, own)
+		if len(top) == 0 {
+			continue
+		}
+		functions := functionsOf(top)
+		if by.forRun {
+			functions = runFunctions(top)
+		}
+		for _, f := range top {
+			n.addresses += " " + f.address
+		}
+		place := baseName(top[0].file)
+		if site := r.place(); site != "" && (r.syntax == sanitizerSyntax || top[0].file == "") { // with no sources, inlined functions do not show
+			place = site
+			if top[0].library == "" || top[0].overruled { // the site is not of that crate
+				place = r.sitesCrate() + site
+			}
+		}
+		side := place + " " + strings.Join(functions, " < ")
+		if top[0].function == "" && top[0].offset != "" {
+			n.byOffset = true
+			if len(own) > len(top) && kind != stackOverflow { // the top frames may be the sanitizer's, and alike for all bugs
+				side += " " + hashOf(own)
+			}
+		}
+		sides = append(sides, side)
+	}
+	switch slices.Sort(sides); {
+	case len(sides) > 0:
+	case r.place() != "" && !r.sitesInLibrary(by.Options):
+		sides = []string{r.place()}
+	case r.site != "" && len(r.first()) == 0:
+		return n, errNoStack
+	default:
+		return n, errNoFrame
+	}
+	access, _, _ := strings.Cut(r.access, " ")
+	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")), " "), "?")
+	return n, nil
+}
+
+// place is the file and line of the report's site, or "" unless that is in the program's own code.
+func (r *report) place() string {
+	file, line := splitSource(r.site)
+	switch {
+	case line == "" || foreignFile(file):
+		return ""
+	case r.syntax == rustSyntax: // where many files are called mod.rs or lib.rs
+		return cratePath().FindString(strings.TrimPrefix(slashed(file), r.sitesLibrary())) + line
+	}
+	return baseName(file) + line
+}
+
+// cratePath matches a relative path whole, and of an absolute one the part from the crate's folder on.
+var cratePath = pattern.Lazy(`^[^/:]+(/.*)?$|[^/]+/src/([^/]+/){0,2}[^/]+$|[^/]*$`)
+
+func hashOf(frames []frame) string {
+	hash := sha256.New()
+	for _, f := range frames {
+		hash.Write([]byte(f.name() + "\n"))
+	}
+	return fmt.Sprintf("#%x", hash.Sum(nil)[:8])
+}
+
+var (
+	abortCall = pattern.Lazy(`^(__GI_)?(abort|__assert_fail|__assert_rtn)$`)
+	// rustChecks are the functions by which Rust's library panics, and the kind that each stands for.
+	rustChecks = []struct {
+		function func() *regexp.Regexp
+		kind     string
+	}{
+		{pattern.Lazy(`^core::panicking::panic_bounds_check`), "index-out-of-bounds"},
+		{pattern.Lazy(`^core::(slice|str)::.*_fail`), "slice-out-of-bounds"},
+		{pattern.Lazy(`^core::(option|result)::(unwrap|expect)_failed`), "unwrap-failed"},
+		{pattern.Lazy(`^core::panicking::.*_overflow$`), "arithmetic-overflow"},
+		{pattern.Lazy(`^core::panicking::.*_by_zero$`), "division-by-zero"},
+	}
+)
+
+// exactKind gives a panic or an abort one kind, whichever tool caught it.
+func (r *report) exactKind() string {
+	if !stopsItself(r.kind) {
+		return r.kind
+	}
+	frames := r.first()
+	if calls(frames, rustPanic()) {
+		for _, check := range rustChecks {
+			if calls(frames, check.function()) {
+				return check.kind
+			}
+		}
+		return panicked
+	}
+	if r.kind == deadlySignal && calls(frames, abortCall()) {
+		return aborted
+	}
+	return r.kind
+}
+
+// stopsItself reports the kinds of fault by which a program may end on purpose.
+func stopsItself(kind string) bool {
+	return slices.Contains([]string{aborted, deadlySignal, exited, panicked, "ILL", "TRAP"}, kind)
+}
+
+func calls(frames []frame, function *regexp.Regexp) bool {
+	return slices.ContainsFunc(frames, func(f frame) bool { return f.foreign && function.MatchString(f.function) })
+}
+
+// passes reports whether a stack may be that of a site: it goes through the site's file, or does not say.
+func passes(frames []frame, site string) bool {
+	file, _ := splitSource(site)
+	return file == "" || foreignFile(file) || slices.ContainsFunc(frames, func(f frame) bool { return baseName(f.file) == baseName(file) }) ||
+		!slices.ContainsFunc(frames, func(f frame) bool { return !f.foreign && f.file != "" })
+}
+
+// ownFrames returns the program's own frames, and whether they reach down to where it was entered.
+func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bool) {
+	var at []int // of each own frame, in frames
+	for i, f := range frames {
+		if f.function == "panic" && strings.HasSuffix(f.file, "runtime/panic.go") {
+			own, at = nil, nil // deferred calls, which ran after the fault
+		}
+		if !f.foreign || f.ownNew && !by.forRun || by.owns(f) {
+			own, at = append(own, f), append(at, i)
+		}
+		if entered = f.entry; entered {
+			break
+		}
+	}
+	adoptLibraries(own)
+	by.overrule(own)
+	if by.forRun {
+		spellForRun(own, at)
+	} else {
+		spell(own, at, kind == stackOverflow)
+	}
+	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
+		return own, entered
+	}
+	// Offsets in the system's libraries differ from one machine to the next. One that faults is named by itself.
+	if top := &own[0]; top.system {
+		top.module, _, _ = strings.Cut(top.module, ".so")
+		top.offset, top.system = "", false
+	}
+	return slices.DeleteFunc(own, func(f frame) bool { return f.system }), entered
+}
+
+// settled reports whether more frames could not change the name.
+func settled(frames []frame) bool {
+	own, entered := runNaming.ownFrames(frames, "")
+	return entered || len(own)-libraryFrames(own) > namedFrames
+}
+
+// cutShort reports whether the report may have lost a part of its name.
+func (r *report) cutShort() bool {
+	return !r.ended && r.kind != leaked && len(r.stacks) > 0 && !settled(r.frames()) ||
+		r.twoSided() && len(r.stacks) == 1
+}
+
+var (
+	stopper   = pattern.Lazy(`(?i:fatal|abort|panic|assert|crash|unreachable|terminate|fail)|(^|[^A-Za-z])(?i:die|log|logger|logging|error|bug|check|throw|exit)([^a-z]|$)|[a-z](Die|Log|Error|Check)([^a-z]|$)`)
+	allocator = pattern.Lazy(`(?i)alloc|strn?dup|memdup`)
+)
+
+// topFrames returns the frames that name a fault. Helpers by which the program stops or allocates
+// are alike for all their callers, and only their names suggest what they are. So they stay, but do not count.
+func (by naming) topFrames(kind string, own []frame) []frame {
+	var helper *regexp.Regexp
+	switch {
+	case kind == stackOverflow:
+		own = by.recurring(own)
+	case stopsItself(kind):
+		helper = stopper()
+	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
+		helper = allocator()
+	}
+	helpers, own := cutHelpers(own, helper)
+	libraries, callers := cutLibraries(own)
+	if len(libraries) == 0 {
+		return slices.Concat(helpers, firstFrames(callers))
+	}
+	callersHelpers, callers := cutHelpers(callers, helper)
+	return slices.Concat(helpers, libraries, callersHelpers, firstFrames(callers))
+}
+
+func cutHelpers(frames []frame, helper *regexp.Regexp) (helpers, callers []frame) {
+	n := 0
+	for helper != nil && n < min(len(frames), maxHelpers) && helper.MatchString(frames[n].function) {
+		n++
+	}
+	return frames[:n], frames[n:]
+}
+
+func firstFrames(frames []frame) []frame { return frames[:min(len(frames), namedFrames)] }
+
+// recurring returns the functions that recur, the libraries' and then the program's, each in order of name, since a stack
+// overflows at any step of a recursion. If none of the program's does, its calls that led there follow. If none at all does, it returns all.
+func (by naming) recurring(frames []frame) []frame {
+	calls := map[string]int{}
+	var libraries, program, below []frame
+	for _, f := range frames {
+		switch calls[f.name()]++; {
+		case calls[f.name()] < 3 && f.library == "":
+			below = append(below, f)
+		case calls[f.name()] < 3:
+		case calls[f.name()] > 3:
+			below = nil
+		case f.library == "":
+			program = append(program, f)
+		default:
+			libraries, below = append(libraries, f), nil
+		}
+	}
+	switch {
+	case len(program) > 0:
+		return append(by.sorted(libraries), by.sorted(program)...)
+	case len(libraries) > 0:
+		return append(firstFrames(by.sorted(libraries)), below...)
+	}
+	return frames
+}
+
+func (by naming) sorted(cycle []frame) []frame {
+	if by.forRun {
+		cycle = withNamespace(cycle)
+	}
+	return slices.SortedFunc(slices.Values(cycle), func(a, b frame) int { return strings.Compare(a.name(), b.name()) })
+}

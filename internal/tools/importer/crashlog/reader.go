@@ -1,0 +1,268 @@
+package crashlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// A reader gathers reports from a log's lines.
+type reader struct {
+	options Options
+	log     Log
+	named   map[string]int // places in log.Faults
+	cache   frameCache
+
+	open *report // the report whose lines are being read
+	last *report // the one before it, held back since open may be its abort
+
+	leaks      string // the values in the heading of the present list of leaks
+	directLeak bool   // that list has had a direct one
+
+	// summaryDue holds whether a report has started since the last summary, by whether it is UBSan's. gcc's UBSan prints none.
+	summaryDue map[bool]bool
+	summaries  map[string]bool
+	unfinished string // the kind of the last report whose summary is due, but for UBSan's
+	above      []byte // the last line that was not blank
+	quoted     bool   // a line of JSON has quoted a report
+	rustAbort  bool   // Rust has said that it aborts, with no panic
+	headless   int    // the line of a goroutine that has no heading, until its first frame
+	output     recent
+
+	arrived time.Time // of the present line
+}
+
+func newReader(options Options) *reader {
+	return &reader{options: options, named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
+}
+
+var errHeadless = errors.New("this belongs to a report whose first line is missing or not understood; keep the whole log")
+
+var summaryLine = pattern.Lazy(`SUMMARY: (?:` + sanitizers + `|libFuzzer): (.*)`)
+
+func (r *reader) take(number int, raw []byte) {
+	if len(raw) > 0 {
+		defer func() { r.above = append(r.above[:0], raw[:min(len(raw), shownBytes)]...) }()
+	}
+	r.noteGoroutine(number, raw)
+	r.noteRustAbort(number, raw)
+	if r.open != nil && r.open.pid != "" {
+		r.open.noteAbort(raw)
+	}
+	marked := mayStart(raw)
+	if !marked && (r.open == nil || r.open.ended) {
+		r.output.add(raw)
+		return
+	}
+	line := plain(raw)
+	var next *report
+	if marked {
+		next = started(line)
+	}
+	if next != nil && next.tentative {
+		next.indent, next.recovered = panicIndent(raw), strings.HasSuffix(line, " [recovered]")
+	}
+	switch {
+	case line == "":
+	case isObject(line):
+		if next != nil && !next.tentative && !r.quoted {
+			r.quoted = true
+			r.warn(number, "a report that is quoted in JSON is not read; import the text itself")
+		}
+	case next != nil && next.tentative && r.open != nil && r.open.outranks(next):
+	case next != nil:
+		next.line, next.arrived = number, r.arrived
+		r.start(next)
+	case marked && r.takeSummary(number, line):
+	case r.open == nil || r.open.ended || !r.open.take(line, r.cache):
+		r.output.add(raw)
+	}
+}
+
+func (r *reader) start(next *report) {
+	if open := r.open; open != nil && open.kind == leakList && next.kind == leaked {
+		r.open = nil
+	} else if open != nil && open.syntax == sanitizerSyntax && open.site == "" && !open.ended {
+		next.interrupts, next.needsSummary = true, len(open.stacks) == 0
+		if len(open.stacks) == 0 {
+			open.err = errBrokenInto
+		}
+	} else if open != nil && open.message != "" && len(open.stacks) == 0 && !open.gap && !open.ended {
+		next.interrupts, next.gap = next.message == "", true // the next stack may be that check's
+	}
+	r.close()
+	if r.open = next; next.syntax == sanitizerSyntax {
+		r.summaryDue[strings.HasPrefix(next.heading, ubsan)] = true
+		if next.message == "" && next.kind != leaked {
+			next.overlaps, r.unfinished = r.unfinished, next.kind
+		}
+	}
+	next.needsSummary = next.needsSummary && next.syntax == sanitizerSyntax && next.message == "" && next.kind != leaked
+	switch {
+	case next.kind == leakList:
+		r.leaks, r.directLeak = next.values, false
+	case next.kind == leaked && r.leaks == "": // the heading has the process id, which tells a copy
+		next.err, next.ended = errHeadless, true
+	case next.kind == leaked:
+		next.values, next.pid, next.interrupts = r.leaks+next.values, number().FindString(r.leaks), false
+		// An indirect leak follows from a direct one, and those are listed first. Only a cycle has none.
+		if r.directLeak = r.directLeak || !next.indirect; next.indirect && r.directLeak {
+			r.open = nil
+		}
+	case next.syntax == sanitizerSyntax && next.site != "":
+		next.before = r.output.last(next.prefix)
+		next.doubtful = mayBeGlued(next.site, next.prefix, plain(r.above))
+	}
+}
+
+// takeSummary ends a report at its last line. That is also the sign of a report whose start was lost.
+func (r *reader) takeSummary(number int, line string) bool {
+	m := find(summaryLine(), "SUMMARY: ", line)
+	if m == nil {
+		return false
+	}
+	undefined := strings.Contains(m[0], ubsan)
+	if r.open != nil {
+		r.open.summarise(m[1], undefined)
+	}
+	if strings.Contains(m[1], " leaked in ") {
+		r.leaks = ""
+	}
+	if !undefined || r.open != nil && r.open.message == "" {
+		r.unfinished = ""
+	}
+	// Test runners repeat summaries.
+	if !r.summaryDue[undefined] && !r.summaries[m[0]] {
+		if r.open != nil && (r.open.interrupts || r.open.overlaps != "") { // the report that it broke into went on
+			r.open.err = errMixed
+		}
+		r.close()
+		r.open = &report{line: number, ended: true, err: errHeadless}
+	}
+	r.summaryDue[undefined], r.summaries[m[0]] = false, true
+	return true
+}
+
+var summarySite = pattern.Lazy(`\S+:[0-9]+(?::[0-9]+)?`)
+
+// summarise ends the report at a summary, which starts with the kind of fault and may give its place.
+func (r *report) summarise(summary string, undefined bool) {
+	names := func(kind string) bool {
+		return kind != "" && strings.HasPrefix(strings.ReplaceAll(summary, " ", "-"), kind)
+	}
+	if names(r.overlaps) && !names(r.kind) {
+		r.err = errMixed
+	}
+	if undefined && r.message != "" {
+		r.confirmSite(splitSource(summarySite().FindString(summary)))
+	}
+	r.ended, r.needsSummary = true, r.needsSummary && undefined != strings.HasPrefix(r.heading, ubsan)
+}
+
+func (r *reader) close() {
+	report := r.open
+	switch r.open = nil; {
+	case report == nil:
+	case report.tentative:
+		if strings.Contains(report.heading, "panic: runtime error: ") {
+			r.warn(report.line, "this panic has no stack, so it is left out")
+		}
+	case r.last == nil || !r.last.absorb(report):
+		r.emit(r.last)
+		r.last = report
+	}
+}
+
+func (r *reader) finish() {
+	r.close()
+	r.emit(r.last)
+	slices.SortStableFunc(r.log.Faults, func(a, b Fault) int { return a.Line - b.Line })
+}
+
+func (r *reader) emit(report *report) {
+	if report == nil {
+		return
+	}
+	name, err := report.name(naming{Options: r.options})
+	if err != nil {
+		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Err: err})
+		return
+	}
+	hashed, err := report.name(runNaming)
+	if err != nil { // only the user's word has made it readable
+		hashed = name
+	}
+	run := report.run(hashed)
+	at, known := r.named[name.text]
+	if !known {
+		at, r.named[name.text] = len(r.log.Faults), len(r.log.Faults)
+		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text()})
+	}
+	r.log.Faults[at].Arrived = report.arrived
+	if r.log.Faults[at].add(run, report.process(hashed), report.fatal) {
+		r.warn(report.line, fmt.Sprintf("this fault has been reported %d times, so its later reports are left out and cannot reopen its finding; start a new log", maxRuns))
+	}
+	if known {
+		return
+	}
+	if report.cutShort() {
+		r.warn(report.line, "the log ends inside this stack, or another report breaks into it, so the fault may not meet others' reports of it")
+	}
+	if name.byOffset {
+		r.warn(report.line, "the top frame has no symbol, so only runs of the same build will meet")
+	}
+}
+
+func (r *reader) warn(line int, text string) {
+	r.log.Warnings = append(r.log.Warnings, fmt.Sprintf("line %d: %s", line, text))
+}
+
+// recent holds the last few lines that are no part of a report.
+type recent struct {
+	lines [8][]byte
+	added int
+}
+
+func (r *recent) add(line []byte) {
+	if len(line) > 0 {
+		slot := &r.lines[r.added%len(r.lines)]
+		*slot = append((*slot)[:0], line...)
+		r.added++
+	}
+}
+
+// last returns the last line that has more than a prefix like the given one, without that prefix.
+func (r *recent) last(prefix string) string {
+	prefixWords, touching := strings.Count(prefix, " "), prefix[strings.LastIndexByte(prefix, ' ')+1:]
+	for i := r.added - 1; i >= max(r.added-len(r.lines), 0); i-- {
+		if words := strings.Fields(plain(r.lines[i%len(r.lines)])); len(words) > prefixWords {
+			if text := strings.TrimSpace(withoutStart(strings.Join(words[prefixWords:], " "), touching)); text != "" {
+				return text
+			}
+		}
+	}
+	return ""
+}
+
+var prefixPart = pattern.Lazy(`[0-9]+|.`)
+
+// withoutStart takes a prefix with no spaces from a line. Its numbers may differ, and grep ends each part of it in "-" or ":".
+func withoutStart(line, prefix string) string {
+	rest := line
+	for _, part := range prefixPart().FindAllString(prefix, -1) {
+		own := prefixPart().FindString(rest)
+		if prefixShape(own) != prefixShape(part) {
+			return line
+		}
+		rest = rest[len(own):]
+	}
+	return rest
+}
+
+func prefixShape(part string) string {
+	return number().ReplaceAllString(strings.ReplaceAll(part, "-", ":"), "0")
+}

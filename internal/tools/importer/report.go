@@ -1,0 +1,187 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/tools/importer/crashlog"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
+)
+
+// maxReport bounds a SARIF report, which is held in memory because a run may
+// describe its rules and files after its results.
+const maxReport = 1 << 30
+
+const (
+	reported  = "reported" // the verdict of every result and fault
+	logScheme = "log:"     // starts a fault's evidence, which is its first report's run
+)
+
+// Options are what a user adds to a report or a log. JSON Lines takes none.
+type Options struct {
+	Project    string
+	Run        string // the user's name for this run of the tool
+	BuiltAt    time.Time
+	NoMessages bool
+	Roots      []string // the project's root, in each form in which a tool may have it
+
+	// These are for reports, and are as in sarif.Options.
+	Rebases    []sarif.Rebase
+	Sites      []string
+	Suppressed bool
+
+	// These are for logs, and are as in sanitizer.Options.
+	Own, Library []string
+	HasFile      func(name string) bool
+}
+
+// sizeOf returns the size of a file, and 0 for anything else.
+func sizeOf(file io.Reader) int64 {
+	if file, ok := file.(fs.File); ok {
+		if info, err := file.Stat(); err == nil {
+			return info.Size()
+		}
+	}
+	return 0
+}
+
+// readWhole never doubles a buffer, which would take up to three times the text's size.
+func readWhole(text io.Reader, size int64) ([]byte, error) {
+	if size == 0 {
+		return io.ReadAll(text)
+	}
+	whole := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	_, err := whole.ReadFrom(text)
+	return whole.Bytes(), err
+}
+
+func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*Source, error) {
+	data, err := readWhole(io.LimitReader(text, maxReport+1), min(size, maxReport))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxReport {
+		return nil, fmt.Errorf("the report is larger than the limit of %d GiB; split its runs or results", maxReport>>30)
+	}
+	if !utf8.Valid(data) {
+		number := 0
+		for line := range bytes.Lines(data) {
+			if number++; !utf8.Valid(line) {
+				return nil, fmt.Errorf("line %d: %w", number, errNotUTF8)
+			}
+		}
+	}
+	read := pipe.of(int64(len(data)))
+	report, err := sarif.Parse(data)
+	if err != nil {
+		return nil, err
+	}
+	results, warnings, err := report.Results(sarif.Options{
+		Project: options.Project, Roots: options.Roots, Rebases: options.Rebases,
+		Sites: options.Sites, NoMessages: options.NoMessages, Suppressed: options.Suppressed,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sourceOf(SARIF, warnings, results, func(result sarif.Result) Item {
+		item := Item{Where: result.Where, Skip: result.Skip, Err: result.Err, read: read}
+		evidence := make([]client.Evidence, len(result.Places))
+		for i, place := range result.Places {
+			evidence[i] = client.Evidence(place)
+		}
+		return item.observing(client.Request{Subject: result.Subject, Body: result.Body, Run: result.Run, Evidence: evidence}, &options)
+	}), nil
+}
+
+func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
+	log, err := crashlog.ReadLive(text, crashlog.Options{Own: options.Own, Library: options.Library, HasFile: options.HasFile}, pipe.of)
+	switch {
+	case errors.Is(err, crashlog.ErrNoReport):
+		return nil, fmt.Errorf("%w, and does not start as a SARIF report does; if it is JSON Lines, leave out --project", err)
+	case err != nil:
+		return nil, err
+	case options.Project == "":
+		return nil, errors.New("a sanitizer's log does not say which project it is about; name it with --project NAME")
+	case len(options.Rebases) > 0 || options.Suppressed:
+		return nil, errors.New("--rebase and --suppressed are for a SARIF report, and this is a sanitizer's log")
+	}
+	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault crashlog.Fault) Item {
+		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err, read: fault.Arrived}
+		if fault.Err != nil {
+			return item
+		}
+		item.fileRuns, item.reports = runNames(fault.Runs), map[string][]string{}
+		for process, reports := range fault.Reports {
+			item.reports[runName(process)] = runNames(reports)
+		}
+		first := runName(fault.FirstReport())
+		if options.NoMessages {
+			fault.Text = ""
+		}
+		return item.observing(client.Request{
+			Subject: options.Project + " " + fault.Name, Body: fault.Text,
+			Run: first, Evidence: []client.Evidence{{URI: logScheme + first}},
+		}, &options)
+	}), nil
+}
+
+func runName(run crashlog.Run) string { return fmt.Sprintf("sha256:%x", run) }
+
+func runNames(runs []crashlog.Run) []string {
+	names := make([]string, len(runs))
+	for i, run := range runs {
+		names[i] = runName(run)
+	}
+	return names
+}
+
+// sourceOf makes items a round at a time, on a few cores, so that a large report is not held twice.
+func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Item) *Source {
+	items := func(yield func(Item, error) bool) {
+		for round := range slices.Chunk(all, roundItems) {
+			made := make([]Item, len(round))
+			var makers sync.WaitGroup
+			for start := 0; start < len(round); start += client.MaxBatch {
+				makers.Go(func() {
+					for i := start; i < min(start+client.MaxBatch, len(round)); i++ {
+						made[i] = item(round[i])
+					}
+				})
+			}
+			makers.Wait()
+			for _, one := range made {
+				if !yield(one, nil) {
+					return
+				}
+			}
+		}
+	}
+	return &Source{Format: format, Warnings: warnings, Total: len(all), Items: items}
+}
+
+// observing gives the item its request, unless it is skipped or refused. The verdict
+// says only that a tool reported the thing, and keeps the body out of the finding.
+func (item Item) observing(request client.Request, options *Options) Item {
+	if item.Skip == "" && item.Err == nil {
+		request.Kind, request.Verdict, request.BuiltAt = client.Observe, reported, options.BuiltAt
+		if item.observed = &request; item.fileRuns == nil {
+			item.fileRuns = []string{request.Run}
+		}
+		if item.named = options.Run != "" && options.Run != request.Run; item.named {
+			request.Run = options.Run
+		}
+		item.Request, item.Err = json.Marshal(request)
+	}
+	return item
+}

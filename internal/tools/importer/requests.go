@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
+)
+
+// Withdrawn is why a result or line is skipped whose claim the agent has retracted, or the authority voided.
+const Withdrawn sarif.Skip = "withdrawn"
+
+// appendRequests appends what is sent for an item, with its date unless it has a time. A result or fault is
+// observed once for each of its reports, all at one time, so that no other agent's claim comes between them.
+func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage, error) {
+	switch {
+	case item.Request == nil:
+		return requests, nil
+	case item.observed == nil:
+		return append(requests, client.PinJSONAt(item.Request, item.date.UTC())), nil
+	}
+	for l := range item.labels {
+		request := *item.observed
+		request.Run, request.Report, request.Key = l.run, l.report, l.key
+		if request.At.IsZero() {
+			request.DefaultAt = item.date.UTC().Add(l.delay)
+		} else {
+			request.At = request.At.Add(l.delay)
+		}
+		text, err := json.Marshal(request)
+		if err != nil {
+			return requests, err
+		}
+		requests = append(requests, text)
+	}
+	return requests, nil
+}
+
+// A label is what differs between the claims of a result or fault. Each has a key, since a file that is imported again says nothing new.
+type label struct {
+	run, report, key string
+	delay            time.Duration
+}
+
+// laterReport is the delay of all but a process's first report. That one is the likeliest to be known already, and must tie the process.
+const laterReport = time.Microsecond
+
+// labels yields those of a result or fault. The run is the user's name, or else the file's own.
+func (item *Item) labels(yield func(label) bool) {
+	for _, run := range item.fileRuns {
+		var labels []label
+		switch reports, job := item.reports[run], item.observed.Run; {
+		case reports == nil && item.named:
+			labels = []label{{job, run, job, 0}}
+		case reports == nil:
+			labels = []label{{run, "", run, 0}}
+		case item.named:
+			for _, report := range reports {
+				labels = append(labels, label{job, report, job, 0})
+			}
+			// The process is another name for the job. As a report it would be news, if an earlier release had imported the log.
+			labels = append(labels, label{run, job, job, 0})
+		default:
+			for n, report := range reports {
+				labels = append(labels, label{run, report, report, time.Duration(min(n, 1)) * laterReport})
+			}
+		}
+		for _, l := range labels {
+			if !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// conclude takes the results of an item's requests. Its claim is the first that stands, and is stored only if all are.
+func (item *Item) conclude(results []client.Result) {
+	var merged *client.Claim
+	for _, result := range results {
+		c := result.Claim
+		switch {
+		case result.Error != nil:
+			item.Err = errors.New(result.Error.Detail)
+			return
+		case c.Status != client.Stored && c.Status != client.Local && c.Status != client.Pending:
+			item.Err = fmt.Errorf("the node answered %q", c.Status)
+			return
+		case item.repeats(c):
+		case merged == nil:
+			merged = &c
+		default:
+			if merged.Status != client.Stored {
+				c.Status = merged.Status
+			}
+			if fails(*merged) && !fails(c) {
+				merged = &c
+			}
+			merged.Status = c.Status
+		}
+	}
+	if item.claim = merged; merged == nil {
+		item.Skip = Withdrawn
+	}
+}
+
+// repeats reports whether the node has answered one of the item's requests with an earlier claim, which is withdrawn.
+func (item *Item) repeats(c client.Claim) bool {
+	at := item.date
+	if item.observed != nil && !item.observed.At.IsZero() {
+		at = item.observed.At
+	}
+	delay := c.At.Sub(at.Truncate(time.Microsecond))
+	isOwn := delay == 0 || delay == laterReport && len(item.reports) > 0
+	return (item.observed != nil || item.keyed) && c.Retracted && !isOwn
+}
+
+func fails(c client.Claim) bool { return c.Stands != nil && !*c.Stands }
+
+// findingsOf returns a request's finding, and then any of its subject's former spelling, which the node would join.
+func findingsOf(request *client.Request) []claim.FindingID {
+	verdict := claim.NormalVerdict(request.Verdict)
+	findings := []claim.FindingID{claim.FindingOf(claim.NormalSubject(request.Subject), verdict, request.Body)}
+	if former := claim.FormerSpelling(request.Subject); former != "" {
+		findings = append(findings, claim.FindingOf(former, verdict, request.Body))
+	}
+	return findings
+}

@@ -1,0 +1,201 @@
+// Package importer publishes the requests in a JSON Lines file, the results in
+// a SARIF report, or the faults in a sanitizer's log. It only reads and batches:
+// the node judges every request.
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/tools/importer/crashlog"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
+)
+
+// Format names a kind of file.
+type Format string
+
+// The formats that Open reads.
+const (
+	JSONLines Format = "jsonl"
+	SARIF     Format = "sarif"
+	Sanitizer Format = "sanitizer"
+	// Mixed is the format of a Summary of files that differ in it.
+	Mixed Format = "mixed"
+)
+
+// An Item is one line, result or fault. Exactly one of Request, Skip and Err is set.
+type Item struct {
+	Where   string // such as "line 7"
+	Request json.RawMessage
+	Skip    sarif.Skip
+	Err     error
+
+	claim *client.Claim // once it is published
+	// observed is Request, for a result or fault. fileRuns are the runs that its file has for it, and named says that the user gave another.
+	observed *client.Request
+	fileRuns []string
+	named    bool
+	read     time.Time // when it came, if that was through a pipe
+	date     time.Time // which the import's clock has given it
+	// place names a line of a regular file by the file's time of change and its bytes so far. keyed says that a line with no time has a key.
+	place claim.Digest
+	keyed bool
+	// reports has the runs of the reports of each of fileRuns that is a process's.
+	reports map[string][]string
+	// pause marks no item, but says that a pipe has stalled, so that those before it need not wait.
+	pause bool
+}
+
+// A Source is an open file.
+type Source struct {
+	Name     string // as given to Open
+	Format   Format
+	Warnings []string
+	// Total is the number of items, or 0 where only reading them all would tell.
+	Total int
+	// Items may be used once. An error means that the rest cannot be read.
+	Items iter.Seq2[Item, error]
+
+	// waited says that its items, if they come through a pipe, are published some time after. Lines keep the order of their files.
+	waited bool
+}
+
+// Open starts to read a file. It is SARIF if its name or its first object says
+// so. It is a log if a sanitizer's report starts near its top; since that may come
+// after any amount of a program's output, so is any other file that has a project.
+func Open(name string, file io.Reader, options Options) (*Source, error) {
+	source, err := open(name, file, options)
+	if err == nil {
+		spool, spooled := file.(*Spool)
+		source.Name = name
+		source.waited = source.Format == Sanitizer || source.Format == SARIF && spooled && time.Since(spool.came) > patience
+	}
+	return source, err
+}
+
+func open(name string, file io.Reader, options Options) (*Source, error) {
+	if len(options.Run) > claim.MaxRun {
+		return nil, fmt.Errorf("--run is longer than the limit of %d bytes", claim.MaxRun)
+	}
+	var err error
+	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
+		return nil, err
+	}
+	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0, now: time.Now}
+	if spool, ok := file.(*Spool); ok {
+		pipe.now = func() time.Time { return spool.came }
+	}
+	text := bufio.NewReaderSize(pipe, 64<<10)
+	head, err := pipe.head(text, func(head []byte) bool { return lineKinds(head).mostlyRequests() })
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
+		return openSARIF(text, sizeOf(file), pipe, options)
+	}
+	kinds := lineKinds(head)
+	switch {
+	case kinds.reports > 0 && !kinds.mostlyRequests() || options.Project != "":
+		return openLog(text, pipe, options)
+	case !reflect.ValueOf(options).IsZero():
+		return nil, errors.New(`such flags as --root, --run and --no-messages are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines is published as it is, and gives its own "run"`)
+	}
+	if err := checkLayout(head); err != nil && !kinds.mostlyRequests() {
+		return nil, err
+	}
+	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
+		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
+	}
+	return &Source{Format: JSONLines, Items: lines(text, pipe, changedAt(file))}, nil
+}
+
+// kinds counts the lines of each kind. A file is judged by most of its lines, so that a bad one is refused alone.
+type kinds struct{ all, objects, requests, reports int }
+
+func (k kinds) mostlyRequests() bool { return k.requests > 0 && 2*k.requests >= k.all }
+
+// lineKinds counts the lines of head that are not blank. A request may quote a sanitizer, and is still a request.
+func lineKinds(head []byte) (k kinds) {
+	for line := range bytes.Lines(head) {
+		switch line = bytes.Trim(line, " \t\r\n\ufeff"); {
+		case len(line) == 0:
+			continue
+		case line[0] == '{':
+			if k.objects++; bytes.Contains(line, []byte(`"kind"`)) && json.Valid(line) {
+				k.requests++
+			}
+		case crashlog.Starts(line):
+			k.reports++
+		}
+		k.all++
+	}
+	return k
+}
+
+// isSARIF reads the members of the first object, as far as head has them. A request, or a line of a
+// program's log, may have a "version" too, so it takes a list of runs, or else no member that SARIF lacks.
+func isSARIF(head []byte) bool {
+	decoder := json.NewDecoder(bytes.NewReader(head))
+	if first, _ := decoder.Token(); first != json.Delim('{') {
+		return false
+	}
+	own, other := 0, 0
+	for decoder.More() {
+		name, err := decoder.Token()
+		if err != nil {
+			break
+		}
+		switch value := bytes.TrimLeft(head[decoder.InputOffset():], ": \t\r\n"); {
+		case name == "kind":
+			return false
+		case name == "runs" && bytes.HasPrefix(value, []byte("[")) && (own > 0 || other == 0):
+			return true
+		case slices.Contains([]json.Token{"$schema", "version", "runs", "properties", "inlineExternalProperties"}, name):
+			own++
+		default:
+			other++
+		}
+		if decoder.Decode(new(json.RawMessage)) != nil {
+			break
+		}
+	}
+	if end, _ := decoder.Token(); end == json.Delim('}') && len(bytes.TrimSpace(head[decoder.InputOffset():])) > 0 {
+		return false
+	}
+	return own > 0 && other == 0
+}
+
+// checkLayout refuses, as a whole, files in which nearly every line would be bad.
+func checkLayout(head []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(head))
+	var first json.RawMessage
+	parsed := decoder.Decode(&first) == nil
+	const advice = "JSON Lines has one whole request on each line"
+	switch start := bytes.TrimSpace(head); {
+	case bytes.IndexByte(head, 0) >= 0:
+		return errors.New("not UTF-8 text: it is compressed, binary, or UTF-16 without a byte-order mark")
+	case bytes.Contains(start, []byte("}\r{")):
+		return errors.New("lines end in a carriage return alone; save the file with LF or CRLF")
+	case bytes.HasPrefix(start, []byte("[")) && (!parsed || !decoder.More()):
+		return fmt.Errorf("line 1: the file is a JSON array, but %s (jq -c '.[]' converts it)", advice)
+	case parsed && bytes.Contains(first, []byte("\n")):
+		return fmt.Errorf("line 1: a value spans several lines, but %s (jq -c . converts it)", advice)
+	case parsed && bytes.HasPrefix(first, []byte(`{"format":"echomem-export"`)):
+		return errors.New("this is an export of signed blocks: use `echomem restore`")
+	}
+	return nil
+}

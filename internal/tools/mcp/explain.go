@@ -1,0 +1,138 @@
+package mcp
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+const explainDescription = `Say why a finding or a claim has its count. Use it before you escalate or rely on one.
+Gives the witnesses with their evidence, any evidence that several of them share (a sign that they were not independent), those who retracted, were revoked, copied another's run or have since given another verdict, how many messages were mere echoes, and the subject's other verdicts. For a claim id it also gives that claim in full.`
+
+type explainInput struct {
+	ID string `json:"id" jsonschema:"A finding id or a claim id, as another tool returned it."`
+	staleInput
+}
+
+type explainAnswer struct {
+	tally
+	Claim          *shownClaim      `json:"claim,omitempty"`
+	ClaimCount     *int             `json:"claim_count,omitempty" jsonschema:"The different observers at or beneath the claim. The witnesses are then these."`
+	Standing       int              `json:"standing" jsonschema:"The witnesses whose observations have not been withdrawn."`
+	OwnEvidence    int              `json:"own_evidence" jsonschema:"The witnesses that gave some evidence which no earlier one gave."`
+	Witnesses      []shownClaim     `json:"witnesses"`
+	LeftOut        int              `json:"witnesses_left_out,omitempty"`
+	SharedEvidence []sharedEvidence `json:"shared_evidence"`
+	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
+	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject an unrelated verdict. They still count, and both may hold."`
+	Similar        []rival          `json:"similar" jsonschema:"Findings whose subject differs only in letter case or spelling."`
+	More           bool             `json:"more,omitempty" jsonschema:"Some list was cut. Counts never are."`
+	Claims         []shownClaim     `json:"claims,omitempty" jsonschema:"For a finding without witnesses, claims that make the statement."`
+	Lab            lab              `json:"lab"`
+}
+
+type sharedEvidence struct {
+	Origins   []string `json:"origins"`
+	Withheld  bool     `json:"withheld,omitempty"`
+	Untrusted evidence `json:"untrusted"`
+}
+
+type uncounted struct {
+	client.Witness
+	Reason    client.Reason `json:"reason" jsonschema:"retracted, voided, revoked, copied, borrowed, too_many_runs or roots_withdrawn."`
+	CopyOf    string        `json:"copy_of,omitempty" jsonschema:"The agent whose run it copies."`
+	Untrusted statement     `json:"untrusted"`
+}
+
+type changed struct {
+	client.Witness
+	Finding   string    `json:"finding"`
+	Untrusted statement `json:"untrusted"`
+}
+
+func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, error) {
+	id, _, err := pasted.ID(in.ID)
+	if err != nil {
+		return explainAnswer{}, err
+	}
+	r, err := s.read(ctx, in.staleInput)
+	if err != nil {
+		return explainAnswer{}, err
+	}
+	e, err := r.explain(ctx, id, 0)
+	if err != nil {
+		return explainAnswer{}, err
+	}
+	out := explainAnswerOf(e)
+	out.Claims, err = claimsIfUnobserved(ctx, r, e, detailed)
+	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.Claims)...)
+	if out.Claim != nil {
+		s.shown.add(out.Finding, *out.Claim)
+	}
+	out.Lab = r.lab()
+	return out, err
+}
+
+func explainAnswerOf(e client.Explanation) explainAnswer {
+	out := explainAnswer{tally: tallyOf(e, detailed), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e, detailed),
+		More: e.More || max(len(e.Witnesses), len(e.Uncounted), len(e.Changed)) > detailed.claims ||
+			len(e.SharedEvidence) > detailed.evidence || len(e.Similar) > brief.rivals}
+	out.LeftOut = e.Count - len(out.Witnesses)
+	if e.Claim != nil {
+		out.Claim, out.ClaimCount = new(show(*e.Claim, whole)), &e.Count
+	}
+	out.SharedEvidence = showFirst(e.SharedEvidence, detailed.evidence, func(s client.SharedEvidence) sharedEvidence {
+		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence(s.Evidence)}
+	})
+	out.Uncounted = showFirst(e.Uncounted, detailed.claims, func(u client.Uncounted) uncounted {
+		return uncounted{u.Witness, u.Reason, u.CopyOf, statement{Body: terminal.Cut(u.Body, brief.text)}}
+	})
+	out.Changed = showFirst(e.Changed, detailed.claims, func(c client.ChangedVerdict) changed {
+		return changed{c.Witness, c.Finding, statement{Verdict: c.Verdict}}
+	})
+	out.Similar = showFirst(e.Similar, brief.rivals, func(f client.Finding) rival {
+		return rival{f.Count, f.ID, statement{Subject: f.Subject, Verdict: f.Verdict}}
+	})
+	return out
+}
+
+func (a explainAnswer) headline() string {
+	text := []string{a.tally.headline(), fmt.Sprintf("Echoes among the messages: %d.", a.Echoes)}
+	say := func(applies bool, format string, args ...any) {
+		if applies {
+			text = append(text, fmt.Sprintf(format, args...))
+		}
+	}
+	if a.Claim != nil {
+		copies := shareRun(a.Witnesses)
+		say(copies || a.LeftOut > 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "observer"))
+		say(!copies && a.LeftOut == 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+		say(copies, "Some of them reported the same run, so they are not independent.")
+		say(a.Standing < *a.ClaimCount, "Of those, %d still stand: the others' observations were withdrawn.", a.Standing)
+		say(a.Claim.Retracted, "What it says has been withdrawn: %s.", a.Claim.WithdrawnBy.Meaning())
+		say(!a.Claim.Retracted && a.Claim.Why != "", "It does not stand: %s.", a.Claim.Why)
+		say(a.Claim.Withheld, "The lab has withheld its body and evidence.")
+	}
+	say(a.Count > 1 && a.Nodes == 1, "All who count signed on one machine.")
+	say(len(a.SharedEvidence) > 0, "Some witnesses gave the same evidence, so they may not be independent: %d gave some of their own.", a.OwnEvidence)
+	say(len(a.Uncounted) > 0, "Others said this and do not count: see uncounted.")
+	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
+	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
+	return strings.Join(text, " ") + a.Lab.warning()
+}
+
+func shareRun(witnesses []shownClaim) bool {
+	seen := map[string]bool{}
+	for _, w := range witnesses {
+		if run := w.Untrusted.Run; run != "" && seen[run] {
+			return true
+		}
+		seen[w.Untrusted.Run] = true
+	}
+	return false
+}

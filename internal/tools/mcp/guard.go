@@ -1,0 +1,281 @@
+package mcp
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// guard refuses what looks like a recalled fact, which would count as a new witness: an
+// observation all of whose evidence other agents gave first, for the same finding.
+func (s *server) guard(ctx context.Context, request client.Request) error {
+	finding := request.Finding
+	if finding == "" {
+		if request.Verdict == "" {
+			return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding, or the id of a finding to join")
+		}
+		finding = claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
+	}
+	if len(request.Evidence) == 0 {
+		return errNoEvidence
+	}
+	if i := slices.Index(request.Evidence, client.Evidence{}); i >= 0 {
+		return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
+	}
+	source, err := s.copiedFrom(ctx, finding, request.Evidence)
+	if former := claim.FormerSpelling(request.Subject); former != "" && source == "" && err == nil { // whose finding the node would join
+		source, err = s.copiedFrom(ctx, claim.FindingOf(former, request.Verdict, request.Body).String(), request.Evidence)
+	}
+	if err != nil || source == "" {
+		return err
+	}
+	return fmt.Errorf("nothing was published: other agents already gave all of this evidence for this finding, so it is not your own observation. "+
+		"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run; "+
+		"where your file has the same path as theirs, give its sha256", source)
+}
+
+var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
+	"If you have none because you read or remember this, find its claim with search and use relay, or publish nothing if there is none")
+
+// adviseOnMissingEvidence adds errNoEvidence where the schema refuses an observation
+// before guard sees it. Told only that a property is missing, a model may invent one.
+func adviseOnMissingEvidence(next sdk.MethodHandler) sdk.MethodHandler {
+	return func(ctx context.Context, method string, request sdk.Request) (sdk.Result, error) {
+		result, err := next(ctx, method, request)
+		call, isCall := request.GetParams().(*sdk.CallToolParamsRaw)
+		refusal, answered := result.(*sdk.CallToolResult)
+		if err != nil || !isCall || !answered || call.Name != "observe" || !refusal.IsError {
+			return result, err
+		}
+		var given struct{ Evidence json.RawMessage }
+		if json.Unmarshal(call.Arguments, &given) == nil && given.Evidence == nil {
+			refusal.Content = []sdk.Content{&sdk.TextContent{Text: fmt.Sprintf("%v (%v)", errNoEvidence, refusal.GetError())}}
+		}
+		return refusal, nil
+	}
+}
+
+// copiedFrom names a claim to relay if other agents gave all of the evidence first, and is otherwise empty.
+func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
+	// A node that is catching up still takes publishes, so it is asked for what it holds.
+	node := s.node.With(client.Stale())
+	traces := make(traces, len(evidence))
+	for i := range traces {
+		traces[i] = trace{piece: evidence[i], shown: &s.shown}
+	}
+	if err = traces.follow(ctx, node, finding); err == nil {
+		err = traces.meetShown(ctx, node, finding)
+	}
+	if client.StatusCode(err) == http.StatusNotFound {
+		return "", nil
+	}
+	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
+		return "", err
+	}
+	status, err := node.Status(ctx)
+	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Origin == status.Agent }) {
+		return "", err
+	}
+	return traces[0].source().Claim, nil
+}
+
+// traces has one for each piece of an observation's evidence.
+type traces []trace
+
+func (ts traces) follow(ctx context.Context, node *client.Client, finding string) (err error) {
+	for i := 0; i < len(ts) && err == nil; i++ {
+		err = ts[i].follow(ctx, node, finding)
+	}
+	return err
+}
+
+func (ts traces) meet(known client.GivenEvidence) {
+	for i := range ts {
+		ts[i].meet(known)
+	}
+}
+
+// meetShown meets what else a reader of a finding might give as evidence: what explain
+// shows of its witnesses, and of those beneath its derivations.
+func (ts traces) meetShown(ctx context.Context, node *client.Client, finding string) error {
+	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
+	visitWitnesses(e, ts.meet)
+	observations := len(slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.Kind != client.Observe }))
+	if e.Finding.Claims > e.Finding.Relays+observations { // or none can be a derivation
+		ts.meetBeneath(ctx, node, finding)
+	}
+	return err
+}
+
+// beneathPatience bounds meetBeneath, whose cost grows with a lineage that other agents choose.
+const beneathPatience = 3 * time.Second
+
+// meetBeneath does what it can: a derivation too large to explain must not keep others from observing.
+func (ts traces) meetBeneath(ctx context.Context, node *client.Client, finding string) {
+	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
+	defer cancel()
+	for c := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding, Limit: client.MaxLimit}) {
+		if c.Kind != client.Derive || ctx.Err() != nil {
+			continue
+		}
+		e, _ := node.ExplainBriefly(ctx, c.ID, detailed.claims)
+		visitWitnesses(e, ts.meet)
+		for _, w := range e.Witnesses {
+			if !w.Withheld {
+				continue
+			}
+			// Only the node can compare with what is withheld.
+			if root, err := node.Claim(ctx, w.ID); err == nil {
+				_ = ts.follow(ctx, node, root.Finding)
+			}
+		}
+	}
+}
+
+// A URI in prose ends before a space, a bracket or a quote, and before the punctuation of its sentence.
+var quotedURI = regexp.MustCompile(`[a-zA-Z][a-zA-Z0-9+.-]*://[^\s<>()\[\]"'\x60]*[^\s<>()\[\]"'\x60.,;:!?]`)
+
+func quotedIn(body string) (pieces []client.Evidence) {
+	for _, uri := range quotedURI.FindAllString(body, -1) {
+		pieces = append(pieces, client.Evidence{URI: uri})
+	}
+	return pieces
+}
+
+// visitWitnesses visits each witness's evidence, the URIs in its body, and the ids of its claim and finding.
+func visitWitnesses(e client.Explanation, visit func(client.GivenEvidence)) {
+	for _, w := range e.Witnesses {
+		pieces := append([]client.Evidence{{SHA256: endingHash(w.ID)}, {SHA256: e.Finding.ID}}, w.Evidence...)
+		for _, piece := range append(pieces, quotedIn(w.Body)...) {
+			visit(client.GivenEvidence{Evidence: piece, Claim: w.ID, Origin: w.Origin})
+		}
+	}
+}
+
+// cutMark ends a text that an answer has cut short.
+const cutMark = "…"
+
+// A trace looks for the first giver of one piece of evidence.
+//
+// Equal hashes are the same evidence wherever it lies, and different hashes never are. A piece without a
+// hash goes by its URI. So does one whose URI means the same on every machine, if nobody else hashed it.
+type trace struct {
+	piece         client.Evidence
+	shown         *shown
+	same, sameURI client.GivenEvidence
+	hashDiffers   bool
+}
+
+// follow meets, in order, the pieces like t's that a finding's claims gave, for as long as they could change its source.
+func (t *trace) follow(ctx context.Context, node *client.Client, finding string) error {
+	for _, like := range []string{t.piece.SHA256, t.piece.URI} {
+		if like == "" || len(like) > claim.MaxURI { // nobody can have given that
+			continue
+		}
+		asked := client.Evidence{URI: like}
+		if like == t.piece.SHA256 {
+			asked = client.Evidence{SHA256: like}
+		} else if strings.HasSuffix(like, cutMark) || spelling.MatchString(like) { // an answer may have altered it, so any piece may be it
+			like = ""
+		}
+		for known, err := range node.AllEvidence(ctx, finding, like) {
+			if err != nil {
+				return err
+			}
+			if known.Withheld {
+				known.Evidence = asked
+			}
+			t.meet(known)
+			// Past the first giver, only another hash at the URI could matter.
+			past := t.same.Claim != "" && known.Claim >= t.same.Claim
+			if past && (asked.URI == "" || t.source() == t.same) || t.hashDiffers && asked.URI != "" {
+				break
+			}
+		}
+	}
+	return t.recall(ctx, node, finding)
+}
+
+// recall meets a piece like t's that the agent was shown in a finding, if its claim has been withheld since.
+func (t *trace) recall(ctx context.Context, node *client.Client, finding string) error {
+	for _, piece := range []client.Evidence{{URI: hashOf(t.piece)}, {URI: t.piece.URI}} {
+		giver, ok := t.shown.giverOf(finding, piece.URI)
+		if !ok || piece.URI == "" {
+			continue
+		}
+		c, err := node.Claim(ctx, giver.claim)
+		if code := client.StatusCode(err); err != nil && code != http.StatusNotFound && code != http.StatusGone {
+			return err
+		}
+		if piece.SHA256 = giver.hash; c.Withheld {
+			t.meet(client.GivenEvidence{Evidence: piece, Claim: c.ID, Origin: c.AssertedBy})
+		}
+	}
+	return nil
+}
+
+func (t *trace) meet(known client.GivenEvidence) {
+	known.Evidence = comparableForm(known.Evidence)
+	if known.URI != t.piece.URI && spelling.MatchString(t.piece.URI) {
+		known.URI = speltOut(known.URI)
+	}
+	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
+	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
+	switch {
+	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
+		t.same = earlier(t.same, known)
+	case atURI && (known.SHA256 != "" || known.Withheld): // a withheld piece may have a hash, and it is not t's
+		t.hashDiffers = true
+	case atURI && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
+		t.sameURI = earlier(t.sameURI, known)
+	}
+}
+
+func (t trace) source() client.GivenEvidence {
+	if t.hashDiffers {
+		return t.same
+	}
+	return earlier(t.same, t.sameURI)
+}
+
+// earlier goes by the claims' ids, which start with their times. A trace meets a derivation before the roots beneath it.
+func earlier(a, b client.GivenEvidence) client.GivenEvidence {
+	if a.Claim == "" || b.Claim != "" && b.Claim < a.Claim {
+		return b
+	}
+	return a
+}
+
+var hexHash = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// hashOf returns a piece's hash, or else the one in which its URI ends, or else the URI.
+func hashOf(e client.Evidence) string {
+	if e.SHA256 != "" {
+		return e.SHA256
+	}
+	if hash := endingHash(e.URI); hexHash.MatchString(hash) {
+		return hash
+	}
+	return e.URI
+}
+
+// endingHash returns as much of the end of text as a hash takes. Both sorts of id end in one.
+func endingHash(text string) string {
+	return strings.ToLower(text[max(0, len(text)-2*sha256.Size):])
+}
+
+func comparableForm(e client.Evidence) client.Evidence {
+	return client.Evidence{URI: strings.TrimSpace(e.URI), SHA256: strings.ToLower(e.SHA256)}
+}

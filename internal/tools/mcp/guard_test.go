@@ -1,0 +1,61 @@
+package mcp
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+func TestTheGuardLooksInTheFindingOfAFormerSpelling(t *testing.T) {
+	former := "/v1/findings/" + claim.FindingOf("png：cve-2031-0042", "bad", "").String()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case former + "/evidence":
+			_, _ = fmt.Fprint(w, `{"evidence":[{"uri":"s3://runs/17","claim":"first","origin":"ada"}]}`)
+		case former + "/explain", "/v1/status":
+			_, _ = fmt.Fprint(w, `{"agent":"bo"}`)
+		default:
+			http.NotFound(w, r)
+		}
+	}))
+	defer node.Close()
+	s := server{node: client.New(node.URL, "token")}
+	err := s.guard(t.Context(), client.Request{Subject: "png：CVE-2031-0042", Verdict: "bad", Evidence: []client.Evidence{{URI: "s3://runs/17"}}})
+	if err == nil || !strings.Contains(err.Error(), "use relay with parent first") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheGuardTakesTheEarliestGiverForTheAuthor(t *testing.T) {
+	const uri = "s3://runs/ada/asan.log"
+	finding := "/v1/findings/" + claim.FindingOf("png", "exploitable", "").String()
+	// Bo's derivation cites Ada's log, from the observation beneath it, and may add the log's hash.
+	for _, hash := range []string{"", strings.Repeat("ab", 32)} {
+		for agent, refused := range map[string]bool{"ada": false, "bo": true} {
+			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				switch r.URL.Path {
+				case finding + "/evidence":
+					_, _ = fmt.Fprintf(w, `{"evidence":[{"uri":%q,"sha256":%q,"claim":"02-b","origin":"bo"}]}`, uri, hash)
+				case finding + "/explain":
+					_, _ = fmt.Fprint(w, `{"finding":{"claims":1}}`)
+				case "/v1/claims":
+					_, _ = fmt.Fprint(w, `{"claims":[{"id":"02-b","kind":"derive"}]}`)
+				case "/v1/claims/02-b/explain":
+					_, _ = fmt.Fprintf(w, `{"witnesses":[{"id":"01-a","origin":"ada","evidence":[{"uri":%q}]}]}`, uri)
+				default:
+					_, _ = fmt.Fprintf(w, `{"agent":%q}`, agent)
+				}
+			}))
+			s := server{node: client.New(node.URL, "token")}
+			err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "exploitable", Evidence: []client.Evidence{{URI: uri, SHA256: hash}}})
+			if node.Close(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "parent 01-a") {
+				t.Errorf("%s, with the hash %q: got %v", agent, hash, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package mcp
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
+)
+
+const searchDescription = `Look up what the lab already knows about a subject. Use it before you investigate or publish.
+Give q to find the subjects that hold each of its words, anywhere and in any letter case. Gives each finding with its count (the different agents that observed it first-hand), the subject's other verdicts, and claim ids that you can relay or derive from. What you learn here is hearsay: pass it on with relay, never with observe.`
+
+const (
+	defaultFindings = 10
+	maxFindings     = 50
+	parallelCalls   = 8
+)
+
+type searchInput struct {
+	Q        string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, such as 2031-0042 or libfoo parse."`
+	Subject  string `json:"subject,omitempty" jsonschema:"The exact subject, such as CVE-2031-0042 or libfoo/parse.c:88. Case matters."`
+	Prefix   string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
+	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
+	MinCount int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
+	MinNodes int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
+	Open     bool   `json:"open,omitempty" jsonschema:"Leave out what is resolved, and make min_count and sort go by the agents that saw it since."`
+	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this: an age such as 2h or 7d, or a time such as 2031-05-01T00:00:00Z."`
+	Sort     string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
+	Limit    int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
+	After    string `json:"after,omitempty" jsonschema:"The next value of the page before."`
+	staleInput
+}
+
+func (s *server) query(ctx context.Context, in searchInput) (q client.FindingQuery, err error) {
+	q = client.FindingQuery{Search: in.Q, Subject: in.Subject, Prefix: in.Prefix, Verdict: in.Verdict, MinCount: in.MinCount,
+		MinNodes: in.MinNodes, Open: in.Open, ByCount: in.Sort == "count", Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After}
+	if in.Sort != "" && !q.ByCount {
+		return q, fmt.Errorf("sort: must be count or left out, not %q", in.Sort)
+	}
+	if in.Since == "" {
+		return q, nil
+	}
+	since, isAge, err := pasted.Moment(in.Since, client.ParseTime)
+	if err != nil {
+		return q, fmt.Errorf("since: %w", err)
+	}
+	var ahead time.Duration
+	if isAge {
+		ahead, err = s.node.With(client.RetryFor(readPatience)).ClockAhead(ctx)
+	}
+	q.Since = since.Add(-ahead)
+	return q, err
+}
+
+type searchAnswer struct {
+	Findings []found    `json:"findings"`
+	Next     string     `json:"next,omitempty"`
+	Horizon  *time.Time `json:"horizon,omitempty" jsonschema:"Where nothing matches: claims from before this may have expired."`
+	Lab      lab        `json:"lab"`
+}
+
+type found struct {
+	tally
+	OwnEvidence int          `json:"own_evidence" jsonschema:"The observers that gave some evidence which no earlier one gave."`
+	Claims      []shownClaim `json:"claims" jsonschema:"A few claims that make this statement."`
+}
+
+func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, error) {
+	query, err := s.query(ctx, in)
+	if err != nil {
+		return searchAnswer{}, err
+	}
+	r, err := s.read(ctx, in.staleInput)
+	if err != nil {
+		return searchAnswer{}, err
+	}
+	page, err := r.FirstFindings(ctx, query)
+	if err != nil {
+		return searchAnswer{}, err
+	}
+	r.note(page.View)
+	out := searchAnswer{Findings: make([]found, len(page.Findings)), Next: page.Next}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(parallelCalls)
+	for i, finding := range page.Findings {
+		calls.Go(func() error {
+			e, err := r.explain(ctx, finding.ID, briefLimit)
+			if err != nil {
+				return err
+			}
+			claims, err := claimsIfUnobserved(ctx, r, e, brief)
+			out.Findings[i] = found{tallyOf(e, brief), e.OwnEvidence, append(showWitnesses(e, brief), claims...)}
+			s.shown.add(finding.ID, out.Findings[i].Claims...)
+			return err
+		})
+	}
+	if len(page.Findings) == 0 {
+		calls.Go(func() error {
+			status, err := r.Status(ctx)
+			out.Horizon = status.Horizon
+			return err
+		})
+	}
+	err = calls.Wait()
+	slices.SortStableFunc(out.Findings, func(a, b found) int {
+		if in.Open {
+			return b.OpenCount - a.OpenCount
+		}
+		return b.Count - a.Count
+	})
+	out.Lab = r.lab()
+	return out, err
+}
+
+// claimsIfUnobserved gives the client something to cite for a finding that has no witness.
+func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation, x extent) ([]shownClaim, error) {
+	if len(e.Witnesses) > 0 || e.Claim != nil {
+		return nil, nil
+	}
+	page, err := r.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: detailed.claims})
+	claims := slices.DeleteFunc(page.Claims, func(c client.Claim) bool { return c.Kind == client.Retract || c.Kind == client.Resolve })
+	return showFirst(claims, brief.claims, func(c client.Claim) shownClaim { return show(c, x) }), err
+}
+
+func (a searchAnswer) headline() string {
+	var lines []string
+	if len(a.Findings) == 0 {
+		lines = append(lines, "No finding matches. Try q with fewer or shorter words: subject and prefix must match exactly.")
+	}
+	if a.Horizon != nil {
+		lines = append(lines, "Claims from before "+a.Horizon.UTC().Format(time.RFC3339)+" may have expired.")
+	}
+	for i, f := range a.Findings {
+		lines = append(lines, fmt.Sprintf("%s [findings[%d]]", f.headline(), i))
+	}
+	if a.Next != "" {
+		lines = append(lines, "More findings may match: pass next as after.")
+	}
+	return strings.Join(lines, "\n") + a.Lab.warning()
+}

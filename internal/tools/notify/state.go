@@ -1,0 +1,256 @@
+package notify
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk"
+)
+
+const (
+	formatName    = "echomem-watch"
+	formatVersion = 1
+	// slack is how many bytes of entries may follow a small snapshot before the file is rewritten.
+	slack = 1 << 20
+	// fallMemory is how long after a fall the lab must have been whole for the fall to be forgotten.
+	fallMemory = time.Hour
+	// mostSetAside is how many of the latest reports that were set aside are kept.
+	mostSetAside = 1000
+)
+
+// A snapshot is all that a pager remembers, and the first line of its file.
+type snapshot struct {
+	Format    string    `json:"format"`
+	Version   int       `json:"version"`
+	Selection selection `json:"selection"`
+	// Name sets this file's keys apart from those of every other.
+	Name string `json:"name,omitempty"`
+	// SkipBefore is the first start of a watch from now, until it has learnt what stood then.
+	SkipBefore time.Time `json:"skip_before,omitzero"`
+	// Standing holds the findings that were reported, and not since as fallen, by id.
+	Standing map[string]known `json:"standing"`
+	// Fallen holds those that were reported as fallen, until every node must know.
+	Fallen map[string]known `json:"fallen,omitempty"`
+	// WholeAt is when a report last came from a node that covered the whole lab.
+	WholeAt time.Time `json:"whole_at,omitzero"`
+	// Cursor is the event id at which the node's watch agrees with Standing, if there is one.
+	Cursor string `json:"cursor,omitempty"`
+	// Reports counts the reports that were begun, and ReportedAt is when the last was.
+	Reports    uint64    `json:"reports"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+	// Unsure is a report that was begun, and may not have been delivered.
+	Unsure *Report `json:"unsure,omitempty"`
+	// SetAside holds, for the operator, the reports that the receiver would not take. The oldest is first.
+	SetAside []Report `json:"set_aside,omitempty"`
+}
+
+// selection is the part of a threshold that decides which findings stand.
+type selection struct {
+	MinCount int    `json:"min_count,omitzero"`
+	MinCited int    `json:"min_cited,omitzero"`
+	MinNodes int    `json:"min_nodes,omitzero"`
+	Verdict  string `json:"verdict,omitempty"`
+	Prefix   string `json:"prefix,omitempty"`
+	Open     bool   `json:"open,omitzero"`
+}
+
+func (s selection) reachedBy(f client.Finding) bool {
+	if s.Open && f.OpenCount < max(s.MinCount, 1) {
+		return false
+	}
+	return f.Count >= s.MinCount && f.Cited >= s.MinCited && f.Nodes >= s.MinNodes
+}
+
+// known is enough of a finding to report its fall, even if the node no longer has it.
+type known struct {
+	Subject string `json:"subject"`
+	Verdict string `json:"verdict,omitempty"`
+	Count   int    `json:"count"` // the open count, in a watch of that
+	// ResolvedAt is that of the finding's latest resolve, when it was reported.
+	ResolvedAt time.Time `json:"resolved_at,omitzero"`
+	// LastAt is that of its latest standing claim then.
+	LastAt     time.Time      `json:"last_at,omitzero"`
+	ReportedAt time.Time      `json:"reported_at,omitzero"`
+	Version    client.Version `json:"version,omitzero"`
+	// Statements, the number of its claims that were no relays, is what an older file has for a version.
+	Statements int `json:"statements,omitzero"`
+}
+
+// An entry is a later line of the file: it begins a report, or else says that
+// none is under way. Either way it replaces the cursor.
+type entry struct {
+	Begin  *Report   `json:"begin,omitempty"`
+	At     time.Time `json:"at,omitzero"`
+	Cursor string    `json:"cursor,omitempty"`
+	// SetAside says that the report which was under way was not delivered, and will not be.
+	SetAside bool `json:"set_aside,omitzero"`
+}
+
+func (s *snapshot) apply(e entry) {
+	if e.SetAside && s.Unsure != nil {
+		s.SetAside = append(s.SetAside[max(len(s.SetAside)+1-mostSetAside, 0):], *s.Unsure)
+	}
+	s.Cursor, s.Unsure = e.Cursor, e.Begin
+	if e.Begin == nil {
+		return
+	}
+	s.Reports, s.ReportedAt = e.Begin.Number, e.At
+	if !e.Begin.Partial() {
+		s.WholeAt = e.At
+	}
+	s.remember(e.Begin.WatchEvent, e.At)
+}
+
+func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
+	into, from := s.Standing, s.Fallen
+	if e.Fell {
+		into, from = from, into
+	}
+	delete(from, e.ID)
+	into[e.ID] = known{Subject: e.Subject, Verdict: e.Verdict, Count: client.Threshold{Open: s.Selection.Open}.CountOf(e.Finding),
+		ResolvedAt: e.ResolvedAt, LastAt: e.LastAt, ReportedAt: at, Version: versionOf(e, client.Version{Latest: e.LastAt})}
+}
+
+// recall returns what was last reported of a finding, if that is remembered.
+func (s *snapshot) recall(id string) (was known, remembered bool) {
+	if was, remembered = s.Standing[id]; !remembered {
+		was, remembered = s.Fallen[id]
+	}
+	if absent(was.Version) {
+		was.Version = client.Version{Steps: max(was.Statements, was.Count), Latest: was.LastAt}
+	}
+	return was, remembered
+}
+
+// state keeps a snapshot in a file. An entry survives the process at once, and a power cut after sync.
+type state struct {
+	snapshot
+	path     string
+	lock     *os.File
+	file     *os.File // nil until the first rewrite
+	room     int      // bytes of entries until the next rewrite
+	unsynced bool
+	amended  bool // the first line lacks something that no entry tells, or that the operator looks for there
+}
+
+// openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
+func openState(path string, selected selection) (s *state, existed bool, err error) {
+	s = &state{path: path, snapshot: snapshot{Format: formatName, Version: formatVersion, Selection: selected, Standing: map[string]known{}, Fallen: map[string]known{}}}
+	if s.lock, err = os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, false, err
+	}
+	if err = unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another watch is using it")
+	} else if err == nil {
+		existed, err = s.read(selected)
+	}
+	if err != nil {
+		return nil, false, errors.Join(fmt.Errorf("%s: %w", path, err), s.lock.Close())
+	}
+	return s, existed, nil
+}
+
+func (s *state) read(selected selection) (existed bool, err error) {
+	content, err := os.ReadFile(s.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	first, entries, _ := bytes.Cut(content, []byte("\n"))
+	saved := snapshot{Fallen: s.Fallen}
+	err = json.Unmarshal(first, &saved)
+	// A pager may take up or give up the open count, and keep its memory.
+	asSaved := selected
+	asSaved.Open = saved.Selection.Open
+	switch {
+	case err != nil || saved.Format != formatName || saved.Standing == nil:
+		return false, errors.New("it is not a file that `echomem watch --state` wrote")
+	case saved.Version != formatVersion:
+		return false, fmt.Errorf("its version %d is unknown", saved.Version)
+	case saved.Selection != asSaved:
+		was, _ := json.Marshal(saved.Selection)
+		return false, fmt.Errorf("it belongs to a watch of %s; give those flags, or another file", was)
+	}
+	s.snapshot = saved
+	for line := range bytes.Lines(entries) {
+		var e entry
+		if json.Unmarshal(line, &e) != nil {
+			break // a crash cut it short; the snapshot and the entries before it are a state that once held
+		}
+		s.apply(e)
+	}
+	if s.Selection != selected {
+		s.Selection, s.Cursor = selected, "" // a new watch finds what differs
+	}
+	return true, nil
+}
+
+// rewrite replaces the file by the snapshot alone.
+func (s *state) rewrite() error {
+	maps.DeleteFunc(s.Fallen, func(_ string, was known) bool { return s.WholeAt.Sub(was.ReportedAt) > fallMemory })
+	line, err := json.Marshal(s.snapshot)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteAtomic(disk.OS, s.path, append(line, '\n')); err != nil {
+		return err
+	}
+	_ = s.file.Close() // it is nil, or has just been replaced
+	s.room, s.unsynced, s.amended = len(line)+slack, false, false
+	s.file, err = os.OpenFile(s.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+// adopt puts the version of an event in place of a stand-in, if the event lacks nothing that is known.
+func (s *state) adopt(e client.WatchEvent) {
+	if _, stood := s.Standing[e.ID]; !stood || e.Fell || len(e.Version.ByNode) == 0 {
+		return
+	}
+	if was, _ := s.recall(e.ID); len(was.Version.ByNode) == 0 && !exceeds(was.Version, e.Version) {
+		was.Version = e.Version
+		s.Standing[e.ID], s.amended = was, true
+	}
+}
+
+func (s *state) add(e entry) error {
+	line, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	if _, err := s.file.Write(append(line, '\n')); err != nil {
+		return err
+	}
+	s.apply(e)
+	s.room, s.unsynced, s.amended = s.room-len(line), true, s.amended || e.SetAside
+	if s.room < 0 {
+		return s.rewrite()
+	}
+	return nil
+}
+
+func (s *state) sync() error {
+	if !s.unsynced {
+		return nil
+	}
+	s.unsynced = false
+	return s.file.Sync()
+}
+
+func (s *state) close() error {
+	err := s.sync()
+	if err == nil && s.amended {
+		err = s.rewrite()
+	}
+	_ = s.file.Close() // it is nil, or flushed
+	return errors.Join(err, s.lock.Close())
+}
