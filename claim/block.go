@@ -192,7 +192,8 @@ func (c *Claim) encode(out *bytes.Buffer) {
 	case 3, 4, 5:
 		all := &wireWithAfter{After: c.After}
 		all.wire, all.Run, all.About = w, c.Run, appendIDs([]byte{}, c.About)
-		if items = all; w.Version == 3 {
+		items = all
+		if w.Version == 3 {
 			items = &all.wireWithAbout
 		}
 	case 6:

@@ -175,7 +175,8 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		var again bytes.Buffer
-		if c.encode(&again); !bytes.Equal(again.Bytes(), payload) || c.checkText() != nil {
+		c.encode(&again)
+		if !bytes.Equal(again.Bytes(), payload) || c.checkText() != nil {
 			t.Fatal("two payloads spell one claim")
 		}
 		for _, parent := range c.Parents {

@@ -53,7 +53,8 @@ func (d *Decoder) DecodeWithoutID(payload []byte, c *Claim) error {
 		return fieldErrorf("payload", "is %d bytes; the limit is %d", len(payload), MaxPayload)
 	}
 	r := reader{payload: payload}
-	if r.claim(c, d); r.err != nil {
+	r.claim(c, d)
+	if r.err != nil {
 		return r.err
 	}
 	return c.validate()
@@ -216,7 +217,8 @@ func (r *reader) head(major byte, most uint64) uint64 {
 		return 0
 	}
 	n := uint64(r.payload[r.at] ^ major<<5)
-	if r.at++; n > eightBytes {
+	r.at++
+	if n > eightBytes {
 		r.reject("an item has the wrong type")
 		return 0
 	} else if n >= oneByte {
@@ -229,7 +231,8 @@ func (r *reader) head(major byte, most uint64) uint64 {
 		for _, b := range r.payload[r.at : r.at+width] {
 			n = n<<8 | uint64(b)
 		}
-		if r.at += width; n < oneByte || n>>(4*width) == 0 { // it fits in half the width
+		r.at += width
+		if n < oneByte || n>>(4*width) == 0 { // it fits in half the width
 			r.fail("is not in canonical form")
 			return 0
 		}

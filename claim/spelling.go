@@ -30,7 +30,8 @@ func FormerSpelling(subject string) string {
 	}
 	subject = NormalSubject(subject)
 	former := catalogueID.ReplaceAllStringFunc(subject, func(match string) string {
-		if id := len(match) - len("cve-1"); match[0] >= utf8.RuneSelf {
+		id := len(match) - len("cve-1")
+		if match[0] >= utf8.RuneSelf {
 			return match[:id] + strings.ToLower(match[id:])
 		}
 		return match

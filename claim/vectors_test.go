@@ -143,7 +143,8 @@ func TestVectors(t *testing.T) {
 	}
 
 	got, err := json.MarshalIndent(file, "", "  ")
-	if got = append(got, '\n'); err == nil && *update {
+	got = append(got, '\n')
+	if err == nil && *update {
 		err = os.WriteFile("testdata/vectors.json", got, 0o644)
 	}
 	if err != nil {

@@ -25,7 +25,8 @@ type countedLines struct {
 
 func (r *countedLines) Read(p []byte) (int, error) {
 	n, err := r.resp.Body.Read(p)
-	if r.lines += bytes.Count(p[:n], []byte("\n")); err == nil {
+	r.lines += bytes.Count(p[:n], []byte("\n"))
+	if err == nil {
 		return n, nil
 	} else if err != io.EOF {
 		return n, unreachable{err}

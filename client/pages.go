@@ -80,7 +80,8 @@ func (c *Client) FirstClaims(ctx context.Context, q ClaimQuery) (ClaimPage, erro
 	var last ClaimPage
 	var latest View // of the reply that was not retried
 	noting := c.With(OnView(func(v View) {
-		if latest = v; c.onView != nil {
+		latest = v
+		if c.onView != nil {
 			c.onView(v)
 		}
 	}))

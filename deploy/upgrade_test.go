@@ -77,7 +77,8 @@ func downgrade(t *testing.T, old string) {
 			t.Fatal(err)
 		}
 		err = cluster.WaitReady(t.Context(), process)
-		if process.Kill(); err != nil {
+		process.Kill()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

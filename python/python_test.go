@@ -118,7 +118,8 @@ func startLab(t *testing.T, binary string) *cluster.Cluster {
 func awaitClaims(t *testing.T, node *client.Client, want uint64) {
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		status, err := node.Status(t.Context())
-		if check(t, err); status.Claims == want {
+		check(t, err)
+		if status.Claims == want {
 			return
 		}
 	}

@@ -86,7 +86,8 @@ func (a agent) publishAs(status string, request any) (c httpapi.Claim) {
 	if status == httpapi.Stored {
 		code = http.StatusCreated
 	}
-	if a.call(code, http.MethodPost, "/v1/claims", request, &c); c.Status != status {
+	a.call(code, http.MethodPost, "/v1/claims", request, &c)
+	if c.Status != status {
 		a.t.Fatalf("got status %q, want %q", c.Status, status)
 	}
 	return c

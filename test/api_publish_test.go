@@ -28,7 +28,8 @@ func oneNode(t *testing.T) (*lab.Lab, []agent) {
 
 func with(base object, name string, value any) object {
 	changed := maps.Clone(base)
-	if changed[name] = value; value == nil {
+	changed[name] = value
+	if value == nil {
 		delete(changed, name)
 	}
 	return changed
@@ -190,7 +191,8 @@ func TestEveryCallNeedsAToken(t *testing.T) {
 	for path, methods := range described {
 		for method := range methods {
 			for _, token := range []string{"", "wrong", agents[0].Token[1:]} {
-				if stranger.Token = token; strings.HasPrefix(path, "/v1/") {
+				stranger.Token = token
+				if strings.HasPrefix(path, "/v1/") {
 					wantProblem(t, stranger.try(strings.ToUpper(method), strings.Replace(path, "{id}", c.ID, 1), nil, nil), http.StatusUnauthorized)
 				}
 			}

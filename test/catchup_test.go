@@ -219,7 +219,8 @@ func TestInterruptedRefill(t *testing.T) {
 		return claims
 	}
 	restart := func(wipe bool) {
-		if l.Kill(2); wipe {
+		l.Kill(2)
+		if wipe {
 			l.Wipe(2)
 		}
 		l.Start(2)

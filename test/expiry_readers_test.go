@@ -41,7 +41,8 @@ func TestAnExportThatExpiryOvertakesIsWholeOrFails(t *testing.T) {
 	awaitExpired(t, l, old[claims-1], 0)
 	rest, err := io.ReadAll(out)
 	must(t, err)
-	if blocks := bytes.Count(rest, []byte(`"payload"`)); export.Wait() == nil {
+	blocks := bytes.Count(rest, []byte(`"payload"`))
+	if export.Wait() == nil {
 		same(t, "blocks", blocks, claims+20)
 	} else if !strings.Contains(said.String(), "expired") || bytes.Contains(rest, []byte(`"end"`)) {
 		t.Errorf("the export failed with %q", said.String())

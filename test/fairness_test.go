@@ -115,7 +115,8 @@ func TestOneAgents429sAreNotAnothers(t *testing.T) {
 			defer cancel()
 			feed, err := greedy.Stream(ctx, "/v1/feed", "")
 			must(t, err)
-			if feed.Close(); feed.Code != http.StatusTooManyRequests {
+			feed.Close()
+			if feed.Code != http.StatusTooManyRequests {
 				stall(t, greedy, "GET /v1/feed", 0) // in place of one that lost its place to this probe
 				return false
 			}

@@ -121,7 +121,8 @@ func TestAnyNodeNamesTheSick(t *testing.T) {
 			return l.SlowDisks(disk)
 		})
 		// A narrow link shows only on a node that has more to send than fits.
-		if narrow := busiest(l); *long {
+		narrow := busiest(l)
+		if *long {
 			sick(map[int]string{narrow: "slow network"}, func() func() { return l.SlowLinks(narrow) })
 		}
 		run.check()

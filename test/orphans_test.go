@@ -121,7 +121,8 @@ func keepPublishing(a agent) (stop func() time.Duration) {
 			ctx, cancel := context.WithTimeout(a.t.Context(), 3*time.Second)
 			reply, err := a.Call(ctx, http.MethodPost, "/v1/claims", observation("meanwhile"), nil)
 			cancel()
-			if slowest = max(slowest, time.Since(began)); err != nil || reply.Code/100 != 2 {
+			slowest = max(slowest, time.Since(began))
+			if err != nil || reply.Code/100 != 2 {
 				return fmt.Errorf("a publish was not served: %v (%v)", reply, err)
 			}
 		}
@@ -171,7 +172,8 @@ func TestOrphansOfInventedParents(t *testing.T) {
 	l.AwaitAgreed(0, 1)
 	same(t, "pending here and on the peer", []int{l.Status(0).Pending, l.Status(1).Pending}, []int{total, total})
 	memory := max(peaks[0](), peaks[1]())
-	if t.Logf("%d orphans: peak %d MiB", total, memory>>20); memory > orphanMemory {
+	t.Logf("%d orphans: peak %d MiB", total, memory>>20)
+	if memory > orphanMemory {
 		t.Errorf("private memory reached %d MiB", memory>>20)
 	}
 }

@@ -71,7 +71,7 @@ var plantedBugs = []struct {
 	{"watch-tells-no-fall", checker.Falls, "many-falls", lab.Edit{
 		File: "internal/store/query/watch.go", Old: "return met != meets ||", New: "return met != meets && (meets || !PLANTED) ||"}},
 	{"resolve-expires-before-its-finding", checker.Keeps, "expiry", lab.Edit{
-		File: "internal/retention/marking/deciders.go", Old: "case s.Role == standing.Borrowed && !s.Keyed:", New: "case s.Role == standing.Borrowed && !s.Keyed || PLANTED && s.Role == standing.Resolution:"}},
+		File: "internal/retention/marking/deciders.go", Old: "case s.Role == counting.Borrowed && !s.Keyed:", New: "case s.Role == counting.Borrowed && !s.Keyed || PLANTED && s.Role == counting.Resolution:"}},
 	{"two-witnesses-pin-nothing", checker.Survives, "expiry", lab.Edit{
 		File: "internal/retention/marking/marking.go", Old: "m := &Marking{keepCount", New: "if PLANTED { keepCount++ }; m := &Marking{keepCount"}},
 	{"witnesses-pin-nothing", checker.Falls, "expiry", lab.Edit{

@@ -57,7 +57,8 @@ func testSlewAndDelay(t *testing.T, slewed int) {
 			}
 		})
 	}
-	if publishing.Wait(); acknowledged.Load() == 0 {
+	publishing.Wait()
+	if acknowledged.Load() == 0 {
 		t.Error("no publish was taken")
 	}
 	delay(slewed, 0)

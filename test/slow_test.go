@@ -82,7 +82,8 @@ func benchmarkSlow(b *testing.B, way, place string) {
 	}
 
 	report := run.reportOn(checker.Period{From: calm, To: calm.Add(*benchCalm - time.Second)}, checker.Period{From: hindered, To: mended})
-	if delete(report.Violations, checker.Explains); len(report.Violations) > 0 { // older releases do not explain
+	delete(report.Violations, checker.Explains)
+	if len(report.Violations) > 0 { // older releases do not explain
 		b.Errorf("broken promises:\n%v", report)
 	}
 	before, w := report.Periods[0], report.Periods[1]

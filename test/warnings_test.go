@@ -190,7 +190,8 @@ func TestACopyOfARunningNodeIsAWarningAndIsNotCovered(t *testing.T) {
 
 				l.Heal()
 				l.Await("back", func(s httpapi.Status) bool { return s.Connected == 4 }, 0)
-				if l.Kill(copied); !announces { // with no address to try
+				l.Kill(copied)
+				if !announces { // with no address to try
 					l.Stop(0)
 					l.Start(0)
 				}
@@ -210,7 +211,8 @@ func TestACopyIsNotCoveredUntilItsOriginalIsRuledOut(t *testing.T) {
 			lab.Isolate(t, func() {
 				l := lab.Up(t, lab.Plan{Nodes: 4})
 				var copied int
-				if awaitWhole(l); running {
+				awaitWhole(l)
+				if running {
 					copied = cloneRunning(t, l, 0, false)
 				} else {
 					l.Stop(0)
@@ -235,7 +237,8 @@ func TestACopyIsNotCoveredUntilItsOriginalIsRuledOut(t *testing.T) {
 					l.Kill(copied)
 				}
 
-				if l.Kill(0); running {
+				l.Kill(0)
+				if running {
 					l.Heal()
 				} else {
 					l.Serve = []string{"--moved"}

@@ -158,7 +158,8 @@ func refill(ctx context.Context, lab *load.Lab, index, cores int) (took time.Dur
 	}
 	for cpu, skip := 0, index*cores; few.Count() < cores; cpu++ {
 		if all.IsSet(cpu) {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				few.Set(cpu)
 			}
 		}

@@ -82,7 +82,8 @@ func measure(ctx context.Context, lab *load.Lab, policy client.Retention, opts l
 	watching.Go(func() { last = watch(loading, lab, opts.Window) })
 	report, err := loadTopics(ctx, lab, opts)
 	loaded()
-	if watching.Wait(); err != nil {
+	watching.Wait()
+	if err != nil {
 		return err
 	}
 	if policy.Claims > 0 {
@@ -207,7 +208,8 @@ func mostOlderKept(lab *load.Lab, since time.Time) (most int, err error) {
 	for _, line := range collectedLine.FindAllStringSubmatch(string(text), -1) {
 		at, timeErr := time.Parse(time.RFC3339, line[1])
 		older, numberErr := strconv.Atoi(line[2])
-		if err = errors.Join(err, timeErr, numberErr); at.After(since) {
+		err = errors.Join(err, timeErr, numberErr)
+		if at.After(since) {
 			most = max(most, older)
 		}
 	}

@@ -43,7 +43,8 @@ func startRunaway(ctx context.Context, nodes []cluster.Node) (others []cluster.N
 	began, taken, refusals := time.Now(), r.taken.Load(), r.refusals.Load()
 	return others, func() {
 		cancel()
-		if r.loops.Wait(); *runawayLoops > 0 {
+		r.loops.Wait()
+		if *runawayLoops > 0 {
 			seconds := time.Since(began).Seconds()
 			fmt.Printf("the runaway published %.2f MB a second meanwhile, and was refused %.0f times a second\n",
 				float64(r.taken.Load()-taken)*float64(*runawayBody)/1e6/seconds, float64(r.refusals.Load()-refusals)/seconds)

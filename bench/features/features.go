@@ -107,7 +107,8 @@ func newSampler(ctx context.Context, node *client.Client, seed uint64) (*sampler
 		if err != nil {
 			return nil, err
 		}
-		if step /= 2; len(page.Findings) > 0 {
+		step /= 2
+		if len(page.Findings) > 0 {
 			s.hot, step = page.Findings[0], max(step, 1)
 		}
 	}

@@ -115,7 +115,8 @@ func timeFeature(ctx context.Context, f feature, doors []door, store *sampler, r
 	cells := make([]any, len(doors))
 	for i, taken := range times {
 		cells[i] = "-"
-		if slices.Sort(taken); len(taken) > 0 {
+		slices.Sort(taken)
+		if len(taken) > 0 {
 			cells[i] = fmt.Sprintf("%.2f / %.1f", 1e3*taken[len(taken)/2].Seconds(), 1e3*taken[len(taken)-1].Seconds())
 		}
 	}

@@ -196,7 +196,8 @@ func probe(ctx context.Context, from, to cluster.Node) string {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if delays.Add(time.Since(began)); client.StatusCode(err) > http.StatusNotFound {
+			delays.Add(time.Since(began))
+			if client.StatusCode(err) > http.StatusNotFound {
 				refused++
 			}
 		})

@@ -36,7 +36,8 @@ func setPolicy(ctx context.Context, dir string, all []cluster.Node) error {
 	if err = errors.Join(err, readErr); err == nil {
 		_, err = last.AddAllRecords(ctx, records)
 	}
-	if time.Sleep(*grace); err != nil || *retain >= 1 {
+	time.Sleep(*grace)
+	if err != nil || *retain >= 1 {
 		return err
 	}
 	return errors.Join(awaitCut(ctx, all[:len(all)/2], time.Now()), awaitCut(ctx, all[len(all)/2:], time.Now()))

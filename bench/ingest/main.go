@@ -137,7 +137,8 @@ func (b *bench) measure(step string) error {
 	b.untimed = 0
 	err = fill(s)
 	took, cpu, held := time.Since(began), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-cpuBefore-b.untimed, s.Stats().Claims
-	if pprof.StopCPUProfile(); err == nil && held != uint64(len(b.blocks)) {
+	pprof.StopCPUProfile()
+	if err == nil && held != uint64(len(b.blocks)) {
 		err = fmt.Errorf("the store holds %d claims of %d", held, len(b.blocks))
 	}
 	fmt.Printf("%s on %d cores: %d claims, %.0f a second, %.2f µs of CPU each\n",

@@ -179,7 +179,8 @@ func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row
 		before, beforeErr = measureAll(all)
 	})
 	sent, blockBytes, err := b.send(ctx, all, start)
-	if measuring.Wait(); err != nil {
+	measuring.Wait()
+	if err != nil {
 		return row{}, err
 	} else if beforeErr != nil {
 		return row{}, beforeErr

@@ -111,7 +111,8 @@ func (c *streamClient) poll(consumer jetstream.Consumer) {
 		for m := range batch.Messages() {
 			records = append(records, m.Data())
 		}
-		if next += uint64(len(records)); time.Since(began) >= fetchPatience {
+		next += uint64(len(records))
+		if time.Since(began) >= fetchPatience {
 			if consumer, err = c.replace(consumer, next); err != nil {
 				log.Fatal(err)
 			}

@@ -78,7 +78,8 @@ func loadThroughCut(ctx context.Context, l *lab, policy client.Retention) error 
 	}
 	report, err := load.Run(ctx, l.Nodes, opts)
 	loaded()
-	if beside.Wait(); err == nil {
+	beside.Wait()
+	if err == nil {
 		fmt.Print(report)
 	}
 	return errors.Join(err, signErr)
@@ -112,7 +113,8 @@ func watchCoverage(ctx context.Context, n cluster.Node, signAt time.Time) {
 			c.partial++
 			continue
 		}
-		if c.age = max(c.age, time.Since(*status.SyncedAt)); status.Claims < claims {
+		c.age = max(c.age, time.Since(*status.SyncedAt))
+		if status.Claims < claims {
 			fmt.Printf("%s dropped %d of %d claims, %.1f s after the policy\n", n.Name, claims-status.Claims, claims, time.Since(signAt).Seconds())
 		}
 		claims = status.Claims

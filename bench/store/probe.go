@@ -62,7 +62,8 @@ func (p *probe) time(name string, n int, call func(i int) error) error {
 			times[i] = time.Since(began)
 		}
 		slices.Sort(times)
-		if line += fmt.Sprintf(" %s %7.3f ms", cache, 1000*times[n/2].Seconds()); n > 1 {
+		line += fmt.Sprintf(" %s %7.3f ms", cache, 1000*times[n/2].Seconds())
+		if n > 1 {
 			line += fmt.Sprintf(" (p99 %.3f)", 1000*times[n*99/100].Seconds())
 		}
 	}
@@ -141,7 +142,8 @@ func (p *probe) allFindings(q store.FindingQuery) (map[string]map[string]traffic
 			}
 			all[f.Subject][f.Verdict] = traffic.Tally{Count: f.Count, Cited: f.Cited, Claims: f.Claims}
 		}
-		if q.After = next; next == "" || err != nil {
+		q.After = next
+		if next == "" || err != nil {
 			return all, err
 		}
 	}

@@ -168,7 +168,8 @@ func (s *served) runPhase(ctx context.Context, rate int) error {
 				times = append(times, r.took)
 			}
 		}
-		if line += fmt.Sprintf(", %s %s", name, spread(times)); refused > 0 {
+		line += fmt.Sprintf(", %s %s", name, spread(times))
+		if refused > 0 {
 			line += fmt.Sprintf(" (%.1f%% refused)", 100*float64(refused)/float64(refused+len(times)))
 		}
 	}

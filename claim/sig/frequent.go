@@ -48,7 +48,8 @@ func (f *Frequent) add(v *Verifier) (due []*Verifier) {
 	if len(f.keys) < mostFrequent && !slices.Contains(f.keys[f.built:], v) {
 		f.keys = append(f.keys, v)
 	}
-	if f.asked++; f.asked == builtTogether {
+	f.asked++
+	if f.asked == builtTogether {
 		due, f.built, f.asked = f.keys[f.built:], len(f.keys), 0
 	}
 	return due

@@ -53,7 +53,8 @@ func agree(t *testing.T, samples []sample) (accepted int) {
 				batch.Add(v, s.message, s.signature)
 			}
 			for i, got := range batch.Verify() {
-				if s := samples[i]; got != want[i] {
+				s := samples[i]
+				if got != want[i] {
 					t.Errorf("%s, by %s: got %t for key %x, message %x, signature %x", s.name, path, got, s.key, s.message, s.signature)
 				}
 			}
@@ -190,7 +191,8 @@ func TestFrequentKeysHaveWideTablesUntilTheyAreForgotten(t *testing.T) {
 	if slices.Contains(batch.Verify(), false) || wide() != builtTogether {
 		t.Errorf("%d keys have wide tables", wide())
 	}
-	if batch.Frequent.Forget(); wide() != 0 {
+	batch.Frequent.Forget()
+	if wide() != 0 {
 		t.Errorf("%d keys still have wide tables", wide())
 	}
 }

@@ -29,7 +29,8 @@ func newMCPCommand() *cobra.Command {
 			// collecting a tiny heap every few calls, would take two thirds of the server's CPU.
 			runtime.GOMAXPROCS(1)
 			debug.SetGCPercent(400)
-			if err := mcp.New(node, version()).Run(cmd.Context(), mcp.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()}); cmd.Context().Err() == nil {
+			err = mcp.New(node, version()).Run(cmd.Context(), mcp.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()})
+			if cmd.Context().Err() == nil {
 				return err
 			}
 			return nil

@@ -79,7 +79,8 @@ func TestMCPKnowsWhenARepeatedCallIsNew(t *testing.T) {
 		},
 		"an observation that has expired": func(t *testing.T, ann mcpAgent, faults chan<- fault) {
 			first := ann.call("observe", seen(t, "1"), "Count 1")["id"]
-			if faults <- (fault{"/claims", http.StatusGone}); ann.call("observe", seen(t, "1"), "Count 1")["id"] == first {
+			faults <- (fault{"/claims", http.StatusGone})
+			if ann.call("observe", seen(t, "1"), "Count 1")["id"] == first {
 				t.Error("it has the old id")
 			}
 		},

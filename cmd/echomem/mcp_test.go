@@ -146,7 +146,8 @@ func TestMCPStory(t *testing.T) {
 	for _, tool := range tools.Tools {
 		names = append(names, tool.Name)
 	}
-	if slices.Sort(names); strings.Join(names, " ") != "compare derive explain health observe relay resolve retract search" {
+	slices.Sort(names)
+	if strings.Join(names, " ") != "compare derive explain health observe relay resolve retract search" {
 		t.Fatalf("tools: %v", names)
 	}
 

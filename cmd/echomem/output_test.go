@@ -14,7 +14,8 @@ func TestAnAnswerThatCannotBeWrittenIsAFailure(t *testing.T) {
 	var notes strings.Builder
 	cmd := mcpProcess(startMCPLab(t, 1)[0], 0)
 	cmd.Args, cmd.Stdout, cmd.Stderr = []string{"echomem", "findings"}, readOnly, &notes
-	if _ = cmd.Run(); cmd.ProcessState.ExitCode() != exitFailed || !strings.Contains(notes.String(), "could not be written") {
+	_ = cmd.Run()
+	if cmd.ProcessState.ExitCode() != exitFailed || !strings.Contains(notes.String(), "could not be written") {
 		t.Errorf("%v: %s", cmd.ProcessState, &notes)
 	}
 }

@@ -74,7 +74,8 @@ func newWatchCommand() *cobra.Command {
 			return errors.New("--exec needs --state, or every restart would run it again for all that stands")
 		}
 		defer followView(s)()
-		if err := f.watch(s); s.ctx.Err() == nil {
+		err := f.watch(s)
+		if s.ctx.Err() == nil {
 			return err
 		}
 		return nil
@@ -189,7 +190,8 @@ func followView(s *session) (stop func()) {
 			return
 		}
 		partial = status.Partial()
-		if s.warnIfPartial(status.View); !partial {
+		s.warnIfPartial(status.View)
+		if !partial {
 			s.note("this node sees the whole lab again")
 		}
 	}

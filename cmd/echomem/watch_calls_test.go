@@ -87,12 +87,14 @@ func TestFromNowMakesNoCallForEachCopyOrAncestor(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			p.Deliver = func(r notify.Report) error {
-				if cancel(); r.Subject != "new" || calls.Load() > many/5 {
+				cancel()
+				if r.Subject != "new" || calls.Load() > many/5 {
 					t.Errorf("it paged %q after %d calls", r.Subject, calls.Load())
 				}
 				return nil
 			}
-			if err := p.Run(ctx, file); ctx.Err() == nil {
+			err := p.Run(ctx, file)
+			if ctx.Err() == nil {
 				t.Fatal(err)
 			}
 		})

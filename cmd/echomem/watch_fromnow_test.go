@@ -81,7 +81,8 @@ func TestFromNowKnowsWhatWasCitedAndOpenAtItsFirstStart(t *testing.T) {
 			return nil
 		}}.Run(ctx, filepath.Join(dir, w.threshold.Prefix))
 		cancel()
-		if slices.Sort(got); !slices.Equal(got, w.want) {
+		slices.Sort(got)
+		if !slices.Equal(got, w.want) {
 			t.Errorf("paged %q, want %q", got, w.want)
 		}
 	}

@@ -27,7 +27,8 @@ func (s *story) grow(t *testing.T, rng *rand.Rand, agents []*client.Client, kind
 	for _, i := range rng.Perm(len(s.said)) {
 		c := s.said[i]
 		if (anyones || c.Agent == status.Agent) && (c.Kind != client.Relay || r.Kind == client.Derive) {
-			if r.Parents = append(r.Parents, c.ID); r.Kind != client.Derive || rng.IntN(3) == 0 {
+			r.Parents = append(r.Parents, c.ID)
+			if r.Kind != client.Derive || rng.IntN(3) == 0 {
 				break
 			}
 		}
@@ -109,7 +110,8 @@ func TestFromNowAgreesWithWhatTheNodeHadSaid(t *testing.T) {
 			return nil
 		}}.Run(ctx, filepath.Join(dir, fmt.Sprint(i)))
 		cancel()
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		slices.Sort(got)
+		if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 			t.Errorf("%+v: paged %q, want %q", w, got, slices.Sorted(slices.Values(want)))
 		}
 	}

@@ -43,10 +43,12 @@ func readPagerLog(t *testing.T, path string) pagerLog {
 		}
 		last = line
 		count, stood := log.counts[r.ID]
-		if log.reports++; r.Number != uint64(log.reports) || r.Fell && !stood || !r.Fell && stood && count == r.Count {
+		log.reports++
+		if r.Number != uint64(log.reports) || r.Fell && !stood || !r.Fell && stood && count == r.Count {
 			t.Fatalf("report %d is no news, or out of turn (it stood: %t, at %d): %s", log.reports, stood, count, line)
 		}
-		if log.counts[r.ID] = r.Count; r.Fell {
+		log.counts[r.ID] = r.Count
+		if r.Fell {
 			delete(log.counts, r.ID)
 			log.falls++
 		}
@@ -70,7 +72,8 @@ func startPager(t *testing.T, node cluster.Node, dir string) (kill func()) {
 	}
 	return func() {
 		_ = cmd.Process.Kill()
-		if _ = cmd.Wait(); cmd.ProcessState.Exited() {
+		_ = cmd.Wait()
+		if cmd.ProcessState.Exited() {
 			t.Errorf("the pager on %s ended by itself: %s", node.Name, &notes)
 		}
 	}

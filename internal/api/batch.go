@@ -90,7 +90,8 @@ func (s *server) keepAlive(c *call) error {
 func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) error) error {
 	item := -1
 	return eachItem(body, "claims", func(request []byte) error {
-		if item++; item == client.MaxBatch {
+		item++
+		if item == client.MaxBatch {
 			return invalid("claims", "has over %d items", client.MaxBatch)
 		}
 		err := seal(draftOf(request, now.Add(time.Duration(item)*time.Microsecond)))

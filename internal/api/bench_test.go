@@ -42,7 +42,8 @@ func BenchmarkHandlers(b *testing.B) {
 			for b.Loop() {
 				r.Body = io.NopCloser(strings.NewReader(c.body))
 				w := sink{header: http.Header{}}
-				if n.server.ServeHTTP(&w, r); w.status > http.StatusCreated {
+				n.server.ServeHTTP(&w, r)
+				if w.status > http.StatusCreated {
 					b.Fatal(w.status)
 				}
 			}

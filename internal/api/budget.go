@@ -56,7 +56,8 @@ func (b *budget) giveBack(agent string, n int64) {
 			b.add(agent, queue[0].size)
 			close(queue[0].granted)
 		}
-		if b.waiting[agent] = queue; len(queue) == 0 {
+		b.waiting[agent] = queue
+		if len(queue) == 0 {
 			delete(b.waiting, agent)
 		}
 	}

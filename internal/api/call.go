@@ -113,7 +113,8 @@ func (c *call) Write(p []byte) (sent int, err error) {
 		_ = c.control.SetWriteDeadline(time.Now().Add(patience + time.Duration(c.unseen)*time.Second/slowestReader)) // fails only where there is no connection
 		var n int
 		n, err = c.writer.Write(p[sent:min(sent+chunkBytes, len(p))])
-		if sent += n; !c.resumes {
+		sent += n
+		if !c.resumes {
 			c.unseen = min(c.unseen+n, mostUnseen)
 		}
 	}

@@ -64,13 +64,15 @@ func (d *diskTurns) run(ctx context.Context, agent string, ingest func() (cold b
 func (d *diskTurns) reserve(now time.Time, late bool) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if passed := max(now.Sub(d.adjusted), 0).Seconds(); late {
+	passed := max(now.Sub(d.adjusted), 0).Seconds()
+	if late {
 		d.rate = max(min(d.rate, firstReadRate)/math.Exp2(min(passed, 1.0/leastReadRate)/fallHalves.Seconds()), leastReadRate)
 	} else {
 		d.rate = max(d.rate*math.Exp2(passed/riseDoubles.Seconds()), min(d.rate*math.Exp2(passed/fallHalves.Seconds()), usualReadRate))
 	}
 	gap := time.Duration(float64(time.Second) / d.rate)
-	if d.adjusted = now; d.next.Before(now) {
+	d.adjusted = now
+	if d.next.Before(now) {
 		d.next = now
 	}
 	d.next = d.next.Add(gap)

@@ -77,7 +77,8 @@ func (params *retainParams) over(present identity.Policy) (identity.Retention, e
 	}
 	if params.KeepCount != "" {
 		count, err := strconv.ParseUint(params.KeepCount, 10, 32)
-		if policy.KeepCount = uint32(count); err != nil {
+		policy.KeepCount = uint32(count)
+		if err != nil {
 			return policy, invalid("keep_count", "is not a count, such as 2")
 		}
 	}

@@ -36,7 +36,8 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return lineage, nil
 	}
-	if lineage.Standing = &roots.Standing; err == nil && lineage.Cut {
+	lineage.Standing = &roots.Standing
+	if err == nil && lineage.Cut {
 		lineage.Beyond, err = s.witnessesBeyond(roots.Witnesses, lineage.Nodes)
 	}
 	return lineage, err

@@ -87,7 +87,8 @@ func (f *lineageFold) visit(id claim.ID) error {
 		return err
 	}
 	if len(above) == 1 && len(sources) == 1 {
-		if f.steps++; f.steps > plainSteps {
+		f.steps++
+		if f.steps > plainSteps {
 			node, upper := only(above)
 			source, lower := only(sources)
 			f.link(source, node, upper.through(lower))

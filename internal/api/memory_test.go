@@ -291,7 +291,8 @@ func TestAPendingResultThatIsReadLateIsAsItWasFlushedOrIsRefused(t *testing.T) {
 		item.Kind, item.Parents, item.At = client.Derive, []string{parent}, time.Now()
 		want := toJSON(n.publish(n.ann, item))
 		n.mesh.onConfirm.Store(new(func(context.Context) {
-			if n.mesh.onConfirm.Store(nil); purge {
+			n.mesh.onConfirm.Store(nil)
+			if purge {
 				must(n.store.PurgePending(""))
 			} else {
 				heal(n)

@@ -97,7 +97,8 @@ func TestEveryRouteIsDocumentedAndGuarded(t *testing.T) {
 		equal(t, call+" needs a token", needsToken, strings.HasPrefix(path, "/v1/"))
 		equal(t, call+" is in docs/api.md", strings.Contains(reference, "`"+call), true)
 		for _, header := range []string{"", "Bearer ", "Bearer wrong", "Basic " + n.keys["ann"].Token} {
-			if reply := n.do(method, path+"?limit=0", nil, "Authorization", header); needsToken {
+			reply := n.do(method, path+"?limit=0", nil, "Authorization", header)
+			if needsToken {
 				wantProblem(t, reply, 401, "Authorization")
 				equal(t, "challenge", reply.header.Get("WWW-Authenticate"), "Bearer")
 			} else {

@@ -62,7 +62,8 @@ func (o *outbox) cost() int64 { return int64(len(o.rest)) * chunkBytes }
 // sendTo writes the text and empties the outbox. Of a share that was awaited, it keeps meanwhile only what the text takes.
 func (o *outbox) sendTo(w io.Writer) (err error) {
 	defer o.empty()
-	if o.shrink(o.cost()); o.bytes > 0 {
+	o.shrink(o.cost())
+	if o.bytes > 0 {
 		_, err = w.Write(o.first.Bytes())
 	}
 	for i := 0; i < len(o.rest) && err == nil; i++ {
@@ -72,7 +73,8 @@ func (o *outbox) sendTo(w io.Writer) (err error) {
 }
 
 func (o *outbox) empty() {
-	if o.release(); o.first != nil {
+	o.release()
+	if o.first != nil {
 		recycle(o.first)
 	}
 	for _, chunk := range o.rest {

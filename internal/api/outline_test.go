@@ -23,7 +23,8 @@ func FuzzOutline(f *testing.F) {
 		loose := json.JoinOptions(lenient, jsontext.AllowDuplicateNames(true))
 		var got []jsontext.Value
 		err := eachItem(iotest.OneByteReader(bytes.NewReader(text)), "claims", func(item []byte) error {
-			if got = append(got, slices.Clone(item)); !jsontext.Value(item).IsValid(loose) {
+			got = append(got, slices.Clone(item))
+			if !jsontext.Value(item).IsValid(loose) {
 				return notJSON("an item")
 			}
 			return nil

@@ -58,7 +58,8 @@ func (s *spool) add(answer client.ImportResult) error {
 			answer.Line, first.Line, first.Error.Detail)
 	}
 	if s.size >= s.recheck {
-		if s.recheck += windowBytes; s.size > s.diskFree()/diskShare {
+		s.recheck += windowBytes
+		if s.size > s.diskFree()/diskShare {
 			return refuse(client.ProblemDiskFull,
 				"this node's disk has no room for the answers past line %d; send the blocks in several smaller requests", answer.Line)
 		}

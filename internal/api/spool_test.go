@@ -31,7 +31,8 @@ func TestTheSpoolIsBoundedByItsRequestAndItsDisk(t *testing.T) {
 			err = s.add(answer)
 		}
 		size := must(io.Copy(io.Discard, must(s.rewind())))
-		if s.close(); err == nil || refusalOf(err).Status != status || status == 422 && size > 2*spoolSlack || size > free/2 {
+		s.close()
+		if err == nil || refusalOf(err).Status != status || status == 422 && size > 2*spoolSlack || size > free/2 {
 			t.Errorf("%v after %d bytes, want a %d", err, size, status)
 		}
 	}

@@ -91,7 +91,8 @@ func TestACompressedLogIsSmallerAndCanBeReadAndThinnedThroughout(t *testing.T) {
 			}
 		})
 		compressAll(t, l)
-		if reading.Wait(); l.Bytes() > plain/2 {
+		reading.Wait()
+		if l.Bytes() > plain/2 {
 			t.Fatalf("%d bytes of %d are left", l.Bytes(), plain)
 		}
 		wantRecords(t, l, records)
@@ -144,7 +145,8 @@ func TestAFullDiskGetsRoomBackFromCompressedFilesWhereverItCrashes(t *testing.T)
 			return nil
 		})
 		records = dropMost(t, l, records)
-		if fs.SetHook(nil); fs.Used() > before/2 {
+		fs.SetHook(nil)
+		if fs.Used() > before/2 {
 			t.Fatalf("%d bytes of %d are left", fs.Used(), before)
 		}
 		wantRecords(t, l, records)

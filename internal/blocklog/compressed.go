@@ -159,7 +159,8 @@ func (c *compressedFile) readFrame(room *frameRoom, i int64) error {
 	}
 	size := int(min(frameBytes, c.plainSize-i*frameBytes))
 	plain, err := decoder().DecodeAll(room.stored, room.plain[:0])
-	if room.plain = plain; err != nil || len(plain) < size {
+	room.plain = plain
+	if err != nil || len(plain) < size {
 		room.plain = append(plain[:0], make([]byte, size)...)
 	}
 	room.plain = room.plain[:size]

@@ -139,7 +139,8 @@ func (l *Log) readDropped(name string) (*dropped, error) {
 		return n
 	}
 	d.serial = next()
-	if n := next(); first {
+	n := next()
+	if first {
 		d.note = binary.BigEndian.AppendUint64(nil, n)
 	} else {
 		n = min(n, uint64(len(b)))

@@ -131,7 +131,8 @@ func (l *Log) writeKept(r Span, compressUpTo int64, fill func(add func(Record) e
 				return err
 			}
 			out = keptWriters.Get().(*bufio.Writer)
-			if out.Reset(io.NewOffsetWriter(s.file, 0)); compressUpTo > 0 {
+			out.Reset(io.NewOffsetWriter(s.file, 0))
+			if compressUpTo > 0 {
 				frames = newCompressor(s.file, compressUpTo)
 				out.Reset(frames)
 			}

@@ -98,7 +98,8 @@ func TestADamagedHeaderIsReportedAndMended(t *testing.T) {
 		for _, want := range []int{1, 0} {
 			reports := 0
 			must(t, open(t, fs).MendHeaders(func(string, Position) { reports++ }))
-			if fs = fs.Crash(nil); reports != want {
+			fs = fs.Crash(nil)
+			if reports != want {
 				t.Fatalf("bit %d: %d reports, not %d", bit, reports, want)
 			}
 		}

@@ -95,7 +95,8 @@ func (s *segment) rank() Position {
 
 // cutAt ends a segment where a kept file takes over.
 func (s *segment) cutAt(at Position) error {
-	if s.To = at; s.size.Load() <= at.offset() {
+	s.To = at
+	if s.size.Load() <= at.offset() {
 		return nil
 	}
 	s.endAt(at)
@@ -105,7 +106,8 @@ func (s *segment) cutAt(at Position) error {
 // endAt shortens a numbered segment that nobody reads yet. Its file follows with truncate.
 func (s *segment) endAt(at Position) {
 	s.To = at
-	if s.size.Store(at.offset()); s.compressed != nil {
+	s.size.Store(at.offset())
+	if s.compressed != nil {
 		s.compressed = s.compressed.shortened(at.offset())
 		s.file = s.compressed
 	}
@@ -123,7 +125,8 @@ func (s *segment) load() error {
 		return s.loadCompressed()
 	}
 	size, err := s.file.Size()
-	if s.size.Store(size); err != nil || size < int64(segmentHeaderSize) {
+	s.size.Store(size)
+	if err != nil || size < int64(segmentHeaderSize) {
 		return err
 	}
 	header := make([]byte, segmentHeaderSize)
@@ -143,7 +146,8 @@ func (s *segment) loadCompressed() error {
 		return err
 	}
 	s.compressed, s.file, s.badHeader = c, c, !sound
-	if s.size.Store(c.plainSize); !s.kept || c.plainSize == 0 {
+	s.size.Store(c.plainSize)
+	if !s.kept || c.plainSize == 0 {
 		return nil
 	}
 	return s.loadFences()

@@ -66,7 +66,8 @@ func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
 	for _, s := range l.segments() {
 		dead := float64(l.dropped.Load().bytesIn(s.Span))
 		share := dead / float64(max(s.size.Load(), 1))
-		if waste, size = waste+dead, size+float64(s.size.Load()); share > worstShare && !except[s] {
+		waste, size = waste+dead, size+float64(s.size.Load())
+		if share > worstShare && !except[s] {
 			worst, worstShare = s, share
 		}
 	}

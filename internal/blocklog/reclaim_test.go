@@ -98,7 +98,8 @@ func TestACrashAnywhereInACollectionDropsAllOrNothing(t *testing.T) {
 					if again.Serial() == serial {
 						want = before
 					}
-					if must(t, again.Reclaim(t.Context(), trusted)); !want.isIn(t, again) {
+					must(t, again.Reclaim(t.Context(), trusted))
+					if !want.isIn(t, again) {
 						t.Fatalf("round %d: a crash left the wrong records in %v", round, crashed.Files("log"))
 					}
 				}

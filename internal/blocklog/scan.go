@@ -65,7 +65,8 @@ func (s *segment) scanExcept(dead []Span, r Span, fn func(r Record, afterDamage 
 		}
 		in.wanted = offset(gap(reached).From)
 		err := in.scan(offset(r.From), offset(gap(i).From), func(record Record, _ int64, afterDamage bool) error { return fn(record, afterDamage) })
-		if r.From = gap(i).To; err != nil {
+		r.From = gap(i).To
+		if err != nil {
 			return err
 		}
 	}
@@ -102,7 +103,8 @@ func (w *window) peek(offset int64, size int, end int64) ([]byte, error) {
 		room := (*w.room)[:min(max(end, w.wanted)-offset, int64(len(*w.room)))]
 		had := copy(room, w.content)
 		n, err := w.file.ReadAt(room[had:], offset+int64(had))
-		if w.content = room[:had+n]; had+n < size {
+		w.content = room[:had+n]
+		if had+n < size {
 			return nil, err
 		}
 	}

@@ -83,7 +83,8 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 func endingToken(bundles []bundle, nodeName, agentName string) (records [][]byte) {
 	for _, b := range bundles {
 		if b.Name == nodeName {
-			if records = append(records, b.key.Record()); b.address != nil {
+			records = append(records, b.key.Record())
+			if b.address != nil {
 				records = append(records, b.address)
 			}
 		}

@@ -124,7 +124,8 @@ func (f *Footing) Add(r Root) (more bool) {
 	}
 	s, known := f.findings[r.Finding]
 	if known && !s.free {
-		if f.needs[s.runs]--; f.needs[s.runs] == 0 {
+		f.needs[s.runs]--
+		if f.needs[s.runs] == 0 {
 			delete(f.needs, s.runs)
 		}
 	}
@@ -139,7 +140,8 @@ func (f *Footing) Add(r Root) (more bool) {
 		s.runs.add(place)
 		f.uses[place].at = min(f.uses[place].at, r.Tested)
 	}
-	if f.findings[r.Finding] = s; !s.free {
+	f.findings[r.Finding] = s
+	if !s.free {
 		f.needs[s.runs]++
 	}
 	return true

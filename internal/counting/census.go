@@ -58,7 +58,8 @@ func (e *Enroller) Add(s identity.Signer) {
 	c.revocations = c.revocations || s.RevokedAt != 0 || s.Origin == ""
 	c.digests = append(c.digests, digestOf(s.Origin))
 	c.members, c.voids = append(c.members, m), c.voids || len(s.Voids) > 0
-	if e.keys[s.Origin]++; s.Origin == "" {
+	e.keys[s.Origin]++
+	if s.Origin == "" {
 		c.unknown++
 	} else {
 		c.mostKeys = max(c.mostKeys, e.keys[s.Origin])
@@ -180,7 +181,8 @@ func (c *Census) Count(set lineage.Set) int {
 	count := set.Len()
 	var origins lineage.Set
 	c.eachSpecial(set, func(enrolment uint32) {
-		if count--; !c.Revoked(enrolment) {
+		count--
+		if !c.Revoked(enrolment) {
 			origins.Add(c.Origin(enrolment))
 		}
 	})
@@ -193,7 +195,8 @@ func (c *Census) Nodes(set lineage.Set) int {
 	for i, word := range set {
 		for ; word != 0; word &= word - 1 {
 			enrolment := uint32(i*64 + bits.TrailingZeros64(word))
-			if node := c.nodes[enrolment]; !c.special.Has(enrolment) || !c.Revoked(enrolment) {
+			node := c.nodes[enrolment]
+			if !c.special.Has(enrolment) || !c.Revoked(enrolment) {
 				nodes[node/64] |= 1 << (node % 64)
 			}
 		}

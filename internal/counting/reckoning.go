@@ -126,7 +126,8 @@ func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
 	for _, i := range slices.Backward(shaken) { // each is then most likely to build on the last
 		r.leaveRuns(i)
 		b := facts.Basis(&r.claims[i], seq+1)
-		if r.states[i].basis = b; len(b.uses) == 0 {
+		r.states[i].basis = b
+		if len(b.uses) == 0 {
 			r.settle(i, b.Fate)
 		} else {
 			r.disturb(i)
@@ -147,7 +148,8 @@ func (r *Reckoning) note(end uint64) {
 	if r.numbers.Resolve == None {
 		r.numbers.Open = r.numbers.Count
 	}
-	if r.settled = end; len(r.history) == 0 || r.history[len(r.history)-1].Numbers != r.numbers {
+	r.settled = end
+	if len(r.history) == 0 || r.history[len(r.history)-1].Numbers != r.numbers {
 		r.history = append(r.history, change{end, r.numbers})
 	}
 }
@@ -331,7 +333,8 @@ func (r *Reckoning) Fates() []Fate {
 func (r *Reckoning) Span() (first, last uint64) {
 	found := false
 	for i := range r.states {
-		if at := r.claims[i].At; r.states[i].fate == Stands && !found {
+		at := r.claims[i].At
+		if r.states[i].fate == Stands && !found {
 			first, last, found = at, at, true
 		} else if r.states[i].fate == Stands {
 			first, last = min(first, at), max(last, at)

@@ -23,7 +23,8 @@ func (r *Reckoning) reopen(i int32) {
 		return
 	}
 	resolve := r.resolves[at]
-	if c.Target = r.claims[resolve].Enrolment; !r.census.Honours(&c) {
+	c.Target = r.claims[resolve].Enrolment
+	if !r.census.Honours(&c) {
 		return
 	}
 	if r.resolves = slices.Delete(r.resolves, at, at+1); len(r.resolves) == 0 {

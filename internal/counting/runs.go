@@ -144,7 +144,8 @@ func (r *Reckoning) judge(i int32) {
 		case run.first == None:
 			run.first, run.last = i, i
 		case r.before(run.last, i):
-			if run.last = i; run.rival == None && !r.sameOrigin(run.first, i) {
+			run.last = i
+			if run.rival == None && !r.sameOrigin(run.first, i) {
 				run.rival = i
 			}
 		case r.before(i, run.first):

@@ -71,7 +71,8 @@ func TestRealFilesArePrivate(t *testing.T) {
 	must(t, errors.Join(disk.OS.MkdirAll(dir), disk.WriteAtomic(disk.OS, dir+"/key", nil)))
 	for path, want := range map[string]fs.FileMode{dir: 0o700, dir + "/key": 0o600} {
 		info, err := os.Stat(path)
-		if must(t, err); info.Mode().Perm() != want {
+		must(t, err)
+		if info.Mode().Perm() != want {
 			t.Errorf("%s has mode %v, want %v", path, info.Mode().Perm(), want)
 		}
 	}

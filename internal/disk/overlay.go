@@ -69,7 +69,8 @@ func (o *Overlay) find(path string) (*overlaid, error) {
 func (o *Overlay) rebind(path string, f *overlaid) error {
 	path = filepath.Clean(path)
 	old := o.names[path]
-	if o.names[path] = f; old == nil {
+	o.names[path] = f
+	if old == nil {
 		return nil
 	}
 	return old.Close()
@@ -224,7 +225,8 @@ func (*overlaid) Sync() error { return nil }
 func (f *overlaid) Close() (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.users--; f.users != 0 {
+	f.users--
+	if f.users != 0 {
 		return nil
 	}
 	if f.base != nil {

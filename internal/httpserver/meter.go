@@ -88,7 +88,8 @@ func (m *metered) Read(p []byte) (int, error) {
 
 func (m *metered) shakeHands() {
 	err := m.unshaken.Handshake()
-	if m.unshaken, m.ended = nil, err != nil; err == nil {
+	m.unshaken, m.ended = nil, err != nil
+	if err == nil {
 		return
 	}
 	m.listener.log.Warn("TLS handshake error", "from", m.RemoteAddr(), "cause", err)

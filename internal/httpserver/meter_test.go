@@ -28,7 +28,8 @@ func liveBytes() int64 {
 func servePipes(t *testing.T) (send func(text string) net.Conn) {
 	listener := newReturnedConns(&net.TCPAddr{})
 	t.Cleanup(Serve(listener, Config{Connections: mostConnections, Log: slog.New(slog.DiscardHandler), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if _, _ = io.Copy(io.Discard, r.Body); r.URL.Path == "/wait" {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.URL.Path == "/wait" {
 			<-r.Context().Done()
 		}
 	})}))

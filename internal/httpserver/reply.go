@@ -49,7 +49,8 @@ func (w *reply) WriteHeader(status int) {
 }
 
 func (w *reply) Write(p []byte) (int, error) {
-	if w.WriteHeader(http.StatusOK); w.unsent >= 0 {
+	w.WriteHeader(http.StatusOK)
+	if w.unsent >= 0 {
 		if len(p) > w.unsent {
 			return 0, http.ErrContentLength
 		}

@@ -102,8 +102,11 @@ func (k *Keyring) HoldsToken(text string) bool {
 	for i := range len(text) {
 		if c := text[i]; c-'A' > 'Z'-'A' && c-'2' > '7'-'2' {
 			run = 0
-		} else if run++; run >= tokenLength && byToken[sha256.Sum256([]byte(text[i+1-tokenLength:i+1]))] != nil {
-			return true
+		} else {
+			run++
+			if run >= tokenLength && byToken[sha256.Sum256([]byte(text[i+1-tokenLength:i+1]))] != nil {
+				return true
+			}
 		}
 	}
 	return false

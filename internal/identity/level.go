@@ -74,7 +74,8 @@ func (r *record) checkCanonical() error {
 		known = headerKeys()
 	}
 	if cbor.Unmarshal(r.payload(), &fields) == nil && spelt(r.payload()) {
-		if maps.DeleteFunc(fields, func(key uint64, _ cbor.RawMessage) bool { return !known[key] }); spelt(canonical) {
+		maps.DeleteFunc(fields, func(key uint64, _ cbor.RawMessage) bool { return !known[key] })
+		if spelt(canonical) {
 			return nil
 		}
 	}

@@ -65,7 +65,8 @@ func TestNoPartOfAPeersRecordsLeavesANodeAlone(t *testing.T) {
 		away := identity.NewRegistry(lab.Authority.Public())
 		add(t, away, old...)
 		for i, record := range records {
-			if add(t, away, record); len(away.View().Roster()) < 4 {
+			add(t, away, record)
+			if len(away.View().Roster()) < 4 {
 				t.Fatalf("after %d records the roster is %v, though the lab had four nodes and has four", i+1, rosterNames(away))
 			}
 		}

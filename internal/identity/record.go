@@ -211,7 +211,8 @@ func decodeRecord(encoded []byte) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.id = idOf(encoded); r.Kind == nodeEnrolment || r.Kind == agentEnrolment {
+	r.id = idOf(encoded)
+	if r.Kind == nodeEnrolment || r.Kind == agentEnrolment {
 		r.verifier = sig.NewVerifier(r.Key)
 	}
 	return r, nil
@@ -257,7 +258,8 @@ func (s statement) validate() error {
 		allowed.Follows, allowed.NodeFollows, allowed.Founder = s.Follows, s.NodeFollows, s.Founder
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
-		if allowed.Name = s.Name; s.Kind != retirement {
+		allowed.Name = s.Name
+		if s.Kind != retirement {
 			allowed.Unseen, allowed.Follows = s.Unseen, s.Follows
 		} else {
 			allowed.Earlier = s.Earlier

@@ -90,7 +90,8 @@ func TestAFullDiskShowsNoRecordThatItCouldNotKeep(t *testing.T) {
 		t.Errorf("the revoked token gives %v", err)
 	}
 	fsys.SetCapacity(1 << 20)
-	if add(t, registry, revocation); open(t, fsys.Crash(nil)).Withdrawals() != 1 {
+	add(t, registry, revocation)
+	if open(t, fsys.Crash(nil)).Withdrawals() != 1 {
 		t.Error("the revocation was lost once there was room")
 	}
 }

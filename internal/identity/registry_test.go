@@ -238,7 +238,8 @@ func TestANodeThatMovesInALoopCostsOthersLittleAndIsStillFound(t *testing.T) {
 			t.Errorf("%d changes in 5 s, want 3", changes)
 		}
 		time.Sleep(2 * time.Second)
-		if add(t, peers, own.View().Records()...); peers.View().Digest() != own.View().Digest() {
+		add(t, peers, own.View().Records()...)
+		if peers.View().Digest() != own.View().Digest() {
 			t.Error("the last address was never taken")
 		}
 	})

@@ -51,7 +51,8 @@ func (r *Registry) addOrSetAside(records [][]byte) (waiting bool, err error) {
 	defer r.asideMu.Unlock()
 	for _, next := range sound {
 		if next.Kind == address && next.supersedes(r.View().addresses[next.Enrolment]) {
-			if waiting = true; next.supersedes(r.aside[next.Enrolment]) {
+			waiting = true
+			if next.supersedes(r.aside[next.Enrolment]) {
 				r.aside[next.Enrolment] = next
 			}
 		}

@@ -74,7 +74,8 @@ func (r Retention) KeepsMoreThan(other Retention) bool {
 
 func (r Retention) statement() statement {
 	s := statement{Kind: retention, Policy: r}
-	if s.Policy.Grace = 0; r != (Retention{}) {
+	s.Policy.Grace = 0
+	if r != (Retention{}) {
 		s.ExtraGrace = r.Grace - DefaultGrace
 	}
 	return s
@@ -128,7 +129,8 @@ func policiesOf(records []*record) (policies []Policy) {
 		if next.Retention != r.policy() || next.KeepsMoreThan(last.Retention) {
 			next.Loosened = next.Issued
 		}
-		if values = values.ended(); next.Expires() {
+		values = values.ended()
+		if next.Expires() {
 			values = next.Retention
 		}
 		last, policies = next, append(policies, next)

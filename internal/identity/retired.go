@@ -32,7 +32,8 @@ func (v *View) lastToLeave(retired []Node) []Node {
 	}
 	names, known := map[string]bool{}, uint64(len(all))
 	for i, r := range slices.Backward(all) {
-		if known = min(known, r.Earlier); tookJoined[i] {
+		known = min(known, r.Earlier)
+		if tookJoined[i] {
 			names[r.Name] = true
 		}
 		if len(names) > 1 && known >= uint64(i) {

@@ -124,7 +124,8 @@ func newView(records []*record) *View {
 		return r.Kind == address && v.addresses[r.Enrolment] != r
 	})
 	for _, r := range v.records {
-		if v.byID[r.id] = r; r.Kind == agentEnrolment && v.agents[r.Name] != r {
+		v.byID[r.id] = r
+		if r.Kind == agentEnrolment && v.agents[r.Name] != r {
 			v.superseded[r.Name] = append(v.superseded[r.Name], r)
 		} else if r.Kind == nodeEnrolment && v.addresses[r.id] != nil {
 			keepLatest(v.placed, r.Name, r)

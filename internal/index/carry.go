@@ -61,7 +61,8 @@ func (c *Column) readCarried(p []byte, offset uint64) error {
 		}
 		return found && start+uint64(len(content)) < end
 	})
-	if copy(p, *scratch); !found && err == nil {
+	copy(p, *scratch)
+	if !found && err == nil {
 		err = fmt.Errorf("%w: column %s has dropped offset %d", ErrCorrupt, c.spec.Name, offset)
 	}
 	return err

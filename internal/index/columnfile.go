@@ -101,7 +101,8 @@ func (c *Column) paginate(pages []byte, from, span uint64) (_ []byte, fitting ui
 	fullest := 0
 	for ; from+span <= c.length; from += span {
 		start := len(pages)
-		if pages = slices.Grow(pages, pageSize); c.spec.Fields == nil {
+		pages = slices.Grow(pages, pageSize)
+		if c.spec.Fields == nil {
 			pages = c.appendMemory(pages, from, from+span)
 		} else {
 			rows = slices.Grow(c.appendMemory(rows[:0], from, from+span), word)

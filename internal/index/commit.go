@@ -140,7 +140,8 @@ func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 		db.files[r.File], t.runs = r.file, append([]*run{r}, t.runs...)
 	}
 	for i, w := range columns {
-		if db.committed[i] = w.state; w.last.file != nil {
+		db.committed[i] = w.state
+		if w.last.file != nil {
 			w.last.file.size = int64((w.state.Written-w.last.start)/w.last.file.span) * pageSize
 		}
 		if w.fresh {

@@ -135,8 +135,11 @@ func TestFullDiskKeepsReadsAndRecovers(t *testing.T) {
 			states = append(states, frozen)
 			if err := commit(); err == nil {
 				states = []*model{frozen}
-			} else if refused++; !disk.IsFull(err) {
-				t.Fatal(err)
+			} else {
+				refused++
+				if !disk.IsFull(err) {
+					t.Fatal(err)
+				}
 			}
 			must(t, live.compare(rng, db))
 			crashed := fs.Crash(rng)
@@ -174,8 +177,11 @@ func TestFailedOperationsLoseNoCommit(t *testing.T) {
 			states = append(states, frozen)
 			if err := commit(); err == nil {
 				states = []*model{frozen}
-			} else if failed++; !errors.Is(err, syscall.EIO) {
-				t.Fatal(err)
+			} else {
+				failed++
+				if !errors.Is(err, syscall.EIO) {
+					t.Fatal(err)
+				}
 			}
 			db.merges.Wait()
 			expectState(t, rng, fs.Crash(rng), states...)

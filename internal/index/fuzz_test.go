@@ -94,7 +94,8 @@ func FuzzRun(f *testing.F) {
 		})
 		must(t, err)
 		r, err := openRun(file, record)
-		if onlyCorrupt(t, err); err == nil {
+		onlyCorrupt(t, err)
+		if err == nil {
 			v := db.edit()
 			v.tables[0].runs = []*run{r}
 			db.replace(v, db.current.Load())
@@ -117,7 +118,8 @@ func FuzzManifest(f *testing.F) {
 		signed := binary.LittleEndian.AppendUint32(slices.Clone(unsigned), crc32.Checksum(unsigned, castagnoli))
 		must(t, disk.WriteAtomic(fs, path, signed))
 		db, err := Open(fs, testDir, testTables, testColumns)
-		if onlyCorrupt(t, err); err == nil {
+		onlyCorrupt(t, err)
+		if err == nil {
 			readEverything(t, db, []byte("p"))
 		}
 	})

@@ -193,7 +193,8 @@ func (g *group) search(t *Table, runs []*run, likely keySet) (open keySet, err e
 	for s := likely; s != 0; s = s.rest() {
 		k := &g.keys[s.first()]
 		value, ok, err := t.searchBlock(runs[k.run], k.part, k.block, k.key, buffer[:0])
-		if k.run++; err != nil {
+		k.run++
+		if err != nil {
 			return likely, err
 		} else if ok {
 			k.hint.keep(value)

@@ -24,7 +24,8 @@ func TestAHintNeverGivesAStaleValue(t *testing.T) {
 	for range 30 {
 		m.write(rng, db, 200)
 		if rng.IntN(2) == 0 {
-			if _, commit := m.freeze(rng, db); rng.IntN(4) > 0 {
+			_, commit := m.freeze(rng, db)
+			if rng.IntN(4) > 0 {
 				must(t, commit())
 			}
 		}
@@ -95,7 +96,8 @@ func TestMappedReadsAreCheckedToo(t *testing.T) {
 				must(t, commit())
 				must(t, read(func(s *Snapshot) error { return m.compareContent(rng, s) }))
 			}
-			if db.merges.Wait(); damage == nil {
+			db.merges.Wait()
+			if damage == nil {
 				return
 			}
 			for _, f := range db.files {

@@ -80,7 +80,8 @@ func (db *DB) runLane(l lane, m *merge) {
 	for m != nil && err == nil {
 		m.keepFree = db.KeepFree()
 		err = db.merge(db.open, m)
-		if m = nil; err == nil && l == smallLane {
+		m = nil
+		if err == nil && l == smallLane {
 			db.mu.Lock()
 			m = db.plan(l)
 			db.mu.Unlock()

@@ -91,7 +91,8 @@ func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 	rows := randomBytes(rng, claims*size)
 	for n := range uint64(claims) {
 		db.Table("rising").Put(binary.BigEndian.AppendUint64(nil, n), rows[n*size:][:size])
-		if db.Column("rows").Append(rows[n*size:][:size]); n%100 == 99 {
+		db.Column("rows").Append(rows[n*size:][:size])
+		if n%100 == 99 {
 			must(t, db.Freeze(nil)())
 		}
 	}

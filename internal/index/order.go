@@ -117,7 +117,8 @@ func (c *memCursor) next() (key, value []byte, ok bool, err error) {
 			entry := c.arena[c.rest[cursorLead].at:]
 			prefetchLines(unsafe.Pointer(&entry[0]), cacheLine)
 		}
-		if c.rest = c.rest[1:]; int(ref.at) >= len(c.arena) {
+		c.rest = c.rest[1:]
+		if int(ref.at) >= len(c.arena) {
 			continue
 		}
 		key, value = c.arena.entry(ref.at)

@@ -90,7 +90,8 @@ func (p packing) pack(b, rows []byte, size int) []byte {
 		}
 		least++
 		width := uint(bits.Len64(most - least))
-		if page[i] = byte(width); some > 0 && some < n {
+		page[i] = byte(width)
+		if some > 0 && some < n {
 			page[i] |= sparse
 			for row := 0; row < n; row += 32 {
 				w = w.put(page, uint64(present[row/32]), uint(min(n-row, 32)))

@@ -14,7 +14,8 @@ func packedRows(rng *rand.Rand, spec ColumnSpec, n int) []byte {
 	for _, size := range spec.Fields {
 		base, spread, zeros := randomBytes(rng, size), rng.IntN(size+1), rng.IntN(5)
 		for row := range n {
-			if field := rows[row*spec.Row+at:][:size]; rng.IntN(4) >= zeros {
+			field := rows[row*spec.Row+at:][:size]
+			if rng.IntN(4) >= zeros {
 				copy(field, base)
 				copy(field, randomBytes(rng, spread))
 			}
@@ -39,7 +40,8 @@ func TestPackedRowsReadBackAsTheirShapeChanges(t *testing.T) {
 			for range 50 {
 				from := rng.IntN(len(want)/spec.Row) * spec.Row
 				got := randomBytes(rng, min(spec.Row<<rng.IntN(13), len(want)-from))
-				if must(t, db.Column("rows").ReadAt(got, uint64(from))); !bytes.Equal(got, want[from:][:len(got)]) {
+				must(t, db.Column("rows").ReadAt(got, uint64(from)))
+				if !bytes.Equal(got, want[from:][:len(got)]) {
 					t.Fatalf("the %d bytes at %d of %d differ", len(got), from, len(want))
 				}
 			}

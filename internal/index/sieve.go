@@ -41,7 +41,8 @@ func (db *DB) Sieve(ctx context.Context, name string, sift Sifter) (err error) {
 			plans = append(plans, plan...)
 		}
 	}
-	if snapshot.Release(); err != nil {
+	snapshot.Release()
+	if err != nil {
 		return err
 	}
 	return db.mergeEach(ctx, plans)
@@ -120,7 +121,8 @@ func (r *run) deadShare(sift Sifter, bySize bool) (float64, error) {
 		if err == nil {
 			left := sampleEntries
 			err = eachEntry(block, func(key, value []byte) error {
-				if left--; left < 0 {
+				left--
+				if left < 0 {
 					return errEnough
 				}
 				size := 1.0

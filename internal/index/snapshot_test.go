@@ -44,7 +44,8 @@ func TestAColumnHasNoLastOffset(t *testing.T) {
 		must(t, db.Close())
 		db = openTest(t, fs)
 		got := make([]byte, i+400)
-		if must(t, db.Column("rows").ReadAt(got, start)); !bytes.Equal(got, want[:len(got)]) {
+		must(t, db.Column("rows").ReadAt(got, start))
+		if !bytes.Equal(got, want[:len(got)]) {
 			t.Fatalf("the first %d bytes differ", len(got))
 		}
 	}

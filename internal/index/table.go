@@ -33,7 +33,8 @@ func (t *Table) settled() *settledTable {
 // Put copies an entry into the table. The last write to a key wins. It panics if
 // the key is longer than MaxKey.
 func (t *Table) Put(key, value []byte) {
-	if t.reserve(key, value); t.spec.Lookups {
+	t.reserve(key, value)
+	if t.spec.Lookups {
 		t.active.putHashed(key, value, tagOf(hashKey(key)), t.published)
 	} else {
 		t.active.put(key, value, 0)

@@ -41,7 +41,8 @@ func TestWarmReadsItsShare(t *testing.T) {
 	db := open()
 	for i := range uint64(30_000) {
 		db.Table("t").Put(binary.BigEndian.AppendUint64(nil, i), make([]byte, 30))
-		if db.Column("c").Append(make([]byte, 50)); i%10_000 == 9_999 {
+		db.Column("c").Append(make([]byte, 50))
+		if i%10_000 == 9_999 {
 			if err := db.Freeze(nil)(); err != nil {
 				t.Fatal(err)
 			}

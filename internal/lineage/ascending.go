@@ -56,10 +56,12 @@ func insertAscending(dst, list []byte, numbers []uint32) (_ []byte, added int, e
 			} else if read+gap > n {
 				break
 			}
-			if read, at = read+gap, at+size; from == 0 {
+			read, at = read+gap, at+size
+			if from == 0 {
 				dst, from = binary.AppendUvarint(dst, read-written), at
 			}
-			if written = read; i == len(numbers) {
+			written = read
+			if i == len(numbers) {
 				at = len(list)
 			}
 		}

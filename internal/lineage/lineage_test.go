@@ -67,7 +67,8 @@ func build(t testing.TB, shape string, size int) *dag {
 	var of []Summary
 	for n := range size {
 		parents, summary := shapes[shape](rng, n), Root(uint64(n), signerOf(n))
-		if of = of[:0]; len(parents) > 0 {
+		of = of[:0]
+		if len(parents) > 0 {
 			for _, p := range parents {
 				of = append(of, d.summaries[p])
 			}
@@ -90,7 +91,8 @@ func (d *dag) walk(n int) (roots map[uint64]bool, signers map[uint32]bool) {
 		if seen[n] {
 			continue
 		}
-		if seen[n], stack = true, append(stack, d.parents[n]...); len(d.parents[n]) == 0 {
+		seen[n], stack = true, append(stack, d.parents[n]...)
+		if len(d.parents[n]) == 0 {
 			roots[uint64(n)], signers[signerOf(n)] = true, true
 		}
 	}
@@ -115,7 +117,8 @@ func TestSummariesEqualAPlainWalk(t *testing.T) {
 			rootsB, _ := d.walk(b)
 			want := Comparison{OnlyA: len(rootsA)}
 			for root := range rootsB {
-				if want.OnlyB++; rootsA[root] {
+				want.OnlyB++
+				if rootsA[root] {
 					want = Comparison{Shared: want.Shared + 1, OnlyA: want.OnlyA - 1, OnlyB: want.OnlyB - 1}
 				}
 			}

@@ -98,7 +98,8 @@ func (g *Graph) Union(sets ...Origins) (Origins, error) {
 	var largest Origins
 	total := 0
 	for _, set := range sets {
-		if total += int(set.Size); set.Size > largest.Size {
+		total += int(set.Size)
+		if set.Size > largest.Size {
 			largest = set
 		}
 	}

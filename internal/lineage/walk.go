@@ -33,7 +33,8 @@ func (w *Walk) LeadsTo(g *Graph, anchor Anchor) (found bool, err error) {
 	opened := 0
 	err = w.descend(g, anchor, map[Anchor]struct{}{}, func(a Anchor) (open, more bool) {
 		// A record lists only lower ones.
-		if found = a == w.last; a > w.last && !isInline(uint64(a)) {
+		found = a == w.last
+		if a > w.last && !isInline(uint64(a)) {
 			open, opened = true, opened+1
 		}
 		return open, !found && opened <= mostOpened
@@ -100,7 +101,8 @@ func Fold[T any](g *Graph, anchor Anchor, known map[Anchor]T, root func(seq uint
 			if record, err = g.read(uint64(a), &buffer); err == nil {
 				err = eachAscending(record, func(parent uint64) { parents = append(parents, Anchor(parent)) })
 			}
-			if stack = append(stack, frame{anchor: a, rest: parents}); err == nil {
+			stack = append(stack, frame{anchor: a, rest: parents})
+			if err == nil {
 				continue
 			}
 		}

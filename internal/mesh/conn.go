@@ -113,7 +113,8 @@ func (m *Mesh) acceptPeers() {
 		}
 		m.running.Go(func() {
 			c := m.admit(m.sockets.wrap(tcp))
-			if <-handshakes; c != nil {
+			<-handshakes
+			if c != nil {
 				m.read(c)
 			}
 		})

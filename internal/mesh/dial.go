@@ -103,7 +103,8 @@ func (d *dialer) lookUp(host string) {
 	defer cancel()
 	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	d.note(host, func(l *lookup) {
-		if l.running, l.err = false, err; err == nil {
+		l.running, l.err = false, err
+		if err == nil {
 			l.addresses, l.staleAt = addresses, time.Now().Add(lookupLasts)
 		}
 		close(l.done)

@@ -63,7 +63,8 @@ func TestADrainedNodeHoldsForNoOtherUntilItIsKept(t *testing.T) {
 			names = append(names, holder.key.Name())
 		}
 		got, err := n.drainWithin(30 * time.Second)
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(names))) || (err == nil) != (len(names) > 0) {
+		slices.Sort(got)
+		if !slices.Equal(got, slices.Sorted(slices.Values(names))) || (err == nil) != (len(names) > 0) {
 			t.Errorf("%s drained to %v, want %v: %v", n.key.Name(), got, names, err)
 		}
 	}

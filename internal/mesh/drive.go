@@ -141,7 +141,8 @@ func (m *Mesh) work(job *links.Job) {
 	for job != nil {
 		job.Run()
 		m.input(func(now time.Duration) { m.machine.Finish(now, job) })
-		if job = nil; m.idle.Add(1) <= mostIdle {
+		job = nil
+		if m.idle.Add(1) <= mostIdle {
 			job = <-m.jobs
 		}
 		m.idle.Add(-1)
@@ -161,7 +162,8 @@ func (m *Mesh) flush(todo *chores) {
 	awaited := false
 	m.mu.Lock()
 	for _, w := range written {
-		if w.conn.writing = false; len(w.conn.queued) == 0 {
+		w.conn.writing = false
+		if len(w.conn.queued) == 0 {
 			awaited = m.machine.Sent(w.conn.id) || awaited
 		}
 		w.conn.takeQueued(todo)

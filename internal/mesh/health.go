@@ -36,7 +36,8 @@ func (m *Mesh) congested() bool {
 	peers, held := 0, 0
 	for _, id := range m.machine.Witnesses() {
 		if c := m.conns[id]; c != nil {
-			if peers++; isHeldUp(c.socket.TCPConn) {
+			peers++
+			if isHeldUp(c.socket.TCPConn) {
 				held++
 			}
 		}

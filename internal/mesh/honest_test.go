@@ -36,7 +36,8 @@ func TestRecordsAmongSecondCopiesShunNobody(t *testing.T) {
 			_, err = n.registry.Add(l.AddAgent(fmt.Sprint("late", round, "-", asker), n.key.Name()).Record())
 			l.must(err)
 		}
-		if asking.Wait(); l.shunned.Load() != nil {
+		asking.Wait()
+		if l.shunned.Load() != nil {
 			t.Fatalf("in round %d: %s", round, *l.shunned.Load())
 		}
 	}

@@ -52,7 +52,8 @@ func (h *history) at(minute int) time.Time { return h.began.Add(time.Duration(mi
 func (h *history) draw(minute int) entry {
 	e := entry{by: h.agents[h.rng.IntN(len(h.agents))]}
 	e.Claim = claim.Claim{Kind: claim.Observe, Verdict: "crashes"}
-	if h.subjects++; h.rng.IntN(2) == 0 {
+	h.subjects++
+	if h.rng.IntN(2) == 0 {
 		e.Subject = fmt.Sprint(h.rng.IntN(h.subjects))
 	} else {
 		e.Subject = fmt.Sprint(h.subjects)
@@ -86,7 +87,8 @@ func (h *history) grow(n, from, to int) {
 		var block claim.Block
 		block, e.id = h.seal(e.Claim, e.by)
 		results, err := h.behind.store.Ingest([]claim.Block{block}, store.IngestOptions{})
-		if h.must(err); results[0].Status != store.Accepted {
+		h.must(err)
+		if results[0].Status != store.Accepted {
 			continue
 		}
 		h.claims = append(h.claims, e)
@@ -107,7 +109,8 @@ func (h *history) goOnApart(unseen int) (counts map[claim.FindingID]int, lasting
 				f, _, err := h.behind.store.Finding(held.Finding)
 				h.must(err)
 				pinned := h.policy.KeepCount > 0 && f.Count >= int(h.policy.KeepCount)
-				if counts[held.Finding] = f.Count; pinned || e.Kind == claim.Retract || e.id.Clock() >= uint64(h.at(500).UnixMicro()) {
+				counts[held.Finding] = f.Count
+				if pinned || e.Kind == claim.Retract || e.id.Clock() >= uint64(h.at(500).UnixMicro()) {
 					lasting = append(lasting, e.id)
 				}
 			}

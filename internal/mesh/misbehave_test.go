@@ -290,7 +290,8 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 				}
 			}
 			supply(r)
-			if r.awaitHangUp(); n.mesh.Status().Ready {
+			r.awaitHangUp()
+			if n.mesh.Status().Ready {
 				t.Fatal("ready without what the peer listed")
 			}
 			l.nodes[1].restart(false)
@@ -379,7 +380,8 @@ func (l *lab) costliestRequest(ids []claim.ID) (costliest []byte, answerBytes in
 		answer, err := source.Tree().Answer(request)
 		l.must(err)
 		_, err = pull.Receive(empty.Tree(), answer)
-		if l.must(err); len(answer) > answerBytes {
+		l.must(err)
+		if len(answer) > answerBytes {
 			costliest, answerBytes = request, len(answer)
 		}
 	}

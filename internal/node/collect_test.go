@@ -37,8 +37,11 @@ func TestAReleasedStoreIsCollected(t *testing.T) {
 			is, err := api.Claim(r.Context(), was.ID)
 			if client.StatusCode(err) == http.StatusGone && !strings.Contains(root.Source+root.Parents[0], was.ID) {
 				gone++
-			} else if r.must(err); *is.Count != *was.Count {
-				r.Errorf("%s counts %d, and counted %d", was.ID, *is.Count, *was.Count)
+			} else {
+				r.must(err)
+				if *is.Count != *was.Count {
+					r.Errorf("%s counts %d, and counted %d", was.ID, *is.Count, *was.Count)
+				}
 			}
 		}
 		if gone == 0 || status.Horizon == nil {

@@ -97,7 +97,8 @@ func settingsIn(dir string) string {
 
 // settleSettings leaves the folder with one file of settings, the one that was read. If it fails, the next start reads the same one.
 func (f *folder) settleSettings(read string) {
-	if first := filepath.Join(f.dir, FirstSettingsFile); read == FirstSettingsFile {
+	first := filepath.Join(f.dir, FirstSettingsFile)
+	if read == FirstSettingsFile {
 		_ = os.Rename(first, filepath.Join(f.dir, SettingsFile))
 	} else {
 		_ = os.Remove(first)

@@ -33,7 +33,8 @@ func filled(t *testing.T) (dir string) {
 func contents(t *testing.T, dir string) map[string][]byte {
 	all := map[string][]byte{}
 	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if all[path] = nil; err == nil && !entry.IsDir() {
+		all[path] = nil
+		if err == nil && !entry.IsDir() {
 			all[path], err = os.ReadFile(path)
 		}
 		return err

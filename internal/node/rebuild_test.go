@@ -19,7 +19,8 @@ import (
 func TestANodeSignsNothingWhileItRebuilds(t *testing.T) {
 	lab, fsys, ctx := newLab(t, 2), disktest.New(), t.Context()
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

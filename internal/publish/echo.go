@@ -39,7 +39,8 @@ func (s *sealer) isOwnID(e claim.Evidence, c *claim.Claim, asSpelt bool) (bool, 
 		if found == nil || hash != "" && hash != found[2] {
 			return false, nil
 		}
-		if hash = found[2]; found[1] != "" {
+		hash = found[2]
+		if found[1] != "" {
 			return true, nil
 		}
 	}

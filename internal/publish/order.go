@@ -59,7 +59,8 @@ func (u *underway) leave(names []claim.ID) {
 func (s *sealer) order(p *Outcome, r *Draft) error {
 	a := s.underway.enter(p.ID)
 	s.entered = append(s.entered, p.ID)
-	if a.decided.Do(func() { a.after, a.err = s.afterOf(p, r) }); a.after == 0 || a.err != nil {
+	a.decided.Do(func() { a.after, a.err = s.afterOf(p, r) })
+	if a.after == 0 || a.err != nil {
 		return a.err
 	}
 	c, _, err := claim.Decode(p.block.Payload)

@@ -20,7 +20,8 @@ import (
 type fullPeer struct{ room chan struct{} }
 
 func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
-	if meanwhile(); len(accepted) < len(ids) {
+	meanwhile()
+	if len(accepted) < len(ids) {
 		<-m.room
 	}
 	return slices.Repeat([]bool{true}, len(ids))
@@ -78,7 +79,8 @@ func TestAPendingClaimWithNoSecondCopyHoldsUpNoOther(t *testing.T) {
 	}
 	makeRoom := sync.OnceFunc(func() { close(peer.room) })
 	stuck := time.AfterFunc(20*time.Second, makeRoom)
-	if sound.Wait(); !stuck.Stop() {
+	sound.Wait()
+	if !stuck.Stop() {
 		t.Error("accepted claims waited for the second copy of a pending one")
 	}
 	makeRoom()
@@ -93,7 +95,8 @@ type latePeer struct {
 }
 
 func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
-	if meanwhile(); m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {
+	meanwhile()
+	if m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {
 		m.answer()
 	}
 	<-m.Done()
@@ -115,7 +118,8 @@ func TestAPendingClaimWaitsBesideItsGroup(t *testing.T) {
 		})
 		all.Go(func() { publish(claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint("s", i), Verdict: "v"}) })
 	}
-	if all.Wait(); ctx.Err() != context.Canceled {
+	all.Wait()
+	if ctx.Err() != context.Canceled {
 		t.Error("pending claims were not sent until the accepted ones had their answer")
 	}
 }

@@ -246,7 +246,8 @@ func (p *Publisher) flush(ctx context.Context, taken []*Outcome, asked func()) (
 	}
 	ids, accepted := make([]claim.ID, len(taken)), make([]claim.Block, 0, len(taken))
 	for i, o := range taken {
-		if ids[i] = o.ID; !o.Pending {
+		ids[i] = o.ID
+		if !o.Pending {
 			accepted = append(accepted, o.block)
 		}
 		o.block = claim.Block{} // a batch's reply may take long

@@ -91,7 +91,8 @@ func (s *sealer) retime(r *Draft) error {
 	for _, at := range times {
 		var p Outcome
 		attempt := *r
-		if attempt.At = at; s.sign(&p, &attempt) != nil {
+		attempt.At = at
+		if s.sign(&p, &attempt) != nil {
 			continue
 		}
 		made, err := s.wasMade(&p, &attempt)

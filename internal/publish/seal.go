@@ -82,7 +82,8 @@ func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 // seal adds an outcome with a block, or with the error for which the draft is refused.
 func (s *sealer) seal(r Draft) error {
 	p := &Outcome{Err: r.Err, single: s.earlier == nil}
-	if s.all = append(s.all, p); p.Err == nil {
+	s.all = append(s.all, p)
+	if p.Err == nil {
 		p.Err = s.sealInto(p, &r)
 	}
 	if s.postpone(p, &r) {
@@ -98,7 +99,8 @@ func (s *sealer) seal(r Draft) error {
 		p.block = claim.Block{} // nothing pays for it
 		return p.Err
 	}
-	if s.bytes += p.block.Size(); s.earlier != nil {
+	s.bytes += p.block.Size()
+	if s.earlier != nil {
 		s.earlier[p.ID] = p
 		s.noteStatement(p)
 		s.noteSide(p, &r)

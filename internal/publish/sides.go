@@ -28,7 +28,8 @@ type sealed struct {
 
 // noteSide remembers an item of a batch that has a side.
 func (s *sealer) noteSide(p *Outcome, r *Draft) {
-	if own := (side{p.finding, p.kind == claim.Retract}); r.hasSide(p) {
+	own := (side{p.finding, p.kind == claim.Retract})
+	if r.hasSide(p) {
 		s.sides[own] = append(s.sides[own], sealed{p.ID.Clock(), r.OwnTime(), own.retractions && r.older, p.unfounded})
 	}
 }

@@ -129,7 +129,8 @@ func TestARetractionOfAnUnknownParentKeepsItsPlace(t *testing.T) {
 					d.finalized()
 				}
 				parent, arrive := d.elsewhere(c.parentAt, sighting)
-				if drafts := c.drafts(parent); batch {
+				drafts := c.drafts(parent)
+				if batch {
 					d.say(drafts...)
 				} else {
 					d.say(drafts[0])

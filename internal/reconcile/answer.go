@@ -80,7 +80,8 @@ func (a *answerer) compare(theirs uint64) error {
 		return err
 	}
 	differs := a.salt.print(all.hash[:]) != theirs
-	if a.out = appendFlag(a.out, differs); differs {
+	a.out = appendFlag(a.out, differs)
+	if differs {
 		return a.split(span{})
 	}
 	return nil
@@ -94,7 +95,8 @@ func (a *answerer) split(s span) error {
 	}
 	a.out = s.appendTo(a.out)
 	for i := range n {
-		if a.out = binary.AppendUvarint(a.out, n[i].count); n[i].count > 0 {
+		a.out = binary.AppendUvarint(a.out, n[i].count)
+		if n[i].count > 0 {
 			a.out = binary.BigEndian.AppendUint64(a.out, a.salt.print(n[i].hash[:]))
 		}
 	}

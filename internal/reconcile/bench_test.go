@@ -73,7 +73,8 @@ func BenchmarkRefresh(b *testing.B) {
 					if backdated {
 						clock = epoch + rng.Uint64N(last-epoch)
 					}
-					if m.Insert(idAt(rng, clock)); i%batch == 0 {
+					m.Insert(idAt(rng, clock))
+					if i%batch == 0 {
 						check(b, m.Tree().Refresh())
 					}
 				}

@@ -47,7 +47,8 @@ func (m *Memory) Insert(id claim.ID) bool {
 		m.chunks = append(m.chunks, nil)
 	}
 	chunk := slices.Insert(m.chunks[c], i, id)
-	if m.chunks[c] = chunk; len(chunk) > maxChunk {
+	m.chunks[c] = chunk
+	if len(chunk) > maxChunk {
 		m.chunks = slices.Replace(m.chunks, c, c+1, slices.Clone(chunk[:maxChunk/2]), slices.Clone(chunk[maxChunk/2:]))
 	}
 	m.size++

@@ -71,7 +71,8 @@ func (n *node) summary() summary {
 func (n *node) encode() []byte {
 	b := append(make([]byte, 0, 1+fanOut*(4+sha256.Size)), nodeFormat)
 	for i := range n {
-		if b = binary.AppendUvarint(b, n[i].count); n[i].count > 0 {
+		b = binary.AppendUvarint(b, n[i].count)
+		if n[i].count > 0 {
 			b = append(b, n[i].hash[:]...)
 		}
 	}

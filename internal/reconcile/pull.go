@@ -69,7 +69,8 @@ func (p *Pull) Done() bool { return len(p.tasks) == 0 }
 // Left returns how many ids, at least, have yet to be returned, by the peer's own counts.
 func (p *Pull) Left() (ids int) {
 	for _, t := range p.tasks {
-		if ids += len(t.missing); t.op != 0 && t.theirs > t.ours {
+		ids += len(t.missing)
+		if t.op != 0 && t.theirs > t.ours {
 			ids += int(min(t.theirs-t.ours, maxWork))
 		}
 	}
@@ -109,7 +110,8 @@ func (p *Pull) choose() (most int) {
 	p.asked, most = p.asked[:0], cmp.Or(p.Pace, maxWork)
 	ahead, waiting, work, listed := 0, 0, 0, 0
 	for _, task := range p.tasks {
-		if ahead++; ahead > maxAhead || work >= min(maxWork, workPerPace*most) {
+		ahead++
+		if ahead > maxAhead || work >= min(maxWork, workPerPace*most) {
 			break
 		}
 		waiting += len(task.missing)
@@ -119,7 +121,8 @@ func (p *Pull) choose() (most int) {
 			if len(p.asked) > 0 && (work >= maxListWork || waiting >= maxWaiting || listed >= most || whole && listed >= p.credit) {
 				continue
 			}
-			if listed += int(min(task.theirs, maxWork)); whole {
+			listed += int(min(task.theirs, maxWork))
+			if whole {
 				task.op, task.whole = opList, true
 			}
 		case task.op == opCompare || task.op == opSplit:

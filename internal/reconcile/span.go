@@ -86,7 +86,8 @@ func sharedNibbles(a, b claim.ID) int {
 // successor returns the next id, and false if there is none.
 func successor(id claim.ID) (claim.ID, bool) {
 	for i := len(id) - 1; i >= 0; i-- {
-		if id[i]++; id[i] != 0 {
+		id[i]++
+		if id[i] != 0 {
 			return id, true
 		}
 	}

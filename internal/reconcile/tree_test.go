@@ -33,7 +33,8 @@ func plainDigest(ids []claim.ID, depth int) [32]byte {
 		if len(child) == len(ids) {
 			return hash
 		}
-		if b = binary.AppendUvarint(b, uint64(len(child))); len(child) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(child)))
+		if len(child) > 0 {
 			b = append(b, hash[:]...)
 		}
 	}
@@ -55,7 +56,8 @@ func TestDigestFollowsFromTheSetAlone(t *testing.T) {
 		ids, rng := drawIDs(t)
 		m := NewMemory()
 		for _, id := range ids {
-			if m.Insert(id); rng.IntN(300) == 0 {
+			m.Insert(id)
+			if rng.IntN(300) == 0 {
 				check(t, m.Tree().Refresh())
 			}
 		}
@@ -76,7 +78,8 @@ type meteredSource struct {
 }
 
 func (s *meteredSource) read() error {
-	if s.reads++; s.reads == s.failAt {
+	s.reads++
+	if s.reads == s.failAt {
 		return errDisk
 	}
 	return nil
@@ -104,7 +107,8 @@ func TestRefreshSurvivesErrorsMidway(t *testing.T) {
 		tree := NewTree(source)
 		for i, id := range ids {
 			source.Insert(id)
-			if tree.Add(id); rng.IntN(200) > 0 {
+			tree.Add(id)
+			if rng.IntN(200) > 0 {
 				continue
 			}
 			source.reads, source.failAt = 0, 1+rng.IntN(2*i+1)

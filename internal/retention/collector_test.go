@@ -93,7 +93,8 @@ func TestOnlyANodeThatIsBehindStaysWideWhileItMarks(t *testing.T) {
 		}
 		before := calls.Load()
 		_, err = NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler)).Do(t.Context(), Task{Verb: Mark, Cut: Cut{Policy: 1, Horizon: second}, Strict: behind}, Needed{})
-		if widened[behind] = calls.Load() - before; errors.Join(err, s.Close()) != nil {
+		widened[behind] = calls.Load() - before
+		if errors.Join(err, s.Close()) != nil {
 			t.Fatal(err)
 		}
 	}

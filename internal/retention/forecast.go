@@ -42,7 +42,8 @@ type Holder struct {
 func (c *Collector) Forecast(ctx context.Context, policy identity.Retention, now uint64) (f Forecast, err error) {
 	present, presentHorizon := c.policy(), uint64(0)
 	err = c.withCounter(func(count Counter) {
-		if f.Horizon = horizonOf(policy, now, 0, count); present.Expires() {
+		f.Horizon = horizonOf(policy, now, 0, count)
+		if present.Expires() {
 			presentHorizon = horizonOf(present.Retention, now, c.Horizon(), count)
 		}
 	})
@@ -61,7 +62,8 @@ func (c *Collector) Forecast(ctx context.Context, policy identity.Retention, now
 		newly, held := m.Doomed.Clone(), v.Ledger.Held()
 		newly.Subtract(goesNow.Doomed)
 		f.Claims, f.KeptNow, f.NewlyDropped = m.Doomed.Len(), held-goesNow.Doomed.Len(), newly.Len()
-		if f.Kept, f.KeptOld = held-f.Claims, old.Len()-f.Claims; old.Len() == 0 {
+		f.Kept, f.KeptOld = held-f.Claims, old.Len()-f.Claims
+		if old.Len() == 0 {
 			f.Horizon = 0
 			return nil
 		}
@@ -86,7 +88,8 @@ func (c *Collector) measureGrowth(ctx context.Context, v survey, doomed *seqset.
 	err := v.scan(ctx, from, f.Horizon, func(id []byte, seq uint64) {
 		var first claim.ID
 		copy(first[:], id)
-		if since = min(since, first.Clock()); !doomed.Contains(seq) {
+		since = min(since, first.Clock())
+		if !doomed.Contains(seq) {
 			stay.Add(seq)
 		}
 	})

@@ -363,7 +363,8 @@ func (m *Machine) Done(now time.Duration, proposed Cut, err error) {
 	case Retreat:
 		m.told, m.marked, m.waitingFor, m.synced = Told{}, Cut{}, Cut{}, Cut{}
 	case Mark, Tend, Forget, Drop:
-		if m.marked = (Cut{}); err == nil && task.Verb == Drop {
+		m.marked = (Cut{})
+		if err == nil && task.Verb == Drop {
 			m.told.Cut, m.told.Front, m.told.Next = task.Cut, later(m.told.Front, task.Cut), later(m.told.Next, task.Cut)
 			m.unsettled = true
 		} else if err == nil && task.Verb != Forget {

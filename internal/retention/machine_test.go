@@ -54,7 +54,8 @@ func TestAClockThatLeapsIsBelievedOnlyAfterAGrace(t *testing.T) {
 	wantAge(t, "once it is put right", n.run(5*time.Second), time.Hour, time.Hour+5*time.Second)
 	n.ahead = 24 * time.Hour
 	wantAge(t, "after the grace", n.run(2*testGrace), -24*time.Hour, 0)
-	if n.ahead = 0; n.run(300*time.Millisecond) != n.facts.Now {
+	n.ahead = 0
+	if n.run(300*time.Millisecond) != n.facts.Now {
 		t.Errorf("a clock that is put right leaves the cut %+v", n.Told().Cut)
 	}
 }
@@ -63,7 +64,8 @@ func TestAClockThatNoneCanOutvoteIsDoubtedAfterAStart(t *testing.T) {
 	cut := Cut{Policy: 90_000 * second, Horizon: 80_000 * second}
 	for hosts, moves := range map[int]bool{1: false, 2: false, 3: true} {
 		n := newLoneNode(hosts, cut)
-		if n.run(testGrace - time.Second); (n.Told().Cut != cut) != moves {
+		n.run(testGrace - time.Second)
+		if (n.Told().Cut != cut) != moves {
 			t.Errorf("with %d hosts the cut is %+v", hosts, n.Told().Cut)
 		}
 	}
@@ -87,10 +89,12 @@ func TestACutThatNoNodeIsAtNeedsNoGrace(t *testing.T) {
 	was := n.Told()
 	n.Hear(&n.facts, Told{Cut: was.Next, Front: was.Next, Next: was.Next})
 	n.facts.AllMarked = func(time.Duration) bool { return true }
-	if n.run(Fresh); n.Told().Cut != was.Cut {
+	n.run(Fresh)
+	if n.Told().Cut != was.Cut {
 		t.Error("it has dropped before pulling from the peer that is at the cut")
 	}
-	if n.run(2 * Fresh); n.Told().Cut == was.Cut {
+	n.run(2 * Fresh)
+	if n.Told().Cut == was.Cut {
 		t.Error("it still waits for that peer")
 	}
 }
@@ -125,7 +129,8 @@ func TestAMarkingIsSlowOnlyForAGrace(t *testing.T) {
 		t.Fatalf("the task is %+v", task)
 	}
 	for _, want := range []bool{false, true} {
-		if n.facts.Now += testGrace * 2 / 3; n.Urgent(&n.facts) != want {
+		n.facts.Now += testGrace * 2 / 3
+		if n.Urgent(&n.facts) != want {
 			t.Errorf("after %v, urgent is %v", n.facts.Now-n.taskAt, !want)
 		}
 	}
@@ -193,7 +198,8 @@ func TestNowSkipsTheGraceOfItsOwnPolicyAlone(t *testing.T) {
 		n.wantDrop(t, "at once", p, time.Second, true)
 		n.run(testGrace)
 		was := n.Told().Cut
-		if n.run(testGrace / 2); n.Told().Cut != was {
+		n.run(testGrace / 2)
+		if n.Told().Cut != was {
 			t.Error("a later cut has not waited for the node that is down")
 		}
 		p = n.sign(func(*identity.Policy) {})
@@ -215,7 +221,8 @@ func TestTheLatestPolicysGraceIsTheOneThatCounts(t *testing.T) {
 	n.sign(func(*identity.Policy) {})
 	n.run(time.Second)
 	longer := n.sign(func(p *identity.Policy) { p.Grace = 24 * time.Hour })
-	if n.run(2 * testGrace); n.Told().Cut != (Cut{}) {
+	n.run(2 * testGrace)
+	if n.Told().Cut != (Cut{}) {
 		t.Errorf("after a grace of %v was signed, it is at %+v", longer.Grace, n.Told().Cut)
 	}
 	shorter := n.sign(func(p *identity.Policy) { p.Grace = 5 * time.Second })
@@ -228,19 +235,22 @@ func TestACutThatIsMadeWithinTheGraceIsFollowedOnlyAfterIt(t *testing.T) {
 		n := newLoneNode(3, Cut{})
 		p := n.sign(func(*identity.Policy) {})
 		cut := Cut{Policy: p.Issued, Horizon: 95_000 * second}
-		if n.run(time.Second); grace != p.Grace {
+		n.run(time.Second)
+		if grace != p.Grace {
 			n.sign(func(p *identity.Policy) { p.Grace = grace })
 		}
 		follows := func() bool {
 			n.Hear(&n.facts, Told{Cut: cut, Front: cut, Next: cut})
 			return n.Told().Front == cut
 		}
-		if n.run(grace - 2*time.Second); follows() || n.Sealed(&n.facts) != 0 {
+		n.run(grace - 2*time.Second)
+		if follows() || n.Sealed(&n.facts) != 0 {
 			t.Errorf("within a grace of %v, it tells %+v and has sealed %d", grace, n.Told(), n.Sealed(&n.facts))
 		}
 		n.facts.Now += 3 * time.Second
 		n.facts.Clock = uint64(n.facts.Now.Microseconds())
-		if n.Machine = NewMachine(n.facts.Now, Cut{}); !follows() {
+		n.Machine = NewMachine(n.facts.Now, Cut{})
+		if !follows() {
 			t.Errorf("after a grace of %v and a restart, it does not follow", grace)
 		}
 	}

@@ -55,11 +55,13 @@ type pending struct {
 
 func (c *Collector) mark(ctx context.Context, task Task) error {
 	p, began := &pending{cut: task.Cut, strict: task.Strict}, time.Now()
-	if c.pending.Store(p); task.Strict {
+	c.pending.Store(p)
+	if task.Strict {
 		ctx = widening{ctx, c.store}
 	}
 	err := c.survey(func(v survey) error {
-		if p.edition = v.State.Edition; v.State.Unknown > 0 {
+		p.edition = v.State.Edition
+		if v.State.Unknown > 0 {
 			return errRecordsMissing
 		}
 		old, err := v.before(ctx, task.Cut.Horizon)
@@ -117,7 +119,8 @@ func (p *pending) spare(ctx context.Context, v survey, awaited []uint64) (err er
 	for i := 0; i < len(p.needed) && err == nil; i++ {
 		err = p.marking.Keep(v, p.needed[i])
 	}
-	if p.needed = nil; err != nil {
+	p.needed = nil
+	if err != nil {
 		return err
 	}
 	return p.marking.Follow(ctx, v)

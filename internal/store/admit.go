@@ -21,7 +21,8 @@ func (w *writer) admit(in *intake) error {
 	for more, yield := w.prepare(p, in), false; more; p, next = next, p {
 		p.err = cmp.Or(p.err, w.health.err())
 		goOn := p.err == nil && !yield && w.waiting.Load() == 0
-		if more = false; goOn && worthForking(p, in) {
+		more = false
+		if goOn && worthForking(p, in) {
 			w.db.Hold()
 			w.tally.Look()
 			second.start(func() { w.number(p); more = w.prepare(next, in) })
@@ -68,7 +69,8 @@ func (w *writer) prepare(p *plan, in *intake) bool {
 			break
 		}
 	}
-	if p.err = cmp.Or(p.err, b.err); b.from == stored {
+	p.err = cmp.Or(p.err, b.err)
+	if b.from == stored {
 		p.sources = p.sources[:0] // not known, so there are no runs
 	} else if p.err == nil {
 		p.err = w.append(p)
@@ -76,7 +78,8 @@ func (w *writer) prepare(p *plan, in *intake) bool {
 	if p.err = w.health.judgeWrite(p.err); p.err != nil && b.from == stored {
 		_ = w.health.fail(p.err) // no later record could be indexed in its place
 	}
-	if b.err = p.err; p.batch != nil {
+	b.err = p.err
+	if p.batch != nil {
 		b.inPlans++
 	}
 	return p.batch != nil

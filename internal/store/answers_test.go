@@ -196,7 +196,8 @@ func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
 		w.equal("evidence is shared by several", len(shared.Origins) > 1, true)
 		w.equal("what is withheld has no text", shared.URI == "" && shared.SHA256 == nil, shared.Withheld)
 		for _, origin := range shared.Origins {
-			if warned[origin] = true; !shared.Withheld {
+			warned[origin] = true
+			if !shared.Withheld {
 				sharers[fmt.Sprintf("%s %s %x", origin, shared.URI, shared.SHA256)] = true
 			}
 		}
@@ -384,7 +385,8 @@ func (w *world) checkList(s *Store, q ClaimQuery, claims []*made) {
 		for _, r := range page {
 			got = append(got, r.ID)
 		}
-		if q.After = next; next == "" {
+		q.After = next
+		if next == "" {
 			break
 		}
 	}

@@ -37,7 +37,8 @@ func stoodAt(t *testing.T, s *Store, threshold Threshold, at time.Time) map[clai
 		for _, f := range page {
 			stood[f.ID] = numbersOf(f.Finding)
 		}
-		if query.After = next; next == "" {
+		query.After = next
+		if next == "" {
 			return stood
 		}
 	}

@@ -121,7 +121,8 @@ func (b *batch) finish() {
 	for i := range b.pieces {
 		b.recycle(i)
 	}
-	if b.pieces, b.putOff, b.planned = nil, nil, 0; b.done != nil {
+	b.pieces, b.putOff, b.planned = nil, nil, 0
+	if b.done != nil {
 		close(b.done)
 	}
 }
@@ -141,7 +142,8 @@ func (in *intake) current() *batch {
 		if in.batch.inPlans == 0 {
 			in.batch.finish()
 		}
-		if in.batch = nil; in.following != nil {
+		in.batch = nil
+		if in.following != nil {
 			in.batch = in.following()
 		}
 	}

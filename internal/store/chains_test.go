@@ -29,7 +29,8 @@ func TestLinksInFindingsOfTheirOwnShareOneWalk(t *testing.T) {
 	standing := func() (n int) {
 		for i := range chain {
 			r, err := s.Claim(chain[i*7%links].id)
-			if must(t, err); r.Stands {
+			must(t, err)
+			if r.Stands {
 				n++
 			}
 		}
@@ -52,7 +53,8 @@ func TestLongChainsCountAsThePlainWalkDoes(t *testing.T) {
 			for range 70 {
 				root := w.saw(1, fmt.Sprint(w.rng.IntN(findings)), "")
 				c := claim.Claim{Kind: claim.Derive, Subject: fmt.Sprint("link-", len(chain)), Verdict: "holds"}
-				if chain = append(chain, w.make(w.enrolments[1], c, root, chain[len(chain)-1])); w.rng.IntN(110) < findings {
+				chain = append(chain, w.make(w.enrolments[1], c, root, chain[len(chain)-1]))
+				if w.rng.IntN(110) < findings {
 					w.retract(1, root)
 				}
 			}

@@ -138,7 +138,8 @@ func (k *checker) frequentFor(p *piece) *sig.Frequent {
 func (k *checker) widens() bool { return k.signers.AgentCount() <= fewKeys && k.keys.areFew() }
 
 func (k *checker) decode(p *piece) {
-	if p.decode(k.prepare); p.from != stored {
+	p.decode(k.prepare)
+	if p.from != stored {
 		k.findKeys(p)
 	}
 }

@@ -106,7 +106,8 @@ func (c *checkpoints) due(times float64) bool {
 	} else if c.cold() {
 		memory = coldCheckpointBytes
 	}
-	if memory *= c.jitter; c.bytes != 0 {
+	memory *= c.jitter
+	if c.bytes != 0 {
 		memory = float64(c.bytes)
 	}
 	memory = max(times*memory, min(memory, liveCheckpointBytes))
@@ -166,7 +167,8 @@ func (c *checkpoints) takeLocked() error {
 		c.committed.Store(folded)
 		err = c.logDrop()
 	}
-	if c.failed.Store(err != nil); err != nil && !errors.Is(err, ErrUnwritable) {
+	c.failed.Store(err != nil)
+	if err != nil && !errors.Is(err, ErrUnwritable) {
 		return c.health.fail(err)
 	}
 	return err

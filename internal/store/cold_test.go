@@ -10,11 +10,13 @@ import (
 func TestOnlyPageFaultsMakeLookupsCold(t *testing.T) {
 	var c coldness
 	c.faults.Store(disk.MajorFaults() + 1000)
-	if c.note(time.Second, 256, leastCold); c.cold() {
+	c.note(time.Second, 256, leastCold)
+	if c.cold() {
 		t.Fatal("slow lookups with no page fault count as cold")
 	}
 	c.faults.Add(-1000)
-	if c.note(time.Second, 256, leastCold); !c.cold() {
+	c.note(time.Second, 256, leastCold)
+	if !c.cold() {
 		t.Fatal("slow lookups with page faults count as warm")
 	}
 	for quick := range slowPiece + 1 {

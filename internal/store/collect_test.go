@@ -82,8 +82,11 @@ func (w *world) judgeCollection(s *Store, sweep Sweep) (gone int) {
 		pinned := sweep.Policy.KeepCount > 0 && before.findings[findingOf(m)].Count >= int(sweep.Policy.KeepCount)
 		if has {
 			held[m] = true
-		} else if gone++; m.id.Clock() >= sweep.Horizon || m.Kind == claim.Retract || pinned {
-			w.t.Fatalf("%v is lost, though the policy keeps it", m.id)
+		} else {
+			gone++
+			if m.id.Clock() >= sweep.Horizon || m.Kind == claim.Retract || pinned {
+				w.t.Fatalf("%v is lost, though the policy keeps it", m.id)
+			}
 		}
 	}
 	w.equal("the held claims, with their ancestors", len(withAncestors(maps.Clone(held))), len(held))
@@ -113,7 +116,8 @@ func TestACollectionKeepsWhatThePolicySays(t *testing.T) {
 			ingest(t, fresh, w.claims...)
 			w.equal("the new store's collection", collect(t, fresh, sweep), collect(t, s, sweep))
 			w.equal("what it left", left(t, fresh, sweep), left(t, s, sweep))
-			if gone += w.judgeCollection(s, sweep); w.rng.IntN(3) == 0 {
+			gone += w.judgeCollection(s, sweep)
+			if w.rng.IntN(3) == 0 {
 				w.withdraw()
 				s.SignersChanged()
 			}
@@ -299,7 +303,8 @@ func TestTheIndexStaysNearWhatTheKeptClaimsNeed(t *testing.T) {
 		sweep, claims := sweepTo(w.now(), 2), []*made(nil)
 		for i := range 2000 {
 			subject := fmt.Sprint(len(w.claims), strings.Repeat(" long", 80))
-			if claims = append(claims, w.observe(0, subject)); i%8 == 0 {
+			claims = append(claims, w.observe(0, subject))
+			if i%8 == 0 {
 				claims = append(claims, w.observe(1, subject))
 			}
 		}
@@ -378,7 +383,8 @@ func TestExactMarkingsAgreeWheneverTheyBegin(t *testing.T) {
 				publish(old)
 			}
 			err := Collect(t.Context(), early, sweep)
-			if sweep.Meanwhile = nil; errors.Is(err, ErrStale) {
+			sweep.Meanwhile = nil
+			if errors.Is(err, ErrStale) {
 				err = Collect(t.Context(), early, sweep)
 			}
 			must(t, errors.Join(err, Collect(t.Context(), late, sweep)))

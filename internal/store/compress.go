@@ -22,7 +22,8 @@ func (s *Store) compressLog(ctx context.Context) {
 			_ = s.health.fail(err)
 			return
 		}
-		if rest = compressRest; found {
+		rest = compressRest
+		if found {
 			rest = time.Since(began)
 		}
 	}

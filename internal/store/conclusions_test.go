@@ -238,7 +238,8 @@ func TestCrowdedConclusionsEqualAPlainWalkAfterEachClaim(t *testing.T) {
 				continue
 			}
 			waiting, accepted = slices.Delete(waiting, i, i+1), append(accepted, m)
-			if ingest(t, s, m); w.rng.IntN(50) == 0 {
+			ingest(t, s, m)
+			if w.rng.IntN(50) == 0 {
 				w.withdraw()
 				s.SignersChanged()
 			}
@@ -307,7 +308,8 @@ func TestAWatchOfCrowdedConclusionsTellsEveryChange(t *testing.T) {
 			}
 			read()
 			for range 150 {
-				if ingest(t, s, w.deliberate(1)...); w.rng.IntN([]int{2, 30, 1000}[seed%3]) == 0 {
+				ingest(t, s, w.deliberate(1)...)
+				if w.rng.IntN([]int{2, 30, 1000}[seed%3]) == 0 {
 					read()
 				}
 				for id, f := range w.oracle(w.claims).findings {

@@ -75,7 +75,8 @@ func TestPowerCutsAmongConcurrentWriters(t *testing.T) {
 						return
 					}
 					mu.Lock()
-					if note(acknowledged, batch, results); rng.IntN(25) == 0 {
+					note(acknowledged, batch, results)
+					if rng.IntN(25) == 0 {
 						cuts = append(cuts, cut{fs.Crash(rng), maps.Clone(acknowledged)})
 					}
 					mu.Unlock()

@@ -25,7 +25,8 @@ func cutPowerAt(fs *disktest.FS, operation int, seed uint64) *powerCut {
 		cut.mu.Lock()
 		defer cut.mu.Unlock()
 		if op.Mutates() {
-			if operation--; operation == 0 {
+			operation--
+			if operation == 0 {
 				cut.image = fs.Crash(rand.New(rand.NewPCG(seed, 2)))
 			}
 		}
@@ -73,7 +74,8 @@ func TestNoAcknowledgedClaimIsLostToPowerCuts(t *testing.T) {
 		for left := order; len(left) > 0; {
 			cut := cutPowerAt(fs, 1+w.rng.IntN(pick(w.rng, 8, 120)), w.rng.Uint64())
 			s := w.open(fs)
-			if held := w.survivors(s, acknowledged); w.rng.IntN(4) == 0 {
+			held := w.survivors(s, acknowledged)
+			if w.rng.IntN(4) == 0 {
 				w.check(s, held)
 			}
 			var unsynced []*made
@@ -84,7 +86,8 @@ func TestNoAcknowledgedClaimIsLostToPowerCuts(t *testing.T) {
 				if sent += len(batch); w.rng.IntN(2) == 0 && sent < len(left) {
 					continue
 				}
-				if must(t, s.Sync()); cut.happened() == nil {
+				must(t, s.Sync())
+				if cut.happened() == nil {
 					note(acknowledged, unsynced, results)
 					left, sent, unsynced, results = left[sent:], 0, nil, nil
 				}

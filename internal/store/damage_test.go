@@ -33,7 +33,8 @@ func TestAFullDiskRefusesServesAndRecovers(t *testing.T) {
 			o := w.oracle(w.acceptedBy(s))
 			for m := range acknowledged {
 				r, err := s.Claim(m.id)
-				if must(t, err); !r.Pending {
+				must(t, err)
+				if !r.Pending {
 					r.AcceptedAt = 0 // which is the node's own
 					w.equal("a claim on a full disk", r, o.resolve(m))
 				}

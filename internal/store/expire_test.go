@@ -33,7 +33,8 @@ func withAncestors(set claimSet) claimSet {
 
 func seqOf(t *testing.T, p tally.Pinned, m *made) uint64 {
 	seq, held, err := p.Ledger.SeqOf(&m.id)
-	if must(t, err); !held {
+	must(t, err)
+	if !held {
 		t.Fatalf("%v is not held", m.id)
 	}
 	return seq
@@ -141,7 +142,8 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 			atLeast, countErr := survey.CountAtLeast(row.Finding, 2)
 			must(t, errors.Join(rowErr, countErr))
 			w.equal("a count of 2", atLeast, o.findings[findingOf(m)].Count >= 2)
-			if w.equal("a step", !states(m) || row.Role != counting.Bystander, true); row.Role != counting.Bystander {
+			w.equal("a step", !states(m) || row.Role != counting.Bystander, true)
+			if row.Role != counting.Bystander {
 				step, err := survey.StepOf(&row)
 				w.equal("a swept step's run", []any{swept[seq].Text, m.Run == "" || step.Text != 0, err}, []any{uint64(step.Text), true, nil})
 				w.equal("a swept step", []any{swept[seq].Claim, swept[seq].Finding, step.Clock}, []any{step.Claim, row.Finding, m.id.Clock()})
@@ -232,7 +234,8 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 				for events := soon(t, watch.Next); len(events) > 0; events = soon(t, watch.Next) {
 					for _, e := range events {
 						w.equal("the event is news", told[e.Finding.ID] != e.Finding.Count, true)
-						if told[e.Finding.ID] = e.Finding.Count; e.Fell {
+						told[e.Finding.ID] = e.Finding.Count
+						if e.Fell {
 							delete(told, e.Finding.ID)
 						}
 					}
@@ -250,7 +253,8 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 				}
 				before, kept := w.oracle(w.claims), claimSet{}
 				for i, m := range w.claims {
-					if w.equal("fed", fed[m.id], true); i >= len(w.claims)-20 || m.Kind == claim.Retract {
+					w.equal("fed", fed[m.id], true)
+					if i >= len(w.claims)-20 || m.Kind == claim.Retract {
 						kept[m] = true
 					}
 				}

@@ -14,7 +14,8 @@ func TestKeysAreFewUntilOneTooManyIsMet(t *testing.T) {
 		var id claim.EnrolmentID
 		binary.LittleEndian.PutUint64(id[:], uint64(i))
 		for range 2 {
-			if k.add(id, sig.NewVerifier(sig.PublicKey{})); k.areFew() != (i < fewKeys) {
+			k.add(id, sig.NewVerifier(sig.PublicKey{}))
+			if k.areFew() != (i < fewKeys) {
 				t.Fatalf("%d keys are few: %t", i+1, k.areFew())
 			}
 		}

@@ -46,12 +46,14 @@ func TestAWatchThatIsBehindOnLargeFindingsTellsAllThatALiveOneDid(t *testing.T) 
 		for i := range 600 {
 			by := w.rng.IntN(min(4, 2+i/200))
 			m := w.saw(by, pick(w.rng, "x", "y"), fmt.Sprint(w.rng.IntN(100)))
-			if ingest(t, s, m); i%7 == 0 {
+			ingest(t, s, m)
+			if i%7 == 0 {
 				ingest(t, s, w.infer(by, m))
 			} else if i%31 == 0 {
 				ingest(t, s, w.retract(by, m))
 			}
-			if want = append(want, w.told(live)...); i == 500 {
+			want = append(want, w.told(live)...)
+			if i == 500 {
 				w.voidOnly(m)
 				s.SignersChanged()
 			}

@@ -25,7 +25,8 @@ func TestLocateFindsExactlyTheClaimsWithItsPrefixes(t *testing.T) {
 			if w.rng.IntN(oneIn) != 0 {
 				continue
 			}
-			if prefixes = append(prefixes, Prefix(m.id[:])); i < len(held) {
+			prefixes = append(prefixes, Prefix(m.id[:]))
+			if i < len(held) {
 				want = append(want, held[i].Seq)
 			}
 		}

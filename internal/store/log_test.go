@@ -166,7 +166,8 @@ func TestADiskThatTakesNoWritesSaysWhyServesAndRecovers(t *testing.T) {
 			w.check(s, before)
 			fs.SetHook(nil)
 			eventually(t, func() bool { return s.Writable() == nil || s.Err() != nil })
-			if w.equal("it must be opened again", s.Err() != nil, c.atFlush); c.atFlush {
+			w.equal("it must be opened again", s.Err() != nil, c.atFlush)
+			if c.atFlush {
 				must(t, s.Close())
 				s = w.open(fs)
 			}

@@ -71,7 +71,8 @@ func (w *world) listen(r *replica, q WatchQuery) {
 		for _, e := range events {
 			count, stood := r.told[e.Finding.ID]
 			w.equal("the event is news", stood == e.Fell || stood && count != e.Finding.Count, true)
-			if r.told[e.Finding.ID] = e.Finding.Count; e.Fell {
+			r.told[e.Finding.ID] = e.Finding.Count
+			if e.Fell {
 				delete(r.told, e.Finding.ID)
 			}
 		}

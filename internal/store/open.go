@@ -51,7 +51,8 @@ func Open(o Options) (*Store, error) {
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
 	err = s.Sync()
-	if s.openReceipt(err == nil); err == nil && poolHasGap {
+	s.openReceipt(err == nil)
+	if err == nil && poolHasGap {
 		err = s.compactPool(context.Background())
 	}
 	if err != nil && !errors.Is(err, ErrUnwritable) {

@@ -48,10 +48,12 @@ func rootsOf(claims ...*made) claimSet {
 	seen, roots := claimSet{}, claimSet{}
 	for stack := slices.Clone(claims); len(stack) > 0; {
 		m := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; seen[m] {
+		stack = stack[:len(stack)-1]
+		if seen[m] {
 			continue
 		}
-		if seen[m], stack = true, append(stack, m.parents...); m.Kind == claim.Observe {
+		seen[m], stack = true, append(stack, m.parents...)
+		if m.Kind == claim.Observe {
 			roots[m] = true
 		}
 	}
@@ -96,7 +98,8 @@ func walk(m *made) walked {
 	m.once.Do(func() {
 		roots, origins, runs, least := rootsOf(m), map[string]bool{}, map[string]bool{}, ""
 		for root := range roots {
-			if origins[root.by.Origin] = true; root.Run != "" {
+			origins[root.by.Origin] = true
+			if root.Run != "" {
 				least, runs[fmt.Sprint(root.Report, " ", root.Run, " ", keyedByReport(root))] = min(cmp.Or(least, root.Run), root.Run), true
 			}
 		}
@@ -329,7 +332,8 @@ func (o *oracle) countOpen(f *expectedFinding) {
 			}
 		}
 	}
-	if f.OpenCount = f.Count; latest == nil {
+	f.OpenCount = f.Count
+	if latest == nil {
 		return
 	}
 	isNew := func(root *made) bool {
@@ -367,7 +371,8 @@ func (w *world) oracle(accepted []*made) *oracle {
 		for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
 			f.tie(m)
 			if o.judged[m] = o.judge(m, f, users); o.judged[m].why == "" {
-				if f.standing[m] = true; !placed[m.by.Origin] {
+				f.standing[m] = true
+				if !placed[m.by.Origin] {
 					placed[m.by.Origin], nodes[m.by.Node] = true, true
 				}
 				f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
@@ -376,7 +381,8 @@ func (w *world) oracle(accepted []*made) *oracle {
 		unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
 		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
 		f.CitedWithdrawn = o.lostGrounds(f, unrevoked)
-		if o.countOpen(f); f.Verdict == "" && !f.Withheld {
+		o.countOpen(f)
+		if f.Verdict == "" && !f.Withheld {
 			f.Body = f.statements[0].Body
 		}
 	}
@@ -401,7 +407,8 @@ func (o *oracle) resolve(m *made) Resolved {
 	if source != m {
 		r.SourceBytes = len(source.block.Payload)
 	}
-	if r.WithdrawnBy = o.withdrawnBy(source); states(m) {
+	r.WithdrawnBy = o.withdrawnBy(source)
+	if states(m) {
 		r.Stands, r.Why, r.CopyOf = f.standing[m], o.judged[m].why, o.judged[m].original
 	}
 	for _, relay := range slices.Backward(relays) {

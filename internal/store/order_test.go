@@ -177,7 +177,8 @@ func TestAnOldSubjectsFindingsAreNotSoughtAmongAllNewerOnes(t *testing.T) {
 	s, reads := countReads(t, fs, o)
 	q := FindingQuery{Subject: "notes", Limit: 1}
 	_, _, err := s.Findings(t.Context(), q)
-	if must(t, err); reads.Load() > 80 {
+	must(t, err)
+	if reads.Load() > 80 {
 		t.Errorf("its first page took %d reads", reads.Load())
 	}
 	q.Limit = 500

@@ -105,7 +105,8 @@ func (p *piece) lookUp(accepted ledger.State) error {
 	reader, at := accepted.Reader(), 0
 	for _, c := range p.open {
 		seq, end := p.seqs[at], at+1+len(c.Claim.Parents)
-		if c.hints, c.Parents, at = p.hints[at:end], p.seqs[at+1:end], end; seq == ledger.Unknown {
+		c.hints, c.Parents, at = p.hints[at:end], p.seqs[at+1:end], end
+		if seq == ledger.Unknown {
 			continue
 		}
 		if p.from != foreign {

@@ -35,7 +35,8 @@ func TestAStreamTakesBatchesInOrderBesideOtherWriters(t *testing.T) {
 			}
 		}
 	}
-	if others.Wait(); !slices.IsSorted(seqs) {
+	others.Wait()
+	if !slices.IsSorted(seqs) {
 		t.Error("the blocks were not accepted in the order given")
 	}
 	w.check(s, w.claims)

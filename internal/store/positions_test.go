@@ -35,7 +35,8 @@ func TestPagesByCountListEachFindingOnceWhileCountsChange(t *testing.T) {
 			for _, f := range page {
 				listed[f.ID]++
 			}
-			if q.After = next; w.rng.IntN(3) == 0 {
+			q.After = next
+			if w.rng.IntN(3) == 0 {
 				w.withdraw()
 				s.SignersChanged()
 			}

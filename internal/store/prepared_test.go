@@ -66,7 +66,8 @@ func TestTheSurvivorsTreeFollowsWhatComesAndWhatIsSpared(t *testing.T) {
 				for at := pick(w.rng, old...).At; len(bunch) < 130; {
 					bunch = append(bunch, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(len(w.claims)), Verdict: "x", At: at + w.rng.Uint64N(500)}))
 				}
-				if take(bunch); w.rng.IntN(3) > 0 {
+				take(bunch)
+				if w.rng.IntN(3) > 0 {
 					must(t, s.checkpoints.take())
 				}
 				if w.rng.IntN(2) == 0 {
@@ -131,7 +132,8 @@ func TestAPowerCutLeavesAStoreWhollyBeforeOrAfterADrop(t *testing.T) {
 				image.SetCapacity(1 << 40)
 				after := w.open(image)
 				note, want := string(after.Note()), w.claims
-				if seen[note]++; note == "dropped" {
+				seen[note]++
+				if note == "dropped" {
 					want = kept
 				}
 				must(t, after.Reclaim(t.Context()))
@@ -162,7 +164,8 @@ func TestNoDropTakesTheHeldParentOfAnOrphan(t *testing.T) {
 		}
 		calls := 0
 		d, err := s.PrepareDrop(t.Context(), doomed, noneIsOld, func(_ context.Context, _ tally.Pinned, awaited []uint64) error {
-			if calls++; calls == comesAt {
+			calls++
+			if calls == comesAt {
 				ingest(t, s, orphan)
 			}
 			doomed.Subtract(seqset.Of(awaited...))
@@ -183,7 +186,8 @@ func TestADropThatIsRefusedOrAbandonedTakesNothing(t *testing.T) {
 	doomed, calls := new(seqset.Set), 0
 	doomed.AddRange(0, 300)
 	d, err := s.PrepareDrop(t.Context(), doomed, noneIsOld, func(context.Context, tally.Pinned, []uint64) error {
-		if calls++; calls == 4 { // the writer's
+		calls++
+		if calls == 4 { // the writer's
 			return refusal
 		}
 		return nil

@@ -147,7 +147,8 @@ func (rs *receipts) close() {
 // noteFlushed follows a flush that began once the log had an extent.
 func (s *Store) noteFlushed(log *ledger.Extent) {
 	s.receipts.update(func(r *receipt) {
-		if r.Pool = s.poolLog.Flushed(); log.Head.Claims > r.Mark.Claims || log.Head == r.Mark && log.Dropped > r.Dropped {
+		r.Pool = s.poolLog.Flushed()
+		if log.Head.Claims > r.Mark.Claims || log.Head == r.Mark && log.Dropped > r.Dropped {
 			r.Mark, r.LogEnd, r.Dropped = log.Head, log.End, log.Dropped
 		}
 	})

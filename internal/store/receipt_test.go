@@ -110,7 +110,8 @@ func TestARebuildAfterADropIsDoubtedOnlyIfClaimsAreLost(t *testing.T) {
 			saved = append(saved, s.Mark())
 			w.equal("some are dropped", collect(t, s, sweep).Dropped >= 99, true)
 			must(t, s.Close())
-			if must(t, disk.RemoveAll(fs, "data/"+indexDir)); c.loses {
+			must(t, disk.RemoveAll(fs, "data/"+indexDir))
+			if c.loses {
 				must(t, fs.Remove(fileOf(fs, logDir, 0.5)))
 			}
 			for range 2 { // the second start finds the new index
@@ -153,7 +154,8 @@ func TestAPowerCutLosesNothingAndIsNoDamage(t *testing.T) {
 		return nil
 	})
 	for i, batch := range slices.Collect(slices.Chunk(order, 8)) {
-		if ingest(t, s, batch...); i%3 == 0 {
+		ingest(t, s, batch...)
+		if i%3 == 0 {
 			must(t, errors.Join(s.Sync(), s.compactPool(t.Context())))
 		}
 	}

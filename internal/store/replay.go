@@ -115,7 +115,8 @@ func (r *replayer) add(record blocklog.Record) error {
 	}
 	r.store.options.Widen()
 	r.store.checkpoints.noteBacklog()
-	if r.submit(); len(r.submitted) < r.store.Depth() {
+	r.submit()
+	if len(r.submitted) < r.store.Depth() {
 		return nil
 	}
 	return r.awaitOldest()

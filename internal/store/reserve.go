@@ -62,7 +62,8 @@ func (h *health) setCrowded(crowded bool) {
 	h.crowding.Lock()
 	defer h.crowding.Unlock()
 	h.crowded.Store(crowded)
-	if path := filepath.Join(h.dir, crowdedName); crowded {
+	path := filepath.Join(h.dir, crowdedName)
+	if crowded {
 		_ = disk.WriteAtomic(h.fs, path, nil)
 	} else {
 		_ = h.fs.Remove(path)

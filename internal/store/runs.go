@@ -28,7 +28,8 @@ func (r *runs) add(p *plan, publish func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, source := range p.sources {
-		if seq := p.first + uint64(i); i == 0 || source != p.sources[i-1] {
+		seq := p.first + uint64(i)
+		if i == 0 || source != p.sources[i-1] {
 			if len(r.latest) == 2*rememberedRuns {
 				r.latest = r.latest[:copy(r.latest, r.latest[rememberedRuns:])]
 			}

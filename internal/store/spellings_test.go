@@ -16,7 +16,8 @@ type lapsing struct {
 }
 
 func (c *lapsing) Err() error {
-	if c.looks--; c.looks < 0 {
+	c.looks--
+	if c.looks < 0 {
 		return context.DeadlineExceeded
 	}
 	return nil

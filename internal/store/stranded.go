@@ -83,7 +83,8 @@ func (s *Store) shedStranded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.stranded.ids = waiting; len(old) == 0 {
+	s.stranded.ids = waiting
+	if len(old) == 0 {
 		return nil
 	}
 	earlier, err := s.strandedAncestors()

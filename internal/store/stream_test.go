@@ -113,22 +113,26 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 					count, stood := told[e.Finding.ID]
 					w.equal("the event is news", stood == e.Fell || q.Changes && stood && count != e.Finding.Count, true)
 					w.equal("its numbers agree with it", e.Finding.Meets(q.Threshold), !e.Fell)
-					if now := o.findings[e.Finding.ID]; !e.Outdated {
+					now := o.findings[e.Finding.ID]
+					if !e.Outdated {
 						want := now.Finding
 						want.CitedWithdrawn = 0 // which no event has
 						w.equal("its numbers", []any{e.Finding, e.OwnEvidence}, []any{want, o.ownEvidence(now.statements, now.standing)})
 					}
-					if told[e.Finding.ID], last = e.Finding.Count, e.EventID; e.Fell {
+					told[e.Finding.ID], last = e.Finding.Count, e.EventID
+					if e.Fell {
 						delete(told, e.Finding.ID)
 					}
 				}
 				return true
 			}
-			if ingest(t, s, w.grow(400)...); q.FromNow {
+			ingest(t, s, w.grow(400)...)
+			if q.FromNow {
 				told = due()
 			}
 			for round := range 15 {
-				if readSome(); round%3 == 0 {
+				readSome()
+				if round%3 == 0 {
 					w.withdraw()
 					s.SignersChanged()
 				}
@@ -137,7 +141,8 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 			for readSome() {
 			}
 			want := due()
-			if w.equal("what the reader was told", len(told), len(want)); q.Changes {
+			w.equal("what the reader was told", len(told), len(want))
+			if q.Changes {
 				w.equal("the counts that it was told", told, want)
 			}
 			for id := range want {
@@ -187,7 +192,8 @@ func TestAWatchIsGoneIfTheRecordsThatItHeededAreNoLongerTheFirst(t *testing.T) {
 		w.enrolments[1].RevokedAt, w.enrolments[2].RevokedAt, w.stamps[0] = 2, 1, w.stamps[1]-w.stamps[0]
 		s = w.open(fs)
 		for i, falls := range []int{2, -1, 0} {
-			if watch, err = s.Watch(q, positions[i]); falls < 0 {
+			watch, err = s.Watch(q, positions[i])
+			if falls < 0 {
 				w.equal("between the two", err, ErrGone)
 				continue
 			}

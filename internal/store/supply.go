@@ -56,7 +56,8 @@ var errEnough = errors.New("enough has been read")
 // ReadAt appends the blocks at some rising positions as ReadLog does, until it has added maxBytes. It says how
 // many it has added, or returns ErrNoSuchPosition if one has expired.
 func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
-	if maxBytes += len(dst); len(positions) > mostLiveBlocks {
+	maxBytes += len(dst)
+	if len(positions) > mostLiveBlocks {
 		pause.Sharpen()
 	}
 	add := func(r blocklog.Record) error {

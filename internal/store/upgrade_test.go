@@ -27,7 +27,8 @@ func TestAnUpgradeThatIsCutShortStillFindsItsPlace(t *testing.T) {
 			must(t, s.Close())
 			manifest := []byte("another format\n")
 			manifest = binary.LittleEndian.AppendUint32(manifest, crc32.Checksum(manifest, crc32.MakeTable(crc32.Castagnoli)))
-			if must(t, disk.WriteAtomic(fs, filepath.Join("data", indexDir, "manifest"), manifest)); damaged {
+			must(t, disk.WriteAtomic(fs, filepath.Join("data", indexDir, "manifest"), manifest))
+			if damaged {
 				must(t, flipLastBit(fs, fileOf(fs, logDir, 0.9)))
 			}
 			holds := func(s *Store) bool { _, found := s.Renumbered(saved.Claims, uint64(saved.Stamp)); return found }

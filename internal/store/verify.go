@@ -119,7 +119,8 @@ func (a *audit) checkClaims(ctx context.Context, p tally.Pinned, counts *tally.A
 			err := a.checkBatch(p, counts, seqs)
 			a.mu.Lock()
 			defer a.mu.Unlock()
-			if done += uint64(len(seqs)); progress != nil {
+			done += uint64(len(seqs))
+			if progress != nil {
 				progress(done, a.Claims)
 			}
 			if len(a.Problems) >= mostProblems {

@@ -63,7 +63,8 @@ func watchHistory(t *testing.T, seed uint64, open ...int) (told map[int][]string
 					for _, e := range events {
 						told[i] = append(told[i], fmt.Sprintf("%s %+v %+v %d %t %t", placeOf(t, s, e.EventID), e.Finding, e.Version, e.OwnEvidence, e.Fell, e.Outdated))
 					}
-					if told[i] = append(told[i], placeOf(t, s, watches[i].Position())); watches[i].Idle() {
+					told[i] = append(told[i], placeOf(t, s, watches[i].Position()))
+					if watches[i].Idle() {
 						break
 					}
 				}

@@ -116,7 +116,8 @@ func (w *world) withhold(m *made) {
 func (w *world) revoke(e *enrolment) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.stamps = append(w.stamps, rand.Uint64()); e.RevokedAt == 0 {
+	w.stamps = append(w.stamps, rand.Uint64())
+	if e.RevokedAt == 0 {
 		e.RevokedAt = uint64(len(w.stamps))
 	}
 }
@@ -134,7 +135,8 @@ func (w *world) void(origin string, since, until uint64) {
 
 // withdraw revokes an enrolment, or voids some of an origin's time.
 func (w *world) withdraw() {
-	if m := pick(w.rng, w.claims...); w.rng.IntN(3) == 0 {
+	m := pick(w.rng, w.claims...)
+	if w.rng.IntN(3) == 0 {
 		w.revoke(pick(w.rng, w.enrolments...))
 	} else {
 		w.void(m.by.Origin, m.At, m.At+pick[uint64](w.rng, 0, 20_000, 100_000))
@@ -222,7 +224,8 @@ func (w *world) grow(n int) []*made {
 			}
 			w.phrase(&c, n)
 		default:
-			if w.phrase(&c, n); c.Subject != "ab/c" { // which leaves some large findings without runs
+			w.phrase(&c, n)
+			if c.Subject != "ab/c" { // which leaves some large findings without runs
 				c.Run = pick(rng, "", "", "run-1", "run-2", "run-10", fmt.Sprint(rng.Uint64()))
 			}
 		}

@@ -204,7 +204,8 @@ func (w *writer) hold(candidates []*candidate) error {
 		return err
 	}
 	for i, c := range candidates {
-		if c.result.Status = Pending; orphans[i].Err != nil {
+		c.result.Status = Pending
+		if orphans[i].Err != nil {
 			c.refuse(orphans[i].Err)
 		} else {
 			w.compactor.Await(&pool.Waiting{ID: c.ID, Claim: c.Claim, Copy: c.copy})

@@ -44,7 +44,8 @@ func sound() events {
 		if c.Kind != "relay" {
 			e.Request.Subject, e.Request.Verdict, e.Request.Body = c.Subject, c.Verdict, c.Body
 		}
-		if c.Status = status; code != 0 {
+		c.Status = status
+		if code != 0 {
 			e.Claims = []httpapi.Claim{c}
 		}
 		add(name, e)

@@ -91,7 +91,8 @@ func (v view) covers(c *claim) bool {
 // blame names the promise that an answer broke, given a test of whether it fits a view. It is
 // Covers if the answer would have been right but for what its headers say.
 func (v view) blame(otherwise Promise, fits func(view) bool) Promise {
-	if v.covered = 0; fits(v) {
+	v.covered = 0
+	if fits(v) {
 		return Covers
 	}
 	return otherwise

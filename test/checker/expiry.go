@@ -95,7 +95,8 @@ func (v view) mayBeBeforeHorizon(clock history.Time) bool { return v.passed(cloc
 // then keeps what they add to its count, or drops the whole finding. It may not if that count is high enough.
 func (m *model) learnWholes() {
 	for _, e := range m.policies {
-		if m.keepCount = max(m.keepCount, e.Policy.KeepCount); e.Policy.KeepCount == 0 {
+		m.keepCount = max(m.keepCount, e.Policy.KeepCount)
+		if e.Policy.KeepCount == 0 {
 			m.keepCount = len(m.claims) + 1
 		}
 	}

@@ -79,7 +79,8 @@ func (k *checker) judgeSpread(v view, f *finding, shown httpapi.Finding, standin
 	nodes := map[string]string{} // of each origin's first
 	first, last := parseTime(""), parseTime("")
 	for i, c := range standing {
-		if nodes[c.agent], last = cmp.Or(nodes[c.agent], c.node), max(last, c.at); i == 0 || c.at < first {
+		nodes[c.agent], last = cmp.Or(nodes[c.agent], c.node), max(last, c.at)
+		if i == 0 || c.at < first {
 			first = c.at
 		}
 	}

@@ -193,18 +193,21 @@ func (v view) standing(f *finding) (s standing) {
 	r, anyLive := reckoning{v, map[string]*use{}, v.actsOf(f)}, false
 	for _, c := range where(f.claims, v.mayBeLive) {
 		live := v.mustBeLive(c)
-		if anyLive = anyLive || live; !c.hasRoots(r.mayBeFresh) {
+		anyLive = anyLive || live
+		if !c.hasRoots(r.mayBeFresh) {
 			continue
 		}
 		mustStand := live && c.hasRoots(r.mustBeFresh)
-		if s.may = append(s.may, c); mustStand {
+		s.may = append(s.may, c)
+		if mustStand {
 			s.must = append(s.must, c)
 		}
 		r.useRuns(c, live, mustStand)
 	}
 	// Each origin that needs a run is the first to use one. A live claim stands, or is a copy of one that does.
 	needsNoRun := func(c *claim) bool { return c.hasRoots(func(root *claim) bool { return root.request.Run == "" }) }
-	if s.count = (span{signers(s.must), min(signers(s.may), signers(where(s.may, needsNoRun))+len(r.uses))}); anyLive {
+	s.count = (span{signers(s.must), min(signers(s.may), signers(where(s.may, needsNoRun))+len(r.uses))})
+	if anyLive {
 		s.count.least = max(s.count.least, 1)
 	}
 	return s

@@ -152,7 +152,8 @@ func (k *checker) summarise() {
 			w.ReadsRefused, w.refusing = w.ReadsRefused+1, append(w.refusing, r.Node)
 		default:
 			w := k.windowAt(r.Start)
-			if w.Refused++; r.Code == http.StatusTooManyRequests {
+			w.Refused++
+			if r.Code == http.StatusTooManyRequests {
 				w.Overloaded++
 			}
 		}

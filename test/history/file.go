@@ -117,7 +117,8 @@ func readFile(path string, visit func(*Event)) error {
 	}
 	lines := bufio.NewScanner(zip)
 	lines.Buffer(nil, 1<<28)
-	if lines.Scan(); lines.Text() != format {
+	lines.Scan()
+	if lines.Text() != format {
 		return fmt.Errorf("unknown history format %.40q, want %s", lines.Text(), format)
 	}
 	var decoders errgroup.Group

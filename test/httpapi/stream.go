@@ -43,7 +43,8 @@ func (s *Stream) Next() ([]byte, error) {
 	for id := s.LastID; s.lines.Scan(); {
 		line := s.lines.Bytes()
 		if len(line) == 0 {
-			if s.LastID = id; data != nil {
+			s.LastID = id
+			if data != nil {
 				return data[:len(data)-1], nil
 			}
 		}

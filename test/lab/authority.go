@@ -66,7 +66,8 @@ func (l *Lab) renewPolicy(first int) {
 	for i := 0; l.RenewPolicy && i < len(l.Nodes); i++ {
 		ctx, cancel := context.WithTimeout(l.t.Context(), 2*time.Second)
 		err := l.command(ctx, l.Nodes[(first+i)%len(l.Nodes)].As(0), append(retainArguments(*l.policy), "--authority", filepath.Join(l.Dir, "authority.key"))...).Run()
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 	}

@@ -84,7 +84,8 @@ func New(t testing.TB, plan Plan) *Lab {
 	l.Nodes, err = httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	l.must(err)
 	t.Cleanup(func() {
-		if l.Kill(l.All()...); t.Failed() {
+		l.Kill(l.All()...)
+		if t.Failed() {
 			l.showLogs()
 		}
 	})

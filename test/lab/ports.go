@@ -46,7 +46,8 @@ func anyListener(t testing.TB, first, n int) bool {
 		}
 		free := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
 			syscall.Bind(socket, &syscall.SockaddrInet4{Port: port}) == nil
-		if _ = syscall.Close(socket); !free {
+		_ = syscall.Close(socket)
+		if !free {
 			return true
 		}
 	}

@@ -43,7 +43,8 @@ func (l *Lab) Start(nodes ...int) {
 		l.processes[node] = p
 		go func() {
 			defer close(p.exited)
-			if err := p.cmd.Wait(); !p.doomed.Load() {
+			err := p.cmd.Wait()
+			if !p.doomed.Load() {
 				l.t.Errorf("%s exited by itself (%v); see %s", l.Nodes[node].Name, err, logPath)
 			}
 		}()

@@ -75,7 +75,8 @@ func (r *Run) readSubject(t turn, subject string) {
 		after := "&after=" + url.QueryEscape(page.Next)
 		page = httpapi.Page{}
 		more := r.call(t, history.Event{Op: history.Subject, Subject: subject}, path+after, &page)
-		if e.End, e.Findings = more.End, append(e.Findings, page.Findings...); more.Code != http.StatusOK {
+		e.End, e.Findings = more.End, append(e.Findings, page.Findings...)
+		if more.Code != http.StatusOK {
 			e = more
 		}
 	}

@@ -21,7 +21,8 @@ func unrevoked(ctx context.Context, node httpapi.Node, path string) (agent int, 
 		if reply.Code == http.StatusOK {
 			return agent, status
 		}
-		if status = (httpapi.Status{Node: node.Name, State: reply.String()}); reply.Code != http.StatusForbidden {
+		status = (httpapi.Status{Node: node.Name, State: reply.String()})
+		if reply.Code != http.StatusForbidden {
 			break
 		}
 	}

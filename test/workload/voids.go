@@ -32,7 +32,8 @@ func (r *Run) void(ctx context.Context, e history.Event, first int) {
 		try, cancel := context.WithTimeout(context.Background(), r.Timeout)
 		err := r.Void(try, node.As(0), e.Agent, e.Since, e.Before)
 		cancel()
-		if e.Node, e.End, e.Note = node.Name, history.Now(), ""; err == nil {
+		e.Node, e.End, e.Note = node.Name, history.Now(), ""
+		if err == nil {
 			break
 		}
 		e.Note = err.Error()

@@ -33,7 +33,8 @@ func (g *generator) revisit(request *httpapi.Request, c *known) {
 			earlier = g.recent.claims[g.rng.IntN(len(g.recent.claims))]
 		}
 		g.state(request)
-		if request.Subject = earlier.subject; earlier.verdict != "" {
+		request.Subject = earlier.subject
+		if earlier.verdict != "" {
 			request.Verdict = earlier.verdict
 		}
 	}
@@ -45,14 +46,16 @@ func (g *generator) conclude(request *httpapi.Request, c *known) {
 	grounds := &g.grounds[c.node][c.agent]
 	for n := 1 + g.rng.IntN(3); n > 0 && len(grounds.claims) > 0; n-- {
 		parents := []known{grounds.pick(g.rng)}
-		if subject := parents[0].subject; g.rng.IntN(2) == 0 {
+		subject := parents[0].subject
+		if g.rng.IntN(2) == 0 {
 			parents = slices.DeleteFunc(slices.Clone(grounds.claims), func(other known) bool { return other.subject != subject })
 		}
 		for _, parent := range parents {
 			c.cite(request, httpapi.Derive, parent)
 		}
 	}
-	if g.state(request); g.rng.IntN(3) > 0 {
+	g.state(request)
+	if g.rng.IntN(3) > 0 {
 		request.Subject = g.hotSubject()
 	}
 }

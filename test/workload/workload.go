@@ -196,7 +196,8 @@ func (r *Run) publish(ctx context.Context, t turn) {
 			e.Op, e.Claims = history.Repeat, []httpapi.Claim{shown}
 		} else if e.Code/100 == 2 {
 			e.Claims, again = []httpapi.Claim{shown}, t.rng.IntN(200) == 0
-			if c.id = shown.ID; c.weight > 0 {
+			c.id = shown.ID
+			if c.weight > 0 {
 				r.locked(func(g *generator) { g.acknowledged(c, request.Kind, shown.Status) })
 			}
 		}

@@ -44,7 +44,8 @@ func (t *Table) Tell(l *links.Link, catchingUp bool) *wire.Clocks {
 		if r.catchingUp {
 			age |= catchingUpBit
 		}
-		if told.Ages[rank] = byte(age); differ(r.zero, own, blur) {
+		told.Ages[rank] = byte(age)
+		if differ(r.zero, own, blur) {
 			told.Offsets = append(told.Offsets, wire.Offset{Rank: uint32(rank), Ahead: (r.zero - own) / 1000})
 		}
 	}
@@ -54,7 +55,8 @@ func (t *Table) Tell(l *links.Link, catchingUp bool) *wire.Clocks {
 // Greeted takes the readings in the peer's Hello.
 func (t *Table) Greeted(l *links.Link) {
 	var order roster.Order
-	if t.follow(); l.Hello().Roster == t.roster.Hash {
+	t.follow()
+	if l.Hello().Roster == t.roster.Hash {
 		order = t.roster.OrderOf(t.roster.Keys)
 	}
 	t.hear(l, l.Hello().Clocks, t.toldAt[l]-helloLead, order)

@@ -55,7 +55,8 @@ type vote struct {
 
 // Median returns the present outcome.
 func (t *Table) Median() Median {
-	if t.follow(); !t.changed && t.links.Now() < t.votedAt+revote {
+	t.follow()
+	if !t.changed && t.links.Now() < t.votedAt+revote {
 		return t.median
 	}
 	m := t.vote(fresh)
@@ -89,7 +90,8 @@ func (t *Table) vote(age time.Duration) Median {
 	}
 	hosts := votes[:0]
 	for _, v := range votes {
-		if passed[v.host]++; passed[v.host] == (nodes[v.host]+1)/2 {
+		passed[v.host]++
+		if passed[v.host] == (nodes[v.host]+1)/2 {
 			hosts = append(hosts, v)
 		}
 	}
@@ -117,7 +119,8 @@ func (t *Table) Warning() string {
 		if rank == t.roster.Rank || !t.counts(r, fresh) {
 			continue
 		}
-		if others++; differ(own, r.zero, Tolerance) {
+		others++
+		if differ(own, r.zero, Tolerance) {
 			apart, other = apart+1, rank
 		}
 	}

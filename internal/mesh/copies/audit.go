@@ -114,7 +114,8 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 			return true
 		})
 	}, func() {
-		if a.listing = false; err != nil {
+		a.listing = false
+		if err != nil {
 			return
 		}
 		stillOpen := a.lone()
@@ -175,7 +176,8 @@ func (c *Copies) nextPass() *pass {
 	if !c.links.Due(a.beganAt + sendAfter) {
 		return nil
 	}
-	if a.doubted = true; taker != nil {
+	a.doubted = true
+	if taker != nil {
 		return &pass{peer: taker, sending: true}
 	}
 	if c.links.Due(a.dials.until) {
@@ -192,7 +194,8 @@ func (c *Copies) makePage(s *pass) {
 	}
 	adopt := c.audit.open[s.origin].old && s.peer.link.Peer().Level < keepsOldCopies
 	page := &wire.Confirm{Cut: c.host.Own(), Adopt: adopt, IDs: slices.Clone(ids[:min(len(ids), most)])}
-	if s.busy = true; !s.sending {
+	s.busy = true
+	if !s.sending {
 		s.page = page
 		return
 	}
@@ -235,10 +238,12 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	if s.at < len(a.open[s.origin].ids) && (took || !s.sending) {
 		return true
 	}
-	if a.endOrigin(); s.origin < len(a.open) {
+	a.endOrigin()
+	if s.origin < len(a.open) {
 		return true
 	}
-	if s.peer.polled = true; s.took {
+	s.peer.polled = true
+	if s.took {
 		s.peer.sends, a.dials = backoff{}, backoff{}
 	} else if s.sending {
 		s.peer.sends.fail(c.links.Now())

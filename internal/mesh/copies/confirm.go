@@ -84,7 +84,8 @@ func (c *Copies) askWaiting(p *peer) {
 		if len(confirm.IDs) == maxIDs || len(q.parts) > 0 && adopt != confirm.Adopt {
 			break
 		}
-		if confirm.Adopt = adopt; r.drain && r.lacking {
+		confirm.Adopt = adopt
+		if r.drain && r.lacking {
 			next, most = next[:min(len(next), r.lacked, pageIDs)], pageBytes
 		}
 		indexes := slices.Clone(next[:min(len(next), maxIDs-len(confirm.IDs))])
@@ -101,7 +102,8 @@ func (c *Copies) askWaiting(p *peer) {
 	if len(p.unsent) > 0 {
 		confirm.Cut = p.cut
 	}
-	if p.waiting = slices.Delete(p.waiting, 0, len(q.parts)); read {
+	p.waiting = slices.Delete(p.waiting, 0, len(q.parts))
+	if read {
 		c.sendWithBlocks(p, q, confirm, parents, most)
 	} else {
 		c.send(p, q, confirm)
@@ -129,7 +131,8 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, min(most, maxBytes-len(unsent))))
 		}
 	}, func() {
-		if p.reading = false; err != nil {
+		p.reading = false
+		if err != nil {
 			c.links.Drop(p.link, err.Error())
 			return
 		}
@@ -148,7 +151,8 @@ func (r *Request) noteHere(indexes []int, here []store.Status, horizon uint64) {
 		r.needs = slices.Repeat([]wire.Holding{wire.Accepted}, len(r.ids))
 	}
 	for at, i := range indexes {
-		if r.needs[i] = holding(here[at]); !r.handover && r.ids[i].Clock() >= horizon {
+		r.needs[i] = holding(here[at])
+		if !r.handover && r.ids[i].Clock() >= horizon {
 			r.needs[i] = max(r.needs[i], wire.Pooled)
 		}
 	}
@@ -172,14 +176,17 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 	}
 	p := c.peers[i]
 	q, held := p.asked[0], msg.Held
-	if c.noteLeaving(p, msg.Leaving); p.leaving {
+	c.noteLeaving(p, msg.Leaving)
+	if p.leaving {
 		clear(held)
 	}
 	c.reached(l.Peer())
-	if p.asked = slices.Delete(p.asked, 0, 1); q.answer != nil {
+	p.asked = slices.Delete(p.asked, 0, 1)
+	if q.answer != nil {
 		return q.answer(held)
 	}
-	if took := c.links.Now() - q.at; len(q.parts) == 0 { // a probe, after which the earlier times mean nothing
+	took := c.links.Now() - q.at
+	if len(q.parts) == 0 { // a probe, after which the earlier times mean nothing
 		p.usual = took
 	} else {
 		p.noteTime(took)
@@ -196,13 +203,15 @@ func (c *Copies) Answered(l *links.Link, msg *wire.Confirmed) bool {
 			c.passOver(r, p)
 		case !r.handover || r.asking == p:
 			refused := !c.noteAnswer(p, part, held, msg) && q.withBlocks
-			if stuck = stuck || refused; r.drain && (r.lacking && q.withBlocks || r.over) {
+			stuck = stuck || refused
+			if r.drain && (r.lacking && q.withBlocks || r.over) {
 				p.full = refused
 			}
 		}
 		held = held[len(part.indexes):]
 	}
-	if p.refused++; !stuck {
+	p.refused++
+	if !stuck {
 		p.refused = 0
 	}
 	return true
@@ -219,12 +228,14 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 	r.lacking, r.level = false, msg.Level
 	for at, i := range part.indexes {
 		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
-		if r.lacking = r.lacking || !r.Held[i]; held[at] == wire.Pooled && !r.handover {
+		r.lacking = r.lacking || !r.Held[i]
+		if held[at] == wire.Pooled && !r.handover {
 			p.vouched++
 		}
 	}
 	r.open = slices.DeleteFunc(r.open, func(i int) bool { return r.Held[i] })
-	if progress = len(r.open) < before; r.drain {
+	progress = len(r.open) < before
+	if r.drain {
 		c.noteLog(p, msg.Level)
 		r.lacked = min(len(r.open), max(0, max(r.lacked, len(part.indexes))-(before-len(r.open))))
 		r.lacking = r.lacked > 0

@@ -282,7 +282,8 @@ func (c *Copies) noteDepartures() {
 // Advance asks about all that is due.
 func (c *Copies) Advance() {
 	c.noteDepartures()
-	if c.forgetClosed(); !c.links.Roster().Alone() {
+	c.forgetClosed()
+	if !c.links.Roster().Alone() {
 		c.makeUp()
 		c.advanceAudit()
 	}

@@ -27,7 +27,8 @@ func (c *Copies) handOver(r *Request) *Request {
 
 // passOver takes an answer from a node that is leaving, or has been retired since it was asked. A drain ends if no other is left.
 func (c *Copies) passOver(r *Request, p *peer) {
-	if r.dueAt = 0; !r.drain {
+	r.dueAt = 0
+	if !r.drain {
 		return
 	}
 	if name := p.link.Peer().Name; p.leaving && !slices.Contains(r.Leaving, name) {
@@ -44,7 +45,8 @@ func (c *Copies) noteLog(p *peer, level bool) {
 	if level {
 		p.behindAt = 0
 	} else if p.behindAt == 0 {
-		if p.behindAt = c.links.Now(); p.link.Hello().Ready {
+		p.behindAt = c.links.Now()
+		if p.link.Hello().Ready {
 			p.behindAt += drainPatience
 		}
 	}
@@ -68,7 +70,8 @@ func (c *Copies) list(r *Request) {
 	var err error
 	r.listing = true
 	c.links.Work(func() { lasting, mere, err = c.store.PendingIDs() }, func() {
-		if r.listing = false; err != nil {
+		r.listing = false
+		if err != nil {
 			r.dueAt = c.links.After(relistAfter)
 		} else if !r.over {
 			r.lasting = len(lasting)

@@ -154,10 +154,12 @@ func (k *Keeper) storeGroup() {
 		k.meter.Done(k.links.Awake())
 		for _, d := range group {
 			own := results[:min(len(results), len(d.blocks))]
-			if results = results[len(own):]; !k.links.Ingested(d.link, own, failure) {
+			results = results[len(own):]
+			if !k.links.Ingested(d.link, own, failure) {
 				continue
 			}
-			if k.forwardPending(d, own); d.msg.Unasked {
+			k.forwardPending(d, own)
+			if d.msg.Unasked {
 				continue
 			}
 			for i := 0; i < len(own) && len(d.answer.Missing) < maxIDs; i++ {
@@ -186,7 +188,8 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 	var blocks []claim.Block
 	var asked, adopted []claim.ID
 	for i, d := range group {
-		if blocks, asked = append(blocks, d.blocks...), append(asked, d.msg.IDs...); d.msg.Adopt {
+		blocks, asked = append(blocks, d.blocks...), append(asked, d.msg.IDs...)
+		if d.msg.Adopt {
 			adopted = append(adopted, d.msg.IDs...)
 		}
 		if len(blocks) > 0 && (i+1 == len(group) || group[i+1].msg.Cut != d.msg.Cut) {

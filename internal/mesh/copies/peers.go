@@ -65,7 +65,8 @@ type peer struct {
 }
 
 func (c *Copies) noteLeaving(p *peer, leaving bool) {
-	if p.leaving = leaving; leaving {
+	p.leaving = leaving
+	if leaving {
 		c.failedAt[p.link.Peer().Name] = c.links.Now()
 	}
 }
@@ -234,7 +235,8 @@ func (c *Copies) cost(p *peer, r *Request, least time.Duration) time.Duration {
 	if p.first && (p.gathers || alone) && cost < hedge*2/3 && p.link.RoundTrip() < hedge/3 {
 		cost = 0
 	}
-	if cost += time.Duration(p.refused) * 2 * time.Minute; c.late(p, least) {
+	cost += time.Duration(p.refused) * 2 * time.Minute
+	if c.late(p, least) {
 		cost += time.Hour
 	} else if !r.drain && c.zoneLate(p, least) {
 		cost += 30 * time.Minute

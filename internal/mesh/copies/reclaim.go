@@ -91,7 +91,8 @@ func (c *Copies) Reclaimed(l *links.Link, msg *wire.Reclaimed, admit func(clock 
 		return false
 	}
 	c.links.Ingest(l, msg.Blocks, store.IngestOptions{Admit: admit}, nil, func(results []store.Result) {
-		if c.lone += uint64(len(results)); msg.Next != 0 {
+		c.lone += uint64(len(results))
+		if msg.Next != 0 {
 			c.links.Send(l, &wire.Reclaim{From: msg.Next}, nil)
 			return
 		}
@@ -111,7 +112,8 @@ func (c *Copies) GiveBack(l *links.Link, msg *wire.Reclaim) bool {
 	var err error
 	c.links.WorkFor(l, func() {
 		answer.Next, err = c.store.ScanPool(msg.From, func(p store.Pooled) bool {
-			if seen++; p.Node == name {
+			seen++
+			if p.Node == name {
 				answer.Blocks = p.Block.Pack(answer.Blocks)
 			}
 			return seen < pageClaims && len(answer.Blocks) < pageBytes

@@ -143,7 +143,8 @@ func (t *Table) Ages(now time.Duration) []byte {
 			at, untrusted = now, !t.Believed()
 		}
 		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
-			if t.ages[rank] = byte(age); untrusted {
+			t.ages[rank] = byte(age)
+			if untrusted {
 				t.ages[rank] |= untrustedBit
 			}
 		}

@@ -63,7 +63,8 @@ func (t *Table) outbid(r wire.Report) {
 	if r.Process == t.own.Process { // the machine was copied with its memory
 		t.own.Process = t.links.Rand.Uint64() | 1
 	}
-	if t.own.Rival, d.outbid = r.Process, true; proved {
+	t.own.Rival, d.outbid = r.Process, true
+	if proved {
 		t.setOther(&other{place: r.Place, address: r.Address, proved: true, probeAt: t.links.Now() + patience})
 	}
 	if news {

@@ -153,7 +153,8 @@ func (t *Table) Hear(told *wire.Health) {
 		}
 		if cmp.Or(cmp.Compare(r.Version, held.Version), cmp.Compare(r.Process, held.Process)) > 0 {
 			r = bounded(r)
-			if t.keep(r); r.Key == t.own.Key {
+			t.keep(r)
+			if r.Key == t.own.Key {
 				t.outbid(r)
 			}
 		}

@@ -110,7 +110,8 @@ func (l *Link) Reach(position uint64) { l.reached = position }
 
 // Doubt calls for another pull, because this node may lack any of what the link has brought.
 func (l *Link) Doubt() {
-	if l.Need(l.reached); l.need > 0 {
+	l.Need(l.reached)
+	if l.need > 0 {
 		l.pulled = min(l.pulled, l.need-1)
 	}
 }

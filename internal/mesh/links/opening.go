@@ -128,7 +128,8 @@ func (t *Table) onRecords(l *Link, msg *wire.Records) bool {
 	var err error
 	var setAside bool
 	t.WorkFor(l, func() { setAside, err = t.Registry.Receive(msg.Records...) }, func() {
-		if t.records.setAside = t.records.setAside || setAside; errors.Is(err, identity.ErrBadRecord) {
+		t.records.setAside = t.records.setAside || setAside
+		if errors.Is(err, identity.ErrBadRecord) {
 			t.Shun(l, err)
 		} else if err != nil {
 			t.Host.Failed(err)
@@ -155,7 +156,8 @@ func (t *Table) addReleases() {
 		if waiting {
 			r.setAside, gap = true, max(gap, turnRetry)
 		}
-		if r.adding, r.addAt = false, t.now+gap; err != nil {
+		r.adding, r.addAt = false, t.now+gap
+		if err != nil {
 			t.Host.Failed(err)
 		}
 	})

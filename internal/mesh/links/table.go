@@ -144,7 +144,8 @@ func (t *Table) DialToKeep(peer identity.Node) {
 	made := 0
 	for _, l := range t.links {
 		if !l.closed && l.dialled && l.reversed && l.peer.Name == peer.Name {
-			if made++; !l.open || made == maxLinksPerPeer {
+			made++
+			if !l.open || made == maxLinksPerPeer {
 				return
 			}
 		}

@@ -153,7 +153,8 @@ func (h host) Standing(f *retention.Facts) {
 }
 
 func (h host) merge(heartbeat links.Heard) {
-	if h.cuts.Synced(heartbeat.Cuts); cuts.Of(heartbeat.Cuts) != h.cuts.Own() {
+	h.cuts.Synced(heartbeat.Cuts)
+	if cuts.Of(heartbeat.Cuts) != h.cuts.Own() {
 		return
 	}
 	if heartbeat.Assumed != 0 {

@@ -84,7 +84,8 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 	}
 	var err error
 	r.links.WorkFor(s.link, func() { err = a.hold(msg) }, func() {
-		if p.frames++; err != nil {
+		p.frames++
+		if err != nil {
 			r.links.Shun(s.link, err)
 		} else if n := len(p.arrived); n == p.submitted || r.store.Depth() == 1 || !p.arrived[n-1].absorb(a) {
 			p.arrived = append(p.arrived, a)
@@ -197,8 +198,10 @@ func (r *Repair) takeOldest(s *session) {
 	}
 	if found > 0 {
 		p.found, p.termClaims, p.termBytes = p.found+found, p.termClaims+found, p.termBytes+a.bytes
-		if r.repaired += uint64(found); p.role == backlog {
-			if r.backlogAt = r.links.Now(); !r.isRoutine(s) {
+		r.repaired += uint64(found)
+		if p.role == backlog {
+			r.backlogAt = r.links.Now()
+			if !r.isRoutine(s) {
 				r.host.Progressed()
 			}
 		}

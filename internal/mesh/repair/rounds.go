@@ -61,7 +61,8 @@ func (r *Rounds) Met(peer *identity.Node) {
 // Advance asks for the pulls that are due.
 func (r *Rounds) Advance(s Standing) {
 	t := r.repair.links
-	if r.watchForHeal(s.Healing); r.repair.crowded() {
+	r.watchForHeal(s.Healing)
+	if r.repair.crowded() {
 		return
 	}
 	whole, seeking := s.Members.Len() == t.Roster().Len(), r.repair.seeking()
@@ -76,7 +77,8 @@ func (r *Rounds) Advance(s Standing) {
 		r.visit(s)
 	}
 	if t.Now() >= r.nextAudit {
-		if r.nextAudit = t.Now() + t.Jitter(passEvery); s.Settled {
+		r.nextAudit = t.Now() + t.Jitter(passEvery)
+		if s.Settled {
 			r.audit(s)
 		} else if !s.Ready { // its uplink may be holding it back
 			r.repair.seek()
@@ -137,7 +139,8 @@ func (r *Rounds) visit(s Standing) {
 			r.pass = r.shuffled()
 		}
 		peer, stale := r.outside(r.pass[0], s.Members)
-		if r.pass = r.pass[1:]; stale {
+		r.pass = r.pass[1:]
+		if stale {
 			r.repair.Pull(peer, kind)
 		}
 		// Only a seeker that is behind hurries past a peer that is in sync, or all that had finished would fall on the few that had not.
@@ -184,7 +187,8 @@ func (r *Rounds) watchForHeal(healing bool) {
 		r.repair.beforeHeal = r.repair.repaired
 	}
 	began := healing && !r.healing
-	if r.healing = healing; !began {
+	r.healing = healing
+	if !began {
 		return
 	}
 	t, stale := r.repair.links, 0

@@ -89,7 +89,8 @@ func (r *Roster) OrderOf(keys []uint64) Order {
 		for rank < len(r.Keys) && r.Keys[rank] < key {
 			rank++
 		}
-		if order[i] = -1; rank < len(r.Keys) && r.Keys[rank] == key {
+		order[i] = -1
+		if rank < len(r.Keys) && r.Keys[rank] == key {
 			order[i] = int32(rank)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 
 func (w *world) storedWithin(limit time.Duration, c int32) {
 	w.t.Helper()
-	if w.run(limit); !w.claims[c].stored {
+	w.run(limit)
+	if !w.claims[c].stored {
 		w.t.Fatalf("rank %d has no second copy of claim %d after %v", w.claims[c].publisher.rank, c, limit)
 	}
 }
@@ -38,7 +39,8 @@ func TestNoSecondCopyWhileTheOtherHostIsAway(t *testing.T) {
 	w.split(func(from, to int) bool { return from%2 != to%2 })
 	w.run(5 * time.Second)
 	c := w.all[2].publish()
-	if w.run(time.Minute); w.claims[c].stored {
+	w.run(time.Minute)
+	if w.claims[c].stored {
 		t.Fatal("a copy on the same host was taken for a second copy")
 	}
 	w.heal()
@@ -111,7 +113,8 @@ func TestAPendingClaimGetsASecondCopy(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 5})
 	c := w.all[3].publish(w.newClaim(w.all[0], nil))
-	if w.run(25 * time.Millisecond); !w.claims[c].copied {
+	w.run(25 * time.Millisecond)
+	if !w.claims[c].copied {
 		t.Fatal("it has none")
 	}
 	holders := slices.DeleteFunc(w.awake(), func(n *node) bool { return !n.store.waits(c) })
@@ -138,7 +141,8 @@ func TestTheGaugeCountsClaimsWithOneCopyAcrossARestart(t *testing.T) {
 	claims := append(w.batch(n, 20_000), w.newClaim(n, []int32{w.newClaim(w.all[0], nil)}))
 	n.ingest(claims[20_000])
 	n.confirm(claims...)
-	if w.run(3 * time.Second); n.status().OneCopy != 20_001 {
+	w.run(3 * time.Second)
+	if n.status().OneCopy != 20_001 {
 		t.Errorf("the gauge is %d", n.status().OneCopy)
 	}
 	w.watchGauge(n, claims)

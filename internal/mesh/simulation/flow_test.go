@@ -65,7 +65,8 @@ func TestALoneWaiterIsRefusedSoonOnlyWhileOthersAre(t *testing.T) {
 		gate.Advance(closed, flow.Abroad{Claims: 1})
 		gate.Offer("", 1, 0, func(admitted bool) { refused = !admitted })
 		table.Tick(flowStart + 1100*time.Millisecond)
-		if gate.Advance(closed, flow.Abroad{Claims: 1}); refused != others {
+		gate.Advance(closed, flow.Abroad{Claims: 1})
+		if refused != others {
 			t.Errorf("others refuse: %v, and it is refused: %v", others, refused)
 		}
 	}

@@ -38,7 +38,8 @@ func TestFoundersWithOldRecordsWaitToBeFound(t *testing.T) {
 			w.run(10 * time.Second)
 			w.split(w.isolate(founders))
 			for i, n := range founders {
-				if n.bundle = bundles[i]; c.wiped {
+				n.bundle = bundles[i]
+				if c.wiped {
 					n.wipe()
 				} else {
 					putBack()

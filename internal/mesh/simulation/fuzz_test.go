@@ -33,7 +33,8 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		w := running(t, setup{nodes: 4, rate: 20})
 		liar, sent := w.all[int(rank)%w.nodes], 0
 		liar.lie(func(m wire.Message) wire.Message {
-			if sent++; sent%(1+int(spacing)) == 0 {
+			sent++
+			if sent%(1+int(spacing)) == 0 {
 				return script[sent%len(script)]
 			}
 			return m

@@ -22,7 +22,8 @@ func TestSecondCopiesGoRoundNodesThatAreLeaving(t *testing.T) {
 	}
 	pending := w.orphans(n, 1)[0]
 	accepted := n.publish()
-	if w.run(10 * time.Second); w.claims[accepted].copied || w.claims[pending].copied || n.status().OneCopy < 2 {
+	w.run(10 * time.Second)
+	if w.claims[accepted].copied || w.claims[pending].copied || n.status().OneCopy < 2 {
 		t.Fatalf("a leaving node was taken for a second copy; the gauge is %d", n.status().OneCopy)
 	}
 	staying.machine.LeaveUntil(0)
@@ -52,7 +53,8 @@ func TestTheGaugeRisesWhenTheOtherDiskIsRetired(t *testing.T) {
 			w.within(20*time.Second, "cleared", func() error { return unless(left.status().OneCopy == 0) })
 			gone.kill()
 			w.retire(gone)
-			if w.run(10 * time.Second); left.status().OneCopy == 0 {
+			w.run(10 * time.Second)
+			if left.status().OneCopy == 0 {
 				t.Fatal("the gauge is 0, and the claim has one copy")
 			}
 			absent.start()
@@ -82,7 +84,8 @@ func TestAnAdoptedClaimGetsALastingCopyAgain(t *testing.T) {
 			w.awaitCut(2 * grace)
 			w.awaitCut(2 * grace)
 			for range 50 {
-				if w.run(time.Second); len(w.pooling(c, home)) < 2 {
+				w.run(time.Second)
+				if len(w.pooling(c, home)) < 2 {
 					t.Fatal("the claim has one copy")
 				}
 			}

@@ -18,7 +18,8 @@ func (w *world) holderFor(n *node) (holder *node) {
 	}
 	w.storedWithin(25*time.Millisecond, n.publish())
 	for _, o := range w.all {
-		if o.tamper, o.slowness = nil, 10*time.Millisecond; *answers[o] > 0 {
+		o.tamper, o.slowness = nil, 10*time.Millisecond
+		if *answers[o] > 0 {
 			holder, o.slowness = o, 0
 		}
 	}
@@ -141,7 +142,8 @@ func TestAFewKeepersFlushInGroups(t *testing.T) {
 	atMost(t, "p99 to a 201", stored, 20*time.Millisecond)
 	flushes, busy := 0, 0
 	for i, n := range w.all {
-		if flushes += n.store.syncs; *answers[i] > len(w.claims)/20 {
+		flushes += n.store.syncs
+		if *answers[i] > len(w.claims)/20 {
 			busy++
 		}
 	}

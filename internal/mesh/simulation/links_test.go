@@ -144,7 +144,8 @@ func TestNodesThatAnswerAfterARaggedStartAreOneTree(t *testing.T) {
 			w.run(time.Millisecond)
 		}
 		c := w.all[w.nodes-1].publish()
-		if w.run(30 * time.Millisecond); len(w.claims[c].delays) != w.nodes-1 {
+		w.run(30 * time.Millisecond)
+		if len(w.claims[c].delays) != w.nodes-1 {
 			late++
 		}
 	}
@@ -158,7 +159,8 @@ func TestAnUplinkCannotStopAuditsByFeigningAHeal(t *testing.T) {
 	root := w.all[0]
 	root.lie(func(message wire.Message) wire.Message {
 		if stream, ok := message.(*wire.Stream); ok {
-			if stream.Blocks = nil; stream.Heartbeat != nil {
+			stream.Blocks = nil
+			if stream.Heartbeat != nil {
 				stream.Heartbeat.Healing = time.Hour
 			}
 		}

@@ -43,7 +43,8 @@ type arrival struct {
 }
 
 func (w *world) dial(from *node, d links.Dial) {
-	if w.dials++; d.Purpose == wire.Tree {
+	w.dials++
+	if d.Purpose == wire.Tree {
 		w.dialsToJoin++
 	}
 	to := w.byName[d.Peer.Name]
@@ -95,7 +96,8 @@ func (e *end) send(frame []byte) {
 		return
 	}
 	n := e.node
-	if n.sentBy = max(n.sentBy, w.now); n.perByte > 0 && frame != nil {
+	n.sentBy = max(n.sentBy, w.now)
+	if n.perByte > 0 && frame != nil {
 		n.sentBy += n.perByte * time.Duration(len(frame)+blocksIn(w.decode(frame))*usualBlockBytes)
 	}
 	far.inbox = append(far.inbox, arrival{n.sentBy + w.delay(e.node.rank, far.node.rank), frame})
@@ -121,7 +123,8 @@ func (e *end) schedule() {
 
 func (e *end) deliver() {
 	n, w := e.node, e.node.w
-	if e.scheduled = false; e.closed {
+	e.scheduled = false
+	if e.closed {
 		return
 	}
 	if w.blocked(e.other.node.rank, n.rank) {
@@ -145,7 +148,8 @@ func (e *end) deliver() {
 	if stream, is := message.(*wire.Stream); is && stream.Heartbeat != nil {
 		n.blocksInWaves += blocksIn(message)
 	}
-	if n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) }); !e.held {
+	n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) })
+	if !e.held {
 		e.release()
 	}
 	if sender := e.other; sender.full && !sender.closed && len(e.inbox) < w.window {
@@ -164,7 +168,8 @@ func (e *end) read(frame []byte) wire.Message {
 	keep := func() func() {
 		users++
 		return func() {
-			if users--; users < 0 {
+			users--
+			if users < 0 {
 				e.node.w.t.Fatal("a frame was released twice")
 			} else if users == 0 {
 				clear(buffer)

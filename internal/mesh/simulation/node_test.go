@@ -78,7 +78,8 @@ func (n *node) gained() time.Duration { return time.Duration(n.slew * float64(n.
 // slewBy has both clocks run fast by a fraction, as a time daemon does. Linux allows a tenth either way.
 func (n *node) slewBy(fraction float64) {
 	n.zero, n.skew = n.zero+n.gained(), n.skew+n.gained()
-	if n.slew, n.slewedAt = fraction, n.w.now; n.awake() {
+	n.slew, n.slewedAt = fraction, n.w.now
+	if n.awake() {
 		n.input(func(time.Duration) {})
 	}
 }
@@ -171,7 +172,8 @@ func (n *node) resume() {
 	for _, do := range n.deferred {
 		n.after(n.w.upTo(time.Millisecond), do)
 	}
-	if n.deferred = nil; n.machine != nil {
+	n.deferred = nil
+	if n.machine != nil {
 		n.input(func(time.Duration) {})
 	}
 }
@@ -266,7 +268,8 @@ func (n *node) startJob(job *links.Job) {
 	}
 	n.after(frozen+n.w.upTo(time.Millisecond+n.slowness), func() {
 		before, wait := n.spent(), time.Duration(0)
-		if job.Run(); n.spent() > before {
+		job.Run()
+		if n.spent() > before {
 			n.busyUntil = max(n.busyUntil, n.w.now) + n.spent() - before
 			wait = n.busyUntil - n.w.now
 		}

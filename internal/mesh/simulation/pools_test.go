@@ -120,7 +120,8 @@ func TestARestartDoesNotUndoAPurge(t *testing.T) {
 		o.start()
 		w.run(5 * time.Second)
 	}
-	if w.run(2 * time.Minute); n.store.waits(c) {
+	w.run(2 * time.Minute)
+	if n.store.waits(c) {
 		t.Error("the purged claim is back")
 	}
 }

@@ -28,7 +28,8 @@ func TestANodeThatReturnsMakesFewDearComparisonsAtOnce(t *testing.T) {
 	n.lie(func(message wire.Message) wire.Message {
 		switch m := message.(type) {
 		case *wire.Compare:
-			if asked += len(m.Request); m.First {
+			asked += len(m.Request)
+			if m.First {
 				pulls++
 			}
 		case *wire.Compared:

@@ -101,7 +101,8 @@ func TestAnImageThatNobodyCanTellMakesNoMajority(t *testing.T) {
 		b.kill()
 		putBack()
 		a.cutPower()
-		if a.start(); restarts {
+		a.start()
+		if restarts {
 			c.kill()
 			c.start()
 		}

@@ -61,7 +61,8 @@ func (w *world) measureBeside(d time.Duration, unwell ...*node) (spread, confirm
 			confirms = append(confirms, orNever(c.confirmedIn, c.stored))
 		}
 		for _, n := range w.all {
-			if delay, has := w.acceptedIn[[2]int32{int32(n.rank), i}]; !slices.Contains(unwell, n) {
+			delay, has := w.acceptedIn[[2]int32{int32(n.rank), i}]
+			if !slices.Contains(unwell, n) {
 				delays[n.rank] = append(delays[n.rank], orNever(delay, has))
 			}
 		}

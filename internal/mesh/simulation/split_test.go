@@ -62,7 +62,8 @@ func oneLinkJoins(t *testing.T, a, b int) {
 	w.converge(60 * time.Second)
 	w.rate = 20
 	for range 100 {
-		if w.run(300 * time.Millisecond); w.all[2].status().Connected != w.nodes {
+		w.run(300 * time.Millisecond)
+		if w.all[2].status().Connected != w.nodes {
 			t.Fatalf("the two sides do not stay level: %+v", w.all[2].status())
 		}
 	}

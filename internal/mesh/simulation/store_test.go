@@ -67,7 +67,8 @@ func (s *memStore) append(c int32) {
 	for int(c) >= len(s.place) {
 		s.place = append(s.place, 0)
 	}
-	if s.log = append(s.log, c); c == dropped {
+	s.log = append(s.log, c)
+	if c == dropped {
 		return
 	}
 	s.place[c] = int32(len(s.log))

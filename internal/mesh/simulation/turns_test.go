@@ -116,7 +116,8 @@ func TestFourNodesEachServeOne(t *testing.T) {
 		w := halvesLacking(t, setup{nodes: 4, rate: 10, seed: *seedFlag*heals + seed}, missing)
 		sent := w.countTraffic()
 		w.heal()
-		if w.converge(16 * time.Second); mostBlocks(sent) > missing*3/2 {
+		w.converge(16 * time.Second)
+		if mostBlocks(sent) > missing*3/2 {
 			uneven++
 		}
 	}

@@ -145,7 +145,8 @@ func (s *Spread) ingest(a *arrival) {
 		}
 		s.inbox.unpacked, a.short = blocks, len(blocks) < len(a.fresh)
 		defer clear(blocks)
-		if i := -1; len(blocks) == len(a.fresh) {
+		i := -1
+		if len(blocks) == len(a.fresh) {
 			blocks = slices.DeleteFunc(blocks, func(claim.Block) bool { i++; return !a.fresh[i] })
 		}
 	}
@@ -154,12 +155,14 @@ func (s *Spread) ingest(a *arrival) {
 
 // ingested settles a frame's entries. Follow has found those that were accepted, under their true keys.
 func (s *Spread) ingested(a *arrival) {
-	if l := a.from.link; a.bad != nil {
+	l := a.from.link
+	if a.bad != nil {
 		s.links.Shun(l, a.bad)
 	} else {
 		s.links.Ingested(l, a.results, a.failure)
 	}
-	if a.release(); a.short {
+	a.release()
+	if a.short {
 		s.host.Withholds(a.from.link)
 	}
 	if !slices.ContainsFunc(a.entries, (*entry).isQueued) {

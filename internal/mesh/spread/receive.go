@@ -96,7 +96,8 @@ func (s *Spread) onStream(st *stream, frame *wire.Stream) bool {
 func (s *Spread) park(a *arrival) {
 	defer keep(a.frame)()
 	a.from.parked = append(a.from.parked, a)
-	if s.unpark(a.from); a.passes { // in this order, the children get its watermarks if they can
+	s.unpark(a.from)
+	if a.passes { // in this order, the children get its watermarks if they can
 		s.passOn(a)
 	}
 }
@@ -141,7 +142,8 @@ func (s *Spread) ask(st *stream, k *lack, from time.Duration) (waits bool) {
 		if e.state != named || k.futile || len(keys) == maxWanted {
 			continue
 		}
-		if waits = true; st.asked != nil || !s.links.Due(from) {
+		waits = true
+		if st.asked != nil || !s.links.Due(from) {
 			break
 		}
 		if s.links.Due(e.askedAt + links.Grace) {
@@ -161,7 +163,8 @@ func (s *Spread) unpark(st *stream) {
 		a, frame := st.parked[0], st.parked[0].frame
 		st.parked, st.weight = slices.Delete(st.parked, 0, 1), st.weight-weigh(frame)
 		release := keep(frame)
-		if s.enqueue(a); st.up {
+		s.enqueue(a)
+		if st.up {
 			s.noteWave(a)
 		}
 		if frame.Heartbeat != nil || frame.Through != 0 { // or else it only brings claims up
@@ -213,7 +216,8 @@ func (s *Spread) prove(st *stream) {
 		}
 		st.peerGap = p.gap
 		l.Reach(p.through)
-		if l.Need(p.gap); p.heartbeat.Heartbeat != nil {
+		l.Need(p.gap)
+		if p.heartbeat.Heartbeat != nil {
 			st.busy, p.heartbeat.Order = p.heartbeat.Busy, s.links.Roster().OrderOf(p.heartbeat.Keys)
 			s.host.Heard(l, p.heartbeat)
 			if up := s.uplink(st.tree); up != nil && !st.up {

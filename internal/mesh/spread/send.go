@@ -72,7 +72,8 @@ func (s *Spread) list(st *stream, frame *wire.Stream) {
 		}
 		st.next = r.To
 	}
-	if frame.Through, frame.Gap = st.next, st.gap; st.next >= st.goal {
+	frame.Through, frame.Gap = st.next, st.gap
+	if st.next >= st.goal {
 		frame.Heartbeat, st.heartbeat = st.heartbeat, nil
 	}
 }

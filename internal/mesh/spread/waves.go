@@ -54,7 +54,8 @@ func (s *Spread) fall(e *entry, in trees) {
 		} else {
 			w.falling = append(w.falling, e)
 		}
-		if w.news++; w.news == 1 || w.news == fullWave {
+		w.news++
+		if w.news == 1 || w.news == fullWave {
 			w.since = s.links.Now()
 		}
 	}
@@ -93,7 +94,8 @@ func (s *Spread) lead(w *wave) {
 		if st.wave != w {
 			continue
 		}
-		if children++; w.goal != 0 && st.link.Writing() {
+		children++
+		if w.goal != 0 && st.link.Writing() {
 			writing++
 		}
 	}
@@ -109,7 +111,8 @@ func (s *Spread) lead(w *wave) {
 	default:
 		return
 	}
-	if w.filledIn = 0; w.news >= fullWave {
+	w.filledIn = 0
+	if w.news >= fullWave {
 		w.filledIn = now - w.leftAt
 	}
 	w.leftAt, w.follows, w.announced = now, false, false

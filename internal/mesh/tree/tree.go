@@ -59,7 +59,8 @@ func (t *Tree) follow() {
 		t.uplink.members = r.Read(t.uplink.members, order)
 	}
 	for _, c := range t.children {
-		if c.members = r.Read(c.members, order); t.placeOf(c.link) <= t.place() {
+		c.members = r.Read(c.members, order)
+		if t.placeOf(c.link) <= t.place() {
 			t.links.Drop(c.link, "the child is no longer placed below this node")
 		}
 	}
@@ -123,8 +124,11 @@ func (t *Tree) leastNeedy() *links.Link {
 func (t *Tree) Tell(l *links.Link, heartbeat *wire.Heartbeat) {
 	if l == t.Uplink() {
 		heartbeat.Members = t.subtree
-	} else if heartbeat.Members = t.members; !t.Leads() {
-		heartbeat.Above = roster.Key(*t.uplink.link.Peer())
+	} else {
+		heartbeat.Members = t.members
+		if !t.Leads() {
+			heartbeat.Above = roster.Key(*t.uplink.link.Peer())
+		}
 	}
 }
 
@@ -140,7 +144,8 @@ func (t *Tree) Hear(l *links.Link, heartbeat links.Heard) {
 }
 
 func (t *Tree) count() (changed bool) {
-	if t.forgetClosed(); !t.stale {
+	t.forgetClosed()
+	if !t.stale {
 		return false
 	}
 	subtree, members := t.roster.NewSet(), t.roster.NewSet()
@@ -150,7 +155,8 @@ func (t *Tree) count() (changed bool) {
 	for _, c := range t.children {
 		subtree.AddAll(c.members)
 	}
-	if members.AddAll(subtree); t.uplink != nil {
+	members.AddAll(subtree)
+	if t.uplink != nil {
 		members.AddAll(t.uplink.members)
 	}
 	changed = !bytes.Equal(subtree, t.subtree) || !bytes.Equal(members, t.members)

@@ -73,7 +73,8 @@ func (m *Monitor) Late(d time.Duration) {
 
 // Review returns what is slow, or nothing. Call it at least every second, with what Congested would say. It does not block.
 func (m *Monitor) Review(congested bool) string {
-	if nudge(m.reviewed); congested {
+	nudge(m.reviewed)
+	if congested {
 		nudge(m.delayed)
 	}
 	switch began := m.writing.Load(); {
@@ -135,7 +136,8 @@ func (m *Monitor) watchDisk(ctx context.Context, c Config) {
 		}
 		for watching := took > usualWrite; watching; {
 			rest := restClosely()
-			if m.writing.Store(nil); pause.For(ctx, rest) != nil {
+			m.writing.Store(nil)
+			if pause.For(ctx, rest) != nil {
 				return
 			}
 			took = write(true)

@@ -35,7 +35,8 @@ func TestEachPartIsNamedInTimeAndOnlyWhileItIsSlow(t *testing.T) {
 					if !mended.Load() && (flush || name == "a frozen disk") {
 						c.flush()
 					}
-					if wrote = 1; flush {
+					wrote = 1
+					if flush {
 						flushed = max(flushed, time.Since(began), 1)
 					}
 				}, Longest: func() (write, flush time.Duration) {
@@ -49,7 +50,8 @@ func TestEachPartIsNamedInTimeAndOnlyWhileItIsSlow(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 				}
 				mended.Store(true)
-				if time.Sleep(10 * time.Second); m.Review(false) != "" {
+				time.Sleep(10 * time.Second)
+				if m.Review(false) != "" {
 					t.Errorf("once mended it finds %q", m.Review(false))
 				}
 			})
@@ -68,7 +70,8 @@ func TestCongestionIsWatchedAgainStraightAfterALull(t *testing.T) {
 		go m.Run(t.Context(), Config{Congested: congested, Write: func(bool) {}, Longest: func() (_, _ time.Duration) { return 1, 1 }})
 		synctest.Wait()
 		for m.Review(congested()) != Network {
-			if time.Sleep(100 * time.Millisecond); time.Since(began) > 6*time.Second {
+			time.Sleep(100 * time.Millisecond)
+			if time.Since(began) > 6*time.Second {
 				t.Fatal("the network was not named")
 			}
 		}

@@ -268,7 +268,8 @@ func (d *Disk) probe(lone uint64) {
 // Last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
 func (d *Disk) Last(head, lone uint64) State {
 	s := d.state(lone)
-	if s.Lone, s.Past = lone, d.config.Past(true); head > d.raisedHead && s.Trusted && !s.Unproven {
+	s.Lone, s.Past = lone, d.config.Past(true)
+	if head > d.raisedHead && s.Trusted && !s.Unproven {
 		s.Epochs[d.self] = d.epochs.next(uint64(d.config.Wall().Unix()))
 	}
 	return s

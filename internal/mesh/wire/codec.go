@@ -103,14 +103,16 @@ func number[N ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, t 
 // signed moves an integer that may be a little below zero.
 func signed[N ~int | ~int64](c *codec, t tag, v *N) {
 	zigzag := protowire.EncodeZigZag(int64(*v))
-	if number(c, t, &zigzag); c.decoding {
+	number(c, t, &zigzag)
+	if c.decoding {
 		*v = N(protowire.DecodeZigZag(zigzag))
 	}
 }
 
 func (c *codec) flag(t tag, v *bool) {
 	n := protowire.EncodeBool(*v)
-	if number(c, t, &n); c.decoding {
+	number(c, t, &n)
+	if c.decoding {
 		*v = n != 0
 	}
 }
@@ -118,7 +120,8 @@ func (c *codec) flag(t tag, v *bool) {
 // duration moves a length of time, which is not negative. It is capped, so that sums of a peer's cannot overflow.
 func (c *codec) duration(t tag, d *time.Duration) {
 	nanoseconds := uint64(max(0, *d))
-	if number(c, t, &nanoseconds); c.decoding {
+	number(c, t, &nanoseconds)
+	if c.decoding {
 		*d = time.Duration(min(nanoseconds, 1<<60))
 	}
 }
@@ -144,7 +147,8 @@ func (c *codec) span(t tag, p []byte) []byte {
 		c.buf = protowire.AppendBytes(c.buf, p)
 	default:
 		value, n := protowire.ConsumeBytes(c.buf)
-		if c.consumed(n); len(value) > 0 {
+		c.consumed(n)
+		if len(value) > 0 {
 			return value
 		}
 	}
@@ -152,13 +156,15 @@ func (c *codec) span(t tag, p []byte) []byte {
 }
 
 func (c *codec) bytes(t tag, p *[]byte) {
-	if value := c.span(t, *p); c.decoding {
+	value := c.span(t, *p)
+	if c.decoding {
 		*p = bytes.Clone(value)
 	}
 }
 
 func (c *codec) text(t tag, s *string) {
-	if value := c.span(t, []byte(*s)); c.decoding {
+	value := c.span(t, []byte(*s))
+	if c.decoding {
 		*s = string(value)
 	}
 }
@@ -196,7 +202,8 @@ func (c *codec) nested(t tag, set bool, inner func()) {
 		c.consumed(n)
 		rest := c.buf
 		c.buf = value
-		if inner(); c.err == nil {
+		inner()
+		if c.err == nil {
 			c.buf = rest
 		}
 	}
@@ -218,7 +225,8 @@ func optional[T any](c *codec, t tag, m **T, fields func(*T, *codec)) {
 func list[T any](c *codec, t tag, rows *[]T, rowBytes int, row func(*T)) {
 	c.nested(t, len(*rows) > 0, func() {
 		count := uint64(len(*rows))
-		if number(c, bare, &count); c.decoding && count > uint64(len(c.buf)/rowBytes) {
+		number(c, bare, &count)
+		if c.decoding && count > uint64(len(c.buf)/rowBytes) {
 			c.fail("a count exceeds the bytes left")
 		} else if c.decoding && count > 0 {
 			*rows = make([]T, count)
@@ -255,7 +263,8 @@ const (
 func (c *codec) prefix(clock *uint64, p *Prefix) {
 	step := ClockOf(*p) - *clock
 	number(c, bare, &step)
-	if *clock += step; c.decoding {
+	*clock += step
+	if c.decoding {
 		binary.BigEndian.PutUint64(p[:], *clock)
 	}
 	c.fixed(bare, p[clockBytes:])
@@ -275,7 +284,8 @@ func (c *codec) blocks(b *Blocks) {
 
 // endBlocks writes the length of the blocks, as a varint of four bytes.
 func (c *codec) endBlocks() {
-	if size := len(c.buf) - c.blocksAt; c.blocksAt > 0 {
+	size := len(c.buf) - c.blocksAt
+	if c.blocksAt > 0 {
 		for i := range 4 {
 			c.buf[c.blocksAt-4+i] |= byte(size>>(7*i)) & 0x7f
 		}

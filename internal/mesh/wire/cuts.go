@@ -30,7 +30,8 @@ func (c *codec) awaited(t tag, spans *retention.Awaited) {
 		if s.To != s.From {
 			ends = 1
 		}
-		if number(c, bare, &ends); ends != 0 {
+		number(c, bare, &ends)
+		if ends != 0 {
 			c.prefix(&clock, &s.To)
 		} else if c.decoding {
 			s.To = s.From

@@ -23,7 +23,8 @@ type Fill func(frame []byte) ([]byte, error)
 func Append(buf []byte, m Message, fill Fill) (_ []byte, err error) {
 	start := len(buf)
 	c := codec{buf: append(buf, 0, 0, 0, 0, byte(m.kind()))}
-	if m.fields(&c); fill != nil {
+	m.fields(&c)
+	if fill != nil {
 		if c.buf, err = fill(c.buf); err != nil {
 			return buf, err
 		}
@@ -56,7 +57,8 @@ func decode(k kind, body []byte) (Message, error) {
 	}
 	m, c := blank[k](), codec{buf: body, decoding: true}
 	m.fields(&c)
-	if c.skipRest(); c.err != nil {
+	c.skipRest()
+	if c.err != nil {
 		return nil, c.err
 	}
 	return m, nil

@@ -205,7 +205,8 @@ func TestANumberALittleBelowZeroIsShort(t *testing.T) {
 	signed(c, 1, &sent)
 	size := len(c.buf)
 	c.decoding = true
-	if signed(c, 1, &got); got != sent || size != 2 {
+	signed(c, 1, &got)
+	if got != sent || size != 2 {
 		t.Errorf("%d came back as %d, in %d bytes", sent, got, size)
 	}
 }

@@ -34,10 +34,13 @@ func (g *gathered) add(finding uint64, s step) {
 	p := g.free
 	if p != 0 {
 		g.free = g.at(p).next
-	} else if g.used++; int(g.used/stepsInChunk) == len(g.chunks) {
-		p, g.chunks = g.used, append(g.chunks, new([stepsInChunk]step))
 	} else {
-		p = g.used
+		g.used++
+		if int(g.used/stepsInChunk) == len(g.chunks) {
+			p, g.chunks = g.used, append(g.chunks, new([stepsInChunk]step))
+		} else {
+			p = g.used
+		}
 	}
 	if g.findings.Add(finding) {
 		g.highest = max(g.highest, finding)

@@ -28,7 +28,8 @@ func (m *Marking) Holders(ctx context.Context, claims Claims, most int) (holders
 		h := Holder{Seq: seq}
 		for stack, err = claims.Parents(stack[:0], seq); len(stack) > 0 && err == nil; {
 			parent := stack[len(stack)-1]
-			if stack = stack[:len(stack)-1]; unclaimed.Remove(parent) {
+			stack = stack[:len(stack)-1]
+			if unclaimed.Remove(parent) {
 				h.Holds++
 				stack, err = claims.Parents(stack, parent)
 			}

@@ -54,15 +54,18 @@ func (l *lab) publish() {
 		b.kind, b.parents = claim.Derive, []*block{pick(l, citable), pick(l, citable)}[:1+l.rng.IntN(2)]
 	default:
 		b.kind, b.parents = claim.Retract, []*block{pick(l, citable)}
-		if b.agent = b.parents[0].agent; !b.parents[0].states() {
+		b.agent = b.parents[0].agent
+		if !b.parents[0].states() {
 			return
 		}
 	}
-	if b.clock = b.at; b.at < l.horizon {
+	b.clock = b.at
+	if b.at < l.horizon {
 		return
 	}
 	for _, p := range b.parents {
-		if b.clock, b.own = max(b.clock, p.clock+1), b.own && p.own && p.agent == b.agent; b.run == 0 || p.run != 0 && p.run < b.run {
+		b.clock, b.own = max(b.clock, p.clock+1), b.own && p.own && p.agent == b.agent
+		if b.run == 0 || p.run != 0 && p.run < b.run {
 			b.run = p.run
 		}
 	}
@@ -78,7 +81,8 @@ func (l *lab) publish() {
 func (l *lab) withdraw() {
 	l.records.signers = slices.Clone(l.records.signers)
 	l.records.withdrawals++
-	if s, since := &l.records.signers[l.rng.IntN(agents)], l.now-l.rng.Uint64N(60*second); l.rng.IntN(8) == 0 {
+	s, since := &l.records.signers[l.rng.IntN(agents)], l.now-l.rng.Uint64N(60*second)
+	if l.rng.IntN(8) == 0 {
 		s.RevokedAt = 1
 	} else {
 		s.Voids = append(slices.Clip(s.Voids), identity.Void{Since: since, Until: since + l.rng.Uint64N(15*second), Position: l.records.withdrawals})
@@ -90,7 +94,8 @@ func (l *lab) collect() {
 	horizon := max(l.horizon, l.now-l.rng.Uint64N(20*second))
 	old, spared := new(seqset.Set), new(seqset.Set)
 	for _, b := range l.before(horizon) {
-		if old.Add(l.seqs[b]); l.rng.IntN(50) == 0 {
+		old.Add(l.seqs[b])
+		if l.rng.IntN(50) == 0 {
 			spared.Add(l.seqs[b])
 		}
 	}
@@ -101,7 +106,8 @@ func (l *lab) collect() {
 		l.Fatalf("the marking differs from a plain one (error: %v)", err)
 	}
 	for range l.rng.IntN(10) {
-		if l.publish(); l.rng.IntN(20) == 0 {
+		l.publish()
+		if l.rng.IntN(20) == 0 {
 			l.withdraw()
 			m.Reconsider()
 		}
@@ -124,7 +130,8 @@ func (l *lab) drop(doomed *seqset.Set) {
 		l.log[seq], touched[b.finding] = nil, true
 		l.findings[b.finding] = slices.DeleteFunc(slices.Clone(l.findings[b.finding]), func(o *block) bool { return o == b })
 		delete(l.seqs, b)
-		if l.drops++; b.clock >= l.horizon || b.kind == claim.Retract {
+		l.drops++
+		if b.clock >= l.horizon || b.kind == claim.Retract {
 			l.Fatal("a recent claim or a retraction was dropped")
 		}
 	}
@@ -135,7 +142,8 @@ func (l *lab) drop(doomed *seqset.Set) {
 	}
 	for finding := range touched {
 		before, left := l.records.stand(was[finding]), l.inFinding(finding)
-		if l.ended[finding] = l.ended[finding] || len(left) == 0; l.keepCount > 0 && len(before.agents) >= l.keepCount {
+		l.ended[finding] = l.ended[finding] || len(left) == 0
+		if l.keepCount > 0 && len(before.agents) >= l.keepCount {
 			l.Fatal("a pinned finding lost a claim")
 		} else if len(left) > 0 && !l.records.stand(left).equal(before) {
 			l.Fatal("a kept finding's numbers changed")
@@ -164,7 +172,8 @@ func TestWhatIsKeptGivesTheSameCountsAndNeverHigherOnes(t *testing.T) {
 					l.publish()
 				}
 			}
-			if l.wantNoHigherCount(); l.drops == 0 {
+			l.wantNoHigherCount()
+			if l.drops == 0 {
 				t.Error("nothing was dropped")
 			}
 		})

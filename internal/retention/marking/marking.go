@@ -145,7 +145,8 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
-		if m.unchecked.Remove(finding); m.settled.Contains(finding) {
+		m.unchecked.Remove(finding)
+		if m.settled.Contains(finding) {
 			m.undecided = append(m.undecided, finding)
 		}
 		err = cmp.Or(m.pinIfCounted(claims, finding), ctx.Err())
@@ -198,7 +199,8 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 	} else if c.Kind == claim.Relay || c.Finding > m.lastOld || m.pinned.Contains(c.Finding) {
 		return nil
 	}
-	if m.several.Add(c.Finding); m.settled.Add(c.Finding) {
+	m.several.Add(c.Finding)
+	if m.settled.Add(c.Finding) {
 		m.undecided = append(m.undecided, c.Finding)
 	}
 	return m.pinIfCounted(claims, c.Finding)

@@ -47,7 +47,8 @@ func (s *sweep) pass(c *counting.Linked) {
 	switch {
 	case c.Role == counting.Bystander || c.Finding > s.lastOld:
 	case !old:
-		if s.joined.Add(c.Finding); (c.Role != counting.Borrowed || c.Keyed) && s.keepCount > 0 {
+		s.joined.Add(c.Finding)
+		if (c.Role != counting.Borrowed || c.Keyed) && s.keepCount > 0 {
 			s.recounted.Add(c.Finding)
 		}
 		if c.Role == counting.Retraction && s.keepCount > 0 {
@@ -97,7 +98,8 @@ func (s *sweep) judge(finding uint64) (err error) {
 			s.keepStep(&s.steps[i])
 		}
 	default:
-		if s.several.Add(finding); stays && s.settled.Add(finding) {
+		s.several.Add(finding)
+		if stays && s.settled.Add(finding) {
 			err = s.decide(s.claims, s.steps)
 		}
 	}

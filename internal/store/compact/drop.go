@@ -72,7 +72,8 @@ func (d *Drop) prepare(ctx context.Context) error {
 		if err = d.ask(ctx, p); err == nil {
 			d.ledger, err = p.Ledger.PlanDrop(d.doomed)
 		}
-		if ix := tally.Read(p); err == nil {
+		ix := tally.Read(p)
+		if err == nil {
 			d.tally, err = ix.PlanDrop(ctx, d.doomed, func(plan *tally.DropPlan) error { return d.repair(ctx, plan) })
 		}
 		return err

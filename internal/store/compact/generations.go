@@ -57,7 +57,8 @@ func (c *Compactor) lastWorthDropping(p tally.Pinned) (best []byte, err error) {
 				return later, nil
 			}
 		}
-		if later = row; end == first {
+		later = row
+		if end == first {
 			return nil, nil
 		}
 	}
@@ -112,7 +113,8 @@ func (c *Compactor) dropGenerations(ctx context.Context, tracer *tally.Tracer) e
 func (c *Compactor) gatherExtents(extents []extent, p tally.Pinned, tracer *tally.Tracer, seq, end uint64) (_ []extent, next uint64, err error) {
 	contents := make([]byte, 0, carryBytes+carryBytes/8)
 	keep := func(column string, offset, size uint64) {
-		if at := len(contents); size > 0 && err == nil {
+		at := len(contents)
+		if size > 0 && err == nil {
 			contents = slices.Grow(contents, int(size))[:at+int(size)]
 			extents, err = append(extents, extent{column, offset, seq, contents[at:]}), p.Index.Column(column).ReadAt(contents[at:], offset)
 		}

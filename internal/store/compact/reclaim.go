@@ -35,7 +35,8 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 			err = c.reclaim(paced)
 		}
 	}
-	if c.owed.Store(err != nil); errors.Is(err, context.Canceled) {
+	c.owed.Store(err != nil)
+	if errors.Is(err, context.Canceled) {
 		return ctx.Err()
 	}
 	return err

@@ -33,7 +33,8 @@ func (t *Tip) Next(seq uint64) uint64 {
 func (t *Tip) Cuts(length int) (cuts []uint64) {
 	n := 0
 	for seq := range t.survivors.From(0) {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			cuts, n = append(cuts, seq), length-1
 		}
 	}
@@ -71,7 +72,8 @@ func (t *Tip) PlanDrop(doomed *seqset.Set) (*Drop, error) {
 	d := &Drop{doomed.Clone(), t.survivors.Clone(), min(max(t.Whole, doomed.Max()+1), t.Head.Claims)}
 	d.survivors.AddRange(t.Whole, d.whole)
 	held := d.survivors.Len()
-	if d.survivors.Subtract(doomed); held-d.survivors.Len() != doomed.Len() {
+	d.survivors.Subtract(doomed)
+	if held-d.survivors.Len() != doomed.Len() {
 		return nil, fmt.Errorf("some of the %d claims to be dropped are not held", doomed.Len())
 	}
 	return d, nil

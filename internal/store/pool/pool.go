@@ -113,7 +113,8 @@ func (p *Pool) Hold(orphans []Orphan) error {
 	}
 	records := make([]blocklog.Record, len(fresh))
 	for i, o := range fresh {
-		if records[i].Block = o.Block; !o.Copy {
+		records[i].Block = o.Block
+		if !o.Copy {
 			records[i].Stamp = 1 // a copy has 0
 		}
 	}

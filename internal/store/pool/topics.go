@@ -34,7 +34,8 @@ func (p *lists) file(slot Slot, o *Orphan) {
 	case claim.Retract:
 		t = p.topics[p.find(&o.Claim.Parents[0])] | retracts
 	}
-	if p.topics[slot] = t; t != noTopic {
+	p.topics[slot] = t
+	if t != noTopic {
 		latest := &p.accounts[p.entry(slot).account].latest[t&retracts]
 		*latest = max(*latest, o.ID.Clock())
 	}

@@ -64,10 +64,13 @@ func (w *walks) basis(v *view, runs *runNames, c *counting.Claim, census *counti
 	}
 	if k.Len() < longWalk {
 		w.spare = k
-	} else if w.forget(origin); w.long == nil {
-		w.long, w.remembered = map[uint32]*walk{origin: k}, k.Len()
 	} else {
-		w.long[origin], w.remembered = k, w.remembered+k.Len()
+		w.forget(origin)
+		if w.long == nil {
+			w.long, w.remembered = map[uint32]*walk{origin: k}, k.Len()
+		} else {
+			w.long[origin], w.remembered = k, w.remembered+k.Len()
+		}
 	}
 	return k.Basis(runs.compare), nil
 }

@@ -31,7 +31,8 @@ type shaken struct {
 const mostShaken, mostOutlines = 64, 1 << 18
 
 func (o outline) join(other outline) outline {
-	if o.newest = max(o.newest, other.newest); len(o.shaken) == 0 || len(other.shaken) > mostShaken {
+	o.newest = max(o.newest, other.newest)
+	if len(o.shaken) == 0 || len(other.shaken) > mostShaken {
 		o.shaken = other.shaken
 	} else if len(other.shaken) > 0 && len(o.shaken) <= mostShaken && !slices.Equal(o.shaken, other.shaken) {
 		all := slices.Concat(o.shaken, other.shaken)

@@ -83,7 +83,8 @@ func (v *view) changeFrom(old word, others []word) (change *word, err error) {
 		}
 		builds, errBuilds := v.restsOn(other.conclusions, old.finding)
 		supports, errSupports := v.restsOn(old.conclusions, other.finding)
-		if err = cmp.Or(err, errBuilds, errSupports); !builds && !supports {
+		err = cmp.Or(err, errBuilds, errSupports)
+		if !builds && !supports {
 			return other, err
 		}
 	}

@@ -159,7 +159,8 @@ func (v *view) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 		h, err = v.speakerOf(row.Finding)
 		r.Subject, r.Verdict = strings.Clone(h.Subject), strings.Clone(h.Verdict) // or they would keep that block alive
 	}
-	if r.Finding = h.Finding(); err != nil {
+	r.Finding = h.Finding()
+	if err != nil {
 		return Resolved{}, err
 	}
 	if r.Count, err = v.count(row.Origins, v.census); err != nil {

@@ -194,7 +194,8 @@ func (d *dossier) gather(v *view, finding uint64) (err error) {
 			err = d.add(v, r)
 		}
 		if err == nil {
-			if d.members, d.next = d.members+1, r.Seq+1; r.Kind == claim.Relay {
+			d.members, d.next = d.members+1, r.Seq+1
+			if r.Kind == claim.Relay {
 				d.relays++
 			}
 		}
@@ -220,7 +221,8 @@ func (d *dossier) load(v *view, at *stage) (err error) {
 	}
 	claims, i := slices.Grow(d.claims, want-had)[:want], want
 	listErr := v.ix.EachStep(at.finding, &at.head, at.Step, want-had, func(s *tally.Step) bool {
-		if i--; int(s.Steps) != i+1 {
+		i--
+		if int(s.Steps) != i+1 {
 			err = fmt.Errorf("%w: claim %d is out of step", ledger.ErrInconsistent, s.Seq)
 		} else {
 			claims[i], err = d.runs.number(v, s)

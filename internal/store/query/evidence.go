@@ -170,7 +170,8 @@ func (r *pieceReader) appendPieces(pieces []piece, claims []counting.Claim, i in
 	}
 	for place, e := range r.claim.Evidence {
 		p := pieceOf(e)
-		if p.claim, p.place = i, int32(place); among != nil && !among.mayHold(p.uri) && !among.mayHold(p.hash) {
+		p.claim, p.place = i, int32(place)
+		if among != nil && !among.mayHold(p.uri) && !among.mayHold(p.hash) {
 			continue
 		} else if among == nil && e.URI != "" {
 			p.ending = endingOf(e.URI).digest()
@@ -230,7 +231,8 @@ func (p *piece) eachLikeness(run uint32, fn func(likeness)) {
 		fn(likeness{digest: p.hash})
 	}
 	if p.uri != 0 {
-		if fn(likeness{p.uri, run, kind}); run != 0 {
+		fn(likeness{p.uri, run, kind})
+		if run != 0 {
 			fn(likeness{p.uri, someRun, kind})
 		}
 	}

@@ -70,7 +70,8 @@ func (q *Queries) ExplainFinding(ctx context.Context, id claim.FindingID, limit 
 				return err
 			})
 		})
-		if e.Standing = len(witnesses); err == nil {
+		e.Standing = len(witnesses)
+		if err == nil {
 			err = e.hear(v, witnesses, limit, v.statement)
 		}
 		if err == nil {
@@ -91,7 +92,8 @@ func (q *Queries) ExplainClaim(ctx context.Context, id claim.ID, limit int) (Exp
 			return e, err
 		}
 		roots, witnesses, sweep, err := v.roots(&row)
-		if e.Standing = roots.Standing; err == nil {
+		e.Standing = roots.Standing
+		if err == nil {
 			e.Claim, err = v.resolve(row.Seq)
 		}
 		if err == nil {
@@ -129,7 +131,8 @@ func (e *Explanation) hear(v *view, seqs map[uint32]uint64, limit int, quote fun
 	e.Witnesses, e.Testimony = make([]Witness, len(origins)), make([]Resolved, 0, min(len(origins), limit))
 	for i, origin := range origins {
 		w := &e.Witnesses[i]
-		if w.Origin = v.census.Name(origin); i >= limit || quoted > MostQuoted {
+		w.Origin = v.census.Name(origin)
+		if i >= limit || quoted > MostQuoted {
 			continue
 		}
 		r, err := quote(seqs[origin])

@@ -44,7 +44,9 @@ func (v *view) judge(r *Resolved, source *tally.Row) error {
 func (v *view) fateAlone(r *tally.Row, withdrawal counting.Fate) (fate counting.Fate, err error) {
 	if r.Role != counting.Own {
 		return counting.Inert, nil
-	} else if fate = withdrawal; v.census.Revoked(r.Signer) {
+	}
+	fate = withdrawal
+	if v.census.Revoked(r.Signer) {
 		fate = counting.Revoked
 	}
 	if !r.Concludes() {

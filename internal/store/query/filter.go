@@ -22,7 +22,8 @@ func eachProbe(text []byte, fn func(probe uint32)) {
 	const scatter = 0x9e3779b97f4a7c15
 	var window uint64
 	for i, c := range text {
-		if window = window<<8 | uint64(c); i >= 2 {
+		window = window<<8 | uint64(c)
+		if i >= 2 {
 			fn(uint32(window & (1<<24 - 1) * scatter >> (64 - filterBitsLog)))
 		}
 		if i >= 4 {
@@ -75,7 +76,8 @@ func (c *filters) keep(block uint64, f *filter) {
 	if c.kept == nil {
 		c.kept = map[uint64]*filter{}
 	}
-	if c.kept[block] = f; len(c.kept) > mostFilters {
+	c.kept[block] = f
+	if len(c.kept) > mostFilters {
 		c.floor = slices.Sorted(maps.Keys(c.kept))[mostFilters/16]
 		maps.DeleteFunc(c.kept, func(block uint64, _ *filter) bool { return block < c.floor })
 	}

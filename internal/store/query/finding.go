@@ -146,7 +146,8 @@ func (v *view) summed(f *Finding, s *stage, census *counting.Census) (ok bool, e
 	}
 	members, err := v.ix.Graph.Members(s.Own)
 	f.Count, f.Nodes = census.Count(members), census.Nodes(members)
-	if f.OpenCount = f.Count; s.Conclusions {
+	f.OpenCount = f.Count
+	if s.Conclusions {
 		for enrolment := range members.All() {
 			if v.state.MayHaveWithdrawn(census, enrolment) {
 				return false, err
@@ -192,7 +193,8 @@ func (v *view) numbers(s *stage, census *counting.Census, span bool) (f Finding,
 // take fills in the numbers that a reckoning of a dossier gives.
 func (f *Finding) take(n counting.Numbers, d *dossier, census *counting.Census) {
 	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
-	if f.ResolvedAt, f.ResolvedBy = 0, ""; n.Resolve != counting.None {
+	f.ResolvedAt, f.ResolvedBy = 0, ""
+	if n.Resolve != counting.None {
 		resolve := &d.claims[n.Resolve]
 		f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
 	}

@@ -69,7 +69,8 @@ func (v *view) giversOfLike(s *stage, like ending) (list, error) {
 	}
 	gather := func(pieces []piece, _ int) bool {
 		for _, p := range pieces {
-			if seq := w.claims[p.claim].Seq; p.ending == digest || p.hash == sought.hash && p.hash != 0 {
+			seq := w.claims[p.claim].Seq
+			if p.ending == digest || p.hash == sought.hash && p.hash != 0 {
 				if len(seqs) == 0 || seqs[len(seqs)-1] != seq {
 					seqs = append(seqs, seq)
 				}
@@ -79,7 +80,8 @@ func (v *view) giversOfLike(s *stage, like ending) (list, error) {
 	}
 	err := w.do(s.finding, func() error {
 		pieces, err := w.allPieces()
-		if gather(pieces, 0); err == nil && w.vast {
+		gather(pieces, 0)
+		if err == nil && w.vast {
 			err = w.eachBatch(0, nil, gather)
 		}
 		return err

@@ -81,7 +81,8 @@ func (v *view) checkGroundsAt(f *Finding, s *stage) error {
 func (v *view) uncountedDerivations(s *stage) (seqs []uint64, counted lineage.Set, err error) {
 	err = v.withReckoning(s, v.census, func(d *dossier, r *reckoning) error {
 		for i, fate := range r.allFates() {
-			if c := &d.claims[i]; fate == counting.Stands {
+			c := &d.claims[i]
+			if fate == counting.Stands {
 				counted.Add(v.census.Origin(c.Enrolment))
 			} else if derives(c) && !v.census.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
 				seqs = append(seqs, c.Seq)

@@ -91,7 +91,8 @@ func (e *Explanation) compare(v *view, s *stage, limit int) (err error) {
 		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
 			similar.add(k.Finding)
 		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
-			if rivals.add(k.Finding); heard && !sameVerdict && k.Verdict != "" {
+			rivals.add(k.Finding)
+			if heard && !sameVerdict && k.Verdict != "" {
 				return e.hearRival(v, k, latest)
 			}
 		}

@@ -68,7 +68,8 @@ func (q *Queries) pendingOutside(ctx context.Context, origin string, span identi
 				ids = append(ids, r.ID)
 			}
 		}
-		if query.After = next; next == "" || err != nil {
+		query.After = next
+		if next == "" || err != nil {
 			return ids, err
 		}
 	}

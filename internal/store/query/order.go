@@ -41,7 +41,9 @@ func (o order) of(l tally.Falling) byBirth {
 			siftErr := o.sifted(l)(from, func(b tally.Birth, finding uint64) bool {
 				if finding != pause {
 					return fn(b, finding)
-				} else if passed++; passed == mostSifted/betweenPauses {
+				}
+				passed++
+				if passed == mostSifted/betweenPauses {
 					from = b
 					members, all, err = o.membersOf(l, mostNarrow)
 				}
@@ -123,7 +125,8 @@ func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uin
 	}
 	slices.SortFunc(members, member.compare)
 	for _, m := range members {
-		if o.card = m.card; m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
+		o.card = m.card
+		if m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
 			break
 		}
 	}
@@ -274,7 +277,8 @@ func (s *selection) bySubject(from []byte, fn func([]byte, uint64) bool) error {
 	}
 	listErr := s.eachWithPrefix(s.view, string(first), func(e tally.SubjectEntry) bool {
 		if !e.SameSubject(last) {
-			if listLone(); !more {
+			listLone()
+			if !more {
 				return false
 			} else if last, several = e.Clone(), false; last.Filed() == string(first) {
 				listAll(at.Birth)

@@ -65,7 +65,8 @@ func (d *weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 			}
 		}
 	}
-	if g.pieces = len(pieces); err != nil {
+	g.pieces = len(pieces)
+	if err != nil {
 		d.givers = givers{} // it may have been told a wrong order
 	} else if g.pieces >= d.givers.pieces || g.records != d.givers.records {
 		d.givers = g

@@ -45,7 +45,8 @@ func (s *selection) byCount(after string) (findings []Finding, next string, err 
 
 func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 	narrow, err := r.narrow()
-	if r.give = fn; err == nil {
+	r.give = fn
+	if err == nil {
 		err = r.start(from)
 	}
 	for err == nil && !r.ended && int(r.at.Count) >= r.MinCount && r.at.Count >= 0 {
@@ -145,7 +146,8 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 	high := int(r.at.Count)
 	listErr := candidates(r.at.Surveyed, func(finding uint64) bool {
 		count, known := r.counts[finding]
-		if r.at.Surveyed = finding; !known && !r.offer(pause) {
+		r.at.Surveyed = finding
+		if !known && !r.offer(pause) {
 			return false
 		} else if !known {
 			count, err = r.rank(finding)

@@ -47,7 +47,8 @@ func (d *dossier) reckon(v *view, s *stage, n int, census *counting.Census, exac
 	if n > 0 && !slices.ContainsFunc(d.claims[:n], func(c counting.Claim) bool { return c.Trace != 0 }) {
 		r.end = d.claims[n-1].Seq + 1 // so that it serves the readers of earlier moments too
 	}
-	if r.Reckoning = counting.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err)); keep && err == nil {
+	r.Reckoning = counting.Reckon(d.claims[:n], r.end, d.facts(v, r, census, &err))
+	if keep && err == nil {
 		*kept = r
 	}
 	return r, err

@@ -131,7 +131,8 @@ func (v *view) roots(of *tally.Row) (r Roots, witnesses map[uint32]uint64, sweep
 			continue
 		}
 		fate, _, fateErr := withdrawals.of(&root)
-		if err = cmp.Or(err, fateErr); fate == counting.Stands {
+		err = cmp.Or(err, fateErr)
+		if fate == counting.Stands {
 			stands.Add(origin)
 			first[origin] = c
 		} else if earlier && !stands.Has(origin) {

@@ -67,7 +67,8 @@ func (v *view) searched(s *search) tally.Falling {
 		named, round, more := s.named, 2, true
 		flush := func(floor uint64) bool {
 			var found []uint64
-			if found, err = v.searchBlocks(s, blocks); floor > 0 {
+			found, err = v.searchBlocks(s, blocks)
+			if floor > 0 {
 				found = append(found, floor)
 			}
 			below, _ := slices.BinarySearch(named, floor)
@@ -110,7 +111,8 @@ func (v *view) named(digits string) (findings []uint64, err error) {
 		}
 		return err == nil
 	})
-	if slices.Sort(findings); err != nil || len(digits) < leastHashDigits {
+	slices.Sort(findings)
+	if err != nil || len(digits) < leastHashDigits {
 		return findings, cmp.Or(err, idsErr)
 	}
 	tagsErr := v.ix.EachTagged([tally.TagSize]byte(start), func(seq uint64) bool {

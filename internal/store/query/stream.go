@@ -38,7 +38,8 @@ func (s *stream[E]) Idle() bool { return s.idle != nil }
 func (s *stream[E]) Step() ([]E, error) {
 	return answer(context.Background(), s.queries, func(v *view) ([]E, error) {
 		events, idle, err := s.advance(v)
-		if s.idle = nil; idle {
+		s.idle = nil
+		if idle {
 			s.idle = v.stale
 		}
 		if err != nil {

@@ -18,7 +18,8 @@ const mostSampled = mostPieces / 4
 func (d *weighing) byOrigin(wanted func(i int) bool) map[uint32][]int32 {
 	lists := map[uint32][]int32{}
 	for i := range d.claims {
-		if origin := d.originOf(int32(i)); wanted(i) {
+		origin := d.originOf(int32(i))
+		if wanted(i) {
 			lists[origin] = append(lists[origin], int32(i))
 		}
 	}
@@ -34,7 +35,8 @@ func (d *weighing) sample(lists map[uint32][]int32, each int) (pieces []piece, e
 		for enough := len(pieces) + each; len(pieces) < enough && len(claims) > 0 && err == nil; claims = claims[1:] {
 			pieces, err = r.appendPieces(pieces, d.claims, claims[0], nil)
 		}
-		if lists[origin] = claims; len(claims) == 0 {
+		lists[origin] = claims
+		if len(claims) == 0 {
 			delete(lists, origin)
 		}
 	}
@@ -87,7 +89,8 @@ func (s *giverSearch) start(d *weighing, asked []piece) {
 	for _, p := range asked {
 		s.latest = max(s.latest, d.claims[p.claim].Clock)
 		p.eachSame(d.claims[p.claim].Run, func(l likeness) {
-			if word, bits := s.locate(l.digest); l.run == 0 || runs {
+			word, bits := s.locate(l.digest)
+			if l.run == 0 || runs {
 				*word |= bits
 				if place := s.table.Seek(l.tag(), s.has(l)); place.Number == 0 {
 					s.givers = append(s.givers, giver{l, counting.None})

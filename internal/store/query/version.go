@@ -39,7 +39,8 @@ func (c *clockSpan) cover(claims []counting.Claim, census *counting.Census) {
 	for ; c.claims < len(claims); c.claims++ {
 		clock, node := claims[c.claims].Clock, census.Node(claims[c.claims].Enrolment)
 		c.byNode[node] = Share{c.byNode[node].Steps + 1, max(c.byNode[node].Latest, clock)}
-		if c.latest = max(c.latest, clock); c.claims == 0 || clock < c.earliest {
+		c.latest = max(c.latest, clock)
+		if c.claims == 0 || clock < c.earliest {
 			c.earliest = clock
 		}
 	}

@@ -53,7 +53,8 @@ func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
 	w.stream = stream[*WatchEvent]{queries: q, advance: w.advance}
 	w.note()
 	err := q.read(context.Background(), func(v *view) error { return w.start(v, lastEventID) })
-	if w.note(); err != nil {
+	w.note()
+	if err != nil {
 		w.Close()
 	}
 	return w, err
@@ -62,7 +63,8 @@ func (q *Queries) Watch(query WatchQuery, lastEventID string) (*Watch, error) {
 func (w *Watch) start(v *view, lastEventID string) (err error) {
 	if lastEventID == "" {
 		w.at.Mark, w.at.dropped = v.Head, v.Dropped
-		if w.at.records, _ = v.recordsMark(v.census.Heeded()); !w.query.FromNow {
+		w.at.records, _ = v.recordsMark(v.census.Heeded())
+		if !w.query.FromNow {
 			w.at.scan, w.at.below = scanOfStanding, v.Head.Claims
 		}
 		return nil
@@ -198,7 +200,8 @@ func (w *Watch) scan(candidates tally.Falling, b *batch, examine func(finding ui
 	examined, finished := 0, true
 	if w.at.below > 0 {
 		listErr := candidates(w.at.below-1, func(finding uint64) bool {
-			if examined++; examined > readStep || b.full() {
+			examined++
+			if examined > readStep || b.full() {
 				finished = false
 				return false
 			}

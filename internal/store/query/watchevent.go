@@ -154,7 +154,8 @@ func (w *Watch) lookAhead(v *view, s *stage, end uint64) error {
 	if err = cmp.Or(isErr, citedErr, err); err != nil || is.Cited < w.query.MinCited && cited >= w.query.MinCited {
 		return err
 	}
-	if w.quiet[s.finding] = end; news {
+	w.quiet[s.finding] = end
+	if news {
 		w.quiet[s.finding] = seq
 	}
 	return nil

@@ -106,7 +106,8 @@ func (w *withdrawals) firstToSpend(name claim.Digest) (first *counting.Claim, er
 			continue
 		}
 		fate, _, fateErr := w.ofItself(c)
-		if err = cmp.Or(err, fateErr); fate != counting.Stands {
+		err = cmp.Or(err, fateErr)
+		if fate != counting.Stands {
 			first = c
 		}
 	}

@@ -77,7 +77,8 @@ func (v *view) trace(id *claim.ID, to hidden) (held bool, err error) {
 		return false, err
 	}
 	source, err := v.Load(row.Seq)
-	if to.sources[source.ID], to.seqs[row.Seq] = true, true; row.States() && source.Verdict == "" {
+	to.sources[source.ID], to.seqs[row.Seq] = true, true
+	if row.States() && source.Verdict == "" {
 		to.findings[source.Finding()] = true
 	}
 	return true, err

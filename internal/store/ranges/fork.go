@@ -26,7 +26,8 @@ func (k *Keeper) Fork(ctx context.Context, doomed *seqset.Set) (*Fork, error) {
 	err := k.with(func(*source) error { k.fork = f; return nil }, func(s *source) error {
 		s.folded, s.doomed, s.ctx = folded{claims: s.claims, nodes: merged(s.rebuilt, s.nodes)}, doomed, ctx
 		clocks, err := s.findDoomed()
-		if f.folded = s.folded; err != nil {
+		f.folded = s.folded
+		if err != nil {
 			return err
 		}
 		return reconcile.NewTree(s).Recount(clocks)

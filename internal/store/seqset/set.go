@@ -87,7 +87,8 @@ func (s *Set) rewrite(number uint64, change func(*bitmap)) {
 	p.expand()
 	change(p.bits)
 	p.settle()
-	if s.len += uint64(p.len); p.len == 0 {
+	s.len += uint64(p.len)
+	if p.len == 0 {
 		s.pages[number-s.first] = nil
 	}
 }
@@ -223,7 +224,8 @@ func Parse(b []byte) (*Set, error) {
 		}
 		p := s.makePage(number)
 		var content any
-		if p.list, p.len = make([]uint16, listed), int(listed); listed > 0 {
+		p.list, p.len = make([]uint16, listed), int(listed)
+		if listed > 0 {
 			content = p.list
 		} else {
 			p.expand()

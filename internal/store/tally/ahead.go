@@ -102,7 +102,8 @@ func (a *Ahead) start(ix *Index, entries []*Entry) {
 func (a *Ahead) place(ix *Index, e *Entry) error {
 	r := e.read
 	for i, seq := range e.Parents {
-		if parent := &r.parents[i]; seq >= ix.Claims() {
+		parent := &r.parents[i]
+		if seq >= ix.Claims() {
 			parent.Kind = 0
 		} else if err := ix.readRow(seq, parent); err != nil {
 			return err
@@ -112,7 +113,8 @@ func (a *Ahead) place(ix *Index, e *Entry) error {
 	}
 	if !e.states() {
 		if parent := &r.parents[0]; parent.Kind != 0 {
-			if r.join(parent.Finding); parent.Kind == claim.Relay || parent.hasRun {
+			r.join(parent.Finding)
+			if parent.Kind == claim.Relay || parent.hasRun {
 				ix.notes.Prefetch(parent.note.offset())
 			}
 		}
@@ -166,7 +168,8 @@ func (a *Ahead) readSteps(ix *Index) (err error) {
 			if steps[i], err = ix.StepOf(&rows[i]); err != nil {
 				return err
 			}
-			if ix.Graph.Want(steps[i].Cited, &a.sets); steps[i].Own != steps[i].Cited {
+			ix.Graph.Want(steps[i].Cited, &a.sets)
+			if steps[i].Own != steps[i].Cited {
 				ix.Graph.Want(steps[i].Own, &a.sets)
 			}
 		}

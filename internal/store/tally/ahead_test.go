@@ -48,7 +48,8 @@ func TestHowEarlyAWaveIsLookedAtChangesNothing(t *testing.T) {
 					b.take(t, &waves[i%len(waves)], 128<<10)
 				}
 				got := b.contents(t)
-				if must(t, b.db.Close()); want == nil {
+				must(t, b.db.Close())
+				if want == nil {
 					want = got
 				}
 				for name := range want {

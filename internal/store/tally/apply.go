@@ -41,7 +41,8 @@ func (w *Writer) apply(e *Entry) (err error) {
 	var b rawRow
 	b.encode(&r)
 	w.rows.Append(b[:])
-	if w.page = append(w.page, r.Signer); pageOf(r.Seq+1) == r.Seq+1 {
+	w.page = append(w.page, r.Signer)
+	if pageOf(r.Seq+1) == r.Seq+1 {
 		w.turnPage()
 	}
 	return nil
@@ -86,7 +87,8 @@ func (w *Writer) derive(e *Entry, r *Row) (err error) {
 		return err
 	}
 	d, err := w.descentOf(r, parents)
-	if r.Role = d.role; err == nil {
+	r.Role = d.role
+	if err == nil {
 		err = w.state(e, r, d.run, d.trace)
 	}
 	if err == nil && r.Role == counting.Own {
@@ -215,7 +217,8 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	before := w.entry.read.last
 	if before == nil || before.Seq != h.LastStep || h.LastStep < h.Floor {
 		last, err := w.lastStep(r.Finding, &h)
-		if before = &last; err != nil {
+		before = &last
+		if err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,8 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 		return err
 	}
 	noted, err := a.w.Parents(nil, seq)
-	if a.expect(slices.Equal(noted, parentSeqs) || err != nil, "its note names other parents"); err != nil {
+	a.expect(slices.Equal(noted, parentSeqs) || err != nil, "its note names other parents")
+	if err != nil {
 		return err
 	}
 	signer, numbered := a.of.signers.numbers[h.Enrolment]
@@ -121,7 +122,8 @@ func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) er
 		return err
 	}
 	spoken := card.Verdict == "" || card.Subject == speaker.Subject && card.Verdict == speaker.Verdict
-	if a.expect(card.Finding == finding && spoken && card.Tag == TagOf(speaker.Verdict), "its finding is not filed under its subject"); head.Thinned() {
+	a.expect(card.Finding == finding && spoken && card.Tag == TagOf(speaker.Verdict), "its finding is not filed under its subject")
+	if head.Thinned() {
 		a.expect(!card.Whole, "its finding's cards hide that it has lost claims")
 		return nil
 	}
@@ -195,7 +197,8 @@ func (a *Auditor) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
 		a.expect(err != nil || found && finding == r.Finding, "it is in the wrong finding")
 		return err
 	}
-	if a.expect(r.Finding == parents[0].Finding, "it is not in its parent's finding"); r.Kind != claim.Relay {
+	a.expect(r.Finding == parents[0].Finding, "it is not in its parent's finding")
+	if r.Kind != claim.Relay {
 		return nil
 	}
 	inherited, err := a.w.Inheritance(&parents[0])
@@ -217,7 +220,8 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	err = cmp.Or(err, reportErr, keyErr)
 	a.expect(report == h.Report && key == h.Key || err != nil, "its report or its key is not the one that it signed")
 	a.expect(kept.BuiltAt == h.BuiltAt || err != nil, "its built_at is not the one that it signed")
-	if a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's"); err != nil || r.Starts() {
+	a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's")
+	if err != nil || r.Starts() {
 		return err
 	}
 	if head, err := a.w.Head(r.Finding); err != nil || kept.Previous < head.Floor {

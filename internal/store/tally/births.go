@@ -56,7 +56,8 @@ func (ix *Index) BornAt(finding uint64, h *Head, epoch uint64) (clock uint64, er
 		first, err := ix.Step(finding)
 		return first.Clock, err
 	}
-	if clock = h.Eldest.Clock; h.Eldest.Since > epoch {
+	clock = h.Eldest.Clock
+	if h.Eldest.Since > epoch {
 		err = ix.eachPosting(listOfRebirths, finding, epoch+1, func(_ uint64, was []byte) bool {
 			clock, _ = binary.Uvarint(was)
 			return false
@@ -78,7 +79,8 @@ func (w *Writer) heedAge(finding uint64, h *Head, before, s *Step) {
 	if !s.States() {
 		return
 	}
-	if h.Start = w.entry.finding.start(); s.Clock < h.Eldest.Clock {
+	h.Start = w.entry.finding.start()
+	if s.Clock < h.Eldest.Clock {
 		w.moveBirth(finding, h, Eldest{s.Seq, s.Clock, Epoch(s.Seq+1, w.tip.Dropped)})
 	}
 }

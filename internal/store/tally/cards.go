@@ -96,7 +96,8 @@ func (c *Card) readFirst(filed string, finding uint64, value []byte) (err error)
 		rest, err = readNumbers(rest, extras[:])
 	}
 	*c = Card{Finding: finding, Tag: VerdictTag(value[4]), Head: firstHead(finding), Whole: true}
-	if c.Head.Topic = Topic(binary.BigEndian.Uint32(value)); len(rest) > 0 {
+	c.Head.Topic = Topic(binary.BigEndian.Uint32(value))
+	if len(rest) > 0 {
 		c.Subject, c.Verdict = filed, string(rest)
 	}
 	c.Step = Step{Text: RunRef(details[1]), Claim: counting.Claim{
@@ -131,7 +132,8 @@ func (w *Writer) putCard(r *Row, h *Head, s *Step) {
 		step = s.Seq
 	}
 	key := appendCardKey(w.scratch[:0], h.Topic, r.Finding, step)
-	if w.scratch = appendNumbers(key, h.Claims, h.Relays); s != nil {
+	w.scratch = appendNumbers(key, h.Claims, h.Relays)
+	if s != nil {
 		w.scratch = s.appendCard(w.scratch)
 	}
 	w.cards.Put(w.scratch[:len(key)], w.scratch[len(key):])
@@ -189,9 +191,13 @@ func (ix *Index) update(cards []Card) (err error) {
 			}
 			if c := &cards[0]; c.Finding == finding && c.Step.Seq == finding {
 				err = c.readLater(step, value)
-			} else if passed++; passed > mostPassed {
-				if again = true; c.Finding == finding {
-					cards = cards[1:]
+			} else {
+				passed++
+				if passed > mostPassed {
+					again = true
+					if c.Finding == finding {
+						cards = cards[1:]
+					}
 				}
 			}
 			return err == nil && !again
@@ -208,7 +214,8 @@ func (c *Card) readLater(step uint64, value []byte) error {
 	}
 	var n [2]uint64
 	rest, err := readNumbers(value, n[:])
-	if c.Head.Claims, c.Head.Relays = max(c.Head.Claims, n[0]), max(c.Head.Relays, n[1]); step == ofBystander || err != nil {
+	c.Head.Claims, c.Head.Relays = max(c.Head.Claims, n[0]), max(c.Head.Relays, n[1])
+	if step == ofBystander || err != nil {
 		return err
 	}
 	c.Head.LastStep = step
@@ -251,7 +258,8 @@ const leastCarded = 4
 // EachStep calls fn for the last so many steps up to one, newest first, until it returns false. The finding must not be thinned.
 func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step) bool) (err error) {
 	more := fn(&s)
-	if n--; more && n >= leastCarded {
+	n--
+	if more && n >= leastCarded {
 		scanErr := ix.scanCards(h.Topic, finding, s.Previous, finding, func(_, step uint64, value []byte) bool {
 			if step != s.Previous {
 				return false

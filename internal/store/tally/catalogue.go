@@ -191,7 +191,8 @@ func (ix *Index) listed(kind listKind, number uint64, wanted func(Listed) bool) 
 		var findings []uint64
 		listErr := ix.eachBlockIn(kind, number, from, func(block uint64) bool {
 			entries, readErr := ix.Block(block, b)
-			if findings, err = findings[:0], readErr; ix.Closed(block) {
+			findings, err = findings[:0], readErr
+			if ix.Closed(block) {
 				b = entries // the buffer for the next
 			}
 			for l := range entries.All {

@@ -30,11 +30,15 @@ func (w *Writer) descentOf(r *Row, parents []Row) (d descent, err error) {
 		group.Several = true
 	} else if err := w.Graph.EachMember(r.Origins, group.Add); err != nil || group.Several {
 		return d, err
-	} else if group.Add(r.Signer); !group.Several {
-		d.role = counting.Own
+	} else {
+		group.Add(r.Signer)
+		if !group.Several {
+			d.role = counting.Own
+		}
 	}
 	d.guessed = group.Guessed
-	if d.run, err = w.leastRun(parents); d.role != counting.Own {
+	d.run, err = w.leastRun(parents)
+	if d.role != counting.Own {
 		return d, err
 	} else if d.guessed {
 		d.trace = counting.Unsure

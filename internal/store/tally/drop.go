@@ -58,7 +58,8 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 		return err == nil
 	}
 	scanErr := ix.EachRowIn(doomed, func(r *Row) bool {
-		if p.dead.Add(r.Finding); !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
+		p.dead.Add(r.Finding)
+		if !r.Starts() && !doomed.Contains(r.link) && !ix.held.WasDropped(r.link) {
 			p.marks = append(p.marks, mark{r.Finding, r.link})
 		}
 		return goOn(r.Seq)
@@ -70,7 +71,8 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 	var r Row
 	scanErr = ix.scanRows(p.dead.Min(), p.followed, func(seq uint64, b *rawRow) bool {
 		if p.dead.Contains(b.finding(seq)) && !doomed.Contains(seq) {
-			if b.decode(seq, &r); r.States() {
+			b.decode(seq, &r)
+			if r.States() {
 				p.thin = append(p.thin, thinning{r.Finding, seq})
 				p.dead.Remove(r.Finding)
 			}

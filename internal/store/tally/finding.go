@@ -143,7 +143,8 @@ func (w *Writer) join(r *Row, h *Head, s *Step) {
 	if r.Kind == claim.Relay {
 		h.Relays++
 	}
-	if h.Claims++; h.Claims%markEvery == 0 {
+	h.Claims++
+	if h.Claims%markEvery == 0 {
 		w.post(listOfMarks, r.Finding, r.Seq, nil)
 	}
 	w.putHead(r.Finding, h, w.entry.read.headHint(r.Finding))
@@ -167,7 +168,8 @@ func (ix *Index) EachInFinding(finding, from uint64, fn func(*Row) bool) error {
 				more = false
 				return false
 			}
-			if stretch, seq = append(stretch, r), r.link; r.Starts() {
+			stretch, seq = append(stretch, r), r.link
+			if r.Starts() {
 				break
 			}
 		}

@@ -52,7 +52,8 @@ func (w *Writer) turnPage() {
 	var value []byte
 	first, start := 0, int32(0)
 	for ends := range slices.Chunk(ends[:len(w.signers.ids)], signersInGroup) {
-		if value = value[:0]; ends[len(ends)-1] > start {
+		value = value[:0]
+		if ends[len(ends)-1] > start {
 			for _, end := range ends {
 				value, start = append(appendNumbers(value, uint64(end-start)), sorted[start:end]...), end
 			}

@@ -145,7 +145,8 @@ type Retraction struct {
 // RetractionsFrom returns, in order, the retractions from a seq on: up to most below another, and then a lead of so many more.
 // They are all those below end. Some may have been dropped.
 func (ix *Index) RetractionsFrom(from, to uint64, most, lead int) (list []Retraction, end uint64, err error) {
-	if end = ix.Claims(); from >= ix.retractedBelow {
+	end = ix.Claims()
+	if from >= ix.retractedBelow {
 		return nil, end, nil
 	}
 	listErr := ix.eachPosting(listOfRetractions, 0, from, func(seq uint64, value []byte) bool {

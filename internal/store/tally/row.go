@@ -173,7 +173,8 @@ func (ix *Index) EachRowIn(seqs *seqset.Set, fn func(*Row) bool) (err error) {
 	for seq, more := seqs.Next(0); more && err == nil; seq, more = seqs.Next(seq + 1) {
 		passed := 0
 		err = ix.scanRows(seq, end, func(at uint64, b *rawRow) bool {
-			if seq, passed = at, passed+1; seqs.Contains(at) {
+			seq, passed = at, passed+1
+			if seqs.Contains(at) {
 				b.decode(at, &r)
 				more, passed = fn(&r), 0
 			}

@@ -36,7 +36,8 @@ func (w *Writer) enterRun(finding uint64, s *Step) (shared bool, err error) {
 	w.scratch = runKey(w.scratch[:0], finding, text)
 	key := w.scratch
 	first, found, err := w.runs.Get(key, w.runText[:0])
-	if enrolment, _ := binary.Uvarint(first); found || err != nil {
+	enrolment, _ := binary.Uvarint(first)
+	if found || err != nil {
 		return uint32(enrolment) != s.Enrolment, err
 	}
 	w.runs.Put(key, appendNumbers(w.runText[:0], uint64(s.Enrolment)))

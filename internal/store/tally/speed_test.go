@@ -26,7 +26,8 @@ func (everyone) Signer(id claim.EnrolmentID) (identity.Signer, bool) {
 }
 
 func must(tb testing.TB, err error) {
-	if tb.Helper(); err != nil {
+	tb.Helper()
+	if err != nil {
 		tb.Fatal(err)
 	}
 }
@@ -112,7 +113,8 @@ func (t *bare) take(tb testing.TB, w *wave, commitAt int) {
 	began := time.Now()
 	must(tb, t.Apply(w.entries))
 	t.applying += time.Since(began)
-	if t.db.Publish(nil); t.db.Unflushed() >= commitAt {
+	t.db.Publish(nil)
+	if t.db.Unflushed() >= commitAt {
 		began = time.Now()
 		must(tb, t.db.Freeze(t.Meta())())
 		t.committing += time.Since(began)

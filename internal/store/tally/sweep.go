@@ -43,7 +43,8 @@ func (s *stretch) read(ix *Index, from, to, reach uint64) error {
 		if b.finding(seq) <= reach || b.kind() == claim.Derive {
 			s.rows = s.rows[:len(s.rows)+1]
 			r := &s.rows[len(s.rows)-1]
-			if b.decode(seq, r); r.note != 0 {
+			b.decode(seq, r)
+			if r.note != 0 {
 				first, last = cmp.Or(first, r), r
 			}
 		}

@@ -52,7 +52,8 @@ func tagPosting(finding uint64, tag [TagSize]byte) (number, first uint64) {
 
 // postTag is for the claim in hand, which has joined the finding whose head is h.
 func (w *Writer) postTag(r *Row, h *Head) {
-	if hash := w.entry.ID.Hash(); h.Claims > mostUntagged {
+	hash := w.entry.ID.Hash()
+	if h.Claims > mostUntagged {
 		number, first := tagPosting(r.Finding, [TagSize]byte(hash[:]))
 		w.post(listOfTags, number, first|r.Seq, nil)
 	}

@@ -26,7 +26,8 @@ func (t *Tracer) survey(ix *Index) (err error) {
 			if !h.Thinned() || ix.held.WasDropped(h.Speaker) {
 				return true
 			}
-			if t.thinned.Add(finding); h.Speaker != finding {
+			t.thinned.Add(finding)
+			if h.Speaker != finding {
 				t.outliving.Add(finding)
 			}
 			if h.Floor >= ix.held.Whole {
@@ -168,7 +169,8 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 	}
 	if r.note != 0 {
 		_, size, err := ix.readParents(nil, &r)
-		if keep("notes", r.note.offset(), uint64(size)); err != nil {
+		keep("notes", r.note.offset(), uint64(size))
+		if err != nil {
 			return err
 		}
 	}
@@ -178,7 +180,8 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 			return err
 		}
 		text, err := ix.Run(run, new(RunText))
-		if keep("notes", uint64(run)-1, uint64(1+len(text))); err != nil {
+		keep("notes", uint64(run)-1, uint64(1+len(text)))
+		if err != nil {
 			return err
 		}
 	}
@@ -201,7 +204,8 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 		return err
 	} else if summed {
 		s, err := ix.StepOf(&r)
-		if records = append(records, s.Own.Ref, s.Cited.Ref); err != nil {
+		records = append(records, s.Own.Ref, s.Cited.Ref)
+		if err != nil {
 			return err
 		}
 	}

@@ -55,7 +55,8 @@ func (m *Meter) recent(now time.Time) []sample {
 func (m *Meter) restart(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.samples = nil; len(m.totals) > 0 {
+	m.samples = nil
+	if len(m.totals) > 0 {
 		m.blindBefore = now
 	}
 }

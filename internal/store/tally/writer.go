@@ -78,7 +78,8 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		w.findingCount, w.tail = n[0], append(Block(nil), tail...)
 		for i := range w.signers.ids {
 			claims, bytes := n[1+2*i], n[2+2*i]
-			if w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes}); claims&1 == 1 {
+			w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes})
+			if claims&1 == 1 {
 				w.signers.retracted.Add(uint32(i))
 			}
 		}
@@ -150,7 +151,8 @@ func (w *Writer) ApplyLooked(entries []*Entry) error {
 		if e.Seq != w.Claims() {
 			return fmt.Errorf("%w: claim %d comes after %d rows", ledger.ErrInconsistent, e.Seq, w.Claims())
 		}
-		if w.entry = e; e.read == nil {
+		w.entry = e
+		if e.read == nil {
 			e.read = w.blank.empty(len(e.Parents))
 		}
 		if err := w.apply(e); err != nil {

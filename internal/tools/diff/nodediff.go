@@ -59,7 +59,8 @@ func Compare(ctx context.Context, a, b *client.Client, o Options) (Difference, e
 	if err != nil {
 		return d, err
 	}
-	if d.noteHorizons(status); d.Horizon != nil {
+	d.noteHorizons(status)
+	if d.Horizon != nil {
 		level = max(level, d.Horizon.UnixMicro())
 	}
 	if err = nodes.list(ctx, level, o, &d); err == nil {

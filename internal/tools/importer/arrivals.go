@@ -39,7 +39,8 @@ func (a *arrivals) Read(p []byte) (n int, err error) {
 	} else {
 		n, err = a.Reader.Read(p)
 	}
-	if a.length += int64(n); a.live && n > 0 {
+	a.length += int64(n)
+	if a.live && n > 0 {
 		a.parts = append(a.parts, arrival{a.length, a.now()})
 	}
 	return n, err

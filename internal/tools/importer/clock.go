@@ -62,7 +62,8 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 			}
 			c.begin(item.read, news)
 		}
-		if round[i].date = c.next; item.observed == nil {
+		round[i].date = c.next
+		if item.observed == nil {
 			c.next = c.next.Add(time.Microsecond)
 		}
 	}

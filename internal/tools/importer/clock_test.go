@@ -75,7 +75,8 @@ func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
 	}{{time.Minute, 0, false}, {time.Minute, time.Minute, true}, {2 * time.Hour, 2 * time.Hour, false}} {
 		var c clock
 		c.begin(start, false)
-		if c.begin(start.Add(round.after), round.live); c.next.Sub(start) != round.want {
+		c.begin(start.Add(round.after), round.live)
+		if c.next.Sub(start) != round.want {
 			t.Errorf("%+v: got %v", round, c.next.Sub(start))
 		}
 	}

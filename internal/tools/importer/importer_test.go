@@ -141,7 +141,8 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
 	node := httptest.NewServer(timeless(func(w http.ResponseWriter, r *http.Request) {
 		var batch struct{ Claims []any }
-		if _ = json.NewDecoder(r.Body).Decode(&batch); len(batch.Claims) < client.MaxBatch {
+		_ = json.NewDecoder(r.Body).Decode(&batch)
+		if len(batch.Claims) < client.MaxBatch {
 			w.WriteHeader(http.StatusBadGateway)
 			return
 		}

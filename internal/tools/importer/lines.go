@@ -40,7 +40,8 @@ func lines(text *bufio.Reader, pipe *arrivals, changed time.Time) iter.Seq2[Item
 		soFar.Write(binary.BigEndian.AppendUint64(nil, uint64(changed.UnixNano())))
 		for number := 1; ; number++ {
 			if pipe.live && !lineComes(text, pipe) {
-				if pipe.waited = 0; !yield(Item{pause: true}, nil) {
+				pipe.waited = 0
+				if !yield(Item{pause: true}, nil) {
 					return
 				}
 			}
@@ -55,7 +56,8 @@ func lines(text *bufio.Reader, pipe *arrivals, changed time.Time) iter.Seq2[Item
 				soFar.Write(line)
 				item.place = claim.Digest(soFar.Sum(nil))
 			}
-			if item.read = pipe.of(pipe.length - int64(text.Buffered())); !blank && !yield(item, nil) || err != nil {
+			item.read = pipe.of(pipe.length - int64(text.Buffered()))
+			if !blank && !yield(item, nil) || err != nil {
 				return
 			}
 		}

@@ -41,7 +41,8 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		var results []client.Claim
 		for _, request := range batch.Claims {
 			c := client.Claim{ID: fmt.Sprintf("%04d", len(n.claims)), Kind: request.Kind, Agent: agent, Run: request.Run, Key: request.Key, At: cmp.Or(request.At, request.DefaultAt), Status: client.Stored}
-			if c.Subject, c.Verdict = request.Subject, request.Verdict; !request.At.IsZero() {
+			c.Subject, c.Verdict = request.Subject, request.Verdict
+			if !request.At.IsZero() {
 				n.timed++
 			}
 			n.claims, results = append(n.claims, c), append(results, c)
@@ -112,7 +113,8 @@ func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
 			time.Sleep(3 * time.Hour)
 			_ = in.Close()
 		}()
-		if node.take(t, "ada", "p", out); !node.claims[1].At.Equal(start) {
+		node.take(t, "ada", "p", out)
+		if !node.claims[1].At.Equal(start) {
 			t.Errorf("it is dated %v after it came", node.claims[1].At.Sub(start))
 		}
 	})
@@ -131,7 +133,8 @@ func TestAPipedFaultStaysBeforeARetractionThoughItsNodeWasDown(t *testing.T) {
 			time.Sleep(time.Minute)
 			_ = in.Close()
 		}()
-		if node.take(t, "ada", "p", out); node.timed == 0 {
+		node.take(t, "ada", "p", out)
+		if node.timed == 0 {
 			t.Error("the fault has no at, so the node would move it past the retraction")
 		}
 	})
@@ -203,7 +206,8 @@ func TestPipedLinesArePublishedWhileThePipeIsOpen(t *testing.T) {
 		go func() {
 			for i, part := range []string{line, line + "\n" + line[:9], line[9:]} {
 				_, _ = io.WriteString(in, part)
-				if time.Sleep(time.Second); int(published.Load()) != i+1 {
+				time.Sleep(time.Second)
+				if int(published.Load()) != i+1 {
 					t.Errorf("%d of %d lines are published", published.Load(), i+1)
 				}
 			}

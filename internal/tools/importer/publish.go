@@ -211,7 +211,8 @@ func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
 
 // each passes rounds to handle, which may set Err on items, and then accounts for each item.
 func (im *Import) each(source *Source, handle func([]Item) error) error {
-	if im.Summary.start(); im.Summary.Format == "" {
+	im.Summary.start()
+	if im.Summary.Format == "" {
 		im.Summary.Format = source.Format
 	} else if im.Summary.Format != source.Format {
 		im.Summary.Format = Mixed
@@ -252,7 +253,8 @@ func (im *Import) account(file string, item Item) {
 		s.SkippedAs[item.Skip]++
 	case item.Err != nil:
 		refusal := Refusal{file, item.Where, item.Err.Error()}
-		if s.Refused++; s.Refused <= listedErrors {
+		s.Refused++
+		if s.Refused <= listedErrors {
 			s.Errors = append(s.Errors, refusal)
 		}
 		im.OnRefusal(refusal)

@@ -77,7 +77,8 @@ func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*So
 	if !utf8.Valid(data) {
 		number := 0
 		for line := range bytes.Lines(data) {
-			if number++; !utf8.Valid(line) {
+			number++
+			if !utf8.Valid(line) {
 				return nil, fmt.Errorf("line %d: %w", number, errNotUTF8)
 			}
 		}
@@ -175,7 +176,8 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 func (item Item) observing(request client.Request, options *Options) Item {
 	if item.Skip == "" && item.Err == nil {
 		request.Kind, request.Verdict, request.BuiltAt = client.Observe, reported, options.BuiltAt
-		if item.observed = &request; item.fileRuns == nil {
+		item.observed = &request
+		if item.fileRuns == nil {
 			item.fileRuns = []string{request.Run}
 		}
 		if item.named = options.Run != "" && options.Run != request.Run; item.named {

@@ -102,7 +102,8 @@ func (item *Item) conclude(results []client.Result) {
 			merged.Status = c.Status
 		}
 	}
-	if item.claim = merged; merged == nil {
+	item.claim = merged
+	if merged == nil {
 		item.Skip = Withdrawn
 	}
 }

@@ -135,7 +135,8 @@ func lineKinds(head []byte) (k kinds) {
 		case len(line) == 0:
 			continue
 		case line[0] == '{':
-			if k.objects++; bytes.Contains(line, []byte(`"kind"`)) && json.Valid(line) {
+			k.objects++
+			if bytes.Contains(line, []byte(`"kind"`)) && json.Valid(line) {
 				k.requests++
 			}
 		case crashlog.Starts(line):

@@ -40,7 +40,8 @@ func NewSpool(open func() (*os.File, error)) *Spool {
 	if s.file, err = os.CreateTemp("", "echomem-import-"); err == nil {
 		err = os.Remove(s.file.Name())
 	}
-	if s.ended = spoolError(err); err == nil {
+	s.ended = spoolError(err)
+	if err == nil {
 		go func() { s.grow(0, s.fill(open)) }()
 	}
 	return s

@@ -12,7 +12,8 @@ func TestGoneIsAFaultOnlyWithoutAHorizon(t *testing.T) {
 		r := new(run)
 		r.judgeGone(Agreement{expiring: expiring})
 		r.failure(new(member), &client.Problem{Status: http.StatusGone})
-		if r.judgeGone(Agreement{expiring: expiring}); r.faults.n != want {
+		r.judgeGone(Agreement{expiring: expiring})
+		if r.faults.n != want {
 			t.Errorf("with a horizon: %t; %d faults, want %d", expiring, r.faults.n, want)
 		}
 	}

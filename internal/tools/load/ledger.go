@@ -102,7 +102,8 @@ func (f *faults) add(format string, args ...any) {
 	const keep = 10
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.n++; f.n <= keep {
+	f.n++
+	if f.n <= keep {
 		f.first = append(f.first, fmt.Sprintf(format, args...))
 	}
 }

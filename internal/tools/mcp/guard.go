@@ -219,7 +219,8 @@ func (t *trace) recall(ctx context.Context, node *client.Client, finding string)
 		if code := client.StatusCode(err); err != nil && code != http.StatusNotFound && code != http.StatusGone {
 			return err
 		}
-		if piece.SHA256 = giver.hash; c.Withheld {
+		piece.SHA256 = giver.hash
+		if c.Withheld {
 			t.meet(client.GivenEvidence{Evidence: piece, Claim: c.ID, Origin: c.AssertedBy})
 		}
 	}

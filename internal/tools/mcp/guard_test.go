@@ -53,7 +53,8 @@ func TestTheGuardTakesTheEarliestGiverForTheAuthor(t *testing.T) {
 			}))
 			s := server{node: client.New(node.URL, "token")}
 			err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "exploitable", Evidence: []client.Evidence{{URI: uri, SHA256: hash}}})
-			if node.Close(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "parent 01-a") {
+			node.Close()
+			if (err != nil) != refused || refused && !strings.Contains(err.Error(), "parent 01-a") {
 				t.Errorf("%s, with the hash %q: got %v", agent, hash, err)
 			}
 		}

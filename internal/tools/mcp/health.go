@@ -41,7 +41,8 @@ func (s *server) health(ctx context.Context, _ struct{}) (out healthAnswer, err 
 	roster, err := s.node.RosterHealth(ctx)
 	counts, unwell := map[client.NodeHealth]int{}, []client.Member{}
 	for _, member := range roster.Nodes {
-		if counts[member.Health]++; member.Health != client.OK || len(member.Warnings) > 0 {
+		counts[member.Health]++
+		if member.Health != client.OK || len(member.Warnings) > 0 {
 			unwell = append(unwell, member)
 		}
 	}
@@ -49,7 +50,8 @@ func (s *server) health(ctx context.Context, _ struct{}) (out healthAnswer, err 
 	out.States = states{counts[client.OK], counts[client.Slow], counts[client.Behind], counts[client.Silent]}
 	out.Unwell = showFirst(unwell, unwellShown, func(m client.Member) unwellNode {
 		n := unwellNode{Name: m.Name, Health: string(m.Health)}
-		if n.Untrusted.Why, n.Untrusted.Warnings = m.Why, m.Warnings; m.SeenAt != nil {
+		n.Untrusted.Why, n.Untrusted.Warnings = m.Why, m.Warnings
+		if m.SeenAt != nil {
 			n.SeenAt = m.SeenAt.Format(time.RFC3339)
 		}
 		return n

@@ -161,7 +161,8 @@ func (s *server) report(ctx context.Context, published client.Claim) publishAnsw
 	if client.Temporary(err) && client.StatusCode(err) != http.StatusServiceUnavailable {
 		e, err = s.node.With(client.RetryFor(readPatience)).ExplainBriefly(ctx, published.Finding, briefLimit)
 	}
-	if out.uncountable = err; err != nil {
+	out.uncountable = err
+	if err != nil {
 		return out
 	}
 	out.Finding, out.Lab = new(tallyOf(e, brief)), new(labOf(e.View))

@@ -121,7 +121,8 @@ func survivesDecoding(id json.RawMessage) bool {
 func readLine(from *bufio.Reader) (line []byte, err error) {
 	for err = bufio.ErrBufferFull; errors.Is(err, bufio.ErrBufferFull); {
 		var part []byte
-		if part, err = from.ReadSlice('\n'); len(line) <= longestLine {
+		part, err = from.ReadSlice('\n')
+		if len(line) <= longestLine {
 			line = append(line, part...)
 		}
 	}

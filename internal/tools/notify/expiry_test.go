@@ -30,7 +30,8 @@ func TestAFindingExpiresByTheTimeOfItsClaimsAndNotOfItsReport(t *testing.T) {
 	defer func() { _ = s.close() }()
 	for id, lastAt := range map[string]time.Time{"old": horizon.Add(-time.Minute), "new": horizon.Add(time.Minute), "reopened": horizon.Add(-time.Minute), "undated": {}} {
 		e := at(id, 2, 2, half)
-		if e.LastAt = lastAt; id == "reopened" { // by a fresh claim, which sets no last_at
+		e.LastAt = lastAt
+		if id == "reopened" { // by a fresh claim, which sets no last_at
 			e.Version = client.Version{Steps: 4, Earliest: lastAt, Latest: time.Now()}
 		}
 		s.remember(e, time.Now())
@@ -54,7 +55,8 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 	if !follows(thinned, whole, false) {
 		t.Error("the fall of a thinned finding waits")
 	}
-	if whole.Loosened, whole.LoosenedAt = loosened, now; follows(thinned, whole, false) {
+	whole.Loosened, whole.LoosenedAt = loosened, now
+	if follows(thinned, whole, false) {
 		t.Error("a fall follows a report of more claims that was made since the loosening")
 	}
 	if !follows(client.Version{Steps: 2, Earliest: old, Latest: old, Loosened: loosened, LoosenedAt: now}, client.Version{Horizon: horizon}, true) {
@@ -62,7 +64,8 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 	}
 
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if w.Header().Set(client.ConnectedHeader, "2/3"); r.URL.Path != "/v1/status" {
+		w.Header().Set(client.ConnectedHeader, "2/3")
+		if r.URL.Path != "/v1/status" {
 			w.WriteHeader(http.StatusNotFound)
 		}
 		_ = json.NewEncoder(w).Encode(client.Status{Loosened: &loosened, LoosenedAt: &now})
@@ -84,7 +87,8 @@ func TestOneLooseningIsNotTakenForTwoAsItsTimeAdvances(t *testing.T) {
 	if follows(lacking, reported, false) {
 		t.Error("a node that only lacks the claims is believed")
 	}
-	if lacking.LoosenedAt = signed.Add(time.Minute); !follows(lacking, reported, false) {
+	lacking.LoosenedAt = signed.Add(time.Minute)
+	if !follows(lacking, reported, false) {
 		t.Error("a fall waits after a second loosening")
 	}
 }

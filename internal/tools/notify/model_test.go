@@ -119,7 +119,8 @@ func (m *model) split(sides int) {
 // expire lets the horizon pass every claim. Each finding goes whole, is thinned or is kept.
 func (m *model) expire() {
 	m.split(1)
-	if m.settle(); m.rng.IntN(2) == 0 {
+	m.settle()
+	if m.rng.IntN(2) == 0 {
 		m.halt()
 	}
 	m.mu.Lock()
@@ -222,7 +223,8 @@ func (m *model) settle() {
 			m.t.Errorf("%+v was not reported, though the pager had caught up with its node", n.log[i])
 		}
 	}
-	if m.owedFrom = -1; caughtUp {
+	m.owedFrom = -1
+	if caughtUp {
 		m.owedFrom = len(n.log)
 	}
 }

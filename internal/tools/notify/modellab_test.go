@@ -43,7 +43,8 @@ type modelLab struct {
 // advance takes a node through a finding's states, up to one.
 func (l *modelLab) advance(n *modelNode, to place) {
 	for history, at := l.histories[to.finding], &n.at[to.finding]; *at < to.state; {
-		if *at++; history[*at].up != history[*at-1].up {
+		*at++
+		if history[*at].up != history[*at-1].up {
 			n.log = append(n.log, place{to.finding, *at})
 		}
 	}
@@ -67,10 +68,12 @@ func (l *modelLab) event(n *modelNode, p place) client.WatchEvent {
 	history := l.histories[p.finding]
 	s, e := history[p.state], client.WatchEvent{View: client.View{Roster: len(l.nodes)}}
 	e.Finding = client.Finding{ID: strconv.Itoa(p.finding), Body: strconv.Itoa(p.state), Claims: len(history[n.at[p.finding]].clocks)}
-	if e.Fell = !s.up; s.up {
+	e.Fell = !s.up
+	if s.up {
 		e.Count = 2
 	}
-	if e.Version.Horizon = l.horizon; len(s.clocks) > 0 {
+	e.Version.Horizon = l.horizon
+	if len(s.clocks) > 0 {
 		e.Version.Steps, e.LastAt = len(s.clocks)+s.lapsed, s.clocks[0]
 		e.Version.Earliest, e.Version.Latest = slices.MinFunc(s.clocks, time.Time.Compare), slices.MaxFunc(s.clocks, time.Time.Compare)
 	}
@@ -95,7 +98,8 @@ func (l *modelLab) RoundTrip(r *http.Request) (*http.Response, error) {
 	default:
 		finding, _ := strconv.Atoi(path[3])
 		e := l.event(n, place{finding, n.at[finding]})
-		if w.Header().Set(client.ConnectedHeader, fmt.Sprintf("%d/%d", e.Connected, e.Roster)); e.Claims == 0 {
+		w.Header().Set(client.ConnectedHeader, fmt.Sprintf("%d/%d", e.Connected, e.Roster))
+		if e.Claims == 0 {
 			w.WriteHeader(http.StatusNotFound)
 		}
 		_ = json.NewEncoder(w).Encode(e)
@@ -137,7 +141,8 @@ func (l *modelLab) watch(number int, r *http.Request) *http.Response {
 			case <-time.After(300 * time.Millisecond):
 			}
 			l.mu.Lock()
-			if text = ""; len(due) == 0 && next < len(n.log) {
+			text = ""
+			if len(due) == 0 && next < len(n.log) {
 				due, next = n.log[next:next+1], next+1
 			}
 			if len(due) > 0 {

@@ -52,10 +52,12 @@ func (r *run) tell(state Report, latest bool) (told bool, err error) {
 		was, remembered := r.recall(state.ID)
 		_, stood := r.Standing[state.ID]
 		rise := !next.Fell && (!stood || r.Threshold.CountOf(next.Finding) >= was.Count)
-		if r.disputed[state.ID] = true; remembered && !latest && !follows(versionOf(next.WatchEvent, was.Version), was.Version, rise) {
+		r.disputed[state.ID] = true
+		if remembered && !latest && !follows(versionOf(next.WatchEvent, was.Version), was.Version, rise) {
 			return told, nil
 		}
-		if told = true; next.Fell == state.Fell {
+		told = true
+		if next.Fell == state.Fell {
 			delete(r.disputed, state.ID)
 			return told, r.report(next, r.usable(next.EventID))
 		}

@@ -69,7 +69,8 @@ func (m move) reports(t *testing.T) (got []string) {
 			_ = http.NewResponseController(w).Flush()
 		}
 		_, _ = fmt.Fprint(w, "id: 0\n\n")
-		if send(m.first...); m.answer != nil {
+		send(m.first...)
+		if m.answer != nil {
 			select {
 			case <-asked:
 			case <-r.Context().Done():

@@ -59,7 +59,8 @@ func TestAnEarlierFirstClaimShowsALackUnlessItMayHaveExpired(t *testing.T) {
 	if follows(far, near, false) || !follows(near, far, true) {
 		t.Error("the state with the later claims passes for the other's successor")
 	}
-	if far.Horizon = at(1); !follows(far, near, false) {
+	far.Horizon = at(1)
+	if !follows(far, near, false) {
 		t.Error("a fall waits for a claim that has expired")
 	}
 }

@@ -156,7 +156,8 @@ func (r *run) follow(ctx context.Context) error {
 					err = r.rewrite()
 				}
 			}
-			if disputed = len(r.disputed); err == nil {
+			disputed = len(r.disputed)
+			if err == nil {
 				err = r.saveCursor(position)
 			}
 		}

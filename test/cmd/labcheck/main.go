@@ -153,7 +153,8 @@ func watch(nodes []httpapi.Node) {
 			return
 		case <-time.After(10 * time.Second):
 		}
-		if statuses := workload.Statuses(ctx, nodes, 0); ctx.Err() == nil {
+		statuses := workload.Statuses(ctx, nodes, 0)
+		if ctx.Err() == nil {
 			log.Print(describe(statuses))
 		}
 	}
@@ -168,7 +169,8 @@ func describe(statuses []httpapi.Status) string {
 		if s.State != httpapi.Ready {
 			continue
 		}
-		if ready++; ready == 1 {
+		ready++
+		if ready == 1 {
 			fewest, smallestSide = s.Claims, s.Connected
 		}
 		fewest, most, smallestSide = min(fewest, s.Claims), max(most, s.Claims), min(smallestSide, s.Connected)

@@ -49,7 +49,8 @@ func allocate(f *ir.Function, homes map[reg.ID]operand.Mem, stack operand.Mem) {
 		}
 		a.written = append(a.written, node)
 	}
-	if f.Nodes = a.written; len(a.slots) > 0 {
+	f.Nodes = a.written
+	if len(a.slots) > 0 {
 		f.AllocLocal((len(a.slots) + 1) * registerBytes)
 	}
 }
@@ -89,7 +90,8 @@ func (a *allocator) rewrite(in *ir.Instruction) {
 		}
 	}
 	for n, id := range inputs(in) {
-		if operands[n] = a.homes[id]; a.holding(id) >= 0 {
+		operands[n] = a.homes[id]
+		if a.holding(id) >= 0 {
 			operands[n] = registers[a.holding(id)]
 		}
 		a.uses[id] = a.uses[id][1:]

@@ -92,7 +92,8 @@ func multiplyFloats(a, b [5]factor, square bool) element {
 			low, high := a[i].times(b[k-i])
 			sums[k], sums[k+1] = sums[k].plus(low), sums[k+1].plus(high)
 		}
-		if column := twice[k+1].plus(twice[k+1]).plus(once[k+1]); k+1 >= 5 {
+		column := twice[k+1].plus(twice[k+1]).plus(once[k+1])
+		if k+1 >= 5 {
 			result[k+1-5] = column.timesNineteen() // 2^255 = 19
 		} else {
 			result[k+1] = result[k+1].plus(column)

@@ -13,7 +13,8 @@ import (
 func rootFraction(n int64, degree uint) uint64 {
 	scaled, root := new(big.Int).Lsh(big.NewInt(n), 64*degree), new(big.Int)
 	for bit := 64 + 8; bit >= 0; bit-- {
-		if root.SetBit(root, bit, 1); new(big.Int).Exp(root, big.NewInt(int64(degree)), nil).Cmp(scaled) > 0 {
+		root.SetBit(root, bit, 1)
+		if new(big.Int).Exp(root, big.NewInt(int64(degree)), nil).Cmp(scaled) > 0 {
 			root.SetBit(root, bit, 0)
 		}
 	}

@@ -58,7 +58,8 @@ func (f *Fault) add(run, process Run, fatal bool) bool {
 		f.overfull = true
 		return first
 	}
-	if f.reports++; f.Reports == nil {
+	f.reports++
+	if f.Reports == nil {
 		f.Reports = map[Run][]Run{}
 	}
 	switch {
@@ -113,7 +114,8 @@ func ReadLive(log io.Reader, options Options, arrived func(length int64) time.Ti
 	if err := lines.Err(); err != nil {
 		return nil, err
 	}
-	if r.finish(); len(r.log.Faults) == 0 {
+	r.finish()
+	if len(r.log.Faults) == 0 {
 		return nil, ErrNoReport
 	}
 	return &r.log, nil

@@ -73,7 +73,8 @@ func TestSavingAgainChangesNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got.Faults[0].Line = clean.Faults[0].Line; !reflect.DeepEqual(got, clean) {
+		got.Faults[0].Line = clean.Faults[0].Line
+		if !reflect.DeepEqual(got, clean) {
 			t.Errorf("%s: got %+v, want %+v", name, got, clean)
 		}
 	}

@@ -25,7 +25,8 @@ var (
 // takeGo reads the first goroutine's stack. Each frame takes two lines, and other output may lie between them.
 func (r *report) takeGo(line string, cache frameCache) bool {
 	if m := find(goroutineLine(), "goroutine ", line); m != nil && r.kind != dataRace {
-		if r.ended = !r.tentative; r.tentative && m[1] != "0" { // which is the scheduler
+		r.ended = !r.tentative
+		if r.tentative && m[1] != "0" { // which is the scheduler
 			r.tentative, r.values = false, r.values+" "+m[1]
 			r.startStack("")
 		}

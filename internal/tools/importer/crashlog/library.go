@@ -144,7 +144,8 @@ func cutLibraries(frames []frame) (top, callers []frame) {
 		if library != "go" && strings.HasSuffix(f.file, ".go") { // a vendored module's folder does not show where it starts
 			library = goRepository().FindString(f.function)
 		}
-		if taken[library]++; taken[library] <= namedFrames && len(top) < maxLibraryFrames {
+		taken[library]++
+		if taken[library] <= namedFrames && len(top) < maxLibraryFrames {
 			top = append(top, f)
 		}
 	}

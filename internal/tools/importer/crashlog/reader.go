@@ -95,7 +95,8 @@ func (r *reader) start(next *report) {
 		next.interrupts, next.gap = next.message == "", true // the next stack may be that check's
 	}
 	r.close()
-	if r.open = next; next.syntax == sanitizerSyntax {
+	r.open = next
+	if next.syntax == sanitizerSyntax {
 		r.summaryDue[strings.HasPrefix(next.heading, ubsan)] = true
 		if next.message == "" && next.kind != leaked {
 			next.overlaps, r.unfinished = r.unfinished, next.kind

@@ -87,7 +87,8 @@ func (r *report) takeSanitizer(line string, cache frameCache) bool {
 	if isFrame && r.site != "" && !afterFrame && f.file == "" && f.module == "" {
 		isFrame = false
 	}
-	if r.afterFrame = isFrame; !isFrame {
+	r.afterFrame = isFrame
+	if !isFrame {
 		if len(r.stacks) == 0 && r.access == "" && r.site == "" && !r.twoSided() {
 			if m := find(accessLine(), " of size ", line); m != nil {
 				r.access = strings.ToUpper(m[1]) + m[0][len(m[1]):]

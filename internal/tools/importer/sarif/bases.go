@@ -41,7 +41,8 @@ func newBases(r *run) *bases {
 		if err != nil || base.URIBaseID != "" || remote(path) {
 			continue // a loop is reported by each result that uses it
 		}
-		if all = append(all, path); rootName().MatchString(baseName(id)) {
+		all = append(all, path)
+		if rootName().MatchString(baseName(id)) {
 			named = append(named, path)
 		}
 		if absolute(path) && !isPath(id) {

@@ -109,7 +109,8 @@ type argument string
 
 // UnmarshalJSON takes any other value as it is written.
 func (a *argument) UnmarshalJSON(value []byte) error {
-	if *a = argument(value); jsontext.Value(value).Kind() == '"' {
+	*a = argument(value)
+	if jsontext.Value(value).Kind() == '"' {
 		return json.Unmarshal(value, (*string)(a), lenient)
 	}
 	return nil

@@ -100,7 +100,8 @@ func (r *run) repositories() (all, unmapped []string) {
 		if name == "" || slices.Contains(all, name) {
 			continue
 		}
-		if all = append(all, name); repository.MappedTo == nil {
+		all = append(all, name)
+		if repository.MappedTo == nil {
 			unmapped = append(unmapped, name)
 		}
 	}

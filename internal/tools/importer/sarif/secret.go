@@ -184,7 +184,8 @@ func maskOddWords(text string, public []string) string {
 			end = len(text)
 		}
 		token := text[:end]
-		if text = text[end:]; !isShortOrPlain(strings.TrimSuffix(token, " ")) {
+		text = text[end:]
+		if !isShortOrPlain(strings.TrimSuffix(token, " ")) {
 			word := strings.Trim(token, " \t\n.,;:?()[]{}<>'\"`‘’“”«»")
 			if bare := strings.TrimRight(word, "=:*'\"`"); !slices.Contains(public, word) && !isHarmless(bare) {
 				token = strings.Replace(token, word, masked, 1)

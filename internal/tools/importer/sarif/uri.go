@@ -136,7 +136,8 @@ func normalRemote(text string) string {
 func normalLocal(text string) string {
 	if address, onHost := strings.CutPrefix(text, "//"); onHost && !absolute(address) && strings.Contains(address, "@") {
 		_, host, rest, ok := splitAddress(address)
-		if authority, _ := cutAny(address, "/"); ok {
+		authority, _ := cutAny(address, "/")
+		if ok {
 			text = "//" + host + rest
 		} else if strings.ContainsAny(authority, ":@?#;") {
 			return "unparsed:" + shortHash(text)

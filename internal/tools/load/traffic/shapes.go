@@ -178,7 +178,8 @@ func (g *Generator) summaries() *Claim {
 	}
 	parents := slices.Clone(g.history[max(0, g.spread-width+1):g.spread])
 	if last := g.motifs.summary; last != nil {
-		if g.authorNear(last); g.seen(last) {
+		g.authorNear(last)
+		if g.seen(last) {
 			parents = append(parents, last)
 		}
 	}

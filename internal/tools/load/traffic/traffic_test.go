@@ -81,10 +81,12 @@ func standing(f *Finding, held func(*Claim) bool) int {
 			if root.Kind != claim.Observe {
 				continue
 			}
-			if restsOn[root.Finding] = true; withdrawn(root) {
+			restsOn[root.Finding] = true
+			if withdrawn(root) {
 				continue
 			}
-			if runs = append(runs, root.run); root.run == "" || !slices.ContainsFunc(users[root.run], func(agent int) bool { return agent != c.Agent }) {
+			runs = append(runs, root.run)
+			if root.run == "" || !slices.ContainsFunc(users[root.run], func(agent int) bool { return agent != c.Agent }) {
 				fresh[root.Finding] = true
 			}
 		}
@@ -106,7 +108,8 @@ func TestCountsEqualAnAncestorWalk(t *testing.T) {
 				cited, visited := map[int]bool{}, map[*Claim]bool{}
 				for _, c := range f.claims {
 					origins := map[int]bool{}
-					if walk(c, map[*Claim]bool{}, origins); c.Count != len(origins) {
+					walk(c, map[*Claim]bool{}, origins)
+					if c.Count != len(origins) {
 						t.Fatalf("%s: claim %d counts %d; a walk finds %d", shape, c.Seq, c.Count, len(origins))
 					}
 					walk(c, visited, cited)
