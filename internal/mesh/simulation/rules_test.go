@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/test/switches"
 )
 
 var (
@@ -20,8 +22,22 @@ var (
 	traceFlag = flag.Uint64("trace", 0, "the product's trace, which -rules gives to the build with switches")
 )
 
-// rule is one rule of the protocol. Replacing old by off in file, where OFF is true, switches it off.
-type rule struct{ name, scenario, file, old, off string }
+// rule is one rule of the protocol, a line of its package's testdata/rules.jsonl. Replacing Old by Off in File
+// switches it off where OFF is true. In Off, OLD stands for the text that is replaced.
+type rule struct{ Name, Scenario, File, Old, Off string }
+
+const moduleRoot = "../../.."
+
+func rules(t *testing.T) (all []rule) {
+	switches.Each(t, moduleRoot, "rules", func(dir string, r rule) {
+		r.File = filepath.Join(moduleRoot, dir, r.File)
+		all = append(all, r)
+	})
+	if len(all) == 0 {
+		t.Fatal("no package lists a rule")
+	}
+	return all
+}
 
 func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 	if !*rulesFlag {
@@ -36,21 +52,21 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 	if output, err := control.CombinedOutput(); err != nil {
 		t.Fatalf("an edit changes the protocol while its rule is on, so any scenario may fail for that: %v\n%s", err, output)
 	}
-	for _, r := range rules {
-		t.Run(r.name, func(t *testing.T) {
+	for _, r := range rules(t) {
+		t.Run(r.Name, func(t *testing.T) {
 			t.Parallel()
 			for _, program := range []string{"simulation.test", "mesh.test"} {
-				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "10m", "-test.run", "^Test"+r.scenario)
-				run.Env = append(os.Environ(), "RULE_OFF="+r.name)
+				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "10m", "-test.run", "^Test"+r.Scenario)
+				run.Env = append(os.Environ(), "RULE_OFF="+r.Name)
 				if output, err := run.CombinedOutput(); err != nil {
 					// A panic or a time-out shows only that the edit broke the code.
 					if crash := regexp.MustCompile(`(?m)^(panic|fatal error): .*`).Find(output); crash != nil || !bytes.Contains(output, []byte("--- FAIL")) {
-						t.Errorf("Test%s failed by no assertion of its own: %v: %s", r.scenario, err, crash)
+						t.Errorf("Test%s failed by no assertion of its own: %v: %s", r.Scenario, err, crash)
 					}
 					return
 				}
 			}
-			t.Errorf("Test%s passes without it", r.scenario)
+			t.Errorf("Test%s passes without it", r.Scenario)
 		})
 	}
 }
@@ -82,8 +98,8 @@ func overlayOfRules(t *testing.T, dir string) string {
 		}
 	}
 	sources := map[string]string{}
-	for _, r := range rules {
-		file, err := filepath.Abs(filepath.Join("..", r.file))
+	for _, r := range rules(t) {
+		file, err := filepath.Abs(r.File)
 		must(err)
 		if sources[file] == "" {
 			content, err := os.ReadFile(file)
@@ -92,12 +108,12 @@ func overlayOfRules(t *testing.T, dir string) string {
 			sources[filepath.Join(filepath.Dir(file), "rule_off.go")] = fmt.Sprintf(
 				"package %s\nimport \"os\"\nvar ruleOff = os.Getenv(\"RULE_OFF\")\n", filepath.Base(filepath.Dir(file)))
 		}
-		if n := strings.Count(sources[file], r.old); n != 1 {
-			t.Errorf("%s: %s has %q %d times", r.name, r.file, r.old, n)
+		if n := strings.Count(sources[file], r.Old); n != 1 {
+			t.Errorf("%s: %s has %q %d times", r.Name, r.File, r.Old, n)
 			continue
 		}
-		off := strings.NewReplacer("OFF", "(ruleOff == "+strconv.Quote(r.name)+")", "OLD", r.old).Replace(r.off)
-		sources[file] = strings.Replace(sources[file], r.old, off, 1)
+		off := strings.NewReplacer("OFF", "(ruleOff == "+strconv.Quote(r.Name)+")", "OLD", r.Old).Replace(r.Off)
+		sources[file] = strings.Replace(sources[file], r.Old, off, 1)
 	}
 	replace := map[string]string{}
 	for file, source := range sources {
