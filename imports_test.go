@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/node"},
 	{"internal/cluster"},
 	{"internal/tools"},
-	{"cmd", "test", "bench"},
+	{"cmd", "test", "bench", "journal"},
 }
 
 // bans are the rules that an order cannot express. Among packages, "" stands for all.

@@ -28,7 +28,7 @@ for architecture in "${architectures[@]}"; do
 	mkdir -p "$stage/$name"/{claim/testdata,deploy,python/{echomem,examples}}
 	CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go -C "$source" build -trimpath -buildvcs=false \
 		-ldflags "-s -w -X tallowreach.example/echomem/internal/release.stamped=$version" -o "$stage/$name/echomem" ./cmd/echomem
-	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs,journal} "$stage/$name/"
+	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs} "$stage/$name/"
 	cp "$source"/claim/testdata/vectors.json "$stage/$name/claim/testdata/"
 	cp "$source"/deploy/{echomem.service,alerts.yml,dashboard.json} "$stage/$name/deploy/"
 	cp "$source"/python/pyproject.toml "$stage/$name/python/"

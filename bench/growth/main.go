@@ -1,8 +1,8 @@
 // Command growth measures what a claim costs each node as the lab grows, and
 // draws it. Measuring prints CSV; drawing reads it.
 //
-//	go build -o bin/ ./cmd/echomem && go run ./bench/growth > journal/growth.csv
-//	go run ./bench/growth --draw < journal/growth.csv > journal/growth.svg
+//	go build -o bin/ ./cmd/echomem && go run ./bench/growth > journal/measurements/growth.csv
+//	go run ./bench/growth --draw < journal/measurements/growth.csv > journal/measurements/growth.svg
 package main
 
 import (

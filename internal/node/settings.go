@@ -46,7 +46,7 @@ type Settings struct {
 	AgentBurstBytes     int64 `toml:"agent_burst_bytes,omitempty"`
 	// Compress makes the log take a little over half the disk, and a backlog that this node pulls as much of the wire. It is off
 	// because the node then spends about 7 µs more on each claim and 80 µs more to read an old one, and a peer 6 µs more to
-	// send it one. Turn it on where disk or bandwidth is scarcer than CPU. See journal/compressed-log.md and cost-of-a-backlog.md.
+	// send it one. Turn it on where disk or bandwidth is scarcer than CPU. See journal/design/compressed-log.md and cost-of-a-backlog.md.
 	Compress bool `toml:"compress,omitempty"`
 	// TLSCert and TLSKey are PEM files, whose paths start from the node's folder. With them the API is served over TLS.
 	TLSCert string `toml:"tls_cert,omitempty"`

@@ -4,7 +4,7 @@ Promise: G8 (a node that covers under 45% of the lab is catching_up, and gives 5
 Steps: four nodes are split evenly, and each side takes 300,000 claims. They are put on one core, and the split heals. One of them is read meanwhile.
 Got: 200 at "1 of 4". The header says so truly.
 Right: every 200 covers at least two nodes.
-Cause: while a node pulls a backlog no watermarks pass, and it stays ready on signs of progress instead (journal/answering-in-a-heal.md).
+Cause: while a node pulls a backlog no watermarks pass, and it stays ready on signs of progress instead (journal/design/answering-in-a-heal.md).
 CONTROL=1: each side takes 1,000 claims.
 """
 

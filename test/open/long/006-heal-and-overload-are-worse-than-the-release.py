@@ -4,7 +4,7 @@ LONG
 Steps: the release and this build take turns. Four nodes on one core heal a split of 5 minutes' claims (MINUTES; the report was of 60, which 508 runs).
   Then 60 nodes on one core are offered 1,000 single claims a second for 12 s.
 Right: a node's processor time for the heal is at most a tenth over the release's, and the overloaded lab takes at least nine tenths as many claims.
-Cause: journal/flow-control.md and journal/two-trees.md.
+Cause: journal/design/flow-control.md and journal/design/two-trees.md.
 It wants a quiet machine.
 """
 

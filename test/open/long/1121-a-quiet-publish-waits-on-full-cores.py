@@ -1,7 +1,7 @@
 """Where a flood keeps every node's one core full, a quiet agent's publish takes over 250 ms at p99.
 
 Right: none is refused, and the p99 to its 201 is within 250 ms.
-Cause: journal/serving-agents-in-turn.md. CONTROL=1 offers a flood that the lab can take.
+Cause: journal/design/serving-agents-in-turn.md. CONTROL=1 offers a flood that the lab can take.
 It wants a quiet machine.
 """
 

@@ -5,7 +5,7 @@ Promise: 4 and 5: pending claims are accepted when their parent comes, and conne
 Steps: three nodes. One is cut off, and has a root. Another has 800,000 relays of it, each dated before the last. That one gets a sixth of
   a core (SHARE), as it had beside other work at a load of 360 on 32 cores. The split heals, and its status is read five times a second.
 Right: none is pending 60 s later.
-Cause: journal/catching-up.md: the ids land all over the range tree, so each refresh hashes most of its leaves again.
+Cause: journal/design/catching-up.md: the ids land all over the range tree, so each refresh hashes most of its leaves again.
 CONTROL=1: the node has the core to itself.
 """
 

@@ -1,7 +1,0 @@
-# 145. A split lost both witnesses
-
-Found by a model that tested 0.2.0. Two agents saw one thing on two sides of a split that outlasted `--at-least`. Each side dropped its own as a lone claim, since each node collected when it liked.
-
-With [cuts](expiry-by-cuts.md) a move waits a grace for an absent node, and a node that is behind pulls before it drops. Waiting for ever left the store unbounded in 25 labs of 30 in the model, so a longer split can still lose both.
-
-`TestWitnessesOnTwoSidesOfASplitMeetWithinTheGrace` and `TestWitnessesOnTwoSidesMeetBeforeACut` cover it. Both have a grace that is longer than the split, which hid that the fix was only half done: see [152](152-grace-overlapped-at-least.md).

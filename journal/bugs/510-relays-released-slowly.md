@@ -1,0 +1,8 @@
+# 510: Relays of one root are released slowly
+
+**Found by** a model, in an earlier check: 800,000 were not all released in 60 s at a load of 360. **It is open.**
+
+It now has a case, which shares the node's core with five busy loops. 61 s after the root came within reach, 376,064 were still pending, and the node had had 14.4 s of processor. That is 34 µs for each claim released.
+
+**Cause.** By an earlier profile, the ids land all over the range tree, so each refresh hashes most of its leaves again ([catching-up.md](../design/catching-up.md#releasing-orphans)). We did not profile this run, and tried no fix.
+Releasing a root's children in the order of their ids is the first thing to try. Nothing is lost meanwhile, and `TestManyOrphans` has this shape at a smaller size.

@@ -1,0 +1,10 @@
+# 818. Two simulated overloads miss their limits on some seeds (open)
+
+Found by the model that fixed [653](653-a-slow-peer-takes-a-publish-alone.md), as it compared 80 seeds before and after. CI runs seeds 1 to 4, which always give the same result.
+
+At a471edd, `TestALongOverloadIsHeldAtAShortLag` failed on 10 seeds of 80, and `TestACallerThatWaitsForEachAnswerIsOnlySlowed` on 6. On two of those six it never ended, since its caller asks again in no simulated time after a refusal.
+So a long overload can spread claims later than 600 ms, and a caller that waits for each answer can be refused. Nothing is lost, and no answer is wrong.
+
+We take them to be of one kind with [006](006-heal-and-overload-got-worse.md) and 551, but found no cause and tried no fix.
+
+With [a smaller window](../design/the-size-of-the-window.md), the caller that waits passed on each of seeds 501 to 600. The long overload failed on one of them, 563, with 817 ms. That was not traced, so it stays open. The case is in `test/open/long`.
